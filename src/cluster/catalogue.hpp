@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/event_loop.hpp"
+#include "media/film_info.hpp"
+#include "swarm/torrent_description.hpp"
+
+namespace playhead {
+
+enum class FilmState { indexing, ready, failed };
+// NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
+NLOHMANN_JSON_SERIALIZE_ENUM(FilmState, {{FilmState::indexing, "indexing"},
+                                         {FilmState::ready, "ready"},
+                                         {FilmState::failed, "failed"}})
+
+struct FilmRecord {
+  FilmId id;
+  std::string title;
+  FilmState state = FilmState::indexing;
+  /// Only hosts with this profile index and encode the film.
+  ProfileId profile;
+  /// Set in state `ready`.
+  FilmInfo info;
+  /// In state `failed`, the cause as Error::to_json().
+  Json failure;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmRecord, id, title, state, profile, info, failure)
+
+/// The durable list of films. Reads come from a local snapshot and work while etcd is down. Writes return once they are
+/// durable and visible in that snapshot, or throw ErrorCode::catalogue_unavailable or ErrorCode::disk_full.
+class Catalogue {
+ public:
+  using Films = std::map<FilmId, std::shared_ptr<const FilmRecord>>;
+
+  virtual ~Catalogue() = default;
+
+  virtual const Films& get_films() const = 0;
+  /// Returns null if the snapshot lacks the film.
+  std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const {
+    const auto found = get_films().find(film);
+    return found == get_films().end() ? nullptr : found->second;
+  }
+  /// Like find_film(), but also finds a film that another host has only just added.
+  virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
+  virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;
+
+  /// Changes nothing if the film exists.
+  virtual Task<> add_film(FilmRecord record, TorrentDescription torrent) = 0;
+  /// Replaces the record, and the torrent if one is given. Throws ErrorCode::not_found if the film has been removed.
+  virtual Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) = 0;
+  virtual Task<> remove_film(FilmId film) = 0;
+
+  /// Calls `on_change` after a film has been added to, changed in or removed from the snapshot.
+  virtual Subscription subscribe(std::function<void(const FilmId&)> on_change) = 0;
+};
+
+}  // namespace playhead

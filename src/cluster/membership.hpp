@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "core/json.hpp"
+#include "core/subscription.hpp"
+
+namespace playhead {
+
+struct HostInfo {
+  HostId id;
+  /// Where viewers reach the host, without a trailing slash.
+  std::string public_url;
+  /// The profile that the host's encoders make.
+  ProfileId profile;
+  /// The host still answers, but takes no new viewings, films, runs or segments.
+  bool is_draining = false;
+
+  bool operator==(const HostInfo&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostInfo, id, public_url, profile, is_draining)
+
+/// This host's view of the fleet. Views may differ between hosts, so no answer's correctness may depend on them.
+class Membership {
+ public:
+  virtual ~Membership() = default;
+
+  /// The registered hosts, always including this one.
+  virtual const std::map<HostId, HostInfo>& get_hosts() const = 0;
+  /// Returns the first `count` hosts in the rendezvous order of `key`, leaving out unreachable hosts, and draining
+  /// hosts unless no other is left. The result is never empty.
+  virtual std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const = 0;
+
+  /// False while `host` is not registered or this host's failure detector suspects it.
+  virtual bool is_reachable(const HostId& host) const = 0;
+  /// Probes `host` while the result lives, so that its failure is detected in about a second.
+  virtual Subscription monitor_host(const HostId& host) = 0;
+  /// Reports that a call to `host` timed out or could not connect. The host is then probed until it answers.
+  virtual void report_failure(const HostId& host) = 0;
+
+  /// Calls `on_change` after hosts have joined, left, begun draining, or changed reachability.
+  virtual Subscription subscribe(std::function<void()> on_change) = 0;
+};
+
+}  // namespace playhead

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "core/bytes.hpp"
+#include "core/event_loop.hpp"
+#include "core/interval_set.hpp"
+#include "core/segment_key.hpp"
+
+namespace playhead {
+
+/// The fleet's saved segments, as one host reaches them: its own store, its cache and the segment homes.
+class SegmentService {
+ public:
+  virtual ~SegmentService() = default;
+
+  /// Returns once `bytes` are durable on this host, and copies them to their homes in the background. Throws
+  /// ErrorCode::disk_full.
+  virtual Task<> publish(SegmentKey key, Bytes bytes) = 0;
+  /// Returns the segment, its checksum verified, from this host, `holders` or its homes; nullopt if no reachable host
+  /// has it. Concurrent fetches of a key share one transfer.
+  virtual Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> holders) = 0;
+  /// Returns the segments in `range` that this host or a reachable home has saved.
+  virtual Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) = 0;
+
+  /// Spares `range` from eviction, here and at its homes, while the result lives.
+  virtual Subscription protect_range(TrackKey track, SegmentRange range) = 0;
+};
+
+}  // namespace playhead

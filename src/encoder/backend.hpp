@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "media/media_index.hpp"
+#include "media/source_reader.hpp"
+
+namespace playhead {
+
+struct BackendOptions {
+  /// "x264" or "simulated".
+  std::string name = "x264";
+  /// The simulated back end divides its output sizes by this.
+  std::int64_t simulated_byte_divisor = 1;
+  /// How the simulated back end spends its modelled CPU time: "burn", "sleep" or "skip". Output is the same for all.
+  std::string simulated_cost = "burn";
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackendOptions, name, simulated_byte_divisor, simulated_cost)
+
+using RenditionBytes = std::map<RenditionId, Bytes>;
+
+/// Connects a running encode to its worker. It is thread-safe.
+class EncodeMonitor {
+ public:
+  virtual ~EncodeMonitor() = default;
+
+  /// Called at least once per decoded frame, with the fraction of the job that is done. Throws ErrorCode::cancelled
+  /// if the job has been cancelled.
+  virtual void report_progress(double /*fraction*/) {}
+};
+
+/// Encodes the segments of one film. It keeps decoder state, so the successor of the previous segment needs no
+/// pre-roll, but its output never depends on what it encoded before. It stays usable after an exception.
+class FilmEncoder {
+ public:
+  virtual ~FilmEncoder() = default;
+
+  /// Returns segment `index` of each of `renditions`, of which at most one is video. Throws ErrorCode::source_damaged
+  /// if the source cannot be decoded there, or the exception that the SourceReader or `monitor` threw.
+  virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
+                                        EncodeMonitor& monitor) = 0;
+};
+
+/// An encoder implementation. It runs only in worker processes and tools.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  virtual ProfileId get_profile() const = 0;
+  /// Returns the init segment of every video and audio rendition.
+  virtual RenditionBytes make_init_segments(const MediaIndex& index) = 0;
+  /// `index` and `source` must outlive the result.
+  virtual std::unique_ptr<FilmEncoder> open_film(const MediaIndex& index, SourceReader& source) = 0;
+};
+
+std::unique_ptr<Backend> make_simulated_backend(const BackendOptions& options);
+std::unique_ptr<Backend> make_x264_backend();
+
+}  // namespace playhead

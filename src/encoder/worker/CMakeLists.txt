@@ -1,0 +1,1 @@
+playhead_add_library(worker playhead_encoder playhead_simulated playhead_x264)

@@ -1,0 +1,2 @@
+playhead_add_library(media playhead_core)
+add_subdirectory(container)

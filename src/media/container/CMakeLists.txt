@@ -1,0 +1,2 @@
+# Parses film bytes, so only worker processes and tools link it.
+playhead_add_library(container playhead_media PkgConfig::ffmpeg)

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+#include <vector>
+
+#include "core/ids.hpp"
+#include "core/json.hpp"
+
+namespace playhead {
+
+/// The output's constant frame rate and its division into segments. All renditions of a film share it.
+struct Timeline {
+  std::int64_t frame_rate_numerator = 24;
+  std::int64_t frame_rate_denominator = 1;
+  std::int64_t frame_count = 0;
+
+  double get_frame_time_s(std::int64_t frame_index) const {
+    return static_cast<double>(frame_index * frame_rate_denominator) / static_cast<double>(frame_rate_numerator);
+  }
+  double get_duration_s() const { return get_frame_time_s(frame_count); }
+
+  /// The whole number of frames nearest to 2 s. Only the last segment may be shorter.
+  std::int64_t get_frames_per_segment() const { return std::max(1L, std::lround(2 / get_frame_time_s(1))); }
+  std::int64_t get_segment_count() const {
+    return (frame_count + get_frames_per_segment() - 1) / get_frames_per_segment();
+  }
+  double get_segment_duration_s() const { return get_frame_time_s(get_frames_per_segment()); }
+
+  /// For the index after the last, these return the film's end.
+  std::int64_t get_first_frame(SegmentIndex index) const {
+    return std::min(index.value * get_frames_per_segment(), frame_count);
+  }
+  double get_segment_start_s(SegmentIndex index) const { return get_frame_time_s(get_first_frame(index)); }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, frame_rate_numerator, frame_rate_denominator, frame_count)
+
+enum class RenditionKind { video, audio, subtitles };
+// NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
+NLOHMANN_JSON_SERIALIZE_ENUM(RenditionKind, {{RenditionKind::video, "video"},
+                                             {RenditionKind::audio, "audio"},
+                                             {RenditionKind::subtitles, "subtitles"}})
+
+/// One output track. Video and audio are fMP4 with an init segment; subtitles are WebVTT without one.
+struct Rendition {
+  RenditionId id;
+  RenditionKind kind = RenditionKind::video;
+  std::int64_t bits_per_second = 0;
+  /// The RFC 6381 codec string; empty for subtitles.
+  std::string codecs;
+  int width = 0;
+  int height = 0;
+  std::string language;
+  std::string name;
+  bool is_default = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rendition, id, kind, bits_per_second, codecs, width, height, language, name,
+                                   is_default)
+
+struct Chapter {
+  double start_s = 0;
+  std::string title;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Chapter, start_s, title)
+
+/// What every host knows about an indexed film. It is small, because the catalogue holds it.
+struct FilmInfo {
+  Timeline timeline;
+  /// Video from the highest quality to the lowest, then audio, then subtitles.
+  std::vector<Rendition> renditions;
+  std::vector<Chapter> chapters;
+
+  const Rendition* find_rendition(const RenditionId& id) const {
+    const auto found = std::ranges::find(renditions, id, &Rendition::id);
+    return found == renditions.end() ? nullptr : &*found;
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmInfo, timeline, renditions, chapters)
+
+}  // namespace playhead

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/bytes.hpp"
+#include "core/interval_set.hpp"
+#include "media/film_info.hpp"
+
+namespace playhead {
+
+/// The part of the source file that one segment is made from.
+struct SegmentSource {
+  /// From the preceding keyframe to the segment's end. Where the container's index is coarser than that, it is
+  /// interpolated, and a decoder may read outside it.
+  ByteRange range;
+  /// The film time from that keyframe to the segment's start.
+  double preroll_s = 0;
+};
+
+/// Everything that indexing learns about a source file. It is a pure function of the file.
+struct MediaIndex {
+  FilmInfo info;
+  std::int64_t source_size = 0;
+  /// One entry per segment.
+  std::vector<SegmentSource> segments;
+  /// Opaque to the host: what a worker needs to open the container without fetching its header again.
+  Bytes container_state;
+};
+
+/// The stored format, which carries a version.
+Bytes serialize_media_index(const MediaIndex& index);
+/// Validates `serialized`, which a process that parsed untrusted bytes wrote. Throws ErrorCode::unsupported_media.
+MediaIndex parse_media_index(const Bytes& serialized);
+
+}  // namespace playhead

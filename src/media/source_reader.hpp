@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace playhead {
+
+/// Blocking random access to a film's source file, for the processes that parse it.
+class SourceReader {
+ public:
+  virtual ~SourceReader() = default;
+
+  virtual std::int64_t get_size() const = 0;
+  /// Blocks until the byte at `offset` has arrived, then copies the bytes that are there, up to the size of `buffer`.
+  /// Returns their count, which is 0 only at the end of the file. Throws Error if the job is cancelled or fails.
+  virtual std::size_t read(std::int64_t offset, std::span<char> buffer) = 0;
+  /// Announces that `size` bytes at `offset` will be read, so that they download together. Does not block.
+  virtual void prefetch(std::int64_t /*offset*/, std::int64_t /*size*/) {}
+};
+
+}  // namespace playhead

@@ -1,0 +1,1 @@
+playhead_add_library(net playhead_core OpenSSL::SSL)

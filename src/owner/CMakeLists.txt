@@ -1,0 +1,1 @@
+playhead_add_library(owner playhead_cluster playhead_encoder playhead_planner playhead_swarm)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "core/event_loop.hpp"
+#include "core/segment_key.hpp"
+#include "media/media_index.hpp"
+
+namespace playhead {
+
+/// The objects that are made once per film. The implementation also indexes each film that is added to the catalogue,
+/// on the host that ranks first for it, and makes these objects again if the fleet has lost them.
+class FilmIndexes {
+ public:
+  virtual ~FilmIndexes() = default;
+
+  virtual Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, std::stop_token stop) = 0;
+  virtual Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) = 0;
+};
+
+}  // namespace playhead

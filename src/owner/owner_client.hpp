@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/bytes.hpp"
+#include "core/event_loop.hpp"
+#include "core/segment_key.hpp"
+#include "core/statement.hpp"
+
+namespace playhead {
+
+/// An edge's connection to film owners. It finds each film's owner and follows takeovers.
+class OwnerClient {
+ public:
+  virtual ~OwnerClient() = default;
+
+  /// Forwards `statement`, which the viewer made at `stated_at`, until the owner acknowledges it, and renews it until
+  /// it is released or closed. Heartbeats and duplicates may be passed; an older statement changes nothing.
+  virtual void set_playhead(const FilmId& film, const ViewerKey& viewer, const Statement& statement,
+                            TimePoint stated_at) = 0;
+  /// Stops renewing a playhead that has expired here. It lives on if another edge renews it.
+  virtual void release_playhead(const FilmId& film, const ViewerKey& viewer) = 0;
+  /// Ends the playhead at the owner, whichever edges renew it.
+  virtual void close_playhead(const FilmId& film, const ViewerKey& viewer) = 0;
+
+  /// Waits until the plan has produced `key`, which SegmentService::fetch() did not find, and returns its bytes. It
+  /// never steers. Throws ErrorCode::timeout at `deadline`, ErrorCode::cancelled, or the reason why `viewer` will not
+  /// get the segment soon: `over_capacity` (with "available_renditions"), `swarm_unavailable`, `disk_full`,
+  /// `profile_mismatch` or `source_damaged`.
+  virtual Task<Bytes> wait_for_segment(SegmentKey key, ViewerKey viewer, TimePoint deadline, std::stop_token stop) = 0;
+
+  /// Returns the owner's view for the operator: playheads, runs, saved segments and swarm status.
+  virtual Task<Json> describe_film(FilmId film) = 0;
+  /// Starts or renews the encoding of all of `renditions` with spare capacity, and returns {"saved_count",
+  /// "total_count"}. The work stops when it has not been renewed for a minute.
+  virtual Task<Json> prepare_film(FilmId film, std::vector<RenditionId> renditions) = 0;
+};
+
+}  // namespace playhead

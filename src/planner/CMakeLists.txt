@@ -1,0 +1,1 @@
+playhead_add_library(planner playhead_core)

@@ -1,0 +1,1 @@
+playhead_add_library(swarm playhead_store LibtorrentRasterbar::torrent-rasterbar)

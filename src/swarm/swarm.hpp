@@ -1,0 +1,77 @@
+#pragma once
+
+#include <memory>
+
+#include "core/byte_demand.hpp"
+#include "core/event_loop.hpp"
+#include "swarm/torrent_description.hpp"
+
+namespace playhead {
+
+struct SourceMetadata {
+  std::int64_t size = 0;
+  /// The .torrent file, also for a film that was added by magnet link.
+  Bytes metainfo;
+};
+
+struct SourceChunk {
+  Bytes bytes;
+  /// False if a part has not passed the torrent's hash yet. Nothing made from it may be saved before verify() agrees.
+  bool is_verified = true;
+};
+
+/// Records which unverified bytes a reader used.
+struct ReadReceipt {
+  ByteRange range;
+  /// compute_checksum() of those bytes.
+  std::uint64_t checksum = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadReceipt, range, checksum)
+
+struct SwarmStatus {
+  std::int64_t peer_count = 0;
+  double download_bytes_per_second = 0;
+  /// The estimated sum of the peers' upload rates; 0 while unknown.
+  double capacity_bytes_per_second = 0;
+  /// Bytes are demanded and no peer has supplied any for several seconds.
+  bool is_unavailable = false;
+  ByteSet verified;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwarmStatus, peer_count, download_bytes_per_second, capacity_bytes_per_second,
+                                   is_unavailable, verified)
+
+/// One film's source file, as its swarm and the pieces on disk supply it. Offsets are relative to the file.
+///
+/// Waiting functions wait until `stop`; the caller decides how long a dead swarm is worth waiting for.
+class FilmSource {
+ public:
+  virtual ~FilmSource() = default;
+
+  virtual Task<SourceMetadata> wait_for_metadata(std::stop_token stop) = 0;
+  /// Replaces the previous demands. They may overlap and may cover bytes that are already there.
+  virtual void set_demands(std::vector<ByteDemand> demands) = 0;
+  /// Waits for the first byte of `demand.range` and returns the longest available prefix of the range. While it waits,
+  /// `demand` counts as one more demand. Pieces that come from disk are verified again.
+  virtual Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) = 0;
+  /// Waits until the ranges of `receipts` are verified, demanding them with `urgency` and `deadline`, and returns
+  /// whether the verified bytes have the recorded checksums.
+  virtual Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+                            std::stop_token stop) = 0;
+  virtual SwarmStatus get_status() const = 0;
+};
+
+/// The host's BitTorrent client. All functions, those of FilmSource too, are called on the host's loop.
+class Swarm {
+ public:
+  virtual ~Swarm() = default;
+
+  /// Joins the film's swarm, or returns the source that is already open. The host leaves the swarm when the last
+  /// reference is dropped; verified pieces stay on disk.
+  virtual std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) = 0;
+  /// Returns null unless the film's source is open.
+  virtual std::shared_ptr<FilmSource> find_source(const FilmId& film) = 0;
+  /// Deletes the film's stored pieces.
+  virtual void remove_film(const FilmId& film) = 0;
+};
+
+}  // namespace playhead
