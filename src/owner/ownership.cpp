@@ -1,0 +1,23 @@
+#include "owner/ownership.hpp"
+
+namespace playhead {
+
+std::vector<HostId> rank_film_hosts(const Membership& membership, const FilmRecord& film, std::size_t count) {
+  const auto has_other_profile = [&](const HostId& host) {
+    return membership.get_hosts().at(host).profile != film.profile;
+  };
+  std::vector<HostId> hosts = membership.rank_hosts(film.id.value, count);
+  if (std::ranges::any_of(hosts, has_other_profile)) {
+    hosts = membership.rank_hosts(film.id.value, membership.get_hosts().size());
+    std::erase_if(hosts, has_other_profile);
+    hosts.resize(std::min(hosts.size(), count));
+  }
+  return hosts;
+}
+
+std::optional<HostId> find_film_owner(const Membership& membership, const FilmRecord& film) {
+  const std::vector<HostId> hosts = rank_film_hosts(membership, film, 1);
+  return hosts.empty() ? std::nullopt : std::optional(hosts.front());
+}
+
+}  // namespace playhead
