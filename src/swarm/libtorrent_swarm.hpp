@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+#include "store/disk_quota.hpp"
+#include "swarm/swarm.hpp"
+#include "swarm/swarm_options.hpp"
+
+namespace playhead {
+
+/// Returns a BitTorrent client that keeps its pieces below `data_directory`/source. It starts no thread and opens no
+/// socket until a source is opened. Every FilmSource must be released before the result is destroyed.
+std::unique_ptr<Swarm> make_swarm(EventLoop& loop, DiskQuota& quota, const std::filesystem::path& data_directory,
+                                  SwarmOptions options);
+
+}  // namespace playhead
