@@ -1,0 +1,60 @@
+#include "encoder/encoder_options.hpp"
+
+#include <boost/algorithm/string/trim.hpp>
+
+namespace playhead {
+
+void declare_settings(EncoderOptions& options, Settings& settings) {
+  settings.insert(
+      settings.end(),
+      {{.key = "encoder.backend",
+        .target = &options.backend.name,
+        .description = "The encoder. The simulated one is for benchmarks: its output is not playable.",
+        .choices = {"x264", "simulated"}},
+       {.key = "encoder.budget",
+        .target = &options.budget,
+        .description = "The maximum number of encoder processes on this host.",
+        .minimum = 1,
+        .maximum = 256},
+       {.key = "encoder.cores",
+        .target = &options.cores,
+        .description = "The number of cores that the encoders share. 0 means every core in the affinity mask."},
+       {.key = "encoder.prestart_workers",
+        .target = &options.prestart_workers,
+        .description = "Start the encoder processes with the host instead of at their first job."},
+       {.key = "encoder.verified_reads_only",
+        .target = &options.verified_reads_only,
+        .description = "Give workers only source bytes that have passed the torrent's hash, at the cost of longer "
+                       "waits. Either way a segment is saved only after its source is verified."},
+       {.key = "encoder.hang_timeout_s",
+        .target = &options.hang_timeout,
+        .description = "Replace a worker that makes no progress for this long while it is neither paused nor waiting "
+                       "for source bytes.",
+        .minimum = 0.1,
+        .maximum = 3600},
+       {.key = "encoder.simulated_cost",
+        .target = &options.backend.simulated_cost,
+        .description = "How the simulated encoder spends its modelled CPU time.",
+        .choices = {"burn", "sleep", "skip"}},
+       {.key = "encoder.simulated_byte_divisor",
+        .target = &options.backend.simulated_byte_divisor,
+        .description = "The simulated encoder divides its output sizes by this.",
+        .minimum = 1}});
+}
+
+ChildOptions make_worker_command(const EncoderOptions& options, const std::string& subcommand) {
+  std::vector<std::string> environment;
+  if (const char* library_path = std::getenv("LD_LIBRARY_PATH")) {
+    environment.push_back(fmt::format("LD_LIBRARY_PATH={}", library_path));
+  }
+  return {.arguments = {options.worker_program, subcommand, "--encoder=" + options.backend.name,
+                        "--simulated-cost=" + options.backend.simulated_cost,
+                        fmt::format("--simulated-byte-divisor={}", options.backend.simulated_byte_divisor)},
+          .environment = environment};
+}
+
+ProfileId query_encoder_profile(const EncoderOptions& options) {
+  return ProfileId(boost::trim_copy(capture_output(make_worker_command(options, "profile"))));
+}
+
+}  // namespace playhead

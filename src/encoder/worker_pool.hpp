@@ -1,0 +1,3 @@
+#pragma once
+
+#include "encoder/encoder_options.hpp"
