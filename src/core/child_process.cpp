@@ -154,7 +154,7 @@ Task<ExitStatus> ChildProcess::wait_for_exit(EventLoop& loop, std::stop_token st
 ExitStatus ChildProcess::wait_for_exit() {
   if (!exit_status_) {
     siginfo_t info{};
-    check_system_call(TEMP_FAILURE_RETRY(::waitid(P_PIDFD, pidfd_.get(), &info, WEXITED)), "waitid");
+    check_system_call(TEMP_FAILURE_RETRY(::waitid(P_PID, pid_, &info, WEXITED)), "waitid");
     exit_status_ =
         info.si_code == CLD_EXITED ? ExitStatus{.exit_code = info.si_status} : ExitStatus{.signal = info.si_status};
   }

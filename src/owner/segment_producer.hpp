@@ -35,7 +35,8 @@ class SegmentProducer {
   /// The two stages of a started job. A failure is an Error: `cancelled`, `encoder_failed` (the worker crashed or hung
   /// and is replaced), `source_damaged` (permanent), `disk_full`, or a failure to reach the source.
   struct StartedJob {
-    /// Ready when the slot can take another job. The value is the CPU time that the job used.
+    /// Ready when the slot can take another job. The value is the CPU time that the job used. If the worker fails on
+    /// unverified bytes, the value is zero and `saved` tells whether a peer or the source was the cause.
     Future<Duration> encoded;
     /// Ready when the source is verified. True once the outputs are published; false if they were discarded because a
     /// peer had sent corrupt bytes, so that the job must run again. Fails whenever `encoded` fails.
@@ -53,7 +54,8 @@ class SegmentProducer {
 
   /// `slot` must be free. A job for the successor of the slot's previous segment costs no reposition.
   virtual StartedJob start_job(std::size_t slot, SegmentJob job) = 0;
-  /// Applies a new `source_host`, `urgency` or `deadline` to the slot's current job.
+  /// Applies a new `urgency` and `deadline` to the slot's job for `job.key`, also while it awaits verification. This
+  /// function and start_job() apply `source_host` to every unfinished job of the film.
   virtual void update_job(std::size_t slot, SegmentJob job) = 0;
   /// Discards the slot's current job, paused or not. The slot is free when its `encoded` is ready, within milliseconds.
   virtual void cancel_job(std::size_t slot) = 0;
