@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "cluster/etcd.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/segment_service.hpp"
+#include "net/rpc.hpp"
+#include "store/storage.hpp"
+
+namespace playhead {
+
+struct ClusterOptions {
+  EtcdOptions etcd;
+  Duration lease_time_to_live = 9s;
+  std::int64_t cache_bytes = 64'000'000;
+  std::int64_t repair_bytes_per_second = 20'000'000;
+};
+
+void declare_settings(ClusterOptions& options, Settings& settings);
+
+/// One host's part in the fleet: membership, the catalogue and the saved segments. Without etcd endpoints the fleet is
+/// this host alone. The getters are valid from construction.
+class Cluster {
+ public:
+  /// Loads the snapshots in `data_directory`. `etcd`, if given, replaces the client for `options.etcd`.
+  Cluster(EventLoop& loop, Rpc& rpc, Storage& storage, const HostInfo& local_host,
+          const std::filesystem::path& data_directory, const ClusterOptions& options,
+          std::unique_ptr<Etcd> etcd = nullptr);
+  ~Cluster();
+
+  /// Registers the host, which must already accept calls. Returns once the snapshots are current or etcd has proved
+  /// unavailable; in that case the host runs on its snapshots and registers later.
+  Task<> start();
+  /// Announces that the host is draining.
+  Task<> begin_drain();
+  /// Hands over the segments that their homes lack, for a few seconds at most, and deregisters the host.
+  Task<> leave();
+
+  Membership& get_membership();
+  Catalogue& get_catalogue();
+  SegmentService& get_segments();
+  /// Returns {"etcd": "none", "connected" or "unavailable", "store": {"segment_count", "used_bytes"},
+  /// "repair_backlog"}.
+  Json describe_host() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace playhead

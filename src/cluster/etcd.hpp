@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+
+#include "core/event_loop.hpp"
+#include "net/http_client.hpp"
+
+namespace playhead {
+
+struct EtcdOptions {
+  /// Client URLs. A host without any runs alone.
+  std::vector<std::string> endpoints;
+  TlsClientOptions tls;
+  std::string user;
+  std::filesystem::path password_file;
+  std::string key_prefix = "/playhead/";
+};
+
+struct EtcdEntry {
+  std::string key;
+  /// Empty if the key has been deleted.
+  std::string value;
+  /// The revision of the key's last change.
+  std::int64_t revision = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdEntry, key, value, revision)
+
+/// The operations of etcd that the fleet uses. Each throws ErrorCode::catalogue_unavailable.
+class Etcd {
+ public:
+  using LeaseId = std::int64_t;
+
+  /// The keys in [begin, end), or the key `begin` if `end` is empty.
+  struct KeyRange {
+    static KeyRange from_prefix(const std::string& prefix) {
+      KeyRange range{prefix, prefix};
+      ++range.end.back();
+      return range;
+    }
+
+    std::string begin;
+    std::string end;
+  };
+
+  struct Page {
+    std::vector<EtcdEntry> entries;
+    /// The revision of the whole store.
+    std::int64_t revision = 0;
+  };
+
+  /// One atomic change.
+  struct Write {
+    std::string key;
+    std::string value;
+    LeaseId lease = 0;
+    /// If set, the write happens only if `key` has this revision; 0 stands for a missing key.
+    std::optional<std::int64_t> expected_revision;
+    std::optional<KeyRange> deleted_range;
+  };
+
+  using ChangeHandler = std::function<void(std::vector<EtcdEntry>)>;
+
+  virtual ~Etcd() = default;
+
+  /// Returns the first `limit` entries of `range` in key order.
+  virtual Task<Page> read_range(KeyRange range, std::size_t limit) = 0;
+  /// Returns the new revision, or nullopt if `expected_revision` did not match.
+  virtual Task<std::optional<std::int64_t>> write_key(Write write) = 0;
+  /// Reports each change after `revision`. Returns only if etcd has compacted some of those changes.
+  virtual Task<> watch_range(KeyRange range, std::int64_t revision, ChangeHandler on_change, std::stop_token stop) = 0;
+
+  virtual Task<LeaseId> grant_lease(Duration time_to_live) = 0;
+  /// Returns false if the lease has expired.
+  virtual Task<bool> renew_lease(LeaseId lease) = 0;
+  virtual Task<> revoke_lease(LeaseId lease) = 0;
+
+  /// A missing key has an empty value and revision 0.
+  Task<EtcdEntry> read_key(std::string key) {
+    const Page page = co_await read_range({key}, 1);
+    co_return page.entries.empty() ? EtcdEntry{key} : page.entries.front();
+  }
+};
+
+/// Returns a client of etcd's JSON gateway that fails over between the endpoints, or null if there are none.
+std::unique_ptr<Etcd> make_etcd_client(EventLoop& loop, const EtcdOptions& options);
+
+}  // namespace playhead

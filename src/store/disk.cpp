@@ -1,0 +1,56 @@
+#include "store/disk.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "core/error.hpp"
+#include "core/file.hpp"
+
+namespace playhead {
+namespace fs = std::filesystem;
+
+void Disk::create_directories(const fs::path& path) { fs::create_directories(path); }
+
+void Disk::write_file(const fs::path& path, Parts parts) {
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
+  for (const std::string_view part : parts) {
+    write_all(file.get(), part);
+  }
+}
+
+void Disk::sync(const fs::path& path) {
+  const std::string operation = "cannot sync " + path.string();
+  check_system_call(::fsync(open_file(path, O_RDONLY).get()), operation);
+}
+
+void Disk::rename(const fs::path& source, const fs::path& target) { fs::rename(source, target); }
+
+void Disk::remove(const fs::path& path) { fs::remove_all(path); }
+
+Disk& get_system_disk() {
+  static Disk disk;
+  return disk;
+}
+
+void write_file_durably(Disk& disk, const fs::path& durable_directory, const fs::path& path, Disk::Parts parts) {
+  const fs::path temporary_path = fs::path(path).concat(temporary_file_extension);
+  try {
+    disk.create_directories(path.parent_path());
+    disk.write_file(temporary_path, parts);
+    disk.sync(temporary_path);
+    disk.rename(temporary_path, path);
+    fs::path directory = durable_directory;
+    for (const fs::path& component : path.lexically_relative(durable_directory)) {
+      disk.sync(directory);
+      directory /= component;
+    }
+  } catch (const std::system_error& error) {
+    disk.remove(temporary_path);
+    if (error.code().value() == ENOSPC || error.code().value() == EDQUOT) {
+      throw Error(ErrorCode::disk_full, "the file system of the data directory is full");
+    }
+    throw;
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,116 @@
+#include "store/segment_files.hpp"
+
+#include <charconv>
+
+#include <sys/stat.h>
+
+#include "core/error.hpp"
+#include "store/file_names.hpp"
+
+namespace playhead {
+namespace fs = std::filesystem;
+namespace {
+
+std::string get_relative_path(const TrackKey& track) {
+  return fmt::format("{}/{}/{}", check_file_name(track.film.value), check_file_name(track.profile.value),
+                     check_file_name(track.rendition.value));
+}
+
+std::string format_file_name(SegmentIndex index) { return fmt::format("{}.seg", index); }
+
+std::optional<SegmentIndex> parse_file_name(std::string_view name) {
+  SegmentIndex index;
+  std::from_chars(name.begin(), name.end(), index.value);
+  return name == format_file_name(index) ? std::optional(index) : std::nullopt;
+}
+
+std::string get_relative_path(const SegmentKey& key) {
+  return get_relative_path(key.track) + "/" + format_file_name(key.index);
+}
+
+class UnsyncedDisk : public Disk {
+ public:
+  void sync(const fs::path& /*path*/) override {}
+};
+
+}  // namespace
+
+ChecksummedBytes attach_checksum(const SegmentKey& key, Bytes bytes) {
+  return attach_checksum(get_relative_path(key), std::move(bytes));
+}
+
+void SegmentFiles::write_segment(const SegmentKey& key, const ChecksummedBytes& segment, bool is_track_durable) const {
+  const fs::path path = get_path(key);
+  write_checksummed_file(*disk_, is_track_durable ? path.parent_path() : data_directory_, path, segment);
+}
+
+std::optional<ChecksummedBytes> SegmentFiles::read_segment(const SegmentKey& key) const {
+  return read_checksummed_file(get_path(key), get_relative_path(key));
+}
+
+void SegmentFiles::remove_segment(const SegmentKey& key) const { disk_->remove(get_path(key)); }
+
+void SegmentFiles::remove_film(const FilmId& film) const { disk_->remove(get_root() / check_file_name(film.value)); }
+
+std::vector<FilmId> SegmentFiles::list_films() const {
+  const std::vector<std::string> names = list_file_names(get_root());
+  return {names.begin(), names.end()};
+}
+
+std::vector<TrackKey> SegmentFiles::list_tracks(const FilmId& film) const {
+  std::vector<TrackKey> tracks;
+  const fs::path directory = get_root() / check_file_name(film.value);
+  for (const std::string& profile : list_file_names(directory)) {
+    for (const std::string& rendition : list_file_names(directory / profile)) {
+      tracks.push_back({film, ProfileId(profile), RenditionId(rendition)});
+    }
+  }
+  return tracks;
+}
+
+std::vector<SegmentFiles::FileStatus> SegmentFiles::list_segments(const TrackKey& track) const {
+  std::vector<FileStatus> files;
+  const std::string directory = get_root() / get_relative_path(track) / "";
+  for (const std::string& name : list_file_names(directory)) {
+    struct stat status{};
+    if (const auto index = parse_file_name(name); index && ::stat((directory + name).c_str(), &status) == 0) {
+      files.push_back({*index, status.st_size, status.st_mtim.tv_sec * std::nano::den + status.st_mtim.tv_nsec});
+    }
+  }
+  return files;
+}
+
+void SegmentFiles::remove_temporary_files(const TrackKey& track) const {
+  const fs::path directory = get_root() / get_relative_path(track);
+  for (const std::string& name : list_file_names(directory)) {
+    if (name.ends_with(temporary_file_extension)) {
+      disk_->remove(directory / name);
+    }
+  }
+}
+
+StoreVerification SegmentFiles::verify_segments() const {
+  StoreVerification result;
+  for (const FilmId& film : list_films()) {
+    for (const TrackKey& track : list_tracks(film)) {
+      for (const FileStatus& file : list_segments(track)) {
+        const SegmentKey key{track, file.index};
+        ++result.segment_count;
+        result.size_bytes += file.size;
+        if (!read_segment(key) && fs::exists(get_path(key))) {
+          result.damaged.push_back(key);
+        }
+      }
+    }
+  }
+  return result;
+}
+
+fs::path SegmentFiles::get_path(const SegmentKey& key) const { return get_root() / get_relative_path(key); }
+
+void presave_segment(const fs::path& data_directory, const SegmentKey& key, Bytes bytes) {
+  UnsyncedDisk disk;
+  SegmentFiles(data_directory, disk).write_segment(key, attach_checksum(key, std::move(bytes)));
+}
+
+}  // namespace playhead
