@@ -25,7 +25,7 @@ struct LoopShutdown {};
 /// The thread, clock and timers of one host. Components that share a loop need no locks.
 ///
 /// Every task suspends through suspend(), so shut_down() can unwind all of them while the components that they refer
-/// to still exist. Only post() and stop() may be called from another thread.
+/// to still exist. Only post(), spawn() and stop() may be called from another thread.
 class EventLoop {
  public:
   using Clock = std::function<TimePoint()>;

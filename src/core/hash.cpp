@@ -8,6 +8,9 @@
 #include <openssl/rand.h>
 #include <openssl/sha.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Replaces the SSE2 entry points with ones that select AVX2 or AVX-512 at run time.
+#endif
 
 namespace playhead {
 namespace {

@@ -26,6 +26,8 @@ void write_event(spdlog::level::level_enum level, std::string_view event, const 
 
 void set_log_level(const std::string& level) { get_logger().set_level(spdlog::level::from_str(level)); }
 
+std::string get_log_level() { return fmt::to_string(spdlog::level::to_string_view(get_logger().level())); }
+
 void log_debug(std::string_view event, const Json& fields) { write_event(spdlog::level::debug, event, fields); }
 
 void log_info(std::string_view event, const Json& fields) { write_event(spdlog::level::info, event, fields); }

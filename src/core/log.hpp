@@ -8,6 +8,7 @@ namespace playhead {
 
 /// `level` is "debug", "info", "warning", "error" or "off". The default is "info".
 void set_log_level(const std::string& level);
+std::string get_log_level();
 
 /// Each function writes one JSON line to stderr: {"time": Unix seconds, "level", "event"} and the members of `fields`.
 /// They are thread-safe. `fields` must hold no secret, token or viewing id.

@@ -1,0 +1,259 @@
+#include "net/http_connection.hpp"
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/read.hpp>
+#include <boost/beast/http/span_body.hpp>
+#include <boost/beast/http/write.hpp>
+#include <boost/beast/websocket/rfc6455.hpp>
+#include <sys/sendfile.h>
+
+#include "net/socket_io.hpp"
+
+namespace playhead {
+namespace {
+
+namespace http = beast::http;
+using RequestParser = http::request_parser<http::string_body>;
+using ResponseMessage = http::response<http::span_body<const char>>;
+
+/// A client that transfers a body more slowly than this could not play the lowest rendition either.
+constexpr double minimum_bytes_per_second = 16 * 1024;
+/// How long the rest of a refused request is discarded, so that the client reads the response instead of a reset.
+constexpr Duration linger_timeout = 2s;
+constexpr int switching_protocols_status = 101;
+
+Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpRequest request,
+                                        std::optional<FileDescriptor> upgraded_socket, std::stop_token disconnected) {
+  try {
+    if (upgraded_socket) {
+      handlers.accept_upgrade(request, std::move(*upgraded_socket));
+      co_return HttpResponse{.status = switching_protocols_status};
+    }
+    co_return co_await handlers.handle_request(std::move(request), std::move(disconnected));
+  } catch (const std::exception& exception) {
+    co_return make_error_response(Error::from_exception(exception));
+  }
+}
+
+Task<std::uint64_t> get_body_limit(const HttpServerState& server, HttpRequest request) {
+  co_return server.handlers.allows_upload(request) ? server.options.max_upload_bytes : server.options.max_body_bytes;
+}
+
+class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
+ public:
+  HttpConnection(std::shared_ptr<HttpServerState> server, Socket socket)
+      : server_(std::move(server)), socket_(std::move(socket)) {}
+
+  /// A socket error ends it with an exception.
+  static Task<> serve(std::shared_ptr<HttpConnection> self) {
+    ConnectionTable& table = self->server_->connections;
+    const auto handle = table.add_connection(
+        [executor = self->socket_.get_executor(), close = self->make_closer()] { asio::post(executor, close); });
+    if (!handle) {
+      co_await self->refuse_request(Error(
+          ErrorCode::over_capacity,
+          fmt::format("all {} connections (http.max_connections) are in use", self->get_options().max_connections)));
+      co_return;
+    }
+    self->handle_ = *handle;
+    const Subscription on_exit([&] { table.remove_connection(*handle); });
+    self->socket_.set_option(asio::ip::tcp::no_delay(true));
+    self->socket_.native_non_blocking(true);
+    std::optional<Error> refusal;
+    try {
+      co_await self->serve_requests();
+    } catch (const Error& error) {
+      refusal = error;
+    }
+    if (refusal) {
+      co_await self->refuse_request(*refusal);
+    }
+  }
+
+ private:
+  const HttpServerOptions& get_options() const { return server_->options; }
+
+  std::function<void()> make_closer() {
+    return [weak_self = weak_from_this()] {
+      if (const auto self = weak_self.lock()) {
+        close_socket(self->socket_);
+      }
+    };
+  }
+
+  void set_timeout(Duration timeout, std::uint64_t transfer_size = 0) {
+    timer_.expires_after(timeout + from_seconds(static_cast<double>(transfer_size) / minimum_bytes_per_second));
+    timer_.async_wait([close = make_closer()](const boost::system::error_code& error) {
+      if (!error) {
+        close();
+      }
+    });
+  }
+
+  Task<> serve_requests() {
+    for (bool is_persistent = true; is_persistent;) {
+      if (buffer_.size() == 0) {
+        set_timeout(get_options().idle_timeout);
+        buffer_.commit(co_await socket_.async_read_some(buffer_.prepare(1024), asio::use_awaitable));
+      }
+      RequestParser parser;
+      HttpRequest request = co_await read_request(parser);
+      const bool is_head = parser.get().method() == http::verb::head;
+      if (is_head) {
+        request.method = "GET";
+      }
+      std::optional<FileDescriptor> upgraded_socket;
+      if (beast::websocket::is_upgrade(parser.get())) {
+        upgraded_socket.emplace(check_system_call(::fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), "fcntl"));
+      }
+      const HttpResponse response = co_await run_on_loop(call_request_handler(
+          server_->handlers, std::move(request), std::move(upgraded_socket), disconnected_.get_token()));
+      if (response.status == switching_protocols_status) {
+        // Closing alone would leave the socket in this thread's epoll set, because its duplicate keeps it open.
+        const FileDescriptor released(socket_.release());
+        co_return;
+      }
+      is_persistent = parser.keep_alive();
+      co_await write_response(response, is_persistent, is_head);
+    }
+  }
+
+  Task<HttpRequest> read_request(RequestParser& parser) {
+    set_timeout(get_options().client_timeout);
+    parser.header_limit(get_options().max_header_bytes);
+    parser.body_limit(std::numeric_limits<std::uint64_t>::max());
+    boost::system::error_code error;
+    auto token = asio::redirect_error(asio::use_awaitable, error);
+    const std::size_t header_size = co_await http::async_read_header(socket_, buffer_, parser, token);
+    if (error == http::error::header_limit || std::cmp_greater(header_size, get_options().max_header_bytes)) {
+      throw Error(ErrorCode::headers_too_large,
+                  fmt::format("the request header exceeds {} bytes", get_options().max_header_bytes));
+    }
+    check_read(error);
+    auto& message = parser.get();
+    HttpRequest request{std::string(message.method_string()), std::string(message.target()), copy_headers(message)};
+    if (parser.is_done()) {
+      co_return request;
+    }
+
+    std::uint64_t limit = get_options().max_body_bytes;
+    if (parser.chunked() || *parser.content_length() > limit) {
+      limit = co_await run_on_loop(get_body_limit(*server_, request));
+    }
+    if (parser.content_length().value_or(0) <= limit) {
+      set_timeout(get_options().client_timeout, parser.content_length().value_or(limit));
+      if (beast::iequals(message[http::field::expect], "100-continue")) {
+        co_await http::async_write(socket_, ResponseMessage(http::status::continue_, 11), asio::use_awaitable);
+      }
+      parser.body_limit(limit);
+      co_await http::async_read(socket_, buffer_, parser, token);
+    }
+    if (error == http::error::body_limit || parser.content_length().value_or(0) > limit) {
+      throw Error(ErrorCode::payload_too_large, fmt::format("the request body exceeds {} bytes", limit));
+    }
+    check_read(error);
+    request.body = std::move(message.body());
+    co_return request;
+  }
+
+  static void check_read(const boost::system::error_code& error) {
+    if (error) {
+      throw Error(ErrorCode::bad_request, "cannot read the HTTP request: " + error.message());
+    }
+  }
+
+  /// Runs `task`, which must not throw, on the loop, and resumes on this connection's thread with its result.
+  template <typename T>
+  Task<T> run_on_loop(Task<T> task) {
+    server_->connections.set_waiting_for_client(handle_, false);
+    watch_for_disconnect();
+    const auto result = std::make_shared<T>();
+    timer_.expires_at(no_deadline);
+    server_->loop.spawn(deliver_result(std::move(task), result, shared_from_this()));
+    boost::system::error_code cancellation;
+    co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+    socket_.cancel();
+    server_->connections.set_waiting_for_client(handle_, true);
+    co_return std::move(*result);
+  }
+
+  template <typename T>
+  static Task<> deliver_result(Task<T> task, std::shared_ptr<T> result, std::shared_ptr<HttpConnection> self) {
+    *result = co_await std::move(task);
+    const auto executor = self->timer_.get_executor();
+    asio::post(executor, [connection = std::move(self)] { connection->timer_.cancel(); });
+  }
+
+  /// Requests `disconnected_` if the client closes its side before the pending operations are cancelled.
+  void watch_for_disconnect() {
+    socket_.async_receive(asio::buffer(&peeked_byte_, 1), Socket::message_peek,
+                          [self = shared_from_this()](const boost::system::error_code& error, std::size_t) {
+                            if (error && error != asio::error::operation_aborted) {
+                              self->disconnected_.request_stop();
+                            }
+                          });
+  }
+
+  Task<> write_response(HttpResponse response, bool is_persistent, bool is_head) {
+    set_timeout(get_options().client_timeout, response.body.size());
+    ResponseMessage message(static_cast<http::status>(response.status), 11);
+    set_headers(message, response.headers);
+    message.keep_alive(is_persistent);
+    if (message.result() != http::status::no_content && message.result() != http::status::not_modified) {
+      message.content_length(response.body.size());
+    }
+    const Bytes body = is_head ? Bytes() : response.body;
+    if (!body.get_file_location()) {
+      message.body() = {body.data(), body.size()};
+    }
+    co_await http::async_write(socket_, message, asio::use_awaitable);
+    if (body.get_file_location()) {
+      co_await send_file(*body.get_file_location(), body.size());
+    }
+  }
+
+  Task<> send_file(Bytes::FileLocation file, std::size_t size) {
+    while (size > 0) {
+      const ssize_t sent_size = ::sendfile(socket_.native_handle(), file.descriptor, &file.offset, size);
+      if (sent_size > 0) {
+        size -= sent_size;
+      } else if (sent_size < 0 && errno == EAGAIN) {
+        co_await socket_.async_wait(Socket::wait_write, asio::use_awaitable);
+      } else {
+        throw_errno("sendfile");
+      }
+    }
+  }
+
+  Task<> refuse_request(Error error) {
+    co_await write_response(make_error_response(error), false, false);
+    socket_.shutdown(Socket::shutdown_send);
+    set_timeout(linger_timeout);
+    buffer_.clear();
+    while (co_await socket_.async_read_some(buffer_.prepare(buffer_.max_size()), asio::use_awaitable) > 0) {
+    }
+  }
+
+  std::shared_ptr<HttpServerState> server_;
+  Socket socket_;
+  asio::steady_timer timer_{socket_.get_executor()};
+  beast::flat_buffer buffer_{static_cast<std::size_t>(2 * get_options().max_header_bytes)};
+  ConnectionTable::Handle handle_;
+  std::stop_source disconnected_;
+  char peeked_byte_ = 0;
+};
+
+}  // namespace
+
+void serve_http_connection(std::shared_ptr<HttpServerState> server, Socket socket) {
+  const auto executor = socket.get_executor();
+  asio::co_spawn(executor,
+                 HttpConnection::serve(std::make_shared<HttpConnection>(std::move(server), std::move(socket))),
+                 asio::detached);
+}
+
+}  // namespace playhead

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "net/connection_table.hpp"
+#include "net/http_server.hpp"
+
+namespace playhead {
+
+/// What the connections of one server share.
+struct HttpServerState {
+  EventLoop& loop;
+  HttpServerOptions options;
+  HttpHandlers handlers;
+  ConnectionTable connections{static_cast<std::size_t>(options.max_connections)};
+};
+
+/// Serves requests on `socket`, on the socket's executor, until either side closes it.
+void serve_http_connection(std::shared_ptr<HttpServerState> server, boost::asio::ip::tcp::socket socket);
+
+}  // namespace playhead

@@ -1,0 +1,114 @@
+#include "net/http_server.hpp"
+
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/redirect_error.hpp>
+
+#include "core/log.hpp"
+#include "net/http_connection.hpp"
+#include "net/socket_io.hpp"
+
+namespace playhead {
+namespace {
+
+struct IoThread {
+  ~IoThread() { io_context.stop(); }
+
+  asio::io_context io_context{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
+  std::jthread thread{[this] { io_context.run(); }};
+};
+
+asio::ip::tcp::acceptor open_acceptor(asio::io_context& io_context, const HostPort& address) {
+  try {
+    const auto endpoints = asio::ip::tcp::resolver(io_context).resolve(address.host, std::to_string(address.port));
+    asio::ip::tcp::acceptor acceptor(io_context, endpoints.begin()->endpoint());
+    return acceptor;
+  } catch (const boost::system::system_error& error) {
+    throw Error(ErrorCode::conflict,
+                fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
+  }
+}
+
+}  // namespace
+
+void declare_settings(HttpServerOptions& options, Settings& settings) {
+  settings.insert(
+      settings.end(),
+      {
+          {"http.thread_count", &options.thread_count,
+           "Threads that read requests and send responses. With 0, the coordination thread does both.", 0, 256},
+          {"http.max_connections", &options.max_connections,
+           "Open client connections. At the limit, a new one replaces the one that has waited longest for its client.",
+           1},
+          {"http.max_header_bytes", &options.max_header_bytes, "The size of a request's line and headers.", 1024,
+           1024 * 1024},
+          {"http.max_body_bytes", &options.max_body_bytes, "The size of a request body without an admin token.", 1024},
+          {"http.max_upload_bytes", &options.max_upload_bytes, "The size of a request body with an admin token.", 1024},
+          {"http.client_timeout_s", &options.client_timeout,
+           "The time that a client has to send a request or read a response, plus 1 s for each 16 KiB of body.", 0.1,
+           3600},
+          {"http.idle_timeout_s", &options.idle_timeout, "The time that a connection may stay open without a request.",
+           0.1, 3600},
+      });
+}
+
+class HttpServer::Listener {
+ public:
+  Listener(EventLoop& loop, const HostPort& address, const HttpServerOptions& options)
+      : state(std::make_shared<HttpServerState>(loop, options)),
+        acceptor(open_acceptor(loop.get_io_context(), address)),
+        bound_address{address.host, acceptor.local_endpoint().port()},
+        threads(options.thread_count) {}
+
+  static Task<> accept_connections(std::shared_ptr<Listener> self) {
+    EventLoop& loop = self->state->loop;
+    for (std::size_t index = 0; self->acceptor.is_open(); ++index) {
+      auto& threads = self->threads;
+      Socket socket(threads.empty() ? loop.get_io_context() : threads[index % threads.size()].io_context);
+      boost::system::error_code error;
+      co_await self->acceptor.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+      if (!error) {
+        serve_http_connection(self->state, std::move(socket));
+      } else if (self->acceptor.is_open()) {
+        log_warning("accept_failed", {{"reason", error.message()}});
+        co_await loop.sleep_for(100ms);
+      }
+    }
+  }
+
+  std::shared_ptr<HttpServerState> state;
+  asio::ip::tcp::acceptor acceptor;
+  HostPort bound_address;
+  std::deque<IoThread> threads;
+};
+
+HttpServer::HttpServer(EventLoop& loop, const HostPort& address, const HttpServerOptions& options)
+    : listener_(std::make_shared<Listener>(loop, address, options)) {
+  // sendfile has no MSG_NOSIGNAL.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+}
+
+HttpServer::~HttpServer() = default;
+
+HostPort HttpServer::get_address() const { return listener_->bound_address; }
+
+void HttpServer::start(HttpHandlers handlers) {
+  listener_->state->handlers = std::move(handlers);
+  listener_->state->loop.spawn(Listener::accept_connections(listener_));
+}
+
+void HttpServer::stop() {
+  listener_->acceptor.close();
+  listener_->state->connections.close_all();
+  for (IoThread& io_thread : listener_->threads) {
+    asio::post(io_thread.io_context, [&io_thread] { io_thread.io_context.stop(); });
+    io_thread.thread = {};
+  }
+}
+
+}  // namespace playhead

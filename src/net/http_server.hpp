@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+
+#include "core/event_loop.hpp"
+#include "core/file.hpp"
+#include "core/settings.hpp"
+#include "net/http.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+
+struct HttpServerOptions {
+  std::int64_t thread_count = 4;
+  std::int64_t max_connections = 8192;
+  std::int64_t max_header_bytes = 16 * 1024;
+  std::int64_t max_body_bytes = 64 * 1024;
+  std::int64_t max_upload_bytes = 64 * 1024 * 1024;
+  Duration client_timeout = 10s;
+  Duration idle_timeout = 75s;
+};
+
+void declare_settings(HttpServerOptions& options, Settings& settings);
+
+/// The server calls these on the loop. An exception from the first or the last becomes an error response.
+struct HttpHandlers {
+  /// The stop token is requested if the client disconnects.
+  std::function<Task<HttpResponse>(HttpRequest, std::stop_token)> handle_request;
+  /// Returns whether a request, whose body has not been read, may send `max_upload_bytes` instead of `max_body_bytes`.
+  std::function<bool(const HttpRequest&)> allows_upload;
+  /// Takes the socket of a WebSocket upgrade request, or throws.
+  std::function<void(const HttpRequest&, FileDescriptor)> accept_upgrade;
+};
+
+/// An HTTP/1.1 server whose I/O threads parse requests and send responses, so that large bodies never occupy the loop.
+///
+/// Slow clients cannot exhaust it: every wait for a client has a timeout, and at `max_connections` a new connection
+/// replaces the one that has waited longest for its client.
+class HttpServer {
+ public:
+  /// Binds `address`; port 0 selects a free port.
+  HttpServer(EventLoop& loop, const HostPort& address, const HttpServerOptions& options);
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+  ~HttpServer();
+
+  HostPort get_address() const;
+  void start(HttpHandlers handlers);
+  /// Closes the listener and every connection. Call it before EventLoop::shut_down().
+  void stop();
+
+ private:
+  class Listener;
+  std::shared_ptr<Listener> listener_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/file.hpp"
+#include "net/rpc_frame.hpp"
+#include "net/rpc_handshake.hpp"
+
+namespace playhead {
+
+/// An authenticated WebSocket connection that carries frames. Destroying it closes the connection without a callback.
+class RpcChannel {
+ public:
+  /// Either callback may destroy the channel.
+  struct Callbacks {
+    std::function<void(RpcFrame)> on_frame;
+    std::function<void(const Error&)> on_failure;
+  };
+
+  /// Connects to `host`. Frames are queued until the handshake has completed.
+  RpcChannel(EventLoop& loop, const HostId& host, const RpcHandshake& handshake, Callbacks callbacks);
+  /// Completes the upgrade `request` that arrived on `socket` with `reply_headers`.
+  RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest& request, const HttpHeaders& reply_headers,
+             Callbacks callbacks);
+  RpcChannel(const RpcChannel&) = delete;
+  RpcChannel& operator=(const RpcChannel&) = delete;
+  ~RpcChannel();
+
+  bool is_established() const;
+  /// Returns false, and drops `frame`, if the send queue is full.
+  bool send(RpcFrame frame);
+
+ private:
+  class Stream;
+  std::shared_ptr<Stream> stream_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "net/rpc.hpp"
+
+namespace playhead {
+
+/// The part of an Rpc that is independent of the transport: the method table and calls to the local host.
+class RpcDispatcher : public Rpc {
+ public:
+  RpcDispatcher(EventLoop& loop, HostId local_host) : loop_(loop), local_host_(std::move(local_host)) {}
+
+  const HostId& get_local_host() const final { return local_host_; }
+  void register_method(const std::string& method, Handler handler) final { handlers_[method] = std::move(handler); }
+  Task<RpcMessage> call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) final;
+
+  /// Runs the handler of `method`. Every failure becomes an Error, as it would on the way to a remote caller.
+  Task<RpcMessage> dispatch(std::string method, RpcMessage request, RpcContext context);
+
+ protected:
+  EventLoop& get_loop() const { return loop_; }
+
+  virtual Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) = 0;
+
+ private:
+  Task<RpcMessage> call_local(std::string method, RpcMessage request, RpcCallOptions options);
+
+  EventLoop& loop_;
+  HostId local_host_;
+  std::map<std::string, Handler> handlers_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "net/rpc.hpp"
+
+namespace playhead {
+
+/// One WebSocket message between hosts: a 32-bit big-endian size, that many bytes of MessagePack, then the payload.
+struct RpcFrame {
+  enum class Type { request, cancel, reply, error };
+
+  Type type = Type::request;
+  std::uint64_t call_id = 0;
+  /// Only in a request.
+  std::string method;
+  RpcMessage message;
+};
+
+/// Returns everything that precedes the payload.
+std::string serialize_frame_header(RpcFrame frame);
+/// Throws ErrorCode::protocol_mismatch if `serialized` is malformed.
+RpcFrame parse_frame(const Bytes& serialized);
+
+}  // namespace playhead

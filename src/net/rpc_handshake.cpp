@@ -1,0 +1,77 @@
+#include "net/rpc_handshake.hpp"
+
+#include "core/hash.hpp"
+
+namespace playhead {
+namespace {
+
+/// A challenge is accepted in the period in which it was issued and in the next.
+constexpr Duration challenge_period = 5s;
+
+constexpr auto host_header = "playhead-host";
+constexpr auto protocol_header = "playhead-protocol";
+constexpr auto challenge_header = "playhead-challenge";
+constexpr auto nonce_header = "playhead-nonce";
+constexpr auto token_header = "playhead-token";
+
+constexpr std::string_view caller_purpose = "host-caller";
+constexpr std::string_view callee_purpose = "host-callee";
+
+std::string get_signed_text(const HttpHeaders& request) {
+  return fmt::format("{}\n{}\n{}", get_header(request, host_header), get_header(request, challenge_header),
+                     get_header(request, nonce_header));
+}
+
+}  // namespace
+
+RpcHandshake::RpcHandshake(const EventLoop& loop, HostId local_host, const Secrets& secrets)
+    : loop_(loop), local_host_(std::move(local_host)), secrets_(secrets), challenge_key_(generate_random_bytes(16)) {}
+
+HttpHeaders RpcHandshake::make_request_headers(const std::string& challenge) const {
+  HttpHeaders headers{{host_header, local_host_.value}, {protocol_header, std::string(rpc_protocol_version)}};
+  if (!challenge.empty()) {
+    headers[challenge_header] = challenge;
+    headers[nonce_header] = encode_hex(generate_random_bytes(16));
+    headers[token_header] = secrets_.sign(caller_purpose, get_signed_text(headers));
+  }
+  return headers;
+}
+
+void RpcHandshake::check_reply(const HttpHeaders& request, const HttpHeaders& reply) const {
+  if (!secrets_.verify(callee_purpose, get_signed_text(request), get_header(reply, token_header))) {
+    throw Error(ErrorCode::unauthorized, "the reply is not signed with the cluster secret");
+  }
+}
+
+HttpHeaders RpcHandshake::accept_request(const HttpHeaders& request) const {
+  const std::string_view version = get_header(request, protocol_header);
+  if (!version.empty() && version != rpc_protocol_version) {
+    throw Error(ErrorCode::protocol_mismatch,
+                fmt::format("host {} speaks host-to-host protocol version {}, but the caller speaks version {}",
+                            local_host_, rpc_protocol_version, version));
+  }
+  const std::string current_challenge = make_challenge(loop_.now());
+  const Json details = {{"challenge", current_challenge}};
+  if (version.empty() || !has_valid_signature(request)) {
+    throw Error(ErrorCode::unauthorized, "the host token is missing or not signed with the cluster secret", details);
+  }
+  const std::string_view challenge = get_header(request, challenge_header);
+  if (challenge != current_challenge && challenge != make_challenge(loop_.now() - challenge_period)) {
+    throw Error(ErrorCode::unauthorized, "the host token has expired", details);
+  }
+  return {{token_header, secrets_.sign(callee_purpose, get_signed_text(request))}};
+}
+
+bool RpcHandshake::has_valid_signature(const HttpHeaders& request) const {
+  return secrets_.verify(caller_purpose, get_signed_text(request), get_header(request, token_header));
+}
+
+HostId RpcHandshake::get_caller(const HttpHeaders& request) {
+  return HostId(std::string(get_header(request, host_header)));
+}
+
+std::string RpcHandshake::make_challenge(TimePoint time) const {
+  return encode_hex(compute_hmac_sha256(challenge_key_, std::to_string(time.time_since_epoch() / challenge_period)));
+}
+
+}  // namespace playhead

@@ -1,0 +1,70 @@
+#pragma once
+
+// Socket code that the files of this directory share. Their I/O coroutines await Asio directly, which
+// EventLoop::shut_down() cannot unwind, so they hold only shared state and never a reference to a component.
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/http/message.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+#include "core/event_loop.hpp"
+#include "net/http.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+using Socket = asio::ip::tcp::socket;
+
+inline void close_socket(Socket& socket) {
+  boost::system::error_code ignored;
+  socket.close(ignored);
+}
+
+inline Task<> connect_socket(Socket& socket, HostPort address) {
+  boost::system::error_code parse_error;
+  const auto ip_address = asio::ip::make_address(address.host, parse_error);
+  if (parse_error) {
+    asio::ip::tcp::resolver resolver(socket.get_executor());
+    const auto endpoints =
+        co_await resolver.async_resolve(address.host, std::to_string(address.port), asio::use_awaitable);
+    co_await asio::async_connect(socket, endpoints, asio::use_awaitable);
+  } else {
+    // The resolver has one thread, on which a literal address would queue behind slow names.
+    co_await socket.async_connect({ip_address, address.port}, asio::use_awaitable);
+  }
+  socket.set_option(asio::ip::tcp::no_delay(true));
+}
+
+inline HttpHeaders copy_headers(const beast::http::fields& fields) {
+  HttpHeaders headers;
+  for (const auto& field : fields) {
+    headers[boost::to_lower_copy(std::string(field.name_string()))] = std::string(field.value());
+  }
+  return headers;
+}
+
+inline void set_headers(beast::http::fields& fields, const HttpHeaders& headers) {
+  for (const auto& [name, value] : headers) {
+    if (value.find_first_of("\r\n") != std::string::npos) {
+      throw Error(ErrorCode::bad_request, fmt::format("the value of header {} contains a line break", name));
+    }
+    fields.set(name, value);
+  }
+}
+
+inline beast::http::request<beast::http::string_body> make_beast_request(HttpRequest request) {
+  beast::http::request<beast::http::string_body> message;
+  message.method_string(request.method);
+  message.target(request.target);
+  set_headers(message, request.headers);
+  message.body() = std::move(request.body);
+  message.prepare_payload();
+  return message;
+}
+
+}  // namespace playhead

@@ -1,0 +1,196 @@
+#include "net/socket_rpc.hpp"
+
+#include "core/future.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+#include "net/rpc_channel.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t max_pending_call_count = 8192;
+constexpr Duration sweep_interval = 10s;
+constexpr Duration outgoing_idle_timeout = 30s;
+/// Longer, so that the caller closes first and no call races with the close. It removes callers that lost power.
+constexpr Duration incoming_idle_timeout = 5min;
+/// After a timeout with this much silence, later calls reconnect instead of waiting for TCP's retransmission backoff.
+constexpr Duration silence_limit = 1s;
+
+}  // namespace
+
+class SocketRpc::OutgoingConnection {
+ public:
+  OutgoingConnection(EventLoop& loop, const HostId& host, const RpcHandshake& handshake)
+      : loop_(loop),
+        host_(host),
+        channel_(
+            loop, host, handshake,
+            {[this](RpcFrame frame) { on_frame(std::move(frame)); }, [this](const Error& error) { fail(error); }}) {}
+
+  bool is_usable() const { return is_usable_; }
+  bool is_idle() const { return pending_calls_.empty() && loop_.now() > last_call_time_ + outgoing_idle_timeout; }
+
+  Task<RpcMessage> call(std::string method, RpcMessage request, RpcCallOptions options) {
+    const std::uint64_t call_id = next_call_id_++;
+    if (pending_calls_.size() >= max_pending_call_count ||
+        !channel_.send({RpcFrame::Type::request, call_id, std::move(method), std::move(request)})) {
+      throw Error(ErrorCode::host_unreachable, fmt::format("the queue of calls to host {} is full", host_));
+    }
+    last_call_time_ = loop_.now();
+    silent_since_ = std::min(silent_since_, last_call_time_);
+    const TimePoint deadline = last_call_time_ + options.timeout;
+    const Future<RpcMessage> reply = pending_calls_.emplace(call_id, loop_).first->second;
+    const Subscription on_exit([&] {
+      pending_calls_.erase(call_id);
+      if (!reply.is_ready()) {
+        channel_.send({RpcFrame::Type::cancel, call_id});
+        const bool is_silent = loop_.now() >= deadline && loop_.now() - silence_limit >= silent_since_;
+        is_usable_ = is_usable_ && !(is_silent && channel_.is_established());
+      }
+    });
+    co_return co_await reply.get(deadline, options.stop);
+  }
+
+ private:
+  void on_frame(RpcFrame frame) {
+    silent_since_ = no_deadline;
+    const auto call = pending_calls_.find(frame.call_id);
+    if (call == pending_calls_.end()) {
+      return;
+    }
+    if (frame.type == RpcFrame::Type::reply) {
+      call->second.set_value(std::move(frame.message));
+    } else {
+      call->second.set_error(Error::from_json(frame.message.body));
+    }
+  }
+
+  void fail(const Error& cause) {
+    is_usable_ = false;
+    if (!is_retryable(cause.get_code())) {
+      log_warning("host_handshake_refused", {{"host", host_}, {"reason", cause.what()}});
+    }
+    for (const auto& [call_id, reply] : pending_calls_) {
+      reply.set_error(Error(ErrorCode::host_unreachable, fmt::format("cannot reach host {}: {}", host_, cause.what())));
+    }
+  }
+
+  EventLoop& loop_;
+  HostId host_;
+  std::map<std::uint64_t, Future<RpcMessage>> pending_calls_;
+  std::uint64_t next_call_id_ = 0;
+  TimePoint last_call_time_ = loop_.now();
+  /// When the first call after the last received frame was made.
+  TimePoint silent_since_ = no_deadline;
+  bool is_usable_ = true;
+  RpcChannel channel_;
+};
+
+class SocketRpc::IncomingConnection : public std::enable_shared_from_this<IncomingConnection> {
+ public:
+  IncomingConnection(SocketRpc& rpc, const HttpRequest& request, FileDescriptor socket)
+      : rpc_(rpc), credentials_(request.headers) {
+    channel_.emplace(rpc.get_loop(), std::move(socket), request, rpc.handshake_.accept_request(request.headers),
+                     RpcChannel::Callbacks{[this](RpcFrame frame) { on_frame(std::move(frame)); },
+                                           [this](const Error&) { close(); }});
+  }
+
+  bool is_finished() const {
+    return !channel_ || (running_calls_.empty() && rpc_.get_loop().now() > last_frame_time_ + incoming_idle_timeout);
+  }
+
+  void close_unless_authenticated() {
+    if (!rpc_.handshake_.has_valid_signature(credentials_)) {
+      close();
+    }
+  }
+
+ private:
+  void close() {
+    channel_.reset();
+    for (const auto& [call_id, stop] : running_calls_) {
+      stop.request_stop();
+    }
+  }
+
+  void on_frame(RpcFrame frame) {
+    last_frame_time_ = rpc_.get_loop().now();
+    if (frame.type == RpcFrame::Type::request) {
+      RpcContext context{RpcHandshake::get_caller(credentials_), running_calls_[frame.call_id].get_token()};
+      rpc_.get_loop().spawn(serve_call(shared_from_this(), std::move(frame), std::move(context)));
+    } else if (const auto call = running_calls_.find(frame.call_id); call != running_calls_.end()) {
+      call->second.request_stop();
+    }
+  }
+
+  static Task<> serve_call(std::shared_ptr<IncomingConnection> self, RpcFrame request, RpcContext context) {
+    RpcFrame reply{RpcFrame::Type::reply, request.call_id};
+    try {
+      reply.message = co_await self->rpc_.dispatch(request.method, std::move(request.message), std::move(context));
+    } catch (const Error& error) {
+      reply.type = RpcFrame::Type::error;
+      reply.message.body = error.to_json();
+    }
+    self->running_calls_.erase(request.call_id);
+    if (self->channel_ && !self->channel_->send(std::move(reply))) {
+      self->close();
+    }
+  }
+
+  SocketRpc& rpc_;
+  HttpHeaders credentials_;
+  std::map<std::uint64_t, std::stop_source> running_calls_;
+  TimePoint last_frame_time_ = rpc_.get_loop().now();
+  std::optional<RpcChannel> channel_;
+};
+
+SocketRpc::SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets)
+    : RpcDispatcher(loop, local_host), handshake_(loop, local_host, secrets) {
+  schedule_sweep();
+}
+
+SocketRpc::~SocketRpc() = default;
+
+HttpResponse SocketRpc::refuse_plain_request(const HttpRequest& request) const {
+  try {
+    handshake_.accept_request(request.headers);
+    throw Error(ErrorCode::bad_request, fmt::format("{} requires a WebSocket upgrade", rpc_path));
+  } catch (const Error& error) {
+    return make_error_response(error);
+  }
+}
+
+void SocketRpc::accept_upgrade(const HttpRequest& request, FileDescriptor socket) {
+  if (request.target != rpc_path) {
+    throw Error(ErrorCode::bad_request, "this path does not accept a WebSocket upgrade");
+  }
+  incoming_.push_back(std::make_shared<IncomingConnection>(*this, request, std::move(socket)));
+}
+
+void SocketRpc::on_secrets_changed() {
+  outgoing_.clear();
+  for (const auto& connection : incoming_) {
+    connection->close_unless_authenticated();
+  }
+}
+
+Task<RpcMessage> SocketRpc::call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) {
+  auto& current = outgoing_[{host, options.is_bulk}];
+  if (!current || !current->is_usable()) {
+    current = std::make_shared<OutgoingConnection>(get_loop(), host, handshake_);
+  }
+  const std::shared_ptr connection = current;
+  co_return co_await connection->call(std::move(method), std::move(request), std::move(options));
+}
+
+void SocketRpc::schedule_sweep() {
+  sweep_timer_ = get_loop().schedule(get_loop().now() + sweep_interval, [this] {
+    std::erase_if(outgoing_, [](const auto& entry) { return !entry.second->is_usable() || entry.second->is_idle(); });
+    std::erase_if(incoming_, [](const auto& connection) { return connection->is_finished(); });
+    get_gauge("playhead_rpc_connections", "Open connections to and from other hosts.")
+        .Set(static_cast<double>(outgoing_.size() + incoming_.size()));
+    schedule_sweep();
+  });
+}
+
+}  // namespace playhead

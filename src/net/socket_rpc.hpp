@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+
+#include "core/file.hpp"
+#include "net/rpc_dispatcher.hpp"
+#include "net/rpc_handshake.hpp"
+
+namespace playhead {
+
+/// Carries calls over at most one control and one bulk connection to each host, opened on demand and closed when idle.
+class SocketRpc : public RpcDispatcher {
+ public:
+  SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets);
+  SocketRpc(const SocketRpc&) = delete;
+  SocketRpc& operator=(const SocketRpc&) = delete;
+  ~SocketRpc() override;
+
+  /// Answers a request for rpc_path that is no upgrade, with the refusal that carries a challenge.
+  HttpResponse refuse_plain_request(const HttpRequest& request) const;
+  /// See HttpHandlers::accept_upgrade.
+  void accept_upgrade(const HttpRequest& request, FileDescriptor socket);
+  /// Authenticates later calls with the current secrets, and disconnects callers whose secret has been removed.
+  void on_secrets_changed();
+
+ protected:
+  Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override;
+
+ private:
+  class OutgoingConnection;
+  class IncomingConnection;
+
+  void schedule_sweep();
+
+  RpcHandshake handshake_;
+  /// By host and `is_bulk`. A connection that has left this map lives until its pending calls have ended.
+  std::map<std::pair<HostId, bool>, std::shared_ptr<OutgoingConnection>> outgoing_;
+  std::list<std::shared_ptr<IncomingConnection>> incoming_;
+  Subscription sweep_timer_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,95 @@
+#include <fcntl.h>
+
+#include "core/future.hpp"
+#include "net/http_client.hpp"
+#include "net/http_server.hpp"
+#include "support/error_matchers.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace playhead {
+namespace {
+
+/// The parameter is the server's thread count.
+class HttpTest : public testing::TestWithParam<int> {
+ protected:
+  HttpTest() {
+    server.start({.handle_request = std::bind_front(&HttpTest::handle_request, this),
+                  .allows_upload = [](const HttpRequest& request) { return request.target == "/upload"; }});
+  }
+
+  ~HttpTest() override {
+    server.stop();
+    loop.shut_down();
+  }
+
+  Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected) {
+    if (request.target == "/hold") {
+      const Subscription on_exit([this] { hold_ended.set_value(); });
+      hold_began.set_value();
+      co_await loop.sleep_for(1h, disconnected);
+    }
+    co_return HttpResponse{.body = request.target == "/file" ? file_body : Bytes(request.body)};
+  }
+
+  Task<HttpResponse> post(const std::string& path, std::size_t body_size = 0, std::stop_token stop = {}) {
+    const std::string url = "http://" + server.get_address().to_string() + path;
+    return client.send({"POST", url, {}, std::string(body_size, 'x')}, 1min, std::move(stop));
+  }
+
+  int get_status(const std::string& path, std::size_t body_size) {
+    return run_until_complete(loop, post(path, body_size)).status;
+  }
+
+  EventLoop loop;
+  HttpServer server{
+      loop,
+      {"127.0.0.1", 0},
+      {.thread_count = GetParam(), .max_connections = 1, .max_body_bytes = 2000, .max_upload_bytes = 90000}};
+  HttpClient client{loop};
+  Future<> hold_began{loop};
+  Future<> hold_ended{loop};
+  Bytes file_body;
+};
+
+TEST_P(HttpTest, LimitsBodiesAndUploads) {
+  EXPECT_EQ(run_until_complete(loop, post("/", 2000)).body.size(), 2000);
+  EXPECT_EQ(get_status("/", 2001), 413);
+  EXPECT_EQ(get_status("/upload", 90000), 200);
+  EXPECT_EQ(get_status("/upload", 90001), 413);
+  EXPECT_EQ(get_status("/", 20'000'000), 413);
+}
+
+TEST_P(HttpTest, SendsAFileBackedBody) {
+  const TemporaryDirectory directory;
+  const std::string content = generate_random_bytes(9'000'000);
+  write_file(directory.get_path() / "body", content);
+  const FileDescriptor file = open_file(directory.get_path() / "body", O_RDONLY);
+  file_body = Bytes(nullptr, content, Bytes::FileLocation{file.get(), 0}).slice(10);
+  EXPECT_TRUE(run_until_complete(loop, post("/file")).body == file_body);
+}
+
+TEST_P(HttpTest, ReleasesAHeldRequestWhenItsClientDisconnects) {
+  const std::stop_source stop;
+  start_task(loop, post("/hold", 0, stop.get_token()));
+  run_until_complete(loop, hold_began.get());
+  EXPECT_FALSE(hold_ended.is_ready());
+  stop.request_stop();
+  EXPECT_NO_THROW(run_until_complete(loop, hold_ended.get(loop.now() + 1min)));
+}
+
+TEST_P(HttpTest, RefusesAConnectionWhileAllAreBusy) {
+  start_task(loop, post("/hold"));
+  run_until_complete(loop, hold_began.get());
+  EXPECT_EQ(get_status("/", 0), 503);
+  EXPECT_FALSE(hold_ended.is_ready());
+}
+
+TEST_P(HttpTest, ClientReportsAClosedPort) {
+  server.stop();
+  EXPECT_THAT([&] { get_status("/", 0); }, throws_error(ErrorCode::host_unreachable));
+}
+
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, HttpTest, testing::Values(0, 2));
+
+}  // namespace
+}  // namespace playhead
