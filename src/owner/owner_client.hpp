@@ -22,10 +22,10 @@ class OwnerClient {
   virtual void close_playhead(const FilmId& film, const ViewerKey& viewer) = 0;
 
   /// Waits until the plan has produced `key`, which SegmentService::fetch() did not find, and returns its bytes. It
-  /// never steers. Throws ErrorCode::timeout at `deadline`, ErrorCode::cancelled, or the reason why `viewer` will not
-  /// get the segment soon: `over_capacity` (with "available_renditions"), `swarm_unavailable`, `disk_full`,
+  /// never steers. Throws ErrorCode::timeout at `deadline`, ErrorCode::cancelled, or the reason why the segment will
+  /// not exist soon: `over_capacity` (with "available_renditions"), `swarm_unavailable`, `disk_full`,
   /// `profile_mismatch` or `source_damaged`.
-  virtual Task<Bytes> wait_for_segment(SegmentKey key, ViewerKey viewer, TimePoint deadline, std::stop_token stop) = 0;
+  virtual Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
 
   /// Returns the owner's view for the operator: playheads, runs, saved segments and swarm status.
   virtual Task<Json> describe_film(FilmId film) = 0;

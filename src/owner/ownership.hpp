@@ -7,8 +7,9 @@
 
 namespace playhead {
 
-/// Returns the first `count` hosts in the film's rendezvous order whose encoders make the film's profile.
-std::vector<HostId> rank_film_hosts(const Membership& membership, const FilmRecord& film, std::size_t count);
+/// Returns the first `count` hosts in the rendezvous order of `key` whose encoders make `profile`.
+std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
+                                       std::size_t count);
 
 /// Returns the host that indexes and plans the film and holds its swarm session, or nullopt if no reachable host has
 /// the film's profile.

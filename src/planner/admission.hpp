@@ -1,0 +1,39 @@
+#pragma once
+
+#include "planner/segment_demand.hpp"
+
+namespace playhead {
+
+/// What a run asks of a host.
+struct RunLoad {
+  /// The cores that keep up with its fastest playhead.
+  double core_count = 0;
+  bool has_playing_viewer = false;
+};
+
+/// `segment_cpu_s` is the CPU time of one segment.
+RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment_cpu_s);
+
+/// An encoder host's capacity and what its active runs take of it.
+struct HostLoad {
+  double core_count = 0;
+  std::int64_t slot_count = 0;
+  double committed_core_count = 0;
+  std::int64_t run_count = 0;
+  /// The runs that a viewer waits for or is about to catch up with, which use every core that they get.
+  std::int64_t urgent_run_count = 0;
+
+  bool has_free_slot() const { return run_count < slot_count; }
+  /// Returns whether the host can keep up with `run` besides its own. A part of the CPU is reserved for viewers who are
+  /// already playing, and a host with no run admits any.
+  bool can_admit(const RunLoad& run) const;
+  /// Returns whether `run` would start as fast here as on an idle host.
+  bool has_spare_cores(const RunLoad& run) const;
+  /// Returns whether a new run starts sooner here than on `other`.
+  bool is_less_loaded_than(const HostLoad& other) const;
+
+  void add_run(const RunLoad& run, bool is_urgent);
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLoad, core_count, slot_count, committed_core_count, run_count, urgent_run_count)
+
+}  // namespace playhead

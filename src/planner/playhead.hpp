@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/statement.hpp"
+
+namespace playhead {
+
+/// A heartbeat that is this close to the clocked position is no change.
+inline constexpr double heartbeat_tolerance_s = 1;
+
+/// A viewer's last changed statement, which fixes its position at every later time.
+struct Playhead {
+  Statement statement;
+  TimePoint stated_at;
+
+  double get_position_s(TimePoint time) const { return statement.get_position_after(time - stated_at); }
+
+  /// Applies `next` and returns whether the playhead has changed. An older statement or a duplicate has no effect, and
+  /// a heartbeat only raises the sequence number.
+  bool apply_statement(Playhead next);
+};
+
+}  // namespace playhead

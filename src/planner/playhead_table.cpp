@@ -1,0 +1,132 @@
+#include "planner/playhead_table.hpp"
+
+#include <cmath>
+#include <ranges>
+
+namespace playhead {
+namespace {
+
+/// Absorbs the rounding error of a position that is meant to be on a segment boundary.
+constexpr double boundary_tolerance_s = 1e-6;
+/// A player reports an empty buffer slightly before the buffer's end, so it may be waiting for the next segment.
+constexpr double awaited_duration_s = 0.5;
+/// The assumed time from a `waiting` statement to playback, from which the following segments get their deadlines.
+constexpr Duration expected_wait = 1s;
+/// Keeps deadlines within the range of a TimePoint.
+constexpr double minimum_rate = 1.0 / 16;
+
+}  // namespace
+
+SegmentIndex SegmentGrid::find_index(double position_s) const {
+  const double index = std::floor((position_s + boundary_tolerance_s) / segment_duration_s);
+  return SegmentIndex(std::lround(std::clamp(index, 0.0, static_cast<double>(end.value - 1))));
+}
+
+std::int64_t SegmentGrid::count_segments(Duration duration) const {
+  return std::lround(std::ceil(to_seconds(duration) / segment_duration_s));
+}
+
+std::vector<RenditionId> PlayheadTable::apply_statement(const ViewerKey& viewer, const Playhead& playhead,
+                                                        TimePoint now) {
+  std::vector<RenditionId> renditions{playhead.statement.rendition};
+  const auto [found, is_new] = entries_.try_emplace(viewer, playhead);
+  Entry& entry = found->second;
+  if (!is_new) {
+    if (!entry.playhead.apply_statement(playhead)) {
+      return {};
+    }
+    renditions.push_back(entry.key.rendition);
+    remove_from_group(entry);
+  }
+  add_to_group(entry, now);
+  return renditions;
+}
+
+std::vector<RenditionId> PlayheadTable::erase_playhead(const ViewerKey& viewer) {
+  const auto node = entries_.extract(viewer);
+  if (node.empty()) {
+    return {};
+  }
+  remove_from_group(node.mapped());
+  return {node.mapped().key.rendition};
+}
+
+void PlayheadTable::drop_passed_segments(TimePoint now) {
+  groups_.clear();
+  for (auto& [viewer, entry] : entries_) {
+    add_to_group(entry, now);
+  }
+}
+
+auto PlayheadTable::find_groups(const RenditionId& rendition) const {
+  return std::ranges::subrange(groups_.lower_bound({.rendition = rendition}),
+                               groups_.lower_bound({.rendition = rendition, .awaited = {.begin = grid_.end}}));
+}
+
+std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
+  std::vector<SegmentDemand> demands;
+  for (const auto& [key, members] : find_groups(rendition)) {
+    const GroupMember& earliest = *members.begin();
+    const bool is_playing = key.state == PlaybackState::playing;
+    const SegmentIndex first = key.awaited.begin;
+    if (const SegmentIndex awaited = saved.find_first_missing(first); key.awaited.contains(awaited)) {
+      demands.push_back({{awaited, awaited + 1}, Urgency::waiting, earliest.stated_at, key.interval, is_playing});
+    }
+    const SegmentIndex end = is_playing ? grid_.end : std::min(grid_.end, first + 1 + grid_.count_segments(run_ahead_));
+    const Urgency urgency = key.state == PlaybackState::paused ? Urgency::speculative : Urgency::playback;
+    demands.push_back({{first, end}, urgency, earliest.first_deadline, key.interval, is_playing});
+  }
+  return demands;
+}
+
+SegmentSet PlayheadTable::list_positions(const RenditionId& rendition, TimePoint now) const {
+  SegmentSet positions;
+  for (const auto& [key, members] : find_groups(rendition)) {
+    const auto find_position = [&](const GroupMember& member) {
+      const std::int64_t advance =
+          key.state == PlaybackState::playing ? (now - member.first_deadline) / key.interval : 0;
+      return std::clamp(key.awaited.begin + advance, key.awaited.begin, grid_.end - 1);
+    };
+    positions.insert({find_position(*members.rbegin()), find_position(*members.begin()) + 1});
+  }
+  return positions;
+}
+
+std::vector<std::pair<ViewerKey, Playhead>> PlayheadTable::list_playheads(std::size_t limit) const {
+  std::vector<std::pair<ViewerKey, Playhead>> playheads;
+  for (const auto& [viewer, entry] : entries_ | std::views::take(limit)) {
+    playheads.emplace_back(viewer, entry.playhead);
+  }
+  return playheads;
+}
+
+void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
+  const auto& [statement, stated_at] = entry.playhead;
+  const double rate = std::max(statement.rate, minimum_rate);
+  const double position_s = std::max(statement.position_s, entry.playhead.get_position_s(now) - heartbeat_tolerance_s);
+  const bool is_switching = statement.needed_from_s >= position_s;
+  const double needed_s = is_switching ? *statement.needed_from_s : position_s;
+  const SegmentIndex first = grid_.find_index(needed_s);
+  const double first_start_s = static_cast<double>(first.value) * grid_.segment_duration_s;
+
+  entry.key = {statement.rendition,
+               {first, is_switching ? first + 1 : first},
+               statement.state,
+               from_seconds(grid_.segment_duration_s / rate)};
+  entry.member = {stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
+  if (statement.state == PlaybackState::waiting) {
+    entry.key.awaited.end = grid_.find_index(needed_s + awaited_duration_s) + 1;
+    entry.member.first_deadline = stated_at + expected_wait;
+  }
+  groups_[entry.key].insert(entry.member);
+}
+
+void PlayheadTable::remove_from_group(const Entry& entry) {
+  const auto group = groups_.find(entry.key);
+  group->second.extract(entry.member);
+  if (group->second.empty()) {
+    groups_.erase(group);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "planner/playhead.hpp"
+#include "planner/segment_demand.hpp"
+
+namespace playhead {
+
+/// A film's division into segments.
+struct SegmentGrid {
+  double segment_duration_s = 2;
+  /// The index after the last segment.
+  SegmentIndex end;
+
+  /// Returns the segment that contains `position_s`, or the last one for a position beyond it.
+  SegmentIndex find_index(double position_s) const;
+  /// Returns the number of segments that cover `duration`.
+  std::int64_t count_segments(Duration duration) const;
+};
+
+/// The playheads of one film. Playheads that need the same segments share a group, so a statement takes logarithmic
+/// time, and listing the demands of any number of viewers at one position takes constant time.
+class PlayheadTable {
+ public:
+  /// A playhead that is not moving demands `run_ahead` of the film.
+  PlayheadTable(SegmentGrid grid, Duration run_ahead) : grid_(grid), run_ahead_(run_ahead) {}
+
+  /// Both return the renditions whose demands have changed: none for a heartbeat, a duplicate or an older statement.
+  std::vector<RenditionId> apply_statement(const ViewerKey& viewer, const Playhead& playhead, TimePoint now);
+  std::vector<RenditionId> erase_playhead(const ViewerKey& viewer);
+
+  /// Drops the demands for segments that the playheads have passed, so that their loss does not cause encoding.
+  void drop_passed_segments(TimePoint now);
+
+  /// `saved` determines which segment each waiting viewer waits for.
+  std::vector<SegmentDemand> list_demands(const RenditionId& rendition, const SegmentSet& saved) const;
+  /// Returns the segments at which the playheads of `rendition` are.
+  SegmentSet list_positions(const RenditionId& rendition, TimePoint now) const;
+  /// Returns at most `limit` playheads.
+  std::vector<std::pair<ViewerKey, Playhead>> list_playheads(std::size_t limit) const;
+
+  std::size_t size() const { return entries_.size(); }
+  bool empty() const { return entries_.empty(); }
+
+ private:
+  struct GroupKey {
+    RenditionId rendition;
+    /// Begins at the first segment that is needed. The viewer waits for the first of these that is not saved.
+    SegmentRange awaited;
+    PlaybackState state = PlaybackState::waiting;
+    Duration interval{};
+
+    auto operator<=>(const GroupKey&) const = default;
+  };
+
+  struct GroupMember {
+    /// When playback reaches the start of the first needed segment.
+    TimePoint first_deadline;
+    TimePoint stated_at;
+
+    auto operator<=>(const GroupMember&) const = default;
+  };
+
+  struct Entry {
+    Playhead playhead;
+    GroupKey key;
+    GroupMember member;
+  };
+
+  auto find_groups(const RenditionId& rendition) const;
+  void add_to_group(Entry& entry, TimePoint now);
+  void remove_from_group(const Entry& entry);
+
+  SegmentGrid grid_;
+  Duration run_ahead_;
+  std::map<ViewerKey, Entry> entries_;
+  std::map<GroupKey, std::multiset<GroupMember>> groups_;
+};
+
+}  // namespace playhead

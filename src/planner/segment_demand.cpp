@@ -1,0 +1,43 @@
+#include "planner/segment_demand.hpp"
+
+namespace playhead {
+namespace {
+
+/// Deadlines are linear in the index, so it is enough to compare them at both ends of the range.
+bool is_dominated(const SegmentDemand& demand, const SegmentDemand& other) {
+  const auto is_no_later_at = [&](SegmentIndex index) {
+    return other.range.contains(index) && other.get_deadline(index) <= demand.get_deadline(index);
+  };
+  return other.urgency == demand.urgency && (other.is_playing || !demand.is_playing) &&
+         is_no_later_at(demand.range.begin) && is_no_later_at(demand.range.end - 1);
+}
+
+}  // namespace
+
+std::optional<Priority> find_priority(std::span<const SegmentDemand> demands, SegmentIndex index, TimePoint horizon) {
+  std::optional<Priority> highest;
+  for (const SegmentDemand& demand : demands) {
+    const Priority priority{demand.urgency, demand.get_deadline(index)};
+    const bool is_due = demand.urgency != Urgency::playback || priority.deadline <= horizon;
+    if (demand.range.contains(index) && is_due && (!highest || priority < *highest)) {
+      highest = priority;
+    }
+  }
+  return highest;
+}
+
+std::vector<SegmentDemand> reduce_demands(std::span<const SegmentDemand> demands, SegmentRange bounds) {
+  std::vector<SegmentDemand> reduced;
+  for (SegmentDemand demand : demands) {
+    const SegmentRange range = demand.range.intersect(bounds);
+    demand.first_deadline = demand.get_deadline(range.begin);
+    demand.range = range;
+    if (!range.empty() && std::ranges::none_of(reduced, [&](const auto& kept) { return is_dominated(demand, kept); })) {
+      std::erase_if(reduced, [&](const auto& kept) { return is_dominated(kept, demand); });
+      reduced.push_back(demand);
+    }
+  }
+  return reduced;
+}
+
+}  // namespace playhead

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/byte_demand.hpp"
+
+namespace playhead {
+
+/// Consecutive segments of one rendition, and when a playhead reaches each. It does not depend on the clock.
+struct SegmentDemand {
+  SegmentRange range;
+  Urgency urgency = Urgency::playback;
+  /// The deadline of `range.begin`, with the meaning that ByteDemand::deadline has for `urgency`.
+  TimePoint first_deadline;
+  /// The time between the deadlines of consecutive segments.
+  Duration interval{};
+  /// Whether the viewer is playing, and so has precedence under overload.
+  bool is_playing = false;
+
+  TimePoint get_deadline(SegmentIndex index) const { return first_deadline + interval * (index - range.begin); }
+
+  bool operator==(const SegmentDemand&) const = default;
+};
+
+/// The lesser value is served first.
+struct Priority {
+  Urgency urgency = Urgency::playback;
+  TimePoint deadline;
+
+  auto operator<=>(const Priority&) const = default;
+};
+
+/// Returns the highest priority that `demands` give to `index`, ignoring playback deadlines after `horizon`.
+std::optional<Priority> find_priority(std::span<const SegmentDemand> demands, SegmentIndex index, TimePoint horizon);
+
+/// Returns the parts of `demands` within `bounds`, without those that another one outranks for all of their segments.
+/// find_priority() gives the same results for them, and their count does not grow with the number of viewers.
+std::vector<SegmentDemand> reduce_demands(std::span<const SegmentDemand> demands, SegmentRange bounds);
+
+}  // namespace playhead

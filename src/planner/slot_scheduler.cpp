@@ -1,0 +1,203 @@
+#include "planner/slot_scheduler.hpp"
+
+namespace playhead {
+namespace {
+
+/// A run without a slot asks for a turn when its playhead is this close.
+constexpr Duration low_lead = 14s;
+/// A turn lasts until the run is this far ahead of the run that takes over, and at least `minimum_turn`.
+constexpr Duration turn_lead_difference = 16s;
+constexpr Duration minimum_turn = 10s;
+/// With less slack than this, a run cannot lend its slot for a waiting viewer's first segment.
+constexpr Duration endangered_slack = 2s;
+/// With less slack than this, a job cannot lend its cores either.
+constexpr Duration critical_slack = 400ms;
+/// A viewer that has not stated `waiting` this long after a deadline is not stalled by that segment.
+constexpr Duration overdue_limit = 1500ms;
+/// Covers the variation of CPU time between segments.
+constexpr double cost_margin = 1.3;
+constexpr double threads_per_job = 4;
+
+/// The order in which runs get slots.
+enum class Tier { endangered, waiting, low_lead, ample_lead, speculative };
+
+/// What taking a slot costs, cheapest first.
+enum class Claim {
+  own_slot,
+  free_at_successor,
+  free_with_same_film,
+  free,
+  from_speculative_work,
+  from_same_track,
+  between_segments,
+  from_running_job,
+  from_stalled_job,
+};
+
+/// Returns how long `work` can be delayed if it then gets an equal share of the cores.
+Duration compute_slack(const HostSnapshot& host, const SegmentWork& work) {
+  const double core_share = std::min(host.core_count / static_cast<double>(host.slots.size()), threads_per_job / 2);
+  return work.priority.deadline - host.now - from_seconds(work.cpu_s * cost_margin / core_share);
+}
+
+Tier classify_work(const HostSnapshot& host, const SegmentWork& work) {
+  if (work.priority.urgency != Urgency::playback) {
+    return work.priority.urgency == Urgency::waiting ? Tier::waiting : Tier::speculative;
+  }
+  const Duration lead = work.priority.deadline - host.now;
+  if (lead > -overdue_limit && compute_slack(host, work) < endangered_slack) {
+    return Tier::endangered;
+  }
+  return lead < low_lead ? Tier::low_lead : Tier::ample_lead;
+}
+
+bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
+  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) { return slot.job && slot.run == run.id; });
+}
+
+/// The work that loses a slot when another run takes it.
+struct Occupant {
+  Tier tier = Tier::ample_lead;
+  TimePoint deadline = no_deadline;
+};
+
+std::optional<Occupant> find_occupant(const HostSnapshot& host, const SlotSnapshot& slot) {
+  const auto holder = std::ranges::find(host.runs, slot.run, &RunSnapshot::id);
+  if (!slot.job && holder == host.runs.end()) {
+    return std::nullopt;
+  }
+  const std::optional<SegmentWork> work = slot.job ? slot.job->work : holder->next;
+  return work ? Occupant{classify_work(host, *work), work->priority.deadline} : Occupant{};
+}
+
+Claim claim_free_slot(const SlotSnapshot& slot, const SegmentKey& key) {
+  if (!slot.last_key || slot.last_key->track.film != key.track.film) {
+    return Claim::free;
+  }
+  return *slot.last_key == SegmentKey{key.track, key.index - 1} ? Claim::free_at_successor : Claim::free_with_same_film;
+}
+
+std::optional<Claim> claim_for_waiting_viewer(const SlotSnapshot& slot, const Occupant& occupant,
+                                              const SegmentKey& key) {
+  if (occupant.tier <= Tier::waiting) {
+    return std::nullopt;
+  }
+  // Viewers who watch together seek together, so a run of the same track is the likeliest to be cancelled next.
+  if (occupant.tier == Tier::ample_lead && slot.last_key && slot.last_key->track == key.track) {
+    return Claim::from_same_track;
+  }
+  return slot.job ? Claim::from_running_job : Claim::between_segments;
+}
+
+bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
+                   const SegmentWork& work) {
+  const Tier tier = classify_work(host, work);
+  const bool has_turn_ended = slot.alternated_at <= host.now - minimum_turn &&
+                              occupant.deadline >= work.priority.deadline + turn_lead_difference;
+  return !slot.job &&
+         (tier == Tier::endangered ? occupant.tier != Tier::endangered : tier == Tier::low_lead && has_turn_ended);
+}
+
+std::optional<Claim> claim_slot(const HostSnapshot& host, const SlotSnapshot& slot, const RunSnapshot& run) {
+  const SegmentWork& work = *run.next;
+  const Tier tier = classify_work(host, work);
+  const std::optional<Occupant> occupant = find_occupant(host, slot);
+  if (slot.run == run.id) {
+    return Claim::own_slot;
+  }
+  if (!occupant) {
+    return claim_free_slot(slot, work.key);
+  }
+  if (occupant->tier == Tier::speculative && tier != Tier::speculative && (!slot.job || tier <= Tier::waiting)) {
+    return Claim::from_speculative_work;
+  }
+  if (const auto claim = tier == Tier::waiting ? claim_for_waiting_viewer(slot, *occupant, work.key) : std::nullopt) {
+    return claim;
+  }
+  if (slot.job && slot.job->is_stalled && tier <= Tier::waiting && run.may_displace_stalled_job) {
+    return Claim::from_stalled_job;
+  }
+  return may_take_turn(host, slot, *occupant, work) ? std::optional(Claim::between_segments) : std::nullopt;
+}
+
+/// Returns the runs that are ready for a slot, the most urgent first.
+std::vector<const RunSnapshot*> list_ready_runs(const HostSnapshot& host) {
+  std::vector<const RunSnapshot*> runs;
+  for (const RunSnapshot& run : host.runs) {
+    if (run.next && !has_job(host, run)) {
+      runs.push_back(&run);
+    }
+  }
+  std::ranges::sort(runs, {}, [&](const RunSnapshot* run) {
+    return std::tuple(classify_work(host, *run->next), run->next->priority.deadline, run->id);
+  });
+  return runs;
+}
+
+/// The order in which jobs get cores.
+enum class CpuClass { immediate, soon, run_ahead, speculative };
+
+CpuClass classify_job(const HostSnapshot& host, const SegmentWork& work) {
+  switch (classify_work(host, work)) {
+    case Tier::waiting:
+      return CpuClass::immediate;
+    case Tier::endangered:
+      return compute_slack(host, work) < critical_slack ? CpuClass::immediate : CpuClass::soon;
+    case Tier::low_lead:
+      return CpuClass::soon;
+    case Tier::ample_lead:
+      return CpuClass::run_ahead;
+    case Tier::speculative:
+      return CpuClass::speculative;
+  }
+}
+
+}  // namespace
+
+std::vector<SlotAssignment> assign_slots(const HostSnapshot& host) {
+  std::vector<SlotAssignment> assignments;
+  for (const RunSnapshot* run : list_ready_runs(host)) {
+    // Among equal claims, the occupant with the latest deadline gives way.
+    std::vector<std::tuple<Claim, Duration, std::size_t>> options;
+    for (std::size_t index = 0; index < host.slots.size(); ++index) {
+      const auto claim = claim_slot(host, host.slots[index], *run);
+      if (claim && std::ranges::count(assignments, index, &SlotAssignment::slot) == 0) {
+        const TimePoint deadline = find_occupant(host, host.slots[index]).value_or(Occupant{}).deadline;
+        options.emplace_back(*claim, -deadline.time_since_epoch(), index);
+      }
+    }
+    if (!options.empty()) {
+      const auto [claim, order, index] = std::ranges::min(options);
+      const bool is_alternation = claim == Claim::between_segments && run->next->priority.urgency != Urgency::waiting;
+      assignments.push_back({index, run->id, is_alternation});
+    }
+  }
+  return assignments;
+}
+
+std::vector<bool> select_paused_slots(const HostSnapshot& host) {
+  // A run that needs a turn gets it only at a segment boundary, so the jobs in progress then share its urgency.
+  const std::vector<const RunSnapshot*> ready_runs = list_ready_runs(host);
+  const bool is_turn_needed = !ready_runs.empty() && classify_work(host, *ready_runs.front()->next) <= Tier::low_lead;
+  const auto get_class = [&](const JobSnapshot& job) {
+    return std::min(classify_job(host, job.work), is_turn_needed ? CpuClass::soon : CpuClass::speculative);
+  };
+  std::vector<bool> is_paused;
+  for (const SlotSnapshot& slot : host.slots) {
+    const auto takes_precedence = [&](const SlotSnapshot& other) {
+      if (!slot.job || !other.job || other.job->is_stalled || get_class(*other.job) >= get_class(*slot.job)) {
+        return false;
+      }
+      // Source bytes arrive in bursts, and run-ahead is not worth resuming between those of an immediate job.
+      return !other.job->is_waiting_for_source ||
+             (get_class(*other.job) == CpuClass::immediate && get_class(*slot.job) >= CpuClass::run_ahead);
+    };
+    const auto preceding_count = static_cast<double>(std::ranges::count_if(host.slots, takes_precedence));
+    is_paused.push_back(preceding_count > 0 && (preceding_count + 1) * threads_per_job > host.core_count);
+  }
+  return is_paused;
+}
+
+bool is_urgent(const HostSnapshot& host, const SegmentWork& work) { return classify_work(host, work) <= Tier::waiting; }
+
+}  // namespace playhead

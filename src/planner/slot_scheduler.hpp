@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/segment_key.hpp"
+#include "planner/run_plan.hpp"
+
+namespace playhead {
+
+/// A segment that is to be encoded, or the rest of one in progress.
+struct SegmentWork {
+  SegmentKey key;
+  Priority priority;
+  double cpu_s = 0;
+};
+
+struct RunSnapshot {
+  RunId id;
+  /// The run's next segment; absent while the run is far enough ahead.
+  std::optional<SegmentWork> next;
+  /// False after the run has itself been displaced from a stalled job, so that two such runs do not take turns.
+  bool may_displace_stalled_job = true;
+};
+
+struct JobSnapshot {
+  SegmentWork work;
+  bool is_waiting_for_source = false;
+  /// The job still waits for source bytes several seconds after its start.
+  bool is_stalled = false;
+};
+
+struct SlotSnapshot {
+  /// The run that the slot was last assigned to.
+  RunId run;
+  /// The segment that the slot began last.
+  std::optional<SegmentKey> last_key;
+  /// When a run last took the slot from another one in order to take its turn.
+  TimePoint alternated_at = TimePoint::min();
+  std::optional<JobSnapshot> job;
+};
+
+/// An encoder host at one instant.
+struct HostSnapshot {
+  TimePoint now;
+  double core_count = 0;
+  /// The runs that have work now or within seconds. No other run holds a slot.
+  std::vector<RunSnapshot> runs;
+  std::vector<SlotSnapshot> slots;
+};
+
+struct SlotAssignment {
+  std::size_t slot = 0;
+  RunId run;
+  bool is_alternation = false;
+
+  bool operator==(const SlotAssignment&) const = default;
+};
+
+/// Returns the runs that begin their next segment, each on a slot of its own. A job on such a slot is to be cancelled.
+///
+/// A run keeps its slot while there are no more runs than slots. Otherwise runs take turns at segment boundaries, at
+/// most once in 10 s on a slot unless a viewer is about to stall. A waiting viewer takes a slot at once from a run that
+/// has slack, and never from one that has none.
+std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
+
+/// Returns for each slot whether its job is paused to leave the cores to more urgent jobs. A job that would miss its
+/// deadline is never paused.
+std::vector<bool> select_paused_slots(const HostSnapshot& host);
+
+/// Returns whether a viewer waits for `work` or will catch up with it within seconds.
+bool is_urgent(const HostSnapshot& host, const SegmentWork& work);
+
+}  // namespace playhead
