@@ -1,0 +1,42 @@
+# PRESET is a preset of CMakePresets.json: release, asan or tsan.
+PRESET ?= release
+BUILD_DIRECTORY := build$(if $(filter release,$(PRESET)),,-$(PRESET))
+CORE_COUNT := $(shell nproc)
+# A system test runs several hosts, so each gets about three cores.
+SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
+PYTHON := /usr/bin/python3
+
+.PHONY: build demo test unit-test system-test lint format clean
+
+build:
+	scripts/install-packages build
+	cmake --preset $(PRESET)
+	cmake --build $(BUILD_DIRECTORY) --target programs
+
+demo: build
+	scripts/install-packages demo
+	$(PYTHON) scripts/demo.py --bin-dir $(BUILD_DIRECTORY)/bin $${FILM:+"$$FILM"}
+
+test: unit-test system-test
+
+unit-test: build
+	scripts/install-packages demo test
+	cmake --build $(BUILD_DIRECTORY)
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+
+system-test: build
+	scripts/install-packages demo test
+	PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" $(PYTHON) -m pytest tests/system --numprocesses $(SYSTEM_TEST_JOBS)
+
+lint:
+	scripts/install-packages build test lint
+	cmake --preset release
+	scripts/lint
+
+format:
+	scripts/install-packages lint
+	git ls-files -z '*.cpp' '*.hpp' | xargs -0 clang-format-22 -i
+	$(PYTHON) -m black --quiet .
+
+clean:
+	rm -rf build build-* dist
