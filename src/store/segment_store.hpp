@@ -1,0 +1,82 @@
+#pragma once
+
+#include <set>
+
+#include "core/semaphore.hpp"
+#include "store/disk_quota.hpp"
+#include "store/segment_files.hpp"
+#include "store/segment_table.hpp"
+
+namespace playhead {
+
+/// Returns the log fields "film", "rendition" and "index" of `key`, and `fields`.
+Json describe_segment(const SegmentKey& key, Json fields = Json::object());
+
+/// The segments on this host's disk. A segment is listed only once it is durable, and returned only after its checksum
+/// has been verified on the very bytes that are returned. Each removal is logged.
+///
+/// The table loads film by film in the background, and out of turn for a film that a call names.
+class SegmentStore : public QuotaConsumer {
+ public:
+  enum class Origin { encoded, copy };
+
+  SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota);
+
+  /// Returns once the segment is durable. Throws ErrorCode::disk_full.
+  Task<> save_segment(SegmentKey key, ChecksummedBytes segment, Origin origin);
+  /// Returns nullopt if the segment is missing or damaged, and removes a damaged one.
+  Task<std::optional<ChecksummedBytes>> read_segment(SegmentKey key);
+  Task<SegmentSet> list_segments(TrackKey track, SegmentRange range);
+  /// Removes a copy that other hosts have taken over. `is_surplus` is evaluated at the moment of the removal.
+  Task<> remove_surplus_copy(SegmentKey key, std::function<bool()> is_surplus);
+  Task<> remove_film(FilmId film);
+
+  Subscription protect_range(const TrackKey& track, SegmentRange range) { return table_.protect_range(track, range); }
+  void mark_used(const SegmentKey& key) { table_.mark_used(key); }
+  /// Calls `on_damage` after a segment has been removed because its checksum failed.
+  Subscription subscribe(std::function<void(const SegmentKey&)> on_damage) {
+    return damage_callbacks_.subscribe(std::move(on_damage));
+  }
+
+  /// The table is incomplete until wait_until_loaded() returns.
+  const SegmentTable& get_table() const { return table_; }
+  Task<> wait_until_loaded() { co_await loaded_.get(); }
+
+  std::int64_t get_used_bytes() const override { return table_.get_used_bytes(); }
+  Task<std::int64_t> evict(std::int64_t size) override;
+
+ private:
+  bool is_loaded(const FilmId& film) const { return loaded_.is_ready() || loaded_films_.contains(film); }
+  Task<> load_table();
+  Task<> load_film(FilmId film);
+
+  /// A film's lock excludes the locks of all its keys. Reads of intact segments take neither.
+  Task<Subscription> lock_film(FilmId film);
+  Task<Subscription> lock_key(SegmentKey key);
+
+  // The caller holds the key's lock.
+  Task<std::optional<ChecksummedBytes>> verify_segment(SegmentKey key);
+  Task<> remove_segment(SegmentKey key, std::string reason);
+
+  void update_gauges() const;
+
+  EventLoop& loop_;
+  SegmentFiles files_;
+  DiskQuota& quota_;
+  SegmentTable table_;
+  Future<> loaded_;
+  std::set<FilmId> loaded_films_;
+  /// The tracks whose directories this process has made durable.
+  std::set<TrackKey> durable_tracks_;
+  std::set<FilmId> locked_films_;
+  std::set<SegmentKey> locked_keys_;
+  Condition unlocked_;
+  /// Writes occupy few of the loop's blocking threads, so reads never queue behind fsyncs, nor new segments behind
+  /// copies.
+  Semaphore encoded_writers_;
+  Semaphore copy_writers_;
+  CallbackList<const SegmentKey&> damage_callbacks_;
+  Subscription quota_registration_;
+};
+
+}  // namespace playhead
