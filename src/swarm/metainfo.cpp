@@ -1,0 +1,122 @@
+#include "swarm/metainfo.hpp"
+
+#include <array>
+#include <regex>
+
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <libtorrent/load_torrent.hpp>
+#include <libtorrent/magnet_uri.hpp>
+
+#include "core/error.hpp"
+#include "core/hash.hpp"
+
+namespace playhead {
+namespace {
+
+/// Pieces are assembled and read in memory.
+constexpr std::int64_t maximum_piece_size = 32 << 20;
+
+[[noreturn]] void throw_invalid_torrent(const std::string& message) {
+  throw Error(ErrorCode::invalid_torrent, message);
+}
+
+bool has_video_extension(lt::string_view name) {
+  static constexpr std::array extensions{".mkv", ".webm", ".mp4", ".m4v", ".mov", ".avi", ".ts", ".m2ts", ".mpg"};
+  return std::ranges::any_of(extensions, [name](const char* extension) { return boost::iends_with(name, extension); });
+}
+
+bool is_loopback_url(const std::string& url) {
+  const std::size_t scheme_end = url.find("://");
+  const std::size_t start = scheme_end + 3;
+  return scheme_end != std::string::npos && is_loopback_address(url.substr(start, url.find('/', start) - start));
+}
+
+}  // namespace
+
+lt::add_torrent_params parse_torrent(const TorrentDescription& torrent) {
+  const bool is_magnet = torrent.metainfo.empty();
+  if (is_magnet && torrent.magnet.empty()) {
+    throw_invalid_torrent("the .torrent file or magnet link is empty");
+  }
+  try {
+    return is_magnet ? lt::parse_magnet_uri(boost::trim_copy(torrent.magnet))
+                     : lt::load_torrent_buffer(torrent.metainfo.view());
+  } catch (const lt::system_error& error) {
+    throw_invalid_torrent(fmt::format("invalid {}: {}", is_magnet ? "magnet link" : ".torrent file", error.what()));
+  }
+}
+
+lt::file_index_t select_file(const lt::torrent_info& info, std::optional<int> file_index) {
+  const lt::file_storage& files = info.files();
+  const auto get_content_size = [&](lt::file_index_t file) {
+    return files.pad_file_at(file) ? 0 : files.file_size(file);
+  };
+  if (file_index) {
+    if (*file_index < 0 || *file_index >= files.num_files() || get_content_size(*file_index) == 0) {
+      throw_invalid_torrent(fmt::format("file_index {} names no file with content among the torrent's {} files",
+                                        *file_index, files.num_files()));
+    }
+    return *file_index;
+  }
+  const auto get_rank = [&](lt::file_index_t file) {
+    const std::int64_t size = get_content_size(file);
+    return std::pair(size > 0 && has_video_extension(files.file_name(file)), size);
+  };
+  lt::file_index_t best_file(0);
+  for (const lt::file_index_t file : files.file_range()) {
+    best_file = std::ranges::max(best_file, file, {}, get_rank);
+  }
+  return best_file;
+}
+
+TorrentLayout make_layout(const lt::torrent_info& info, lt::file_index_t file) {
+  if (info.piece_length() > maximum_piece_size) {
+    throw_invalid_torrent(
+        fmt::format("the piece length of {} bytes exceeds the limit of {}", info.piece_length(), maximum_piece_size));
+  }
+  const std::int64_t offset = info.files().file_offset(file);
+  TorrentLayout layout{info.piece_length(), {offset, offset + info.files().file_size(file)}, info.total_size()};
+  layout.data_end = info.v2() ? layout.file.end : layout.get_range(layout.find_pieces(layout.file)).end;
+  return layout;
+}
+
+void confine_to_loopback(lt::add_torrent_params& params) {
+  for (std::vector<std::string>* urls : {&params.trackers, &params.url_seeds, &params.http_seeds}) {
+    std::erase_if(*urls, std::not_fn(is_loopback_url));
+  }
+  params.tracker_tiers.clear();
+  params.dht_nodes.clear();
+  if (params.ti && !params.ti->nodes().empty()) {
+    // libtorrent resolves these nodes even with the DHT off, and has no function that removes them.
+    const auto info = params.ti->info_section();
+    const std::string metainfo = "d4:info" + std::string(info.begin(), info.end()) + "e";
+    params.ti = std::make_shared<lt::torrent_info>(metainfo, lt::from_span);
+  }
+}
+
+bool is_loopback_address(const std::string& address) {
+  static const std::regex pattern(R"((localhost|127(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3})(:\d{1,5})?)");
+  return std::regex_match(address, pattern);
+}
+
+TorrentIdentity identify_torrent(const TorrentDescription& torrent) {
+  if (torrent.file_index.value_or(0) < 0) {
+    throw_invalid_torrent(fmt::format("file_index {} is negative", *torrent.file_index));
+  }
+  const lt::add_torrent_params params = parse_torrent(torrent);
+  const lt::info_hash_t& hashes = params.info_hashes;
+  std::string film = encode_hex(hashes.has_v1() ? hashes.v1.to_string() : hashes.v2.to_string());
+  std::string title = params.name.empty() ? film : params.name;
+  if (params.ti) {
+    const lt::file_index_t file = select_file(*params.ti, torrent.file_index);
+    make_layout(*params.ti, file);
+    title = torrent.file_index ? std::string(params.ti->files().file_name(file)) : params.ti->name();
+  }
+  if (torrent.file_index) {
+    film += fmt::format("-{}", *torrent.file_index);
+  }
+  return {FilmId(film), Json::parse(dump_json(title)).get<std::string>()};
+}
+
+}  // namespace playhead

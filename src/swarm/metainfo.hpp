@@ -1,0 +1,24 @@
+#pragma once
+
+#include <libtorrent/add_torrent_params.hpp>
+#include <libtorrent/torrent_info.hpp>
+
+#include "swarm/torrent_description.hpp"
+#include "swarm/torrent_layout.hpp"
+
+namespace playhead {
+
+// Failures are ErrorCode::invalid_torrent.
+
+lt::add_torrent_params parse_torrent(const TorrentDescription& torrent);
+
+/// Returns the file with `file_index`, or else the largest file with a video extension, or else the largest file.
+lt::file_index_t select_file(const lt::torrent_info& info, std::optional<int> file_index);
+TorrentLayout make_layout(const lt::torrent_info& info, lt::file_index_t file);
+
+/// Removes the trackers, web seeds and DHT nodes outside loopback, so that not even their names are resolved.
+void confine_to_loopback(lt::add_torrent_params& params);
+/// `address` is "host" or "host:port".
+bool is_loopback_address(const std::string& address);
+
+}  // namespace playhead

@@ -1,0 +1,267 @@
+#include "swarm/piece_store.hpp"
+
+#include <charconv>
+
+#include "core/log.hpp"
+#include "store/checksummed_file.hpp"
+#include "store/file_names.hpp"
+
+namespace playhead {
+namespace fs = std::filesystem;
+namespace {
+
+constexpr std::size_t cache_size = 24 << 20;
+constexpr std::int64_t backlog_size = 16 << 20;
+constexpr std::int64_t maximum_unwritten_size = 96 << 20;
+constexpr Duration write_retry_interval = 1s;
+constexpr Duration eviction_memory = 10min;
+constexpr std::string_view piece_extension = ".piece";
+
+/// A piece that a power loss damages fails its checksum and is fetched again, so it need not delay segments' syncs.
+class UnsyncedDisk : public Disk {
+ public:
+  void sync(const fs::path& /*path*/) override {}
+};
+
+struct DirectoryListing {
+  PieceSet pieces;
+  std::int64_t file_size = 0;
+  fs::file_time_type write_time = fs::file_time_type::min();
+};
+
+/// Also removes the temporary files that a crash left.
+DirectoryListing list_pieces(const fs::path& directory) {
+  DirectoryListing listing;
+  for (const std::string& name : list_file_names(directory)) {
+    int index = 0;
+    if (std::from_chars(name.data(), name.data() + name.size(), index).ptr == piece_extension) {
+      listing.pieces.insert(PieceIndex(index));
+      listing.file_size = std::max(listing.file_size, static_cast<std::int64_t>(fs::file_size(directory / name)));
+    } else if (name.ends_with(temporary_file_extension)) {
+      fs::remove(directory / name);
+    }
+  }
+  if (!listing.pieces.empty()) {
+    listing.write_time = fs::last_write_time(directory);
+  }
+  return listing;
+}
+
+}  // namespace
+
+std::optional<Bytes> PieceCache::find(const std::string& name) {
+  const auto found = std::ranges::find(entries_, name, &std::pair<std::string, Bytes>::first);
+  if (found == entries_.end()) {
+    return std::nullopt;
+  }
+  entries_.splice(entries_.begin(), entries_, found);
+  return found->second;
+}
+
+void PieceCache::insert(const std::string& name, Bytes bytes) {
+  if (find(name)) {
+    return;
+  }
+  std::size_t size = bytes.size();
+  std::erase_if(entries_, [&size](const auto& entry) { return (size += entry.second.size()) > cache_size; });
+  entries_.emplace_front(name, std::move(bytes));
+}
+
+FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, fs::path directory)
+    : loop_(loop), quota_(quota), cache_(cache), directory_(std::move(directory)) {}
+
+Task<> FilmPieces::load() {
+  if (!scan_) {
+    scan_ = start_task(loop_, scan_directory());
+  }
+  co_await scan_->get();
+}
+
+Task<> FilmPieces::scan_directory() {
+  try {
+    const DirectoryListing listing = co_await run_blocking(loop_, [this] { return list_pieces(directory_); });
+    std::tie(pieces_, file_size_, last_use_) = std::tie(listing.pieces, listing.file_size, listing.write_time);
+  } catch (const std::exception& exception) {
+    log_warning("source_scan_failed", Error::from_exception(exception).to_json());
+  }
+}
+
+void FilmPieces::add_piece(PieceIndex piece, Bytes bytes) {
+  drop_unwritten_excess();
+  last_use_ = fs::file_time_type::clock::now();
+  file_size_ = std::max(file_size_, get_file_size({bytes}));
+  pieces_.insert(piece);
+  unwritten_[piece] = std::move(bytes);
+  if (!writer_) {
+    writer_ = start_task(loop_, write_pieces());
+  }
+}
+
+void FilmPieces::drop_unwritten_excess() {
+  if (get_unwritten_size() < maximum_unwritten_size) {
+    return;
+  }
+  const auto is_protected = [this](const auto& entry) { return protected_pieces_.contains(entry.first); };
+  const PieceIndex piece = std::ranges::min_element(unwritten_, {}, is_protected)->first;
+  unwritten_.erase(piece);
+  loop_.spawn(remove_pieces({piece}));
+}
+
+Task<> FilmPieces::write_pieces() {
+  for (bool has_failed = false; !unwritten_.empty();) {
+    if (has_failed) {
+      co_await loop_.sleep_for(write_retry_interval);
+    }
+    try {
+      while (!unwritten_.empty()) {
+        co_await write_piece(unwritten_.begin()->first, unwritten_.begin()->second);
+      }
+    } catch (const std::exception& exception) {
+      if (!std::exchange(has_failed, true)) {
+        log_warning("source_write_failed", Error::from_exception(exception).to_json());
+      }
+    }
+  }
+  writer_.reset();
+}
+
+Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
+  const Subscription reservation = co_await quota_.reserve(file_size_);
+  if (!unwritten_.contains(piece)) {
+    co_return;
+  }
+  co_await run_blocking(loop_, [&] {
+    UnsyncedDisk disk;
+    write_checksummed_file(disk, directory_.parent_path(), get_path(piece), attach_checksum(get_name(piece), bytes));
+  });
+  const bool was_backlogged = is_backlogged();
+  unwritten_.erase(piece);
+  if (was_backlogged && !is_backlogged()) {
+    listeners_.notify({});
+  }
+}
+
+Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
+  last_use_ = fs::file_time_type::clock::now();
+  if (const auto found = unwritten_.find(piece); found != unwritten_.end()) {
+    co_return found->second;
+  }
+  const std::string name = get_name(piece);
+  if (auto cached = cache_.find(name)) {
+    co_return cached;
+  }
+  if (const auto file = co_await run_blocking(loop_, [&] { return read_checksummed_file(get_path(piece), name); })) {
+    cache_.insert(name, file->bytes);
+    co_return file->bytes;
+  }
+  if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
+    log_warning("source_piece_lost", {{"film", directory_.filename()}, {"piece", piece}});
+    co_await remove_pieces(std::vector{piece});
+  }
+  co_return std::nullopt;
+}
+
+bool FilmPieces::is_backlogged() const { return unwritten_.size() > 1 && get_unwritten_size() > backlog_size; }
+
+Subscription FilmPieces::subscribe(std::function<void(const PieceSet&)> callback) {
+  return listeners_.subscribe(std::move(callback));
+}
+
+std::int64_t FilmPieces::get_used_bytes() const {
+  std::int64_t size = -get_unwritten_size();
+  for (const PieceRange pieces : pieces_) {
+    size += pieces.size() * file_size_;
+  }
+  return size;
+}
+
+Task<std::int64_t> FilmPieces::evict(std::int64_t size) {
+  // Films play forwards, so the lowest pieces are the least likely to be read again.
+  std::vector<PieceIndex> victims;
+  for (const PieceRange pieces : pieces_) {
+    for (PieceIndex piece = pieces.begin; piece < pieces.end && std::ssize(victims) * file_size_ < size; ++piece) {
+      if (!protected_pieces_.contains(piece) && !unwritten_.contains(piece)) {
+        victims.push_back(piece);
+      }
+    }
+  }
+  if (!victims.empty()) {
+    eviction_end_ = loop_.now() + eviction_memory;
+    log_debug("source_pieces_evicted", {{"film", directory_.filename()}, {"piece_count", victims.size()}});
+    co_await remove_pieces(victims);
+  }
+  co_return std::ssize(victims) * file_size_;
+}
+
+Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
+  co_await run_blocking(loop_, [&] {
+    for (const PieceIndex piece : pieces) {
+      fs::remove(get_path(piece));
+    }
+  });
+  PieceSet lost_pieces;
+  for (const PieceIndex piece : pieces) {
+    if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
+      pieces_.erase(piece);
+      lost_pieces.insert(piece);
+    }
+  }
+  listeners_.notify(lost_pieces);
+}
+
+Task<> FilmPieces::remove_all() {
+  co_await load();
+  unwritten_.clear();
+  listeners_.notify(std::exchange(pieces_, {}));
+  if (writer_) {
+    co_await writer_->get();
+  }
+  co_await run_blocking(loop_, [this] { fs::remove_all(directory_); });
+}
+
+std::string FilmPieces::get_name(PieceIndex piece) const {
+  return fmt::format("{}/{}{}", directory_.filename().native(), piece, piece_extension);
+}
+
+fs::path FilmPieces::get_path(PieceIndex piece) const { return directory_.parent_path() / get_name(piece); }
+
+PieceStore::PieceStore(EventLoop& loop, DiskQuota& quota, fs::path directory)
+    : loop_(loop),
+      quota_(quota),
+      directory_(std::move(directory)),
+      registration_(quota.add_consumer(DiskQuota::Content::source_pieces, *this)) {
+  loop_.spawn(load_films());
+}
+
+Task<> PieceStore::load_films() {
+  for (const std::string& name : co_await run_blocking(loop_, [this] { return list_file_names(directory_); })) {
+    co_await get_film(FilmId(name)).load();
+  }
+}
+
+FilmPieces& PieceStore::get_film(const FilmId& film) {
+  return films_.try_emplace(film, loop_, quota_, cache_, directory_ / check_file_name(film.value)).first->second;
+}
+
+std::int64_t PieceStore::get_used_bytes() const {
+  std::int64_t size = 0;
+  for (const auto& [film, pieces] : films_) {
+    size += pieces.get_used_bytes();
+  }
+  return size;
+}
+
+Task<std::int64_t> PieceStore::evict(std::int64_t size) {
+  std::vector<FilmPieces*> candidates;
+  for (auto& [film, pieces] : films_) {
+    candidates.push_back(&pieces);
+  }
+  std::ranges::sort(candidates, {}, &FilmPieces::get_eviction_rank);
+  std::int64_t freed_size = 0;
+  for (auto film = candidates.begin(); film != candidates.end() && freed_size < size; ++film) {
+    freed_size += co_await (*film)->evict(size - freed_size);
+  }
+  co_return freed_size;
+}
+
+}  // namespace playhead

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <filesystem>
+#include <list>
+#include <map>
+
+#include "core/bytes.hpp"
+#include "core/future.hpp"
+#include "store/disk_quota.hpp"
+#include "swarm/torrent_layout.hpp"
+
+namespace playhead {
+
+/// The most recently used pieces of all films, within a fixed amount of memory.
+class PieceCache {
+ public:
+  std::optional<Bytes> find(const std::string& name);
+  void insert(const std::string& name, Bytes bytes);
+
+ private:
+  std::list<std::pair<std::string, Bytes>> entries_;
+};
+
+/// One film's verified pieces, one checksummed file each. A piece is readable from the moment it is added: until the
+/// disk has room for it, it stays in memory. A read never returns bytes other than those that were added.
+class FilmPieces {
+ public:
+  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::filesystem::path directory);
+
+  /// Lists the directory, once. get_pieces() is incomplete until then.
+  Task<> load();
+  const PieceSet& get_pieces() const { return pieces_; }
+  void add_piece(PieceIndex piece, Bytes bytes);
+  /// Returns nullopt, and reports the piece as lost, if its file is missing or damaged.
+  Task<std::optional<Bytes>> read_piece(PieceIndex piece);
+
+  /// Returns whether so many pieces await writing that only bytes that someone waits for should be fetched.
+  bool is_backlogged() const;
+  /// Returns whether the quota recently took pieces of this film, so that speculation would only replace them.
+  bool is_under_eviction() const { return loop_.now() < eviction_end_; }
+  /// Calls `callback` with the pieces that were evicted or found damaged, and with none when a backlog ends.
+  Subscription subscribe(std::function<void(const PieceSet&)> callback);
+
+  /// Exempts `pieces`, instead of the previous ones, from eviction.
+  void protect_pieces(PieceSet pieces) { protected_pieces_ = std::move(pieces); }
+  /// Lower values are evicted first.
+  auto get_eviction_rank() const { return std::pair(!protected_pieces_.empty(), last_use_); }
+  std::int64_t get_used_bytes() const;
+  Task<std::int64_t> evict(std::int64_t size);
+  Task<> remove_all();
+
+ private:
+  std::string get_name(PieceIndex piece) const;
+  std::filesystem::path get_path(PieceIndex piece) const;
+  std::int64_t get_unwritten_size() const { return std::ssize(unwritten_) * file_size_; }
+  void drop_unwritten_excess();
+  Task<> scan_directory();
+  Task<> write_pieces();
+  Task<> write_piece(PieceIndex piece, Bytes bytes);
+  Task<> remove_pieces(std::vector<PieceIndex> pieces);
+
+  EventLoop& loop_;
+  DiskQuota& quota_;
+  PieceCache& cache_;
+  std::filesystem::path directory_;
+  std::optional<Future<>> scan_;
+  std::optional<Future<>> writer_;
+  /// Includes the keys of `unwritten_`.
+  PieceSet pieces_;
+  std::map<PieceIndex, Bytes> unwritten_;
+  PieceSet protected_pieces_;
+  /// The size of the largest file, which is that of every file but the last piece's.
+  std::int64_t file_size_ = 0;
+  std::filesystem::file_time_type last_use_ = std::filesystem::file_time_type::min();
+  TimePoint eviction_end_;
+  CallbackList<const PieceSet&> listeners_;
+};
+
+/// The source pieces of all films. Eviction takes the least recently used film first.
+class PieceStore : public QuotaConsumer {
+ public:
+  PieceStore(EventLoop& loop, DiskQuota& quota, std::filesystem::path directory);
+
+  /// The result lives as long as the store.
+  FilmPieces& get_film(const FilmId& film);
+
+  std::int64_t get_used_bytes() const override;
+  Task<std::int64_t> evict(std::int64_t size) override;
+
+ private:
+  Task<> load_films();
+
+  EventLoop& loop_;
+  DiskQuota& quota_;
+  std::filesystem::path directory_;
+  PieceCache cache_;
+  std::map<FilmId, FilmPieces> films_;
+  Subscription registration_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,215 @@
+#include "swarm/torrent_source.hpp"
+
+#include "core/hash.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// A read of stored pieces ends at the first piece boundary after this many bytes.
+constexpr std::int64_t maximum_read_size = 4 << 20;
+
+void add_to_gauges(const SwarmStatus& status, double factor) {
+  get_gauge("playhead_swarm_peers", "Connected peers, over all films.")
+      .Increment(factor * static_cast<double>(status.peer_count));
+  get_gauge("playhead_swarm_unavailable_films", "Films whose swarm supplies none of the demanded bytes.")
+      .Increment(status.is_unavailable ? factor : 0);
+}
+
+}  // namespace
+
+TorrentSource::TorrentSource(EventLoop& loop, FilmId film, FilmPieces& pieces)
+    : loop_(loop), film_(std::move(film)), pieces_(pieces), metadata_(loop) {}
+
+TorrentSource::~TorrentSource() {
+  add_to_gauges(status_, -1);
+  if (!failure_) {
+    pieces_.protect_pieces({});
+  }
+}
+
+void TorrentSource::attach_download(ThreadBound<Download> download, Subscription membership) {
+  download_ = std::move(download);
+  membership_ = std::move(membership);
+  store_subscription_ = pieces_.subscribe([this](const PieceSet& lost_pieces) {
+    download_->post(&Download::forget_pieces, lost_pieces);
+    forward_demands();
+  });
+}
+
+Task<SourceMetadata> TorrentSource::wait_for_metadata(std::stop_token stop) {
+  return metadata_.get(no_deadline, std::move(stop));
+}
+
+void TorrentSource::set_demands(std::vector<ByteDemand> demands) {
+  demand_sets_.front() = std::move(demands);
+  forward_demands();
+}
+
+void TorrentSource::forward_demands() {
+  if (!layout_ || failure_) {
+    return;
+  }
+  const Urgency unless_backlogged = pieces_.is_under_eviction() ? Urgency::playback : Urgency::speculative;
+  const Urgency lowest_urgency = pieces_.is_backlogged() ? Urgency::waiting : unless_backlogged;
+  std::vector<ByteDemand> forwarded_demands;
+  PieceSet needed_pieces;
+  for (const std::vector<ByteDemand>& demands : demand_sets_) {
+    for (ByteDemand demand : demands) {
+      demand.range = layout_->to_torrent_range(demand.range);
+      if (demand.urgency != Urgency::speculative) {
+        needed_pieces.insert(layout_->find_pieces(demand.range));
+      }
+      if (demand.urgency <= lowest_urgency) {
+        forwarded_demands.push_back(demand);
+      }
+    }
+  }
+  pieces_.protect_pieces(std::move(needed_pieces));
+  download_->post(&Download::set_demands, std::move(forwarded_demands));
+}
+
+Task<SourceChunk> TorrentSource::read(ByteDemand demand, bool allow_unverified, std::stop_token stop) {
+  const auto self = shared_from_this();
+  co_await wait_for_metadata(stop);
+  if (demand.range.begin < 0) {
+    throw Error(ErrorCode::bad_request, fmt::format("the source offset {} is negative", demand.range.begin));
+  }
+  demand.range = layout_->to_torrent_range(demand.range);
+  SourceChunk chunk;
+  while (chunk.bytes.empty() && !demand.range.empty()) {
+    if (failure_) {
+      throw Error(*failure_);
+    }
+    if (pieces_.get_pieces().contains(layout_->find_piece(demand.range.begin))) {
+      chunk = co_await read_from_store(demand.range);
+    } else {
+      chunk = co_await read_from_download(demand, allow_unverified, stop);
+    }
+  }
+  co_return chunk;
+}
+
+Task<SourceChunk> TorrentSource::read_from_store(ByteRange range) {
+  std::string content;
+  const PieceRange pieces = layout_->find_pieces(range.intersect({range.begin, range.begin + maximum_read_size}));
+  for (PieceIndex piece = pieces.begin; piece < pieces.end && pieces_.get_pieces().contains(piece); ++piece) {
+    const std::optional<Bytes> bytes = co_await pieces_.read_piece(piece);
+    if (!bytes) {
+      break;
+    }
+    const ByteRange piece_range = layout_->get_range(piece);
+    const ByteRange part = range.intersect(piece_range);
+    const Bytes slice = bytes->slice(part.begin - piece_range.begin, part.size());
+    if (pieces.size() == 1) {
+      co_return SourceChunk{slice};
+    }
+    content += slice.view();
+  }
+  co_return SourceChunk{Bytes(std::move(content))};
+}
+
+Task<SourceChunk> TorrentSource::read_from_download(ByteDemand demand, bool allow_unverified, std::stop_token stop) {
+  const ReadId id = ++last_read_id_;
+  const Future<SourceChunk> result(loop_);
+  reads_.emplace(id, result);
+  const Subscription on_exit([this, id] {
+    if (reads_.erase(id) > 0) {
+      download_->post(&Download::cancel_read, id);
+    }
+  });
+  download_->post(&Download::add_read, id, demand, allow_unverified);
+  co_return co_await result.get(no_deadline, std::move(stop));
+}
+
+Task<bool> TorrentSource::verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+                                 std::stop_token stop) {
+  const auto self = shared_from_this();
+  ByteSet ranges;
+  for (const ReadReceipt& receipt : receipts) {
+    ranges.insert(receipt.range);
+  }
+  const auto demands = demand_sets_.emplace(demand_sets_.end());
+  for (const ByteRange range : ranges) {
+    demands->push_back({range, urgency, deadline});
+  }
+  forward_demands();
+  const Subscription on_exit([this, demands] {
+    demand_sets_.erase(demands);
+    forward_demands();
+  });
+
+  for (const ByteRange range : ranges) {
+    std::string content;
+    while (std::ssize(content) < range.size()) {
+      const ByteDemand remainder{{range.begin + std::ssize(content), range.end}, urgency, deadline};
+      const SourceChunk chunk = co_await read(remainder, false, stop);
+      if (chunk.bytes.empty()) {
+        co_return false;
+      }
+      content += chunk.bytes.view();
+    }
+    for (const auto& [part, checksum] : receipts) {
+      if (range.contains(part.begin) &&
+          compute_checksum(std::string_view(content).substr(part.begin - range.begin, part.size())) != checksum) {
+        co_return false;
+      }
+    }
+  }
+  co_return true;
+}
+
+SwarmStatus TorrentSource::get_status() const {
+  SwarmStatus status = status_;
+  if (layout_) {
+    for (const PieceRange pieces : pieces_.get_pieces()) {
+      status.verified.insert(layout_->to_file_range(layout_->get_range(pieces)));
+    }
+  }
+  return status;
+}
+
+void TorrentSource::on_metadata(TorrentLayout layout, Bytes metainfo) {
+  layout_ = layout;
+  metadata_.set_value({layout.file.size(), std::move(metainfo)});
+  forward_demands();
+}
+
+void TorrentSource::on_failure(const Error& error) {
+  failure_ = error;
+  membership_ = {};
+  pieces_.protect_pieces({});
+  metadata_.set_error(error);
+  for (const auto& [id, read] : reads_) {
+    read.set_error(error);
+  }
+}
+
+void TorrentSource::on_piece_verified(PieceIndex piece, Bytes bytes) {
+  if (!failure_) {
+    pieces_.add_piece(piece, std::move(bytes));
+  }
+  if (pieces_.is_backlogged()) {
+    forward_demands();
+  }
+}
+
+void TorrentSource::on_read_completed(ReadId id, SourceChunk chunk) {
+  if (const auto read = reads_.extract(id)) {
+    read.mapped().set_value(std::move(chunk));
+  }
+}
+
+void TorrentSource::on_status(SwarmStatus status) {
+  if (status.is_unavailable && !status_.is_unavailable) {
+    log_warning("swarm_unavailable", {{"film", film_}, {"peer_count", status.peer_count}});
+  } else if (!status.is_unavailable && status_.is_unavailable) {
+    log_info("swarm_recovered", {{"film", film_}, {"peer_count", status.peer_count}});
+  }
+  add_to_gauges(status_, -1);
+  status_ = std::move(status);
+  add_to_gauges(status_, 1);
+}
+
+}  // namespace playhead

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "swarm/download.hpp"
+#include "swarm/piece_store.hpp"
+
+namespace playhead {
+
+/// A FilmSource that reads stored pieces from FilmPieces and all other bytes from a Download.
+class TorrentSource final : public FilmSource,
+                            public DownloadListener,
+                            public std::enable_shared_from_this<TorrentSource> {
+ public:
+  TorrentSource(EventLoop& loop, FilmId film, FilmPieces& pieces);
+  TorrentSource(const TorrentSource&) = delete;
+  TorrentSource& operator=(const TorrentSource&) = delete;
+  ~TorrentSource() override;
+
+  /// `membership` is destroyed when the source leaves the swarm.
+  void attach_download(ThreadBound<Download> download, Subscription membership);
+  bool has_failed() const { return failure_.has_value(); }
+
+  Task<SourceMetadata> wait_for_metadata(std::stop_token stop) override;
+  void set_demands(std::vector<ByteDemand> demands) override;
+  Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override;
+  Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+                    std::stop_token stop) override;
+  SwarmStatus get_status() const override;
+
+  void on_metadata(TorrentLayout layout, Bytes metainfo) override;
+  /// Leaves the swarm, and makes every present and future wait throw `error`.
+  void on_failure(const Error& error) override;
+  void on_piece_verified(PieceIndex piece, Bytes bytes) override;
+  void on_read_completed(ReadId id, SourceChunk chunk) override;
+  void on_status(SwarmStatus status) override;
+
+ private:
+  void forward_demands();
+  // Both take torrent offsets, and return an empty chunk if the first byte is not, or no longer, theirs to supply.
+  Task<SourceChunk> read_from_store(ByteRange range);
+  Task<SourceChunk> read_from_download(ByteDemand demand, bool allow_unverified, std::stop_token stop);
+
+  EventLoop& loop_;
+  FilmId film_;
+  FilmPieces& pieces_;
+  std::optional<ThreadBound<Download>> download_;
+  Future<SourceMetadata> metadata_;
+  std::optional<TorrentLayout> layout_;
+  std::optional<Error> failure_;
+  /// The first element holds the argument of set_demands(); each other belongs to a running verify().
+  std::list<std::vector<ByteDemand>> demand_sets_{1};
+  std::map<ReadId, Future<SourceChunk>> reads_;
+  ReadId last_read_id_;
+  SwarmStatus status_;
+  Subscription store_subscription_;
+  Subscription membership_;
+};
+
+}  // namespace playhead

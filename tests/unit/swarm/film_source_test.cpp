@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include "core/file.hpp"
+#include "seeder.hpp"
+#include "store/file_names.hpp"
+#include "support/error_matchers.hpp"
+#include "swarm_host.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int piece_size = 128 * 1024;
+constexpr ByteRange whole_film{0, 3'000'017};
+
+/// The parameters are the scheduler and the torrent version. The film lies between two other files.
+class FilmSourceTest : public testing::TestWithParam<std::tuple<std::string, std::string>> {
+ protected:
+  fs::path get_film_directory() const { return data.get_path() / "source" / identify_torrent(magnet).film.value; }
+
+  std::int64_t count_piece_files() const {
+    return std::ranges::count_if(list_file_names(get_film_directory()),
+                                 [](const std::string& name) { return name.ends_with(".piece"); });
+  }
+
+  void store_whole_film() {
+    SwarmHost host(data.get_path(), options);
+    ASSERT_TRUE(host.read_range(*host.open_source(magnet), whole_film) == film);
+    host.wait_until([this] { return count_piece_files() == 23; });
+  }
+
+  const SwarmOptions options{.scheduler = std::get<0>(GetParam())};
+  const std::string film = generate_content(whole_film.end);
+  const std::string notes = generate_content(5'001);
+  const std::string extras = generate_content(3'500'000);
+  const TestTorrent torrent{
+      {{"a.txt", notes}, {"film.mkv", film}, {"z.zip", extras}}, std::get<1>(GetParam()), piece_size};
+  LibtorrentPeer seeder{torrent, torrent.get_directory()};
+  const TorrentDescription magnet{.magnet = seeder.get_magnet()};
+  const TemporaryDirectory data;
+};
+
+TEST_P(FilmSourceTest, ReadsAnyRangeOfTheMainVideo) {
+  SwarmHost host(data.get_path(), options);
+  const auto source = host.open_source(magnet);
+
+  const SourceMetadata metadata = host.wait_for_metadata(*source);
+
+  EXPECT_EQ(metadata.size, whole_film.end);
+  EXPECT_EQ(identify_torrent({.metainfo = metadata.metainfo}).film, identify_torrent(magnet).film);
+  EXPECT_TRUE(host.read_range(*source, {1'000'003, 1'400'000}) == film.substr(1'000'003, 399'997));
+  EXPECT_TRUE(host.read_range(*source, {2'999'000, 9'000'000}) == film.substr(2'999'000));
+  EXPECT_TRUE(host.read_range(*source, whole_film) == film);
+  EXPECT_TRUE(source->get_status().verified.contains(whole_film));
+}
+
+TEST_P(FilmSourceTest, ServesTwoFilesOfOneTorrentAtOnce) {
+  SwarmHost host(data.get_path(), options);
+  const auto film_source = host.open_source(magnet);
+  const auto notes_source = host.open_source({.magnet = magnet.magnet, .file_index = torrent.find_file_index("a.txt")});
+
+  EXPECT_TRUE(host.read_range(*notes_source, whole_film) == notes);
+  EXPECT_TRUE(host.read_range(*film_source, {0, 100}) == film.substr(0, 100));
+}
+
+TEST_P(FilmSourceTest, FetchesDemandedRangesWithoutARead) {
+  SwarmHost host(data.get_path(), options);
+  const auto source = host.open_source(magnet);
+  const ByteRange range{2'000'000, 2'500'000};
+
+  source->set_demands({{range, Urgency::playback, host.get_loop().now() + 60s}});
+
+  EXPECT_NO_THROW(host.wait_until([&] { return source->get_status().verified.contains(range); }));
+}
+
+TEST_P(FilmSourceTest, VerifiesReceiptsAgainstTheTrueBytes) {
+  SwarmHost host(data.get_path(), options);
+  const auto source = host.open_source(magnet);
+  const auto make_receipt = [this](ByteRange range) {
+    return ReadReceipt{range, compute_checksum(film.substr(range.begin, range.size()))};
+  };
+  std::vector receipts{make_receipt({10, 200'000}), make_receipt({150'000, 300'000}), make_receipt({900'000, 900'001})};
+
+  EXPECT_TRUE(host.verify(*source, receipts));
+  ++receipts[1].checksum;
+  EXPECT_FALSE(host.verify(*source, receipts));
+}
+
+TEST_P(FilmSourceTest, ServesStoredPiecesAfterARestartWithoutPeers) {
+  store_whole_film();
+  SwarmHost host(data.get_path(), options);
+
+  EXPECT_TRUE(host.read_range(*host.open_source({.metainfo = torrent.get_metainfo()}), whole_film) == film);
+}
+
+TEST_P(FilmSourceTest, FetchesDamagedPiecesAgain) {
+  store_whole_film();
+  std::string flipped = read_file(get_film_directory() / "3.piece");
+  flipped[70'000] ^= 1;
+  write_file(get_film_directory() / "3.piece", flipped);
+  fs::resize_file(get_film_directory() / "5.piece", 1000);
+  fs::copy_file(get_film_directory() / "7.piece", get_film_directory() / "8.piece",
+                fs::copy_options::overwrite_existing);
+  SwarmHost host(data.get_path(), options);
+
+  EXPECT_TRUE(host.read_range(*host.open_source(magnet), whole_film) == film);
+}
+
+TEST_P(FilmSourceTest, PlaysAFilmLargerThanTheQuotaAndSparesDemandedPieces) {
+  SwarmHost host(data.get_path(), options, {.quota_bytes = 8 * piece_size});
+  const auto source = host.open_source(magnet);
+  source->set_demands({{{0, 1000}, Urgency::playback, host.get_loop().now()}});
+
+  EXPECT_TRUE(host.read_range(*source, whole_film) == film);
+  host.wait_until([&] { return !source->get_status().verified.contains(whole_film); });
+
+  EXPECT_LE(count_piece_files(), 8);
+  EXPECT_TRUE(source->get_status().verified.contains({0, 1000}));
+  EXPECT_TRUE(host.read_range(*source, whole_film) == film);
+}
+
+TEST_P(FilmSourceTest, ServesFromMemoryWhileWritesFailAndSavesLater) {
+  write_file(data.get_path() / "source", "a file in place of the directory");
+  SwarmHost host(data.get_path(), options);
+
+  EXPECT_TRUE(host.read_range(*host.open_source(magnet), whole_film) == film);
+  fs::remove(data.get_path() / "source");
+
+  EXPECT_NO_THROW(host.wait_until([this] { return count_piece_files() == 23; }));
+}
+
+TEST_P(FilmSourceTest, RemovingAFilmDeletesItsPiecesAndFailsItsReads) {
+  store_whole_film();
+  SwarmHost host(data.get_path(), options);
+  const auto source = host.open_source(magnet);
+  host.wait_for_metadata(*source);
+
+  host.get_swarm().remove_film(identify_torrent(magnet).film);
+
+  EXPECT_THAT([&] { host.read_range(*source, whole_film); }, throws_error(ErrorCode::not_found));
+  host.wait_until([this] { return !fs::exists(get_film_directory()); });
+  EXPECT_TRUE(host.read_range(*host.open_source(magnet), whole_film) == film);
+}
+
+INSTANTIATE_TEST_SUITE_P(Schedulers, FilmSourceTest,
+                         testing::Combine(testing::Values("piece-deadlines"), testing::Values("v1", "v2", "hybrid")));
+
+}  // namespace
+}  // namespace playhead
