@@ -52,6 +52,13 @@ class Catalogue {
   virtual Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) = 0;
   virtual Task<> remove_film(FilmId film) = 0;
 
+  /// Returns the films whose removal is recorded, so that a host with an old disk drops them too.
+  virtual std::vector<FilmId> list_removed_films() const = 0;
+  /// Writes `film`, or its removal if `record` is null, unless the durable catalogue has either; returns whether it
+  /// did. What the snapshot knows of the film takes precedence over `record`, so viewers see no change.
+  virtual Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record,
+                                  TorrentDescription torrent) = 0;
+
   /// Calls `on_change` after a film has been added to, changed in or removed from the snapshot.
   virtual Subscription subscribe(std::function<void(const FilmId&)> on_change) = 0;
 };
