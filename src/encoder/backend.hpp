@@ -8,8 +8,10 @@
 
 namespace playhead {
 
+inline const std::vector<std::string> backend_names{"x264", "simulated"};
+inline const std::vector<std::string> simulated_cost_modes{"burn", "sleep", "skip"};
+
 struct BackendOptions {
-  /// "x264" or "simulated".
   std::string name = "x264";
   /// The simulated back end divides its output sizes by this.
   std::int64_t simulated_byte_divisor = 1;

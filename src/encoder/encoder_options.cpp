@@ -2,6 +2,8 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
+#include "core/log.hpp"
+
 namespace playhead {
 
 void declare_settings(EncoderOptions& options, Settings& settings) {
@@ -10,7 +12,7 @@ void declare_settings(EncoderOptions& options, Settings& settings) {
       {{.key = "encoder.backend",
         .target = &options.backend.name,
         .description = "The encoder. The simulated one is for benchmarks: its output is not playable.",
-        .choices = {"x264", "simulated"}},
+        .choices = backend_names},
        {.key = "encoder.budget",
         .target = &options.budget,
         .description = "The maximum number of encoder processes on this host.",
@@ -35,7 +37,7 @@ void declare_settings(EncoderOptions& options, Settings& settings) {
        {.key = "encoder.simulated_cost",
         .target = &options.backend.simulated_cost,
         .description = "How the simulated encoder spends its modelled CPU time.",
-        .choices = {"burn", "sleep", "skip"}},
+        .choices = simulated_cost_modes},
        {.key = "encoder.simulated_byte_divisor",
         .target = &options.backend.simulated_byte_divisor,
         .description = "The simulated encoder divides its output sizes by this.",
@@ -47,8 +49,8 @@ ChildOptions make_worker_command(const EncoderOptions& options, const std::strin
   if (const char* library_path = std::getenv("LD_LIBRARY_PATH")) {
     environment.push_back(fmt::format("LD_LIBRARY_PATH={}", library_path));
   }
-  return {.arguments = {options.worker_program, subcommand, "--encoder=" + options.backend.name,
-                        "--simulated-cost=" + options.backend.simulated_cost,
+  return {.arguments = {options.worker_program, subcommand, "--log-level=" + get_log_level(),
+                        "--encoder=" + options.backend.name, "--simulated-cost=" + options.backend.simulated_cost,
                         fmt::format("--simulated-byte-divisor={}", options.backend.simulated_byte_divisor)},
           .environment = environment};
 }

@@ -1,0 +1,104 @@
+#include <csignal>
+
+#include <CLI/CLI.hpp>
+#include <unistd.h>
+
+#include "core/log.hpp"
+#include "encoder/worker/jobs.hpp"
+#include "encoder/worker/sandbox.hpp"
+#include "media/file_source_reader.hpp"
+
+namespace playhead {
+namespace {
+
+/// Lets the host's event loop preempt the encoders with which it shares its cores.
+constexpr int nice_increment = 5;
+
+struct Arguments {
+  BackendOptions backend;
+  std::string log_level = "info";
+  int slot = 0;
+  std::string source_file;
+  RenditionId rendition;
+  SegmentIndex index = init_segment_index;
+};
+
+void run_sandboxed(const Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
+  set_log_level(arguments.log_level);
+  // Ctrl-C reaches the whole process group, and the host needs its workers while it drains.
+  std::ignore = std::signal(SIGINT, SIG_IGN);
+  std::ignore = ::nice(nice_increment);
+  const auto backend = make_backend(arguments.backend);
+  enter_sandbox();
+  HostConnection host{FileDescriptor(worker_channel_descriptor)};
+  serve(host, *backend);
+}
+
+void add_reference_command(CLI::App& app, Arguments& arguments) {
+  CLI::App* command = app.add_subcommand("reference", "Write the reference bytes of one segment to stdout");
+  command->add_option("SOURCE_FILE", arguments.source_file, "The complete film")->required()->check(CLI::ExistingFile);
+  command->add_option("--rendition", arguments.rendition.value, "For example 720p or audio-0")->required();
+  CLI::App* segment = command->add_option_group("Segment")->require_option(1);
+  segment->add_option("--index", arguments.index.value, "The segment, counted from 0")->check(CLI::NonNegativeNumber);
+  segment->add_flag("--init", "The init segment");
+  command->callback([&arguments] {
+    FileSourceReader source(arguments.source_file);
+    const auto backend = make_backend(arguments.backend);
+    write_all(STDOUT_FILENO, compute_reference(*backend, source, arguments.rendition, arguments.index).view());
+  });
+}
+
+void add_host_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App* encode = app.add_subcommand("encode", "Encode segments for the host that started this process");
+  encode->add_option("--slot", arguments.slot, "The slot of the encoder budget, for logs");
+  encode->callback([&arguments] {
+    run_sandboxed(arguments,
+                  [&](HostConnection& host, Backend& backend) { serve_encode_jobs(host, backend, arguments.slot); });
+  });
+  app.add_subcommand("index", "Index one film for the host that started this process")->callback([&arguments] {
+    run_sandboxed(arguments, serve_index_job);
+  });
+  app.add_subcommand("profile", "Print the encoder profile")->callback([&arguments] {
+    write_all(STDOUT_FILENO, make_backend(arguments.backend)->get_profile().value + "\n");
+  });
+}
+
+void add_common_options(CLI::App& command, Arguments& arguments) {
+  BackendOptions& backend = arguments.backend;
+  command.add_option("--encoder", backend.name, "The back end")->check(CLI::IsMember(backend_names));
+  command.add_option("--simulated-cost", backend.simulated_cost, "How the simulated back end spends CPU time")
+      ->check(CLI::IsMember(simulated_cost_modes));
+  command.add_option("--simulated-byte-divisor", backend.simulated_byte_divisor, "Divides simulated output sizes")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--log-level", arguments.log_level, "debug, info, warning, error or off");
+}
+
+int run_command(int argc, char** argv) {
+  Arguments arguments{.backend = {.simulated_cost = "skip"}};
+  CLI::App app("Parses and encodes film bytes on behalf of playhead");
+  app.require_subcommand(1);
+  add_host_commands(app, arguments);
+  add_reference_command(app, arguments);
+  for (CLI::App* command : app.get_subcommands({})) {
+    add_common_options(*command, arguments);
+  }
+  try {
+    app.parse(argc, argv);
+    return EXIT_SUCCESS;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error);
+  } catch (const std::exception& failure) {
+    fmt::print(stderr, "error: {}\n", failure.what());
+    return EXIT_FAILURE;
+  }
+}
+
+}  // namespace
+}  // namespace playhead
+
+int main(int argc, char** argv) {
+  const int exit_code = playhead::run_command(argc, argv);
+  std::cout.flush();
+  // Exit handlers, such as the leak check of a sanitizer, need system calls that the sandbox denies.
+  std::_Exit(exit_code);
+}

@@ -1,0 +1,82 @@
+#include "encoder/worker_pool.hpp"
+
+#include <sys/file.h>
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// The minimum time between two starts in one slot. It doubles while workers fail within the maximum.
+constexpr Duration initial_start_interval = 50ms;
+constexpr Duration maximum_start_interval = 1s;
+
+}  // namespace
+
+WorkerPool::WorkerPool(EventLoop& loop, const std::filesystem::path& data_directory, const EncoderOptions& options)
+    : loop_(loop),
+      lock_directory_(data_directory / "encoder-slots"),
+      options_(options),
+      slots_(options.budget),
+      worker_started_(loop) {
+  for (std::size_t slot = 0; options.prestart_workers && slot < slots_.size(); ++slot) {
+    start_supervision(slot);
+  }
+}
+
+Task<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(std::size_t slot, std::stop_token stop) {
+  start_supervision(slot);
+  const Slot& state = slots_[slot];
+  const TimePoint deadline = loop_.now() + maximum_start_interval + options_.hang_timeout;
+  while (!state.worker || state.worker->has_exited()) {
+    if (!co_await worker_started_.wait(deadline, stop)) {
+      throw Error(ErrorCode::encoder_failed, fmt::format("slot {} has no worker: {}", slot, state.last_failure));
+    }
+  }
+  co_return state.worker;
+}
+
+void WorkerPool::start_supervision(std::size_t slot) {
+  if (!std::exchange(slots_.at(slot).is_supervised, true)) {
+    loop_.spawn(supervise_slot(slot));
+  }
+}
+
+Task<> WorkerPool::supervise_slot(std::size_t slot) {
+  Slot& state = slots_[slot];
+  for (Duration interval = initial_start_interval;;) {
+    const TimePoint start_time = loop_.now();
+    try {
+      state.worker = start_worker(slot, co_await run_blocking(loop_, [&] { return lock_slot(slot); }));
+      worker_started_.notify_all();
+      state.last_failure = co_await state.worker->wait_for_exit();
+    } catch (const std::exception& failure) {
+      state.last_failure = failure.what();
+    }
+    state.worker.reset();
+    log_warning("worker_failed", {{"slot", slot}, {"reason", state.last_failure}});
+    get_counter("playhead_worker_failures_total", "Encoder processes that exited, hung or did not start.").Increment();
+    const Duration lifetime = loop_.now() - start_time;
+    co_await loop_.sleep_for(interval - lifetime);
+    interval =
+        lifetime > maximum_start_interval ? initial_start_interval : std::min(2 * interval, maximum_start_interval);
+  }
+}
+
+std::shared_ptr<WorkerProcess> WorkerPool::start_worker(std::size_t slot, const FileDescriptor& lock) {
+  ChildOptions command = make_worker_command(options_, "encode");
+  command.arguments.push_back(fmt::format("--slot={}", slot));
+  command.descriptors[worker_slot_lock_descriptor] = lock.get();
+  return std::make_shared<WorkerProcess>(loop_, options_, std::move(command));
+}
+
+FileDescriptor WorkerPool::lock_slot(std::size_t slot) const {
+  std::filesystem::create_directories(lock_directory_);
+  const std::filesystem::path path = lock_directory_ / fmt::format("{}.lock", slot);
+  FileDescriptor lock = open_file(path, O_RDONLY | O_CREAT);
+  check_system_call(::flock(lock.get(), LOCK_EX | LOCK_NB), "cannot lock " + path.string());
+  return lock;
+}
+
+}  // namespace playhead

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+
+#include "core/bytes.hpp"
+#include "core/file.hpp"
+#include "core/segment_key.hpp"
+
+namespace playhead {
+
+/// The descriptors that a worker inherits besides stderr.
+inline constexpr int worker_channel_descriptor = 3;
+inline constexpr int worker_slot_lock_descriptor = 4;
+
+/// The name under which an index worker sends the serialized MediaIndex.
+inline const RenditionId media_index_rendition = make_media_index_key({}, {}).track.rendition;
+
+/// A job begins with `job` and ends with `done` or `failed`. Between jobs a worker ignores every other message.
+enum class MessageType : std::uint32_t {
+  // From the host.
+  job,         ///< An EncodeRequest, or the source size for an index worker.
+  cancel,      ///< No body.
+  core_share,  ///< The number of cores that the job would get if its CPU time were spent and not modelled.
+  data,        ///< The payload answers `read` or `load_index`.
+  // From the worker.
+  read,        ///< A ByteRange of the source. The answer is a non-empty prefix.
+  prefetch,    ///< A ByteRange of the source.
+  load_index,  ///< No body. The answer is the serialized MediaIndex of the job's film.
+  progress,    ///< The fraction that is done.
+  output,      ///< A RenditionId, with its bytes as the payload.
+  done,        ///< The CPU time that the job used.
+  failed,      ///< Error::to_json().
+};
+
+struct WorkerMessage {
+  MessageType type = MessageType::job;
+  Json body;
+  Bytes payload;
+};
+
+struct EncodeRequest {
+  SegmentKey key;
+  /// The video rendition of `key` and its companions.
+  std::vector<RenditionId> renditions;
+  std::string run_id;
+  /// The worker must first close the film of its previous job, whose state may derive from corrupt bytes.
+  bool discard_previous_state = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodeRequest, key, renditions, run_id, discard_previous_state)
+
+/// Frames messages on a stream socket. Partial transfers are kept, so a caller may stop waiting at any time. One thread
+/// may send while another receives.
+class MessageChannel {
+ public:
+  static constexpr std::size_t maximum_body_size = 16 << 10;
+  static constexpr std::size_t maximum_payload_size = 64 << 20;
+
+  enum class Mode { blocking, non_blocking };
+
+  explicit MessageChannel(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  int get_descriptor() const { return socket_.get(); }
+
+  void enqueue(const WorkerMessage& message);
+  /// Returns whether every enqueued message has been sent. Throws std::system_error if the peer has disconnected.
+  bool flush(Mode mode);
+  /// Returns nullopt if it would block. Throws std::system_error if the peer has disconnected, and another exception
+  /// if the message is malformed or too large.
+  std::optional<WorkerMessage> receive(Mode mode);
+
+ private:
+  /// Returns whether `input_` holds `size` bytes.
+  bool fill_input(std::size_t size, Mode mode);
+
+  FileDescriptor socket_;
+  std::deque<Bytes> output_;
+  std::string input_;
+  std::size_t input_size_ = 0;
+};
+
+}  // namespace playhead

@@ -1,0 +1,137 @@
+#include "owner/film_indexer.hpp"
+
+#include "core/log.hpp"
+#include "owner/ownership.hpp"
+#include "owner/publication.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration initial_retry_interval = 250ms;
+constexpr Duration maximum_retry_interval = 10s;
+constexpr Duration rebuild_lifetime = 1min;
+
+}  // namespace
+
+FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+                         Swarm& swarm, SourceService& sources, const HostId& local_host, const EncoderOptions& options)
+    : loop_(loop),
+      membership_(membership),
+      catalogue_(catalogue),
+      segments_(segments),
+      swarm_(swarm),
+      local_host_(local_host),
+      profile_(membership.get_hosts().at(local_host).profile),
+      builder_(loop, sources, local_host, options),
+      catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
+      membership_subscription_(membership.subscribe(
+          [this] { std::ranges::for_each(unindexed_films_, std::bind_front(&FilmIndexer::reconcile_film, this)); })) {
+  for (const auto& [film, record] : catalogue.get_films()) {
+    handle_film_change(film);
+  }
+}
+
+Task<RenditionBytes> FilmIndexer::rebuild_objects(FilmRecord film, std::stop_token stop) {
+  require_profile(profile_, film.profile);
+  Indexing& indexing = start_indexing(film.id);
+  indexing.rebuild_expiry = loop_.schedule(loop_.now() + rebuild_lifetime, [this, &indexing] {
+    indexing.rebuild_expiry = {};
+    reconcile_film(indexing.film);
+  });
+  co_return co_await indexing.outputs.get(no_deadline, std::move(stop));
+}
+
+void FilmIndexer::handle_film_change(const FilmId& film) {
+  const auto record = catalogue_.find_film(film);
+  if (record && record->state == FilmState::indexing && record->profile == profile_) {
+    unindexed_films_.insert(film);
+  } else {
+    unindexed_films_.erase(film);
+  }
+  reconcile_film(film);
+}
+
+void FilmIndexer::reconcile_film(const FilmId& film) {
+  const auto record = catalogue_.find_film(film);
+  const auto running = indexings_.find(film);
+  if (unindexed_films_.contains(film) && record && find_film_owner(membership_, *record) == local_host_) {
+    start_indexing(film);
+  } else if (running != indexings_.end() && (!record || !running->second->rebuild_expiry)) {
+    running->second->cancellation.request_stop();
+    running->second->outputs.set_error({ErrorCode::cancelled, fmt::format("indexing of film {} was cancelled", film)});
+    indexings_.erase(running);
+  }
+}
+
+FilmIndexer::Indexing& FilmIndexer::start_indexing(const FilmId& film) {
+  std::shared_ptr<Indexing>& indexing = indexings_[film];
+  if (!indexing) {
+    indexing = std::make_shared<Indexing>(film, Future<RenditionBytes>(loop_));
+    loop_.spawn(run_indexing(indexing));
+  }
+  return *indexing;
+}
+
+Task<> FilmIndexer::run_indexing(std::shared_ptr<Indexing> indexing) {
+  const std::stop_token stop = indexing->cancellation.get_token();
+  for (Duration interval = initial_retry_interval;; interval = std::min(2 * interval, maximum_retry_interval)) {
+    try {
+      co_await index_film(*indexing);
+      break;
+    } catch (const std::exception& failure) {
+      if (!stop.stop_requested()) {
+        log_warning("indexing_interrupted", {{"film", indexing->film}, {"reason", failure.what()}});
+      }
+    }
+    co_await loop_.sleep_for(interval, stop);
+  }
+  if (!stop.stop_requested()) {
+    indexings_.erase(indexing->film);
+  }
+}
+
+Task<> FilmIndexer::index_film(const Indexing& indexing) {
+  const FilmId& film = indexing.film;
+  const std::stop_token stop = indexing.cancellation.get_token();
+  const TimePoint start_time = loop_.now();
+  const TorrentDescription torrent = co_await catalogue_.load_torrent(film);
+  std::optional<TorrentDescription> completed_torrent;
+  FilmRecord outcome{.state = FilmState::ready};
+  // It stays open until the record is updated, so that a viewer who waits for the film finds its peers connected.
+  std::shared_ptr<FilmSource> source;
+  try {
+    source = swarm_.open_source(film, torrent);
+    const SourceMetadata metadata = co_await source->wait_for_metadata(stop);
+    if (torrent.metainfo.empty()) {
+      completed_torrent = {metadata.metainfo, torrent.magnet, torrent.file_index};
+    }
+    const IndexedFilm indexed = co_await builder_.build_index(film, metadata.size, stop);
+    co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);
+    indexing.outputs.set_value(indexed.outputs);
+    outcome.info = indexed.info;
+    log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
+  } catch (const Error& error) {
+    if (is_retryable(error.get_code())) {
+      throw;
+    }
+    indexing.outputs.set_error(error);
+    outcome = {.state = FilmState::failed, .failure = error.to_json()};
+    log_warning("indexing_failed", {{"film", film}, {"reason", error.what()}});
+  }
+  co_await record_outcome(film, std::move(outcome), std::move(completed_torrent));
+}
+
+Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
+  if (unindexed_films_.contains(film)) {
+    FilmRecord record = *catalogue_.find_film(film);
+    record.state = outcome.state;
+    record.info = std::move(outcome.info);
+    record.failure = std::move(outcome.failure);
+    if (torrent && record.state == FilmState::ready) {
+      record.title = identify_torrent(*torrent).title;
+    }
+    co_await catalogue_.update_film(std::move(record), std::move(torrent));
+  }
+}
+
+}  // namespace playhead

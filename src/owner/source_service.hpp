@@ -1,0 +1,45 @@
+#pragma once
+
+#include "net/rpc.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// The host from which a film's source is read, and the precedence of those reads in its swarm session.
+struct SourceRoute {
+  HostId host;
+  Urgency urgency = Urgency::playback;
+  TimePoint deadline;
+
+  bool operator==(const SourceRoute&) const = default;
+};
+
+/// Gives every host access to the FilmSource that one host has open.
+///
+/// A call that waits for the swarm throws ErrorCode::timeout after a few seconds and may be repeated. A call to a host
+/// that does not have the source open throws ErrorCode::not_owner.
+class SourceService {
+ public:
+  SourceService(EventLoop& loop, Rpc& rpc, Swarm& swarm);
+
+  /// See FilmSource::read().
+  Task<SourceChunk> read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,
+                               std::stop_token stop);
+  /// See FilmSource::verify().
+  Task<bool> verify_receipts(FilmId film, SourceRoute route, std::vector<ReadReceipt> receipts, std::stop_token stop);
+
+ private:
+  Task<RpcMessage> call_source(std::string method, const FilmId& film, const SourceRoute& route, Json body,
+                               std::stop_token stop);
+  Task<RpcMessage> handle_read(RpcMessage request, RpcContext context);
+  Task<RpcMessage> handle_verify(RpcMessage request, RpcContext context);
+  std::shared_ptr<FilmSource> get_source(const Json& body) const;
+  /// Returns the urgency and deadline of a request, with an empty range.
+  ByteDemand parse_precedence(const Json& body) const;
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  Swarm& swarm_;
+};
+
+}  // namespace playhead

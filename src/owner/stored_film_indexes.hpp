@@ -1,0 +1,40 @@
+#pragma once
+
+#include "owner/film_indexer.hpp"
+#include "owner/film_indexes.hpp"
+
+namespace playhead {
+
+/// Loads a film's index and init segments from the fleet's stores. If none has them, the film's owner makes them again.
+/// The indexes of recent films stay parsed in memory.
+class StoredFilmIndexes final : public FilmIndexes {
+ public:
+  StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+                    FilmIndexer& indexer);
+
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, std::stop_token stop) override;
+  Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override;
+
+ private:
+  struct CachedIndex {
+    SegmentKey key;
+    Future<std::shared_ptr<const MediaIndex>> index;
+  };
+
+  Task<std::shared_ptr<const MediaIndex>> fetch_media_index(SegmentKey key);
+  Task<Bytes> fetch_object(SegmentKey key, std::stop_token stop);
+  Task<RpcMessage> handle_rebuild(RpcMessage request, RpcContext context);
+  /// Throws ErrorCode::not_found, or the failure of a film in state `failed`.
+  Task<std::shared_ptr<const FilmRecord>> fetch_record(FilmId film);
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  SegmentService& segments_;
+  FilmIndexer& indexer_;
+  /// The most recently used first. Failed loads are removed.
+  std::list<CachedIndex> cache_;
+};
+
+}  // namespace playhead
