@@ -1,0 +1,312 @@
+#!/usr/bin/env python3
+"""Write the standard workloads, in the format of docs/workloads.md, as NAME.json files."""
+
+import argparse
+import json
+import random
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import cycle
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+KIB = 1024
+MIB = 1024 * KIB
+FILM_DURATION_S = 7200
+LAST_TARGET_S = 6600
+CHAPTERS_S = list(range(0, LAST_TARGET_S + 1, 600))
+RENDITIONS = ["1080p", "720p", "480p", "360p"]
+RENDITION_WEIGHTS = [0.45, 0.35, 0.15, 0.05]
+VIEWERS_PER_HOST = 15
+UNSAVED_VIEWER_FRACTION = 0.13
+
+
+def make_film(
+    rng: random.Random, index: int, peer_count: int, throughput_ratio: float, piece_bytes: int, version: str = "v1"
+) -> Json:
+    return {
+        "id": f"film-{index}",
+        "seed": rng.getrandbits(31),
+        "chapters_s": CHAPTERS_S,
+        "torrent": {"version": version, "piece_bytes": piece_bytes},
+        "swarm": {"peer_count": peer_count, "throughput_ratio": throughput_ratio},
+    }
+
+
+def make_action(at_s: float, action_type: str, **fields: Any) -> Json:
+    return {"at_s": round(at_s, 3), "type": action_type, **fields}
+
+
+def make_viewer(film: Json, actions: list[Json]) -> Json:
+    return {"film": film["id"], "actions": sorted(actions, key=lambda action: action["at_s"])}
+
+
+def make_workload(duration_s: int, host_count: int, films: list[Json], viewers: list[Json]) -> Json:
+    return {
+        "duration_s": duration_s,
+        "hosts": {"count": host_count},
+        "films": films,
+        "viewers": [{"id": f"viewer-{index}", **viewer} for index, viewer in enumerate(viewers)],
+    }
+
+
+def draw_times(start_s: float, end_s: float, draw_gap_s: Callable[[], float]) -> Iterator[float]:
+    at_s = start_s + draw_gap_s()
+    while at_s < end_s:
+        yield at_s
+        at_s += draw_gap_s()
+
+
+def draw_position(rng: random.Random) -> float:
+    return round(rng.uniform(0, LAST_TARGET_S), 1)
+
+
+def draw_rendition(rng: random.Random, excluded: str = "") -> str:
+    weights = [weight * (name != excluded) for name, weight in zip(RENDITIONS, RENDITION_WEIGHTS)]
+    return rng.choices(RENDITIONS, weights)[0]
+
+
+def make_seeking_viewer(rng: random.Random, film: Json, end_s: float, gap_range_s: tuple[float, float]) -> Json:
+    """Return a viewer that seeks to uniform positions; one action in seven is a switch."""
+    rendition = draw_rendition(rng)
+    actions = [make_action(rng.uniform(0, 5), "open", position_s=draw_position(rng), rendition=rendition)]
+    for at_s in draw_times(5, end_s, lambda: rng.uniform(*gap_range_s)):
+        if rng.random() < 1 / 7:
+            rendition = draw_rendition(rng, excluded=rendition)
+            actions.append(make_action(at_s, "switch", rendition=rendition))
+        else:
+            actions.append(make_action(at_s, "seek", position_s=draw_position(rng)))
+    return make_viewer(film, actions)
+
+
+def make_seek_2x(rng: random.Random, torrents: list[tuple[int, str]]) -> Json:
+    """One viewer per film, with swarms at exactly twice the bitrate; torrents lists (piece_bytes, version)."""
+    peer_counts = [50, 300, 50, 300, 120, 200, 200, 120]
+    films = [
+        make_film(rng, index, peer_count, 2, *torrents[index % len(torrents)])
+        for index, peer_count in enumerate(peer_counts)
+    ]
+    return make_workload(240, 6, films, [make_seeking_viewer(rng, film, 230, (10, 18)) for film in films])
+
+
+def make_seek_typical(rng: random.Random) -> Json:
+    """Large v1 pieces, long keyframe intervals and delayed peers: judged by the excess over the floor."""
+    films = []
+    for index, (ratio, piece_mib) in enumerate([(2, 1), (2, 2), (4, 2), (4, 4), (8, 2), (8, 4), (16, 2), (16, 4)]):
+        film = make_film(rng, index, rng.randint(50, 300), ratio, piece_mib * MIB)
+        film["container"] = ["mkv", "mp4", "mkv", "mp4-tail"][index % 4]
+        film["keyframe_interval_s"] = [[2, 5], [1, 10], [1, 10]][index % 3]
+        film["swarm"] |= {"delayed_fraction": 0.3, "stalling_fraction": 0.05}
+        films.append(film)
+    return make_workload(300, 6, films, [make_seeking_viewer(rng, film, 280, (20, 30)) for film in films])
+
+
+def make_dithering(rng: random.Random, has_noise: bool, renditions: list[str]) -> Json:
+    """Two viewers per position and no action from 30 s to 150 s; the first pair leaves saved media at 80 s."""
+    films = [make_film(rng, index, 80, 10, 512 * KIB) for index in range(2)]
+    films[0]["presaved"] = [{"rendition": renditions[0], "from_s": 0, "to_s": 80}]
+    viewers = []
+    for index in range(2 * len(renditions)):
+        pair_index = index // 2
+        rendition = renditions[pair_index]
+        actions = [make_action(3 * index, "open", position_s=900 * pair_index, rendition=rendition)]
+        if pair_index == 1:
+            actions.append(make_action(150, "seek", position_s=6300))
+        if has_noise:
+            unplayed = [name for name in RENDITIONS if name != rendition]
+            for at_s in range(40, 140, 2):
+                actions.append(make_action(at_s + index / 10, "stray_request", position_s=5000 + at_s))
+            for at_s in range(45, 140, 10):
+                actions.append(make_action(at_s, "replay_statement"))
+                actions.append(make_action(at_s + 2, "probe", renditions=unplayed, depth="segment"))
+        viewers.append(make_viewer(films[pair_index % 2], actions))
+    return make_workload(165, 1, films, viewers)
+
+
+def make_stray_probes(rng: random.Random) -> Json:
+    """A host with room for one encoder; every viewer plays 720p and probes the other renditions."""
+    film = make_film(rng, 0, 60, 6, 512 * KIB)
+    viewers = []
+    for index in range(5):
+        actions = [make_action(index, "open", position_s=0, rendition="720p")]
+        for at_s, depth in [(0.01, "playlist"), (0.02, "init"), (8, "segment"), (26, "segment")]:
+            actions.append(make_action(index + at_s, "probe", renditions=["1080p", "480p", "360p"], depth=depth))
+        actions += [make_action(20 + index / 10, "seek", position_s=1800), make_action(25, "stale_request")]
+        viewers.append(make_viewer(film, actions))
+    workload = make_workload(40, 1, [film], viewers)
+    workload["hosts"]["encoder_budget"] = 1
+    return workload
+
+
+def make_busy_host(rng: random.Random) -> Json:
+    """20 viewers on one host, in four groups on two films; each group seeks together."""
+    films = [make_film(rng, index, count, 10, 512 * KIB) for index, count in enumerate([200, 60])]
+    viewers = []
+    for film_index, rendition, group_size in [(0, "720p", 9), (0, "720p", 5), (0, "480p", 4), (1, "480p", 2)]:
+        open_s = rng.uniform(0, 10)
+        seeks = [(at_s, draw_position(rng)) for at_s in draw_times(open_s, 170, lambda: rng.uniform(20, 40))]
+        for _ in range(group_size):
+            actions = [make_action(open_s + rng.random(), "open", position_s=0, rendition=rendition)]
+            actions += [make_action(at_s + rng.random(), "seek", position_s=target_s) for at_s, target_s in seeks]
+            viewers.append(make_viewer(films[film_index], actions))
+    return make_workload(180, 1, films, viewers)
+
+
+def make_scattered_host(rng: random.Random) -> Json:
+    """Eight viewers seek and switch independently on one unsaved film: more runs than one host has encoders."""
+    film = make_film(rng, 0, 200, 20, 512 * KIB)
+    viewers = []
+    for index in range(8):
+        renditions = cycle(["720p", "480p"] if index == 0 else rng.sample(["480p", "360p"], 2))
+        actions = [make_action(4 * index, "open", position_s=draw_position(rng), rendition=next(renditions))]
+        for at_s in draw_times(4 * index, 225, lambda: 6 + rng.expovariate(1 / 40)):
+            if rng.random() < 0.3:
+                actions.append(make_action(at_s, "switch", rendition=next(renditions)))
+            else:
+                actions.append(make_action(at_s, "seek", position_s=draw_position(rng)))
+        viewers.append(make_viewer(film, actions))
+    return make_workload(240, 1, [film], viewers)
+
+
+def make_seek_storm(rng: random.Random, host_count: int, viewer_count: int) -> Json:
+    """Every viewer watches one unsaved film; three times, all jump to a new chapter within a second."""
+    film = make_film(rng, 0, 150, 2, 256 * KIB)
+    targets_s = rng.sample(CHAPTERS_S[1:], 3)
+    film["chapters_s"] = []  # Unlisted in the container, so that chapter prefetch cannot warm the targets.
+    viewers = []
+    for _ in range(viewer_count):
+        actions = [make_action(rng.uniform(0, 10), "open", position_s=0, rendition=draw_rendition(rng))]
+        for at_s, target_s in zip([40, 70, 100], targets_s):
+            actions.append(make_action(at_s + rng.random(), "seek", position_s=target_s))
+        viewers.append(make_viewer(film, actions))
+    return make_workload(125, host_count, [film], viewers)
+
+
+def make_evening_viewer(rng: random.Random, film: Json, duration_s: int) -> tuple[Json, list[Json]]:
+    """Return a viewer with an action per minute on average, and the segment ranges that it can reach."""
+    rendition, position_s, previous_s = draw_rendition(rng), draw_position(rng), rng.uniform(0, 40)
+    actions = [make_action(previous_s, "open", position_s=position_s, rendition=rendition)]
+    visits = []
+    for at_s in draw_times(previous_s, duration_s - 15, lambda: 6 + rng.expovariate(1 / 54)):
+        visits.append((rendition, position_s, position_s + at_s - previous_s))
+        position_s, previous_s = visits[-1][2], at_s
+        kind = rng.choices(["skip", "chapter", "seek", "switch", "pause"], [35, 15, 25, 15, 10])[0]
+        if kind == "skip":
+            offset_s = rng.choice([-30, -10, 10, 10, 30, 60])
+            position_s = max(0, position_s + offset_s)
+            actions.append(make_action(at_s, "skip", offset_s=offset_s))
+        elif kind == "switch":
+            rendition = draw_rendition(rng, excluded=rendition)
+            actions.append(make_action(at_s, "switch", rendition=rendition))
+        elif kind == "pause":
+            actions += [make_action(at_s, "pause"), make_action(at_s + 5, "resume")]
+        else:
+            position_s = rng.choice(CHAPTERS_S) if kind == "chapter" else draw_position(rng)
+            actions += [make_action(at_s, "seek", position_s=position_s), make_action(at_s + 1, "stale_request")]
+    visits.append((rendition, position_s, position_s + duration_s - previous_s))
+    ranges = [
+        {"rendition": name, "from_s": max(0, int(from_s) - 40), "to_s": min(FILM_DURATION_S, int(to_s) + 180)}
+        for name, from_s, to_s in visits
+    ]
+    return make_viewer(film, actions), ranges
+
+
+def merge_ranges(ranges: list[Json]) -> list[Json]:
+    merged: list[Json] = []
+    for item in sorted(ranges, key=lambda item: (item["rendition"], item["from_s"])):
+        if merged and merged[-1]["rendition"] == item["rendition"] and item["from_s"] <= merged[-1]["to_s"]:
+            merged[-1]["to_s"] = max(merged[-1]["to_s"], item["to_s"])
+        else:
+            merged.append(item)
+    return merged
+
+
+def make_evening_peak(rng: random.Random, host_count: int) -> Json:
+    """Zipf popularity. The least popular films are unsaved; the others are saved wherever their viewers can reach."""
+    duration_s = 240
+    film_count = host_count * 10 // 3
+    viewer_count = host_count * VIEWERS_PER_HOST
+    ranks = sorted(rng.choices(range(film_count), [1 / (rank + 1) for rank in range(film_count)], k=viewer_count))
+    first_unsaved_rank = ranks[int(viewer_count * (1 - UNSAVED_VIEWER_FRACTION))]
+    films: dict[int, Json] = {}
+    viewers = []
+    for rank in ranks:
+        if rank not in films:
+            films[rank] = make_film(rng, rank, rng.randint(50, 300), rng.randint(8, 24), rng.choice([1, 2]) * MIB)
+            films[rank] |= {"keyframe_interval_s": rng.choice([[2, 2], [2, 5]]), "presaved": []}
+        viewer, ranges = make_evening_viewer(rng, films[rank], duration_s)
+        viewers.append(viewer)
+        if rank < first_unsaved_rank:
+            films[rank]["presaved"] = merge_ranges(films[rank]["presaved"] + ranges)
+    return make_workload(duration_s, host_count, list(films.values()), viewers)
+
+
+def make_evening_cold(rng: random.Random, host_count: int) -> Json:
+    """The evening peak with nothing saved: a deliberate overload, until 85% of the viewers close at 160 s."""
+    workload = make_evening_peak(rng, host_count)
+    for film in workload["films"]:
+        film["presaved"] = []
+    for viewer in rng.sample(workload["viewers"], int(0.85 * len(workload["viewers"]))):
+        viewer["actions"] = [action for action in viewer["actions"] if action["at_s"] < 160]
+        viewer["actions"].append(make_action(160, "close"))
+    return workload
+
+
+def make_evening_faults(rng: random.Random, host_count: int) -> Json:
+    """The evening peak with host, disk and swarm faults, and corrupt peers in one unsaved film's swarm."""
+    workload = make_evening_peak(rng, host_count)
+    unsaved_films = [film for film in workload["films"] if not film["presaved"]]
+    unsaved_films[-1]["swarm"]["corrupt_fraction"] = 0.02
+    draw_host = partial(rng.randrange, host_count)
+    workload["faults"] = [
+        make_action(45, "corrupt_segment", host=draw_host(), count=50),
+        make_action(50, "corrupt_source", host="busiest", count=20),
+        make_action(55, "kill_encoder", host="busiest"),
+        make_action(70, "kill_host", host="busiest", restart_after_s=15),
+        make_action(100, "pause_host", host="busiest", for_s=20),
+        make_action(125, "swarm_exodus", film=unsaved_films[0]["id"], fraction=0.5),
+        make_action(140, "partition", hosts=rng.sample(range(host_count), max(1, host_count // 6)), for_s=25),
+        make_action(170, "stop_etcd", for_s=25),
+        make_action(180, "kill_host", host=draw_host(), restart_after_s=5, disk="old"),
+        make_action(205, "kill_host", host=draw_host(), restart_after_s=5, disk="empty"),
+    ]
+    return workload
+
+
+def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json]]:
+    within_budget, over_budget = ["720p", "720p", "480p"], ["480p", "480p", "360p", "480p", "360p"]
+    small_units = [(256 * KIB, "v1"), (256 * KIB, "v1"), (2 * MIB, "v2"), (4 * MIB, "hybrid")]
+    return {
+        "stray-probes": make_stray_probes,
+        "dithering": partial(make_dithering, has_noise=True, renditions=within_budget),
+        "dithering-control": partial(make_dithering, has_noise=False, renditions=within_budget),
+        "dithering-over-budget": partial(make_dithering, has_noise=True, renditions=over_budget),
+        "busy-host": make_busy_host,
+        "scattered-host": make_scattered_host,
+        "seek-2x": partial(make_seek_2x, torrents=small_units),
+        "seek-2x-1mib": partial(make_seek_2x, torrents=[(MIB, "v1")]),
+        "seek-typical": make_seek_typical,
+        "seek-storm": partial(make_seek_storm, host_count=14, viewer_count=200),
+        "premiere": partial(make_seek_storm, host_count=host_count, viewer_count=host_count * VIEWERS_PER_HOST),
+        "evening-peak": partial(make_evening_peak, host_count=host_count),
+        "evening-cold": partial(make_evening_cold, host_count=host_count),
+        "evening-faults": partial(make_evening_faults, host_count=host_count),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--hosts", type=int, default=6, help="host count of premiere and the evening workloads")
+    arguments = parser.parse_args()
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    for name, generate in list_generators(arguments.hosts).items():
+        workload = {"name": name, "seed": arguments.seed, **generate(random.Random(arguments.seed))}
+        (arguments.output_directory / f"{name}.json").write_text(json.dumps(workload) + "\n")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,1 @@
+playhead_add_library(sim_film playhead_sim_workload playhead_media CLI11::CLI11)

@@ -1,0 +1,2 @@
+playhead_add_library(sim_workload playhead_core)
+target_include_directories(playhead_sim_workload PUBLIC ${PROJECT_SOURCE_DIR})

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/json.hpp"
+
+// The types of docs/workloads.md. Member initializers are the format's defaults; times are seconds from the run's
+// start.
+namespace playhead::sim {
+
+struct UniformRange {
+  double minimum = 0;
+  double maximum = 0;
+};
+
+enum class Container { mkv, mp4, mp4_tail };
+
+/// Everything that determines the bytes of a synthetic film.
+struct ContentSpec {
+  std::uint64_t seed = 0;
+  double duration_s = 7200;
+  std::int64_t size_bytes = 3'000'000'000;
+  Container container = Container::mkv;
+  UniformRange keyframe_interval_s{2, 2};
+  double bitrate_variation = 0.25;
+  std::vector<double> chapters_s;
+};
+
+enum class TorrentVersion { v1, v2, hybrid };
+
+struct TorrentSpec {
+  TorrentVersion version = TorrentVersion::v1;
+  std::int64_t piece_bytes = 1 << 20;
+};
+
+struct SwarmSpec {
+  int peer_count = 0;
+  double throughput_ratio = 0;
+  double upload_sigma = 1.2;
+  double seeder_fraction = 0.5;
+  double mean_session_s = 300;
+  UniformRange rtt_ms{20, 150};
+  double corrupt_fraction = 0;
+  double stalling_fraction = 0;
+  double delayed_fraction = 0;
+};
+
+struct PresavedRange {
+  RenditionId rendition;
+  double from_s = 0;
+  double to_s = 0;
+};
+
+struct FilmSpec {
+  std::string id;
+  ContentSpec content;
+  TorrentSpec torrent;
+  SwarmSpec swarm;
+  std::vector<PresavedRange> presaved;
+};
+
+enum class ActionType {
+  open,
+  seek,
+  skip,
+  switch_rendition,
+  rate,
+  pause,
+  resume,
+  close,
+  vanish,
+  probe,
+  stale_request,
+  replay_statement,
+  stray_request,
+};
+
+enum class ProbeDepth { playlist, init, segment };
+
+/// Members that `type` does not take keep their initial values.
+struct Action {
+  double at_s = 0;
+  ActionType type = ActionType::open;
+  double position_s = 0;
+  double offset_s = 0;
+  double rate = 1;
+  RenditionId rendition;
+  std::vector<RenditionId> renditions;
+  ProbeDepth depth = ProbeDepth::playlist;
+};
+
+struct ViewerSpec {
+  std::string id;
+  /// An index into Workload::films.
+  std::size_t film_index = 0;
+  std::optional<int> entry_host;
+  double buffer_s = 30;
+  /// Sorted by `at_s`.
+  std::vector<Action> actions;
+};
+
+enum class FaultType {
+  kill_host,
+  pause_host,
+  partition,
+  kill_encoder,
+  corrupt_segment,
+  corrupt_source,
+  stop_etcd,
+  swarm_throughput,
+  swarm_exodus,
+};
+
+enum class DiskState { keep, empty, old };
+
+/// Members that `type` does not take keep their initial values.
+struct Fault {
+  double at_s = 0;
+  FaultType type = FaultType::kill_host;
+  /// Empty for "busiest".
+  std::optional<int> host;
+  std::vector<int> hosts;
+  std::optional<double> restart_after_s;
+  DiskState disk = DiskState::keep;
+  double for_s = 0;
+  int count = 0;
+  /// An index into Workload::films.
+  std::size_t film_index = 0;
+  double throughput_ratio = 0;
+  double fraction = 0;
+};
+
+struct HostsSpec {
+  int count = 0;
+  int cores = 4;
+  int encoder_budget = 3;
+  std::optional<std::int64_t> store_quota_bytes;
+};
+
+struct Workload {
+  std::string name;
+  std::string description;
+  std::uint64_t seed = 0;
+  double duration_s = 0;
+  double warmup_s = 0;
+  HostsSpec hosts;
+  std::vector<FilmSpec> films;
+  std::vector<ViewerSpec> viewers;
+  /// Sorted by `at_s`.
+  std::vector<Fault> faults;
+};
+
+// Each parser throws ErrorCode::bad_request with the JSON path of the unknown key or invalid value.
+Workload load_workload(const std::filesystem::path& path);
+Workload parse_workload(const Json& document);
+/// Parses one element of `films`.
+FilmSpec parse_film(const Json& document);
+
+/// Each returns the name that the format uses.
+std::string_view get_name(ActionType type);
+std::string_view get_name(FaultType type);
+std::string_view get_name(DiskState state);
+
+}  // namespace playhead::sim
