@@ -9,7 +9,7 @@ namespace playhead {
 /// The part of the source file that one segment is made from.
 struct SegmentSource {
   /// From the preceding keyframe to the segment's end. Where the container's index is coarser than that, it is
-  /// interpolated, and a decoder may read outside it.
+  /// interpolated, and a decoder may read outside it. It is empty if the container has no index.
   ByteRange range;
   /// The film time from that keyframe to the segment's start.
   double preroll_s = 0;

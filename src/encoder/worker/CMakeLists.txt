@@ -1,4 +1,4 @@
 playhead_add_library(worker playhead_encoder playhead_simulated playhead_x264 PkgConfig::seccomp)
 
-add_executable(playhead-worker EXCLUDE_FROM_ALL main.cpp)
+add_executable(playhead-worker main.cpp)
 target_link_libraries(playhead-worker PRIVATE playhead_worker CLI11::CLI11)

@@ -40,7 +40,7 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
   command->add_option("--rendition", arguments.rendition.value, "For example 720p or audio-0")->required();
   CLI::App* segment = command->add_option_group("Segment")->require_option(1);
   segment->add_option("--index", arguments.index.value, "The segment, counted from 0")->check(CLI::NonNegativeNumber);
-  segment->add_flag("--init", "The init segment");
+  segment->add_flag("--init")->description("The init segment");
   command->callback([&arguments] {
     FileSourceReader source(arguments.source_file);
     const auto backend = make_backend(arguments.backend);

@@ -1,0 +1,63 @@
+#include "media/container/block_cache.hpp"
+
+#include "core/error.hpp"
+
+namespace playhead {
+namespace {
+
+/// Holds 20 s of a film at 100 Mbit/s. It stops a demuxer that searches a long damaged stretch for the next packet.
+constexpr std::int64_t capacity_bytes = 256 << 20;
+
+std::int64_t align_down(std::int64_t offset) { return offset - offset % BlockCache::block_size; }
+
+}  // namespace
+
+std::string_view BlockCache::read_block_suffix(std::int64_t offset) {
+  if (offset < 0 || offset >= get_size()) {
+    return {};
+  }
+  return load_block(align_down(offset)).view().substr(offset % block_size);
+}
+
+std::string BlockCache::read_range(std::int64_t offset, std::size_t size) {
+  std::string content;
+  while (content.size() < size) {
+    const std::string_view suffix = read_block_suffix(offset + std::ssize(content));
+    if (suffix.empty()) {
+      break;
+    }
+    content += suffix.substr(0, size - content.size());
+  }
+  return content;
+}
+
+void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
+  const std::int64_t begin = align_down(std::max(offset, 0L));
+  const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());
+  if (begin < end) {
+    source_.prefetch(begin, end - begin);
+  }
+}
+
+const Bytes& BlockCache::load_block(std::int64_t block_offset) {
+  for (const SourceBlocks* blocks : {&header_blocks_, &blocks_}) {
+    if (const auto found = blocks->find(block_offset); found != blocks->end()) {
+      return found->second;
+    }
+  }
+  if (std::ssize(blocks_) * block_size >= capacity_bytes) {
+    throw Error(ErrorCode::source_damaged, fmt::format("a header or segment spans more than {} MiB, up to offset {}",
+                                                       capacity_bytes >> 20, block_offset));
+  }
+  std::string block(std::min(block_size, get_size() - block_offset), '\0');
+  for (std::span<char> remainder = block; !remainder.empty();) {
+    const std::size_t count = source_.read(block_offset + (remainder.data() - block.data()), remainder);
+    if (count == 0) {
+      throw Error(ErrorCode::internal, fmt::format("the source ends before its size of {} bytes", get_size()));
+    }
+    remainder = remainder.subspan(count);
+  }
+  return blocks_[block_offset] = Bytes(std::move(block));
+}
+
+}  // namespace playhead

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "core/bytes.hpp"
+#include "media/source_reader.hpp"
+
+namespace playhead {
+
+/// Aligned blocks of a source file, by offset.
+using SourceBlocks = std::map<std::int64_t, Bytes>;
+
+/// Reads a source in whole aligned blocks, each once. A parser therefore sees the same buffers however the SourceReader
+/// splits its reads, and can pass over a range again at no cost.
+class BlockCache {
+ public:
+  /// The size of a BitTorrent block, so that a read does not reach into a further verification unit.
+  static constexpr std::int64_t block_size = 16 << 10;
+
+  /// `header_blocks` are never read from `source` and never dropped.
+  explicit BlockCache(SourceReader& source, SourceBlocks header_blocks = {})
+      : source_(source), header_blocks_(std::move(header_blocks)) {}
+
+  std::int64_t get_size() const { return source_.get_size(); }
+  /// Returns the bytes from `offset` to the end of its block, or none outside the file. Throws
+  /// ErrorCode::source_damaged if the cache would outgrow its limit, or the exception that the SourceReader threw.
+  std::string_view read_block_suffix(std::int64_t offset);
+  /// Returns fewer than `size` bytes only at the end of the file.
+  std::string read_range(std::int64_t offset, std::size_t size);
+  /// Passes the blocks of the range that lie inside the file to SourceReader::prefetch.
+  void prefetch_range(std::int64_t offset, std::int64_t size);
+
+  /// Returns the blocks that were read from the source since the last clear().
+  const SourceBlocks& get_blocks() const { return blocks_; }
+  void clear() { blocks_.clear(); }
+
+ private:
+  const Bytes& load_block(std::int64_t block_offset);
+
+  SourceReader& source_;
+  SourceBlocks header_blocks_;
+  SourceBlocks blocks_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <exception>
+#include <vector>
+
+#include "media/container/block_cache.hpp"
+#include "media/container/libav.hpp"
+
+namespace playhead {
+
+enum class Container { matroska, mp4, avi, mpegts };
+
+/// A position that the container's index lists.
+struct SeekPoint {
+  double time_s = 0;
+  std::int64_t offset = 0;
+};
+
+/// libavformat over a BlockCache. The packets that follow a seek depend only on the file and on that seek's arguments,
+/// never on earlier reads. Times are source times. Any function may throw the exception that the source threw.
+class Demuxer : private DamageListener {
+ public:
+  /// Reads the header, the index and the first video packet. Throws ErrorCode::unsupported_media.
+  explicit Demuxer(BlockCache& source);
+  Demuxer(const Demuxer&) = delete;
+  Demuxer& operator=(const Demuxer&) = delete;
+
+  BlockCache& get_source() const { return source_; }
+  Container get_container() const { return container_; }
+  const AVFormatContext& get_format() const { return *format_; }
+  const AVStream& get_stream(int stream_index) const { return *list_streams(*format_)[stream_index]; }
+  const AVStream& get_video_stream() const { return *video_stream_; }
+  /// The time of the first video frame, and the offset at which packets begin.
+  const SeekPoint& get_start() const { return start_; }
+  /// Returns the indexed keyframes of the video stream, or the indexed cues of a subtitle stream.
+  const std::vector<SeekPoint>& get_seek_points(const AVStream& stream) const { return seek_points_[stream.index]; }
+  const std::vector<SeekPoint>& get_keyframes() const { return get_seek_points(*video_stream_); }
+
+  /// Whether the index lists every packet.
+  bool has_packet_index() const { return container_ == Container::mp4 || container_ == Container::avi; }
+  /// Whether the container stores whole frames with their timestamps, so that no parser has to find them.
+  bool has_framed_packets() const { return container_ == Container::mp4 || container_ == Container::matroska; }
+  /// Returns the presentation time of `entry`. An MP4 index has only decoding times, so it can be a few frames early.
+  double estimate_entry_time_s(const AVStream& stream, const AVIndexEntry& entry) const;
+
+  /// For containers with a packet index. `flags` are those of av_seek_frame, which is applied to the video stream.
+  /// Only the packets of `selected_stream` are read afterwards.
+  void seek_to_time(double time_s, int flags, const AVStream& selected_stream);
+  /// For the other containers. Continues at the first cluster or transport packet at or after `offset`.
+  void seek_to_offset(std::int64_t offset);
+  /// Returns null at the end. AV_PKT_FLAG_CORRUPT marks a video packet that is damaged or follows skipped bytes.
+  Packet read_packet();
+  Packet read_video_packet();
+  /// Whether bytes were skipped since the last video packet or seek.
+  bool has_skipped_damage() const { return has_skipped_damage_; }
+
+ private:
+  static int read_source(void* opaque, std::uint8_t* buffer, int size);
+  static std::int64_t seek_source(void* opaque, std::int64_t offset, int whence);
+  static void free_io_context(AVIOContext** context);
+
+  void on_damage(std::int64_t /*packet_number*/) override { has_skipped_damage_ = true; }
+  void rethrow_source_failure();
+  void open_container();
+  void probe_streams();
+  void select_video_stream();
+  void collect_seek_points();
+  void read_start_time();
+  std::int64_t find_cluster(std::int64_t offset);
+
+  BlockCache& source_;
+  std::int64_t position_ = 0;
+  std::exception_ptr source_failure_;
+  LibavPointer<AVIOContext, free_io_context> io_;
+  LibavPointer<AVFormatContext, avformat_close_input> format_;
+  Container container_ = Container::matroska;
+  AVStream* video_stream_ = nullptr;
+  std::vector<std::vector<SeekPoint>> seek_points_;
+  SeekPoint start_;
+  /// The presentation time minus the decoding time of an MP4 file's first video packet.
+  double reorder_delay_s_ = 0;
+  bool has_skipped_damage_ = false;
+};
+
+/// The result is valid until the next read or seek.
+std::span<const AVIndexEntry> list_index_entries(const AVStream& stream);
+
+}  // namespace playhead

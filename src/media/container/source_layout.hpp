@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cmath>
+
+#include "core/json.hpp"
+#include "media/container/block_cache.hpp"
+
+namespace playhead {
+
+/// The stream from which an audio or subtitle rendition is made.
+struct SourceTrack {
+  int stream_index = 0;
+  /// For audio, the source time of the first packet.
+  double start_s = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTrack, stream_index, start_s)
+
+/// What indexing measured that the container's header does not state.
+struct SourceLayout {
+  /// The source times at which the first video frame begins and the last one ends.
+  double start_s = 0;
+  double end_s = 0;
+  /// The source's nominal frame rate, which is `frame_step` times the output's.
+  double frames_per_second = 0;
+  std::int64_t frame_step = 1;
+  std::map<RenditionId, SourceTrack> tracks;
+
+  /// Rounds a source time to the nominal frame grid, on which output frame n has the number n * `frame_step`.
+  std::int64_t get_frame_number(double time_s) const { return std::llround((time_s - start_s) * frames_per_second); }
+  /// Returns a source time just below the latest that has `frame_number`.
+  double get_latest_time_s(std::int64_t frame_number) const {
+    return start_s + (static_cast<double>(frame_number) + 0.45) / frames_per_second;
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLayout, start_s, end_s, frames_per_second, frame_step, tracks)
+
+/// The content of MediaIndex::container_state.
+struct ContainerState {
+  SourceLayout layout;
+  /// Every block that constructing a Demuxer reads.
+  SourceBlocks header_blocks;
+};
+
+Bytes serialize_container_state(const ContainerState& state);
+ContainerState parse_container_state(const Bytes& serialized);
+
+}  // namespace playhead

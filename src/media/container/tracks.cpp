@@ -1,0 +1,146 @@
+#include "media/container/tracks.hpp"
+
+extern "C" {
+#include <libavutil/avstring.h>
+}
+
+#include "media/ladder.hpp"
+#include "media/media_limits.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t audio_bits_per_second = 128'000;
+/// How far into the film the first packet of an audio stream is searched for.
+constexpr double audio_search_duration_s = 1;
+
+/// Returns the valid UTF-8 characters of a metadata value, up to `maximum_label_size` bytes.
+std::string get_label(const AVDictionary* metadata, const char* key) {
+  const AVDictionaryEntry* entry = av_dict_get(metadata, key, nullptr, 0);
+  const std::string_view value = std::string_view(entry ? entry->value : "").substr(0, maximum_label_size);
+  const auto* position = reinterpret_cast<const std::uint8_t*>(value.data());
+  const std::uint8_t* end = position + value.size();
+  std::string label;
+  while (position < end) {
+    const std::uint8_t* character = position;
+    if (std::int32_t code_point = 0; av_utf8_decode(&code_point, &position, end, 0) >= 0) {
+      label.append(character, position);
+    }
+  }
+  return label;
+}
+
+[[noreturn]] void throw_unsupported_codec(const AVCodecParameters& codec) {
+  std::array<char, AV_FOURCC_MAX_STRING_SIZE> tag{};
+  const bool has_only_tag = codec.codec_id == AV_CODEC_ID_NONE && codec.codec_tag != 0;
+  const char* name =
+      has_only_tag ? av_fourcc_make_string(tag.data(), codec.codec_tag) : avcodec_get_name(codec.codec_id);
+  throw Error(ErrorCode::unsupported_media, fmt::format("there is no decoder for the {} codec '{}'",
+                                                        av_get_media_type_string(codec.codec_type), name));
+}
+
+bool is_decodable(const AVCodecParameters& codec) {
+  return avcodec_find_decoder(codec.codec_id) != nullptr &&
+         (codec.codec_type != AVMEDIA_TYPE_SUBTITLE ||
+          (avcodec_descriptor_get(codec.codec_id)->props & AV_CODEC_PROP_TEXT_SUB) != 0);
+}
+
+std::vector<const AVStream*> list_decodable_streams(const Demuxer& demuxer, AVMediaType type) {
+  std::vector<const AVStream*> streams;
+  const AVStream* unsupported_stream = nullptr;
+  for (const AVStream* stream : list_streams(demuxer.get_format())) {
+    if (stream->codecpar->codec_type != type || streams.size() == maximum_tracks_per_kind) {
+      continue;
+    }
+    if (is_decodable(*stream->codecpar)) {
+      streams.push_back(stream);
+    } else {
+      unsupported_stream = stream;
+    }
+  }
+  if (type == AVMEDIA_TYPE_AUDIO && streams.empty() && unsupported_stream) {
+    throw_unsupported_codec(*unsupported_stream->codecpar);
+  }
+  return streams;
+}
+
+double find_audio_start_s(Demuxer& demuxer, const AVStream& stream) {
+  if (demuxer.has_packet_index()) {
+    const auto entries = list_index_entries(stream);
+    return entries.empty() ? 0 : to_source_time_s(entries.front().timestamp, stream);
+  }
+  demuxer.seek_to_offset(0);
+  while (const Packet packet = demuxer.read_packet()) {
+    const double time_s = get_packet_time_s(*packet).value_or(demuxer.get_start().time_s);
+    if (packet->stream_index == stream.index || time_s > demuxer.get_start().time_s + audio_search_duration_s) {
+      return time_s;
+    }
+  }
+  return 0;
+}
+
+bool has_default_flag(const AVStream* stream) { return (stream->disposition & AV_DISPOSITION_DEFAULT) != 0; }
+
+Rendition describe_track(const AVStream& stream, RenditionKind kind, int number) {
+  const std::string language = get_label(stream.metadata, "language");
+  const bool is_audio = kind == RenditionKind::audio;
+  return {.id = RenditionId(fmt::format("{}-{}", is_audio ? "audio" : "subtitles", number)),
+          .kind = kind,
+          .bits_per_second = is_audio ? audio_bits_per_second : 0,
+          .codecs = is_audio ? "mp4a.40.2" : "",
+          .language = language == "und" ? "" : language,
+          .name = get_label(stream.metadata, "title")};
+}
+
+}  // namespace
+
+std::vector<Rendition> list_video_renditions(const AVStream& stream) {
+  const AVCodecParameters& codec = *stream.codecpar;
+  if (!is_decodable(codec)) {
+    throw_unsupported_codec(codec);
+  }
+  const AVRational pixel_aspect =
+      stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : codec.sample_aspect_ratio;
+  const std::int64_t display_width =
+      pixel_aspect.num > 0 ? av_rescale(codec.width, pixel_aspect.num, pixel_aspect.den) : codec.width;
+  const auto [smallest, largest] = std::minmax<std::int64_t>({display_width, codec.width, codec.height});
+  if (smallest < 2 || largest > maximum_frame_dimension) {
+    throw Error(ErrorCode::unsupported_media, fmt::format("the frame size {}x{} is outside 2 to {} pixels",
+                                                          display_width, codec.height, maximum_frame_dimension));
+  }
+  const auto width = static_cast<int>(display_width);
+  return get_quarter_turn_count(stream) % 2 == 0 ? build_video_ladder(width, codec.height)
+                                                 : build_video_ladder(codec.height, width);
+}
+
+std::vector<std::pair<Rendition, SourceTrack>> list_companion_tracks(Demuxer& demuxer) {
+  std::vector<std::pair<Rendition, SourceTrack>> tracks;
+  for (const RenditionKind kind : {RenditionKind::audio, RenditionKind::subtitles}) {
+    const bool is_audio = kind == RenditionKind::audio;
+    const auto streams = list_decodable_streams(demuxer, is_audio ? AVMEDIA_TYPE_AUDIO : AVMEDIA_TYPE_SUBTITLE);
+    const auto flagged = std::ranges::find_if(streams, has_default_flag);
+    const auto default_number = is_audio && flagged == streams.end() ? 0 : flagged - streams.begin();
+    for (int number = 0; const AVStream* stream : streams) {
+      Rendition rendition = describe_track(*stream, kind, number);
+      rendition.is_default = number++ == default_number;
+      tracks.emplace_back(rendition, SourceTrack{stream->index, is_audio ? find_audio_start_s(demuxer, *stream) : 0});
+    }
+  }
+  return tracks;
+}
+
+std::vector<Chapter> list_chapters(const Demuxer& demuxer, const Timeline& timeline) {
+  const AVFormatContext& format = demuxer.get_format();
+  std::vector<Chapter> chapters;
+  for (const AVChapter* chapter : std::span(format.chapters, format.nb_chapters)) {
+    const double start_s =
+        static_cast<double>(chapter->start) * av_q2d(chapter->time_base) - demuxer.get_start().time_s;
+    if (start_s < timeline.get_duration_s() && chapters.size() < maximum_chapter_count) {
+      chapters.push_back({std::max(start_s, 0.0), get_label(chapter->metadata, "title")});
+    }
+  }
+  std::ranges::sort(chapters, {}, &Chapter::start_s);
+  return chapters;
+}
+
+}  // namespace playhead

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "media/container/demuxer.hpp"
+#include "media/container/source_layout.hpp"
+#include "media/film_info.hpp"
+
+namespace playhead {
+
+/// Each function throws ErrorCode::unsupported_media, naming the codec or the value.
+std::vector<Rendition> list_video_renditions(const AVStream& stream);
+
+/// Returns the audio tracks, then the text subtitle tracks. A track that cannot be decoded is left out, unless that
+/// would leave a film with sound silent.
+std::vector<std::pair<Rendition, SourceTrack>> list_companion_tracks(Demuxer& demuxer);
+
+/// Returns the chapters that begin before the film ends, in film time.
+std::vector<Chapter> list_chapters(const Demuxer& demuxer, const Timeline& timeline);
+
+}  // namespace playhead

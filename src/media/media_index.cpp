@@ -1,0 +1,99 @@
+#include "media/media_index.hpp"
+
+#include <regex>
+#include <set>
+
+#include "core/error.hpp"
+#include "media/framed_json.hpp"
+#include "media/media_limits.hpp"
+
+namespace playhead {
+
+void to_json(Json& output, const SegmentSource& segment) {
+  output = {segment.range.begin, segment.range.end, segment.preroll_s};
+}
+
+void from_json(const Json& input, SegmentSource& segment) { segment = {{input.at(0), input.at(1)}, input.at(2)}; }
+
+namespace {
+
+constexpr int format_version = 1;
+
+void require_valid(bool is_valid, std::string_view field) {
+  if (!is_valid) {
+    throw Error(ErrorCode::unsupported_media, fmt::format("the media index has an invalid {}", field));
+  }
+}
+
+template <typename T>
+void require_between(T value, std::type_identity_t<T> minimum, std::type_identity_t<T> maximum,
+                     std::string_view field) {
+  require_valid(minimum <= value && value <= maximum, field);
+}
+
+void validate_timeline(const Timeline& timeline) {
+  constexpr std::int64_t maximum_integer = std::numeric_limits<int>::max();
+  require_between(timeline.frame_rate_numerator, 1, maximum_integer, "frame rate numerator");
+  require_between(timeline.frame_rate_denominator, 1, maximum_integer, "frame rate denominator");
+  require_between(timeline.frame_count, 1, maximum_integer, "frame count");
+  require_between(timeline.get_duration_s(), 0, maximum_film_duration_s, "duration");
+}
+
+/// Ids and codec strings appear unescaped in paths and playlists.
+void validate_renditions(const std::vector<Rendition>& renditions) {
+  static const std::regex id_pattern("[a-z0-9-]{1,32}");
+  static const std::regex codecs_pattern("[a-zA-Z0-9.]{0,32}");
+  require_between(renditions.size(), 1, 3 * maximum_tracks_per_kind, "rendition count");
+  require_valid(renditions.front().kind == RenditionKind::video, "first rendition");
+  std::set<RenditionId> ids;
+  for (const Rendition& rendition : renditions) {
+    require_valid(std::regex_match(rendition.id.value, id_pattern) && ids.insert(rendition.id).second, "rendition id");
+    require_valid(std::regex_match(rendition.codecs, codecs_pattern), "codec string");
+    require_between(rendition.bits_per_second, 0, 100'000'000, "bit rate");
+    require_between(rendition.width, 0, maximum_frame_dimension, "width");
+    require_between(rendition.height, 0, maximum_frame_dimension, "height");
+    require_between(rendition.language.size(), 0, maximum_label_size, "language");
+    require_between(rendition.name.size(), 0, maximum_label_size, "track name");
+  }
+}
+
+void validate_index(const MediaIndex& index) {
+  const Timeline& timeline = index.info.timeline;
+  validate_timeline(timeline);
+  validate_renditions(index.info.renditions);
+  require_between(index.info.chapters.size(), 0, maximum_chapter_count, "chapter count");
+  for (const Chapter& chapter : index.info.chapters) {
+    require_between(chapter.start_s, 0, timeline.get_duration_s(), "chapter start");
+    require_between(chapter.title.size(), 0, maximum_label_size, "chapter title");
+  }
+  require_valid(std::ssize(index.segments) == timeline.get_segment_count(), "segment count");
+  for (const SegmentSource& segment : index.segments) {
+    require_between(segment.range.begin, 0, segment.range.end, "segment range");
+    require_between(segment.range.end, 0, index.source_size, "segment range");
+    require_between(segment.preroll_s, 0, timeline.get_duration_s(), "pre-roll");
+  }
+}
+
+}  // namespace
+
+Bytes serialize_media_index(const MediaIndex& index) {
+  const Json header = {{"version", format_version},
+                       {"info", index.info},
+                       {"source_size", index.source_size},
+                       {"segments", index.segments}};
+  return FramedJson{header, index.container_state}.serialize();
+}
+
+MediaIndex parse_media_index(const Bytes& serialized) {
+  try {
+    const auto [header, payload] = FramedJson::parse(serialized);
+    require_valid(header.at("version").get<int>() == format_version, "format version");
+    MediaIndex index{header.at("info"), header.at("source_size"), header.at("segments"), payload};
+    validate_index(index);
+    return index;
+  } catch (const Json::exception& failure) {
+    throw Error(ErrorCode::unsupported_media, fmt::format("the media index is malformed: {}", failure.what()));
+  }
+}
+
+}  // namespace playhead
