@@ -19,18 +19,6 @@ std::string_view BlockCache::read_block_suffix(std::int64_t offset) {
   return load_block(align_down(offset)).view().substr(offset % block_size);
 }
 
-std::string BlockCache::read_range(std::int64_t offset, std::size_t size) {
-  std::string content;
-  while (content.size() < size) {
-    const std::string_view suffix = read_block_suffix(offset + std::ssize(content));
-    if (suffix.empty()) {
-      break;
-    }
-    content += suffix.substr(0, size - content.size());
-  }
-  return content;
-}
-
 void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   const std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());

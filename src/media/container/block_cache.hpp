@@ -25,8 +25,6 @@ class BlockCache {
   /// Returns the bytes from `offset` to the end of its block, or none outside the file. Throws
   /// ErrorCode::source_damaged if the cache would outgrow its limit, or the exception that the SourceReader threw.
   std::string_view read_block_suffix(std::int64_t offset);
-  /// Returns fewer than `size` bytes only at the end of the file.
-  std::string read_range(std::int64_t offset, std::size_t size);
   /// Passes the blocks of the range that lie inside the file to SourceReader::prefetch.
   void prefetch_range(std::int64_t offset, std::int64_t size);
 

@@ -6,6 +6,7 @@ namespace playhead {
 namespace {
 
 constexpr unsigned maximum_format_probe_size = 64 << 10;
+constexpr int cluster_id_size = 4;
 /// The timestamp of the index entry through which a Matroska file is positioned. It precedes every real timestamp.
 constexpr std::int64_t cursor_timestamp = -(std::int64_t{1} << 40);
 /// An MP4 subtitle sample of this size fills the gap between two cues.
@@ -23,6 +24,21 @@ Container identify_container(const AVInputFormat& format) {
                 fmt::format("the container {} ({}) is not supported", format.name, format.long_name));
   }
   return found->second;
+}
+
+/// Returns the offset of the first Matroska cluster id at or after `offset`, or the size of the file.
+std::int64_t find_cluster(BlockCache& source, std::int64_t offset) {
+  constexpr std::uint32_t cluster_id = 0x1F43B675;
+  for (std::uint32_t window = 0; offset < source.get_size();) {
+    for (const char byte : source.read_block_suffix(offset)) {
+      window = window << 8 | static_cast<std::uint8_t>(byte);
+      ++offset;
+      if (window == cluster_id) {
+        return offset - cluster_id_size;
+      }
+    }
+  }
+  return source.get_size();
 }
 
 }  // namespace
@@ -44,8 +60,8 @@ Demuxer::Demuxer(BlockCache& source) : source_(source) {
   format_->flags |= AVFMT_FLAG_NOFILLIN;
   select_video_stream();
   if (container_ == Container::matroska) {
-    // The demuxer has read the 4-byte id of the first cluster, and loads the cues at the first seek.
-    start_.offset = avio_tell(io_.get()) - 4;
+    // The demuxer has read the id of the first cluster, and loads the cues at the first seek.
+    start_.offset = avio_tell(io_.get()) - cluster_id_size;
   }
   if (!has_packet_index()) {
     seek_to_offset(start_.offset);
@@ -76,7 +92,7 @@ void Demuxer::seek_to_offset(std::int64_t offset) {
   if (container_ == Container::matroska) {
     // This demuxer resets its parser only when it seeks to an index entry, then drops the packets that precede the
     // entry's timestamp, and reads ahead if the entry is the last. Two entries before all others avoid both effects.
-    const std::int64_t cluster_offset = find_cluster(offset);
+    const std::int64_t cluster_offset = find_cluster(source_, offset);
     av_add_index_entry(video_stream_, cluster_offset, cursor_timestamp, 0, 0, AVINDEX_KEYFRAME);
     av_add_index_entry(video_stream_, cluster_offset, cursor_timestamp + 1, 0, 0, AVINDEX_KEYFRAME);
     result = av_seek_frame(format_.get(), video_stream_->index, cursor_timestamp, AVSEEK_FLAG_BACKWARD);

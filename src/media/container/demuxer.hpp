@@ -66,7 +66,6 @@ class Demuxer : private DamageListener {
   void select_video_stream();
   void collect_seek_points();
   void read_start_time();
-  std::int64_t find_cluster(std::int64_t offset);
 
   BlockCache& source_;
   std::int64_t position_ = 0;
