@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "core/error.hpp"
 #include "core/event_loop.hpp"
 #include "media/film_info.hpp"
 #include "swarm/torrent_description.hpp"
@@ -27,6 +28,10 @@ struct FilmRecord {
   Json failure;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmRecord, id, title, state, profile, info, failure)
+
+inline Error make_missing_film_error(const FilmId& film) {
+  return {ErrorCode::not_found, fmt::format("film {} is not in the catalogue", film)};
+}
 
 /// The durable list of films. Reads come from a local snapshot and work while etcd is down. Writes return once they are
 /// durable and visible in that snapshot, or throw ErrorCode::catalogue_unavailable or ErrorCode::disk_full.

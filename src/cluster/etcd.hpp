@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/event_loop.hpp"
+#include "core/log.hpp"
 #include "net/http_client.hpp"
 
 namespace playhead {
@@ -24,6 +25,17 @@ struct EtcdEntry {
   std::int64_t revision = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdEntry, key, value, revision)
+
+/// Returns nullopt for a deleted key, and with a warning for a value that is no JSON form of T.
+template <typename T>
+std::optional<T> parse_etcd_value(const EtcdEntry& entry) {
+  try {
+    return entry.value.empty() ? std::nullopt : std::make_optional(Json::parse(entry.value).get<T>());
+  } catch (const Json::exception& exception) {
+    log_warning("etcd_value_ignored", {{"key", entry.key}, {"reason", exception.what()}});
+    return std::nullopt;
+  }
+}
 
 /// The operations of etcd that the fleet uses. Each throws ErrorCode::catalogue_unavailable.
 class Etcd {
@@ -58,7 +70,7 @@ class Etcd {
     std::optional<KeyRange> deleted_range;
   };
 
-  using ChangeHandler = std::function<void(std::vector<EtcdEntry>)>;
+  using ChangeHandler = std::function<void(const std::vector<EtcdEntry>&)>;
 
   virtual ~Etcd() = default;
 
@@ -81,7 +93,8 @@ class Etcd {
   }
 };
 
-/// Returns a client of etcd's JSON gateway that fails over between the endpoints, or null if there are none.
-std::unique_ptr<Etcd> make_etcd_client(EventLoop& loop, const EtcdOptions& options);
+/// Returns a client of etcd's JSON gateway that fails over between the endpoints, or null if there are none. `seed`
+/// selects the first endpoint.
+std::unique_ptr<Etcd> make_etcd_client(EventLoop& loop, const EtcdOptions& options, std::uint64_t seed);
 
 }  // namespace playhead

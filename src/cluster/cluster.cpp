@@ -1,0 +1,136 @@
+#include "cluster/cluster.hpp"
+
+#include "cluster/etcd_catalogue.hpp"
+#include "cluster/etcd_membership.hpp"
+#include "cluster/fleet_segments.hpp"
+#include "core/hash.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration handover_timeout = 5s;
+
+}  // namespace
+
+void declare_settings(ClusterOptions& options, Settings& settings) {
+  EtcdOptions& etcd = options.etcd;
+  const Settings own_settings{
+      {"cluster.etcd", &etcd.endpoints,
+       "The client URLs of the fleet's etcd, http or https. Without any, the host runs alone."},
+      {"cluster.etcd_ca_file", &etcd.tls.ca_file,
+       "The PEM file of the authority that signed etcd's certificates. If empty, the system's are trusted."},
+      {"cluster.etcd_certificate_file", &etcd.tls.certificate_file,
+       "The PEM file of this host's client certificate, if etcd requires one."},
+      {"cluster.etcd_key_file", &etcd.tls.key_file, "The PEM file of the client certificate's private key."},
+      {"cluster.etcd_user", &etcd.user, "The user name, if etcd has authentication enabled."},
+      {"cluster.etcd_password_file", &etcd.password_file, "The file that holds the password of etcd_user."},
+      {"cluster.etcd_key_prefix", &etcd.key_prefix, "The prefix of the fleet's keys in etcd."},
+      {"cluster.lease_s", &options.lease_time_to_live,
+       "A host that has not reached etcd for this long leaves the fleet, and its segments get new homes.", 3, 3600},
+      {"cluster.cache_bytes", &options.cache_bytes, "The memory for recently served segments."},
+      {"cluster.repair_bytes_per_second", &options.repair_bytes_per_second,
+       "The rate at which a host sends segments to homes that lack them after the fleet has changed.", 100'000},
+  };
+  std::ranges::copy(own_settings, std::back_inserter(settings));
+}
+
+struct Cluster::Parts {
+  Parts(EventLoop& event_loop, Rpc& rpc, Storage& storage, const HostInfo& local_host, const StateFiles& files,
+        const ClusterOptions& options, std::unique_ptr<Etcd> etcd_client)
+      : loop(event_loop),
+        etcd(std::move(etcd_client)),
+        hosts(loop, rpc, local_host),
+        snapshot(loop, files, etcd != nullptr),
+        torrents(loop, rpc, hosts, etcd.get(), files),
+        local_segments(loop, storage.get_segment_store(), snapshot, options.cache_bytes),
+        segments(loop, rpc, hosts, local_segments, options.repair_bytes_per_second) {
+    if (etcd) {
+      membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live);
+      etcd_catalogue.emplace(loop, rpc, *etcd, hosts, snapshot, torrents);
+    } else {
+      disk_catalogue.emplace(loop, snapshot, torrents);
+    }
+  }
+
+  Task<> purge_removed_films() {
+    // A stale snapshot may list a film as removed that has been added again.
+    if (etcd) {
+      co_await etcd_catalogue->wait_until_current();
+    }
+    co_await local_segments.purge_removed_films();
+  }
+
+  EventLoop& loop;
+  std::unique_ptr<Etcd> etcd;
+  HostDirectory hosts;
+  CatalogueSnapshot snapshot;
+  TorrentStore torrents;
+  LocalSegments local_segments;
+  FleetSegments segments;
+  std::optional<EtcdMembership> membership;
+  std::optional<EtcdCatalogue> etcd_catalogue;
+  std::optional<DiskCatalogue> disk_catalogue;
+};
+
+Cluster::Cluster(EventLoop& loop, Rpc& rpc, Storage& storage, const HostInfo& local_host,
+                 const std::filesystem::path& data_directory, const ClusterOptions& options, std::unique_ptr<Etcd> etcd)
+    : parts_(std::make_unique<Parts>(
+          loop, rpc, storage, local_host, StateFiles(storage.get_disk(), data_directory), options,
+          etcd ? std::move(etcd) : make_etcd_client(loop, options.etcd, compute_checksum(local_host.id.value)))) {}
+
+Cluster::~Cluster() = default;
+
+Task<> Cluster::start() {
+  parts_->loop.spawn(parts_->purge_removed_films());
+  if (parts_->etcd) {
+    co_await parts_->membership->start();
+    parts_->segments.get_replicator().start();
+    const Future<> catalogue_started = start_task(parts_->loop, parts_->etcd_catalogue->start());
+    if (parts_->membership->get_registration().is_connected()) {
+      co_await catalogue_started.get();
+    }
+  }
+}
+
+Task<> Cluster::begin_drain() {
+  parts_->hosts.mark_draining();
+  if (parts_->etcd) {
+    co_await parts_->membership->get_registration().write_state();
+    co_await parts_->loop.sleep_for(2 * get_batch_interval(parts_->hosts));
+  }
+}
+
+Task<> Cluster::leave() {
+  if (!parts_->etcd) {
+    co_return;
+  }
+  try {
+    const TimePoint deadline = parts_->loop.now() + handover_timeout;
+    co_await start_task(parts_->loop, parts_->segments.get_replicator().hand_over_segments()).get(deadline);
+  } catch (const Error& error) {
+    log_warning("segment_handover_incomplete", {{"reason", error.what()}});
+  }
+  co_await parts_->membership->get_registration().revoke();
+  co_await parts_->snapshot.flush();
+}
+
+Membership& Cluster::get_membership() { return parts_->hosts; }
+
+Catalogue& Cluster::get_catalogue() {
+  return parts_->etcd ? static_cast<Catalogue&>(*parts_->etcd_catalogue) : *parts_->disk_catalogue;
+}
+
+SegmentService& Cluster::get_segments() { return parts_->segments; }
+
+Json Cluster::describe_host() const {
+  const SegmentTable& table = parts_->local_segments.get_store().get_table();
+  Json description = {{"etcd", "none"},
+                      {"store", {{"segment_count", table.get_segment_count()}, {"used_bytes", table.get_used_bytes()}}},
+                      {"repair_backlog", parts_->segments.get_home().get_backlog_span_count()}};
+  if (parts_->etcd) {
+    description["etcd"] = parts_->membership->get_registration().is_connected() ? "connected" : "unavailable";
+  }
+  return description;
+}
+
+}  // namespace playhead

@@ -1,0 +1,74 @@
+#include "cluster/failure_detector.hpp"
+
+#include "core/error.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr auto ping_method = "cluster.ping_host";
+constexpr Duration ping_interval = 250ms;
+constexpr Duration first_timeout = 700ms;
+constexpr Duration second_timeout = 300ms;
+/// Long enough for a new connection to a slow host.
+constexpr Duration recovery_timeout = 2s;
+constexpr Duration max_timer_delay = 100ms;
+
+}  // namespace
+
+FailureDetector::FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(const HostId&)> is_registered,
+                                 std::function<void()> on_change)
+    : loop_(loop), rpc_(rpc), is_registered_(std::move(is_registered)), on_change_(std::move(on_change)) {
+  rpc.register_method(ping_method, [](RpcMessage request, RpcContext) -> Task<RpcMessage> { co_return request; });
+}
+
+Subscription FailureDetector::monitor_host(const HostId& host) {
+  if (host == rpc_.get_local_host()) {
+    return {};
+  }
+  auto& count = monitor_counts_[host];
+  if (!count) {
+    count = std::make_shared<std::size_t>();
+    loop_.spawn(probe_host(host));
+  }
+  ++*count;
+  return Subscription([count] { --*count; });
+}
+
+Task<> FailureDetector::probe_host(HostId host) {
+  do {
+    const TimePoint start_time = loop_.now();
+    if (!is_registered_(host) ||
+        co_await ping_host(host, is_suspected(host) ? recovery_timeout : first_timeout) == true) {
+      set_suspected(host, false);
+    } else if (!is_suspected(host) && co_await ping_host(host, second_timeout) == false) {
+      set_suspected(host, true);
+    }
+    // All suspected hosts together get one ping per interval, however many have failed.
+    const auto interval_count = is_suspected(host) ? std::ssize(suspected_hosts_) : 1;
+    co_await loop_.sleep_for(start_time + ping_interval * interval_count - loop_.now());
+  } while (*monitor_counts_.at(host) > 0 || is_suspected(host));
+  monitor_counts_.erase(host);
+}
+
+Task<std::optional<bool>> FailureDetector::ping_host(HostId host, Duration timeout) {
+  const TimePoint deadline = loop_.now() + timeout;
+  try {
+    co_await rpc_.call(std::move(host), ping_method, {}, {timeout});
+    co_return true;
+  } catch (const Error&) {
+    co_return loop_.now() > deadline + max_timer_delay ? std::nullopt : std::optional(false);
+  }
+}
+
+void FailureDetector::set_suspected(const HostId& host, bool is_suspected) {
+  if (is_suspected ? suspected_hosts_.insert(host).second : suspected_hosts_.erase(host) > 0) {
+    log_info("host_suspicion_changed", {{"host", host}, {"is_suspected", is_suspected}});
+    get_gauge("playhead_cluster_suspected_hosts", "Registered hosts that do not answer this host.")
+        .Set(static_cast<double>(suspected_hosts_.size()));
+    on_change_();
+  }
+}
+
+}  // namespace playhead

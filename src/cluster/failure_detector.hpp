@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "net/rpc.hpp"
+
+namespace playhead {
+
+/// Suspects a host that refuses connections or leaves two pings in a row unanswered, about a second in all. It pings
+/// only hosts that are monitored, reported or suspected, and discounts any ping during which this host was not running.
+class FailureDetector {
+ public:
+  FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(const HostId&)> is_registered,
+                  std::function<void()> on_change);
+
+  bool is_suspected(const HostId& host) const { return suspected_hosts_.contains(host); }
+  /// Pings `host` at least once, and then while the result lives or the host is suspected and registered.
+  Subscription monitor_host(const HostId& host);
+
+ private:
+  Task<> probe_host(HostId host);
+  /// Returns nullopt if this host was stalled, so that the reply may be waiting unread.
+  Task<std::optional<bool>> ping_host(HostId host, Duration timeout);
+  void set_suspected(const HostId& host, bool is_suspected);
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  std::function<bool(const HostId&)> is_registered_;
+  std::function<void()> on_change_;
+  /// Has an entry for each running probe_host().
+  std::map<HostId, std::shared_ptr<std::size_t>> monitor_counts_;
+  std::set<HostId> suspected_hosts_;
+};
+
+}  // namespace playhead

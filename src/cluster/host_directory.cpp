@@ -1,0 +1,123 @@
+#include "cluster/host_directory.hpp"
+
+#include "core/error.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// A call that takes longer than this has its host monitored.
+constexpr Duration slow_call_threshold = 100ms;
+
+}  // namespace
+
+HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host)
+    : loop_(loop),
+      rpc_(rpc),
+      hosts_{{local_host.id, local_host}},
+      incarnations_{{local_host.id, 0}},
+      detector_(
+          loop, rpc, [this](const HostId& host) { return hosts_.contains(host); }, [this] { callbacks_.notify(); }) {
+  publish_version();
+}
+
+std::vector<HostId> HostDirectory::rank_hosts(std::string_view key, std::size_t count) const {
+  const auto is_eligible = [this](const HostId& host) { return !is_suspected(host); };
+  std::vector<HostId> ranking = active_hosts_.rank_hosts(key, count, is_eligible);
+  return ranking.empty() ? draining_hosts_.rank_hosts(key, count, is_eligible) : std::move(ranking);
+}
+
+void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
+                                 const std::set<HostId>& removed_hosts) {
+  for (const auto& [info, incarnation] : registrations) {
+    if (!is_local(info.id)) {
+      hosts_[info.id] = info;
+      incarnations_[info.id] = incarnation;
+    }
+  }
+  for (const HostId& host : removed_hosts) {
+    if (!is_local(host)) {
+      hosts_.erase(host);
+      incarnations_.erase(host);
+    }
+  }
+  if (!registrations.empty() || !removed_hosts.empty()) {
+    log_info("hosts_changed", {{"host_count", hosts_.size()},
+                               {"registered_count", registrations.size()},
+                               {"removed_count", removed_hosts.size()}});
+    publish_version();
+  }
+}
+
+void HostDirectory::mark_draining() {
+  hosts_.at(rpc_.get_local_host()).is_draining = true;
+  publish_version();
+}
+
+std::vector<HostId> HostDirectory::rank_storage_hosts(std::string_view key, std::size_t count) const {
+  std::vector<HostId> ranking = active_hosts_.rank_hosts(key, count);
+  return ranking.empty() ? draining_hosts_.rank_hosts(key, count) : std::move(ranking);
+}
+
+std::vector<HostId> HostDirectory::find_homes(const Span& span) const {
+  return rank_storage_hosts(span.get_rendezvous_key(), segment_home_count);
+}
+
+std::vector<HostId> HostDirectory::find_remote_homes(const Span& span) const {
+  std::vector<HostId> homes = find_homes(span);
+  std::erase(homes, rpc_.get_local_host());
+  return homes;
+}
+
+bool HostDirectory::is_home(const Span& span) const {
+  return std::ranges::count(find_homes(span), rpc_.get_local_host()) > 0;
+}
+
+Subscription HostDirectory::stop_when_unreachable(const HostId& host, const std::stop_source& stop) {
+  return subscribe([this, host, stop] {
+    if (!is_reachable(host)) {
+      stop.request_stop();
+    }
+  });
+}
+
+Task<std::optional<RpcMessage>> HostDirectory::try_call(HostId host, std::string method, RpcMessage request,
+                                                        RpcCallOptions options) {
+  if (is_suspected(host) || options.stop.stop_requested()) {
+    co_return std::nullopt;
+  }
+  const std::stop_source call_stop;
+  const std::stop_callback on_stop(std::exchange(options.stop, call_stop.get_token()),
+                                   [&call_stop] { call_stop.request_stop(); });
+  Subscription monitoring;
+  Subscription on_suspicion;
+  const Subscription timer = loop_.schedule(loop_.now() + slow_call_threshold, [&] {
+    monitoring = monitor_host(host);
+    on_suspicion = stop_when_unreachable(host, call_stop);
+  });
+  try {
+    co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::host_unreachable || error.get_code() == ErrorCode::cancelled) {
+      report_failure(host);
+    }
+    log_debug("call_failed", {{"host", host}, {"method", method}, {"reason", error.what()}});
+  }
+  co_return std::nullopt;
+}
+
+void HostDirectory::publish_version() {
+  std::vector<HostId> active_hosts;
+  std::vector<HostId> draining_hosts;
+  for (const auto& [id, info] : hosts_) {
+    (info.is_draining ? draining_hosts : active_hosts).push_back(id);
+  }
+  active_hosts_ = RendezvousHash(std::move(active_hosts));
+  draining_hosts_ = RendezvousHash(std::move(draining_hosts));
+  ++version_;
+  get_gauge("playhead_cluster_hosts", "Registered hosts in this host's view.").Set(static_cast<double>(hosts_.size()));
+  callbacks_.notify();
+}
+
+}  // namespace playhead

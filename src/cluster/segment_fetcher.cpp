@@ -1,0 +1,128 @@
+#include "cluster/segment_fetcher.hpp"
+
+#include "cluster/hedged_search.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr auto fetch_method = "segments.fetch_segment";
+/// With the copies for two homes, this leaves room to replace six failed recipients within 16 copies.
+constexpr std::size_t max_recipient_count = 8;
+constexpr Duration recipient_lifetime = 30s;
+constexpr std::size_t max_call_count = 24;
+constexpr Duration call_timeout = 4s;
+constexpr Duration arrival_timeout = 2s;
+constexpr Duration hedge_delay = 30ms;
+constexpr Duration silent_home_timeout = 100ms;
+
+}  // namespace
+
+SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentHome& home)
+    : loop_(loop), hosts_(hosts), local_(local), home_(home) {
+  rpc.register_method(fetch_method, [this](const RpcMessage& request, const RpcContext& context) {
+    return serve_request(request.body, context);
+  });
+}
+
+Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<HostId> holders) {
+  if (auto segment = co_await local_.read_segment(key)) {
+    co_return segment;
+  }
+  const auto [transfer, is_new] = transfers_.try_emplace(
+      {std::move(key), std::move(holders)}, Future<OptionalSegment>(loop_), Future<OptionalSegment>(loop_));
+  if (is_new) {
+    loop_.spawn(run_transfer(transfer->first));
+  }
+  co_return co_await transfer->second.result.get();
+}
+
+Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
+  auto [key, sources] = transfer_key;
+  std::ranges::copy(hosts_.find_homes(Span(key)), std::back_inserter(sources));
+  std::ranges::copy(home_.find_holders(key), std::back_inserter(sources));
+  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  for (std::set seen_hosts{hosts_.get_local_host().id}; const HostId& source : sources) {
+    if (seen_hosts.insert(source).second) {
+      attempts.emplace_back(std::bind_front(&SegmentFetcher::fetch_through, this, source, transfer_key));
+    }
+  }
+  const OptionalSegment segment = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
+  if (segment) {
+    local_.cache_segment(key, *segment);
+  }
+  const auto transfer = transfers_.extract(transfer_key);
+  transfer.mapped().result.set_value(segment);
+  transfer.mapped().outcome.set_value(segment);
+}
+
+Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop) {
+  Request request{transfer_key.first};
+  std::vector<HostId> path{std::move(source)};
+  for (std::size_t call_count = 0; !path.empty() && call_count < max_call_count; ++call_count) {
+    request.is_redirected = path.size() > 1;
+    const auto reply = co_await hosts_.try_call(path.back(), fetch_method, {request}, {call_timeout, stop, true});
+    if (reply && reply->body.contains("redirect")) {
+      path.push_back(reply->body.at("redirect"));
+      continue;
+    }
+    if (auto segment = reply ? co_await receive_segment(loop_, request.key, *reply) : std::nullopt) {
+      co_return segment;
+    }
+    request.failed_hosts.insert(path.back());
+    path.pop_back();
+    if (reply && path.empty()) {
+      start_miss_timer(transfer_key);
+    }
+  }
+  co_return std::nullopt;
+}
+
+void SegmentFetcher::start_miss_timer(const TransferKey& transfer_key) {
+  // A caller that names holders knows that the segment exists, and is better served by waiting.
+  if (const auto transfer = transfers_.find(transfer_key);
+      transfer != transfers_.end() && transfer_key.second.empty()) {
+    auto& [result, outcome, miss_timer] = transfer->second;
+    miss_timer = loop_.schedule(loop_.now() + silent_home_timeout, [result] { result.set_value(); });
+  }
+}
+
+Task<RpcMessage> SegmentFetcher::serve_request(Request request, RpcContext context) {
+  if (const OptionalSegment segment = co_await find_for_request(request, context.stop)) {
+    const auto recipient = assign_recipient(request, context.caller);
+    co_return recipient ? RpcMessage{{{"redirect", *recipient}}} : send_segment(request.key, *segment);
+  }
+  for (const HostId& holder : home_.find_holders(request.key)) {
+    if (holder != context.caller && !request.failed_hosts.contains(holder) && !request.is_redirected) {
+      co_return RpcMessage{{{"redirect", holder}}};
+    }
+  }
+  co_return RpcMessage();
+}
+
+Task<OptionalSegment> SegmentFetcher::find_for_request(Request request, std::stop_token stop) {
+  std::vector<Future<OptionalSegment>> arrivals;
+  for (auto transfer = transfers_.lower_bound({request.key, {}});
+       request.is_redirected && transfer != transfers_.end() && transfer->first.first == request.key; ++transfer) {
+    arrivals.push_back(transfer->second.outcome);
+  }
+  const TimePoint deadline = loop_.now() + arrival_timeout;
+  OptionalSegment segment = co_await local_.read_segment(request.key);
+  for (; !segment && !arrivals.empty(); arrivals.pop_back()) {
+    segment = co_await arrivals.back().get(deadline, stop);
+  }
+  co_return segment;
+}
+
+std::optional<HostId> SegmentFetcher::assign_recipient(const Request& request, const HostId& caller) {
+  auto& [recipients, redirect_count, expiry_timer] = recipients_[request.key];
+  expiry_timer =
+      loop_.schedule(loop_.now() + recipient_lifetime, [this, key = request.key] { recipients_.erase(key); });
+  std::erase_if(recipients, [&](const HostId& host) { return host == caller || request.failed_hosts.contains(host); });
+  if (recipients.size() < max_recipient_count) {
+    recipients.push_back(caller);
+    return std::nullopt;
+  }
+  return recipients[redirect_count++ % recipients.size()];
+}
+
+}  // namespace playhead

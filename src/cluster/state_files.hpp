@@ -1,0 +1,37 @@
+#pragma once
+
+#include "core/json.hpp"
+#include "store/checksummed_file.hpp"
+
+namespace playhead {
+
+/// Checksummed files in the data directory, each bound to its relative path `name`. Every function blocks.
+class StateFiles {
+ public:
+  StateFiles(Disk& disk, std::filesystem::path data_directory)
+      : disk_(&disk), data_directory_(std::move(data_directory)) {}
+
+  void write_file(const std::string& name, Bytes content) const {
+    write_checksummed_file(*disk_, data_directory_, get_path(name), attach_checksum(name, std::move(content)));
+  }
+  void write_json(const std::string& name, const Json& content) const { write_file(name, Bytes(dump_json(content))); }
+
+  /// Both return nullopt if the file is missing or damaged.
+  std::optional<Bytes> read_file(const std::string& name) const {
+    const auto content = read_checksummed_file(get_path(name), name);
+    return content ? std::optional(content->bytes) : std::nullopt;
+  }
+  std::optional<Json> read_json(const std::string& name) const {
+    const auto content = read_file(name);
+    return content ? std::make_optional(Json::parse(content->view())) : std::nullopt;
+  }
+
+  void remove_file(const std::string& name) const { disk_->remove(get_path(name)); }
+  std::filesystem::path get_path(const std::string& name) const { return data_directory_ / name; }
+
+ private:
+  Disk* disk_;
+  std::filesystem::path data_directory_;
+};
+
+}  // namespace playhead
