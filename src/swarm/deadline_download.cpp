@@ -22,6 +22,9 @@ class DeadlineDownload::PayloadCounter final : public lt::peer_plugin {
     return false;
   }
 
+  /// libtorrent's disk no longer has the pieces that passed.
+  bool on_request(const lt::peer_request& /*request*/) override { return true; }
+
  private:
   DeadlineDownload& download_;
 };

@@ -101,7 +101,8 @@ void FilmPieces::drop_unwritten_excess() {
   if (get_unwritten_size() < maximum_unwritten_size) {
     return;
   }
-  const auto is_protected = [this](const auto& entry) { return protected_pieces_.contains(entry.first); };
+  const PieceSet protected_pieces = list_protected_pieces();
+  const auto is_protected = [&](const auto& entry) { return protected_pieces.contains(entry.first); };
   const PieceIndex piece = std::ranges::min_element(unwritten_, {}, is_protected)->first;
   unwritten_.erase(piece);
   loop_.spawn(remove_pieces({piece}));
@@ -167,6 +168,16 @@ Subscription FilmPieces::subscribe(std::function<void(const PieceSet&)> callback
   return listeners_.subscribe(std::move(callback));
 }
 
+Subscription FilmPieces::protect_pieces(std::function<void(PieceSet&)> callback) {
+  return protectors_.subscribe(std::move(callback));
+}
+
+PieceSet FilmPieces::list_protected_pieces() const {
+  PieceSet pieces;
+  protectors_.notify(pieces);
+  return pieces;
+}
+
 std::int64_t FilmPieces::get_used_bytes() const {
   std::int64_t size = -get_unwritten_size();
   for (const PieceRange pieces : pieces_) {
@@ -176,11 +187,12 @@ std::int64_t FilmPieces::get_used_bytes() const {
 }
 
 Task<std::int64_t> FilmPieces::evict(std::int64_t size) {
+  const PieceSet protected_pieces = list_protected_pieces();
   // Films play forwards, so the lowest pieces are the least likely to be read again.
   std::vector<PieceIndex> victims;
   for (const PieceRange pieces : pieces_) {
     for (PieceIndex piece = pieces.begin; piece < pieces.end && std::ssize(victims) * file_size_ < size; ++piece) {
-      if (!protected_pieces_.contains(piece) && !unwritten_.contains(piece)) {
+      if (!protected_pieces.contains(piece) && !unwritten_.contains(piece)) {
         victims.push_back(piece);
       }
     }
@@ -256,7 +268,7 @@ Task<std::int64_t> PieceStore::evict(std::int64_t size) {
   for (auto& [film, pieces] : films_) {
     candidates.push_back(&pieces);
   }
-  std::ranges::sort(candidates, {}, &FilmPieces::get_eviction_rank);
+  std::ranges::sort(candidates, {}, &FilmPieces::get_last_use);
   std::int64_t freed_size = 0;
   for (auto film = candidates.begin(); film != candidates.end() && freed_size < size; ++film) {
     freed_size += co_await (*film)->evict(size - freed_size);

@@ -41,10 +41,9 @@ class FilmPieces {
   /// Calls `callback` with the pieces that were evicted or found damaged, and with none when a backlog ends.
   Subscription subscribe(std::function<void(const PieceSet&)> callback);
 
-  /// Exempts `pieces`, instead of the previous ones, from eviction.
-  void protect_pieces(PieceSet pieces) { protected_pieces_ = std::move(pieces); }
-  /// Lower values are evicted first.
-  auto get_eviction_rank() const { return std::pair(!protected_pieces_.empty(), last_use_); }
+  /// Exempts from eviction the pieces that `callback` adds to its argument.
+  Subscription protect_pieces(std::function<void(PieceSet&)> callback);
+  std::filesystem::file_time_type get_last_use() const { return last_use_; }
   std::int64_t get_used_bytes() const;
   Task<std::int64_t> evict(std::int64_t size);
   Task<> remove_all();
@@ -53,6 +52,7 @@ class FilmPieces {
   std::string get_name(PieceIndex piece) const;
   std::filesystem::path get_path(PieceIndex piece) const;
   std::int64_t get_unwritten_size() const { return std::ssize(unwritten_) * file_size_; }
+  PieceSet list_protected_pieces() const;
   void drop_unwritten_excess();
   Task<> scan_directory();
   Task<> write_pieces();
@@ -68,7 +68,7 @@ class FilmPieces {
   /// Includes the keys of `unwritten_`.
   PieceSet pieces_;
   std::map<PieceIndex, Bytes> unwritten_;
-  PieceSet protected_pieces_;
+  CallbackList<PieceSet&> protectors_;
   /// The size of the largest file, which is that of every file but the last piece's.
   std::int64_t file_size_ = 0;
   std::filesystem::file_time_type last_use_ = std::filesystem::file_time_type::min();

@@ -22,12 +22,7 @@ void add_to_gauges(const SwarmStatus& status, double factor) {
 TorrentSource::TorrentSource(EventLoop& loop, FilmId film, FilmPieces& pieces)
     : loop_(loop), film_(std::move(film)), pieces_(pieces), metadata_(loop) {}
 
-TorrentSource::~TorrentSource() {
-  add_to_gauges(status_, -1);
-  if (!failure_) {
-    pieces_.protect_pieces({});
-  }
-}
+TorrentSource::~TorrentSource() { add_to_gauges(status_, -1); }
 
 void TorrentSource::attach_download(ThreadBound<Download> download, Subscription membership) {
   download_ = std::move(download);
@@ -47,27 +42,35 @@ void TorrentSource::set_demands(std::vector<ByteDemand> demands) {
   forward_demands();
 }
 
-void TorrentSource::forward_demands() {
-  if (!layout_ || failure_) {
-    return;
-  }
-  const Urgency unless_backlogged = pieces_.is_under_eviction() ? Urgency::playback : Urgency::speculative;
-  const Urgency lowest_urgency = pieces_.is_backlogged() ? Urgency::waiting : unless_backlogged;
-  std::vector<ByteDemand> forwarded_demands;
-  PieceSet needed_pieces;
+std::vector<ByteDemand> TorrentSource::list_demands(Urgency lowest_urgency) const {
+  std::vector<ByteDemand> result;
   for (const std::vector<ByteDemand>& demands : demand_sets_) {
-    for (ByteDemand demand : demands) {
-      demand.range = layout_->to_torrent_range(demand.range);
-      if (demand.urgency != Urgency::speculative) {
-        needed_pieces.insert(layout_->find_pieces(demand.range));
-      }
-      if (demand.urgency <= lowest_urgency) {
-        forwarded_demands.push_back(demand);
+    for (const auto& [range, urgency, deadline] : demands) {
+      if (urgency <= lowest_urgency) {
+        result.push_back({layout_->to_torrent_range(range), urgency, deadline});
       }
     }
   }
-  pieces_.protect_pieces(std::move(needed_pieces));
-  download_->post(&Download::set_demands, std::move(forwarded_demands));
+  return result;
+}
+
+void TorrentSource::add_needed_pieces(PieceSet& pieces) const {
+  for (const ByteDemand& demand : list_demands(Urgency::playback)) {
+    pieces.insert(layout_->find_pieces(demand.range));
+  }
+  for (const auto& [id, read] : reads_) {
+    pieces.insert(layout_->find_pieces(read.range));
+  }
+  for (const PieceSet& interval_reads : recent_reads_) {
+    std::ranges::for_each(interval_reads, [&pieces](PieceRange range) { pieces.insert(range); });
+  }
+}
+
+void TorrentSource::forward_demands() {
+  if (layout_ && !failure_) {
+    const Urgency lowest_urgency = pieces_.is_under_eviction() ? Urgency::playback : Urgency::speculative;
+    download_->post(&Download::set_demands, list_demands(pieces_.is_backlogged() ? Urgency::waiting : lowest_urgency));
+  }
 }
 
 Task<SourceChunk> TorrentSource::read(ByteDemand demand, bool allow_unverified, std::stop_token stop) {
@@ -77,6 +80,7 @@ Task<SourceChunk> TorrentSource::read(ByteDemand demand, bool allow_unverified, 
     throw Error(ErrorCode::bad_request, fmt::format("the source offset {} is negative", demand.range.begin));
   }
   demand.range = layout_->to_torrent_range(demand.range);
+  recent_reads_.front().insert(layout_->find_pieces(demand.range));
   SourceChunk chunk;
   while (chunk.bytes.empty() && !demand.range.empty()) {
     if (failure_) {
@@ -113,7 +117,7 @@ Task<SourceChunk> TorrentSource::read_from_store(ByteRange range) {
 Task<SourceChunk> TorrentSource::read_from_download(ByteDemand demand, bool allow_unverified, std::stop_token stop) {
   const ReadId id = ++last_read_id_;
   const Future<SourceChunk> result(loop_);
-  reads_.emplace(id, result);
+  reads_.emplace(id, PendingRead{demand.range, result});
   const Subscription on_exit([this, id] {
     if (reads_.erase(id) > 0) {
       download_->post(&Download::cancel_read, id);
@@ -172,6 +176,7 @@ SwarmStatus TorrentSource::get_status() const {
 
 void TorrentSource::on_metadata(TorrentLayout layout, Bytes metainfo) {
   layout_ = layout;
+  protection_ = pieces_.protect_pieces([this](PieceSet& pieces) { add_needed_pieces(pieces); });
   metadata_.set_value({layout.file.size(), std::move(metainfo)});
   forward_demands();
 }
@@ -179,10 +184,10 @@ void TorrentSource::on_metadata(TorrentLayout layout, Bytes metainfo) {
 void TorrentSource::on_failure(const Error& error) {
   failure_ = error;
   membership_ = {};
-  pieces_.protect_pieces({});
+  protection_ = {};
   metadata_.set_error(error);
   for (const auto& [id, read] : reads_) {
-    read.set_error(error);
+    read.result.set_error(error);
   }
 }
 
@@ -197,7 +202,7 @@ void TorrentSource::on_piece_verified(PieceIndex piece, Bytes bytes) {
 
 void TorrentSource::on_read_completed(ReadId id, SourceChunk chunk) {
   if (const auto read = reads_.extract(id)) {
-    read.mapped().set_value(std::move(chunk));
+    read.mapped().result.set_value(std::move(chunk));
   }
 }
 
@@ -210,6 +215,7 @@ void TorrentSource::on_status(SwarmStatus status) {
   add_to_gauges(status_, -1);
   status_ = std::move(status);
   add_to_gauges(status_, 1);
+  recent_reads_.back() = std::exchange(recent_reads_.front(), {});
 }
 
 }  // namespace playhead

@@ -34,6 +34,14 @@ class TorrentSource final : public FilmSource,
   void on_status(SwarmStatus status) override;
 
  private:
+  struct PendingRead {
+    ByteRange range;
+    Future<SourceChunk> result;
+  };
+
+  /// Returns all demand sets, in torrent offsets.
+  std::vector<ByteDemand> list_demands(Urgency lowest_urgency) const;
+  void add_needed_pieces(PieceSet& pieces) const;
   void forward_demands();
   // Both take torrent offsets, and return an empty chunk if the first byte is not, or no longer, theirs to supply.
   Task<SourceChunk> read_from_store(ByteRange range);
@@ -48,10 +56,13 @@ class TorrentSource final : public FilmSource,
   std::optional<Error> failure_;
   /// The first element holds the argument of set_demands(); each other belongs to a running verify().
   std::list<std::vector<ByteDemand>> demand_sets_{1};
-  std::map<ReadId, Future<SourceChunk>> reads_;
+  std::map<ReadId, PendingRead> reads_;
+  /// The ranges of the reads in the current and the previous status interval, which their readers return for.
+  std::array<PieceSet, 2> recent_reads_;
   ReadId last_read_id_;
   SwarmStatus status_;
   Subscription store_subscription_;
+  Subscription protection_;
   Subscription membership_;
 };
 
