@@ -26,7 +26,7 @@ class SyntheticFilm final : public SourceReader {
   /// Returns the exact range and pre-roll of a segment of the timeline.
   SegmentSource get_segment_source(SegmentIndex index) const;
   /// Returns a hexadecimal digest that differs between films with different bytes, without generating them all.
-  std::string compute_fingerprint();
+  std::string compute_fingerprint() const;
 
  private:
   std::int64_t get_frame_offset(const KeyframeInterval& interval, std::int64_t index_in_interval) const;
@@ -35,8 +35,10 @@ class SyntheticFilm final : public SourceReader {
   void write_headers(const KeyframeInterval& interval, std::int64_t offset, std::span<char> buffer) const;
 
   std::shared_ptr<const ContainerFormat> format_;
-  std::uint64_t payload_seed_ = 0;
+  std::uint64_t payload_seed_;
   FilmLayout layout_;
+  std::int64_t interval_header_size_;
+  std::int64_t frame_header_size_;
   std::string head_;
   std::string tail_;
 };

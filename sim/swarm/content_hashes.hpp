@@ -12,6 +12,11 @@ inline constexpr std::int64_t block_size = 16 * 1024;
 inline constexpr std::size_t sha1_size = 20;
 inline constexpr std::size_t sha256_size = 32;
 
+/// Returns how many units of `unit_size` cover `size` bytes.
+constexpr std::int64_t count_units(std::int64_t size, std::int64_t unit_size) {
+  return (size + unit_size - 1) / unit_size;
+}
+
 /// Concatenated digests. A member is empty if the torrent version does not use it.
 struct ContentHashes {
   std::string piece_sha1;

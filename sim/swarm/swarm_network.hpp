@@ -1,7 +1,7 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
@@ -63,12 +63,12 @@ class SwarmNetwork {
  private:
   class Shard;
 
+  Shard& get_shard(SwarmIndex index) const;
   template <typename Function>
   auto call_swarm(SwarmIndex index, Function function) const;
 
   std::vector<std::unique_ptr<Shard>> shards_;
-  std::mutex add_mutex_;
-  SwarmIndex next_index_ = 0;
+  std::atomic<SwarmIndex> next_index_ = 0;
 };
 
 }  // namespace playhead::sim

@@ -28,7 +28,7 @@ class Torrent {
 
   std::int64_t get_size() const { return content_->get_size(); }
   std::int64_t get_piece_size() const { return piece_size_; }
-  std::int64_t get_piece_count() const { return (get_size() + piece_size_ - 1) / piece_size_; }
+  std::int64_t get_piece_count() const { return count_units(get_size(), piece_size_); }
   /// Returns an empty range for an index past the last piece.
   ByteRange get_piece_range(std::int64_t piece_index) const;
   /// Widens `range` to whole verification units: pieces for v1, 16 KiB blocks for v2 and hybrid.

@@ -157,8 +157,10 @@ struct Workload {
 // Each parser throws ErrorCode::bad_request with the JSON path of the unknown key or invalid value.
 Workload load_workload(const std::filesystem::path& path);
 Workload parse_workload(const Json& document);
-/// Parses one element of `films`.
-FilmSpec parse_film(const Json& document);
+/// Parses the keys of a film that determine its bytes.
+ContentSpec parse_content(const Json& document);
+TorrentSpec parse_torrent(const Json& document);
+SwarmSpec parse_swarm(const Json& document);
 
 /// Each returns the name that the format uses.
 std::string_view get_name(ActionType type);

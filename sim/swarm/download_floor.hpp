@@ -1,0 +1,13 @@
+#pragma once
+
+#include "sim/swarm/peer_profile.hpp"
+#include "sim/swarm/swarm_state.hpp"
+
+namespace playhead::sim {
+
+/// Implements SwarmNetwork::compute_download_floor_s(). Each honest peer sends at its mean rate after its latency. The
+/// result is the largest of the times that each piece needs from its holders, and that all need from the holders of
+/// any, so it never exceeds the time of the best schedule at those rates.
+double compute_download_floor_s(const SwarmState& swarm, std::vector<PeerProfile> peers, ByteRange range);
+
+}  // namespace playhead::sim

@@ -1,0 +1,212 @@
+#include "sim/swarm/peer_session.hpp"
+
+#include <libtorrent/bdecode.hpp>
+#include <libtorrent/bitfield.hpp>
+
+#include "sim/swarm/wire.hpp"
+
+namespace playhead::sim {
+namespace {
+
+constexpr Duration delayed_unchoke_time = 5s;
+constexpr std::size_t request_size = 12;
+constexpr std::size_t hash_request_size = sha256_size + 16;
+constexpr char extension_handshake_id = 0;
+constexpr char local_metadata_id = 2;
+
+// The `msg_type` values of ut_metadata (BEP 9).
+constexpr int metadata_request = 0;
+constexpr int metadata_data = 1;
+constexpr int metadata_reject = 2;
+
+bool has_valid_size(MessageType type, std::string_view payload) {
+  switch (type) {
+    case MessageType::request:
+    case MessageType::cancel:
+      return payload.size() == request_size;
+    case MessageType::hash_request:
+      return payload.size() == hash_request_size;
+    case MessageType::extended:
+      return !payload.empty();
+    default:
+      return true;
+  }
+}
+
+std::string make_extended_message(std::int64_t id, const lt::entry& dictionary, std::string_view data = {}) {
+  return make_message(MessageType::extended, (encode_big_endian<1>(id) + encode_entry(dictionary)).append(data));
+}
+
+}  // namespace
+
+PeerSession::PeerSession(EventLoop& loop, SwarmState& swarm, const PeerProfile& profile, UploadQueue& uploads,
+                         Tcp::socket socket, std::function<void(const PeerSession&)> remove_session)
+    : loop_(loop),
+      swarm_(swarm),
+      torrent_(*swarm.torrent),
+      profile_(profile),
+      uploads_(uploads),
+      socket_(std::make_shared<PeerSocket>(loop, std::move(socket), profile.get_latency())),
+      remove_session_(std::move(remove_session)) {
+  ++swarm_.counters.connection_count;
+  socket_->start(*this);
+}
+
+PeerSession::~PeerSession() {
+  --swarm_.counters.connection_count;
+  uploads_.remove_socket(*socket_);
+  socket_->detach();
+}
+
+void PeerSession::on_closed() { std::exchange(remove_session_, nullptr)(*this); }
+
+void PeerSession::on_message(std::string_view message) {
+  if (!std::exchange(has_handshake_, true)) {
+    handle_handshake(message);
+    return;
+  }
+  if (profile_.is_stalling) {
+    return;
+  }
+  const auto type = static_cast<MessageType>(message.front());
+  const std::string_view payload = message.substr(1);
+  if (!has_valid_size(type, payload)) {
+    close();
+  } else if (type == MessageType::request) {
+    handle_request(payload);
+  } else if (type == MessageType::cancel) {
+    handle_cancel(payload);
+  } else if (type == MessageType::hash_request) {
+    handle_hash_request(payload);
+  } else if (type == MessageType::extended) {
+    handle_extended(payload);
+  }
+}
+
+void PeerSession::handle_handshake(std::string_view message) {
+  const Handshake request = Handshake::parse(message);
+  if (std::ranges::count(torrent_.get_info_hashes(), request.info_hash) == 0) {
+    close();
+    return;
+  }
+  Handshake reply{.flags = Handshake::extension_protocol_flag | Handshake::fast_extension_flag,
+                  .info_hash = request.info_hash,
+                  .peer_id = fmt::format("-PS0001-{:012x}", profile_.seed >> 16)};
+  if (torrent_.get_merkle_tree() && (request.flags & Handshake::v2_upgrade_flag) != 0) {
+    reply.flags |= Handshake::v2_upgrade_flag;
+    reply.info_hash = torrent_.get_info_hashes().back();
+  }
+  socket_->send_message(reply.serialize());
+
+  has_fast_extension_ = (request.flags & Handshake::fast_extension_flag) != 0;
+  send_piece_availability();
+  if ((request.flags & Handshake::extension_protocol_flag) != 0) {
+    send_extension_handshake();
+  }
+  if (profile_.is_delayed) {
+    unchoke_timer_ = loop_.schedule(loop_.now() + delayed_unchoke_time, [this] { unchoke_client(); });
+  } else {
+    unchoke_client();
+  }
+}
+
+void PeerSession::send_piece_availability() {
+  if (profile_.is_seeder && has_fast_extension_) {
+    socket_->send_message(make_message(MessageType::have_all));
+    return;
+  }
+  lt::bitfield pieces(static_cast<int>(torrent_.get_piece_count()), false);
+  for (int index = 0; index < pieces.size(); ++index) {
+    if (profile_.has_piece(index)) {
+      pieces.set_bit(index);
+    }
+  }
+  socket_->send_message(
+      make_message(MessageType::bitfield, std::string_view(pieces.data(), count_units(pieces.size(), CHAR_BIT))));
+}
+
+void PeerSession::send_extension_handshake() {
+  lt::entry handshake;
+  handshake["m"]["ut_metadata"] = local_metadata_id;
+  handshake["metadata_size"] = std::ssize(torrent_.get_info_dictionary());
+  socket_->send_message(make_extended_message(extension_handshake_id, handshake));
+}
+
+void PeerSession::unchoke_client() {
+  is_choking_ = false;
+  socket_->send_message(make_message(MessageType::unchoke));
+}
+
+std::optional<ByteRange> PeerSession::find_requested_range(std::string_view payload) const {
+  const std::int64_t piece_index = read_word(payload, 0);
+  const ByteRange piece = torrent_.get_piece_range(piece_index);
+  const std::int64_t offset = piece.begin + read_word(payload, 1);
+  const ByteRange range{offset, offset + read_word(payload, 2)};
+  if (range.empty() || range.size() > block_size || range.end > piece.end || !profile_.has_piece(piece_index)) {
+    return std::nullopt;
+  }
+  return range;
+}
+
+void PeerSession::handle_request(std::string_view payload) {
+  if (const auto range = find_requested_range(payload); range && !is_choking_) {
+    const std::string_view piece_and_offset = payload.substr(0, 8);
+    uploads_.push(*socket_, make_message(MessageType::piece, piece_and_offset, range->size()), *range);
+  } else {
+    reject_request(payload);
+  }
+}
+
+void PeerSession::handle_cancel(std::string_view payload) {
+  const auto range = find_requested_range(payload);
+  if (range && !profile_.is_delayed && uploads_.cancel(*socket_, *range)) {
+    reject_request(payload);
+  }
+}
+
+void PeerSession::reject_request(std::string_view payload) {
+  if (has_fast_extension_) {
+    socket_->send_message(make_message(MessageType::reject_request, payload));
+  }
+}
+
+void PeerSession::handle_hash_request(std::string_view payload) {
+  std::optional<std::string> hashes;
+  if (const auto& tree = torrent_.get_merkle_tree(); tree && payload.starts_with(tree->get_root())) {
+    const std::string_view fields = payload.substr(sha256_size);
+    hashes =
+        tree->answer_request({read_word(fields, 0), read_word(fields, 1), read_word(fields, 2), read_word(fields, 3)});
+  }
+  if (hashes) {
+    uploads_.push(*socket_, make_message(MessageType::hashes, std::string(payload) + *hashes));
+  } else {
+    socket_->send_message(make_message(MessageType::hash_reject, payload));
+  }
+}
+
+void PeerSession::handle_extended(std::string_view payload) {
+  const char id = payload.front();
+  lt::error_code error;
+  const lt::bdecode_node dictionary = lt::bdecode(payload.substr(1), error);
+  if (error || dictionary.type() != lt::bdecode_node::dict_t) {
+    close();
+  } else if (const auto ids = dictionary.dict_find_dict("m"); id == extension_handshake_id && ids) {
+    client_metadata_id_ = ids.dict_find_int_value("ut_metadata", client_metadata_id_);
+  } else if (id == local_metadata_id && client_metadata_id_ != 0 &&
+             dictionary.dict_find_int_value("msg_type", -1) == metadata_request) {
+    send_metadata(dictionary.dict_find_int_value("piece", -1));
+  }
+}
+
+void PeerSession::send_metadata(std::int64_t block_index) {
+  const std::string_view metadata = torrent_.get_info_dictionary();
+  const bool exists = block_index >= 0 && block_index < count_units(std::ssize(metadata), block_size);
+  lt::entry reply;
+  reply["msg_type"] = exists ? metadata_data : metadata_reject;
+  reply["piece"] = block_index;
+  reply["total_size"] = std::ssize(metadata);
+  const std::string_view block = exists ? metadata.substr(block_index * block_size, block_size) : "";
+  uploads_.push(*socket_, make_extended_message(client_metadata_id_, reply, block));
+}
+
+}  // namespace playhead::sim

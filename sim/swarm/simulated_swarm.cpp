@@ -1,0 +1,86 @@
+#include "sim/swarm/simulated_swarm.hpp"
+
+namespace playhead::sim {
+namespace {
+
+constexpr double silent_departure_probability = 0.5;
+/// Keeps the departure time representable.
+constexpr double max_session_s = 1e8;
+
+}  // namespace
+
+SimulatedSwarm::SimulatedSwarm(EventLoop& loop, const SwarmNetworkOptions& options,
+                               std::shared_ptr<const Torrent> torrent, double duration_s, const SwarmSpec& spec,
+                               std::uint64_t seed)
+    : loop_(loop),
+      options_(options),
+      spec_(spec),
+      duration_s_(duration_s),
+      generator_(seed),
+      announce_generator_(seed),
+      state_{.torrent = std::move(torrent)},
+      profiles_(draw_peer_profiles(spec, generator_)) {
+  std::ranges::sort(profiles_, std::greater(), &PeerProfile::rate_share);
+  set_throughput_ratio(spec.throughput_ratio);
+}
+
+std::vector<Tcp::endpoint> SimulatedSwarm::handle_announce(std::size_t max_peer_count) {
+  last_announce_time_ = loop_.now();
+  while (is_online_ && peers_.size() < profiles_.size()) {
+    peers_.push_back(start_peer(peers_.size()));
+  }
+  std::vector<Tcp::endpoint> endpoints;
+  endpoints.reserve(peers_.size());
+  for (const ListeningPeer& entry : peers_) {
+    endpoints.push_back(entry.peer->get_advertised_endpoint());
+  }
+  std::ranges::shuffle(endpoints, announce_generator_);
+  endpoints.resize(std::min(endpoints.size(), max_peer_count));
+  return endpoints;
+}
+
+void SimulatedSwarm::stop_listening() {
+  for (const ListeningPeer& entry : peers_) {
+    entry.peer->close_connections();
+  }
+  peers_.clear();
+}
+
+void SimulatedSwarm::set_throughput_ratio(double throughput_ratio) {
+  state_.bytes_per_second = throughput_ratio * static_cast<double>(state_.torrent->get_size()) / duration_s_;
+  for (const ListeningPeer& entry : peers_) {
+    entry.peer->on_rate_changed();
+  }
+}
+
+void SimulatedSwarm::replace_fastest_peers(double fraction) {
+  for (std::size_t index = 0; index < count_peers(fraction, spec_.peer_count); ++index) {
+    replace_peer(index);
+  }
+}
+
+void SimulatedSwarm::set_online(bool is_online) {
+  is_online_ = is_online;
+  if (!is_online) {
+    stop_listening();
+  }
+}
+
+SimulatedSwarm::ListeningPeer SimulatedSwarm::start_peer(std::size_t index) {
+  const double session_s = std::min(std::exponential_distribution(1 / spec_.mean_session_s)(generator_), max_session_s);
+  return {std::make_unique<Peer>(loop_, state_, profiles_[index], options_),
+          loop_.schedule(loop_.now() + from_seconds(session_s), [this, index] { replace_peer(index); })};
+}
+
+void SimulatedSwarm::replace_peer(std::size_t index) {
+  draw_peer_identity(profiles_[index], spec_, generator_);
+  if (index >= peers_.size()) {
+    return;
+  }
+  if (!std::bernoulli_distribution(silent_departure_probability)(generator_)) {
+    peers_[index].peer->close_connections();
+  }
+  peers_[index] = start_peer(index);
+}
+
+}  // namespace playhead::sim

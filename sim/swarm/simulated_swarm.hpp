@@ -1,0 +1,55 @@
+#pragma once
+
+#include "sim/swarm/peer.hpp"
+
+namespace playhead::sim {
+
+/// The peers of one torrent, under churn that keeps their count and their summed rate constant. While it is not
+/// listening it holds no descriptor and no timer.
+class SimulatedSwarm {
+ public:
+  SimulatedSwarm(EventLoop& loop, const SwarmNetworkOptions& options, std::shared_ptr<const Torrent> torrent,
+                 double duration_s, const SwarmSpec& spec, std::uint64_t seed);
+  SimulatedSwarm(const SimulatedSwarm&) = delete;
+  SimulatedSwarm& operator=(const SimulatedSwarm&) = delete;
+
+  /// Starts listening if necessary, and returns up to `max_peer_count` random peers.
+  std::vector<Tcp::endpoint> handle_announce(std::size_t max_peer_count);
+  /// Closes every connection and listener, until the next announce.
+  void stop_listening();
+
+  void set_throughput_ratio(double throughput_ratio);
+  void replace_fastest_peers(double fraction);
+  void set_online(bool is_online);
+
+  const SwarmState& get_state() const { return state_; }
+  std::size_t get_listener_count() const { return peers_.size(); }
+  TimePoint get_last_announce_time() const { return last_announce_time_; }
+  std::vector<PeerProfile> list_online_peers() const { return is_online_ ? profiles_ : std::vector<PeerProfile>(); }
+
+ private:
+  struct ListeningPeer {
+    std::unique_ptr<Peer> peer;
+    Subscription departure_timer;
+  };
+
+  ListeningPeer start_peer(std::size_t index);
+  void replace_peer(std::size_t index);
+
+  EventLoop& loop_;
+  const SwarmNetworkOptions& options_;
+  SwarmSpec spec_;
+  double duration_s_;
+  std::mt19937_64 generator_;
+  /// Separate from `generator_`, so that churn does not depend on how often clients announce.
+  std::minstd_rand announce_generator_;
+  SwarmState state_;
+  /// Sorted from the fastest to the slowest.
+  std::vector<PeerProfile> profiles_;
+  /// Parallel to `profiles_` while listening, otherwise empty.
+  std::vector<ListeningPeer> peers_;
+  bool is_online_ = true;
+  TimePoint last_announce_time_;
+};
+
+}  // namespace playhead::sim

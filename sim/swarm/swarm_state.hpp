@@ -1,0 +1,33 @@
+#pragma once
+
+#include "sim/swarm/swarm_network.hpp"
+
+namespace playhead::sim {
+
+/// The state that the peers of one swarm share.
+struct SwarmState {
+  std::shared_ptr<const Torrent> torrent;
+  /// The sum of the peers' mean upload rates.
+  double bytes_per_second = 0;
+  SwarmCounters counters;
+  /// The bytes that any peer has sent intact.
+  ByteSet delivered;
+
+  std::int64_t count_undelivered_bytes(ByteRange range) const {
+    std::int64_t byte_count = 0;
+    for (const ByteRange gap : delivered.find_gaps(range)) {
+      byte_count += gap.size();
+    }
+    return byte_count;
+  }
+
+  void record_upload(ByteRange range, bool is_corrupt) {
+    counters.sent_bytes += range.size();
+    counters.wasted_bytes += range.size() - (is_corrupt ? 0 : count_undelivered_bytes(range));
+    if (!is_corrupt) {
+      delivered.insert(range);
+    }
+  }
+};
+
+}  // namespace playhead::sim
