@@ -24,6 +24,12 @@ class Disk {
   virtual void remove(const std::filesystem::path& path);
 };
 
+/// For data that need not survive a power loss.
+class UnsyncedDisk : public Disk {
+ public:
+  void sync(const std::filesystem::path& /*path*/) override {}
+};
+
 Disk& get_system_disk();
 
 /// A crash may leave a file with this extension beside the target of a durable write.

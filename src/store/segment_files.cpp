@@ -28,11 +28,6 @@ std::string get_relative_path(const SegmentKey& key) {
   return get_relative_path(key.track) + "/" + format_file_name(key.index);
 }
 
-class UnsyncedDisk : public Disk {
- public:
-  void sync(const fs::path& /*path*/) override {}
-};
-
 }  // namespace
 
 ChecksummedBytes attach_checksum(const SegmentKey& key, Bytes bytes) {

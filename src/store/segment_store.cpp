@@ -37,8 +37,8 @@ Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Orig
   if (co_await verify_segment(key)) {
     co_return;
   }
-  const Subscription reservation = co_await quota_.reserve(get_file_size(segment));
   const Subscription permit = co_await (origin == Origin::encoded ? encoded_writers_ : copy_writers_).acquire();
+  const Subscription reservation = co_await quota_.reserve(get_file_size(segment));
   const bool is_track_durable = durable_tracks_.contains(key.track);
   co_await run_blocking(loop_, [&] { files_.write_segment(key, segment, is_track_durable); });
   durable_tracks_.insert(key.track);

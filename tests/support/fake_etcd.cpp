@@ -1,0 +1,162 @@
+#include "support/fake_etcd.hpp"
+
+#include "core/future.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration one_way_delay = 1ms;
+constexpr std::size_t max_request_size = 1536 * 1024;
+
+bool contains_key(const Etcd::KeyRange& range, const std::string& key) {
+  return range.end.empty() ? key == range.begin : range.begin <= key && key < range.end;
+}
+
+void check_request(bool is_valid, const std::string& refusal) {
+  if (!is_valid) {
+    throw Error(ErrorCode::catalogue_unavailable, refusal);
+  }
+}
+
+}  // namespace
+
+class FakeEtcd::Client : public Etcd {
+ public:
+  Client(FakeEtcd& server, EventLoop& loop) : server_(server), loop_(loop) {}
+
+  Task<Page> read_range(KeyRange range, std::size_t limit) override {
+    co_await transmit_message();
+    Page page{.revision = server_.revision_};
+    for (auto stored = server_.entries_.lower_bound(range.begin);
+         stored != server_.entries_.end() && contains_key(range, stored->first) && page.entries.size() < limit;
+         ++stored) {
+      page.entries.push_back(stored->second.entry);
+    }
+    server_.sent_entry_count_ += page.entries.size();
+    co_await transmit_message();
+    co_return page;
+  }
+
+  Task<std::optional<std::int64_t>> write_key(Write write) override {
+    co_await transmit_message();
+    const auto revision = server_.write_key(write);
+    co_await transmit_message();
+    co_return revision;
+  }
+
+  Task<> watch_range(KeyRange range, std::int64_t revision, ChangeHandler on_change, std::stop_token stop) override {
+    const std::int64_t outage_count = server_.outage_count_;
+    co_await transmit_message();
+    if (revision < server_.compacted_revision_) {
+      co_return;
+    }
+    const Condition changed(loop_);
+    const Subscription registration = server_.watchers_.subscribe([&changed] { changed.notify_all(); });
+    ++server_.watch_count_;
+    const Subscription on_exit([this] { --server_.watch_count_; });
+    while (true) {
+      check_request(server_.outage_count_ == outage_count, "the watch ended");
+      std::vector<EtcdEntry> changes;
+      std::copy_if(std::ranges::upper_bound(server_.history_, revision, {}, &EtcdEntry::revision),
+                   server_.history_.end(), std::back_inserter(changes),
+                   [&range](const EtcdEntry& entry) { return contains_key(range, entry.key); });
+      revision = std::max(revision, server_.revision_);
+      server_.sent_entry_count_ += changes.size();
+      if (!changes.empty()) {
+        on_change(changes);
+      }
+      co_await changed.wait(no_deadline, stop);
+    }
+  }
+
+  Task<LeaseId> grant_lease(Duration time_to_live) override {
+    co_await transmit_message();
+    const LeaseId lease = ++server_.last_lease_;
+    server_.leases_[lease].first = time_to_live;
+    server_.restart_lease(lease);
+    co_return lease;
+  }
+
+  Task<bool> renew_lease(LeaseId lease) override {
+    co_await transmit_message();
+    if (server_.leases_.contains(lease)) {
+      server_.restart_lease(lease);
+    }
+    co_return server_.leases_.contains(lease);
+  }
+
+  Task<> revoke_lease(LeaseId lease) override {
+    co_await transmit_message();
+    server_.revoke_lease(lease);
+  }
+
+ private:
+  Task<> transmit_message() {
+    co_await loop_.sleep_for(one_way_delay);
+    check_request(server_.is_available_, "etcd is unavailable");
+  }
+
+  FakeEtcd& server_;
+  EventLoop& loop_;
+};
+
+std::unique_ptr<Etcd> FakeEtcd::connect_client(EventLoop& client_loop) {
+  return std::make_unique<Client>(*this, client_loop);
+}
+
+void FakeEtcd::set_available(bool is_available) {
+  is_available_ = is_available;
+  ++outage_count_;
+  watchers_.notify();
+}
+
+void FakeEtcd::erase_data() {
+  entries_.clear();
+  history_.clear();
+  leases_.clear();
+  revision_ = 1;
+  compacted_revision_ = 0;
+  set_available(is_available_);
+}
+
+std::size_t FakeEtcd::count_keys(const std::string& prefix) const {
+  return std::ranges::count_if(entries_, [&prefix](const auto& entry) { return entry.first.starts_with(prefix); });
+}
+
+std::optional<std::int64_t> FakeEtcd::write_key(const Etcd::Write& write) {
+  check_request(write.value.size() < max_request_size, "the request is too large");
+  check_request(write.lease == 0 || leases_.contains(write.lease), "the lease was not found");
+  const std::int64_t key_revision = entries_.contains(write.key) ? entries_.at(write.key).entry.revision : 0;
+  if (write.expected_revision.value_or(key_revision) != key_revision) {
+    return std::nullopt;
+  }
+  entries_[write.key] = {history_.emplace_back(write.key, write.value, ++revision_), write.lease};
+  if (write.deleted_range) {
+    delete_keys([&write](const StoredEntry& stored) { return contains_key(*write.deleted_range, stored.entry.key); });
+  }
+  watchers_.notify();
+  return revision_;
+}
+
+void FakeEtcd::delete_keys(const std::function<bool(const StoredEntry&)>& matches) {
+  for (const auto& [key, stored] : entries_) {
+    if (matches(stored)) {
+      history_.emplace_back(key, "", revision_);
+    }
+  }
+  std::erase_if(entries_, [&matches](const auto& entry) { return matches(entry.second); });
+}
+
+void FakeEtcd::restart_lease(Etcd::LeaseId lease) {
+  auto& [time_to_live, timer] = leases_.at(lease);
+  timer = loop_.schedule(loop_.now() + time_to_live, [this, lease] { revoke_lease(lease); });
+}
+
+void FakeEtcd::revoke_lease(Etcd::LeaseId lease) {
+  leases_.erase(lease);
+  ++revision_;
+  delete_keys([lease](const StoredEntry& stored) { return stored.lease == lease; });
+  watchers_.notify();
+}
+
+}  // namespace playhead

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/etcd.hpp"
+
+namespace playhead {
+
+/// An etcd in memory, for hosts whose loops share one VirtualTime.
+class FakeEtcd {
+ public:
+  /// `loop` runs the expiry of leases and belongs to no host.
+  explicit FakeEtcd(EventLoop& loop) : loop_(loop) {}
+
+  std::unique_ptr<Etcd> connect_client(EventLoop& client_loop);
+
+  /// Leases go on expiring while etcd is unavailable, which is the worst that a real one does.
+  void set_available(bool is_available);
+  void erase_data();
+  void compact_history() { compacted_revision_ = revision_; }
+
+  std::size_t count_keys(const std::string& prefix) const;
+  std::size_t get_watch_count() const { return watch_count_; }
+  /// The number of entries that reads and watches have returned.
+  std::size_t get_sent_entry_count() const { return sent_entry_count_; }
+
+ private:
+  class Client;
+
+  struct StoredEntry {
+    EtcdEntry entry;
+    Etcd::LeaseId lease = 0;
+  };
+
+  std::optional<std::int64_t> write_key(const Etcd::Write& write);
+  void delete_keys(const std::function<bool(const StoredEntry&)>& matches);
+  void restart_lease(Etcd::LeaseId lease);
+  void revoke_lease(Etcd::LeaseId lease);
+
+  EventLoop& loop_;
+  bool is_available_ = true;
+  /// Increases when all connections break.
+  std::int64_t outage_count_ = 0;
+  std::int64_t revision_ = 1;
+  std::int64_t compacted_revision_ = 0;
+  std::map<std::string, StoredEntry> entries_;
+  std::vector<EtcdEntry> history_;
+  Etcd::LeaseId last_lease_ = 0;
+  std::map<Etcd::LeaseId, std::pair<Duration, Subscription>> leases_;
+  CallbackList<> watchers_;
+  std::size_t watch_count_ = 0;
+  std::size_t sent_entry_count_ = 0;
+};
+
+}  // namespace playhead

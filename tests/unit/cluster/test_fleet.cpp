@@ -1,0 +1,151 @@
+#include "test_fleet.hpp"
+
+#include "cluster/rendezvous.hpp"
+
+namespace playhead {
+namespace {
+
+class PayloadCountingRpc : public Rpc {
+ public:
+  PayloadCountingRpc(std::unique_ptr<Rpc> rpc, int& payload_count)
+      : rpc_(std::move(rpc)), payload_count_(payload_count) {}
+
+  const HostId& get_local_host() const override { return rpc_->get_local_host(); }
+  void register_method(const std::string& method, Handler handler) override {
+    rpc_->register_method(method, [this, handler](RpcMessage request, RpcContext context) {
+      return count_payload(handler(std::move(request), std::move(context)));
+    });
+  }
+  Task<RpcMessage> call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
+    return rpc_->call(std::move(host), std::move(method), std::move(request), std::move(options));
+  }
+
+ private:
+  Task<RpcMessage> count_payload(Task<RpcMessage> handling) {
+    const RpcMessage reply = co_await std::move(handling);
+    payload_count_ += reply.payload.empty() ? 0 : 1;
+    co_return reply;
+  }
+
+  std::unique_ptr<Rpc> rpc_;
+  int& payload_count_;
+};
+
+TorrentDescription make_torrent(const std::string& film, std::size_t size) {
+  return {Bytes(film + std::string(size, '\xff') + '\n'), "magnet:?dn=" + film, 2};
+}
+
+}  // namespace
+
+TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
+    : loop(fleet.time.add_loop()),
+      rpc(std::make_unique<PayloadCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
+                                               fleet.payload_counts[number])),
+      storage(loop, fleet.get_data_directory(number), fleet.store_options, disk),
+      cluster(loop, *rpc, storage, {rpc->get_local_host()}, fleet.get_data_directory(number), fleet.cluster_options,
+              uses_etcd ? fleet.etcd.connect_client(loop) : nullptr) {}
+
+TestFleet::TestFleet(std::uint64_t seed) : network(seed) { set_log_level("error"); }
+
+TestFleet::Host& TestFleet::start_host(int number) {
+  hosts.try_emplace(number, *this, number, unsynced_disk_, true);
+  run_task(number, get_host(number).cluster.start());
+  return get_host(number);
+}
+
+TestFleet::Host& TestFleet::start_single_host(int number, Disk& disk) {
+  hosts.try_emplace(number, *this, number, disk, false);
+  run_task(number, get_host(number).cluster.start());
+  return get_host(number);
+}
+
+void TestFleet::start_hosts(int count) {
+  for (int number = 0; number < count; ++number) {
+    if (hosts.try_emplace(number, *this, number, unsynced_disk_, true).second) {
+      get_host(number).loop.spawn(get_host(number).cluster.start());
+    }
+  }
+  time.advance(100ms);
+  EXPECT_TRUE(wait_for_host_count(count));
+}
+
+void TestFleet::set_isolated(int number, bool is_isolated) {
+  for (const auto& [other, host] : hosts) {
+    network.set_link_blocked(get_host_id(number), get_host_id(other), is_isolated);
+    network.set_link_blocked(get_host_id(other), get_host_id(number), is_isolated);
+  }
+}
+
+bool TestFleet::wait_for_host_count(std::size_t count, Duration timeout) {
+  const auto has_count = [count](const auto& entry) { return entry.second.membership.get_hosts().size() == count; };
+  return time.advance_until([&] { return std::ranges::all_of(hosts, has_count); }, timeout);
+}
+
+void TestFleet::add_film(int number, const std::string& film, std::size_t torrent_size) {
+  const FilmRecord record{FilmId(film), "Title", FilmState::indexing, ProfileId("profile")};
+  run_task(number, get_host(number).catalogue.add_film(record, make_torrent(film, torrent_size)));
+}
+
+void TestFleet::remove_film(int number, const std::string& film) {
+  run_task(number, get_host(number).catalogue.remove_film(FilmId(film)));
+}
+
+std::vector<std::string> TestFleet::list_films(int number) {
+  std::vector<std::string> films;
+  for (const auto& [film, record] : get_host(number).catalogue.get_films()) {
+    films.push_back(film.value);
+  }
+  return films;
+}
+
+bool TestFleet::has_torrent(int number, const std::string& film, std::size_t torrent_size) {
+  const auto [metainfo, magnet, file_index] = run_task(number, get_host(number).catalogue.load_torrent(FilmId(film)));
+  const TorrentDescription expected = make_torrent(film, torrent_size);
+  return metainfo == expected.metainfo && magnet == expected.magnet && file_index == expected.file_index;
+}
+
+void TestFleet::publish_segment(int number, const SegmentKey& key) {
+  run_task(number, get_host(number).segments.publish(key, make_test_bytes(key)));
+}
+
+bool TestFleet::fetch_segment(int number, const SegmentKey& key) {
+  const auto bytes = run_task(number, get_host(number).segments.fetch(key, {}));
+  EXPECT_TRUE(!bytes || bytes == make_test_bytes(key));
+  return bytes.has_value();
+}
+
+std::vector<int> TestFleet::find_homes(const SegmentKey& key) const {
+  std::map<HostId, int> numbers;
+  std::vector<HostId> ids;
+  for (const auto& [number, host] : hosts) {
+    numbers[ids.emplace_back(get_host_id(number))] = number;
+  }
+  std::vector<int> homes;
+  for (const HostId& home : find_segment_homes(RendezvousHash(ids), key)) {
+    homes.push_back(numbers.at(home));
+  }
+  return homes;
+}
+
+std::vector<int> TestFleet::find_non_homes(const SegmentKey& key) const {
+  const std::vector<int> homes = find_homes(key);
+  std::vector<int> others;
+  for (const auto& [number, host] : hosts) {
+    if (std::ranges::count(homes, number) == 0) {
+      others.push_back(number);
+    }
+  }
+  return others;
+}
+
+std::vector<int> TestFleet::find_copies(const SegmentKey& key) const {
+  std::vector<int> holders;
+  for (const auto& [number, host] : hosts) {
+    if (SegmentFiles(get_data_directory(number)).read_segment(key)) {
+      holders.push_back(number);
+    }
+  }
+  return holders;
+}
+
+}  // namespace playhead

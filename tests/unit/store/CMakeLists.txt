@@ -1,0 +1,1 @@
+playhead_add_test(store playhead_store)

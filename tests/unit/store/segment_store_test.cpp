@@ -1,0 +1,290 @@
+#include "store/segment_store.hpp"
+
+#include "core/log.hpp"
+#include "store/file_names.hpp"
+#include "store/storage.hpp"
+#include "support/error_matchers.hpp"
+#include "support/power_loss_disk.hpp"
+#include "support/temporary_directory.hpp"
+#include "support/test_segments.hpp"
+#include "support/virtual_time.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::int64_t file_size = 1024;
+
+Task<> save_test_segment(SegmentStore& store, const SegmentKey& key) {
+  return store.save_segment(key, attach_checksum(key, make_test_bytes(key)), SegmentStore::Origin::encoded);
+}
+
+/// One process's use of a data directory.
+struct StoreProcess {
+  explicit StoreProcess(const TemporaryDirectory& directory, std::int64_t quota_bytes = 0,
+                        Disk& disk = get_system_disk())
+      : storage(loop, directory.get_path(), {quota_bytes}, disk) {}
+  ~StoreProcess() { loop.shut_down(); }
+
+  void save_segment(const SegmentKey& key) { time.run_task(loop, save_test_segment(store, key)); }
+
+  void save_segments(std::initializer_list<std::int64_t> indexes) {
+    for (const std::int64_t index : indexes) {
+      save_segment(make_test_key(index));
+    }
+  }
+
+  std::optional<Bytes> read_segment(const SegmentKey& key) {
+    const auto segment = time.run_task(loop, store.read_segment(key));
+    return segment ? std::optional(segment->bytes) : std::nullopt;
+  }
+
+  std::vector<std::int64_t> list_indexes() {
+    std::vector<std::int64_t> indexes;
+    for (const auto& range :
+         time.run_task(loop, store.list_segments(make_test_key(0).track, make_segment_range(-1, 99)))) {
+      for (SegmentIndex index = range.begin; index < range.end; ++index) {
+        indexes.push_back(index.value);
+      }
+    }
+    return indexes;
+  }
+
+  VirtualTime time;
+  EventLoop& loop = time.add_loop();
+  Storage storage;
+  SegmentStore& store = storage.get_segment_store();
+};
+
+struct SourcePieces : QuotaConsumer {
+  std::int64_t get_used_bytes() const override { return used_bytes; }
+  Task<std::int64_t> evict(std::int64_t size) override {
+    size = std::min(size, used_bytes);
+    used_bytes -= size;
+    co_return size;
+  }
+
+  std::int64_t used_bytes = 0;
+};
+
+struct SegmentStoreTest : testing::Test {
+  SegmentStoreTest() { set_log_level("error"); }
+
+  TemporaryDirectory directory;
+  SegmentFiles files{directory.get_path()};
+  SegmentKey key = make_test_key(0);
+};
+
+TEST_F(SegmentStoreTest, ServesSavedAndPresavedSegmentsAfterRestart) {
+  StoreProcess(directory).save_segments({-1, 0});
+  presave_segment(directory.get_path(), make_test_key(7), make_test_bytes(make_test_key(7)));
+
+  StoreProcess process(directory);
+  EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
+  EXPECT_EQ(process.read_segment(make_test_key(7)), make_test_bytes(make_test_key(7)));
+  EXPECT_EQ(process.read_segment(make_test_key(1)), std::nullopt);
+  EXPECT_THAT(process.list_indexes(), ElementsAre(-1, 0, 7));
+  EXPECT_EQ(process.store.get_used_bytes(), 3 * file_size);
+}
+
+TEST_F(SegmentStoreTest, DetectsAFlippedByteInEachHeaderFieldAndInTheContent) {
+  StoreProcess process(directory);
+  std::size_t damage_count = 0;
+  const Subscription subscription = process.store.subscribe([&](const SegmentKey&) { ++damage_count; });
+  const std::vector<std::size_t> offsets{0, 4, 8, 16, 24, file_size - 1};
+  for (const std::size_t offset : offsets) {
+    process.save_segment(key);
+    flip_file_byte(files.get_path(key), offset);
+    EXPECT_EQ(process.read_segment(key), std::nullopt) << offset;
+    EXPECT_FALSE(fs::exists(files.get_path(key)));
+  }
+  EXPECT_EQ(damage_count, offsets.size());
+}
+
+TEST_F(SegmentStoreTest, RejectsTruncatedMisplacedAndDeletedFiles) {
+  StoreProcess process(directory);
+  process.save_segments({0, 1, 2, 3});
+  fs::resize_file(files.get_path(key), 10);
+  fs::rename(files.get_path(make_test_key(2)), files.get_path(make_test_key(1)));
+
+  const StoreVerification verification = files.verify_segments();
+  EXPECT_EQ(verification.segment_count, 3);
+  EXPECT_THAT(verification.damaged, ElementsAre(key, make_test_key(1)));
+  for (const std::int64_t index : {0, 1, 2}) {
+    EXPECT_EQ(process.read_segment(make_test_key(index)), std::nullopt);
+  }
+  EXPECT_THAT(process.list_indexes(), ElementsAre(3));
+}
+
+TEST_F(SegmentStoreTest, SavingAgainReplacesUndetectedDamage) {
+  StoreProcess process(directory);
+  process.save_segment(key);
+  flip_file_byte(files.get_path(key), 500);
+  process.save_segment(key);
+  EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
+  EXPECT_EQ(process.store.get_used_bytes(), file_size);
+}
+
+TEST_F(SegmentStoreTest, DamageAfterAReadDoesNotChangeTheReturnedBytes) {
+  StoreProcess process(directory);
+  process.save_segment(key);
+  const auto bytes = process.read_segment(key);
+  flip_file_byte(files.get_path(key), 500);
+  EXPECT_EQ(bytes, make_test_bytes(key));
+}
+
+TEST_F(SegmentStoreTest, RefusesKeysThatLeaveTheDirectory) {
+  for (const char* film : {"..", "a/b", ""}) {
+    EXPECT_THAT([&] { files.get_path(make_test_key(0, film)); }, throws_error(ErrorCode::bad_request));
+  }
+}
+
+TEST_F(SegmentStoreTest, RemovesOnlyTheNamedFilm) {
+  StoreProcess process(directory);
+  const SegmentKey other_key = make_test_key(0, "film-1");
+  process.save_segments({-1, 0});
+  process.save_segment(other_key);
+  process.time.run_task(process.loop, process.store.remove_film(key.track.film));
+  EXPECT_THAT(process.list_indexes(), IsEmpty());
+  EXPECT_THAT(files.list_films(), ElementsAre(other_key.track.film));
+  EXPECT_EQ(process.store.get_used_bytes(), file_size);
+}
+
+TEST_F(SegmentStoreTest, EvictsTheLeastRecentlyUsedUnprotectedSegment) {
+  StoreProcess process(directory, 5 * file_size);
+  process.save_segments({-1, 0, 1, 2, 3});
+  const Subscription protection = process.store.protect_range(key.track, make_segment_range(0, 1));
+  process.read_segment(make_test_key(1));
+  process.save_segments({4});
+  EXPECT_THAT(process.list_indexes(), ElementsAre(-1, 0, 1, 3, 4));
+  EXPECT_EQ(files.verify_segments().size_bytes, 5 * file_size);
+}
+
+TEST_F(SegmentStoreTest, RefusesWhileEverythingIsProtected) {
+  StoreProcess process(directory, 2 * file_size);
+  process.save_segments({0, 1});
+  Subscription protection = process.store.protect_range(key.track, make_segment_range(0, 2));
+  EXPECT_THAT([&] { process.save_segments({2}); }, throws_error(ErrorCode::disk_full));
+  protection = {};
+  process.save_segments({2});
+  EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2));
+}
+
+TEST_F(SegmentStoreTest, ConcurrentSavesStayWithinTheQuota) {
+  StoreProcess process(directory, 10 * file_size);
+  std::vector<Future<>> saves;
+  saves.reserve(60);
+  for (std::int64_t index = 0; index < 60; ++index) {
+    saves.push_back(start_task(process.loop, save_test_segment(process.store, make_test_key(index % 40))));
+  }
+  process.time.advance(1s);
+  for (const Future<>& save : saves) {
+    EXPECT_NO_THROW(save.get_result());
+  }
+  EXPECT_EQ(files.verify_segments().size_bytes, 10 * file_size);
+  EXPECT_EQ(process.store.get_used_bytes(), 10 * file_size);
+}
+
+TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToAFifthOfTheQuotaBeforeSegments) {
+  StoreProcess process(directory, 5 * file_size);
+  SourcePieces pieces;
+  pieces.used_bytes = 3 * file_size;
+  const Subscription registration = process.storage.get_quota().add_consumer(DiskQuota::Content::source_pieces, pieces);
+  process.save_segments({0, 1, 2, 3, 4});
+  EXPECT_EQ(pieces.used_bytes, file_size);
+  EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(SegmentStoreTest, FullDiskRefusesAndLosesNothing) {
+  FillableDisk disk;
+  StoreProcess process(directory, 0, disk);
+  process.save_segment(key);
+  disk.set_full(true);
+  EXPECT_THAT([&] { process.save_segments({1}); }, throws_error(ErrorCode::disk_full));
+  EXPECT_THAT(list_file_names(files.get_path(key).parent_path()), ElementsAre("0.seg"));
+  EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
+  disk.set_full(false);
+  process.save_segments({1});
+  EXPECT_THAT(process.list_indexes(), ElementsAre(0, 1));
+}
+
+/// Returns the number of confirmed segments that a power loss at any operation loses.
+template <typename TestDisk>
+std::int64_t count_segments_lost_to_power_loss(std::uint64_t seed, double survival_probability) {
+  const std::vector keys{make_test_key(0), make_test_key(1), make_test_key(0, "other"), make_test_key(2)};
+  std::int64_t lost_count = 0;
+  for (std::int64_t operation_limit = 0;; ++operation_limit) {
+    const TemporaryDirectory directory;
+    TestDisk disk(directory.get_path(), operation_limit);
+    std::size_t saved_count = 0;
+    try {
+      for (StoreProcess process(directory, 0, disk); saved_count < keys.size(); ++saved_count) {
+        process.save_segment(keys[saved_count]);
+      }
+    } catch (const std::system_error&) {
+      EXPECT_TRUE(disk.has_reached_limit());
+    }
+    disk.lose_power(seed, survival_probability);
+
+    const SegmentFiles files(directory.get_path());
+    lost_count += std::ssize(files.verify_segments().damaged);
+    StoreProcess process(directory);
+    for (const SegmentKey& key : std::span(keys).first(saved_count)) {
+      lost_count += process.read_segment(key) == make_test_bytes(key) ? 0 : 1;
+      EXPECT_THAT(list_file_names(files.get_path(key).parent_path()), testing::Each(testing::EndsWith(".seg")));
+    }
+    if (!disk.has_reached_limit()) {
+      return lost_count;
+    }
+  }
+}
+
+TEST_F(SegmentStoreTest, PowerLossAtAnyOperationLosesNoSavedSegmentAndExposesNoPartialOne) {
+  for (std::uint64_t seed = 0; seed <= 4; ++seed) {
+    EXPECT_EQ(count_segments_lost_to_power_loss<PowerLossDisk>(seed, static_cast<double>(seed) / 4), 0) << seed;
+  }
+}
+
+template <fs::file_type SkippedType>
+struct SyncSkippingDisk : PowerLossDisk {
+  using PowerLossDisk::PowerLossDisk;
+
+  void sync(const Path& path) override {
+    if (fs::status(path).type() != SkippedType) {
+      PowerLossDisk::sync(path);
+    }
+  }
+};
+
+TEST_F(SegmentStoreTest, PowerLossTestDetectsAMissingSync) {
+  EXPECT_GT(count_segments_lost_to_power_loss<SyncSkippingDisk<fs::file_type::regular>>(1, 0), 0);
+  EXPECT_GT(count_segments_lost_to_power_loss<SyncSkippingDisk<fs::file_type::directory>>(1, 0), 0);
+}
+
+struct StalledDisk : Disk {
+  void sync(const fs::path& /*path*/) override { is_stalled.wait(true); }
+
+  std::atomic<bool> is_stalled = true;
+};
+
+TEST_F(SegmentStoreTest, ReadsProceedWhileEveryWriteIsStalledInFsync) {
+  presave_segment(directory.get_path(), key, make_test_bytes(key));
+  StalledDisk disk;
+  EventLoop loop(4);
+  Storage storage(loop, directory.get_path(), {}, disk);
+  for (std::int64_t index = 1; index <= 16; ++index) {
+    loop.spawn(save_test_segment(storage.get_segment_store(), make_test_key(index)));
+  }
+  run_until_complete(loop, loop.sleep_for(100ms));
+  const auto read = start_task(loop, storage.get_segment_store().read_segment(key));
+  EXPECT_NO_THROW(run_until_complete(loop, read.get(loop.now() + 30s)));
+  disk.is_stalled = false;
+  disk.is_stalled.notify_all();
+  loop.shut_down();
+}
+
+}  // namespace
+}  // namespace playhead
