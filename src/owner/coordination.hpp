@@ -3,20 +3,14 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
-#include "core/settings.hpp"
 #include "net/rpc.hpp"
+#include "owner/coordination_options.hpp"
 #include "owner/film_indexes.hpp"
 #include "owner/owner_client.hpp"
 #include "owner/segment_producer.hpp"
 #include "swarm/swarm.hpp"
 
 namespace playhead {
-
-struct CoordinationOptions {
-  bool pool_encoders = true;
-};
-
-void declare_settings(CoordinationOptions& options, Settings& settings);
 
 /// One host's part in turning playheads into segments: the edge's client of film owners, the owner of the films that
 /// rank this host first, and the encoder host. The constructor registers their RPC methods.

@@ -198,6 +198,14 @@ std::vector<bool> select_paused_slots(const HostSnapshot& host) {
   return is_paused;
 }
 
-bool is_urgent(const HostSnapshot& host, const SegmentWork& work) { return classify_work(host, work) <= Tier::waiting; }
+bool is_run_urgent(const HostSnapshot& host, const RunId& run) {
+  const auto is_urgent = [&](const SegmentWork& work) { return classify_work(host, work) <= Tier::waiting; };
+  return std::ranges::any_of(
+             host.slots,
+             [&](const SlotSnapshot& slot) { return slot.run == run && slot.job && is_urgent(slot.job->work); }) ||
+         std::ranges::any_of(host.runs, [&](const RunSnapshot& other) {
+           return other.id == run && other.next && is_urgent(*other.next);
+         });
+}
 
 }  // namespace playhead

@@ -23,7 +23,7 @@ struct RunSnapshot {
 struct JobSnapshot {
   SegmentWork work;
   bool is_waiting_for_source = false;
-  /// The job still waits for source bytes several seconds after its start.
+  /// No source byte has reached the job for several seconds.
   bool is_stalled = false;
 };
 
@@ -65,7 +65,7 @@ std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
 /// deadline is never paused.
 std::vector<bool> select_paused_slots(const HostSnapshot& host);
 
-/// Returns whether a viewer waits for `work` or will catch up with it within seconds.
-bool is_urgent(const HostSnapshot& host, const SegmentWork& work);
+/// Returns whether a viewer waits for `run` or will catch up with it within seconds.
+bool is_run_urgent(const HostSnapshot& host, const RunId& run);
 
 }  // namespace playhead

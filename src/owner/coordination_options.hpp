@@ -1,0 +1,15 @@
+#pragma once
+
+#include "core/settings.hpp"
+
+namespace playhead {
+
+struct CoordinationOptions {
+  bool pool_encoders = true;
+  Duration run_ahead = 40s;
+  bool prefetch_whole_film = true;
+};
+
+void declare_settings(CoordinationOptions& options, Settings& settings);
+
+}  // namespace playhead

@@ -1,0 +1,89 @@
+#include "owner/coordination_protocol.hpp"
+
+namespace playhead {
+namespace {
+
+Json encode_demand(const SegmentDemand& demand, TimePoint now) {
+  return {{"range", demand.range},
+          {"urgency", demand.urgency},
+          {"due_in_s", demand.first_deadline - now},
+          {"interval_s", demand.interval},
+          {"is_playing", demand.is_playing}};
+}
+
+SegmentDemand decode_demand(const Json& body, TimePoint now) {
+  return {body.at("range").get<SegmentRange>(), body.at("urgency").get<Urgency>(),
+          now + body.at("due_in_s").get<Duration>(), body.at("interval_s").get<Duration>(),
+          body.at("is_playing").get<bool>()};
+}
+
+Json encode_run(const AssignedRun& assigned, TimePoint now) {
+  Json demands = Json::array();
+  for (const SegmentDemand& demand : assigned.run.demands) {
+    demands.push_back(encode_demand(demand, now));
+  }
+  return {{"track", assigned.track},
+          {"id", assigned.run.id},
+          {"range", assigned.run.range},
+          {"demands", std::move(demands)},
+          {"missing", assigned.missing}};
+}
+
+AssignedRun decode_run(const Json& body, TimePoint now) {
+  Run run{body.at("id").get<RunId>(), body.at("range").get<SegmentRange>()};
+  for (const Json& demand : body.at("demands")) {
+    run.demands.push_back(decode_demand(demand, now));
+  }
+  return {body.at("track").get<TrackKey>(), std::move(run), body.at("missing").get<SegmentSet>()};
+}
+
+}  // namespace
+
+Json encode_playhead_batch(const PlayheadBatch& batch, TimePoint now) {
+  Json playheads = Json::object();
+  for (const auto& [viewer, playhead] : batch.playheads) {
+    playheads[viewer.value] = playhead.statement;
+    playheads[viewer.value]["age_s"] = now - playhead.stated_at;
+  }
+  return {{"edge", batch.edge},
+          {"playheads", std::move(playheads)},
+          {"released", batch.released},
+          {"closed", batch.closed}};
+}
+
+PlayheadBatch decode_playhead_batch(const Json& body, TimePoint now) {
+  PlayheadBatch batch{body.at("edge").get<HostId>()};
+  for (const auto& entry : body.at("playheads").items()) {
+    batch.playheads[ViewerKey(entry.key())] = {entry.value().get<Statement>(),
+                                               now - entry.value().at("age_s").get<Duration>()};
+  }
+  body.at("released").get_to(batch.released);
+  body.at("closed").get_to(batch.closed);
+  return batch;
+}
+
+Json encode_run_assignments(const RunAssignments& assignments, TimePoint now) {
+  Json runs = Json::array();
+  for (const AssignedRun& assigned : assignments.runs) {
+    runs.push_back(encode_run(assigned, now));
+  }
+  return {{"film", assignments.film}, {"version", assignments.version}, {"runs", std::move(runs)}};
+}
+
+RunAssignments decode_run_assignments(const Json& body, TimePoint now) {
+  RunAssignments assignments{body.at("film").get<FilmId>(), body.at("version").get<PlanVersion>()};
+  for (const Json& run : body.at("runs")) {
+    assignments.runs.push_back(decode_run(run, now));
+  }
+  return assignments;
+}
+
+Json describe_run(const TrackKey& track, const Run& run) {
+  return {{"run_id", run.id},
+          {"film", track.film},
+          {"rendition", track.rendition},
+          {"first_index", run.range.begin},
+          {"end_index", run.range.end}};
+}
+
+}  // namespace playhead

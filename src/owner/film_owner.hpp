@@ -1,0 +1,65 @@
+#pragma once
+
+#include "owner/film_demand.hpp"
+#include "owner/film_download.hpp"
+
+namespace playhead {
+
+/// Plans one film for all of its viewers, and carries the plan out with the film's swarm session and the fleet's
+/// encoders. All of its state can be rebuilt from the edges, the segment homes and the encoder hosts.
+class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
+ public:
+  FilmOwner(HostContext& host, const std::shared_ptr<const FilmRecord>& record);
+
+  /// Call it once a shared_ptr owns this object.
+  void start_planning();
+  /// Ends the ownership. The runs continue until their leases expire or the next owner replaces them.
+  RunHandover stop_planning();
+  void cancel_runs(const PlacementCause& cause);
+
+  PlayheadAcknowledgement update_playheads(const PlayheadBatch& batch);
+  /// Returns the holders of `key` once it is saved, or nullopt after `timeout`. Throws the reason why it will not be
+  /// saved soon. It has no effect on the plan.
+  Task<std::optional<std::vector<HostId>>> wait_for_segment(SegmentKey key, Duration timeout);
+  /// Returns the bytes of a segment that an edge could not fetch, or none if it is lost and will be planned again.
+  Task<Bytes> recover_segment(SegmentKey key);
+  PlanVersion report_segment(const SegmentReport& report);
+  void adopt_runs(const RunHandover& handover);
+  /// Prepares every video rendition if `renditions` is empty.
+  Json prepare_film(std::vector<RenditionId> renditions);
+
+  /// Returns whether nothing has asked for the film for several seconds.
+  bool is_idle() const;
+  const FilmRecord& get_record() const { return *film_.record; }
+  const FilmDownload& get_download() const { return download_; }
+  std::size_t get_playhead_count() const { return demand_.get_playheads().size(); }
+  const std::vector<PlacedRun>& get_runs() const { return placement_.get_runs(); }
+  Json describe_film() const;
+
+ private:
+  struct AwaitedSegment {
+    Future<std::vector<HostId>> holders;
+    TimePoint expires_at;
+  };
+
+  void check_profile(const SegmentKey& key) const;
+  void request_update();
+  void update_plan();
+  void prepare_run(const PlacedRun& placed);
+  /// Completes `holders` and returns true if `key` is saved or refused.
+  bool answer_waiters(const SegmentKey& key, const Future<std::vector<HostId>>& holders) const;
+  Task<> follow_clock();
+
+  FilmContext film_;
+  FilmDemand demand_{film_};
+  SavedSegments saved_{film_};
+  RunPlacement placement_{film_, saved_};
+  FilmDownload download_{film_};
+  std::map<SegmentKey, AwaitedSegment> awaited_segments_;
+  TimePoint last_demand_at_;
+  TimePoint earliest_update_at_;
+  Subscription update_timer_;
+  Subscription membership_subscription_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/catalogue.hpp"
+#include "core/error.hpp"
+#include "owner/coordination_protocol.hpp"
+
+namespace playhead {
+
+/// How long a run stays active after its last segment that had a deadline. It bridges a viewer's short pause.
+inline constexpr Duration run_activity_timeout = 8s;
+
+/// A run that an encoder host has accepted.
+struct HostedRun {
+  AssignedRun assigned;
+  /// Until this time the run holds its slot and counts in the host's load, even if it has no work.
+  TimePoint active_until;
+  /// After a failure, the run begins no job before this time.
+  TimePoint retry_at;
+  std::map<std::pair<SegmentIndex, ErrorCode>, std::int64_t> failure_counts;
+  /// When a job of the run was last cancelled because its source did not arrive.
+  TimePoint stalled_at = TimePoint::min();
+};
+
+/// An encoder host's state for one film. It never offers a segment for encoding that is in progress, or that is saved
+/// and still listed as missing by an assignment that was sent before the owner knew.
+class HostedFilm {
+ public:
+  std::shared_ptr<const FilmRecord> record;
+  HostId owner;
+  PlanVersion version;
+  TimePoint lease_expires_at;
+  std::map<RunId, HostedRun> runs;
+  Subscription owner_monitor;
+  /// When the runs may next be offered to the successor of an unreachable owner.
+  TimePoint offer_at;
+
+  /// Returns the run whose range contains `key`, or null.
+  HostedRun* find_run(const SegmentKey& key);
+  /// Returns the first missing segment of `run` that has not been begun.
+  std::optional<SegmentKey> find_next_segment(const HostedRun& run) const;
+
+  void mark_begun(const SegmentKey& key) { begun_[key].reset(); }
+  void mark_failed(const SegmentKey& key) { begun_.erase(key); }
+  /// Records that assignments after `acknowledged` take the result for `key` into account.
+  void mark_reported(const SegmentKey& key, const PlanVersion& acknowledged) { begun_[key] = acknowledged; }
+  /// Sets `version`, from which on the owner may ask for the reported segments again.
+  void set_version(const PlanVersion& next_version);
+
+ private:
+  std::map<SegmentKey, std::optional<PlanVersion>> begun_;
+};
+
+}  // namespace playhead

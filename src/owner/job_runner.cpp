@@ -1,0 +1,259 @@
+#include "owner/job_runner.hpp"
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration stall_timeout = 4s;
+constexpr Duration deadline_tolerance = 100ms;
+constexpr Duration report_retry_delay = 200ms;
+constexpr Duration failure_backoff_step = 250ms;
+constexpr Duration maximum_failure_backoff = 2s;
+/// A segment counts as damaged when its worker has crashed or hung this many times in a row.
+constexpr std::int64_t crash_limit = 5;
+/// The priority of a job whose run has been cancelled. It is finished with spare capacity.
+constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 4)};
+
+}  // namespace
+
+JobRunner::JobRunner(HostContext& host, const HostedFilms& films)
+    : host_(host),
+      films_(films),
+      slots_(host.producer.get_slot_count()),
+      producer_subscription_(host.producer.subscribe([this] { request_scheduling(); })) {}
+
+void JobRunner::request_scheduling() {
+  if (!scheduling_timer_) {
+    scheduling_timer_ = host_.loop.schedule(host_.loop.now(), [this] {
+      scheduling_timer_ = {};
+      schedule_slots();
+    });
+  }
+}
+
+HostLoad JobRunner::get_load() const {
+  const HostSnapshot snapshot = take_snapshot();
+  HostLoad load{snapshot.core_count, host_.is_leaving(host_.rpc.get_local_host()) ? 0 : std::ssize(slots_)};
+  for (const auto& [film_id, film] : films_) {
+    for (const auto& [id, run] : film->runs) {
+      if (run.active_until > snapshot.now && !run.assigned.missing.empty()) {
+        const double segment_cpu_s = host_.estimate_segment_cpu_s(*film->record, run.assigned.track.rendition);
+        load.add_run(estimate_run_load(run.assigned.run.demands, segment_cpu_s), is_run_urgent(snapshot, id));
+      }
+    }
+  }
+  return load;
+}
+
+HostSnapshot JobRunner::take_snapshot() const {
+  HostSnapshot snapshot{host_.loop.now(), host_.producer.get_core_count()};
+  for (const auto& [film_id, film] : films_) {
+    for (const auto& [id, run] : film->runs) {
+      std::optional<SegmentWork> next = find_next_work(*film, run);
+      if (next || (run.active_until > snapshot.now && film->find_next_segment(run))) {
+        snapshot.runs.push_back({id, std::move(next), run.stalled_at < snapshot.now - 3 * stall_timeout});
+      }
+    }
+  }
+  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+    snapshot.slots.push_back(slots_[slot].state);
+    if (slots_[slot].is_busy) {
+      snapshot.slots.back().job = describe_job(slot);
+    }
+  }
+  return snapshot;
+}
+
+JobSnapshot JobRunner::describe_job(std::size_t slot) const {
+  const ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
+  const SegmentJob& job = active.job;
+  const SlotStatus status = host_.producer.get_slot_status(slot);
+  const double cpu_s =
+      host_.estimate_segment_cpu_s(*active.film->record, job.key.track.rendition) * (1 - status.progress);
+  return {.work = {job.key, {job.urgency, job.deadline}, cpu_s},
+          .is_waiting_for_source = status.is_waiting_for_source,
+          .is_stalled = status.is_waiting_for_source && !slots_[slot].is_paused &&
+                        host_.loop.now() > active.progressed_at + stall_timeout};
+}
+
+std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, const HostedRun& run) const {
+  const std::optional<SegmentKey> key = film.find_next_segment(run);
+  if (!key || run.retry_at > host_.loop.now()) {
+    return std::nullopt;
+  }
+  const std::optional<Priority> priority =
+      find_priority(run.assigned.run.demands, key->index, host_.get_encoding_horizon());
+  if (!priority) {
+    return std::nullopt;
+  }
+  return SegmentWork{*key, *priority, host_.estimate_segment_cpu_s(*film.record, key->track.rendition)};
+}
+
+void JobRunner::schedule_slots() {
+  update_priorities();
+  check_progress();
+  const HostSnapshot snapshot = take_snapshot();
+  for (const RunSnapshot& run : snapshot.runs) {
+    if (run.next && run.next->priority.urgency != Urgency::speculative) {
+      films_.at(run.next->key.track.film)->runs.at(run.id).active_until = snapshot.now + run_activity_timeout;
+    }
+  }
+  for (const SlotAssignment& assignment : assign_slots(snapshot)) {
+    apply_assignment(snapshot, assignment);
+  }
+  const std::vector<bool> is_paused = select_paused_slots(take_snapshot());
+  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+    if (slots_[slot].is_busy && !slots_[slot].is_cancelled && slots_[slot].is_paused != is_paused[slot]) {
+      slots_[slot].is_paused = is_paused[slot];
+      host_.producer.set_paused(slot, is_paused[slot]);
+    }
+  }
+}
+
+void JobRunner::update_priorities() {
+  for (auto& [key, active] : jobs_) {
+    HostedRun* run = active.film->find_run(key);
+    const Priority priority = (run ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
+                                  .value_or(orphan_priority);
+    SegmentJob& job = active.job;
+    // Each renewal shifts the deadlines by its transmission delay, which is not worth a message to the source host.
+    if (job.urgency != priority.urgency || job.source_host != active.film->owner ||
+        std::chrono::abs(job.deadline - priority.deadline) > deadline_tolerance) {
+      job.urgency = priority.urgency;
+      job.deadline = priority.deadline;
+      job.source_host = active.film->owner;
+      host_.producer.update_job(active.slot, job);
+    }
+  }
+}
+
+/// Cancels the jobs that no run needs and whose source does not arrive.
+void JobRunner::check_progress() {
+  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+    if (!slots_[slot].is_busy) {
+      continue;
+    }
+    ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
+    if (slots_[slot].is_paused || !host_.producer.get_slot_status(slot).is_waiting_for_source) {
+      active.progressed_at = host_.loop.now();
+    } else if (describe_job(slot).is_stalled && !active.film->find_run(active.job.key)) {
+      cancel_job(slot);
+    }
+  }
+}
+
+void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment) {
+  Slot& slot = slots_[assignment.slot];
+  if (slot.is_cancelled) {
+    return;
+  }
+  slot.state.run = assignment.run;
+  if (assignment.is_alternation) {
+    slot.state.alternated_at = snapshot.now;
+    get_counter("playhead_encoder_alternations_total", "Turns that runs took on an encoder because none was free.")
+        .Increment();
+  }
+  if (slot.is_busy) {
+    cancel_job(assignment.slot);
+    return;
+  }
+  const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
+  const std::shared_ptr<HostedFilm>& film = films_.at(work.key.track.film);
+  const SegmentJob job{work.key,
+                       list_companions(film->record->info),
+                       film->owner,
+                       work.priority.urgency,
+                       work.priority.deadline,
+                       assignment.run.value};
+  slot.state.last_key = work.key;
+  slot.is_busy = true;
+  film->mark_begun(work.key);
+  jobs_[work.key] = {film, job, assignment.slot, snapshot.now};
+  host_.loop.spawn(finish_job(work.key, host_.producer.start_job(assignment.slot, job)));
+}
+
+void JobRunner::cancel_job(std::size_t slot) {
+  if (std::exchange(slots_[slot].is_cancelled, true)) {
+    return;
+  }
+  const SegmentKey& key = *slots_[slot].state.last_key;
+  if (HostedRun* run = jobs_.at(key).film->find_run(key); run && describe_job(slot).is_stalled) {
+    run->stalled_at = host_.loop.now();
+  }
+  host_.producer.cancel_job(slot);
+}
+
+Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started) {
+  const std::shared_ptr<HostedFilm> film = jobs_.at(key).film;
+  bool is_finished = false;
+  std::optional<Error> failure;
+  try {
+    is_finished = co_await wait_until_saved(jobs_.at(key).slot, std::move(started));
+
+  } catch (const std::exception& exception) {
+    failure = handle_failure(*film, key, Error::from_exception(exception));
+    is_finished = failure && failure->get_code() == ErrorCode::source_damaged;
+  }
+  jobs_.erase(key);
+  if (!is_finished) {
+    film->mark_failed(key);
+    request_scheduling();
+  }
+  if (is_finished || failure) {
+    const auto acknowledged =
+        co_await report_result(film, {key, host_.rpc.get_local_host(), failure ? failure->to_json() : Json()});
+    if (is_finished) {
+      film->mark_reported(key, acknowledged);
+    }
+  }
+}
+
+Task<bool> JobRunner::wait_until_saved(std::size_t slot, SegmentProducer::StartedJob started) {
+  {
+    const Subscription release_slot([this, slot] {
+      slots_[slot] = {slots_[slot].state};
+      request_scheduling();
+    });
+    co_await started.encoded.get();
+  }
+  co_return co_await started.saved.get();
+}
+
+std::optional<Error> JobRunner::handle_failure(HostedFilm& film, const SegmentKey& key, const Error& error) const {
+  HostedRun* run = film.find_run(key);
+  if (error.get_code() == ErrorCode::cancelled || !run) {
+    return std::nullopt;
+  }
+  log_warning(
+      "job_failed",
+      {{"film", key.track.film}, {"rendition", key.track.rendition}, {"index", key.index}, {"cause", error.to_json()}});
+  if (error.get_code() == ErrorCode::source_damaged) {
+    return error;
+  }
+  const std::int64_t failure_count = ++run->failure_counts[{key.index, error.get_code()}];
+  if (error.get_code() == ErrorCode::encoder_failed && failure_count >= crash_limit) {
+    return Error(ErrorCode::source_damaged,
+                 fmt::format("the encoder failed {} times on segment {}: {}", failure_count, key.index, error.what()));
+  }
+  run->retry_at = host_.loop.now() + std::min(failure_backoff_step * (failure_count - 1), maximum_failure_backoff);
+  return error.get_code() == ErrorCode::disk_full ? std::optional(error) : std::nullopt;
+}
+
+/// Returns the version from which on the owner knows the result. It retries while the film's lease lasts.
+Task<PlanVersion> JobRunner::report_result(std::shared_ptr<HostedFilm> film, SegmentReport report) {
+  Json request = report;
+  request["film"] = report.key.track.film;
+  while (film->lease_expires_at > host_.loop.now()) {
+    try {
+      co_return (co_await host_.call_host(film->owner, report_segment_method, request)).body.get<PlanVersion>();
+    } catch (const Error& error) {
+      log_debug("segment_report_failed", error.to_json());
+    }
+    co_await host_.loop.sleep_for(report_retry_delay);
+  }
+  co_return film->version;
+}
+
+}  // namespace playhead

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "owner/host_context.hpp"
+#include "owner/hosted_film.hpp"
+#include "planner/admission.hpp"
+#include "planner/slot_scheduler.hpp"
+
+namespace playhead {
+
+using HostedFilms = std::map<FilmId, std::shared_ptr<HostedFilm>>;
+
+/// Carries out the slot scheduler's decisions for the runs of `films` with the SegmentProducer, and reports each
+/// result to the film's owner.
+class JobRunner {
+ public:
+  JobRunner(HostContext& host, const HostedFilms& films);
+
+  /// Schedules the slots again, in a later iteration of the loop.
+  void request_scheduling();
+  HostLoad get_load() const;
+
+ private:
+  /// A job from its start until it is saved.
+  struct ActiveJob {
+    std::shared_ptr<HostedFilm> film;
+    SegmentJob job;
+    std::size_t slot = 0;
+    /// When the job was last seen not to be waiting for source bytes.
+    TimePoint progressed_at;
+  };
+
+  struct Slot {
+    /// Without its job, which take_snapshot() fills in.
+    SlotSnapshot state;
+    bool is_busy = false;
+    bool is_paused = false;
+    bool is_cancelled = false;
+  };
+
+  HostSnapshot take_snapshot() const;
+  JobSnapshot describe_job(std::size_t slot) const;
+  std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run) const;
+
+  void schedule_slots();
+  void update_priorities();
+  void check_progress();
+  void apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment);
+  void cancel_job(std::size_t slot);
+
+  Task<> finish_job(SegmentKey key, SegmentProducer::StartedJob started);
+  Task<bool> wait_until_saved(std::size_t slot, SegmentProducer::StartedJob started);
+  /// Delays the next job of the run. Returns the failure if the owner is to be told.
+  std::optional<Error> handle_failure(HostedFilm& film, const SegmentKey& key, const Error& error) const;
+  Task<PlanVersion> report_result(std::shared_ptr<HostedFilm> film, SegmentReport report);
+
+  HostContext& host_;
+  const HostedFilms& films_;
+  std::vector<Slot> slots_;
+  std::map<SegmentKey, ActiveJob> jobs_;
+  Subscription scheduling_timer_;
+  Subscription producer_subscription_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,194 @@
+#include "owner/rpc_owner_client.hpp"
+
+#include "owner/ownership.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration retry_delay = 50ms;
+constexpr Duration poll_duration = 3s;
+constexpr Duration poll_timeout = poll_duration + 1s;
+constexpr Duration operator_call_timeout = 5s;
+
+bool has_changes(const PlayheadBatch& batch) {
+  return !batch.playheads.empty() || !batch.released.empty() || !batch.closed.empty();
+}
+
+/// Returns whether `code` is an owner's answer, as opposed to a failure to get one.
+bool is_refusal(ErrorCode code) {
+  return code == ErrorCode::over_capacity || code == ErrorCode::swarm_unavailable || code == ErrorCode::disk_full ||
+         code == ErrorCode::profile_mismatch || code == ErrorCode::source_damaged;
+}
+
+}  // namespace
+
+RpcOwnerClient::RpcOwnerClient(HostContext& host) : host_(host) {
+  membership_subscription_ = host.membership.subscribe([this] {
+    for (const auto& [film, forwarded] : films_) {
+      if (find_owner(film) != forwarded.owner) {
+        resend_playheads(film);
+      }
+    }
+  });
+}
+
+void RpcOwnerClient::set_playhead(const FilmId& film, const ViewerKey& viewer, const Statement& statement,
+                                  TimePoint stated_at) {
+  ForwardedFilm& forwarded = open_film(film);
+  const auto [entry, is_new] = forwarded.playheads.try_emplace(viewer, statement, stated_at);
+  if (is_new || entry->second.apply_statement({statement, stated_at})) {
+    forwarded.pending.playheads[viewer] = entry->second;
+  }
+}
+
+void RpcOwnerClient::release_playhead(const FilmId& film, const ViewerKey& viewer) {
+  ForwardedFilm& forwarded = open_film(film);
+  forwarded.pending.playheads.erase(viewer);
+  if (forwarded.playheads.erase(viewer) > 0) {
+    forwarded.pending.released.push_back(viewer);
+  }
+}
+
+void RpcOwnerClient::close_playhead(const FilmId& film, const ViewerKey& viewer) {
+  ForwardedFilm& forwarded = open_film(film);
+  forwarded.playheads.erase(viewer);
+  forwarded.pending.closed.push_back(viewer);
+}
+
+Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) {
+  Poll poll = polls_[key].lock();
+  if (!poll) {
+    poll = std::make_shared<const Future<Bytes>>(host_.loop);
+    polls_[key] = poll;
+    host_.loop.spawn(poll_segment(key, poll));
+  }
+  co_return co_await poll->get(deadline, std::move(stop));
+}
+
+Task<Json> RpcOwnerClient::describe_film(FilmId film) {
+  co_return (co_await call_owner(film, describe_film_method, Json::object(), {operator_call_timeout})).body;
+}
+
+Task<Json> RpcOwnerClient::prepare_film(FilmId film, std::vector<RenditionId> renditions) {
+  co_return (co_await call_owner(film, prepare_film_method, {{"renditions", renditions}}, {operator_call_timeout}))
+      .body;
+}
+
+std::optional<HostId> RpcOwnerClient::find_owner(const FilmId& film) const {
+  const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film);
+  return record ? find_film_owner(host_.membership, *record) : std::nullopt;
+}
+
+/// The call is cancelled as soon as another host becomes the owner.
+Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Json request, RpcCallOptions options) {
+  const std::shared_ptr<const FilmRecord> record = co_await host_.fetch_ready_film(film);
+  const std::optional<HostId> owner = find_film_owner(host_.membership, *record);
+  if (!owner) {
+    throw Error(ErrorCode::profile_mismatch,
+                fmt::format("no reachable host has the film's encoder profile {}", record->profile));
+  }
+  std::stop_source owner_changed;
+  const Subscription subscription = host_.membership.subscribe([&] {
+    if (find_film_owner(host_.membership, *record) != owner) {
+      owner_changed.request_stop();
+    }
+  });
+  const Subscription monitor =
+      method == wait_for_segment_method ? host_.membership.monitor_host(*owner) : Subscription();
+  request["film"] = film;
+  options.stop = owner_changed.get_token();
+  co_return co_await host_.call_host(*owner, std::move(method), std::move(request), std::move(options));
+}
+
+RpcOwnerClient::ForwardedFilm& RpcOwnerClient::open_film(const FilmId& film) {
+  const auto [entry, is_new] = films_.try_emplace(film, Condition(host_.loop));
+  if (is_new) {
+    host_.loop.spawn(forward_playheads(film));
+  }
+  entry->second.has_work.notify_all();
+  return entry->second;
+}
+
+void RpcOwnerClient::resend_playheads(const FilmId& film) {
+  if (films_.contains(film)) {
+    open_film(film).renew_at = host_.loop.now();
+  }
+}
+
+Task<> RpcOwnerClient::forward_playheads(FilmId film) {
+  const ForwardedFilm& forwarded = films_.at(film);
+  while (!forwarded.playheads.empty() || has_changes(forwarded.pending)) {
+    if (has_changes(forwarded.pending) || host_.loop.now() >= forwarded.renew_at) {
+      co_await host_.loop.sleep_for(co_await send_batch(film));
+    } else {
+      co_await forwarded.has_work.wait(forwarded.renew_at);
+    }
+  }
+  films_.erase(film);
+}
+
+Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
+  ForwardedFilm& forwarded = films_.at(film);
+  const TimePoint now = host_.loop.now();
+  PlayheadBatch batch = std::exchange(forwarded.pending, {});
+  batch.edge = host_.rpc.get_local_host();
+  const bool is_renewal = now >= forwarded.renew_at;
+  if (is_renewal) {
+    batch.playheads = forwarded.playheads;
+    forwarded.renew_at = now + playhead_renewal_interval;
+    forwarded.owner = find_owner(film);
+  }
+  try {
+    const RpcMessage reply = co_await call_owner(film, update_playheads_method, encode_playhead_batch(batch, now));
+    const auto acknowledgement = reply.body.get<PlayheadAcknowledgement>();
+    if (std::exchange(forwarded.session, acknowledgement.session) != acknowledgement.session && !is_renewal) {
+      forwarded.renew_at = now;
+    }
+    co_return acknowledgement.batch_delay;
+  } catch (const Error&) {
+    // Released playheads are left to expire with their leases.
+    forwarded.renew_at = now;
+    if (find_owner(film)) {
+      std::ranges::copy(batch.closed, std::back_inserter(forwarded.pending.closed));
+    }
+    co_return retry_delay;
+  }
+}
+
+Task<> RpcOwnerClient::poll_segment(SegmentKey key, Poll poll) {
+  const Subscription on_exit([&] { polls_.erase(key); });
+  while (poll.use_count() > 1 && !poll->is_ready()) {
+    try {
+      if (std::optional<Bytes> bytes = co_await poll_segment_once(key)) {
+        poll->set_value(*std::move(bytes));
+      }
+      continue;
+    } catch (const Error& error) {
+      if (is_refusal(error.get_code())) {
+        poll->set_error(error);
+        co_return;
+      }
+    }
+    // The owner may have restarted without the playheads that this segment is for.
+    resend_playheads(key.track.film);
+    co_await host_.loop.sleep_for(retry_delay);
+  }
+}
+
+Task<std::optional<Bytes>> RpcOwnerClient::poll_segment_once(SegmentKey key) {
+  const FilmId& film = key.track.film;
+  const RpcMessage reply =
+      co_await call_owner(film, wait_for_segment_method, {{"key", key}, {"timeout_s", poll_duration}}, {poll_timeout});
+  const auto holders = reply.body.at("holders").get<std::optional<std::vector<HostId>>>();
+  if (!holders) {
+    co_return std::nullopt;
+  }
+  if (std::optional<Bytes> bytes = co_await host_.segments.fetch(key, *holders)) {
+    co_return bytes;
+  }
+  const RpcMessage recovered =
+      co_await call_owner(film, recover_segment_method, {{"key", key}}, {.timeout = poll_timeout, .is_bulk = true});
+  co_return recovered.payload.empty() ? std::nullopt : std::optional(recovered.payload);
+}
+
+}  // namespace playhead

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+
+#include "owner/coordination_protocol.hpp"
+#include "owner/host_context.hpp"
+#include "owner/owner_client.hpp"
+
+namespace playhead {
+
+/// However many viewers this host serves, a film's owner has at most one playhead batch and one poll per segment in
+/// flight from it. Heartbeats cause no message.
+class RpcOwnerClient final : public OwnerClient {
+ public:
+  explicit RpcOwnerClient(HostContext& host);
+
+  void set_playhead(const FilmId& film, const ViewerKey& viewer, const Statement& statement,
+                    TimePoint stated_at) override;
+  void release_playhead(const FilmId& film, const ViewerKey& viewer) override;
+  void close_playhead(const FilmId& film, const ViewerKey& viewer) override;
+  Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override;
+  Task<Json> describe_film(FilmId film) override;
+  Task<Json> prepare_film(FilmId film, std::vector<RenditionId> renditions) override;
+
+ private:
+  struct ForwardedFilm {
+    Condition has_work;
+    std::map<ViewerKey, Playhead> playheads;
+    /// The changes that have not been sent.
+    PlayheadBatch pending;
+    TimePoint renew_at;
+    /// Where the last batch went, and the session that acknowledged it.
+    std::optional<HostId> owner;
+    std::string session;
+  };
+
+  using Poll = std::shared_ptr<const Future<Bytes>>;
+
+  std::optional<HostId> find_owner(const FilmId& film) const;
+  Task<RpcMessage> call_owner(FilmId film, std::string method, Json request, RpcCallOptions options = {});
+
+  /// Returns the film's state, and wakes or starts the task that forwards it.
+  ForwardedFilm& open_film(const FilmId& film);
+  void resend_playheads(const FilmId& film);
+  Task<> forward_playheads(FilmId film);
+  /// Returns the delay before the next batch.
+  Task<Duration> send_batch(FilmId film);
+
+  Task<> poll_segment(SegmentKey key, Poll poll);
+  Task<std::optional<Bytes>> poll_segment_once(SegmentKey key);
+
+  HostContext& host_;
+  std::map<FilmId, ForwardedFilm> films_;
+  /// A poll is shared by its task and its waiters, and ends when the waiters have all left.
+  std::map<SegmentKey, std::weak_ptr<const Future<Bytes>>> polls_;
+  Subscription membership_subscription_;
+};
+
+}  // namespace playhead

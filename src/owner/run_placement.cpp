@@ -1,0 +1,261 @@
+#include "owner/run_placement.hpp"
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// An encoder may have begun this many segments from its run's cursor, which are not saved before they are verified.
+constexpr std::int64_t unsaved_segment_limit = 5;
+constexpr Duration location_lifetime = 6s;
+constexpr Duration refusal_retry_delay = 400ms;
+
+bool is_within_reach(SegmentIndex cursor, SegmentIndex index) {
+  return SegmentRange{cursor, cursor + unsaved_segment_limit}.contains(index);
+}
+
+}  // namespace
+
+RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved)
+    : film_(film), saved_(saved), links_(film, std::bind_front(&RunPlacement::handle_decline, this)) {}
+
+void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
+                                    const PlacementCause& cause) {
+  record_locations(make_handover().locations);
+  std::vector<Run> previous_runs;
+  std::map<RunId, PlacedRun> previous;
+  for (const PlacedRun& placed : runs_) {
+    if (placed.rendition == rendition) {
+      previous_runs.push_back(placed.run);
+      previous.emplace(placed.run.id, placed);
+    }
+  }
+  std::erase_if(runs_, [&](const PlacedRun& placed) { return placed.rendition == rendition; });
+
+  const auto make_run_id = [this] { return RunId(fmt::format("{}-{}", film_.session, ++created_run_count_)); };
+  for (Run& run : plan_runs(previous_runs, demands, saved_.get_finished(rendition), film_.grid.end, make_run_id)) {
+    if (auto kept = previous.extract(run.id); kept.empty()) {
+      log_change("created", runs_.emplace_back(rendition, std::move(run), cause), cause);
+    } else if (PlacedRun& placed = runs_.emplace_back(std::move(kept.mapped()));
+               std::exchange(placed.run, run).range != run.range) {
+      log_change("resized", placed, cause);
+    }
+  }
+  for (const auto& [id, placed] : previous) {
+    if (placed.run.range.contains(find_cursor(placed))) {
+      log_change("cancelled", placed, cause);
+    }
+  }
+}
+
+void RunPlacement::dispatch_runs() {
+  release_lost_hosts();
+  send_assignments();
+  if (find_next_unplaced_run() && !std::exchange(is_placing_, true)) {
+    film_.spawn_task(place_due_runs());
+  }
+}
+
+void RunPlacement::adopt_runs(const RunHandover& handover) {
+  links_.supersede_owner(handover);
+  record_locations(handover.locations);
+}
+
+RunHandover RunPlacement::make_handover() const {
+  RunHandover handover{film_.record->id, get_version().epoch};
+  for (const PlacedRun& placed : runs_) {
+    if (const SegmentIndex cursor = find_cursor(placed); placed.host && placed.run.range.contains(cursor)) {
+      handover.locations.push_back({*placed.host, placed.rendition, cursor});
+    }
+  }
+  return handover;
+}
+
+void RunPlacement::set_failure(const SegmentKey& key, const std::optional<Error>& failure) {
+  for (PlacedRun& placed : runs_) {
+    if (placed.host && placed.rendition == key.track.rendition && placed.run.range.contains(key.index)) {
+      placed.refusal = failure;
+    }
+  }
+}
+
+std::optional<Error> RunPlacement::find_refusal(const SegmentKey& key) const {
+  const std::vector<RenditionId> renditions = saved_.list_producing_renditions(key.track.rendition);
+  std::optional<Error> refusal;
+  for (const PlacedRun& placed : runs_) {
+    if (std::ranges::count(renditions, placed.rendition) > 0 && is_approaching(placed, key.index)) {
+      refusal = placed.refusal;
+      if (!refusal) {
+        break;
+      }
+    }
+  }
+  return refusal;
+}
+
+std::optional<Priority> RunPlacement::find_cursor_priority(const PlacedRun& placed, TimePoint horizon) const {
+  const SegmentIndex cursor = find_cursor(placed);
+  const bool is_missing =
+      placed.run.range.contains(cursor) && saved_.find_first_unknown(placed.rendition, cursor) > cursor;
+  return is_missing ? find_priority(placed.run.demands, cursor, horizon) : std::nullopt;
+}
+
+PlacedRun* RunPlacement::find_run(const RunId& id) {
+  const auto found = std::ranges::find_if(runs_, [&](const PlacedRun& placed) { return placed.run.id == id; });
+  return found == runs_.end() ? nullptr : &*found;
+}
+
+/// Returns the most urgent run that is due and has no host. Capacity that a viewer's seek has freed goes back to that
+/// viewer, so a run that has not been refused comes first.
+const PlacedRun* RunPlacement::find_next_unplaced_run() const {
+  std::map<std::pair<bool, Priority>, const PlacedRun*> candidates;
+  for (const PlacedRun& placed : runs_) {
+    if (placed.host || placed.retry_at > film_.host.loop.now()) {
+      continue;
+    }
+    if (const auto priority = find_cursor_priority(placed, film_.host.get_encoding_horizon())) {
+      candidates.emplace(std::pair(placed.refusal.has_value(), *priority), &placed);
+    }
+  }
+  return candidates.empty() ? nullptr : candidates.begin()->second;
+}
+
+bool RunPlacement::is_approaching(const PlacedRun& placed, SegmentIndex index) const {
+  return placed.run.range.contains(index) && is_within_reach(find_cursor(placed), index);
+}
+
+/// Returns a host that may already have begun the run's first segments. Only that host can avoid making them twice.
+std::optional<HostId> RunPlacement::find_adjacent_host(const PlacedRun& placed) const {
+  for (const auto& [location, recorded_at] : recent_locations_) {
+    if (location.rendition == placed.rendition && is_within_reach(location.cursor, find_cursor(placed)) &&
+        recorded_at + location_lifetime > film_.host.loop.now() && !placed.declining_hosts.contains(location.host) &&
+        film_.host.membership.is_reachable(location.host) && !film_.host.is_leaving(location.host)) {
+      return location.host;
+    }
+  }
+  return std::nullopt;
+}
+
+void RunPlacement::record_locations(const std::vector<RunLocation>& locations) {
+  const TimePoint now = film_.host.loop.now();
+  std::erase_if(recent_locations_, [&](const auto& entry) { return entry.second + location_lifetime <= now; });
+  for (const RunLocation& location : locations) {
+    recent_locations_[location] = now;
+  }
+}
+
+void RunPlacement::release_lost_hosts() {
+  for (PlacedRun& placed : runs_) {
+    if (!placed.host) {
+      continue;
+    }
+    if (!film_.host.membership.is_reachable(*placed.host)) {
+      placed.cause = {.name = "fault", .detail = fmt::format("host {} is unreachable", *placed.host)};
+    } else if (film_.host.is_leaving(*placed.host)) {
+      placed.cause = {.name = "operator", .detail = fmt::format("host {} is draining", *placed.host)};
+    } else {
+      continue;
+    }
+    placed.host.reset();
+    placed.has_lost_host = true;
+  }
+}
+
+void RunPlacement::send_assignments() {
+  std::map<HostId, std::vector<AssignedRun>> runs_by_host;
+  for (const PlacedRun& placed : runs_) {
+    if (placed.host) {
+      runs_by_host[*placed.host].push_back(
+          {film_.make_track(placed.rendition), placed.run, saved_.find_missing(placed.rendition, placed.run.range)});
+    }
+  }
+  links_.synchronize_hosts(std::move(runs_by_host));
+}
+
+Task<> RunPlacement::place_due_runs() {
+  const Subscription on_exit([this] { is_placing_ = false; });
+  HostSelector selector(film_.host, film_.record->profile);
+  while (const PlacedRun* next = find_next_unplaced_run()) {
+    const RunId id = next->run.id;
+    std::optional<HostId> host = next->refusal ? std::nullopt : find_adjacent_host(*next);
+    if (!host) {
+      const double segment_cpu_s = film_.host.estimate_segment_cpu_s(*film_.record, next->rendition);
+      host = co_await selector.select_host(estimate_run_load(next->run.demands, segment_cpu_s), next->declining_hosts);
+    }
+    if (film_.stop.stop_requested()) {
+      co_return;
+    }
+    if (PlacedRun* placed = find_run(id); placed && host) {
+      assign_host(*placed, *host);
+    } else if (placed) {
+      refuse_run(*placed, selector);
+    }
+    film_.request_update();
+  }
+}
+
+void RunPlacement::assign_host(PlacedRun& placed, const HostId& host) {
+  placed.host = host;
+  placed.refusal.reset();
+  if (placed.has_lost_host) {
+    log_change("moved", placed, placed.cause);
+  } else {
+    log_info("run_dispatched", {{"run_id", placed.run.id}, {"host", host}, {"cause", placed.cause.name}});
+  }
+  get_counter("playhead_run_starts_total", "Runs that were given an encoder host, by the cause of the run.",
+              {{"cause", placed.cause.name}})
+      .Increment();
+  send_assignments();
+}
+
+void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
+  const SegmentIndex cursor = find_cursor(placed);
+  std::vector<RenditionId> available;
+  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+    const auto is_making_it = [&](const PlacedRun& other) {
+      return other.host && other.rendition == rendition && is_approaching(other, cursor);
+    };
+    const RunLoad load{film_.host.estimate_segment_cpu_s(*film_.record, rendition) / film_.grid.segment_duration_s};
+    if (rendition != placed.rendition && (saved_.get_finished(rendition).contains(cursor) ||
+                                          std::ranges::any_of(runs_, is_making_it) || selector.can_admit(load))) {
+      available.push_back(rendition);
+    }
+  }
+  if (!placed.refusal) {
+    log_warning("run_refused", describe_run(film_.make_track(placed.rendition), placed.run));
+    get_counter("playhead_runs_refused_total", "Runs for which no encoder host had capacity when they were due.")
+        .Increment();
+  }
+  placed.refusal = Error(ErrorCode::over_capacity,
+                         fmt::format("no encoder host has the capacity for rendition {}", placed.rendition),
+                         {{"available_renditions", available}});
+  placed.declining_hosts.clear();
+  placed.retry_at = film_.host.loop.now() + refusal_retry_delay;
+}
+
+void RunPlacement::handle_decline(const HostId& host, const RunId& id) {
+  if (PlacedRun* placed = find_run(id); placed && placed->host == host) {
+    placed->host.reset();
+    placed->declining_hosts.insert(host);
+    film_.request_update();
+  }
+}
+
+void RunPlacement::log_change(const std::string& action, const PlacedRun& placed, const PlacementCause& cause) const {
+  Json fields = describe_run(film_.make_track(placed.rendition), placed.run);
+  fields.update(
+      {{"action", action}, {"host", placed.host.value_or(film_.host.rpc.get_local_host())}, {"cause", cause.name}});
+  if (cause.viewer) {
+    fields["viewer"] = *cause.viewer;
+  }
+  if (!cause.detail.empty()) {
+    fields["detail"] = cause.detail;
+  }
+  log_info("placement_changed", fields);
+  get_counter("playhead_placement_changes_total", "Runs that were created, resized, moved or cancelled, by cause.",
+              {{"action", action}, {"cause", cause.name}})
+      .Increment();
+}
+
+}  // namespace playhead
