@@ -1,10 +1,137 @@
-#include "core/error.hpp"
+#include <future>
+
+#include <sys/utsname.h>
+
+extern "C" {
+#include <libavutil/cpu.h>
+}
+
+#include "core/hash.hpp"
 #include "encoder/backend.hpp"
+#include "encoder/x264/audio_encoder.hpp"
+#include "encoder/x264/codec.hpp"
+#include "encoder/x264/frame_selector.hpp"
+#include "encoder/x264/settings.hpp"
+#include "encoder/x264/subtitle_encoder.hpp"
+#include "encoder/x264/video_encoder.hpp"
+#include "media/ladder.hpp"
 
 namespace playhead {
+namespace {
 
-std::unique_ptr<Backend> make_x264_backend() {
-  throw Error(ErrorCode::internal, "the x264 back end is not implemented yet");
+class X264FilmEncoder final : public FilmEncoder {
+ public:
+  X264FilmEncoder(const MediaIndex& media, SourceReader& source, ContainerState state)
+      : media_(media),
+        layout_(std::move(state.layout)),
+        cache_(source, std::move(state.header_blocks)),
+        demuxer_(cache_) {}
+
+  RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
+                                EncodeMonitor& monitor) override {
+    const ByteRange range = media_.segments.at(index.value).range;
+    cache_.clear();
+    cache_.prefetch_range(range.begin, range.size());
+    const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
+
+    // x264 finishes its last frames while the companions wait for the bytes after the video.
+    std::map<RenditionId, std::future<Bytes>> pending_video;
+    for (const Rendition& rendition : select_renditions(renditions, RenditionKind::video)) {
+      pending_video[rendition.id] =
+          std::async(std::launch::async, &VideoEncoder::finish_segment, submit_frames(segment, rendition, monitor));
+    }
+    RenditionBytes outputs;
+    for (const Rendition& rendition : select_renditions(renditions, RenditionKind::audio)) {
+      outputs[rendition.id] = encode_audio_segment(segment, rendition);
+    }
+    for (const Rendition& rendition : select_renditions(renditions, RenditionKind::subtitles)) {
+      outputs[rendition.id] = encode_subtitle_segment(segment, rendition);
+    }
+    for (auto& [id, video] : pending_video) {
+      outputs[id] = video.get();
+    }
+    return outputs;
+  }
+
+ private:
+  std::vector<Rendition> select_renditions(const std::vector<RenditionId>& ids, RenditionKind kind) const {
+    std::vector<Rendition> selected;
+    std::ranges::copy_if(media_.info.renditions, std::back_inserter(selected), [&](const Rendition& rendition) {
+      return rendition.kind == kind && std::ranges::find(ids, rendition.id) != ids.end();
+    });
+    return selected;
+  }
+
+  std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
+                                              EncodeMonitor& monitor) {
+    auto encoder = std::make_unique<VideoEncoder>(rendition, segment.timeline, segment.index,
+                                                  get_quarter_turn_count(demuxer_.get_video_stream()), monitor);
+    if (std::exchange(next_index_, segment.index + 1) != segment.index) {
+      decoder_.reset();
+    }
+    FrameSelector selector(segment, std::move(decoder_), [&encoder] { encoder->report_progress(); });
+    for (auto [frame_index, end] = segment.get_frames(); frame_index < end; ++frame_index) {
+      encoder->add_frame(selector.select_frame(frame_index));
+    }
+    decoder_ = selector.release_decoder();
+    return encoder;
+  }
+
+  const MediaIndex& media_;
+  const SourceLayout layout_;
+  BlockCache cache_;
+  Demuxer demuxer_;
+  /// The decoder that segment `next_index_` may continue.
+  std::unique_ptr<VideoDecoder> decoder_;
+  SegmentIndex next_index_;
+};
+
+/// Returns a segment of one black frame. x264 writes its version and all its parameters into it.
+Bytes encode_sample_segment() {
+  const Frame frame = allocate_video_frame(16, 16);
+  std::ranges::fill(std::span(frame->buf[0]->data, frame->buf[0]->size), 0);
+  EncodeMonitor monitor;
+  VideoEncoder encoder(build_video_ladder(frame->width, frame->height).front(), {.frame_count = 1}, {}, 0, monitor);
+  encoder.add_frame(*frame);
+  return encoder.finish_segment();
 }
+
+class X264Backend final : public Backend {
+ public:
+  X264Backend() { install_libav_log_handler(); }
+
+  ProfileId get_profile() const override {
+    // Floating-point audio decoders round differently with these x86 extensions.
+    constexpr int relevant_cpu_flags = AV_CPU_FLAG_AVX | AV_CPU_FLAG_AVXSLOW | AV_CPU_FLAG_AVX2 | AV_CPU_FLAG_FMA3;
+    utsname system{};
+    check_system_call(::uname(&system), "uname");
+    const Json description = {x264_backend_revision, codec_thread_count, x264_options,
+                              aac_options,           scaler_flags,       muxer_options,
+                              av_version_info(),     system.machine,     av_get_cpu_flags() & relevant_cpu_flags};
+    return ProfileId(
+        fmt::format("x264-{:016x}", compute_checksum(description.dump().append(encode_sample_segment().view()))));
+  }
+
+  RenditionBytes make_init_segments(const MediaIndex& index) override {
+    RenditionBytes segments;
+    for (const Rendition& rendition : index.info.renditions) {
+      if (rendition.kind != RenditionKind::subtitles) {
+        const CodecContext encoder = rendition.kind == RenditionKind::video
+                                         ? open_x264_encoder(rendition, index.info.timeline)
+                                         : open_aac_encoder(rendition);
+        segments[rendition.id] = FragmentMuxer(*encoder, {}).get_init_segment();
+      }
+    }
+    return segments;
+  }
+
+  std::unique_ptr<FilmEncoder> open_film(const MediaIndex& index, SourceReader& source) override {
+    return std::make_unique<X264FilmEncoder>(index, source, parse_container_state(index.container_state));
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Backend> make_x264_backend() { return std::make_unique<X264Backend>(); }
 
 }  // namespace playhead

@@ -7,6 +7,8 @@ namespace {
 
 /// Holds 20 s of a film at 100 Mbit/s. It stops a demuxer that searches a long damaged stretch for the next packet.
 constexpr std::int64_t capacity_bytes = 256 << 20;
+constexpr std::int64_t minimum_read_ahead_size = 64 << 10;
+constexpr std::int64_t maximum_read_ahead_size = 1 << 20;
 
 std::int64_t align_down(std::int64_t offset) { return offset - offset % BlockCache::block_size; }
 
@@ -23,8 +25,22 @@ void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   const std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());
   if (begin < end) {
+    prefetched_.insert({begin, end});
     source_.prefetch(begin, end - begin);
   }
+}
+
+void BlockCache::clear() {
+  blocks_.clear();
+  prefetched_ = {};
+  read_ahead_window_ = {};
+}
+
+void BlockCache::read_ahead(std::int64_t block_offset) {
+  const std::int64_t doubled_size = block_offset == read_ahead_window_.end ? 2 * read_ahead_window_.size() : 0;
+  const std::int64_t size = std::clamp(doubled_size, minimum_read_ahead_size, maximum_read_ahead_size);
+  read_ahead_window_ = {block_offset, block_offset + size};
+  prefetch_range(block_offset, size);
 }
 
 const Bytes& BlockCache::load_block(std::int64_t block_offset) {
@@ -36,6 +52,9 @@ const Bytes& BlockCache::load_block(std::int64_t block_offset) {
   if (std::ssize(blocks_) * block_size >= capacity_bytes) {
     throw Error(ErrorCode::source_damaged, fmt::format("a header or segment spans more than {} MiB, up to offset {}",
                                                        capacity_bytes >> 20, block_offset));
+  }
+  if (!prefetched_.contains(block_offset)) {
+    read_ahead(block_offset);
   }
   std::string block(std::min(block_size, get_size() - block_offset), '\0');
   for (std::span<char> remainder = block; !remainder.empty();) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/bytes.hpp"
+#include "core/interval_set.hpp"
 #include "media/source_reader.hpp"
 
 namespace playhead {
@@ -11,7 +12,8 @@ namespace playhead {
 using SourceBlocks = std::map<std::int64_t, Bytes>;
 
 /// Reads a source in whole aligned blocks, each once. A parser therefore sees the same buffers however the SourceReader
-/// splits its reads, and can pass over a range again at no cost.
+/// splits its reads, and can pass over a range again at no cost. Sequential reads that were not prefetched
+/// get a read-ahead window that doubles.
 class BlockCache {
  public:
   /// The size of a BitTorrent block, so that a read does not reach into a further verification unit.
@@ -30,14 +32,17 @@ class BlockCache {
 
   /// Returns the blocks that were read from the source since the last clear().
   const SourceBlocks& get_blocks() const { return blocks_; }
-  void clear() { blocks_.clear(); }
+  void clear();
 
  private:
   const Bytes& load_block(std::int64_t block_offset);
+  void read_ahead(std::int64_t block_offset);
 
   SourceReader& source_;
   SourceBlocks header_blocks_;
   SourceBlocks blocks_;
+  ByteSet prefetched_;
+  ByteRange read_ahead_window_;
 };
 
 }  // namespace playhead

@@ -74,27 +74,30 @@ double Demuxer::estimate_entry_time_s(const AVStream& stream, const AVIndexEntry
   return to_source_time_s(entry.timestamp, stream) + (&stream == video_stream_ ? reorder_delay_s_ : 0);
 }
 
-void Demuxer::seek_to_time(double time_s, int flags, const AVStream& selected_stream) {
-  for (AVStream* stream : list_streams(*format_)) {
-    stream->discard = stream == &selected_stream ? AVDISCARD_DEFAULT : AVDISCARD_ALL;
+void Demuxer::seek_to_time(const AVStream& stream, double time_s) {
+  for (AVStream* candidate : list_streams(*format_)) {
+    candidate->discard = candidate == &stream ? AVDISCARD_DEFAULT : AVDISCARD_ALL;
   }
-  const double clamped_time_s = std::max(time_s, get_keyframes().front().time_s);
-  const std::int64_t timestamp = std::llround(clamped_time_s / av_q2d(video_stream_->time_base));
-  const int result = av_seek_frame(format_.get(), video_stream_->index, timestamp, flags | AVSEEK_FLAG_BACKWARD);
+  // A seek on an AVI audio stream would go back to a video keyframe.
+  const AVStream& reference = container_ == Container::avi ? *video_stream_ : stream;
+  const double clamped_time_s = &reference == video_stream_ ? std::max(time_s, get_keyframes().front().time_s) : time_s;
+  const int result =
+      av_seek_frame(format_.get(), reference.index, std::llround(clamped_time_s / av_q2d(reference.time_base)),
+                    AVSEEK_FLAG_BACKWARD | (&stream == video_stream_ ? 0 : AVSEEK_FLAG_ANY));
   rethrow_source_failure();
   check_libav_call(result, fmt::format("seek to {:.3f} s", time_s), ErrorCode::source_damaged);
   has_skipped_damage_ = false;
 }
 
-void Demuxer::seek_to_offset(std::int64_t offset) {
+std::int64_t Demuxer::seek_to_offset(std::int64_t offset) {
   offset = std::max(offset, start_.offset);
   int result = 0;
   if (container_ == Container::matroska) {
     // This demuxer resets its parser only when it seeks to an index entry, then drops the packets that precede the
     // entry's timestamp, and reads ahead if the entry is the last. Two entries before all others avoid both effects.
-    const std::int64_t cluster_offset = find_cluster(source_, offset);
-    av_add_index_entry(video_stream_, cluster_offset, cursor_timestamp, 0, 0, AVINDEX_KEYFRAME);
-    av_add_index_entry(video_stream_, cluster_offset, cursor_timestamp + 1, 0, 0, AVINDEX_KEYFRAME);
+    offset = find_cluster(source_, offset);
+    av_add_index_entry(video_stream_, offset, cursor_timestamp, 0, 0, AVINDEX_KEYFRAME);
+    av_add_index_entry(video_stream_, offset, cursor_timestamp + 1, 0, 0, AVINDEX_KEYFRAME);
     result = av_seek_frame(format_.get(), video_stream_->index, cursor_timestamp, AVSEEK_FLAG_BACKWARD);
   } else {
     result = av_seek_frame(format_.get(), -1, offset, AVSEEK_FLAG_BYTE);
@@ -102,6 +105,7 @@ void Demuxer::seek_to_offset(std::int64_t offset) {
   rethrow_source_failure();
   check_libav_call(result, fmt::format("seek to offset {}", offset), ErrorCode::source_damaged);
   has_skipped_damage_ = false;
+  return offset;
 }
 
 Packet Demuxer::read_packet() {
@@ -112,7 +116,6 @@ Packet Demuxer::read_packet() {
     rethrow_source_failure();
   }
   if (result < 0) {
-    has_skipped_damage_ = has_skipped_damage_ || result != AVERROR_EOF;
     return nullptr;
   }
   packet->time_base = get_stream(packet->stream_index).time_base;
@@ -233,7 +236,7 @@ void Demuxer::read_start_time() {
     if (get_keyframes().empty()) {
       throw Error(ErrorCode::unsupported_media, "the index lists no video keyframe");
     }
-    seek_to_time(get_keyframes().front().time_s, 0, *video_stream_);
+    seek_to_time(*video_stream_, get_keyframes().front().time_s);
   }
   Packet packet = read_video_packet();
   while (packet && (packet->flags & AV_PKT_FLAG_KEY) == 0) {

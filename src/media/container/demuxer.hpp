@@ -43,16 +43,14 @@ class Demuxer : private DamageListener {
   /// Returns the presentation time of `entry`. An MP4 index has only decoding times, so it can be a few frames early.
   double estimate_entry_time_s(const AVStream& stream, const AVIndexEntry& entry) const;
 
-  /// For containers with a packet index. `flags` are those of av_seek_frame, which is applied to the video stream.
-  /// Only the packets of `selected_stream` are read afterwards.
-  void seek_to_time(double time_s, int flags, const AVStream& selected_stream);
-  /// For the other containers. Continues at the first cluster or transport packet at or after `offset`.
-  void seek_to_offset(std::int64_t offset);
+  /// For containers with a packet index. Continues with the packets of `stream` alone, from a keyframe near `time_s`.
+  void seek_to_time(const AVStream& stream, double time_s);
+  /// For the other containers. Continues at the first cluster or transport packet at or after `offset`. Returns the
+  /// offset that it skipped to.
+  std::int64_t seek_to_offset(std::int64_t offset);
   /// Returns null at the end. AV_PKT_FLAG_CORRUPT marks a video packet that is damaged or follows skipped bytes.
   Packet read_packet();
   Packet read_video_packet();
-  /// Whether bytes were skipped since the last video packet or seek.
-  bool has_skipped_damage() const { return has_skipped_damage_; }
 
  private:
   static int read_source(void* opaque, std::uint8_t* buffer, int size);

@@ -5,6 +5,7 @@
 #include <mutex>
 
 extern "C" {
+#include <libavutil/avstring.h>
 #include <libavutil/display.h>
 }
 
@@ -57,6 +58,19 @@ int get_quarter_turn_count(const AVStream& stream) {
   const double counterclockwise_degrees =
       matrix ? av_display_rotation_get(reinterpret_cast<const std::int32_t*>(matrix)) : 0;
   return static_cast<int>(std::lround(-counterclockwise_degrees / 90) & 3);
+}
+
+std::string remove_invalid_utf8(std::string_view text) {
+  const auto* position = reinterpret_cast<const std::uint8_t*>(text.data());
+  const std::uint8_t* end = position + text.size();
+  std::string valid_text;
+  while (position < end) {
+    const std::uint8_t* character = position;
+    if (std::int32_t code_point = 0; av_utf8_decode(&code_point, &position, end, 0) >= 0) {
+      valid_text.append(character, position);
+    }
+  }
+  return valid_text;
 }
 
 }  // namespace playhead

@@ -56,4 +56,6 @@ std::optional<double> get_packet_time_s(const AVPacket& packet);
 /// Returns how many clockwise quarter turns, 0 to 3, display the frames of `stream` upright.
 int get_quarter_turn_count(const AVStream& stream);
 
+std::string remove_invalid_utf8(std::string_view text);
+
 }  // namespace playhead

@@ -2,10 +2,16 @@
 
 #include <cmath>
 
-#include "core/json.hpp"
 #include "media/container/block_cache.hpp"
+#include "media/film_info.hpp"
 
 namespace playhead {
+
+/// Source times in seconds.
+struct TimeWindow {
+  double begin_s = 0;
+  double end_s = 0;
+};
 
 /// The stream from which an audio or subtitle rendition is made.
 struct SourceTrack {
@@ -25,6 +31,9 @@ struct SourceLayout {
   std::int64_t frame_step = 1;
   std::map<RenditionId, SourceTrack> tracks;
 
+  TimeWindow get_segment_window(const Timeline& timeline, SegmentIndex index) const {
+    return {start_s + timeline.get_segment_start_s(index), start_s + timeline.get_segment_start_s(index + 1)};
+  }
   /// Rounds a source time to the nominal frame grid, on which output frame n has the number n * `frame_step`.
   std::int64_t get_frame_number(double time_s) const { return std::llround((time_s - start_s) * frames_per_second); }
   /// Returns a source time just below the latest that has `frame_number`.

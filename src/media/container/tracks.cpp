@@ -1,9 +1,5 @@
 #include "media/container/tracks.hpp"
 
-extern "C" {
-#include <libavutil/avstring.h>
-}
-
 #include "media/ladder.hpp"
 #include "media/media_limits.hpp"
 
@@ -14,20 +10,9 @@ constexpr std::int64_t audio_bits_per_second = 128'000;
 /// How far into the film the first packet of an audio stream is searched for.
 constexpr double audio_search_duration_s = 1;
 
-/// Returns the valid UTF-8 characters of a metadata value, up to `maximum_label_size` bytes.
 std::string get_label(const AVDictionary* metadata, const char* key) {
   const AVDictionaryEntry* entry = av_dict_get(metadata, key, nullptr, 0);
-  const std::string_view value = std::string_view(entry ? entry->value : "").substr(0, maximum_label_size);
-  const auto* position = reinterpret_cast<const std::uint8_t*>(value.data());
-  const std::uint8_t* end = position + value.size();
-  std::string label;
-  while (position < end) {
-    const std::uint8_t* character = position;
-    if (std::int32_t code_point = 0; av_utf8_decode(&code_point, &position, end, 0) >= 0) {
-      label.append(character, position);
-    }
-  }
-  return label;
+  return remove_invalid_utf8(std::string_view(entry ? entry->value : "").substr(0, maximum_label_size));
 }
 
 [[noreturn]] void throw_unsupported_codec(const AVCodecParameters& codec) {

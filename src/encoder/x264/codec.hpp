@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "media/container/libav.hpp"
+
+namespace playhead {
+
+/// Returns an uninitialized yuv420p frame.
+Frame allocate_video_frame(int width, int height);
+
+/// Both return a context that is not open yet.
+CodecContext allocate_decoder(const AVStream& stream);
+CodecContext allocate_encoder(const char* name);
+
+/// `options` is a comma-separated list of "key=value".
+void open_codec(AVCodecContext& context, const std::string& options = "");
+void set_libav_options(void* object, const std::string& options);
+
+/// Passes the packets that become ready to `on_packet`. A null `frame` ends the input.
+void encode_frame(AVCodecContext& encoder, const AVFrame* frame, const std::function<void(Packet)>& on_packet);
+
+}  // namespace playhead

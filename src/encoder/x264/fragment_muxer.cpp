@@ -1,0 +1,48 @@
+#include "encoder/x264/fragment_muxer.hpp"
+
+#include "encoder/x264/codec.hpp"
+#include "encoder/x264/settings.hpp"
+
+namespace playhead {
+namespace {
+
+Bytes close_output_buffer(AVFormatContext& format) {
+  std::uint8_t* buffer = nullptr;
+  const int size = avio_close_dyn_buf(std::exchange(format.pb, nullptr), &buffer);
+  const LibavPointer<std::uint8_t, av_freep> owner(buffer);
+  return Bytes(std::string(buffer, buffer + size));
+}
+
+}  // namespace
+
+FragmentMuxer::FragmentMuxer(const AVCodecContext& encoder, SegmentIndex index)
+    : encoder_time_base_(encoder.time_base) {
+  AVFormatContext* format = nullptr;
+  check_libav_call(avformat_alloc_output_context2(&format, nullptr, "mp4", nullptr), "create the MP4 muxer");
+  format_.reset(format);
+  set_libav_options(format, fmt::format("{},fragment_index={}", muxer_options, index + 1));
+  AVStream* stream = avformat_new_stream(format, nullptr);
+  stream->time_base = encoder.time_base;
+  check_libav_call(avcodec_parameters_from_context(stream->codecpar, &encoder), "describe the output stream");
+  check_libav_call(avio_open_dyn_buf(&format->pb), "allocate an output buffer");
+  check_libav_call(avformat_write_header(format, nullptr), "write the init segment");
+  init_segment_ = close_output_buffer(*format);
+  check_libav_call(avio_open_dyn_buf(&format->pb), "allocate an output buffer");
+}
+
+void FragmentMuxer::write_packet(AVPacket& packet) {
+  av_packet_rescale_ts(&packet, encoder_time_base_, format_->streams[0]->time_base);
+  check_libav_call(av_write_frame(format_.get(), &packet), "write a packet");
+}
+
+Bytes FragmentMuxer::finish_fragment() {
+  check_libav_call(av_write_frame(format_.get(), nullptr), "write a fragment");
+  return close_output_buffer(*format_);
+}
+
+void FragmentMuxer::free_format_context(AVFormatContext** format) {
+  close_output_buffer(**format);
+  avformat_free_context(*format);
+}
+
+}  // namespace playhead

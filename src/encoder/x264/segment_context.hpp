@@ -1,0 +1,23 @@
+#pragma once
+
+#include "media/container/companion_packets.hpp"
+#include "media/film_info.hpp"
+
+namespace playhead {
+
+/// One segment of an open film.
+struct SegmentContext {
+  Demuxer& demuxer;
+  const SourceLayout& layout;
+  const Timeline& timeline;
+  SegmentIndex index;
+
+  /// Returns the output frames.
+  Interval<std::int64_t> get_frames() const {
+    return {timeline.get_first_frame(index), timeline.get_first_frame(index + 1)};
+  }
+  /// Returns the source time at which the search for the segment's packets begins.
+  double get_seek_time_s() const { return layout.get_latest_time_s(get_frames().begin * layout.frame_step); }
+};
+
+}  // namespace playhead

@@ -1,0 +1,27 @@
+#pragma once
+
+namespace playhead {
+
+// Everything here is part of the profile id. The options are comma-separated lists of libav options.
+
+/// Increase this with any change to src/encoder/x264 or src/media that changes output bytes.
+inline constexpr int x264_backend_revision = 1;
+
+/// The output depends on thread counts, so they never follow the number of cores.
+inline constexpr int codec_thread_count = 4;
+
+/// VBV is off because it is not deterministic with threads. See journal/x264-settings.md.
+inline constexpr const char* x264_options =
+    "preset=veryfast,x264-params=sliced-threads=0:lookahead-threads=1:cpu-independent=1:keyint=infinite:scenecut=0:"
+    "stitchable=1:force-cfr=1:bframes=0";
+
+/// The default coder and noise substitution carry state that makes joins audible.
+inline constexpr const char* aac_options = "aac_coder=fast,aac_pns=0";
+
+inline constexpr const char* scaler_flags = "bicubic+bitexact+accurate_rnd";
+
+inline constexpr const char* muxer_options =
+    "fflags=+bitexact,avoid_negative_ts=disabled,use_editlist=0,"
+    "movflags=frag_custom+empty_moov+default_base_moof+frag_discont+skip_trailer+negative_cts_offsets";
+
+}  // namespace playhead

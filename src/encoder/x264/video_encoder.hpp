@@ -1,0 +1,42 @@
+#pragma once
+
+#include "encoder/backend.hpp"
+#include "encoder/x264/fragment_muxer.hpp"
+#include "encoder/x264/frame_filter.hpp"
+#include "media/film_info.hpp"
+
+namespace playhead {
+
+CodecContext open_x264_encoder(const Rendition& rendition, const Timeline& timeline);
+
+/// Converts decoded frames to progressive 8-bit BT.709 of a rendition's size, and encodes them as one segment. Filters
+/// and encoder are new for each segment, so the bytes depend only on the frames given.
+class VideoEncoder {
+ public:
+  VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index, int quarter_turn_count,
+               EncodeMonitor& monitor);
+  VideoEncoder(const VideoEncoder&) = delete;
+  VideoEncoder& operator=(const VideoEncoder&) = delete;
+
+  void add_frame(const AVFrame& frame);
+  Bytes finish_segment();
+  /// Reports the fraction of the frames that is encoded to the monitor, which may throw.
+  void report_progress() const;
+
+ private:
+  std::string describe_filters(const AVFrame& frame) const;
+  void encode_filtered_frame(Frame frame);
+  void write_packets(const AVFrame* frame);
+
+  const Interval<std::int64_t> frames_;
+  const int quarter_turn_count_;
+  EncodeMonitor& monitor_;
+  CodecContext encoder_;
+  FragmentMuxer muxer_;
+  FrameFilter filter_;
+  std::int64_t input_frame_count_ = 0;
+  std::int64_t filtered_frame_count_ = 0;
+  std::int64_t packet_count_ = 0;
+};
+
+}  // namespace playhead

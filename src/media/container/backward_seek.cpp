@@ -1,0 +1,109 @@
+#include "media/container/backward_seek.hpp"
+
+#include <bit>
+
+namespace playhead {
+namespace {
+
+/// The search ends within this time or this size of its target.
+constexpr double search_tolerance_s = 1;
+constexpr std::int64_t search_tolerance_bytes = 4 * BlockCache::block_size;
+/// After this many probes, every second one bisects, which bounds the search on a very uneven bit rate.
+constexpr int interpolated_probe_count = 6;
+constexpr double unindexed_prefetch_duration_s = 2.5;
+
+SeekPoint probe_offset(Demuxer& demuxer, std::int64_t offset, double end_s) {
+  const std::int64_t actual_offset = demuxer.seek_to_offset(offset);
+  while (const Packet packet = demuxer.read_video_packet()) {
+    if (const auto time_s = get_packet_time_s(*packet)) {
+      return {*time_s, actual_offset};
+    }
+  }
+  return {end_s, actual_offset};
+}
+
+/// Rounds more coarsely the further `offset` is from a known point. Searches for nearby times then probe the same
+/// offsets, whose pieces are already downloaded.
+std::int64_t round_probe_offset(std::int64_t offset, ByteRange bounds) {
+  const std::uint64_t distance = std::min(offset - bounds.begin, bounds.end - offset);
+  const auto granularity =
+      std::max<std::int64_t>(static_cast<std::int64_t>(std::bit_floor(distance / 16)), BlockCache::block_size);
+  return std::clamp(offset - offset % granularity, bounds.begin + BlockCache::block_size,
+                    bounds.end - BlockCache::block_size);
+}
+
+/// Returns a position shortly before `time_s`, by interpolation search over the timestamps in the file.
+SeekPoint search_position(Demuxer& demuxer, const SourceLayout& layout, double time_s) {
+  SeekPoint low = demuxer.get_start();
+  SeekPoint high{layout.end_s, demuxer.get_source().get_size()};
+  for (int probe_count = 0;
+       time_s - low.time_s > search_tolerance_s && high.offset - low.offset > search_tolerance_bytes; ++probe_count) {
+    const bool should_bisect = probe_count > interpolated_probe_count && probe_count % 2 == 1;
+    const double fraction =
+        should_bisect ? 0.5 : (time_s - search_tolerance_s / 2 - low.time_s) / (high.time_s - low.time_s);
+    const ByteRange bounds{low.offset, high.offset};
+    const std::int64_t offset =
+        round_probe_offset(low.offset + std::llround(fraction * static_cast<double>(bounds.size())), bounds);
+    if (const SeekPoint found = probe_offset(demuxer, offset, layout.end_s); found.time_s <= time_s) {
+      low = found;
+    } else {
+      high = {found.time_s, offset};
+    }
+  }
+  return low;
+}
+
+}  // namespace
+
+BackwardSeek::BackwardSeek(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream, double time_s)
+    : demuxer_(demuxer),
+      stream_(stream),
+      bytes_per_second_(static_cast<double>(demuxer.get_source().get_size()) / (layout.end_s - layout.start_s)),
+      time_s_(time_s) {
+  if (demuxer.get_keyframes().empty()) {
+    const SeekPoint position = search_position(demuxer, layout, time_s);
+    const double duration_s = time_s - position.time_s + unindexed_prefetch_duration_s;
+    demuxer.get_source().prefetch_range(position.offset, std::llround(duration_s * bytes_per_second_));
+    offset_ = position.offset;
+    time_s_ = position.time_s;
+    step_s_ = search_tolerance_s;
+  }
+  position_demuxer();
+}
+
+bool BackwardSeek::step_back() {
+  if (offset_ ? *offset_ <= demuxer_.get_start().offset : get_time_s() <= demuxer_.get_keyframes().front().time_s) {
+    return false;
+  }
+  if (offset_) {
+    const std::int64_t size = std::llround(step_s_ * bytes_per_second_);
+    *offset_ -= size;
+    demuxer_.get_source().prefetch_range(*offset_, size);
+  }
+  time_s_ = get_time_s() - (is_keyframe_seek() ? av_q2d(demuxer_.get_video_stream().time_base) : step_s_);
+  step_s_ *= 1.25;
+  position_demuxer();
+  return true;
+}
+
+double BackwardSeek::get_time_s() const {
+  return is_keyframe_seek() ? find_seek_point(demuxer_.get_keyframes(), time_s_).time_s : time_s_;
+}
+
+bool BackwardSeek::is_keyframe_seek() const {
+  return !offset_ && (!demuxer_.has_packet_index() || &stream_ == &demuxer_.get_video_stream());
+}
+
+void BackwardSeek::position_demuxer() {
+  if (demuxer_.has_packet_index()) {
+    demuxer_.seek_to_time(stream_, time_s_);
+  } else {
+    demuxer_.seek_to_offset(offset_ ? *offset_ : find_seek_point(demuxer_.get_keyframes(), time_s_).offset);
+  }
+}
+
+const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s) {
+  return *std::prev(std::ranges::upper_bound(points.begin() + 1, points.end(), time_s, {}, &SeekPoint::time_s));
+}
+
+}  // namespace playhead

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "media/container/demuxer.hpp"
+#include "media/container/source_layout.hpp"
+
+namespace playhead {
+
+/// Positions a Demuxer near a source time, and further back each time that the caller finds the position too late.
+/// The sequence of positions is a pure function of the file, the stream and the time, with or without an index.
+class BackwardSeek {
+ public:
+  /// Moves `demuxer` to the first position.
+  BackwardSeek(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream, double time_s);
+
+  /// Moves the demuxer to an earlier position. Returns false, and leaves it where it is, if there is none.
+  bool step_back();
+  /// Returns the approximate source time of the current position.
+  double get_time_s() const;
+
+ private:
+  bool is_keyframe_seek() const;
+  void position_demuxer();
+
+  Demuxer& demuxer_;
+  const AVStream& stream_;
+  double bytes_per_second_;
+  double time_s_;
+  double step_s_ = 0.125;
+  /// Absent if the file has an index.
+  std::optional<std::int64_t> offset_;
+};
+
+/// Returns the last of `points` at or before `time_s`, or else the first. `points` must not be empty.
+const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s);
+
+}  // namespace playhead

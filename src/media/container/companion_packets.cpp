@@ -1,0 +1,80 @@
+#include "media/container/companion_packets.hpp"
+
+#include "media/container/backward_seek.hpp"
+
+namespace playhead {
+namespace {
+
+/// How far apart in time a video packet and its neighbour in the file are assumed to be at most.
+constexpr double maximum_audio_skew_s = 1.5;
+constexpr double maximum_subtitle_skew_s = 0.5;
+/// A cue that began earlier than this before a segment is not searched for.
+constexpr double maximum_cue_duration_s = 10;
+
+/// Returns the next packet of `stream`, or null at the end of the file or at a video packet later than `limit_s`.
+Packet read_stream_packet(Demuxer& demuxer, const AVStream& stream, double limit_s) {
+  while (Packet packet = demuxer.read_packet()) {
+    if (packet->stream_index == stream.index && packet->size > 0) {
+      return packet;
+    }
+    if (packet->stream_index == demuxer.get_video_stream().index && get_packet_time_s(*packet) > limit_s) {
+      break;
+    }
+  }
+  return nullptr;
+}
+
+Packet read_timestamped_packet(Demuxer& demuxer, const AVStream& stream, double limit_s) {
+  Packet packet = read_stream_packet(demuxer, stream, limit_s);
+  while (packet && !get_packet_time_s(*packet)) {
+    packet = read_stream_packet(demuxer, stream, limit_s);
+  }
+  return packet;
+}
+
+}  // namespace
+
+double get_decoder_warmup_s(const AVStream& stream) {
+  switch (stream.codecpar->codec_id) {
+    case AV_CODEC_ID_OPUS:    // Predicts band energies from earlier frames.
+    case AV_CODEC_ID_MP3:     // Stores part of a frame in earlier ones.
+    case AV_CODEC_ID_TRUEHD:  // Starts only at a major sync frame.
+      return 0.125;
+    default:  // Overlaps each transform with the previous one.
+      return 0.024;
+  }
+}
+
+std::optional<TimeWindow> find_cue_window(const Demuxer& demuxer, const AVStream& stream, TimeWindow segment) {
+  const std::vector<SeekPoint>& cues = demuxer.get_seek_points(stream);
+  if (cues.empty()) {
+    return segment;
+  }
+  auto first = std::ranges::lower_bound(cues, segment.begin_s, {}, &SeekPoint::time_s);
+  if (first != cues.begin() && std::prev(first)->time_s > segment.begin_s - maximum_cue_duration_s) {
+    --first;
+  }
+  const auto end = std::ranges::lower_bound(first, cues.end(), segment.end_s, {}, &SeekPoint::time_s);
+  return first == end ? std::nullopt : std::optional(TimeWindow{first->time_s, std::prev(end)->time_s});
+}
+
+std::vector<Packet> read_companion_packets(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
+                                           double seek_time_s, TimeWindow window) {
+  const double skew_s =
+      stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO ? maximum_audio_skew_s : maximum_subtitle_skew_s;
+  const double limit_s = window.end_s + skew_s;
+  BackwardSeek seek(demuxer, layout, stream, seek_time_s);
+  Packet packet = read_timestamped_packet(demuxer, stream, limit_s);
+  while ((!packet || get_packet_time_s(*packet) > window.begin_s) && seek.get_time_s() > window.begin_s - skew_s &&
+         seek.step_back()) {
+    packet = read_timestamped_packet(demuxer, stream, limit_s);
+  }
+  std::vector<Packet> packets;
+  while (packet) {
+    const bool is_last = get_packet_time_s(*packet) >= window.end_s;
+    packets.push_back(std::exchange(packet, is_last ? nullptr : read_stream_packet(demuxer, stream, limit_s)));
+  }
+  return packets;
+}
+
+}  // namespace playhead
