@@ -59,7 +59,7 @@ using Generation = StrongInteger<struct GenerationTag>;
 }  // namespace playhead
 
 template <typename Tag, typename Representation>
-struct std::hash<playhead::StrongType<Tag, Representation>> {
+struct std::hash<playhead::StrongType<Tag, Representation>> {  // NOLINT(bugprone-std-namespace-modification)
   std::size_t operator()(const playhead::StrongType<Tag, Representation>& id) const {
     return std::hash<Representation>{}(id.value);
   }

@@ -88,4 +88,12 @@ std::unique_ptr<Rpc> VirtualNetwork::add_host(EventLoop& loop, const HostId& hos
   return std::make_unique<Endpoint>(*this, loop, host);
 }
 
+void VirtualNetwork::set_link_blocked(const HostId& sender, const HostId& receiver, bool is_blocked) {
+  if (is_blocked) {
+    blocked_links_.emplace(sender, receiver);
+  } else {
+    blocked_links_.erase({sender, receiver});
+  }
+}
+
 }  // namespace playhead
