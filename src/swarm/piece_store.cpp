@@ -10,18 +10,12 @@ namespace playhead {
 namespace fs = std::filesystem;
 namespace {
 
-constexpr std::size_t cache_size = 24 << 20;
+constexpr std::size_t cache_size = 32 << 20;
 constexpr std::int64_t backlog_size = 16 << 20;
 constexpr std::int64_t maximum_unwritten_size = 96 << 20;
 constexpr Duration write_retry_interval = 1s;
 constexpr Duration eviction_memory = 10min;
 constexpr std::string_view piece_extension = ".piece";
-
-/// A piece that a power loss damages fails its checksum and is fetched again, so it need not delay segments' syncs.
-class UnsyncedDisk : public Disk {
- public:
-  void sync(const fs::path& /*path*/) override {}
-};
 
 struct DirectoryListing {
   PieceSet pieces;
@@ -48,24 +42,6 @@ DirectoryListing list_pieces(const fs::path& directory) {
 }
 
 }  // namespace
-
-std::optional<Bytes> PieceCache::find(const std::string& name) {
-  const auto found = std::ranges::find(entries_, name, &std::pair<std::string, Bytes>::first);
-  if (found == entries_.end()) {
-    return std::nullopt;
-  }
-  entries_.splice(entries_.begin(), entries_, found);
-  return found->second;
-}
-
-void PieceCache::insert(const std::string& name, Bytes bytes) {
-  if (find(name)) {
-    return;
-  }
-  std::size_t size = bytes.size();
-  std::erase_if(entries_, [&size](const auto& entry) { return (size += entry.second.size()) > cache_size; });
-  entries_.emplace_front(name, std::move(bytes));
-}
 
 FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, fs::path directory)
     : loop_(loop), quota_(quota), cache_(cache), directory_(std::move(directory)) {}
@@ -132,7 +108,8 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
     co_return;
   }
   co_await run_blocking(loop_, [&] {
-    UnsyncedDisk disk;
+    // A piece that a power loss damages fails its checksum and is fetched again, so it need not delay segments' syncs.
+UnsyncedDisk disk;
     write_checksummed_file(disk, directory_.parent_path(), get_path(piece), attach_checksum(get_name(piece), bytes));
   });
   const bool was_backlogged = is_backlogged();
@@ -152,7 +129,7 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
     co_return cached;
   }
   if (const auto file = co_await run_blocking(loop_, [&] { return read_checksummed_file(get_path(piece), name); })) {
-    cache_.insert(name, file->bytes);
+    cache_.insert(name, file->bytes, file->bytes.size());
     co_return file->bytes;
   }
   if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
@@ -241,7 +218,7 @@ PieceStore::PieceStore(EventLoop& loop, DiskQuota& quota, fs::path directory)
     : loop_(loop),
       quota_(quota),
       directory_(std::move(directory)),
-      registration_(quota.add_consumer(DiskQuota::Content::source_pieces, *this)) {
+      cache_(cache_size), registration_(quota.add_consumer(DiskQuota::Content::source_pieces, *this)) {
   loop_.spawn(load_films());
 }
 

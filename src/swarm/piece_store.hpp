@@ -1,25 +1,18 @@
 #pragma once
 
 #include <filesystem>
-#include <list>
 #include <map>
 
 #include "core/bytes.hpp"
 #include "core/future.hpp"
+#include "core/lru_cache.hpp"
 #include "store/disk_quota.hpp"
 #include "swarm/torrent_layout.hpp"
 
 namespace playhead {
 
-/// The most recently used pieces of all films, within a fixed amount of memory.
-class PieceCache {
- public:
-  std::optional<Bytes> find(const std::string& name);
-  void insert(const std::string& name, Bytes bytes);
-
- private:
-  std::list<std::pair<std::string, Bytes>> entries_;
-};
+/// Pieces that were read and verified recently, by their paths.
+using PieceCache = LruCache<std::string, Bytes>;
 
 /// One film's verified pieces, one checksummed file each. A piece is readable from the moment it is added: until the
 /// disk has room for it, it stays in memory. A read never returns bytes other than those that were added.
