@@ -1,16 +1,24 @@
 #include "cluster/change_follower.hpp"
 
+#include <ranges>
+
+#include "core/hash.hpp"
 #include "core/log.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr Duration poll_timeout = ChangeRelay::poll_duration + 3s;
-constexpr Duration start_timeout = 10s;
 constexpr Duration etcd_retry_delay = 1s;
 constexpr Duration relay_retry_delay = 100ms;
 
+std::uint64_t get_relay_rank(const HostId& host) { return compute_checksum(host.value); }
+
 }  // namespace
+
+std::string get_host_key(const HostId& host) {
+  return host_topic.get_key(fmt::format("{:016x}/{}", get_relay_rank(host), host));
+}
 
 Duration get_batch_interval(const Membership& membership) { return std::ssize(membership.get_hosts()) * 200us; }
 
@@ -22,7 +30,6 @@ Task<> ChangeFollower::start(ChangeCursor cursor) {
   // One revision back, so that a relay with no news answers at once.
   --cursor.revision;
   loop_.spawn(poll_relays(std::move(cursor)));
-  const Subscription timer = loop_.schedule(loop_.now() + start_timeout, [this] { started_.set_value(); });
   co_await started_.get();
 }
 
@@ -42,7 +49,6 @@ Task<> ChangeFollower::poll_relays(ChangeCursor cursor) {
       log_debug("relay_failed", {{"topic", topic_.name}, {"host", relay}, {"reason", exception.what()}});
       ++failure_count_;
       if (Error::from_exception(exception).get_code() == ErrorCode::catalogue_unavailable) {
-        started_.set_value();
         delay = etcd_retry_delay;
       } else {
         hosts_.report_failure(relay);
@@ -67,8 +73,22 @@ HostId ChangeFollower::select_relay() const {
   if (hosts_.get_hosts().size() <= relay_count) {
     return local_host;
   }
-  const RendezvousHash relays(hosts_.rank_hosts("relay", relay_count));
-  return relays.rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1).front();
+  std::map<std::uint64_t, HostId> first_hosts;
+  for (const auto& [host, info] : hosts_.get_hosts()) {
+    const std::uint64_t rank = get_relay_rank(host);
+    if (first_hosts.size() < relay_count || rank < first_hosts.rbegin()->first) {
+      first_hosts.emplace(rank, host);
+    }
+    if (first_hosts.size() > relay_count) {
+      first_hosts.erase(std::prev(first_hosts.end()));
+    }
+  }
+  // A suspected relay is not replaced: under overload, replacements would send ever more hosts to etcd.
+  const auto relays = std::views::values(first_hosts);
+  const auto ranking = RendezvousHash({relays.begin(), relays.end()})
+                           .rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1,
+                                       std::bind_front(&HostDirectory::is_reachable, &hosts_));
+  return ranking.empty() ? local_host : ranking.front();
 }
 
 }  // namespace playhead

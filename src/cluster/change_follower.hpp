@@ -6,7 +6,10 @@
 namespace playhead {
 
 /// The number of hosts that watch etcd for the others. In a fleet up to this size, each host is its own relay.
-inline constexpr std::size_t relay_count = 32;
+inline constexpr std::size_t relay_count = 16;
+
+/// Returns the key of a host's registration. The relays are the hosts with the lowest keys.
+std::string get_host_key(const HostId& host);
 
 /// Returns the time between two batches of changes at one host, which grows with the fleet.
 Duration get_batch_interval(const Membership& membership);
@@ -17,7 +20,7 @@ class ChangeFollower {
   ChangeFollower(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Topic topic,
                  std::function<void(const ChangeBatch&)> on_batch);
 
-  /// Starts after `cursor`, and returns once all changes have been delivered or etcd has proved unavailable.
+  /// Starts after `cursor`, and returns once all changes have been delivered.
   Task<> start(ChangeCursor cursor);
 
  private:

@@ -13,7 +13,6 @@ struct Topic {
   bool has_deletions;
 
   std::string get_key(std::string_view suffix) const { return fmt::format("{}/{}", name, suffix); }
-  std::string get_suffix(const std::string& key) const { return key.substr(name.size() + 1); }
   Etcd::KeyRange get_range() const { return Etcd::KeyRange::from_prefix(get_key("")); }
   std::string get_method() const { return fmt::format("cluster.poll_{}", name); }
 };

@@ -9,6 +9,16 @@ namespace playhead {
 namespace {
 
 constexpr Duration handover_timeout = 5s;
+constexpr Duration catch_up_timeout = 30s;
+
+/// After `timeout`, logs `timeout_event` and lets `task` continue in the background.
+Task<> wait_at_most(EventLoop& loop, Task<> task, Duration timeout, std::string_view timeout_event) {
+  try {
+    co_await start_task(loop, std::move(task)).get(loop.now() + timeout);
+  } catch (const Error& error) {
+    log_warning(timeout_event, {{"reason", error.what()}});
+  }
+}
 
 }  // namespace
 
@@ -52,12 +62,11 @@ struct Cluster::Parts {
     }
   }
 
-  Task<> purge_removed_films() {
-    // A stale snapshot may list a film as removed that has been added again.
-    if (etcd) {
-      co_await etcd_catalogue->wait_until_current();
-    }
-    co_await local_segments.purge_removed_films();
+  Task<> follow_fleet() {
+    co_await membership->follow_hosts();
+    co_await etcd_catalogue->start();
+    // Not earlier: a stale snapshot may list a film as removed that has been added again.
+    loop.spawn(local_segments.purge_removed_films());
   }
 
   EventLoop& loop;
@@ -81,15 +90,15 @@ Cluster::Cluster(EventLoop& loop, Rpc& rpc, Storage& storage, const HostInfo& lo
 Cluster::~Cluster() = default;
 
 Task<> Cluster::start() {
-  parts_->loop.spawn(parts_->purge_removed_films());
-  if (parts_->etcd) {
-    co_await parts_->membership->start();
-    parts_->segments.get_replicator().start();
-    const Future<> catalogue_started = start_task(parts_->loop, parts_->etcd_catalogue->start());
-    if (parts_->membership->get_registration().is_connected()) {
-      co_await catalogue_started.get();
-    }
+  if (!parts_->etcd) {
+    parts_->loop.spawn(parts_->local_segments.purge_removed_films());
+    co_return;
   }
+  HostRegistration& registration = parts_->membership->get_registration();
+  co_await registration.start();
+  const Duration timeout = registration.is_connected() ? catch_up_timeout : 0s;
+  co_await wait_at_most(parts_->loop, parts_->follow_fleet(), timeout, "serving_from_snapshots");
+  parts_->segments.get_replicator().start();
 }
 
 Task<> Cluster::begin_drain() {
@@ -104,12 +113,8 @@ Task<> Cluster::leave() {
   if (!parts_->etcd) {
     co_return;
   }
-  try {
-    const TimePoint deadline = parts_->loop.now() + handover_timeout;
-    co_await start_task(parts_->loop, parts_->segments.get_replicator().hand_over_segments()).get(deadline);
-  } catch (const Error& error) {
-    log_warning("segment_handover_incomplete", {{"reason", error.what()}});
-  }
+  co_await wait_at_most(parts_->loop, parts_->segments.get_replicator().hand_over_segments(), handover_timeout,
+                        "segment_handover_incomplete");
   co_await parts_->membership->get_registration().revoke();
   co_await parts_->snapshot.flush();
 }

@@ -23,6 +23,9 @@ struct EtcdEntry {
   std::string value;
   /// The revision of the key's last change.
   std::int64_t revision = 0;
+
+  /// Returns the last component of the key.
+  std::string get_name() const { return key.substr(key.rfind('/') + 1); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EtcdEntry, key, value, revision)
 

@@ -22,13 +22,12 @@ EtcdCatalogue::EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirector
       hosts_(hosts),
       relay_(loop, rpc, etcd, film_topic),
       follower_(loop, rpc, hosts, film_topic, std::bind_front(&EtcdCatalogue::apply_batch, this)),
-      current_(loop),
       check_needed_(loop),
       hosts_subscription_(hosts.subscribe([this] { check_needed_.notify_all(); })) {}
 
 Task<> EtcdCatalogue::start() {
+  co_await follower_.start(snapshot_.get_cursor());
   loop_.spawn(check_films());
-  return follower_.start(snapshot_.get_cursor());
 }
 
 Task<std::shared_ptr<const FilmRecord>> EtcdCatalogue::fetch_film(FilmId film) {
@@ -83,13 +82,10 @@ void EtcdCatalogue::apply_batch(const ChangeBatch& batch) {
   for (const EtcdEntry& entry : batch.entries) {
     apply_entry(entry);
   }
-  if (!batch.has_more) {
-    current_.set_value();
-  }
 }
 
 void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
-  const FilmId film(film_topic.get_suffix(stored.key));
+  const FilmId film(stored.get_name());
   const OptionalEntry previous = snapshot_.find_entry(film);
   const OptionalEntry entry = parse_etcd_value<CatalogueEntry>(stored);
   if (!entry || !snapshot_.replicate_entry(film, *entry, stored.revision)) {
@@ -104,7 +100,6 @@ void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
 }
 
 Task<> EtcdCatalogue::check_films() {
-  co_await wait_until_current();
   for (std::int64_t hosts_version = 0;;) {
     while (unchecked_films_.empty() && hosts_version == hosts_.get_version()) {
       co_await check_needed_.wait();

@@ -14,10 +14,8 @@ class EtcdCatalogue : public StoredCatalogue {
   EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
                 TorrentStore& torrents);
 
-  /// Returns once the snapshot is current or etcd has proved unavailable.
+  /// Returns once the snapshot is current. It stays current from then on.
   Task<> start();
-  /// Returns once the snapshot has been current.
-  Task<> wait_until_current() { co_await current_.get(); }
 
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
 
@@ -38,7 +36,6 @@ class EtcdCatalogue : public StoredCatalogue {
   HostDirectory& hosts_;
   ChangeRelay relay_;
   ChangeFollower follower_;
-  Future<> current_;
   std::size_t refresh_count_ = 0;
   std::set<FilmId> unchecked_films_;
   std::set<std::string> loaded_digests_;

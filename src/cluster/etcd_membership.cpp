@@ -33,26 +33,24 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
   }
 }
 
-Task<> EtcdMembership::start() {
-  co_await registration_.start();
-  const Future<> following = start_task(loop_, follow_after_seeding());
-  if (registration_.is_connected()) {
-    co_await following.get();
+Task<> EtcdMembership::follow_hosts() {
+  // Without the list of relays, each host of a cold start would read all registrations from etcd.
+  while (!registration_.is_connected() || !co_await discover_relays()) {
+    is_starting_ = false;
+    co_await loop_.sleep_for(retry_delay);
   }
+  co_await follower_.start({});
   is_starting_ = false;
 }
 
-Task<> EtcdMembership::follow_after_seeding() {
-  while (!registration_.is_connected()) {
-    co_await loop_.sleep_for(retry_delay);
-  }
+Task<bool> EtcdMembership::discover_relays() {
   try {
-    const Etcd::Page page = co_await etcd_.read_range(host_topic.get_range(), relay_count + 1);
+    const Etcd::Page page = co_await etcd_.read_range(host_topic.get_range(), relay_count);
     hosts_.update_hosts(read_entries(page.entries), {});
-  } catch (const Error& error) {
-    log_warning("etcd_unavailable", {{"reason", error.what()}});
+    co_return true;
+  } catch (const Error&) {
+    co_return false;
   }
-  co_await follower_.start({});
 }
 
 void EtcdMembership::apply_batch(const ChangeBatch& batch) {
@@ -74,7 +72,7 @@ void EtcdMembership::apply_batch(const ChangeBatch& batch) {
 std::vector<HostDirectory::Registration> EtcdMembership::read_entries(const std::vector<EtcdEntry>& entries) {
   std::vector<HostDirectory::Registration> registrations;
   for (const EtcdEntry& entry : entries) {
-    const HostId host(host_topic.get_suffix(entry.key));
+    const HostId host(entry.get_name());
     if (const auto info = parse_etcd_value<HostInfo>(entry)) {
       registrations.emplace_back(*info, entry.revision);
       departed_hosts_.erase(host);

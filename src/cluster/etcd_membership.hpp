@@ -14,12 +14,12 @@ class EtcdMembership {
  public:
   EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, StateFiles files, Duration time_to_live);
 
-  Task<> start();
+  /// Waits for the registration, and returns once the directory is current. It stays current from then on.
+  Task<> follow_hosts();
   HostRegistration& get_registration() { return registration_; }
 
  private:
-  /// Learns of enough hosts to find a relay, so that a cold start does not send every host to etcd for the whole list.
-  Task<> follow_after_seeding();
+  Task<bool> discover_relays();
   void apply_batch(const ChangeBatch& batch);
   /// Returns the registrations among `entries`, and updates `departed_hosts_`.
   std::vector<HostDirectory::Registration> read_entries(const std::vector<EtcdEntry>& entries);

@@ -1,6 +1,6 @@
 #include "cluster/host_registration.hpp"
 
-#include "cluster/change_relay.hpp"
+#include "cluster/change_follower.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
@@ -63,7 +63,7 @@ Task<> HostRegistration::renew_registration() {
     }
     if (!is_written_) {
       const HostInfo& host = hosts_.get_local_host();
-      co_await etcd_.write_key({host_topic.get_key(host.id.value), dump_json(host), *lease_});
+      co_await etcd_.write_key({get_host_key(host.id), dump_json(host), *lease_});
       is_written_ = true;
     }
   } catch (const std::exception& exception) {

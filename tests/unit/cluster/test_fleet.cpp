@@ -42,7 +42,8 @@ TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
       rpc(std::make_unique<PayloadCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
                                                fleet.payload_counts[number])),
       storage(loop, fleet.get_data_directory(number), fleet.store_options, disk),
-      cluster(loop, *rpc, storage, {rpc->get_local_host()}, fleet.get_data_directory(number), fleet.cluster_options,
+      cluster(loop, *rpc, storage, {.id = rpc->get_local_host(), .profile = ProfileId("profile")},
+              fleet.get_data_directory(number), fleet.cluster_options,
               uses_etcd ? fleet.etcd.connect_client(loop) : nullptr) {}
 
 TestFleet::TestFleet(std::uint64_t seed) : network(seed) { set_log_level("error"); }
