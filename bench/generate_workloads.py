@@ -7,6 +7,7 @@ import random
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import cycle
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -40,7 +41,7 @@ def make_action(at_s: float, action_type: str, **fields: Any) -> Json:
 
 
 def make_viewer(film: Json, actions: list[Json]) -> Json:
-    return {"film": film["id"], "actions": sorted(actions, key=lambda action: action["at_s"])}
+    return {"film": film["id"], "actions": sorted(actions, key=itemgetter("at_s"))}
 
 
 def make_workload(duration_s: int, host_count: int, films: list[Json], viewers: list[Json]) -> Json:

@@ -142,7 +142,10 @@ std::optional<ByteRange> PeerSession::find_requested_range(std::string_view payl
   const ByteRange piece = torrent_.get_piece_range(piece_index);
   const std::int64_t offset = piece.begin + read_word(payload, 1);
   const ByteRange range{offset, offset + read_word(payload, 2)};
-  if (range.empty() || range.size() > block_size || range.end > piece.end || !profile_.has_piece(piece_index)) {
+  // libtorrent 2.0 pads a v2 file to whole pieces, so it requests all of the last block and expects zeros past the end.
+  const std::int64_t max_end = torrent_.get_merkle_tree() ? piece.begin + torrent_.get_piece_size() : piece.end;
+  if (range.empty() || range.size() > block_size || !piece.contains(offset) || range.end > max_end ||
+      !profile_.has_piece(piece_index)) {
     return std::nullopt;
   }
   return range;

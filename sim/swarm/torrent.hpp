@@ -33,6 +33,7 @@ class Torrent {
   ByteRange get_piece_range(std::int64_t piece_index) const;
   /// Widens `range` to whole verification units: pieces for v1, 16 KiB blocks for v2 and hybrid.
   ByteRange align_to_verification_units(ByteRange range) const;
+  /// Bytes past the end of the file are zeros.
   std::string read_content(ByteRange range) const;
 
  private:
