@@ -1,6 +1,6 @@
 #include "swarm/deadline_download.hpp"
 
-#include <libtorrent/peer_request.hpp>
+#include <libtorrent/peer_connection_handle.hpp>
 #include <libtorrent/torrent_info.hpp>
 
 #include "core/hash.hpp"
@@ -15,18 +15,16 @@ constexpr Duration deadline_horizon = 20s;
 
 class DeadlineDownload::PayloadCounter final : public lt::peer_plugin {
  public:
-  explicit PayloadCounter(DeadlineDownload& download) : download_(download) {}
+  PayloadCounter(DeadlineDownload& download, lt::tcp::endpoint peer) : download_(download), peer_(std::move(peer)) {}
 
   bool on_piece(const lt::peer_request& request, lt::span<const char> /*data*/) override {
-    download_.count_received_bytes(request.length);
+    download_.count_received_bytes(peer_, request.length);
     return false;
   }
 
-  /// libtorrent's disk no longer has the pieces that passed.
-  bool on_request(const lt::peer_request& /*request*/) override { return true; }
-
  private:
   DeadlineDownload& download_;
+  lt::tcp::endpoint peer_;
 };
 
 DeadlineDownload::DeadlineDownload(Session& session, DownloadSetup setup)
@@ -39,8 +37,8 @@ void DeadlineDownload::configure_torrent(lt::add_torrent_params& params) {
   params.flags |= lt::torrent_flags::sequential_download;
 }
 
-std::shared_ptr<lt::peer_plugin> DeadlineDownload::new_connection(const lt::peer_connection_handle& /*connection*/) {
-  return std::make_shared<PayloadCounter>(*this);
+std::shared_ptr<lt::peer_plugin> DeadlineDownload::new_connection(const lt::peer_connection_handle& connection) {
+  return std::make_shared<PayloadCounter>(*this, connection.remote());
 }
 
 void DeadlineDownload::on_piece_pass(lt::piece_index_t index) {
@@ -49,7 +47,6 @@ void DeadlineDownload::on_piece_pass(lt::piece_index_t index) {
   if (buffer && applied_plan_ && get_layout().find_pieces(get_layout().file).contains(piece)) {
     buffer.mapped().resize(get_layout().get_range(piece).size());
     store_piece(piece, Bytes(std::move(buffer.mapped())));
-    complete_reads();
     applied_plan_->erase(piece);
     // The delay lets a sequential reader state its next read before other pieces fill the peers' queues.
     plan_timer_.schedule(10ms);

@@ -1,5 +1,6 @@
 #include "swarm/download.hpp"
 
+#include <libtorrent/peer_info.hpp>
 #include <libtorrent/torrent_status.hpp>
 #include <libtorrent/write_resume_data.hpp>
 
@@ -9,18 +10,25 @@
 namespace playhead {
 namespace {
 
+constexpr int maximum_peer_count = 500;
 constexpr Duration status_interval = 500ms;
 constexpr Duration unavailability_timeout = 6s;
 
 }  // namespace
 
 Download::Download(Session& session, DownloadSetup setup)
-    : session_(session), setup_(std::move(setup)), status_timer_(session.get_context(), [this] { publish_status(); }) {}
+    : session_(session),
+      setup_(std::move(setup)),
+      uploader_(session, setup_.stored_pieces,
+                [this](ByteRange range) { setup_.listener.post(&DownloadListener::on_upload_requested, range); }),
+      status_timer_(session.get_context(), [this] { publish_status(); }) {}
 
 void Download::start() {
   lt::add_torrent_params params = setup_.params;
   params.flags = lt::torrent_flags::apply_ip_filter | lt::torrent_flags::duplicate_is_error | lt::torrent_flags::paused;
   params.file_priorities.clear();
+  params.peers.clear();
+  params.max_connections = maximum_peer_count;
   configure_torrent(params);
   lt::error_code error;
   torrent_ = session_.get_handle().add_torrent(std::move(params), error);
@@ -29,13 +37,28 @@ void Download::start() {
                          Error(ErrorCode::invalid_torrent, "the torrent cannot be started: " + error.message()));
     return;
   }
-  torrent_.add_extension([this](const lt::torrent_handle&, lt::client_data_t) { return shared_from_this(); });
+  add_plugin(*this);
+  add_plugin(uploader_);
+  add_plugin(peer_finder_.emplace(torrent_));
+  auto peers = session_.get_remembered_peers().find(torrent_.info_hashes()).value_or(Session::Endpoints());
+  peers.insert(setup_.params.peers.begin(), setup_.params.peers.end());
+  for (const lt::tcp::endpoint& peer : peers) {
+    torrent_.connect_peer(peer, lt::peer_info::resume_data, {});
+  }
   torrent_.resume();
   status_timer_.schedule(status_interval);
 }
 
+/// `plugin` is this object or a member.
+void Download::add_plugin(lt::torrent_plugin& plugin) {
+  torrent_.add_extension([owned_plugin = std::shared_ptr<lt::torrent_plugin>(shared_from_this(), &plugin)](
+                             const lt::torrent_handle&, lt::client_data_t) { return owned_plugin; });
+}
+
 void Download::stop() {
   if (torrent_.is_valid()) {
+    const Session::Endpoints& peers = peer_finder_->get_reachable_peers();
+    session_.get_remembered_peers().insert(torrent_.info_hashes(), peers, peers.size() + 1);
     session_.get_handle().remove_torrent(torrent_);
   }
 }
@@ -58,7 +81,10 @@ void Download::publish_metadata() {
     const auto file = lt::write_torrent_file_buf(setup_.params, lt::write_flags::allow_missing_piece_layer);
     metainfo = Bytes({file.begin(), file.end()});
   }
-  layout_ = make_layout(*setup_.params.ti, select_file(*setup_.params.ti, setup_.torrent.file_index));
+  const lt::file_index_t file = select_file(*setup_.params.ti, setup_.torrent.file_index);
+  layout_ = make_layout(*setup_.params.ti, file);
+  uploader_.set_layout(*layout_);
+  on_metadata(setup_.params, file);
   setup_.listener.post(&DownloadListener::on_metadata, *layout_, metainfo);
 }
 
@@ -84,42 +110,54 @@ void Download::forget_pieces(const PieceSet& pieces) {
   }
 }
 
+bool Download::needs_bytes() const {
+  return std::ranges::any_of(list_demands(), [this](const ByteDemand& demand) {
+    const auto is_verified = [&](PieceRange pieces) {
+      return has_verified_blocks(demand.range.intersect(layout_->get_range(pieces)));
+    };
+    return demand.urgency != Urgency::speculative &&
+           !std::ranges::all_of(setup_.stored_pieces.find_gaps(layout_->find_pieces(demand.range)), is_verified);
+  });
+}
+
 std::vector<ByteDemand> Download::list_demands() const {
   std::vector<ByteDemand> demands = demands_;
   for (const auto& [id, read] : reads_) {
     demands.push_back(read.demand);
   }
-  std::erase_if(demands, [this](const ByteDemand& demand) {
-    return setup_.stored_pieces.contains(layout_->find_pieces(demand.range));
-  });
-  std::ranges::stable_sort(demands, {},
-                           [](const ByteDemand& demand) { return std::pair(demand.urgency, demand.deadline); });
+  std::ranges::sort(demands, {},
+                    [](const ByteDemand& demand) { return std::tie(demand.urgency, demand.deadline, demand.range); });
   return demands;
 }
 
 void Download::store_piece(PieceIndex piece, Bytes bytes) {
   setup_.stored_pieces.insert(piece);
   setup_.listener.post(&DownloadListener::on_piece_verified, piece, std::move(bytes));
+  uploader_.announce_piece(piece);
+  complete_reads();
 }
 
 void Download::complete_reads() {
   std::erase_if(reads_, [this](const auto& entry) {
-    const bool is_stored = setup_.stored_pieces.contains(layout_->find_piece(entry.second.demand.range.begin));
-    if (is_stored) {
-      setup_.listener.post(&DownloadListener::on_read_completed, entry.first, SourceChunk{});
+    const auto& [demand, allow_unverified] = entry.second;
+    const SourceChunk chunk = read_partial_pieces(demand.range, allow_unverified);
+    if (chunk.bytes.empty() && !setup_.stored_pieces.contains(layout_->find_piece(demand.range.begin))) {
+      return false;
     }
-    return is_stored;
+    setup_.listener.post(&DownloadListener::on_read_completed, entry.first, chunk);
+    return true;
   });
 }
 
-void Download::count_received_bytes(std::int64_t size) { unreported_size_ += size; }
+void Download::count_received_bytes(const lt::tcp::endpoint& peer, std::int64_t size) {
+  unreported_size_ += size;
+  uploader_.credit_peer(peer, size);
+}
 
 void Download::publish_status() {
   const TimePoint now = TimePoint::clock::now();
-  const std::vector<ByteDemand> demands = list_demands();
-  const bool needs_bytes = !layout_ || (!demands.empty() && demands.front().urgency != Urgency::speculative);
   const auto received_size = static_cast<double>(std::exchange(unreported_size_, 0));
-  if (received_size > 0 || !needs_bytes) {
+  if (received_size > 0 || (layout_ && !needs_bytes())) {
     progress_time_ = now;
   }
   get_counter("playhead_swarm_downloaded_bytes_total", "Payload received from peers.").Increment(received_size);
@@ -127,6 +165,8 @@ void Download::publish_status() {
   status_.download_bytes_per_second =
       std::lerp(status_.download_bytes_per_second, received_size / to_seconds(status_interval), 0.3);
   status_.is_unavailable = now - progress_time_ > unavailability_timeout;
+  status_.capacity_bytes_per_second = estimate_capacity();
+  peer_finder_->announce_if_needed(status_.is_unavailable, now);
   setup_.listener.post(&DownloadListener::on_status, status_);
   status_timer_.schedule(status_interval);
 }

@@ -2,11 +2,17 @@
 
 #include <libtorrent/ip_filter.hpp>
 #include <libtorrent/session_params.hpp>
+#include <libtorrent/version.hpp>
+
+#include "core/error.hpp"
+#include "swarm/metainfo.hpp"
 
 namespace playhead {
 namespace {
 
 using Pack = lt::settings_pack;
+
+constexpr std::size_t remembered_peer_count = 20'000;
 
 /// Connects to a whole swarm at once, and follows its churn.
 void configure_connections(Pack& pack) {
@@ -22,7 +28,8 @@ void configure_connections(Pack& pack) {
   pack.set_bool(Pack::announce_to_all_trackers, true);
   pack.set_bool(Pack::close_redundant_connections, false);
   pack.set_bool(Pack::allow_multiple_connections_per_ip, true);
-  pack.set_bool(Pack::enable_outgoing_utp, false);
+  pack.set_int(Pack::max_failcount, 20);
+  pack.set_int(Pack::stop_tracker_timeout, 1);
 }
 
 /// Keeps the queues of libtorrent's own picker short, so that it follows a seek.
@@ -35,12 +42,25 @@ void configure_picker(Pack& pack) {
   pack.set_int(Pack::whole_pieces_threshold, 0);
 }
 
+void apply_options(Pack& pack, const SwarmOptions& options) {
+  pack.set_str(Pack::listen_interfaces, options.loopback_only
+                                            ? fmt::format("127.0.0.1:{}", options.listen_port)
+                                            : fmt::format("0.0.0.0:{0},[::]:{0}", options.listen_port));
+  std::vector<std::string> nodes = options.dht_bootstrap_nodes;
+  std::erase_if(nodes, [&](const std::string& node) { return options.loopback_only && !is_loopback_address(node); });
+  pack.set_str(Pack::dht_bootstrap_nodes, fmt::to_string(fmt::join(nodes, ",")));
+  pack.set_bool(Pack::enable_dht, !nodes.empty());
+  if (options.require_encryption) {
+    pack.set_int(Pack::in_enc_policy, Pack::pe_forced);
+    pack.set_int(Pack::out_enc_policy, Pack::pe_forced);
+    pack.set_int(Pack::allowed_enc_level, Pack::pe_rc4);
+  }
+}
+
 void confine_to_loopback(lt::session_params& params) {
-  Pack& pack = params.settings;
-  pack.set_str(Pack::listen_interfaces, "127.0.0.1:0");
-  pack.set_str(Pack::dht_bootstrap_nodes, "");
-  for (const int key : {Pack::enable_dht, Pack::enable_lsd, Pack::enable_upnp, Pack::enable_natpmp}) {
-    pack.set_bool(key, false);
+  for (const int key : {Pack::enable_lsd, Pack::enable_upnp, Pack::enable_natpmp, Pack::dht_restrict_routing_ips,
+                        Pack::dht_restrict_search_ips}) {
+    params.settings.set_bool(key, false);
   }
   const auto add_rule = [&params](const char* first, const char* last, std::uint32_t flags) {
     params.ip_filter.add_rule(lt::make_address(first), lt::make_address(last), flags);
@@ -51,10 +71,18 @@ void confine_to_loopback(lt::session_params& params) {
 }
 
 lt::session_params make_session_params(const SwarmOptions& options, PieceBuffers& buffers) {
+  if (lt::version() != std::string_view(LIBTORRENT_VERSION)) {
+    throw Error(ErrorCode::internal, fmt::format("playhead was built for libtorrent {} and cannot run with {}",
+                                                 LIBTORRENT_VERSION, lt::version()));
+  }
   lt::session_params params;
   params.settings.set_int(Pack::alert_mask, 0);
   configure_connections(params.settings);
   configure_picker(params.settings);
+  apply_options(params.settings, options);
+  // Uploader decides whom to serve.
+  params.settings.set_int(Pack::unchoke_slots_limit, 0);
+  params.settings.set_int(Pack::allowed_fast_set_size, 0);
   if (options.loopback_only) {
     confine_to_loopback(params);
   }
@@ -66,6 +94,17 @@ lt::session_params make_session_params(const SwarmOptions& options, PieceBuffers
 
 }  // namespace
 
-Session::Session(const SwarmOptions& options) : session_(make_session_params(options, buffers_)) {}
+Session::Session(const SwarmOptions& options)
+    : upload_limit_(static_cast<double>(options.upload_limit_bytes_per_s)),
+      remembered_peers_(remembered_peer_count),
+      session_(make_session_params(options, buffers_)) {
+  // The default classes let peers on local networks ignore unchoke_slots_limit.
+  session_.set_peer_class_filter({});
+}
+
+TimePoint Session::charge_upload(std::int64_t size, TimePoint now) {
+  upload_end_ = std::max(upload_end_, now) + from_seconds(static_cast<double>(size) / upload_limit_);
+  return upload_end_;
+}
 
 }  // namespace playhead

@@ -8,8 +8,18 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
                       "discovery and port mapping."});
   settings.push_back({.key = "swarm.scheduler",
                       .target = &options.scheduler,
-                      .description = "Chooses which bytes to request from which peer.",
-                      .choices = {"piece-deadlines"}});
+                      .description =
+                          "Chooses which bytes to request from which peer. piece-deadlines is libtorrent's own, slower "
+                          "picker, which can also fetch from web seeds.",
+                      .choices = {"earliest-finish", "piece-deadlines"}});
+  settings.push_back({"swarm.listen_port", &options.listen_port,
+                      "The TCP and UDP port for incoming peers and the DHT; 0 takes a free one.", 0, 65535});
+  settings.push_back({"swarm.require_encryption", &options.require_encryption,
+                      "Exchanges data only with peers that encrypt the whole connection (RC4)."});
+  settings.push_back({"swarm.upload_limit_bytes_per_s", &options.upload_limit_bytes_per_s,
+                      "Limits what this host sends to the peers of all films; 0 sends nothing, which peers punish."});
+  settings.push_back({"swarm.dht_bootstrap_nodes", &options.dht_bootstrap_nodes,
+                      "The HOST:PORT of the nodes through which the DHT is joined. An empty list turns the DHT off."});
 }
 
 }  // namespace playhead

@@ -6,7 +6,16 @@ namespace playhead {
 
 struct SwarmOptions {
   bool loopback_only = false;
+  /// "piece-deadlines" leaves the requests to libtorrent's own picker. It can fetch from web seeds and sends only whole
+  /// blocks, but seeks take two to four times as long, so it is off. Turn it on for films that only a web seed offers,
+  /// or if a swarm's clients refuse short requests. See journal/swarm-scheduler.md.
   std::string scheduler = "piece-deadlines";
+  std::int64_t listen_port = 0;
+  /// Hides the protocol from the network. It is off because it excludes peers without encryption and adds two round
+  /// trips to each connection; turn it on where a network throttles BitTorrent. See journal/swarm-libtorrent.md.
+  bool require_encryption = false;
+  std::int64_t upload_limit_bytes_per_s = 1'000'000;
+  std::vector<std::string> dht_bootstrap_nodes{"dht.libtorrent.org:25401", "dht.transmissionbt.com:6881"};
 };
 
 void declare_settings(SwarmOptions& options, Settings& settings);

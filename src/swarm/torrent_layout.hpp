@@ -30,6 +30,12 @@ struct TorrentLayout {
   }
   ByteRange get_range(PieceIndex piece) const { return get_range({piece, piece + 1}); }
 
+  /// Returns the block that contains `offset`. Blocks count from the start of their piece.
+  ByteRange find_block(std::int64_t offset) const {
+    const std::int64_t begin = offset - offset % piece_size % block_size;
+    return get_range(find_piece(offset)).intersect({begin, begin + block_size});
+  }
+
   /// Both conversions drop the parts outside the file.
   ByteRange to_torrent_range(ByteRange file_range) const {
     const auto convert = [this](std::int64_t offset) { return file.begin + std::clamp(offset, {}, file.size()); };

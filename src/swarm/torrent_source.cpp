@@ -218,4 +218,13 @@ void TorrentSource::on_status(SwarmStatus status) {
   recent_reads_.back() = std::exchange(recent_reads_.front(), {});
 }
 
+void TorrentSource::on_upload_requested(ByteRange range) { loop_.spawn(upload_block(shared_from_this(), range)); }
+
+Task<> TorrentSource::upload_block(std::shared_ptr<TorrentSource> self, ByteRange range) {
+  SourceChunk chunk;
+  // The uploader waits for a reply, also if the read throws.
+  const Subscription reply([&] { self->download_->post(&Download::upload_block, chunk.bytes); });
+  chunk = co_await self->read_from_store(range);
+}
+
 }  // namespace playhead

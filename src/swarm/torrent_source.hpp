@@ -32,6 +32,7 @@ class TorrentSource final : public FilmSource,
   void on_piece_verified(PieceIndex piece, Bytes bytes) override;
   void on_read_completed(ReadId id, SourceChunk chunk) override;
   void on_status(SwarmStatus status) override;
+  void on_upload_requested(ByteRange range) override;
 
  private:
   struct PendingRead {
@@ -43,6 +44,7 @@ class TorrentSource final : public FilmSource,
   std::vector<ByteDemand> list_demands(Urgency lowest_urgency) const;
   void add_needed_pieces(PieceSet& pieces) const;
   void forward_demands();
+  static Task<> upload_block(std::shared_ptr<TorrentSource> self, ByteRange range);
   // Both take torrent offsets, and return an empty chunk if the first byte is not, or no longer, theirs to supply.
   Task<SourceChunk> read_from_store(ByteRange range);
   Task<SourceChunk> read_from_download(ByteDemand demand, bool allow_unverified, std::stop_token stop);

@@ -144,7 +144,8 @@ TEST_P(FilmSourceTest, RemovingAFilmDeletesItsPiecesAndFailsItsReads) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Schedulers, FilmSourceTest,
-                         testing::Combine(testing::Values("piece-deadlines"), testing::Values("v1", "v2", "hybrid")));
+                         testing::Combine(testing::Values("earliest-finish", "piece-deadlines"),
+                                          testing::Values("v1", "v2", "hybrid")));
 
 }  // namespace
 }  // namespace playhead

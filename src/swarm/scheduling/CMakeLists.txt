@@ -1,0 +1,1 @@
+playhead_add_library(swarm_scheduling playhead_core)

@@ -1,0 +1,113 @@
+#include "swarm/scheduling/fetch_order.hpp"
+
+namespace playhead {
+namespace {
+
+/// Background bytes are listed for this much of the swarm's time, which exceeds the queue of any peer.
+constexpr double lookahead_s = 2.5;
+constexpr std::int64_t minimum_lookahead_size = 1 << 20;
+constexpr std::int64_t maximum_listed_size = 24 << 20;
+/// Playback keeps this much slack behind the waits.
+constexpr double playback_margin_s = 0.5;
+/// Playback that is due this long after the waits end never precedes them, so an overload cannot starve a wait.
+constexpr double playback_horizon_s = 4;
+/// Consecutive segments are at most this far apart in a container.
+constexpr std::int64_t maximum_segment_gap = 64 << 10;
+
+/// A list in which each missing byte appears where it was first appended.
+class FetchList {
+ public:
+  explicit FetchList(const DownloadProgress& progress) : progress_(progress) {}
+
+  std::int64_t get_size() const { return size_; }
+  std::vector<FetchRange> take_ranges() { return std::move(ranges_); }
+
+  void append_demand(ByteRange range, FetchClass fetch_class, std::int64_t size_limit = maximum_listed_size) {
+    if (size_ < size_limit && !range.empty()) {
+      append_range(range, fetch_class, size_limit);
+      append_range(progress_.align_to_verification_units(range), std::max(fetch_class, FetchClass::urgent_padding),
+                   size_limit);
+    }
+  }
+
+ private:
+  void append_range(ByteRange range, FetchClass fetch_class, std::int64_t size_limit) {
+    for (const ByteRange unlisted : listed_.find_gaps(range)) {
+      for (ByteRange missing : progress_.list_missing(unlisted, size_limit - size_)) {
+        missing.end = std::min(missing.end, missing.begin + size_limit - size_);
+        if (!missing.empty()) {
+          ranges_.push_back({missing, fetch_class});
+          size_ += missing.size();
+        }
+      }
+    }
+    listed_.insert(range);
+  }
+
+  const DownloadProgress& progress_;
+  ByteSet listed_;
+  std::vector<FetchRange> ranges_;
+  std::int64_t size_ = 0;
+};
+
+/// Returns the playback that must precede `waits` to meet its deadlines.
+std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> waits, std::span<const ByteDemand> playback,
+                                                const DownloadProgress& progress, double rate, TimePoint now) {
+  FetchList trial(progress);
+  // The segments that follow a wait have deadlines too, but nobody can play them before the wait ends.
+  ByteSet blocked;
+  const auto block = [&blocked](ByteRange range) { blocked.insert({range.begin, range.end + maximum_segment_gap}); };
+  for (const ByteDemand& wait : waits) {
+    trial.append_demand(wait.range, FetchClass::urgent);
+    block(wait.range);
+  }
+  const double wait_s = static_cast<double>(trial.get_size()) / rate;
+  std::vector<ByteRange> ranges;
+  std::size_t endangered_count = 0;
+  for (const ByteDemand& demand : playback) {
+    const double due_in_s = to_seconds(demand.deadline - now);
+    if (wait_s == 0 || due_in_s > wait_s + playback_horizon_s) {
+      break;
+    }
+    if (blocked.contains(demand.range.begin)) {
+      block(demand.range);
+      continue;
+    }
+    const std::int64_t previous_size = trial.get_size();
+    trial.append_demand(demand.range, FetchClass::urgent);
+    ranges.push_back(demand.range);
+    if (trial.get_size() > previous_size &&
+        static_cast<double>(trial.get_size()) / rate + playback_margin_s > due_in_s) {
+      endangered_count = ranges.size();
+    }
+  }
+  ranges.resize(endangered_count);
+  return ranges;
+}
+
+}  // namespace
+
+std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const DownloadProgress& progress,
+                                      double swarm_bytes_per_second, TimePoint now) {
+  const auto select_demands = [demands](Urgency urgency) -> std::span<const ByteDemand> {
+    return std::ranges::equal_range(demands, urgency, {}, &ByteDemand::urgency);
+  };
+  const auto waits = select_demands(Urgency::waiting);
+  const auto playback = select_demands(Urgency::playback);
+  FetchList list(progress);
+  for (const ByteRange range : find_endangered_playback(waits, playback, progress, swarm_bytes_per_second, now)) {
+    list.append_demand(range, FetchClass::urgent);
+  }
+  for (const ByteDemand& wait : waits) {
+    list.append_demand(wait.range, FetchClass::urgent);
+  }
+  const std::int64_t size_limit =
+      list.get_size() + std::clamp(static_cast<std::int64_t>(swarm_bytes_per_second * lookahead_s),
+                                   minimum_lookahead_size, maximum_listed_size);
+  for (const ByteDemand& demand : list.get_size() > 0 ? playback : demands.subspan(waits.size())) {
+    list.append_demand(demand.range, FetchClass::background, size_limit);
+  }
+  return list.take_ranges();
+}
+
+}  // namespace playhead

@@ -1,0 +1,1 @@
+playhead_add_library(swarm_verification playhead_core LibtorrentRasterbar::torrent-rasterbar)

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <list>
+
+#include "core/bytes.hpp"
+#include "swarm/verification/corruption_search.hpp"
+#include "swarm/verification/torrent_hashes.hpp"
+
+namespace playhead {
+
+/// Joins fragments of any size into pieces, in bounded memory. It verifies each block whose hash is known and otherwise
+/// each piece, and reports bytes as verified only after they have passed a hash of the torrent.
+class PieceAssembler {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    /// The assembler keeps nothing of the piece.
+    virtual void on_piece_assembled(PieceIndex piece, Bytes bytes) = 0;
+    /// The assembler has discarded the peer's unverified bytes, and accepts no more.
+    virtual void on_peer_banned(PeerId peer) = 0;
+  };
+
+  PieceAssembler(const TorrentLayout& layout, TorrentHashes hashes, Listener& listener);
+
+  /// `content` must lie within one block. Parts that are already there are ignored.
+  void add_fragment(PeerId peer, std::int64_t offset, std::string_view content, TimePoint now);
+  /// See TorrentHashes::add_leaves().
+  bool add_leaves(const LeafRequest& request, std::string_view hashes, TimePoint now);
+
+  const TorrentHashes& get_hashes() const { return hashes_; }
+  const ByteSet& get_received() const { return received_; }
+  const ByteSet& get_verified() const { return verified_; }
+  /// Returns the incomplete pieces, the one that grew last at the end.
+  const std::vector<PieceIndex>& get_partial_pieces() const { return partial_pieces_; }
+  bool is_banned(PeerId peer) const { return banned_peers_.contains(peer); }
+  /// See CorruptionSearch::find_allowed_peers().
+  const PeerSet* find_allowed_peers(std::int64_t offset, TimePoint now) const;
+  /// Returns the longest available prefix of `range`. Units that have failed their hash are available only verified.
+  std::string read_prefix(ByteRange range, bool allow_unverified) const;
+
+ private:
+  struct Fragment : Contribution {
+    std::string content;
+  };
+
+  auto find_fragments(ByteRange range) const;
+  std::string join_fragments(ByteRange range) const;
+  void erase_fragments(ByteRange range);
+  void erase_piece(PieceIndex piece);
+  void verify_block(ByteRange block, TimePoint now);
+  void verify_piece(PieceIndex piece, TimePoint now);
+  void accept_unit(ByteRange unit, std::string_view content);
+  void reject_unit(ByteRange unit, std::string_view content, TimePoint now);
+  void ban_peer(PeerId peer);
+
+  TorrentLayout layout_;
+  TorrentHashes hashes_;
+  Listener& listener_;
+  /// By the end of their ranges, which are disjoint.
+  std::map<std::int64_t, Fragment> fragments_;
+  std::int64_t buffered_size_ = 0;
+  ByteSet received_;
+  ByteSet verified_;
+  std::vector<PieceIndex> partial_pieces_;
+  std::list<CorruptionSearch> searches_;
+  /// The contributors to units that passed.
+  PeerSet trusted_peers_;
+  PeerSet banned_peers_;
+};
+
+}  // namespace playhead
