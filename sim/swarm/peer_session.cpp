@@ -1,6 +1,5 @@
 #include "sim/swarm/peer_session.hpp"
 
-#include <libtorrent/bdecode.hpp>
 #include <libtorrent/bitfield.hpp>
 
 #include "sim/swarm/wire.hpp"

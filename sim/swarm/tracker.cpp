@@ -12,8 +12,6 @@ constexpr Duration response_latency = 100ms;
 constexpr int announce_interval_s = 1800;
 constexpr int min_announce_interval_s = 5;
 constexpr std::size_t default_peer_count = 50;
-/// A swarm keeps listening for at least this long after an announce, so that the client can connect.
-constexpr Duration min_listening_time = 2s;
 
 }  // namespace
 

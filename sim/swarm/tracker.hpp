@@ -11,6 +11,9 @@ namespace playhead::sim {
 /// number of listening peers within `max_listener_count`, as far as idle swarms allow.
 class Tracker {
  public:
+  /// A swarm keeps listening for at least this long after an announce, so that the client can connect.
+  static constexpr Duration min_listening_time = 2s;
+
   Tracker(EventLoop& loop, const SwarmNetworkOptions& options, std::size_t max_listener_count);
 
   const std::string& get_url() const { return url_; }

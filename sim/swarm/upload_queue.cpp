@@ -55,7 +55,7 @@ void UploadQueue::send_packet(std::int64_t size) {
   const ByteRange range = upload.content.intersect({content_offset, content_offset + size});
   std::string content = swarm_.torrent->read_content(range);
   if (profile_.is_corrupt) {
-    std::ranges::transform(content, content.begin(), std::bit_not<char>());
+    std::ranges::transform(content, content.begin(), std::bit_not());
   }
   swarm_.record_upload(range, profile_.is_corrupt);
 

@@ -3,6 +3,7 @@
 #include <string>
 
 #include <boost/endian/conversion.hpp>
+#include <libtorrent/bdecode.hpp>
 #include <libtorrent/bencode.hpp>
 #include <libtorrent/entry.hpp>
 

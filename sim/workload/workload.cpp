@@ -109,7 +109,7 @@ SwarmSpec read_swarm(JsonNode& node) {
 
 /// Returns the result of `read_members`, which must look up every key that the object has.
 template <typename Reader>
-auto read_object(JsonNode node, Reader read_members) {
+auto read_object(JsonNode&& node, Reader read_members) {
   auto result = read_members(node);
   node.reject_unknown_keys();
   return result;
@@ -192,8 +192,8 @@ class WorkloadReader {
     FilmSpec film{.id = register_id(node.get_member("id"), film_indexes_),
                   .content = read_content(node),
                   .swarm = read_object(node.get_member("swarm"), read_swarm)};
-    if (const auto torrent = node.find_member("torrent")) {
-      film.torrent = read_object(*torrent, read_torrent);
+    if (auto torrent = node.find_member("torrent")) {
+      film.torrent = read_object(std::move(*torrent), read_torrent);
     }
     if (const auto presaved = node.find_member("presaved")) {
       film.presaved =

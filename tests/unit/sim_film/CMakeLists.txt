@@ -1,0 +1,1 @@
+playhead_add_test(sim_film playhead_sim_film playhead_container)

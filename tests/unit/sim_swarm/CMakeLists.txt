@@ -1,0 +1,1 @@
+playhead_add_test(sim_swarm playhead_sim_swarm)

@@ -1,0 +1,1 @@
+playhead_add_test(sim_workload playhead_sim_workload)
