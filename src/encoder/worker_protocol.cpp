@@ -10,12 +10,6 @@
 namespace playhead {
 namespace {
 
-struct FrameHeader {
-  MessageType type;
-  std::uint32_t body_size;
-  std::uint64_t payload_size;
-};
-
 int get_socket_flags(MessageChannel::Mode mode) { return mode == MessageChannel::Mode::blocking ? 0 : MSG_DONTWAIT; }
 
 }  // namespace

@@ -32,6 +32,13 @@ enum class MessageType : std::uint32_t {
   failed,      ///< Error::to_json().
 };
 
+/// Precedes the JSON body and the payload of each message.
+struct FrameHeader {
+  MessageType type;
+  std::uint32_t body_size;
+  std::uint64_t payload_size;
+};
+
 struct WorkerMessage {
   MessageType type = MessageType::job;
   Json body;

@@ -5,6 +5,7 @@
 #include "owner/publication.hpp"
 #include "owner/segment_producer_factory.hpp"
 #include "owner/source_stream.hpp"
+#include "store/segment_store.hpp"
 
 namespace playhead {
 namespace {
@@ -219,9 +220,8 @@ class WorkerSegmentProducer final : public SegmentProducer {
 
   Task<bool> save_if_verified(const Job& job, const WorkerResult& result) {
     const SegmentKey& key = job.request.key;
-    const Json fields = {{"film", key.track.film}, {"rendition", key.track.rendition}, {"index", key.index}};
     if (!co_await job.source->verify({})) {
-      log_warning("segment_discarded", fields);
+      log_warning("segment_discarded", describe_segment(key));
       co_return false;
     }
     if (result.failure) {
@@ -232,7 +232,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
       failures_.throw_if_damaged(key);
       throw Error(*result.failure);
     }
-    log_debug("segment_verified", fields);
+    log_debug("segment_verified", describe_segment(key));
     co_await publish_outputs(loop_, segments_, key, result.outputs);
     co_return true;
   }

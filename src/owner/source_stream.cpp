@@ -109,6 +109,9 @@ Task<> SourceStream::fetch_range(std::shared_ptr<SourceStream> self, ByteRange r
   while (!range.empty() && !self->fetch_failure_) {
     try {
       const auto chunk = co_await self->retry_call<SourceChunk>(call, no_deadline, self->closure_.get_token());
+      if (chunk.bytes.empty()) {
+        throw Error(ErrorCode::source_damaged, fmt::format("the source ends before offset {}", range.begin));
+      }
       const std::int64_t offset = std::exchange(range.begin, range.begin + std::ssize(chunk.bytes));
       self->buffered_.insert({offset, range.begin});
       self->chunks_.emplace(offset, chunk);

@@ -7,7 +7,6 @@ namespace {
 
 constexpr auto rebuild_method = "owner.rebuild_object";
 constexpr Duration rebuild_timeout = 5s;
-constexpr std::size_t cache_capacity = 16;
 
 }  // namespace
 
@@ -19,15 +18,12 @@ StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& memb
 
 Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::load_media_index(FilmId film, std::stop_token stop) {
   const SegmentKey key = make_media_index_key(film, (co_await fetch_record(film))->profile);
-  if (const auto found = std::ranges::find(cache_, key, &CachedIndex::key); found != cache_.end()) {
-    cache_.splice(cache_.begin(), cache_, found);
-  } else {
-    cache_.emplace_front(key, start_task(loop_, fetch_media_index(key)));
+  auto index = cache_.find(key);
+  if (!index) {
+    index = start_task(loop_, fetch_media_index(key));
+    cache_.insert(key, *index, 1);
   }
-  if (cache_.size() > cache_capacity) {
-    cache_.pop_back();
-  }
-  co_return co_await cache_.front().index.get(no_deadline, std::move(stop));
+  co_return co_await index->get(no_deadline, std::move(stop));
 }
 
 Task<Bytes> StoredFilmIndexes::load_init_segment(TrackKey track, std::stop_token stop) {
@@ -40,7 +36,7 @@ Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::fetch_media_index(Seg
     co_return co_await run_blocking(loop_,
                                     [&] { return std::make_shared<const MediaIndex>(parse_media_index(serialized)); });
   } catch (const std::exception&) {
-    cache_.remove_if([&key](const CachedIndex& cached) { return cached.key == key; });
+    cache_.erase(key);
     throw;
   }
 }
@@ -65,7 +61,7 @@ Task<RpcMessage> StoredFilmIndexes::handle_rebuild(RpcMessage request, RpcContex
   }
   const auto record = co_await fetch_record(key.track.film);
   const Rendition* rendition = record->info.find_rendition(key.track.rendition);
-  const bool has_init_segment = rendition && rendition->kind != RenditionKind::subtitles;
+  const bool has_init_segment = rendition != nullptr && rendition->kind != RenditionKind::subtitles;
   if (record->profile != key.track.profile || (!has_init_segment && key.track.rendition != media_index_rendition)) {
     throw Error(ErrorCode::not_found, fmt::format("film {} has no init segment for rendition {} and profile {}",
                                                   key.track.film, key.track.rendition, key.track.profile));
@@ -77,7 +73,7 @@ Task<RpcMessage> StoredFilmIndexes::handle_rebuild(RpcMessage request, RpcContex
 Task<std::shared_ptr<const FilmRecord>> StoredFilmIndexes::fetch_record(FilmId film) {
   const auto record = co_await catalogue_.fetch_film(film);
   if (!record) {
-    throw Error(ErrorCode::not_found, fmt::format("film {} is not in the catalogue", film));
+    throw make_missing_film_error(film);
   }
   if (record->state == FilmState::failed) {
     throw Error::from_json(record->failure);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/lru_cache.hpp"
 #include "owner/film_indexer.hpp"
 #include "owner/film_indexes.hpp"
 
@@ -16,11 +17,6 @@ class StoredFilmIndexes final : public FilmIndexes {
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override;
 
  private:
-  struct CachedIndex {
-    SegmentKey key;
-    Future<std::shared_ptr<const MediaIndex>> index;
-  };
-
   Task<std::shared_ptr<const MediaIndex>> fetch_media_index(SegmentKey key);
   Task<Bytes> fetch_object(SegmentKey key, std::stop_token stop);
   Task<RpcMessage> handle_rebuild(RpcMessage request, RpcContext context);
@@ -33,8 +29,8 @@ class StoredFilmIndexes final : public FilmIndexes {
   Catalogue& catalogue_;
   SegmentService& segments_;
   FilmIndexer& indexer_;
-  /// The most recently used first. Failed loads are removed.
-  std::list<CachedIndex> cache_;
+  /// Failed loads are removed.
+  LruCache<SegmentKey, Future<std::shared_ptr<const MediaIndex>>> cache_{16};
 };
 
 }  // namespace playhead

@@ -1,48 +1,40 @@
 #include "encoder/worker/jobs.hpp"
 
-#include <list>
-
 #include <unistd.h>
 
 #include "core/error.hpp"
 #include "core/log.hpp"
+#include "core/lru_cache.hpp"
 #include "media/container/indexer.hpp"
 
 namespace playhead {
 namespace {
 
-/// The films of a worker's latest jobs, the latest first.
+/// The films of a worker's latest jobs.
 class OpenFilms {
  public:
   OpenFilms(HostConnection& host, Backend& backend) : host_(host), backend_(backend) {}
 
   FilmEncoder& prepare_encoder(const EncodeRequest& request) {
-    const FilmId& film = request.key.track.film;
-    if (const FilmId previous = std::exchange(previous_film_, film); request.discard_previous_state) {
-      films_.remove_if([&previous](const OpenFilm& open) { return open.id == previous; });
+    const FilmId& id = request.key.track.film;
+    if (const FilmId previous_id = std::exchange(previous_id_, id); request.discard_previous_state) {
+      films_.erase(previous_id);
     }
-    if (const auto found = std::ranges::find(films_, film, &OpenFilm::id); found != films_.end()) {
-      films_.splice(films_.begin(), films_, found);
-    } else {
-      films_.emplace_front(film, host_, backend_);
+    auto film = films_.find(id).value_or(nullptr);
+    if (!film) {
+      film = std::make_shared<OpenFilm>(host_, backend_);
+      films_.insert(id, film, 1);
     }
-    if (films_.size() > capacity) {
-      films_.pop_back();
-    }
-    return *films_.front().encoder;
+    return *film->encoder;
   }
 
  private:
-  static constexpr std::size_t capacity = 3;
-
   struct OpenFilm {
-    OpenFilm(FilmId film, HostConnection& host, Backend& backend)
-        : id(std::move(film)),
-          media(parse_media_index(host.load_index())),
+    OpenFilm(HostConnection& host, Backend& backend)
+        : media(parse_media_index(host.load_index())),
           source(host, media.source_size),
           encoder(backend.open_film(media, source)) {}
 
-    FilmId id;
     MediaIndex media;
     HostSourceReader source;
     std::unique_ptr<FilmEncoder> encoder;
@@ -50,8 +42,8 @@ class OpenFilms {
 
   HostConnection& host_;
   Backend& backend_;
-  std::list<OpenFilm> films_;
-  FilmId previous_film_;
+  LruCache<FilmId, std::shared_ptr<OpenFilm>> films_{3};
+  FilmId previous_id_;
 };
 
 }  // namespace

@@ -1,0 +1,2 @@
+playhead_add_test(encoder playhead_worker)
+add_dependencies(encoder_test playhead-worker)

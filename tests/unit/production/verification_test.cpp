@@ -1,0 +1,141 @@
+#include <csignal>
+
+#include "producer_test.hpp"
+
+namespace playhead {
+namespace {
+
+using VerificationTest = ProducerTest;
+
+TEST_F(VerificationTest, EncodesAheadOfVerificationAndPublishesAfterIt) {
+  start_producer();
+  const auto job = start_blocked_job(1);
+  source->receive_range(get_range(1));
+  wait_for(job.encoded);
+  source->verify_range({0, get_range(1).end - 1});
+  run_for(50ms);
+  EXPECT_THAT(segments.saved, testing::IsEmpty());
+
+  source->verify_range(get_range(1));
+  ASSERT_TRUE(wait_for(job.saved));
+  expect_reference_saved(1);
+  EXPECT_THAT(segments.publication_order, testing::ElementsAre("audio-0", "1080p"));
+}
+
+TEST_F(VerificationTest, DiscardsOutputsThatOneCorruptByteWentInto) {
+  start_producer();
+  source->corrupt_range({100, 101});
+  source->receive_range(get_range(0));
+  const auto job = start_job(0);
+  wait_for(job.encoded);
+  source->verify_range(get_range(0));
+
+  EXPECT_FALSE(wait_for(job.saved));
+  EXPECT_THAT(segments.saved, testing::IsEmpty());
+  expect_job_saves_reference(0);
+}
+
+TEST_F(VerificationTest, DiscardsTheSuccessorsOfACorruptSegmentButNotAJobThatStartsAfresh) {
+  start_producer();
+  source->corrupt_range({100, 101});
+  source->receive_range(get_range(1));
+  source->verify_range({get_range(1).end, film.media.source_size});
+  std::vector<SegmentProducer::StartedJob> jobs;
+  for (const std::int64_t index : {1, 2, 3}) {
+    wait_for(jobs.emplace_back(start_job(index)).encoded);
+  }
+  EXPECT_TRUE(wait_for(start_job(6).saved));
+
+  source->verify_range(get_range(1));
+  for (const auto& job : jobs) {
+    EXPECT_FALSE(wait_for(job.saved));
+  }
+}
+
+TEST_F(VerificationTest, VerifiedReadsOnlyKeepsCorruptBytesFromTheWorker) {
+  options.verified_reads_only = true;
+  start_producer();
+  source->corrupt_range({100, 101});
+  source->receive_range(get_range(0));
+  const auto job = start_job(0);
+  wait_until([&] { return producer->get_slot_status(0).is_waiting_for_source && !source->demands.empty(); });
+  source->verify_range(get_range(0));
+
+  ASSERT_TRUE(wait_for(job.saved));
+  expect_reference_saved(0);
+}
+
+TEST_F(VerificationTest, CrashesOnCorruptBytesDoNotMarkTheSourceAsDamaged) {
+  start_producer();
+  source->corrupt_range({100, 101});
+  std::vector<SegmentProducer::StartedJob> jobs;
+  for (int attempt = 0; attempt < 4; ++attempt) {
+    jobs.push_back(start_blocked_job(0));
+    ::kill(list_children().at(0), SIGABRT);
+    wait_for(jobs.back().encoded);
+  }
+  source->verify_range(get_range(0));
+
+  for (const auto& job : jobs) {
+    EXPECT_FALSE(wait_for(job.saved));
+  }
+  expect_job_saves_reference(0);
+}
+
+TEST_F(VerificationTest, ThreeCrashesOnVerifiedBytesMarkOnlyThatSegmentAsDamaged) {
+  start_producer();
+  source->verify_range({0, get_range(0).size() / 2});
+  for (const ErrorCode code : {ErrorCode::encoder_failed, ErrorCode::encoder_failed, ErrorCode::source_damaged}) {
+    const auto job = start_blocked_job(0);
+    ::kill(list_children().at(0), SIGABRT);
+    EXPECT_THAT([&] { wait_for(job.encoded); }, throws_error(code));
+  }
+  source->verify_range(get_range(0));
+
+  EXPECT_THAT([&] { wait_for(start_job(0).saved); }, throws_error(ErrorCode::source_damaged));
+  expect_job_saves_reference(2);
+}
+
+TEST_F(VerificationTest, AJobKeepsItsProgressAndVerifiesAtTheNewOwner) {
+  start_producer();
+  const auto job = start_blocked_job(0);
+
+  SegmentJob update = make_job(0);
+  update.source_host = HostId("runner-up");
+  producer->update_job(0, update);
+  run_for(100ms);
+
+  const auto new_source = runner_up.swarm.sources[film_id] = std::make_shared<FakeFilmSource>(loop, film.content);
+  new_source->verify_range(get_range(0));
+
+  ASSERT_TRUE(wait_for(job.saved));
+  expect_reference_saved(0);
+  EXPECT_EQ(new_source->demands.front().range.begin, get_range(0).size() / 2);
+}
+
+TEST_F(VerificationTest, ANewUrgencyReachesAPendingReadAndAPendingVerification) {
+  start_producer();
+  const auto expect_urgency_applied = [this](Urgency urgency) {
+    SegmentJob update = make_job(0);
+    update.urgency = urgency;
+    producer->update_job(0, update);
+    EXPECT_NO_THROW(wait_until([&] { return source->demands.back().urgency == urgency; }));
+  };
+  const auto job = start_blocked_job(0);
+  expect_urgency_applied(Urgency::waiting);
+  source->receive_range(get_range(0));
+  wait_for(job.encoded);
+  expect_urgency_applied(Urgency::speculative);
+}
+
+TEST_F(VerificationTest, ReportsAFullDiskAndAnotherProfile) {
+  start_producer();
+  source->verify_range(get_range(0));
+  segments.is_full = true;
+  EXPECT_THAT([&] { wait_for(start_job(0).saved); }, throws_error(ErrorCode::disk_full));
+  profile = ProfileId("other");
+  EXPECT_THAT([&] { wait_for(start_job(0).encoded); }, throws_error(ErrorCode::profile_mismatch));
+}
+
+}  // namespace
+}  // namespace playhead
