@@ -9,8 +9,8 @@ namespace playhead {
 namespace {
 
 constexpr auto cursor_name = "catalogue/cursor";
-/// Limits a replica to about 300 kB/s of writes.
-constexpr Duration save_delay_per_entry = 3ms;
+/// Limits a replica to about 50 kB/s of writes.
+constexpr Duration save_delay_per_entry = 20ms;
 
 std::string get_shard_name(std::size_t shard_index) { return fmt::format("catalogue/films-{}", shard_index); }
 
@@ -29,7 +29,10 @@ void from_json(const Json& input, CatalogueEntry& entry) {
 }
 
 CatalogueSnapshot::CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica)
-    : loop_(loop), files_(std::move(files)), cursor_(files_.read_json(cursor_name).value_or(ChangeCursor())) {
+    : loop_(loop),
+      files_(std::move(files)),
+      cursor_(files_.read_json(cursor_name).value_or(ChangeCursor())),
+      flush_requested_(loop) {
   for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     const std::string name = get_shard_name(shard_index);
     if (const auto shard = files_.read_json(name)) {
@@ -103,6 +106,7 @@ void CatalogueSnapshot::set_cursor(const ChangeCursor& cursor) {
 
 Task<> CatalogueSnapshot::flush() {
   is_flushing_ = true;
+  flush_requested_.notify_all();
   request_save();
   co_await saving_->get();
 }
@@ -140,7 +144,9 @@ Task<> CatalogueSnapshot::save_changes() {
     try {
       for (const std::size_t shard_index : shard_indexes) {
         co_await write_shard(shard_index, shards_[shard_index]);
-        co_await loop_.sleep_for(is_flushing_ ? 0ms : save_delay_per_entry * std::ssize(shards_[shard_index]));
+        if (!is_flushing_) {
+          co_await flush_requested_.wait(loop_.now() + save_delay_per_entry * std::ssize(shards_[shard_index]));
+        }
       }
       co_await run_blocking(loop_, [&] { files_.write_json(cursor_name, cursor); });
       saved_cursor_ = cursor;

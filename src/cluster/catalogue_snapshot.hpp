@@ -72,6 +72,7 @@ class CatalogueSnapshot {
   std::set<std::size_t> dirty_shards_;
   std::optional<Future<>> saving_;
   bool is_flushing_ = false;
+  Condition flush_requested_;
 };
 
 }  // namespace playhead

@@ -34,8 +34,11 @@ Task<> ChangeFollower::start(ChangeCursor cursor) {
 }
 
 Task<> ChangeFollower::poll_relays(ChangeCursor cursor) {
-  while (true) {
-    const HostId relay = select_relay();
+  HostId relay;
+  for (std::pair<std::int64_t, std::int64_t> selected_for;;) {
+    if (const std::pair inputs(hosts_.get_version(), failure_count_); std::exchange(selected_for, inputs) != inputs) {
+      relay = select_relay();
+    }
     Duration delay{};
     try {
       const ChangeBatch batch = co_await poll_relay(relay, cursor);
@@ -61,11 +64,10 @@ Task<> ChangeFollower::poll_relays(ChangeCursor cursor) {
 
 Task<ChangeBatch> ChangeFollower::poll_relay(HostId relay, ChangeCursor cursor) {
   const std::stop_source stop;
-  const Subscription monitoring = started_.is_ready() ? Subscription() : hosts_.monitor_host(relay);
   const Subscription on_suspicion = hosts_.stop_when_unreachable(relay, stop);
   const RpcMessage reply =
       co_await rpc_.call(relay, topic_.get_method(), {cursor}, {poll_timeout, stop.get_token(), true});
-  co_return reply.body.get<ChangeBatch>();
+  co_return decode_change_batch(reply);
 }
 
 HostId ChangeFollower::select_relay() const {
@@ -73,22 +75,22 @@ HostId ChangeFollower::select_relay() const {
   if (hosts_.get_hosts().size() <= relay_count) {
     return local_host;
   }
-  std::map<std::uint64_t, HostId> first_hosts;
+  std::vector<std::pair<std::uint64_t, const HostId*>> candidates;
   for (const auto& [host, info] : hosts_.get_hosts()) {
-    const std::uint64_t rank = get_relay_rank(host);
-    if (first_hosts.size() < relay_count || rank < first_hosts.rbegin()->first) {
-      first_hosts.emplace(rank, host);
-    }
-    if (first_hosts.size() > relay_count) {
-      first_hosts.erase(std::prev(first_hosts.end()));
+    candidates.emplace_back(get_relay_rank(host), &host);
+  }
+  // Further hosts become relays only when a whole group is suspected, so an overload sends few of them to etcd. The
+  // loop ends at the latest with the group of this host.
+  for (auto group = candidates.begin();; group += relay_count) {
+    const auto group_end = std::ranges::next(group, relay_count, candidates.end());
+    std::ranges::nth_element(group, group_end, candidates.end());
+    std::vector<HostId> relays;
+    std::transform(group, group_end, std::back_inserter(relays), [](const auto& entry) { return *entry.second; });
+    std::erase_if(relays, std::bind_front(&HostDirectory::is_suspected, &hosts_));
+    if (!relays.empty()) {
+      return RendezvousHash(relays).rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1).front();
     }
   }
-  // A suspected relay is not replaced: under overload, replacements would send ever more hosts to etcd.
-  const auto relays = std::views::values(first_hosts);
-  const auto ranking = RendezvousHash({relays.begin(), relays.end()})
-                           .rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1,
-                                       std::bind_front(&HostDirectory::is_reachable, &hosts_));
-  return ranking.empty() ? local_host : ranking.front();
 }
 
 }  // namespace playhead

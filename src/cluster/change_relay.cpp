@@ -9,7 +9,26 @@ constexpr auto epoch_key = "epoch";
 constexpr Duration idle_timeout = 3 * ChangeRelay::poll_duration;
 constexpr std::size_t page_entry_count = 250;
 
+/// Returns the key, the value and the revision, each terminated by a NUL.
+std::string encode_entry(const EtcdEntry& entry) {
+  return fmt::format("{1}{0}{2}{0}{3}{0}", '\0', entry.key.c_str(), entry.value.c_str(), entry.revision);
+}
+
 }  // namespace
+
+ChangeBatch decode_change_batch(const RpcMessage& reply) {
+  auto batch = reply.body.get<ChangeBatch>();
+  std::string_view payload = reply.payload.view();
+  const auto take_field = [&payload] {
+    const std::string_view field = payload.substr(0, payload.find('\0'));
+    payload = payload.substr(field.size() + 1);
+    return std::string(field);
+  };
+  while (!payload.empty()) {
+    batch.entries.push_back({take_field(), take_field(), std::stoll(take_field())});
+  }
+  return batch;
+}
 
 ChangeRelay::ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic)
     : loop_(loop), etcd_(etcd), topic_(topic), changed_(loop) {
@@ -31,28 +50,29 @@ Task<RpcMessage> ChangeRelay::answer_poll(ChangeCursor cursor, std::stop_token s
   if (!is_watching_) {
     throw Error(ErrorCode::catalogue_unavailable, is_following_ ? "the relay is still loading" : last_failure_);
   }
-  co_return RpcMessage{collect_changes(cursor)};
+  co_return collect_changes(cursor);
 }
 
 bool ChangeRelay::needs_reset(const ChangeCursor& cursor) const {
   return cursor.epoch != cursor_.epoch || (topic_.has_deletions && cursor.revision < load_revision_);
 }
 
-ChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor) const {
+RpcMessage ChangeRelay::collect_changes(const ChangeCursor& cursor) const {
   ChangeBatch batch{.is_reset = needs_reset(cursor)};
   batch.cursor = {cursor_.epoch, batch.is_reset ? 0 : cursor.revision};
+  std::string payload;
   for (const auto& [revision, entry] :
        std::ranges::subrange(entries_by_revision_.upper_bound(batch.cursor.revision), entries_by_revision_.end())) {
     // A follower infers deletions from what a reset lacks, so a topic with deletions has no pages.
     if (!topic_.has_deletions && batch.entries.size() >= page_entry_count && revision > batch.cursor.revision) {
       batch.has_more = true;
-      return batch;
+      return {batch, Bytes(std::move(payload))};
     }
-    batch.entries.push_back(entry);
+    payload += entry;
     batch.cursor.revision = revision;
   }
   batch.cursor.revision = std::max(batch.cursor.revision, cursor_.revision);
-  return batch;
+  return {batch, Bytes(std::move(payload))};
 }
 
 Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
@@ -111,7 +131,7 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
     if (const auto previous = entries_by_key_.find(entry.key); previous != entries_by_key_.end()) {
       entries_by_revision_.erase(previous->second);
     }
-    entries_by_key_[entry.key] = entries_by_revision_.emplace(entry.revision, entry);
+    entries_by_key_[entry.key] = entries_by_revision_.emplace(entry.revision, encode_entry(entry));
     cursor_.revision = std::max(cursor_.revision, entry.revision);
   }
   changed_.notify_all();

@@ -38,7 +38,10 @@ struct ChangeBatch {
   bool is_reset = false;
   bool has_more = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeBatch, entries, cursor, is_reset, has_more)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeBatch, cursor, is_reset, has_more)
+
+/// Decodes the reply to a poll.
+ChangeBatch decode_change_batch(const RpcMessage& reply);
 
 /// Watches one topic in etcd for the hosts that poll this one, and only while some do. etcd then sends each change to
 /// a few relays instead of every host.
@@ -52,7 +55,7 @@ class ChangeRelay {
  private:
   Task<RpcMessage> answer_poll(ChangeCursor cursor, std::stop_token stop);
   bool needs_reset(const ChangeCursor& cursor) const;
-  ChangeBatch collect_changes(const ChangeCursor& cursor) const;
+  RpcMessage collect_changes(const ChangeCursor& cursor) const;
 
   Task<> follow_etcd(std::stop_token stop);
   Task<std::string> establish_epoch();
@@ -66,7 +69,8 @@ class ChangeRelay {
   ChangeCursor cursor_;
   /// Deletions up to this revision are unknown.
   std::int64_t load_revision_ = 0;
-  std::multimap<std::int64_t, EtcdEntry> entries_by_revision_;
+  /// Each entry is encoded once, because hundreds of followers may ask for thousands of them at the same time.
+  std::multimap<std::int64_t, std::string> entries_by_revision_;
   std::map<std::string, decltype(entries_by_revision_)::iterator> entries_by_key_;
   bool is_following_ = false;
   bool is_watching_ = false;
