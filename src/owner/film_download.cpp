@@ -65,7 +65,7 @@ void FilmDownload::refresh_targets(const SegmentSet& positions) {
 }
 
 void FilmDownload::check_availability(SegmentIndex index) const {
-  if (status_.is_unavailable && !status_.verified.contains(source_ranges_.at(index.value))) {
+  if (status_.is_unavailable && !is_fetched(index)) {
     throw Error(ErrorCode::swarm_unavailable,
                 fmt::format("none of the {} connected peers supplies the film's source", status_.peer_count));
   }
@@ -85,7 +85,7 @@ Json FilmDownload::describe_swarm() const {
   }
   SegmentSet fetched;
   for (SegmentIndex index; index.value < std::ssize(source_ranges_); ++index) {
-    if (status_.verified.contains(source_ranges_[index.value])) {
+    if (is_fetched(index)) {
       fetched.insert(index);
     }
   }
@@ -94,6 +94,11 @@ Json FilmDownload::describe_swarm() const {
   description["fetched"] = fetched;
   description["throughput_ratio"] = get_throughput_ratio();
   return description;
+}
+
+bool FilmDownload::is_fetched(SegmentIndex index) const {
+  const ByteRange range = source_ranges_.at(index.value);
+  return !range.empty() && status_.verified.contains(range);
 }
 
 Task<> FilmDownload::load_source() {

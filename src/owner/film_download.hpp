@@ -28,6 +28,7 @@ class FilmDownload {
   Json describe_swarm() const;
 
  private:
+  bool is_fetched(SegmentIndex index) const;
   Task<> load_source();
 
   FilmContext& film_;

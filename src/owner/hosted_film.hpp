@@ -3,7 +3,6 @@
 #include <map>
 
 #include "cluster/catalogue.hpp"
-#include "core/error.hpp"
 #include "owner/coordination_protocol.hpp"
 
 namespace playhead {
@@ -18,7 +17,6 @@ struct HostedRun {
   TimePoint active_until;
   /// After a failure, the run begins no job before this time.
   TimePoint retry_at;
-  std::map<std::pair<SegmentIndex, ErrorCode>, std::int64_t> failure_counts;
   /// When a job of the run was last cancelled because its source did not arrive.
   TimePoint stalled_at = TimePoint::min();
 };

@@ -2,17 +2,15 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "store/segment_store.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr Duration stall_timeout = 4s;
 constexpr Duration deadline_tolerance = 100ms;
-constexpr Duration report_retry_delay = 200ms;
-constexpr Duration failure_backoff_step = 250ms;
-constexpr Duration maximum_failure_backoff = 2s;
-/// A segment counts as damaged when its worker has crashed or hung this many times in a row.
-constexpr std::int64_t crash_limit = 5;
+constexpr Duration retry_delay = 200ms;
+constexpr Duration disk_full_retry_delay = 2s;
 /// The priority of a job whose run has been cancelled. It is finished with spare capacity.
 constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 4)};
 
@@ -226,19 +224,13 @@ std::optional<Error> JobRunner::handle_failure(HostedFilm& film, const SegmentKe
   if (error.get_code() == ErrorCode::cancelled || !run) {
     return std::nullopt;
   }
-  log_warning(
-      "job_failed",
-      {{"film", key.track.film}, {"rendition", key.track.rendition}, {"index", key.index}, {"cause", error.to_json()}});
+  log_warning("job_failed", describe_segment(key, {{"cause", error.to_json()}}));
   if (error.get_code() == ErrorCode::source_damaged) {
     return error;
   }
-  const std::int64_t failure_count = ++run->failure_counts[{key.index, error.get_code()}];
-  if (error.get_code() == ErrorCode::encoder_failed && failure_count >= crash_limit) {
-    return Error(ErrorCode::source_damaged,
-                 fmt::format("the encoder failed {} times on segment {}: {}", failure_count, key.index, error.what()));
-  }
-  run->retry_at = host_.loop.now() + std::min(failure_backoff_step * (failure_count - 1), maximum_failure_backoff);
-  return error.get_code() == ErrorCode::disk_full ? std::optional(error) : std::nullopt;
+  const bool is_disk_full = error.get_code() == ErrorCode::disk_full;
+  run->retry_at = host_.loop.now() + (is_disk_full ? disk_full_retry_delay : retry_delay);
+  return is_disk_full ? std::optional(error) : std::nullopt;
 }
 
 /// Returns the version from which on the owner knows the result. It retries while the film's lease lasts.
@@ -251,7 +243,7 @@ Task<PlanVersion> JobRunner::report_result(std::shared_ptr<HostedFilm> film, Seg
     } catch (const Error& error) {
       log_debug("segment_report_failed", error.to_json());
     }
-    co_await host_.loop.sleep_for(report_retry_delay);
+    co_await host_.loop.sleep_for(retry_delay);
   }
   co_return film->version;
 }

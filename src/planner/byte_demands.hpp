@@ -4,7 +4,7 @@
 
 namespace playhead {
 
-/// The part of the source file that each segment is made from, by segment index.
+/// The part of the source file that each segment is made from, by segment index. A range is empty if it is unknown.
 using SourceRanges = std::span<const ByteRange>;
 
 /// Returns a demand for the source of each of the next `segment_count` segments of `run` that are needed and unsaved.

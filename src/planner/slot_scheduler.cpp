@@ -92,7 +92,7 @@ std::optional<Claim> claim_for_waiting_viewer(const SlotSnapshot& slot, const Oc
 bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
                    const SegmentWork& work) {
   const Tier tier = classify_work(host, work);
-  const bool has_turn_ended = slot.alternated_at <= host.now - minimum_turn &&
+  const bool has_turn_ended = host.runs.size() > host.slots.size() && slot.alternated_at <= host.now - minimum_turn &&
                               occupant.deadline >= work.priority.deadline + turn_lead_difference;
   return !slot.job &&
          (tier == Tier::endangered ? occupant.tier != Tier::endangered : tier == Tier::low_lead && has_turn_ended);

@@ -1,0 +1,107 @@
+#include "coordination_test.hpp"
+
+#include "owner/ownership.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t segment_count = 3600;
+constexpr std::int64_t source_bytes_per_segment = 1000;
+
+FilmInfo make_film_info() {
+  return {.timeline = {.frame_count = segment_count * 48},
+          .renditions = {{RenditionId("1080p")}, {RenditionId("720p")}, {RenditionId("480p")}, {RenditionId("360p")},
+                         {RenditionId("audio-0"), RenditionKind::audio}}};
+}
+
+class ModelIndexes final : public FilmIndexes {
+ public:
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, std::stop_token /*stop*/) override {
+    auto index = std::make_shared<MediaIndex>(make_film_info(), segment_count * source_bytes_per_segment);
+    for (std::int64_t offset = 0; offset < index->source_size; offset += source_bytes_per_segment) {
+      index->segments.push_back({{offset, offset + source_bytes_per_segment}});
+    }
+    co_return index;
+  }
+  Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override { throw std::logic_error("unexpected call"); }
+};
+
+}  // namespace
+
+CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
+    : loop(base.loop),
+      swarm(fleet.is_swarm_dead),
+      producer(loop, base.rpc->get_local_host(), base.segments, fleet.encoders),
+      coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer, fleet.options, fleet.seeds_()) {}
+
+CoordinatedFleet::CoordinatedFleet(std::uint64_t seed) : cluster(seed), seeds_(seed), indexes_(std::make_unique<ModelIndexes>()) {
+  encoders.can_read_source = [this](const SegmentJob& job) {
+    const FilmId& film = job.key.track.film;
+    return !is_swarm_dead[film] && std::ranges::count(list_swarm_hosts(film.value), find_host_number(job.source_host)) > 0;
+  };
+}
+
+void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& films) {
+  cluster.start_hosts(count);
+  for (auto& [number, host] : cluster.hosts) {
+    hosts_.try_emplace(number, *this, host);
+  }
+  for (const std::string& film : films) {
+    const FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"), make_film_info()};
+    cluster.run_task(0, cluster.get_host(0).catalogue.add_film(record, {.magnet = "magnet:?dn=" + film}));
+  }
+  advance_time(2s);
+}
+
+void CoordinatedFleet::start_host(int number) { hosts_.try_emplace(number, *this, cluster.start_host(number)); }
+
+void CoordinatedFleet::kill_host(int number) {
+  hosts_.erase(number);
+  cluster.kill_host(number);
+}
+
+void CoordinatedFleet::drain_host(int number) {
+  cluster.run_task(number, cluster.get_host(number).cluster.begin_drain());
+  cluster.run_task(number, get_host(number).coordination.drain());
+  cluster.run_task(number, cluster.get_host(number).cluster.leave());
+}
+
+int CoordinatedFleet::find_owner(const std::string& film) {
+  const TestFleet::Host& host = cluster.hosts.begin()->second;
+  return find_host_number(*find_film_owner(host.membership, *host.catalogue.find_film(FilmId(film))));
+}
+
+int CoordinatedFleet::find_host_number(const HostId& host) const {
+  int number = 0;
+  while (cluster.get_host_id(number) != host) {
+    ++number;
+  }
+  return number;
+}
+
+std::vector<int> CoordinatedFleet::list_swarm_hosts(const std::string& film) {
+  std::vector<int> numbers;
+  for (auto& [number, host] : hosts_) {
+    if (host.swarm.find_source(FilmId(film))) {
+      numbers.push_back(number);
+    }
+  }
+  return numbers;
+}
+
+ModelViewer& CoordinatedFleet::open_viewing(int edge, double position_s, const std::string& rendition, const std::string& film) {
+  return viewers.emplace_back(get_host(edge).loop, get_host(edge).coordination.get_owner_client(), cluster.get_host(edge).segments,
+                              ViewerKey(fmt::format("viewer-{}", viewers.size())), FilmId(film), rendition, position_s);
+}
+
+void CoordinatedFleet::save_segments(SegmentRange range, const std::vector<std::string>& renditions) {
+  for (SegmentKey key = make_test_key(range.begin.value); key.index < range.end; ++key.index) {
+    for (const std::string& rendition : renditions) {
+      key.track.rendition = RenditionId(rendition);
+      cluster.publish_segment(0, key);
+    }
+  }
+  advance_time(1s);
+}
+
+}  // namespace playhead

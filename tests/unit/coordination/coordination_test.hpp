@@ -1,0 +1,68 @@
+#pragma once
+
+#include <list>
+
+#include "model_producer.hpp"
+#include "model_swarm.hpp"
+#include "model_viewer.hpp"
+#include "owner/coordination.hpp"
+#include "support/error_matchers.hpp"
+#include "unit/cluster/test_fleet.hpp"
+
+namespace playhead {
+
+/// The real planner, coordination and cluster code of several hosts in virtual time, with modelled encoders, swarms and
+/// viewers. Films last two hours and have four video renditions and one audio rendition.
+class CoordinatedFleet {
+ public:
+  struct Host {
+    Host(CoordinatedFleet& fleet, TestFleet::Host& base);
+    ~Host() { loop.shut_down(); }
+
+    EventLoop& loop;
+    ModelSwarm swarm;
+    ModelProducer producer;
+    Coordination coordination;
+  };
+
+  explicit CoordinatedFleet(std::uint64_t seed = 1);
+  ~CoordinatedFleet() { hosts_.clear(); }
+
+  /// Also adds `films` to the catalogue.
+  void start_hosts(int count, const std::vector<std::string>& films = {"film"});
+  void start_host(int number);
+  void kill_host(int number);
+  void drain_host(int number);
+  Host& get_host(int number) { return hosts_.at(number); }
+  /// Returns the film's owner in the view of the first running host.
+  int find_owner(const std::string& film = "film");
+  int find_host_number(const HostId& host) const;
+  /// Returns the hosts that are in the film's swarm.
+  std::vector<int> list_swarm_hosts(const std::string& film = "film");
+
+  ModelViewer& open_viewing(int edge, double position_s, const std::string& rendition = "720p", const std::string& film = "film");
+  void save_segments(SegmentRange range, const std::vector<std::string>& renditions = {"720p", "audio-0"});
+  void advance_time(Duration duration) { cluster.time.advance(duration); }
+
+  TestFleet cluster;
+  EncoderWorld encoders;
+  CoordinationOptions options;
+  std::map<FilmId, bool> is_swarm_dead;
+  std::list<ModelViewer> viewers;
+
+ private:
+  std::mt19937_64 seeds_;
+  std::unique_ptr<FilmIndexes> indexes_;
+  std::map<int, Host> hosts_;
+};
+
+class CoordinationTest : public testing::Test, public CoordinatedFleet {};
+
+MATCHER(IsPlayingWithoutStalls, "") {
+  *result_listener << arg.get_key().value << " has " << arg.stall_count << " stalls";
+  return arg.is_playing() && arg.stall_count == 0;
+}
+
+MATCHER_P(HasErrorCode, code, "") { return arg.get_code() == code; }
+
+}  // namespace playhead

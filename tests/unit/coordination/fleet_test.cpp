@@ -1,0 +1,188 @@
+#include "coordination_test.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Le;
+using testing::Lt;
+using testing::SizeIs;
+
+class FleetTest : public CoordinationTest {
+ protected:
+  static constexpr int host_count = 5;
+
+  /// Opens four viewings at different positions on a host that is not the owner, and lets their buffers fill.
+  void start_playback() {
+    start_hosts(host_count);
+    owner = find_owner();
+    edge = (owner + 1) % host_count;
+    for (const double position_s : {0, 1000, 2000, 3000}) {
+      open_viewing(edge, position_s);
+    }
+    advance_time(30s);
+  }
+
+  std::set<int> list_encoder_hosts(TimePoint since = {}) {
+    std::set<int> numbers;
+    for (const auto& start : encoders.list_starts(since)) {
+      numbers.insert(find_host_number(start.host));
+    }
+    return numbers;
+  }
+
+  int owner = 0;
+  int edge = 0;
+};
+
+TEST_F(FleetTest, SeekStormStartsOneEncoderPerRenditionEachOnItsOwnHost) {
+  start_hosts(6);
+  const std::array renditions{"1080p", "720p", "480p", "360p"};
+  for (int index = 0; index < 100; ++index) {
+    open_viewing(index % 6, 0, renditions.at(index % 4));
+    advance_time(100ms);
+  }
+  advance_time(20s);
+  const TimePoint storm_at = cluster.time.now();
+  for (ModelViewer& viewer : viewers) {
+    viewer.seek_to(3000);
+    advance_time(2ms);
+  }
+  advance_time(20s);
+  EXPECT_THAT(encoders.list_starts(storm_at), SizeIs(4));
+  EXPECT_THAT(list_encoder_hosts(storm_at), SizeIs(4));
+  EXPECT_THAT(list_swarm_hosts(), ElementsAre(find_owner()));
+  EXPECT_EQ(encoders.count_duplicates(), 0);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(Field(&ModelViewer::waits_s, Each(Lt(1)))));
+}
+
+TEST_F(FleetTest, OwnerEncodesAloneWithoutPooling) {
+  options.pool_encoders = false;
+  start_playback();
+  EXPECT_THAT(list_encoder_hosts(), ElementsAre(owner));
+}
+
+TEST_F(FleetTest, SeeksAroundACursorEncodeNoSegmentTwice) {
+  start_hosts(host_count);
+  cluster.network.set_conditions({.minimum_delay = 1ms, .maximum_delay = 30ms, .duplication_probability = 0.1});
+  ModelViewer& first = open_viewing(0, 0);
+  ModelViewer& second = open_viewing(1, 0);
+  std::mt19937 random(1);
+  for (int count = 0; count < 300; ++count) {
+    advance_time(1ms * (200 + random() % 800));
+    const auto index = encoders.begun_segments.back().key.index.value + static_cast<int>(random() % 3);
+    (random() % 2 == 0 ? first : second).seek_to(2 * static_cast<double>(index));
+  }
+  EXPECT_GT(encoders.encode_counts.size(), 200);
+  EXPECT_EQ(encoders.count_duplicates(), 0);
+}
+
+TEST_F(FleetTest, SecondEdgeWithAnOlderStatementCausesNoDithering) {
+  start_playback();
+  ModelViewer& viewer = viewers.front();
+  OwnerClient& other_client = get_host(owner).coordination.get_owner_client();
+  other_client.set_playhead(FilmId("film"), viewer.get_key(), {.generation = Generation(1), .rendition = RenditionId("720p")}, cluster.time.now());
+  const TimePoint seek_at = cluster.time.now();
+  viewer.seek_to(5000);
+  advance_time(60s);
+  EXPECT_THAT(encoders.list_starts(seek_at), SizeIs(1));
+  viewer.close_viewing();
+  advance_time(60s);
+  EXPECT_EQ(get_host(owner).coordination.describe_host()["films"][0]["playhead_count"], 3);
+}
+
+TEST_F(FleetTest, ReleasedPlayheadEndsAtOnce) {
+  start_playback();
+  viewers.front().stop_activity();
+  get_host(edge).coordination.get_owner_client().release_playhead(FilmId("film"), viewers.front().get_key());
+  advance_time(100ms);
+  EXPECT_EQ(get_host(owner).coordination.describe_host()["films"][0]["run_count"], 3);
+}
+
+TEST_F(FleetTest, DemandOfAKilledEdgeExpires) {
+  start_playback();
+  std::ranges::for_each(viewers, &ModelViewer::stop_activity);
+  kill_host(edge);
+  advance_time(20s);
+  EXPECT_THAT(list_swarm_hosts(), IsEmpty());
+  EXPECT_THAT(get_host(owner).coordination.describe_host()["films"], IsEmpty());
+}
+
+TEST_F(FleetTest, RunnerUpAdoptsTheRunsOfAKilledOwner) {
+  start_playback();
+  const auto owner_run_count = get_host(owner).coordination.describe_placement()["runs"].size();
+  const TimePoint killed_at = cluster.time.now();
+  kill_host(owner);
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(encoders.list_starts(killed_at), SizeIs(owner_run_count));
+  EXPECT_THAT(list_swarm_hosts(), ElementsAre(find_owner()));
+}
+
+TEST_F(FleetTest, SeekIsServedSoonAfterTheOwnerIsPaused) {
+  start_playback();
+  cluster.time.set_paused(get_host(owner).loop, true);
+  viewers.front().seek_to(5000);
+  advance_time(20s);
+  EXPECT_THAT(viewers.front().waits_s, ElementsAre(testing::_, Lt(3)));
+  cluster.time.set_paused(get_host(owner).loop, false);
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(list_swarm_hosts(), ElementsAre(owner));
+  EXPECT_THAT(encoders.count_duplicates(), Le(4));
+}
+
+TEST_F(FleetTest, ReturningHostGetsItsFilmBackWithoutAnEncoderRestart) {
+  start_playback();
+  kill_host(owner);
+  advance_time(20s);
+  const TimePoint returned_at = cluster.time.now();
+  start_host(owner);
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(encoders.list_starts(returned_at), IsEmpty());
+  EXPECT_THAT(list_swarm_hosts(), ElementsAre(owner));
+}
+
+TEST_F(FleetTest, OwnerThatRestartsUnnoticedSupersedesItsOldEpoch) {
+  start_playback();
+  kill_host(owner);
+  start_host(owner);
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(encoders.count_duplicates(), Le(4));
+}
+
+TEST_F(FleetTest, OnlyTheRunsOfAKilledEncoderHostMove) {
+  start_playback();
+  std::set<int> candidates = list_encoder_hosts();
+  std::erase_if(candidates, [&](int number) { return number == owner || number == edge; });
+  ASSERT_FALSE(candidates.empty());
+  const TimePoint killed_at = cluster.time.now();
+  kill_host(*candidates.begin());
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(encoders.list_starts(killed_at), SizeIs(1));
+}
+
+TEST_F(FleetTest, RollingRestartMovesFilmsAndRunsBeforeEachExit) {
+  start_playback();
+  for (int offset = 1; offset < host_count; ++offset) {
+    const int number = (edge + offset) % host_count;
+    drain_host(number);
+    EXPECT_THAT(get_host(number).coordination.describe_placement()["runs"], IsEmpty());
+    EXPECT_THAT(get_host(number).coordination.describe_host()["films"], IsEmpty());
+    kill_host(number);
+    start_host(number);
+    advance_time(3s);
+  }
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// A source that records its demands. ModelProducer needs only that it is open.
+class ModelSource final : public FilmSource {
+ public:
+  explicit ModelSource(const bool& is_swarm_dead) : is_swarm_dead_(is_swarm_dead) {}
+
+  void set_demands(std::vector<ByteDemand> new_demands) override { demands = std::move(new_demands); }
+  SwarmStatus get_status() const override { return {.is_unavailable = is_swarm_dead_}; }
+
+  Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override { throw std::logic_error("unexpected call"); }
+  Task<SourceChunk> read(ByteDemand /*demand*/, bool /*allow_unverified*/, std::stop_token /*stop*/) override {
+    throw std::logic_error("unexpected call");
+  }
+  Task<bool> verify(std::vector<ReadReceipt> /*receipts*/, Urgency /*urgency*/, TimePoint /*deadline*/, std::stop_token /*stop*/) override {
+    throw std::logic_error("unexpected call");
+  }
+
+  std::vector<ByteDemand> demands;
+
+ private:
+  const bool& is_swarm_dead_;
+};
+
+class ModelSwarm final : public Swarm {
+ public:
+  explicit ModelSwarm(std::map<FilmId, bool>& is_swarm_dead) : is_swarm_dead_(is_swarm_dead) {}
+
+  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& /*torrent*/) override {
+    std::shared_ptr<ModelSource> source = sources[film].lock();
+    if (!source) {
+      source = std::make_shared<ModelSource>(is_swarm_dead_[film]);
+      sources[film] = source;
+    }
+    return source;
+  }
+  std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources[film].lock(); }
+  void remove_film(const FilmId& /*film*/) override {}
+
+  std::map<FilmId, std::weak_ptr<ModelSource>> sources;
+
+ private:
+  std::map<FilmId, bool>& is_swarm_dead_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "cluster/segment_service.hpp"
+#include "core/error.hpp"
+#include "owner/owner_client.hpp"
+#include "planner/playhead.hpp"
+
+namespace playhead {
+
+/// A player with a 30 s buffer, and the edge that serves it. It fetches video and audio in order, checks their bytes,
+/// sends heartbeats, and states `waiting` when its buffer runs out.
+class ModelViewer {
+ public:
+  ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film, const std::string& rendition, double position_s);
+
+  void seek_to(double position_s);
+  void switch_rendition(const std::string& rendition);
+  void state_playback(PlaybackState state);
+  void close_viewing();
+  /// Stops all activity without telling the edge.
+  void stop_activity();
+
+  double get_position_s() const { return playhead_.get_position_s(loop_.now()); }
+  bool is_playing() const { return playhead_.statement.state == PlaybackState::playing; }
+  const ViewerKey& get_key() const { return key_; }
+
+  /// From each open, seek or switch to its first segment.
+  std::vector<double> waits_s;
+  int stall_count = 0;
+  std::vector<Error> refusals;
+
+ private:
+  void start_generation(double needed_from_s);
+  void send_statement(PlaybackState state, double position_s);
+  void follow_clock();
+  Task<> fetch_segments(std::stop_token stop);
+  Task<> fetch_segment(SegmentKey key, std::stop_token stop);
+
+  EventLoop& loop_;
+  OwnerClient& client_;
+  SegmentService& segments_;
+  ViewerKey key_;
+  FilmId film_;
+  Playhead playhead_;
+  double buffered_until_s_ = 0;
+  std::stop_source generation_stop_;
+  Subscription timer_;
+};
+
+}  // namespace playhead

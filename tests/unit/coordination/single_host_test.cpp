@@ -1,0 +1,264 @@
+#include "coordination_test.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Le;
+using testing::Lt;
+using testing::SizeIs;
+
+using SingleHostTest = CoordinationTest;
+
+TEST_F(SingleHostTest, StateChangesAndHeartbeatsKeepOneEncoderStart) {
+  start_hosts(1);
+  ModelViewer& viewer = open_viewing(0, 101);
+  advance_time(100ms);
+  const Json placement = get_host(0).coordination.describe_placement();
+  for (const Duration pause_duration : {1s, 5s, 50s}) {
+    advance_time(3s);
+    viewer.state_playback(PlaybackState::paused);
+    advance_time(pause_duration);
+    viewer.state_playback(PlaybackState::playing);
+  }
+  advance_time(200s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(encoders.list_starts(), SizeIs(1));
+  EXPECT_THAT(placement["runs"], SizeIs(1));
+  EXPECT_EQ(get_host(0).coordination.describe_placement(), placement);
+}
+
+TEST_F(SingleHostTest, EncoderPausesAtTheRunAheadLimit) {
+  start_hosts(1);
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(60s);
+  EXPECT_NEAR(2 * encoders.begun_segments.back().key.index.value, viewer.get_position_s() + to_seconds(options.run_ahead), 2.5);
+}
+
+TEST_F(SingleHostTest, GapGetsAnEncoderAndASwarmOnlyWhenItIsDue) {
+  start_hosts(1);
+  save_segments(make_segment_range(0, 150));
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(200s);
+  const Json placement = get_host(0).coordination.describe_placement();
+  EXPECT_THAT(encoders.begun_segments, IsEmpty());
+  EXPECT_THAT(list_swarm_hosts(), IsEmpty());
+  advance_time(150s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(encoders.list_starts(), ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(150))));
+  EXPECT_EQ(get_host(0).coordination.describe_placement(), placement);
+}
+
+TEST_F(SingleHostTest, SegmentRequestsNeverSteer) {
+  start_hosts(1);
+  open_viewing(0, 0, "480p");
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  EXPECT_THAT([&] { cluster.run_task(0, client.wait_for_segment(make_test_key(1), cluster.time.now() + 7s, {})); },
+              throws_error(ErrorCode::timeout));
+  EXPECT_THAT(encoders.list_starts(), SizeIs(1));
+}
+
+TEST_F(SingleHostTest, WaitingViewerGetsTheCoresAndTheSwarm) {
+  start_hosts(1);
+  for (const double position_s : {0, 1000, 2000}) {
+    open_viewing(0, position_s);
+  }
+  advance_time(15s);
+  const ModelViewer& viewer = open_viewing(0, 3000, "1080p");
+  advance_time(100ms);
+  std::vector<ByteDemand> demands = get_host(0).swarm.sources.at(FilmId("film")).lock()->demands;
+  std::erase_if(demands, [](const ByteDemand& demand) { return demand.urgency != Urgency::waiting; });
+  EXPECT_THAT(demands, ElementsAre(Field(&ByteDemand::range, ByteRange{1'500'000, 1'501'000})));
+  advance_time(60s);
+  // The segment takes 0.875 s on idle cores and 1.575 s on an equal share of them.
+  EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.95)));
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+}
+
+TEST_F(SingleHostTest, SwitchEncodesFromTheTakeoverPosition) {
+  start_hosts(1);
+  ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(21s);
+  viewer.switch_rendition("1080p");
+  advance_time(30s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  ASSERT_THAT(encoders.list_starts(), SizeIs(2));
+  EXPECT_EQ(encoders.list_starts().back().key.index, SegmentIndex(13));
+}
+
+TEST_F(SingleHostTest, RunsBeyondTheBudgetTakeLongTurns) {
+  start_hosts(1);
+  for (int index = 0; index < 8; ++index) {
+    open_viewing(0, 800 * index, index % 2 == 0 ? "480p" : "360p");
+    advance_time(4s);
+  }
+  advance_time(60s);
+  const TimePoint steady_since = cluster.time.now();
+  advance_time(300s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  std::map<std::size_t, TimePoint> previous_start_by_slot;
+  for (const auto& start : encoders.list_starts(steady_since)) {
+    EXPECT_GE(to_seconds(start.time - std::exchange(previous_start_by_slot[start.slot], start.time)), 10);
+  }
+  EXPECT_THAT(previous_start_by_slot, SizeIs(3));
+  EXPECT_EQ(encoders.count_duplicates(), 0);
+}
+
+class ScrubberTest : public CoordinationTest, public testing::WithParamInterface<std::tuple<int, Duration>> {};
+
+TEST_P(ScrubberTest, ScrubberStallsNoOtherViewer) {
+  const auto [slot_count, seek_interval] = GetParam();
+  encoders.slot_count = slot_count;
+  start_hosts(1);
+  const ModelViewer& first = open_viewing(0, 0);
+  advance_time(10s);
+  const ModelViewer& second = open_viewing(0, 1000);
+  advance_time(20s);
+  ModelViewer& scrubber = open_viewing(0, 2000, "1080p");
+  for (int count = 1; count * seek_interval < 100s; ++count) {
+    scrubber.seek_to(2000 + 10 * count);
+    advance_time(seek_interval);
+  }
+  advance_time(5s);
+  EXPECT_THAT(first, IsPlayingWithoutStalls());
+  EXPECT_THAT(second, IsPlayingWithoutStalls());
+  EXPECT_THAT(scrubber.waits_s, testing::Not(IsEmpty()));
+}
+INSTANTIATE_TEST_SUITE_P(Budgets, ScrubberTest, testing::Combine(testing::Values(1, 3), testing::Values(300ms, 1100ms)));
+
+TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
+  start_hosts(1);
+  for (const double position_s : {0, 1000, 2000}) {
+    open_viewing(0, position_s, "1080p");
+    advance_time(5s);
+  }
+  const ModelViewer& late_viewer = open_viewing(0, 3000, "1080p");
+  advance_time(100ms);
+  ASSERT_THAT(late_viewer.refusals, ElementsAre(HasErrorCode(ErrorCode::over_capacity)));
+  EXPECT_EQ(late_viewer.refusals[0].get_details().at("available_renditions"), Json::array({"360p"}));
+  advance_time(30s);
+  EXPECT_FALSE(late_viewer.is_playing());
+  viewers.front().seek_to(5000);
+  advance_time(5s);
+  EXPECT_THAT(viewers.front().refusals, IsEmpty());
+  viewers.front().close_viewing();
+  advance_time(2s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+}
+
+TEST_F(SingleHostTest, DamagedSegmentFailsAloneAndOnce) {
+  start_hosts(1);
+  encoders.failures[make_test_key(3)] = ErrorCode::source_damaged;
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(30s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer.refusals, Contains(HasErrorCode(ErrorCode::source_damaged)));
+  EXPECT_THAT(encoders.list_starts(), SizeIs(1));
+}
+
+TEST_F(SingleHostTest, FullDiskIsReportedAndRecovers) {
+  start_hosts(1);
+  encoders.failures[make_test_key(0)] = ErrorCode::disk_full;
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(10s);
+  EXPECT_THAT(viewer.refusals, Contains(HasErrorCode(ErrorCode::disk_full)));
+  EXPECT_THAT(encoders.begun_segments, SizeIs(Le(5)));
+  encoders.failures.clear();
+  advance_time(4s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+}
+
+TEST_F(SingleHostTest, DeadSwarmIsReportedHoldsNoEncoderAndRecovers) {
+  encoders.slot_count = 1;
+  start_hosts(1, {"film", "other"});
+  is_swarm_dead[FilmId("film")] = true;
+  const ModelViewer& other_viewer = open_viewing(0, 0, "720p", "other");
+  advance_time(20s);
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(120s);
+  EXPECT_THAT(viewer.refusals, Contains(HasErrorCode(ErrorCode::swarm_unavailable)));
+  EXPECT_THAT(other_viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(encoders.list_starts(), SizeIs(Le(12)));
+  is_swarm_dead[FilmId("film")] = false;
+  advance_time(15s);
+  EXPECT_TRUE(viewer.is_playing());
+}
+
+TEST_F(SingleHostTest, VideoWithoutItsAudioIsNotSaved) {
+  start_hosts(1);
+  save_segments(make_segment_range(0, 10), {"720p"});
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(30s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(encoders.list_starts(), ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(0))));
+}
+
+TEST_F(SingleHostTest, CorruptSavedSegmentIsEncodedAgain) {
+  start_hosts(1);
+  save_segments(make_segment_range(0, 100));
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(1s);
+  flip_file_byte(cluster.get_data_directory(0) / "segments/film/profile/audio-0/30.seg", 100);
+  advance_time(70s);
+  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(encoders.begun_segments, ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
+}
+
+TEST_F(SingleHostTest, FilmWithoutDemandLeavesTheSwarm) {
+  start_hosts(1);
+  ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(5s);
+  EXPECT_THAT(list_swarm_hosts(), ElementsAre(0));
+  viewer.close_viewing();
+  advance_time(5s);
+  EXPECT_THAT(list_swarm_hosts(), IsEmpty());
+  EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], IsEmpty());
+  advance_time(15s);
+  EXPECT_THAT(get_host(0).coordination.describe_host()["films"], IsEmpty());
+}
+
+TEST_F(SingleHostTest, RemovingTheFilmCancelsItsRuns) {
+  start_hosts(1);
+  open_viewing(0, 0);
+  advance_time(30s);
+  cluster.remove_film(0, "film");
+  advance_time(1s);
+  EXPECT_THAT(list_swarm_hosts(), IsEmpty());
+  EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], IsEmpty());
+}
+
+TEST_F(SingleHostTest, PreparationUsesSpareCapacityOnlyAndExpires) {
+  start_hosts(1);
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  const auto prepare_film = [&] { return cluster.run_task(0, client.prepare_film(FilmId("film"), {})); };
+  EXPECT_EQ(prepare_film(), Json({{"saved_count", 0}, {"total_count", 4 * 3600}}));
+  for (const double position_s : {3000, 4000, 5000}) {
+    advance_time(3s);
+    const ModelViewer& viewer = open_viewing(0, position_s, "1080p");
+    advance_time(2s);
+    EXPECT_THAT(viewer.refusals, IsEmpty());
+  }
+  EXPECT_THAT(viewers.front().waits_s, ElementsAre(Lt(0.95)));
+  EXPECT_GT(prepare_film().at("saved_count"), 0);
+  advance_time(65s);
+  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], SizeIs(3));
+  EXPECT_THAT([&] { cluster.run_task(0, client.prepare_film(FilmId("film"), {RenditionId("4k")})); }, throws_error(ErrorCode::bad_request));
+}
+
+TEST_F(SingleHostTest, DescriptionShowsPlayheadsRunsAndSavedSegments) {
+  start_hosts(1);
+  const ModelViewer& viewer = open_viewing(0, 100);
+  advance_time(5s);
+  const Json film = cluster.run_task(0, get_host(0).coordination.get_owner_client().describe_film(FilmId("film")));
+  EXPECT_NEAR(film["playheads"][0]["position_s"].get<double>(), viewer.get_position_s(), 0.01);
+  EXPECT_EQ(film["runs"][0]["first_index"], 50);
+  EXPECT_EQ(film["saved"]["720p"][0], Json({{"begin", 50}, {"end", film["runs"][0]["next_index"]}}));
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,1 @@
+playhead_add_test(planner playhead_planner)

@@ -1,0 +1,126 @@
+#include "planner/playhead_table.hpp"
+
+#include <gmock/gmock.h>
+
+#include "planner/byte_demands.hpp"
+#include "support/test_segments.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+class PlayheadTableTest : public testing::Test {
+ protected:
+  Statement make_statement(std::int64_t sequence, double position_s, PlaybackState state = PlaybackState::playing) const {
+    return {Generation(1), sequence, position_s, state, 1, rendition};
+  }
+  /// Returns whether the playhead has changed.
+  bool apply_statement(const Statement& statement, Duration time = {}, const std::string& viewer = "viewer") {
+    return !table.apply_statement(ViewerKey(viewer), {statement, start + time}, start + time).empty();
+  }
+  std::vector<SegmentDemand> list_demands() const { return table.list_demands(rendition, saved); }
+  std::optional<Priority> get_priority(std::int64_t index) const { return find_priority(list_demands(), SegmentIndex(index), no_deadline); }
+
+  const TimePoint start = TimePoint() + 1h;
+  const RenditionId rendition{"720p"};
+  PlayheadTable table{{2, SegmentIndex(100)}, 40s};
+  SegmentSet saved;
+};
+
+TEST_F(PlayheadTableTest, DeadlineIsWhenThePlayheadReachesTheSegment) {
+  Statement statement = make_statement(1, 11);
+  statement.rate = 2;
+  apply_statement(statement);
+  EXPECT_EQ(get_priority(4), std::nullopt);
+  EXPECT_EQ(get_priority(6), (Priority{Urgency::playback, start + 500ms}));
+  EXPECT_EQ(get_priority(99), (Priority{Urgency::playback, start + 93500ms}));
+}
+
+TEST_F(PlayheadTableTest, HeartbeatChangesThePlayheadOnlyBeyondOneSecondOfTotalDrift) {
+  apply_statement(make_statement(1, 0));
+  const std::vector<SegmentDemand> demands = list_demands();
+  EXPECT_FALSE(apply_statement(make_statement(2, 10.6), 10s));
+  EXPECT_FALSE(apply_statement(make_statement(3, 21), 20s));
+  EXPECT_EQ(list_demands(), demands);
+  EXPECT_TRUE(apply_statement(make_statement(4, 31.1), 30s));
+}
+
+TEST_F(PlayheadTableTest, OnlyTheHighestGenerationAndSequenceCounts) {
+  Statement latest = make_statement(3, 100);
+  latest.generation = Generation(2);
+  apply_statement(latest);
+  EXPECT_FALSE(apply_statement(latest, 5s));
+  EXPECT_FALSE(apply_statement(make_statement(9, 0), 5s));
+  EXPECT_EQ(get_priority(0), std::nullopt);
+}
+
+TEST_F(PlayheadTableTest, WaitingViewerAwaitsOneSegmentAndDemandsTheRunAhead) {
+  apply_statement(make_statement(1, 11.9, PlaybackState::waiting));
+  EXPECT_EQ(get_priority(5), (Priority{Urgency::waiting, start}));
+  EXPECT_EQ(get_priority(6)->urgency, Urgency::playback);
+  EXPECT_NE(get_priority(25), std::nullopt);
+  EXPECT_EQ(get_priority(26), std::nullopt);
+  saved.insert(SegmentIndex(5));
+  EXPECT_EQ(get_priority(6)->urgency, Urgency::waiting);
+  saved.insert(SegmentIndex(6));
+  EXPECT_EQ(get_priority(7)->urgency, Urgency::playback);
+}
+
+TEST_F(PlayheadTableTest, SwitchAwaitsItsTakeoverSegmentAcrossAPause) {
+  Statement statement = make_statement(1, 11);
+  statement.needed_from_s = 16;
+  apply_statement(statement);
+  EXPECT_EQ(get_priority(9), (Priority{Urgency::playback, start + 7s}));
+  EXPECT_FALSE(apply_statement(make_statement(2, 12), 1s));
+  EXPECT_TRUE(apply_statement(make_statement(3, 13, PlaybackState::paused), 2s));
+  EXPECT_EQ(get_priority(7), std::nullopt);
+  EXPECT_EQ(get_priority(8)->urgency, Urgency::waiting);
+  EXPECT_EQ(get_priority(9)->urgency, Urgency::speculative);
+}
+
+TEST_F(PlayheadTableTest, ViewersAtOnePositionShareOneDemand) {
+  for (int index = 0; index < 1000; ++index) {
+    apply_statement(make_statement(1, 60), 1ms * index, std::to_string(index));
+  }
+  EXPECT_THAT(list_demands(), ElementsAre(Field(&SegmentDemand::first_deadline, start)));
+  table.erase_playhead(ViewerKey("0"));
+  EXPECT_THAT(list_demands(), ElementsAre(Field(&SegmentDemand::first_deadline, start + 1ms)));
+}
+
+TEST_F(PlayheadTableTest, DroppingPassedSegmentsKeepsTheDeadlines) {
+  apply_statement(make_statement(1, 0));
+  table.drop_passed_segments(start + 61s);
+  EXPECT_EQ(get_priority(29), std::nullopt);
+  EXPECT_EQ(get_priority(30), (Priority{Urgency::playback, start + 60s}));
+  EXPECT_EQ(*table.list_positions(rendition, start + 81s).begin(), make_segment_range(40, 41));
+}
+
+TEST_F(PlayheadTableTest, PositionAtTheFilmEndNeedsTheLastSegment) {
+  apply_statement(make_statement(1, 200, PlaybackState::waiting));
+  EXPECT_EQ(get_priority(99)->urgency, Urgency::waiting);
+}
+
+TEST_F(PlayheadTableTest, ByteDemandsFollowTheUnsavedSegmentsWithKnownSources) {
+  apply_statement(make_statement(1, 0, PlaybackState::waiting));
+  saved.insert(SegmentIndex(1));
+  const std::vector<ByteRange> sources{{0, 10}, {10, 20}, {}, {30, 40}, {40, 50}};
+  EXPECT_THAT(list_run_byte_demands({RunId(), make_segment_range(0, 5), list_demands()}, saved, sources, 4),
+              ElementsAre(ByteDemand{{0, 10}, Urgency::waiting, start}, ByteDemand{{30, 40}, Urgency::playback, start + 6s}));
+}
+
+TEST(LikelyTargetsTest, TargetsStayWithinTheFilm) {
+  const std::vector<ByteRange> sources{{0, 10}, {10, 20}, {20, 30}};
+  SegmentSet positions;
+  positions.insert(SegmentIndex(1));
+  const std::vector chapters{SegmentIndex(2)};
+  const auto has_range = [](ByteRange range) { return Field(&ByteDemand::range, range); };
+  EXPECT_THAT(list_likely_byte_demands(positions, chapters, sources, {}),
+              ElementsAre(has_range({0, 20}), has_range({20, 30}), has_range({0, 30})));
+  EXPECT_THAT(list_likely_byte_demands(positions, chapters, std::vector<ByteRange>(3), {}), IsEmpty());
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,174 @@
+#include "planner/slot_scheduler.hpp"
+
+#include <set>
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "planner/admission.hpp"
+#include "support/test_segments.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr TimePoint start = TimePoint() + 1h;
+
+int draw_between(int minimum, int maximum) { return *rc::gen::resize(100, rc::gen::inRange(minimum, maximum + 1)); }
+
+SegmentWork make_work(const std::string& film, Urgency urgency, Duration lead) { return {make_test_key(0, film), {urgency, start + lead}, 1}; }
+
+/// Returns a host whose slots each have a job of their own run.
+HostSnapshot make_busy_host(const std::vector<std::pair<Urgency, Duration>>& jobs) {
+  HostSnapshot host{start, 4};
+  for (const auto& [urgency, lead] : jobs) {
+    const RunId run(std::to_string(host.slots.size()));
+    host.runs.push_back({run, make_work(run.value, Urgency::playback, lead + 2s)});
+    host.slots.push_back({.run = run, .job = JobSnapshot{make_work(run.value, urgency, lead)}});
+  }
+  return host;
+}
+
+HostSnapshot draw_host() {
+  const auto draw_job = [] { return std::pair(static_cast<Urgency>(draw_between(0, 2)), Duration(100ms * draw_between(-50, 400))); };
+  std::vector<std::pair<Urgency, Duration>> jobs(draw_between(1, 4));
+  std::ranges::generate(jobs, draw_job);
+  HostSnapshot host = make_busy_host(jobs);
+  for (SlotSnapshot& slot : host.slots) {
+    slot.alternated_at = start - 1s * draw_between(0, 20);
+    if (draw_between(0, 1) == 0) {
+      slot.job.reset();
+    }
+  }
+  std::erase_if(host.runs, [](const RunSnapshot&) { return draw_between(0, 3) == 0; });
+  for (SlotSnapshot& slot : host.slots) {
+    if (slot.job && std::ranges::count(host.runs, slot.run, &RunSnapshot::id) == 0) {
+      slot.job->work.priority.urgency = Urgency::speculative;
+    }
+  }
+  for (int count = draw_between(0, 4); count > 0; --count) {
+    const auto [urgency, lead] = draw_job();
+    host.runs.push_back({RunId(fmt::format("new-{}", count)), make_work("new", urgency, lead)});
+  }
+  return host;
+}
+
+RC_GTEST_PROP(SlotSchedulerProperty, EachSlotOfTheBudgetAndEachRunIsAssignedAtMostOnce, ()) {
+  const HostSnapshot host = draw_host();
+  std::set<std::size_t> slots;
+  std::set<RunId> runs;
+  for (const SlotAssignment& assignment : assign_slots(host)) {
+    RC_ASSERT(assignment.slot < host.slots.size());
+    RC_ASSERT(slots.insert(assignment.slot).second);
+    RC_ASSERT(runs.insert(assignment.run).second);
+  }
+}
+
+RC_GTEST_PROP(SlotSchedulerProperty, WithinTheBudgetOnlySpeculativeWorkLosesItsSlot, ()) {
+  const HostSnapshot host = draw_host();
+  RC_PRE(host.runs.size() <= host.slots.size());
+  for (const SlotAssignment& assignment : assign_slots(host)) {
+    const SlotSnapshot& slot = host.slots[assignment.slot];
+    const auto holder = std::ranges::find(host.runs, slot.run, &RunSnapshot::id);
+    if (slot.run != assignment.run && holder != host.runs.end()) {
+      RC_ASSERT((slot.job ? slot.job->work : *holder->next).priority.urgency == Urgency::speculative);
+    }
+  }
+}
+
+RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkIsDiscardedOnlyForAWaitingViewer, ()) {
+  const HostSnapshot host = draw_host();
+  for (const SlotAssignment& assignment : assign_slots(host)) {
+    if (const auto& job = host.slots[assignment.slot].job; job && job->work.priority.urgency != Urgency::speculative) {
+      RC_ASSERT(std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next->priority.urgency == Urgency::waiting);
+      RC_ASSERT(job->work.priority > (Priority{Urgency::playback, host.now + 2s}));
+    }
+  }
+}
+
+RC_GTEST_PROP(SlotSchedulerProperty, SomeJobAlwaysRuns, ()) {
+  const HostSnapshot host = draw_host();
+  const auto job_count = std::ranges::count_if(host.slots, [](const SlotSnapshot& slot) { return slot.job.has_value(); });
+  RC_PRE(job_count > 0);
+  RC_ASSERT(std::ranges::count(select_paused_slots(host), true) < job_count);
+}
+
+/// Applies the scheduler's decisions, and lets the unpaused jobs share the cores for `step`.
+void advance_host(HostSnapshot& host, Duration step) {
+  for (const SlotAssignment& assignment : assign_slots(host)) {
+    SlotSnapshot& slot = host.slots[assignment.slot];
+    SegmentWork& next = *std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next;
+    slot = {assignment.run, next.key, assignment.is_alternation ? host.now : slot.alternated_at, JobSnapshot{next}};
+    next.priority.deadline += 2s;
+  }
+  const std::vector<bool> is_paused = select_paused_slots(host);
+  std::vector<SlotSnapshot*> running;
+  for (std::size_t index = 0; index < host.slots.size(); ++index) {
+    if (host.slots[index].job && !is_paused[index]) {
+      running.push_back(&host.slots[index]);
+    }
+  }
+  host.now += step;
+  for (SlotSnapshot* slot : running) {
+    slot->job->work.cpu_s -= to_seconds(step) * std::min(2.4, host.core_count / static_cast<double>(running.size()));
+    if (slot->job->work.cpu_s <= 0) {
+      slot->job.reset();
+    }
+  }
+}
+
+RC_GTEST_PROP(SlotSchedulerProperty, NoAdmittedRunStarvesBesideAViewerWhoAlwaysWaits, ()) {
+  HostSnapshot host{start, 4, {{RunId("scrubber"), make_work("scrubber", Urgency::waiting, {})}}, std::vector<SlotSnapshot>(3)};
+  HostLoad load{4, 3, 0.5, 1};
+  for (int count = draw_between(1, 12); count > 0; --count) {
+    const RunLoad run{*rc::gen::element(0.25, 0.35, 0.55, 1.0)};
+    if (load.can_admit(run)) {
+      load.add_run(run, false);
+      host.runs.push_back({RunId(std::to_string(count)), make_work("film", Urgency::playback, 1s * draw_between(4, 40))});
+      host.runs.back().next->cpu_s = 2 * run.core_count;
+    }
+  }
+  const auto is_late = [&](const SegmentWork& work) { return work.priority.urgency == Urgency::playback && work.priority.deadline < host.now; };
+  while (host.now < start + 120s) {
+    advance_host(host, 20ms);
+    RC_ASSERT(std::ranges::none_of(host.runs, [&](const RunSnapshot& run) { return is_late(*run.next); }));
+    RC_ASSERT(std::ranges::none_of(host.slots, [&](const SlotSnapshot& slot) { return slot.job && is_late(slot.job->work); }));
+  }
+}
+
+TEST(SlotSchedulerTest, WaitingViewerTakesTheSlotWithTheMostSlack) {
+  HostSnapshot host = make_busy_host({{Urgency::playback, 8s}, {Urgency::playback, 30s}, {Urgency::playback, 20s}});
+  host.runs.push_back({RunId("new"), make_work("new", Urgency::waiting, {})});
+  EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{1, RunId("new")}));
+}
+
+TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {
+  HostSnapshot host{start, 4, {{RunId("ahead")}, {RunId("gap"), make_work("gap", Urgency::playback, 39s)}}, {{RunId("ahead")}}};
+  EXPECT_THAT(assign_slots(host), IsEmpty());
+}
+
+TEST(SlotSchedulerTest, OnlyJobsWithSlackPauseForAWaitingViewer) {
+  HostSnapshot host = make_busy_host({{Urgency::waiting, 0s}, {Urgency::playback, 1s}, {Urgency::playback, 8s}, {Urgency::playback, 30s}});
+  EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, true, true));
+  host.slots[0].job->is_waiting_for_source = true;
+  host.slots[1].job.reset();
+  EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, false, true));
+  host.core_count = 16;
+  EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, false, false));
+}
+
+TEST(AdmissionTest, PlayingViewersHaveReservedCapacity) {
+  const HostLoad load{.core_count = 4, .slot_count = 3, .committed_core_count = 3, .run_count = 3};
+  EXPECT_FALSE(load.can_admit({.core_count = 0.55}));
+  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .has_playing_viewer = true}));
+  EXPECT_FALSE(load.can_admit({.core_count = 1, .has_playing_viewer = true}));
+}
+
+TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
+  EXPECT_TRUE((HostLoad{.core_count = 1, .slot_count = 1}.can_admit({.core_count = 2})));
+}
+
+}  // namespace
+}  // namespace playhead
