@@ -42,12 +42,14 @@ struct PlayheadBatch {
 };
 
 struct PlayheadAcknowledgement {
+  /// Differs from the host that was called if that one has handed the film over.
+  HostId owner;
   /// Changes when the owner has lost its state, so that the edge must send every playhead again.
   std::string session;
   /// How long the edge collects changes for its next batch. It bounds the owner's request rate.
   Duration batch_delay{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadAcknowledgement, session, batch_delay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadAcknowledgement, owner, session, batch_delay)
 
 /// Orders the RunAssignments of one film. `session` identifies an owner's state, and `revision` counts within it.
 struct PlanVersion {

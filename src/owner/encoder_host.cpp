@@ -8,6 +8,7 @@ namespace playhead {
 namespace {
 
 constexpr Duration clock_interval = 100ms;
+constexpr Duration renewal_timeout = run_renewal_interval + 1s;
 constexpr Duration offer_interval = 1s;
 
 RpcMessage make_set_runs_reply(const std::vector<RunId>& declined) { return {.body = {{"declined", declined}}}; }
@@ -85,10 +86,9 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, std::vector<Assig
       const double segment_cpu_s = host_.estimate_segment_cpu_s(*film.record, assigned.track.rendition);
       return get_load().can_admit(estimate_run_load(assigned.run.demands, segment_cpu_s));
     };
-    if (film.runs.contains(id)) {
-      film.runs.at(id).assigned = std::move(assigned);
-    } else if (assigned.track.profile == profile && film.record->profile == profile && is_admitted()) {
-      film.runs[id] = {std::move(assigned), host_.loop.now() + run_activity_timeout};
+    if (film.runs.contains(id) ||
+        (assigned.track.profile == profile && film.record->profile == profile && is_admitted())) {
+      film.runs[id].assigned = std::move(assigned);
     } else {
       declined.push_back(id);
     }
@@ -102,10 +102,11 @@ void EncoderHost::follow_clock() {
     if (film->runs.empty()) {
       continue;
     }
+    const bool is_renewal_overdue = film->lease_expires_at - run_lease + renewal_timeout <= now;
     if (film->lease_expires_at <= now) {
       log_warning("run_lease_expired", {{"film", film_id}, {"owner", film->owner}});
       film->runs.clear();
-    } else if (!host_.membership.is_reachable(film->owner) && film->offer_at <= now) {
+    } else if ((is_renewal_overdue || !host_.membership.is_reachable(film->owner)) && film->offer_at <= now) {
       film->offer_at = now + offer_interval;
       host_.loop.spawn(offer_runs(film));
     }

@@ -18,7 +18,7 @@ class EncoderHost {
   Task<RpcMessage> handle_set_runs(RpcMessage request, RpcContext context);
   /// Returns the runs that are declined.
   std::vector<RunId> replace_runs(HostedFilm& film, std::vector<AssignedRun> runs);
-  /// Expires leases, offers the runs of unreachable owners to their successors, and lets due work begin.
+  /// Expires leases, offers the runs of silent owners to their successors, and lets due work begin.
   void follow_clock();
   Task<> offer_runs(std::shared_ptr<const HostedFilm> film);
 

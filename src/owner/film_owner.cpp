@@ -6,8 +6,8 @@ namespace {
 constexpr Duration clock_interval = 500ms;
 /// How long before a segment is due for encoding the owner asks whether it is saved, and joins the swarm if it is not.
 constexpr Duration preparation_lead = 40s;
-/// How long the swarm session outlives the last demand, for a viewer who reopens the film.
-constexpr Duration idle_timeout = 3s;
+/// How long the owner and its swarm session outlive the last demand. After a takeover, every edge renews in that time.
+constexpr Duration idle_timeout = playhead_renewal_interval + 1s;
 /// An update takes time in proportion to the demands that it plans. A pause in the same proportion bounds the share of
 /// the loop that planning takes, however many statements arrive.
 constexpr Duration pause_per_demand = 10us;
@@ -32,10 +32,9 @@ void FilmOwner::start_planning() {
   film_.spawn_task(follow_clock());
 }
 
-RunHandover FilmOwner::stop_planning() {
+void FilmOwner::stop_planning() {
   film_.stop.request_stop();
   update_timer_ = {};
-  return placement_.make_handover();
 }
 
 void FilmOwner::cancel_runs(const PlacementCause& cause) {
@@ -52,7 +51,8 @@ PlayheadAcknowledgement FilmOwner::update_playheads(const PlayheadBatch& batch) 
     last_demand_at_ = film_.host.loop.now();
     request_update();
   }
-  return {film_.session, batch_delay_per_playhead * std::ssize(demand_.get_playheads())};
+  return {film_.host.rpc.get_local_host(), film_.session,
+          batch_delay_per_playhead * std::ssize(demand_.get_playheads())};
 }
 
 Task<std::optional<std::vector<HostId>>> FilmOwner::wait_for_segment(SegmentKey key, Duration timeout) {

@@ -14,7 +14,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   /// Call it once a shared_ptr owns this object.
   void start_planning();
   /// Ends the ownership. The runs continue until their leases expire or the next owner replaces them.
-  RunHandover stop_planning();
+  void stop_planning();
+  RunHandover make_handover() const { return placement_.make_handover(); }
   void cancel_runs(const PlacementCause& cause);
 
   PlayheadAcknowledgement update_playheads(const PlayheadBatch& batch);

@@ -7,9 +7,6 @@
 
 namespace playhead {
 
-/// How long a run stays active after its last segment that had a deadline. It bridges a viewer's short pause.
-inline constexpr Duration run_activity_timeout = 8s;
-
 /// A run that an encoder host has accepted.
 struct HostedRun {
   AssignedRun assigned;
@@ -17,8 +14,8 @@ struct HostedRun {
   TimePoint active_until;
   /// After a failure, the run begins no job before this time.
   TimePoint retry_at;
-  /// When a job of the run was last cancelled because its source did not arrive.
-  TimePoint stalled_at = TimePoint::min();
+  /// See RunSnapshot.
+  bool has_stalled = false;
 };
 
 /// An encoder host's state for one film. It never offers a segment for encoding that is in progress, or that is saved
@@ -31,7 +28,7 @@ class HostedFilm {
   TimePoint lease_expires_at;
   std::map<RunId, HostedRun> runs;
   Subscription owner_monitor;
-  /// When the runs may next be offered to the successor of an unreachable owner.
+  /// When the runs may next be offered to the successor of a silent owner.
   TimePoint offer_at;
 
   /// Returns the run whose range contains `key`, or null.

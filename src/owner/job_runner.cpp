@@ -7,6 +7,8 @@
 namespace playhead {
 namespace {
 
+/// How long a run stays active after its last segment that had a deadline. It bridges a viewer's short pause.
+constexpr Duration run_activity_timeout = 8s;
 constexpr Duration stall_timeout = 4s;
 constexpr Duration deadline_tolerance = 100ms;
 constexpr Duration retry_delay = 200ms;
@@ -32,6 +34,7 @@ void JobRunner::request_scheduling() {
 }
 
 HostLoad JobRunner::get_load() const {
+  mark_active_runs();
   const HostSnapshot snapshot = take_snapshot();
   HostLoad load{snapshot.core_count, host_.is_leaving(host_.rpc.get_local_host()) ? 0 : std::ssize(slots_)};
   for (const auto& [film_id, film] : films_) {
@@ -51,7 +54,7 @@ HostSnapshot JobRunner::take_snapshot() const {
     for (const auto& [id, run] : film->runs) {
       std::optional<SegmentWork> next = find_next_work(*film, run);
       if (next || (run.active_until > snapshot.now && film->find_next_segment(run))) {
-        snapshot.runs.push_back({id, std::move(next), run.stalled_at < snapshot.now - 3 * stall_timeout});
+        snapshot.runs.push_back({id, std::move(next), run.has_stalled});
       }
     }
   }
@@ -90,14 +93,10 @@ std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, con
 }
 
 void JobRunner::schedule_slots() {
+  mark_active_runs();
   update_priorities();
   check_progress();
   const HostSnapshot snapshot = take_snapshot();
-  for (const RunSnapshot& run : snapshot.runs) {
-    if (run.next && run.next->priority.urgency != Urgency::speculative) {
-      films_.at(run.next->key.track.film)->runs.at(run.id).active_until = snapshot.now + run_activity_timeout;
-    }
-  }
   for (const SlotAssignment& assignment : assign_slots(snapshot)) {
     apply_assignment(snapshot, assignment);
   }
@@ -106,6 +105,16 @@ void JobRunner::schedule_slots() {
     if (slots_[slot].is_busy && !slots_[slot].is_cancelled && slots_[slot].is_paused != is_paused[slot]) {
       slots_[slot].is_paused = is_paused[slot];
       host_.producer.set_paused(slot, is_paused[slot]);
+    }
+  }
+}
+
+void JobRunner::mark_active_runs() const {
+  for (const auto& [film_id, film] : films_) {
+    for (auto& [id, run] : film->runs) {
+      if (const auto next = find_next_work(*film, run); next && next->priority.urgency != Urgency::speculative) {
+        run.active_until = host_.loop.now() + run_activity_timeout;
+      }
     }
   }
 }
@@ -178,7 +187,7 @@ void JobRunner::cancel_job(std::size_t slot) {
   }
   const SegmentKey& key = *slots_[slot].state.last_key;
   if (HostedRun* run = jobs_.at(key).film->find_run(key); run && describe_job(slot).is_stalled) {
-    run->stalled_at = host_.loop.now();
+    run->has_stalled = true;
   }
   host_.producer.cancel_job(slot);
 }
@@ -189,6 +198,9 @@ Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started
   std::optional<Error> failure;
   try {
     is_finished = co_await wait_until_saved(jobs_.at(key).slot, std::move(started));
+    if (HostedRun* run = film->find_run(key)) {
+      run->has_stalled = false;
+    }
 
   } catch (const std::exception& exception) {
     failure = handle_failure(*film, key, Error::from_exception(exception));

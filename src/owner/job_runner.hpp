@@ -42,6 +42,7 @@ class JobRunner {
   std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run) const;
 
   void schedule_slots();
+  void mark_active_runs() const;
   void update_priorities();
   void check_progress();
   void apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment);

@@ -139,17 +139,21 @@ void OwnerService::remove_owner(const FilmId& film, const PlacementCause& cause)
   log_info("ownership_ended", {{"film", film}});
 }
 
+/// This host remains the owner unless `successor` confirms.
 Task<> OwnerService::hand_over_film(std::shared_ptr<FilmOwner> owner, HostId successor) {
   const Subscription on_exit([this] { --handover_count_; });
-  const RunHandover handover = owner->stop_planning();
-  log_info("ownership_ended", {{"film", handover.film}, {"successor", successor}});
+  const RunHandover handover = owner->make_handover();
   try {
     Json request = handover;
     request["is_forwarded"] = true;
     co_await host_.call_host(successor, adopt_runs_method, std::move(request));
   } catch (const Error& error) {
     log_warning("handover_failed", {{"film", handover.film}, {"cause", error.to_json()}});
+    co_return;
   }
+  owner->stop_planning();
+  std::erase_if(films_, [&](const auto& entry) { return entry.second.owner == owner; });
+  log_info("ownership_ended", {{"film", handover.film}, {"successor", successor}});
   if (!handover.locations.empty()) {
     co_await host_.loop.sleep_for(source_linger_time);
   }
@@ -181,7 +185,7 @@ void OwnerService::review_films() {
       films_.at(film).check_rank_at.reset();
       const std::optional<HostId> first_host = find_film_owner(host_.membership, owned.owner->get_record());
       if (first_host && first_host != host_.rpc.get_local_host()) {
-        films_.erase(film);
+        films_.at(film).check_rank_at = now + review_interval;
         ++handover_count_;
         host_.loop.spawn(hand_over_film(owned.owner, *first_host));
       }

@@ -25,7 +25,8 @@ bool is_refusal(ErrorCode code) {
 RpcOwnerClient::RpcOwnerClient(HostContext& host) : host_(host) {
   membership_subscription_ = host.membership.subscribe([this] {
     for (const auto& [film, forwarded] : films_) {
-      if (find_owner(film) != forwarded.owner) {
+      const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film);
+      if (record && find_film_owner(host_.membership, *record) != forwarded.owner) {
         resend_playheads(film);
       }
     }
@@ -74,29 +75,30 @@ Task<Json> RpcOwnerClient::prepare_film(FilmId film, std::vector<RenditionId> re
       .body;
 }
 
-std::optional<HostId> RpcOwnerClient::find_owner(const FilmId& film) const {
-  const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film);
-  return record ? find_film_owner(host_.membership, *record) : std::nullopt;
+/// Keeps to the current owner while it is reachable, so that a returning host gets the film only by handover.
+std::optional<HostId> RpcOwnerClient::find_owner(const FilmRecord& film) const {
+  const std::optional<HostId> current = films_.contains(film.id) ? films_.at(film.id).owner : std::nullopt;
+  return current && host_.membership.is_reachable(*current) ? current : find_film_owner(host_.membership, film);
 }
 
-/// The call is cancelled as soon as another host becomes the owner.
+/// The call is cancelled as soon as the owner is found to be unreachable.
 Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Json request, RpcCallOptions options) {
   const std::shared_ptr<const FilmRecord> record = co_await host_.fetch_ready_film(film);
-  const std::optional<HostId> owner = find_film_owner(host_.membership, *record);
+  const std::optional<HostId> owner = find_owner(*record);
   if (!owner) {
     throw Error(ErrorCode::profile_mismatch,
                 fmt::format("no reachable host has the film's encoder profile {}", record->profile));
   }
-  std::stop_source owner_changed;
+  std::stop_source owner_lost;
   const Subscription subscription = host_.membership.subscribe([&] {
-    if (find_film_owner(host_.membership, *record) != owner) {
-      owner_changed.request_stop();
+    if (!host_.membership.is_reachable(*owner)) {
+      owner_lost.request_stop();
     }
   });
   const Subscription monitor =
       method == wait_for_segment_method ? host_.membership.monitor_host(*owner) : Subscription();
   request["film"] = film;
-  options.stop = owner_changed.get_token();
+  options.stop = owner_lost.get_token();
   co_return co_await host_.call_host(*owner, std::move(method), std::move(request), std::move(options));
 }
 
@@ -136,11 +138,11 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
   if (is_renewal) {
     batch.playheads = forwarded.playheads;
     forwarded.renew_at = now + playhead_renewal_interval;
-    forwarded.owner = find_owner(film);
   }
   try {
     const RpcMessage reply = co_await call_owner(film, update_playheads_method, encode_playhead_batch(batch, now));
     const auto acknowledgement = reply.body.get<PlayheadAcknowledgement>();
+    forwarded.owner = acknowledgement.owner;
     if (std::exchange(forwarded.session, acknowledgement.session) != acknowledgement.session && !is_renewal) {
       forwarded.renew_at = now;
     }
@@ -148,7 +150,7 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
   } catch (const Error&) {
     // Released playheads are left to expire with their leases.
     forwarded.renew_at = now;
-    if (find_owner(film)) {
+    if (const auto record = host_.catalogue.find_film(film); record && find_owner(*record)) {
       std::ranges::copy(batch.closed, std::back_inserter(forwarded.pending.closed));
     }
     co_return retry_delay;

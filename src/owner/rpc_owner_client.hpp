@@ -29,14 +29,14 @@ class RpcOwnerClient final : public OwnerClient {
     /// The changes that have not been sent.
     PlayheadBatch pending;
     TimePoint renew_at;
-    /// Where the last batch went, and the session that acknowledged it.
+    /// The owner and the session that acknowledged the last batch.
     std::optional<HostId> owner;
     std::string session;
   };
 
   using Poll = std::shared_ptr<const Future<Bytes>>;
 
-  std::optional<HostId> find_owner(const FilmId& film) const;
+  std::optional<HostId> find_owner(const FilmRecord& film) const;
   Task<RpcMessage> call_owner(FilmId film, std::string method, Json request, RpcCallOptions options = {});
 
   /// Returns the film's state, and wakes or starts the task that forwards it.

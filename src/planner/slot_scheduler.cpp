@@ -31,13 +31,33 @@ enum class Claim {
   from_same_track,
   between_segments,
   from_running_job,
-  from_stalled_job,
+  from_blocked_job,
 };
+
+/// Returns the cores that a job gets when all slots are busy. Its serial part lets it use only half of its threads.
+double get_core_share(const HostSnapshot& host) {
+  return std::min(host.core_count / static_cast<double>(host.slots.size()), threads_per_job / 2);
+}
 
 /// Returns how long `work` can be delayed if it then gets an equal share of the cores.
 Duration compute_slack(const HostSnapshot& host, const SegmentWork& work) {
-  const double core_share = std::min(host.core_count / static_cast<double>(host.slots.size()), threads_per_job / 2);
-  return work.priority.deadline - host.now - from_seconds(work.cpu_s * cost_margin / core_share);
+  return work.priority.deadline - host.now - from_seconds(work.cpu_s * cost_margin / get_core_share(host));
+}
+
+bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
+  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) { return slot.job && slot.run == run.id; });
+}
+
+/// Returns the time that the runs without a job take for their segments that are due at about the same time as `work`.
+Duration compute_queue_delay(const HostSnapshot& host, const SegmentWork& work) {
+  double cpu_s = 0;
+  for (const RunSnapshot& run : host.runs) {
+    if (run.next && run.next->key != work.key && run.next->priority.urgency == Urgency::playback &&
+        run.next->priority.deadline < work.priority.deadline + endangered_slack && !has_job(host, run)) {
+      cpu_s += run.next->cpu_s;
+    }
+  }
+  return from_seconds(cpu_s / get_core_share(host) / static_cast<double>(host.slots.size()));
 }
 
 Tier classify_work(const HostSnapshot& host, const SegmentWork& work) {
@@ -45,14 +65,14 @@ Tier classify_work(const HostSnapshot& host, const SegmentWork& work) {
     return work.priority.urgency == Urgency::waiting ? Tier::waiting : Tier::speculative;
   }
   const Duration lead = work.priority.deadline - host.now;
-  if (lead > -overdue_limit && compute_slack(host, work) < endangered_slack) {
+  if (lead > -overdue_limit && compute_slack(host, work) < endangered_slack + compute_queue_delay(host, work)) {
     return Tier::endangered;
   }
   return lead < low_lead ? Tier::low_lead : Tier::ample_lead;
 }
 
-bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
-  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) { return slot.job && slot.run == run.id; });
+Tier classify_run(const HostSnapshot& host, const RunSnapshot& run) {
+  return std::max(classify_work(host, *run.next), run.has_stalled ? Tier::low_lead : Tier::endangered);
 }
 
 /// The work that loses a slot when another run takes it.
@@ -77,11 +97,7 @@ Claim claim_free_slot(const SlotSnapshot& slot, const SegmentKey& key) {
   return *slot.last_key == SegmentKey{key.track, key.index - 1} ? Claim::free_at_successor : Claim::free_with_same_film;
 }
 
-std::optional<Claim> claim_for_waiting_viewer(const SlotSnapshot& slot, const Occupant& occupant,
-                                              const SegmentKey& key) {
-  if (occupant.tier <= Tier::waiting) {
-    return std::nullopt;
-  }
+Claim claim_for_waiting_viewer(const SlotSnapshot& slot, const Occupant& occupant, const SegmentKey& key) {
   // Viewers who watch together seek together, so a run of the same track is the likeliest to be cancelled next.
   if (occupant.tier == Tier::ample_lead && slot.last_key && slot.last_key->track == key.track) {
     return Claim::from_same_track;
@@ -90,34 +106,46 @@ std::optional<Claim> claim_for_waiting_viewer(const SlotSnapshot& slot, const Oc
 }
 
 bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
-                   const SegmentWork& work) {
-  const Tier tier = classify_work(host, work);
-  const bool has_turn_ended = host.runs.size() > host.slots.size() && slot.alternated_at <= host.now - minimum_turn &&
-                              occupant.deadline >= work.priority.deadline + turn_lead_difference;
-  return !slot.job &&
-         (tier == Tier::endangered ? occupant.tier != Tier::endangered : tier == Tier::low_lead && has_turn_ended);
+                   const RunSnapshot& run) {
+  const Tier tier = classify_run(host, run);
+  const TimePoint deadline = run.next->priority.deadline;
+  if (tier == Tier::endangered) {
+    return occupant.tier != Tier::endangered || occupant.deadline > deadline;
+  }
+  return tier == Tier::low_lead && host.runs.size() > host.slots.size() &&
+         slot.alternated_at <= host.now - minimum_turn &&
+         occupant.deadline >= std::max(deadline, host.now) + turn_lead_difference;
+}
+
+bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
+                            const RunSnapshot& run) {
+  const Tier tier = classify_run(host, run);
+  if (slot.job->is_stalled) {
+    return tier <= Tier::waiting || (tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn);
+  }
+  return slot.job->is_waiting_for_source && occupant.tier != Tier::endangered && tier == Tier::endangered &&
+         compute_slack(host, *run.next) < critical_slack;
 }
 
 std::optional<Claim> claim_slot(const HostSnapshot& host, const SlotSnapshot& slot, const RunSnapshot& run) {
-  const SegmentWork& work = *run.next;
-  const Tier tier = classify_work(host, work);
+  const Tier tier = classify_run(host, run);
   const std::optional<Occupant> occupant = find_occupant(host, slot);
   if (slot.run == run.id) {
     return Claim::own_slot;
   }
   if (!occupant) {
-    return claim_free_slot(slot, work.key);
+    return claim_free_slot(slot, run.next->key);
   }
   if (occupant->tier == Tier::speculative && tier != Tier::speculative && (!slot.job || tier <= Tier::waiting)) {
     return Claim::from_speculative_work;
   }
-  if (const auto claim = tier == Tier::waiting ? claim_for_waiting_viewer(slot, *occupant, work.key) : std::nullopt) {
-    return claim;
+  if (tier == Tier::waiting && occupant->tier > Tier::waiting) {
+    return claim_for_waiting_viewer(slot, *occupant, run.next->key);
   }
-  if (slot.job && slot.job->is_stalled && tier <= Tier::waiting && run.may_displace_stalled_job) {
-    return Claim::from_stalled_job;
+  if (slot.job) {
+    return may_cancel_blocked_job(host, slot, *occupant, run) ? std::optional(Claim::from_blocked_job) : std::nullopt;
   }
-  return may_take_turn(host, slot, *occupant, work) ? std::optional(Claim::between_segments) : std::nullopt;
+  return may_take_turn(host, slot, *occupant, run) ? std::optional(Claim::between_segments) : std::nullopt;
 }
 
 /// Returns the runs that are ready for a slot, the most urgent first.
@@ -129,7 +157,7 @@ std::vector<const RunSnapshot*> list_ready_runs(const HostSnapshot& host) {
     }
   }
   std::ranges::sort(runs, {}, [&](const RunSnapshot* run) {
-    return std::tuple(classify_work(host, *run->next), run->next->priority.deadline, run->id);
+    return std::tuple(classify_run(host, *run), run->next->priority.deadline, run->id);
   });
   return runs;
 }
@@ -168,7 +196,7 @@ std::vector<SlotAssignment> assign_slots(const HostSnapshot& host) {
     }
     if (!options.empty()) {
       const auto [claim, order, index] = std::ranges::min(options);
-      const bool is_alternation = claim == Claim::between_segments && run->next->priority.urgency != Urgency::waiting;
+      const bool is_alternation = claim >= Claim::between_segments && classify_run(host, *run) != Tier::waiting;
       assignments.push_back({index, run->id, is_alternation});
     }
   }
@@ -178,7 +206,7 @@ std::vector<SlotAssignment> assign_slots(const HostSnapshot& host) {
 std::vector<bool> select_paused_slots(const HostSnapshot& host) {
   // A run that needs a turn gets it only at a segment boundary, so the jobs in progress then share its urgency.
   const std::vector<const RunSnapshot*> ready_runs = list_ready_runs(host);
-  const bool is_turn_needed = !ready_runs.empty() && classify_work(host, *ready_runs.front()->next) <= Tier::low_lead;
+  const bool is_turn_needed = !ready_runs.empty() && classify_run(host, *ready_runs.front()) <= Tier::low_lead;
   const auto get_class = [&](const JobSnapshot& job) {
     return std::min(classify_job(host, job.work), is_turn_needed ? CpuClass::soon : CpuClass::speculative);
   };

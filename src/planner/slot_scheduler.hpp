@@ -16,8 +16,8 @@ struct RunSnapshot {
   RunId id;
   /// The run's next segment; absent while the run is far enough ahead.
   std::optional<SegmentWork> next;
-  /// False after the run has itself been displaced from a stalled job, so that two such runs do not take turns.
-  bool may_displace_stalled_job = true;
+  /// The run's last job was cancelled when it had stalled. Until one succeeds, the run gets only ordinary turns.
+  bool has_stalled = false;
 };
 
 struct JobSnapshot {

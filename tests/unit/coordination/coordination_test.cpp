@@ -10,7 +10,10 @@ constexpr std::int64_t source_bytes_per_segment = 1000;
 
 FilmInfo make_film_info() {
   return {.timeline = {.frame_count = segment_count * 48},
-          .renditions = {{RenditionId("1080p")}, {RenditionId("720p")}, {RenditionId("480p")}, {RenditionId("360p")},
+          .renditions = {{RenditionId("1080p")},
+                         {RenditionId("720p")},
+                         {RenditionId("480p")},
+                         {RenditionId("360p")},
                          {RenditionId("audio-0"), RenditionKind::audio}}};
 }
 
@@ -23,7 +26,9 @@ class ModelIndexes final : public FilmIndexes {
     }
     co_return index;
   }
-  Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override { throw std::logic_error("unexpected call"); }
+  Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override {
+    throw std::logic_error("unexpected call");
+  }
 };
 
 }  // namespace
@@ -32,12 +37,15 @@ CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
     : loop(base.loop),
       swarm(fleet.is_swarm_dead),
       producer(loop, base.rpc->get_local_host(), base.segments, fleet.encoders),
-      coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer, fleet.options, fleet.seeds_()) {}
+      coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer,
+                   fleet.options, fleet.seeds_()) {}
 
-CoordinatedFleet::CoordinatedFleet(std::uint64_t seed) : cluster(seed), seeds_(seed), indexes_(std::make_unique<ModelIndexes>()) {
+CoordinatedFleet::CoordinatedFleet(std::uint64_t seed)
+    : cluster(seed), seeds_(seed), indexes_(std::make_unique<ModelIndexes>()) {
   encoders.can_read_source = [this](const SegmentJob& job) {
     const FilmId& film = job.key.track.film;
-    return !is_swarm_dead[film] && std::ranges::count(list_swarm_hosts(film.value), find_host_number(job.source_host)) > 0;
+    return !is_swarm_dead[film] &&
+           std::ranges::count(list_swarm_hosts(film.value), find_host_number(job.source_host)) > 0;
   };
 }
 
@@ -53,7 +61,11 @@ void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& fi
   advance_time(2s);
 }
 
-void CoordinatedFleet::start_host(int number) { hosts_.try_emplace(number, *this, cluster.start_host(number)); }
+void CoordinatedFleet::start_host(int number) {
+  TestFleet::Host& base = cluster.hosts.try_emplace(number, cluster, number, disk_, true).first->second;
+  hosts_.try_emplace(number, *this, base);
+  cluster.run_task(number, base.cluster.start());
+}
 
 void CoordinatedFleet::kill_host(int number) {
   hosts_.erase(number);
@@ -89,9 +101,11 @@ std::vector<int> CoordinatedFleet::list_swarm_hosts(const std::string& film) {
   return numbers;
 }
 
-ModelViewer& CoordinatedFleet::open_viewing(int edge, double position_s, const std::string& rendition, const std::string& film) {
-  return viewers.emplace_back(get_host(edge).loop, get_host(edge).coordination.get_owner_client(), cluster.get_host(edge).segments,
-                              ViewerKey(fmt::format("viewer-{}", viewers.size())), FilmId(film), rendition, position_s);
+ModelViewer& CoordinatedFleet::open_viewing(int edge, double position_s, const std::string& rendition,
+                                            const std::string& film) {
+  return viewers.emplace_back(get_host(edge).loop, get_host(edge).coordination.get_owner_client(),
+                              cluster.get_host(edge).segments, ViewerKey(fmt::format("viewer-{}", viewers.size())),
+                              FilmId(film), rendition, position_s);
 }
 
 void CoordinatedFleet::save_segments(SegmentRange range, const std::vector<std::string>& renditions) {

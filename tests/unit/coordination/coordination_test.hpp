@@ -14,6 +14,8 @@ namespace playhead {
 /// The real planner, coordination and cluster code of several hosts in virtual time, with modelled encoders, swarms and
 /// viewers. Films last two hours and have four video renditions and one audio rendition.
 class CoordinatedFleet {
+  UnsyncedDisk disk_;
+
  public:
   struct Host {
     Host(CoordinatedFleet& fleet, TestFleet::Host& base);
@@ -40,7 +42,8 @@ class CoordinatedFleet {
   /// Returns the hosts that are in the film's swarm.
   std::vector<int> list_swarm_hosts(const std::string& film = "film");
 
-  ModelViewer& open_viewing(int edge, double position_s, const std::string& rendition = "720p", const std::string& film = "film");
+  ModelViewer& open_viewing(int edge, double position_s, const std::string& rendition = "720p",
+                            const std::string& film = "film");
   void save_segments(SegmentRange range, const std::vector<std::string>& renditions = {"720p", "audio-0"});
   void advance_time(Duration duration) { cluster.time.advance(duration); }
 

@@ -85,7 +85,8 @@ TEST_F(FleetTest, SecondEdgeWithAnOlderStatementCausesNoDithering) {
   start_playback();
   ModelViewer& viewer = viewers.front();
   OwnerClient& other_client = get_host(owner).coordination.get_owner_client();
-  other_client.set_playhead(FilmId("film"), viewer.get_key(), {.generation = Generation(1), .rendition = RenditionId("720p")}, cluster.time.now());
+  other_client.set_playhead(FilmId("film"), viewer.get_key(),
+                            {.generation = Generation(1), .rendition = RenditionId("720p")}, cluster.time.now());
   const TimePoint seek_at = cluster.time.now();
   viewer.seek_to(5000);
   advance_time(60s);
@@ -107,7 +108,7 @@ TEST_F(FleetTest, DemandOfAKilledEdgeExpires) {
   start_playback();
   std::ranges::for_each(viewers, &ModelViewer::stop_activity);
   kill_host(edge);
-  advance_time(20s);
+  advance_time(25s);
   EXPECT_THAT(list_swarm_hosts(), IsEmpty());
   EXPECT_THAT(get_host(owner).coordination.describe_host()["films"], IsEmpty());
 }
@@ -154,7 +155,10 @@ TEST_F(FleetTest, OwnerThatRestartsUnnoticedSupersedesItsOldEpoch) {
   start_host(owner);
   advance_time(60s);
   EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
-  EXPECT_THAT(encoders.count_duplicates(), Le(4));
+  // Each of the four old runs makes at most three segments before it is fenced.
+  EXPECT_THAT(encoders.count_duplicates(), Le(12));
+  EXPECT_GT(
+      cluster.run_task(edge, get_host(edge).coordination.get_owner_client().describe_film(FilmId("film")))["epoch"], 1);
 }
 
 TEST_F(FleetTest, OnlyTheRunsOfAKilledEncoderHostMove) {

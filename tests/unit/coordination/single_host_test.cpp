@@ -36,7 +36,8 @@ TEST_F(SingleHostTest, EncoderPausesAtTheRunAheadLimit) {
   start_hosts(1);
   const ModelViewer& viewer = open_viewing(0, 0);
   advance_time(60s);
-  EXPECT_NEAR(2 * encoders.begun_segments.back().key.index.value, viewer.get_position_s() + to_seconds(options.run_ahead), 2.5);
+  EXPECT_NEAR(2 * encoders.begun_segments.back().key.index.value,
+              viewer.get_position_s() + to_seconds(options.run_ahead), 2.5);
 }
 
 TEST_F(SingleHostTest, GapGetsAnEncoderAndASwarmOnlyWhenItIsDue) {
@@ -128,7 +129,8 @@ TEST_P(ScrubberTest, ScrubberStallsNoOtherViewer) {
   EXPECT_THAT(second, IsPlayingWithoutStalls());
   EXPECT_THAT(scrubber.waits_s, testing::Not(IsEmpty()));
 }
-INSTANTIATE_TEST_SUITE_P(Budgets, ScrubberTest, testing::Combine(testing::Values(1, 3), testing::Values(300ms, 1100ms)));
+INSTANTIATE_TEST_SUITE_P(Budgets, ScrubberTest,
+                         testing::Combine(testing::Values(1, 3), testing::Values(300ms, 1100ms)));
 
 TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
   start_hosts(1);
@@ -198,6 +200,7 @@ TEST_F(SingleHostTest, VideoWithoutItsAudioIsNotSaved) {
 }
 
 TEST_F(SingleHostTest, CorruptSavedSegmentIsEncodedAgain) {
+  cluster.cluster_options.cache_bytes = 0;
   start_hosts(1);
   save_segments(make_segment_range(0, 100));
   const ModelViewer& viewer = open_viewing(0, 0);
@@ -214,7 +217,7 @@ TEST_F(SingleHostTest, FilmWithoutDemandLeavesTheSwarm) {
   advance_time(5s);
   EXPECT_THAT(list_swarm_hosts(), ElementsAre(0));
   viewer.close_viewing();
-  advance_time(5s);
+  advance_time(6s);
   EXPECT_THAT(list_swarm_hosts(), IsEmpty());
   EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], IsEmpty());
   advance_time(15s);
@@ -247,7 +250,8 @@ TEST_F(SingleHostTest, PreparationUsesSpareCapacityOnlyAndExpires) {
   advance_time(65s);
   EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
   EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], SizeIs(3));
-  EXPECT_THAT([&] { cluster.run_task(0, client.prepare_film(FilmId("film"), {RenditionId("4k")})); }, throws_error(ErrorCode::bad_request));
+  EXPECT_THAT([&] { cluster.run_task(0, client.prepare_film(FilmId("film"), {RenditionId("4k")})); },
+              throws_error(ErrorCode::bad_request));
 }
 
 TEST_F(SingleHostTest, DescriptionShowsPlayheadsRunsAndSavedSegments) {

@@ -18,7 +18,9 @@ constexpr TimePoint start = TimePoint() + 1h;
 
 int draw_between(int minimum, int maximum) { return *rc::gen::resize(100, rc::gen::inRange(minimum, maximum + 1)); }
 
-SegmentWork make_work(const std::string& film, Urgency urgency, Duration lead) { return {make_test_key(0, film), {urgency, start + lead}, 1}; }
+SegmentWork make_work(const std::string& film, Urgency urgency, Duration lead) {
+  return {make_test_key(0, film), {urgency, start + lead}, 1};
+}
 
 /// Returns a host whose slots each have a job of their own run.
 HostSnapshot make_busy_host(const std::vector<std::pair<Urgency, Duration>>& jobs) {
@@ -32,7 +34,9 @@ HostSnapshot make_busy_host(const std::vector<std::pair<Urgency, Duration>>& job
 }
 
 HostSnapshot draw_host() {
-  const auto draw_job = [] { return std::pair(static_cast<Urgency>(draw_between(0, 2)), Duration(100ms * draw_between(-50, 400))); };
+  const auto draw_job = [] {
+    return std::pair(static_cast<Urgency>(draw_between(0, 2)), Duration(100ms * draw_between(-50, 400)));
+  };
   std::vector<std::pair<Urgency, Duration>> jobs(draw_between(1, 4));
   std::ranges::generate(jobs, draw_job);
   HostSnapshot host = make_busy_host(jobs);
@@ -82,15 +86,18 @@ RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkIsDiscardedOnlyForAWaitingViewer,
   const HostSnapshot host = draw_host();
   for (const SlotAssignment& assignment : assign_slots(host)) {
     if (const auto& job = host.slots[assignment.slot].job; job && job->work.priority.urgency != Urgency::speculative) {
-      RC_ASSERT(std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next->priority.urgency == Urgency::waiting);
-      RC_ASSERT(job->work.priority > (Priority{Urgency::playback, host.now + 2s}));
+      RC_ASSERT(std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next->priority.urgency ==
+                Urgency::waiting);
+      RC_ASSERT(job->work.priority.urgency == Urgency::playback);
+      RC_ASSERT(job->work.priority.deadline > host.now + 2s || job->work.priority.deadline < host.now - 1s);
     }
   }
 }
 
 RC_GTEST_PROP(SlotSchedulerProperty, SomeJobAlwaysRuns, ()) {
   const HostSnapshot host = draw_host();
-  const auto job_count = std::ranges::count_if(host.slots, [](const SlotSnapshot& slot) { return slot.job.has_value(); });
+  const auto job_count =
+      std::ranges::count_if(host.slots, [](const SlotSnapshot& slot) { return slot.job.has_value(); });
   RC_PRE(job_count > 0);
   RC_ASSERT(std::ranges::count(select_paused_slots(host), true) < job_count);
 }
@@ -120,21 +127,26 @@ void advance_host(HostSnapshot& host, Duration step) {
 }
 
 RC_GTEST_PROP(SlotSchedulerProperty, NoAdmittedRunStarvesBesideAViewerWhoAlwaysWaits, ()) {
-  HostSnapshot host{start, 4, {{RunId("scrubber"), make_work("scrubber", Urgency::waiting, {})}}, std::vector<SlotSnapshot>(3)};
+  HostSnapshot host{
+      start, 4, {{RunId("scrubber"), make_work("scrubber", Urgency::waiting, {})}}, std::vector<SlotSnapshot>(3)};
   HostLoad load{4, 3, 0.5, 1};
   for (int count = draw_between(1, 12); count > 0; --count) {
     const RunLoad run{*rc::gen::element(0.25, 0.35, 0.55, 1.0)};
     if (load.can_admit(run)) {
       load.add_run(run, false);
-      host.runs.push_back({RunId(std::to_string(count)), make_work("film", Urgency::playback, 1s * draw_between(4, 40))});
+      host.runs.push_back({RunId(std::to_string(count)),
+                           make_work(std::to_string(count), Urgency::playback, 1s * draw_between(4, 40))});
       host.runs.back().next->cpu_s = 2 * run.core_count;
     }
   }
-  const auto is_late = [&](const SegmentWork& work) { return work.priority.urgency == Urgency::playback && work.priority.deadline < host.now; };
+  const auto is_late = [&](const SegmentWork& work) {
+    return work.priority.urgency == Urgency::playback && work.priority.deadline < host.now;
+  };
   while (host.now < start + 120s) {
     advance_host(host, 20ms);
     RC_ASSERT(std::ranges::none_of(host.runs, [&](const RunSnapshot& run) { return is_late(*run.next); }));
-    RC_ASSERT(std::ranges::none_of(host.slots, [&](const SlotSnapshot& slot) { return slot.job && is_late(slot.job->work); }));
+    RC_ASSERT(std::ranges::none_of(host.slots,
+                                   [&](const SlotSnapshot& slot) { return slot.job && is_late(slot.job->work); }));
   }
 }
 
@@ -145,15 +157,17 @@ TEST(SlotSchedulerTest, WaitingViewerTakesTheSlotWithTheMostSlack) {
 }
 
 TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {
-  HostSnapshot host{start, 4, {{RunId("ahead")}, {RunId("gap"), make_work("gap", Urgency::playback, 39s)}}, {{RunId("ahead")}}};
+  HostSnapshot host{
+      start, 4, {{RunId("ahead")}, {RunId("gap"), make_work("gap", Urgency::playback, 39s)}}, {{RunId("ahead")}}};
   EXPECT_THAT(assign_slots(host), IsEmpty());
 }
 
 TEST(SlotSchedulerTest, OnlyJobsWithSlackPauseForAWaitingViewer) {
-  HostSnapshot host = make_busy_host({{Urgency::waiting, 0s}, {Urgency::playback, 1s}, {Urgency::playback, 8s}, {Urgency::playback, 30s}});
+  HostSnapshot host = make_busy_host(
+      {{Urgency::waiting, 0s}, {Urgency::playback, 1s}, {Urgency::playback, 8s}, {Urgency::playback, 30s}});
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, true, true));
   host.slots[0].job->is_waiting_for_source = true;
-  host.slots[1].job.reset();
+  host.slots[1].job->work.priority.deadline = start + 8s;
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, false, true));
   host.core_count = 16;
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, false, false));
