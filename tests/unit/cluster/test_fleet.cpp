@@ -23,7 +23,7 @@ class PayloadCountingRpc : public Rpc {
  private:
   Task<RpcMessage> count_payload(Task<RpcMessage> handling) {
     const RpcMessage reply = co_await std::move(handling);
-    payload_count_ += reply.payload.empty() ? 0 : 1;
+    payload_count_ += reply.body.contains("checksum") ? 1 : 0;
     co_return reply;
   }
 

@@ -75,7 +75,7 @@ class TestFleet {
   int port = 8080;
   StoreOptions store_options;
   ClusterOptions cluster_options;
-  /// By sender, the number of replies with a payload.
+  /// By sender, the number of replies whose payload is a segment.
   std::map<int, int> payload_counts;
   std::map<int, Host> hosts;
 };
