@@ -1,5 +1,7 @@
 #include "owner/coordination_protocol.hpp"
 
+#include "core/error.hpp"
+
 namespace playhead {
 namespace {
 
@@ -76,6 +78,18 @@ RunAssignments decode_run_assignments(const Json& body, TimePoint now) {
     assignments.runs.push_back(decode_run(run, now));
   }
   return assignments;
+}
+
+Task<RpcMessage> make_poll_reply(Task<std::vector<HostId>> waiting) {
+  Json holders;
+  try {
+    holders = co_await std::move(waiting);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::timeout) {
+      throw;
+    }
+  }
+  co_return RpcMessage{.body = {{"holders", holders}}};
 }
 
 Json describe_run(const TrackKey& track, const Run& run) {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/segment_key.hpp"
+#include "net/rpc.hpp"
 #include "planner/playhead.hpp"
 #include "planner/run_plan.hpp"
 
@@ -11,8 +12,10 @@ namespace playhead {
 
 /// PlayheadBatch -> PlayheadAcknowledgement.
 inline constexpr auto update_playheads_method = "owner.update_playheads";
-/// {"key", "timeout_s"} -> {"holders"} once the segment is saved; they are null after the timeout.
+/// {"key"} -> {"holders"} once the segment is saved; they are null after `poll_duration`.
 inline constexpr auto wait_for_segment_method = "owner.wait_for_segment";
+/// The same, answered by a host that merges the polls of many edges into one.
+inline constexpr auto relay_poll_method = "edge.relay_poll";
 /// {"key"} of a segment that counts as saved and cannot be fetched -> its bytes, or none if it will be encoded again.
 inline constexpr auto recover_segment_method = "owner.recover_segment";
 inline constexpr auto describe_film_method = "owner.describe_film";
@@ -28,6 +31,7 @@ inline constexpr auto get_load_method = "encoder.get_load";
 /// regards the caller as the film's owner: then the call fails with `not_owner` and the "epoch" to exceed.
 inline constexpr auto set_runs_method = "encoder.set_runs";
 
+inline constexpr Duration poll_duration = 3s;
 inline constexpr Duration playhead_renewal_interval = 4s;
 inline constexpr Duration playhead_lease = 13s;
 inline constexpr Duration run_renewal_interval = 2s;
@@ -48,8 +52,10 @@ struct PlayheadAcknowledgement {
   std::string session;
   /// How long the edge collects changes for its next batch. It bounds the owner's request rate.
   Duration batch_delay{};
+  /// The number of hosts through which edges poll for segments; 0 if they poll the owner.
+  std::uint64_t relay_count = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadAcknowledgement, owner, session, batch_delay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadAcknowledgement, owner, session, batch_delay, relay_count)
 
 /// Orders the RunAssignments of one film. `session` identifies an owner's state, and `revision` counts within it.
 struct PlanVersion {
@@ -106,6 +112,9 @@ Json encode_playhead_batch(const PlayheadBatch& batch, TimePoint now);
 PlayheadBatch decode_playhead_batch(const Json& body, TimePoint now);
 Json encode_run_assignments(const RunAssignments& assignments, TimePoint now);
 RunAssignments decode_run_assignments(const Json& body, TimePoint now);
+
+/// Returns the reply to a poll. `waiting` fails with ErrorCode::timeout after `poll_duration`.
+Task<RpcMessage> make_poll_reply(Task<std::vector<HostId>> waiting);
 
 /// Returns the members that name a run in logs and in /v1/placement.
 Json describe_run(const TrackKey& track, const Run& run);

@@ -13,6 +13,8 @@ constexpr Duration idle_timeout = playhead_renewal_interval + 1s;
 constexpr Duration pause_per_demand = 10us;
 /// Likewise bounds the rate of playhead batches.
 constexpr Duration batch_delay_per_playhead = 10us;
+/// The viewers of about 60 edges.
+constexpr std::size_t playheads_per_relay = 900;
 constexpr std::size_t described_playhead_limit = 500;
 
 }  // namespace
@@ -52,26 +54,19 @@ PlayheadAcknowledgement FilmOwner::update_playheads(const PlayheadBatch& batch) 
     request_update();
   }
   return {film_.host.rpc.get_local_host(), film_.session,
-          batch_delay_per_playhead * std::ssize(demand_.get_playheads())};
+          batch_delay_per_playhead * std::ssize(demand_.get_playheads()), get_playhead_count() / playheads_per_relay};
 }
 
-Task<std::optional<std::vector<HostId>>> FilmOwner::wait_for_segment(SegmentKey key, Duration timeout) {
+Task<std::vector<HostId>> FilmOwner::wait_for_segment(const SegmentKey& key) {
   check_profile(key);
   AwaitedSegment& awaited =
       awaited_segments_.try_emplace(key, Future<std::vector<HostId>>(film_.host.loop)).first->second;
-  awaited.expires_at = film_.host.loop.now() + timeout;
+  awaited.expires_at = film_.host.loop.now() + poll_duration;
   const auto [holders, deadline] = awaited;
   if (answer_waiters(key, holders)) {
     awaited_segments_.erase(key);
   }
-  try {
-    co_return co_await holders.get(deadline, film_.stop.get_token());
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::timeout) {
-      throw;
-    }
-  }
-  co_return std::nullopt;
+  return holders.get(deadline, film_.stop.get_token());
 }
 
 Task<Bytes> FilmOwner::recover_segment(SegmentKey key) {

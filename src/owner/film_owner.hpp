@@ -19,9 +19,9 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   void cancel_runs(const PlacementCause& cause);
 
   PlayheadAcknowledgement update_playheads(const PlayheadBatch& batch);
-  /// Returns the holders of `key` once it is saved, or nullopt after `timeout`. Throws the reason why it will not be
-  /// saved soon. It has no effect on the plan.
-  Task<std::optional<std::vector<HostId>>> wait_for_segment(SegmentKey key, Duration timeout);
+  /// Returns the holders of `key` once it is saved, or throws the reason why it will not be saved soon, or
+  /// ErrorCode::timeout after `poll_duration`. It has no effect on the plan.
+  Task<std::vector<HostId>> wait_for_segment(const SegmentKey& key);
   /// Returns the bytes of a segment that an edge could not fetch, or none if it is lost and will be planned again.
   Task<Bytes> recover_segment(SegmentKey key);
   PlanVersion report_segment(const SegmentReport& report);

@@ -122,7 +122,7 @@ void JobRunner::mark_active_runs() const {
 void JobRunner::update_priorities() {
   for (auto& [key, active] : jobs_) {
     HostedRun* run = active.film->find_run(key);
-    const Priority priority = (run ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
+    const Priority priority = (run != nullptr ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
                                   .value_or(orphan_priority);
     SegmentJob& job = active.job;
     // Each renewal shifts the deadlines by its transmission delay, which is not worth a message to the source host.
@@ -145,7 +145,7 @@ void JobRunner::check_progress() {
     ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
     if (slots_[slot].is_paused || !host_.producer.get_slot_status(slot).is_waiting_for_source) {
       active.progressed_at = host_.loop.now();
-    } else if (describe_job(slot).is_stalled && !active.film->find_run(active.job.key)) {
+    } else if (describe_job(slot).is_stalled && active.film->find_run(active.job.key) == nullptr) {
       cancel_job(slot);
     }
   }
@@ -186,7 +186,7 @@ void JobRunner::cancel_job(std::size_t slot) {
     return;
   }
   const SegmentKey& key = *slots_[slot].state.last_key;
-  if (HostedRun* run = jobs_.at(key).film->find_run(key); run && describe_job(slot).is_stalled) {
+  if (HostedRun* run = jobs_.at(key).film->find_run(key); run != nullptr && describe_job(slot).is_stalled) {
     run->has_stalled = true;
   }
   host_.producer.cancel_job(slot);
@@ -233,7 +233,7 @@ Task<bool> JobRunner::wait_until_saved(std::size_t slot, SegmentProducer::Starte
 
 std::optional<Error> JobRunner::handle_failure(HostedFilm& film, const SegmentKey& key, const Error& error) const {
   HostedRun* run = film.find_run(key);
-  if (error.get_code() == ErrorCode::cancelled || !run) {
+  if (error.get_code() == ErrorCode::cancelled || run == nullptr) {
     return std::nullopt;
   }
   log_warning("job_failed", describe_segment(key, {{"cause", error.to_json()}}));

@@ -22,9 +22,7 @@ Task<RpcMessage> handle_update_playheads(FilmOwner& owner, Json request, TimePoi
 }
 
 Task<RpcMessage> handle_wait_for_segment(FilmOwner& owner, Json request, TimePoint /*now*/) {
-  const auto holders =
-      co_await owner.wait_for_segment(request.at("key").get<SegmentKey>(), request.at("timeout_s").get<Duration>());
-  co_return RpcMessage{.body = {{"holders", holders}}};
+  return make_poll_reply(owner.wait_for_segment(request.at("key").get<SegmentKey>()));
 }
 
 Task<RpcMessage> handle_recover_segment(FilmOwner& owner, Json request, TimePoint /*now*/) {

@@ -1,12 +1,13 @@
 #include "owner/rpc_owner_client.hpp"
 
+#include "core/hash.hpp"
+#include "core/log.hpp"
 #include "owner/ownership.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr Duration retry_delay = 50ms;
-constexpr Duration poll_duration = 3s;
 constexpr Duration poll_timeout = poll_duration + 1s;
 constexpr Duration operator_call_timeout = 5s;
 
@@ -23,6 +24,9 @@ bool is_refusal(ErrorCode code) {
 }  // namespace
 
 RpcOwnerClient::RpcOwnerClient(HostContext& host) : host_(host) {
+  host.rpc.register_method(relay_poll_method, [this](const RpcMessage& request, const RpcContext& context) {
+    return make_poll_reply(wait_for_holders(request.body.at("key").get<SegmentKey>(), PollRoute::direct, host_.loop.now() + poll_duration, context.stop));
+  });
   membership_subscription_ = host.membership.subscribe([this] {
     for (const auto& [film, forwarded] : films_) {
       const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film);
@@ -57,13 +61,13 @@ void RpcOwnerClient::close_playhead(const FilmId& film, const ViewerKey& viewer)
 }
 
 Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) {
-  Poll poll = polls_[key].lock();
-  if (!poll) {
-    poll = std::make_shared<const Future<Bytes>>(host_.loop);
-    polls_[key] = poll;
-    host_.loop.spawn(poll_segment(key, poll));
+  while (true) {
+    std::vector<HostId> holders = co_await wait_for_holders(key, PollRoute::any, deadline, stop);
+    const auto fetching = start_task(host_.loop, fetch_or_recover(key, std::move(holders)));
+    if (std::optional<Bytes> bytes = co_await fetching.get(deadline, stop)) {
+      co_return *std::move(bytes);
+    }
   }
-  co_return co_await poll->get(deadline, std::move(stop));
 }
 
 Task<Json> RpcOwnerClient::describe_film(FilmId film) {
@@ -81,7 +85,6 @@ std::optional<HostId> RpcOwnerClient::find_owner(const FilmRecord& film) const {
   return current && host_.membership.is_reachable(*current) ? current : find_film_owner(host_.membership, film);
 }
 
-/// The call is cancelled as soon as the owner is found to be unreachable.
 Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Json request, RpcCallOptions options) {
   const std::shared_ptr<const FilmRecord> record = co_await host_.fetch_ready_film(film);
   const std::optional<HostId> owner = find_owner(*record);
@@ -89,17 +92,21 @@ Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Jso
     throw Error(ErrorCode::profile_mismatch,
                 fmt::format("no reachable host has the film's encoder profile {}", record->profile));
   }
-  std::stop_source owner_lost;
+  request["film"] = film;
+  co_return co_await call_while_reachable(*owner, std::move(method), std::move(request), std::move(options));
+}
+
+/// A call with a long timeout ends as soon as the failure detector suspects `host`.
+Task<RpcMessage> RpcOwnerClient::call_while_reachable(HostId host, std::string method, Json request, RpcCallOptions options) const {
+  std::stop_source host_lost;
   const Subscription subscription = host_.membership.subscribe([&] {
-    if (!host_.membership.is_reachable(*owner)) {
-      owner_lost.request_stop();
+    if (!host_.membership.is_reachable(host)) {
+      host_lost.request_stop();
     }
   });
-  const Subscription monitor =
-      method == wait_for_segment_method ? host_.membership.monitor_host(*owner) : Subscription();
-  request["film"] = film;
-  options.stop = owner_lost.get_token();
-  co_return co_await host_.call_host(*owner, std::move(method), std::move(request), std::move(options));
+  const Subscription monitor = options.timeout >= poll_timeout ? host_.membership.monitor_host(host) : Subscription();
+  options.stop = host_lost.get_token();
+  co_return co_await host_.call_host(host, std::move(method), std::move(request), std::move(options));
 }
 
 RpcOwnerClient::ForwardedFilm& RpcOwnerClient::open_film(const FilmId& film) {
@@ -143,6 +150,7 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
     const RpcMessage reply = co_await call_owner(film, update_playheads_method, encode_playhead_batch(batch, now));
     const auto acknowledgement = reply.body.get<PlayheadAcknowledgement>();
     forwarded.owner = acknowledgement.owner;
+ forwarded.relay_count = acknowledgement.relay_count;
     if (std::exchange(forwarded.session, acknowledgement.session) != acknowledgement.session && !is_renewal) {
       forwarded.renew_at = now;
     }
@@ -157,12 +165,22 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
   }
 }
 
-Task<> RpcOwnerClient::poll_segment(SegmentKey key, Poll poll) {
-  const Subscription on_exit([&] { polls_.erase(key); });
+Task<std::vector<HostId>> RpcOwnerClient::wait_for_holders(SegmentKey key, PollRoute route, TimePoint deadline, std::stop_token stop) {
+  std::shared_ptr<Poll> poll = polls_[{key, route}].lock();
+  if (!poll) {
+    poll = std::make_shared<Poll>(host_.loop);
+    polls_[{key, route}] = poll;
+    host_.loop.spawn(poll_segment(key, route, poll));
+  }
+  co_return co_await poll->get(deadline, std::move(stop));
+}
+
+Task<> RpcOwnerClient::poll_segment(SegmentKey key, PollRoute route, std::shared_ptr<Poll> poll) {
+  const Subscription on_exit([&] { polls_.erase({key, route}); });
   while (poll.use_count() > 1 && !poll->is_ready()) {
     try {
-      if (std::optional<Bytes> bytes = co_await poll_segment_once(key)) {
-        poll->set_value(*std::move(bytes));
+      if (const RpcMessage reply = co_await send_poll(key, route); !reply.body.at("holders").is_null()) {
+        poll->set_value(reply.body.at("holders").get<std::vector<HostId>>());
       }
       continue;
     } catch (const Error& error) {
@@ -177,20 +195,32 @@ Task<> RpcOwnerClient::poll_segment(SegmentKey key, Poll poll) {
   }
 }
 
-Task<std::optional<Bytes>> RpcOwnerClient::poll_segment_once(SegmentKey key) {
+Task<RpcMessage> RpcOwnerClient::send_poll(const SegmentKey& key, PollRoute route) {
   const FilmId& film = key.track.film;
-  const RpcMessage reply =
-      co_await call_owner(film, wait_for_segment_method, {{"key", key}, {"timeout_s", poll_duration}}, {poll_timeout});
-  const auto holders = reply.body.at("holders").get<std::optional<std::vector<HostId>>>();
-  if (!holders) {
-    co_return std::nullopt;
+  const std::uint64_t relay_count = films_.contains(film) ? films_.at(film).relay_count : 0;
+  if (route == PollRoute::direct || relay_count == 0) {
+    return call_owner(film, wait_for_segment_method, {{"key", key}}, {poll_timeout});
   }
-  if (std::optional<Bytes> bytes = co_await host_.segments.fetch(key, *holders)) {
+  const std::uint64_t relay_number = compute_checksum(host_.rpc.get_local_host().value) % relay_count;
+  const HostId relay = host_.membership.rank_hosts(fmt::format("{}/relay/{}", film, relay_number), 1).front();
+  return call_while_reachable(relay, relay_poll_method, {{"key", key}}, {poll_timeout});
+}
+
+/// Returns nullopt if the segment has to be waited for again.
+Task<std::optional<Bytes>> RpcOwnerClient::fetch_or_recover(SegmentKey key, std::vector<HostId> holders) {
+  if (std::optional<Bytes> bytes = co_await host_.segments.fetch(key, std::move(holders))) {
     co_return bytes;
   }
-  const RpcMessage recovered =
-      co_await call_owner(film, recover_segment_method, {{"key", key}}, {.timeout = poll_timeout, .is_bulk = true});
-  co_return recovered.payload.empty() ? std::nullopt : std::optional(recovered.payload);
+  try {
+    const RpcMessage recovered = co_await call_owner(key.track.film, recover_segment_method, {{"key", key}}, {.timeout = poll_timeout, .is_bulk = true});
+    if (!recovered.payload.empty()) {
+      co_return recovered.payload;
+    }
+  } catch (const Error& error) {
+    log_debug("segment_recovery_failed", error.to_json());
+  }
+  co_await host_.loop.sleep_for(retry_delay);
+  co_return std::nullopt;
 }
 
 }  // namespace playhead

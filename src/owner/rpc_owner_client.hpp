@@ -9,7 +9,8 @@
 namespace playhead {
 
 /// However many viewers this host serves, a film's owner has at most one playhead batch and one poll per segment in
-/// flight from it. Heartbeats cause no message.
+/// flight from it. Heartbeats cause no message. The polls for a popular film go through relays, which
+/// merge them again.
 class RpcOwnerClient final : public OwnerClient {
  public:
   explicit RpcOwnerClient(HostContext& host);
@@ -32,12 +33,16 @@ class RpcOwnerClient final : public OwnerClient {
     /// The owner and the session that acknowledged the last batch.
     std::optional<HostId> owner;
     std::string session;
+    std::uint64_t relay_count = 0;
   };
 
-  using Poll = std::shared_ptr<const Future<Bytes>>;
+  /// A relay polls the owner directly, so that polls cannot form a cycle.
+  enum class PollRoute { direct, any };
+  using Poll = Future<std::vector<HostId>>;
 
   std::optional<HostId> find_owner(const FilmRecord& film) const;
   Task<RpcMessage> call_owner(FilmId film, std::string method, Json request, RpcCallOptions options = {});
+  Task<RpcMessage> call_while_reachable(HostId host, std::string method, Json request, RpcCallOptions options) const;
 
   /// Returns the film's state, and wakes or starts the task that forwards it.
   ForwardedFilm& open_film(const FilmId& film);
@@ -46,13 +51,15 @@ class RpcOwnerClient final : public OwnerClient {
   /// Returns the delay before the next batch.
   Task<Duration> send_batch(FilmId film);
 
-  Task<> poll_segment(SegmentKey key, Poll poll);
-  Task<std::optional<Bytes>> poll_segment_once(SegmentKey key);
+  Task<std::vector<HostId>> wait_for_holders(SegmentKey key, PollRoute route, TimePoint deadline, std::stop_token stop);
+ Task<> poll_segment(SegmentKey key, PollRoute route, std::shared_ptr<Poll> poll);
+ Task<RpcMessage> send_poll(const SegmentKey& key, PollRoute route);
+ Task<std::optional<Bytes>> fetch_or_recover(SegmentKey key, std::vector<HostId> holders);
 
   HostContext& host_;
   std::map<FilmId, ForwardedFilm> films_;
   /// A poll is shared by its task and its waiters, and ends when the waiters have all left.
-  std::map<SegmentKey, std::weak_ptr<const Future<Bytes>>> polls_;
+  std::map<std::pair<SegmentKey, PollRoute>, std::weak_ptr<Poll>> polls_;
   Subscription membership_subscription_;
 };
 

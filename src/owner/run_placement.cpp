@@ -52,7 +52,7 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
 void RunPlacement::dispatch_runs() {
   release_lost_hosts();
   send_assignments();
-  if (find_next_unplaced_run() && !std::exchange(is_placing_, true)) {
+  if (find_next_unplaced_run() != nullptr && !std::exchange(is_placing_, true)) {
     film_.spawn_task(place_due_runs());
   }
 }

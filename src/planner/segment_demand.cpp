@@ -4,12 +4,12 @@ namespace playhead {
 namespace {
 
 /// Deadlines are linear in the index, so it is enough to compare them at both ends of the range.
-bool is_dominated(const SegmentDemand& demand, const SegmentDemand& other) {
+bool is_dominated(const SegmentDemand& weaker, const SegmentDemand& stronger) {
   const auto is_no_later_at = [&](SegmentIndex index) {
-    return other.range.contains(index) && other.get_deadline(index) <= demand.get_deadline(index);
+    return stronger.range.contains(index) && stronger.get_deadline(index) <= weaker.get_deadline(index);
   };
-  return other.urgency == demand.urgency && (other.is_playing || !demand.is_playing) &&
-         is_no_later_at(demand.range.begin) && is_no_later_at(demand.range.end - 1);
+  return stronger.urgency == weaker.urgency && (stronger.is_playing || !weaker.is_playing) &&
+         is_no_later_at(weaker.range.begin) && is_no_later_at(weaker.range.end - 1);
 }
 
 }  // namespace

@@ -61,11 +61,11 @@ class CoordinatedFleet {
 
 class CoordinationTest : public testing::Test, public CoordinatedFleet {};
 
-MATCHER(IsPlayingWithoutStalls, "") {
+MATCHER(is_playing_without_stalls, "") {
   *result_listener << arg.get_key().value << " has " << arg.stall_count << " stalls";
   return arg.is_playing() && arg.stall_count == 0;
 }
 
-MATCHER_P(HasErrorCode, code, "") { return arg.get_code() == code; }
+MATCHER_P(has_error_code, code, "") { return arg.get_code() == code; }
 
 }  // namespace playhead

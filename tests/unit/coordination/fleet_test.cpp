@@ -56,8 +56,27 @@ TEST_F(FleetTest, SeekStormStartsOneEncoderPerRenditionEachOnItsOwnHost) {
   EXPECT_THAT(list_encoder_hosts(storm_at), SizeIs(4));
   EXPECT_THAT(list_swarm_hosts(), ElementsAre(find_owner()));
   EXPECT_EQ(encoders.count_duplicates(), 0);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(viewers, Each(Field(&ModelViewer::waits_s, Each(Lt(1)))));
+}
+
+TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
+  start_hosts(host_count, {"premiere"});
+  owner = find_owner("premiere");
+  const int relay = find_host_number(cluster.get_host(0).membership.rank_hosts("premiere/relay/0", 1).front());
+  ASSERT_NE(relay, owner);
+  for (int index = 0; index < 1000; ++index) {
+    get_host(owner).coordination.get_owner_client().set_playhead(FilmId("premiere"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")}, cluster.time.now());
+  }
+  ModelViewer& viewer = open_viewing(owner, 0, "720p", "premiere");
+  advance_time(20s);
+  viewer.seek_to(100);
+  advance_time(2s);
+  cluster.time.set_paused(get_host(relay).loop, true);
+  viewer.seek_to(80);
+  advance_time(5s);
+  // The last wait includes the detection of the relay's failure.
+  EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.6), Lt(0.6), testing::AllOf(testing::Gt(1), Lt(2))));
 }
 
 TEST_F(FleetTest, OwnerEncodesAloneWithoutPooling) {
@@ -119,7 +138,7 @@ TEST_F(FleetTest, RunnerUpAdoptsTheRunsOfAKilledOwner) {
   const TimePoint killed_at = cluster.time.now();
   kill_host(owner);
   advance_time(60s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(encoders.list_starts(killed_at), SizeIs(owner_run_count));
   EXPECT_THAT(list_swarm_hosts(), ElementsAre(find_owner()));
 }
@@ -132,7 +151,7 @@ TEST_F(FleetTest, SeekIsServedSoonAfterTheOwnerIsPaused) {
   EXPECT_THAT(viewers.front().waits_s, ElementsAre(testing::_, Lt(3)));
   cluster.time.set_paused(get_host(owner).loop, false);
   advance_time(60s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(list_swarm_hosts(), ElementsAre(owner));
   EXPECT_THAT(encoders.count_duplicates(), Le(4));
 }
@@ -144,7 +163,7 @@ TEST_F(FleetTest, ReturningHostGetsItsFilmBackWithoutAnEncoderRestart) {
   const TimePoint returned_at = cluster.time.now();
   start_host(owner);
   advance_time(60s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(encoders.list_starts(returned_at), IsEmpty());
   EXPECT_THAT(list_swarm_hosts(), ElementsAre(owner));
 }
@@ -154,7 +173,7 @@ TEST_F(FleetTest, OwnerThatRestartsUnnoticedSupersedesItsOldEpoch) {
   kill_host(owner);
   start_host(owner);
   advance_time(60s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   // Each of the four old runs makes at most three segments before it is fenced.
   EXPECT_THAT(encoders.count_duplicates(), Le(12));
   EXPECT_GT(
@@ -169,7 +188,7 @@ TEST_F(FleetTest, OnlyTheRunsOfAKilledEncoderHostMove) {
   const TimePoint killed_at = cluster.time.now();
   kill_host(*candidates.begin());
   advance_time(60s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(encoders.list_starts(killed_at), SizeIs(1));
 }
 
@@ -185,7 +204,7 @@ TEST_F(FleetTest, RollingRestartMovesFilmsAndRunsBeforeEachExit) {
     advance_time(3s);
   }
   advance_time(60s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
 }  // namespace

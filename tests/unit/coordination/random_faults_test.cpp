@@ -76,7 +76,7 @@ TEST_P(RandomFaultsTest, FleetConvergesAfterTheFaults) {
   }
   scenario.encoders.encode_counts.clear();
   scenario.advance_time(60s);
-  EXPECT_THAT(scenario.viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(scenario.viewers, Each(is_playing_without_stalls()));
   EXPECT_EQ(scenario.encoders.count_duplicates(), 0);
 
   std::ranges::for_each(scenario.viewers, &ModelViewer::close_viewing);

@@ -26,7 +26,7 @@ TEST_F(SingleHostTest, StateChangesAndHeartbeatsKeepOneEncoderStart) {
     viewer.state_playback(PlaybackState::playing);
   }
   advance_time(200s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.list_starts(), SizeIs(1));
   EXPECT_THAT(placement["runs"], SizeIs(1));
   EXPECT_EQ(get_host(0).coordination.describe_placement(), placement);
@@ -49,7 +49,7 @@ TEST_F(SingleHostTest, GapGetsAnEncoderAndASwarmOnlyWhenItIsDue) {
   EXPECT_THAT(encoders.begun_segments, IsEmpty());
   EXPECT_THAT(list_swarm_hosts(), IsEmpty());
   advance_time(150s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.list_starts(), ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(150))));
   EXPECT_EQ(get_host(0).coordination.describe_placement(), placement);
 }
@@ -77,7 +77,7 @@ TEST_F(SingleHostTest, WaitingViewerGetsTheCoresAndTheSwarm) {
   advance_time(60s);
   // The segment takes 0.875 s on idle cores and 1.575 s on an equal share of them.
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.95)));
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
 TEST_F(SingleHostTest, SwitchEncodesFromTheTakeoverPosition) {
@@ -86,7 +86,7 @@ TEST_F(SingleHostTest, SwitchEncodesFromTheTakeoverPosition) {
   advance_time(21s);
   viewer.switch_rendition("1080p");
   advance_time(30s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer, is_playing_without_stalls());
   ASSERT_THAT(encoders.list_starts(), SizeIs(2));
   EXPECT_EQ(encoders.list_starts().back().key.index, SegmentIndex(13));
 }
@@ -100,7 +100,7 @@ TEST_F(SingleHostTest, RunsBeyondTheBudgetTakeLongTurns) {
   advance_time(60s);
   const TimePoint steady_since = cluster.time.now();
   advance_time(300s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   std::map<std::size_t, TimePoint> previous_start_by_slot;
   for (const auto& start : encoders.list_starts(steady_since)) {
     EXPECT_GE(to_seconds(start.time - std::exchange(previous_start_by_slot[start.slot], start.time)), 10);
@@ -125,8 +125,8 @@ TEST_P(ScrubberTest, ScrubberStallsNoOtherViewer) {
     advance_time(seek_interval);
   }
   advance_time(5s);
-  EXPECT_THAT(first, IsPlayingWithoutStalls());
-  EXPECT_THAT(second, IsPlayingWithoutStalls());
+  EXPECT_THAT(first, is_playing_without_stalls());
+  EXPECT_THAT(second, is_playing_without_stalls());
   EXPECT_THAT(scrubber.waits_s, testing::Not(IsEmpty()));
 }
 INSTANTIATE_TEST_SUITE_P(Budgets, ScrubberTest,
@@ -140,7 +140,7 @@ TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
   }
   const ModelViewer& late_viewer = open_viewing(0, 3000, "1080p");
   advance_time(100ms);
-  ASSERT_THAT(late_viewer.refusals, ElementsAre(HasErrorCode(ErrorCode::over_capacity)));
+  ASSERT_THAT(late_viewer.refusals, ElementsAre(has_error_code(ErrorCode::over_capacity)));
   EXPECT_EQ(late_viewer.refusals[0].get_details().at("available_renditions"), Json::array({"360p"}));
   advance_time(30s);
   EXPECT_FALSE(late_viewer.is_playing());
@@ -149,7 +149,7 @@ TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
   EXPECT_THAT(viewers.front().refusals, IsEmpty());
   viewers.front().close_viewing();
   advance_time(2s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
 TEST_F(SingleHostTest, DamagedSegmentFailsAloneAndOnce) {
@@ -157,8 +157,8 @@ TEST_F(SingleHostTest, DamagedSegmentFailsAloneAndOnce) {
   encoders.failures[make_test_key(3)] = ErrorCode::source_damaged;
   const ModelViewer& viewer = open_viewing(0, 0);
   advance_time(30s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
-  EXPECT_THAT(viewer.refusals, Contains(HasErrorCode(ErrorCode::source_damaged)));
+  EXPECT_THAT(viewer, is_playing_without_stalls());
+  EXPECT_THAT(viewer.refusals, Contains(has_error_code(ErrorCode::source_damaged)));
   EXPECT_THAT(encoders.list_starts(), SizeIs(1));
 }
 
@@ -167,11 +167,11 @@ TEST_F(SingleHostTest, FullDiskIsReportedAndRecovers) {
   encoders.failures[make_test_key(0)] = ErrorCode::disk_full;
   const ModelViewer& viewer = open_viewing(0, 0);
   advance_time(10s);
-  EXPECT_THAT(viewer.refusals, Contains(HasErrorCode(ErrorCode::disk_full)));
+  EXPECT_THAT(viewer.refusals, Contains(has_error_code(ErrorCode::disk_full)));
   EXPECT_THAT(encoders.begun_segments, SizeIs(Le(5)));
   encoders.failures.clear();
   advance_time(4s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer, is_playing_without_stalls());
 }
 
 TEST_F(SingleHostTest, DeadSwarmIsReportedHoldsNoEncoderAndRecovers) {
@@ -182,8 +182,8 @@ TEST_F(SingleHostTest, DeadSwarmIsReportedHoldsNoEncoderAndRecovers) {
   advance_time(20s);
   const ModelViewer& viewer = open_viewing(0, 0);
   advance_time(120s);
-  EXPECT_THAT(viewer.refusals, Contains(HasErrorCode(ErrorCode::swarm_unavailable)));
-  EXPECT_THAT(other_viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer.refusals, Contains(has_error_code(ErrorCode::swarm_unavailable)));
+  EXPECT_THAT(other_viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.list_starts(), SizeIs(Le(12)));
   is_swarm_dead[FilmId("film")] = false;
   advance_time(15s);
@@ -195,7 +195,7 @@ TEST_F(SingleHostTest, VideoWithoutItsAudioIsNotSaved) {
   save_segments(make_segment_range(0, 10), {"720p"});
   const ModelViewer& viewer = open_viewing(0, 0);
   advance_time(30s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.list_starts(), ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(0))));
 }
 
@@ -207,7 +207,7 @@ TEST_F(SingleHostTest, CorruptSavedSegmentIsEncodedAgain) {
   advance_time(1s);
   flip_file_byte(cluster.get_data_directory(0) / "segments/film/profile/audio-0/30.seg", 100);
   advance_time(70s);
-  EXPECT_THAT(viewer, IsPlayingWithoutStalls());
+  EXPECT_THAT(viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.begun_segments, ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
 }
 
@@ -248,7 +248,7 @@ TEST_F(SingleHostTest, PreparationUsesSpareCapacityOnlyAndExpires) {
   EXPECT_THAT(viewers.front().waits_s, ElementsAre(Lt(0.95)));
   EXPECT_GT(prepare_film().at("saved_count"), 0);
   advance_time(65s);
-  EXPECT_THAT(viewers, Each(IsPlayingWithoutStalls()));
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], SizeIs(3));
   EXPECT_THAT([&] { cluster.run_task(0, client.prepare_film(FilmId("film"), {RenditionId("4k")})); },
               throws_error(ErrorCode::bad_request));
