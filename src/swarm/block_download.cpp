@@ -14,7 +14,8 @@ constexpr double assumed_swarm_rate = 500'000;
 constexpr double silence_timeout_s = 30;
 constexpr double leaf_reply_size = 1500;
 constexpr Duration leaf_timeout_margin = 100ms;
-/// The planning interval when nothing can be requested.
+/// The bounds of the time between planning rounds.
+constexpr Duration minimum_interval = 15ms;
 constexpr Duration idle_interval = 500ms;
 
 }  // namespace
@@ -39,7 +40,7 @@ void BlockDownload::on_metadata(const lt::add_torrent_params& params, lt::file_i
 }
 
 void BlockDownload::on_demands_changed() {
-  planning_timer_.schedule(now_ + planning_interval - TimePoint::clock::now());
+  planning_timer_.schedule(now_ + minimum_interval - TimePoint::clock::now());
 }
 
 SourceChunk BlockDownload::read_partial_pieces(ByteRange range, bool allow_unverified) const {
@@ -122,13 +123,16 @@ void BlockDownload::schedule_requests() {
   if (assembler_->get_hashes().has_hash_tree()) {
     request_hashes(fetches);
   }
-  if (!fetches.empty()) {
-    for (const auto& [index, range] : plan_requests(suppliers_, fetches, *this, get_layout(), now_)) {
+  if (fetches.empty()) {
+    planning_timer_.schedule(needs_bytes() ? minimum_interval : idle_interval);
+  } else {
+    const RequestPlan plan = plan_requests(suppliers_, fetches, *this, get_layout(), now_);
+    planning_timer_.schedule(plan.interval);
+    for (const auto& [index, range] : plan.requests) {
       supplier_links_[index]->request_range(range, get_layout(), now_);
     }
   }
   std::ranges::for_each(supplier_links_, &PeerLink::flush);
-  planning_timer_.schedule(!fetches.empty() || needs_bytes() ? planning_interval : idle_interval);
   // Last, so that their readers have a whole interval to state the next read.
   complete_reads();
 }

@@ -1,5 +1,7 @@
 #include "swarm/peer_finder.hpp"
 
+#include <libtorrent/peer_info.hpp>
+
 #include "swarm/libtorrent_internals.hpp"
 
 namespace playhead {
@@ -15,18 +17,27 @@ constexpr int maximum_backoff_factor = 12;
 class PeerFinder::ConnectionObserver final : public lt::peer_plugin {
  public:
   ConnectionObserver(const lt::peer_connection_handle& connection, PeerFinder& finder)
-      : endpoint_(connection.remote()), transport_(get_transport(connection)), finder_(finder) {}
+      : endpoint_(connection.remote()),
+        transport_(get_transport(connection)),
+        finder_(finder),
+        connection_(connection) {}
 
-  void on_connected() override { has_connected_ = true; }
+  void on_connected() override {
+    // After the first failed handshake, libtorrent tries the same transport with encryption.
+    lt::peer_info info;
+    connection_.get_peer_info(info);
+    keeps_transport_ = info.failcount == 0;
+  }
 
   bool on_handshake(lt::span<const char> /*reserved_bits*/) override {
     finder_.reachable_peers_.insert(endpoint_);
+    keeps_transport_ = true;
     return true;
   }
 
   void on_disconnect(const lt::error_code& /*error*/) override {
     finder_.departure_count_ += finder_.reachable_peers_.erase(endpoint_);
-    if (!has_connected_ && transport_ == Transport::tcp) {
+    if (!keeps_transport_ && transport_ == Transport::tcp) {
       set_next_transport(finder_.torrent_, endpoint_, Transport::utp);
     }
   }
@@ -35,7 +46,8 @@ class PeerFinder::ConnectionObserver final : public lt::peer_plugin {
   lt::tcp::endpoint endpoint_;
   Transport transport_;
   PeerFinder& finder_;
-  bool has_connected_ = false;
+  lt::peer_connection_handle connection_;
+  bool keeps_transport_ = false;
 };
 
 void PeerFinder::announce_if_needed(bool is_starved, TimePoint now) {

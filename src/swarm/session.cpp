@@ -100,6 +100,7 @@ Session::Session(const SwarmOptions& options)
       session_(make_session_params(options, buffers_)) {
   // The default classes let peers on local networks ignore unchoke_slots_limit.
   session_.set_peer_class_filter({});
+  lt::post(get_context(), [] { ::pthread_setname_np(::pthread_self(), "swarm"); });
 }
 
 TimePoint Session::charge_upload(std::int64_t size, TimePoint now) {

@@ -10,21 +10,28 @@ namespace {
 
 // journal/swarm-scheduler.md measures each of these values.
 
-constexpr double request_duration_s = 0.15;
-constexpr double minimum_request_size = 256;
+constexpr double urgent_interval_s = 0.015;
+constexpr double background_interval_s = 0.03;
+/// What a peer has queued at a seek delays it, so a request lasts this long. Early in a long wait it lasts a fraction
+/// of the remaining time instead, which saves headers.
+constexpr double request_duration_s = 0.1;
+constexpr double request_wait_fraction = 0.2;
+constexpr double maximum_request_duration_s = 0.6;
+constexpr double minimum_request_size = 128;
 /// An unmeasured peer gets this many requests of the minimum size.
 constexpr std::size_t probe_count = 2;
 /// Below the queue limits of common clients.
 constexpr std::size_t maximum_request_count = 200;
-/// A request reaches its peer this long, plus a multiple of the peer's jitter, before the peer would be idle.
-constexpr double queue_margin_s = 0.03;
+/// A request reaches its peer this long, plus the planning interval and a multiple of the peer's jitter, before the
+/// peer would be idle.
+constexpr double queue_margin_s = 0.01;
 constexpr double queue_jitter_factor = 1.5;
 /// Bytes may arrive this much out of order.
 constexpr double disorder_tolerance_s = 0.05;
 /// Urgent bytes may arrive this long after the earliest possible end of the wait.
 constexpr double finish_tolerance_s = 0.02;
 /// The least gain for which urgent bytes are requested again.
-constexpr double duplicate_gain_s = 0.05;
+constexpr double duplicate_gain_s = 0.02;
 /// Background bytes are requested again when their peer is this long overdue.
 constexpr double background_timeout_s = 0.7;
 
@@ -35,17 +42,17 @@ struct Peer {
   const Supplier* supplier;
   PeerForecast forecast;
 
-  double get_queue_s() const { return queue_margin_s + queue_jitter_factor * forecast.jitter_s; }
+  double queue_s = 0;
+  double request_size = 0;
 
-  double get_request_size() const {
-    const double size = supplier->queue.is_measured() ? forecast.bytes_per_second * request_duration_s : 0;
-    return std::clamp<double>(size, minimum_request_size, block_size);
+  void set_pace(double interval_s, double duration_s) {
+    queue_s = interval_s + queue_margin_s + queue_jitter_factor * forecast.jitter_s;
+    const double size = supplier->queue.is_measured() ? forecast.bytes_per_second * duration_s : 0;
+    request_size = std::clamp<double>(size, minimum_request_size, block_size);
   }
 
   /// Returns the time from sending a request to its last byte, while the peer is kept busy.
-  double get_response_s() const {
-    return forecast.latency_s + get_queue_s() + get_request_size() / forecast.bytes_per_second;
-  }
+  double get_response_s() const { return forecast.latency_s + queue_s + request_size / forecast.bytes_per_second; }
 };
 
 struct Arrival {
@@ -74,10 +81,10 @@ class RequestPlanner {
   RequestPlanner(const DownloadProgress& progress, const TorrentLayout& layout)
       : progress_(progress), layout_(layout) {}
 
-  std::vector<PlannedRequest> plan(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches,
-                                   TimePoint now) {
+  RequestPlan plan(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches, TimePoint now) {
     forecast_peers(suppliers, now);
     const ByteSet urgent_cover = cover_urgent_bytes(fetches);
+    set_pace();
     const ByteSet background_cover = cover_background_bytes();
     for (const FetchRange& fetch : fetches) {
       for (const ByteRange gap : (fetch.is_urgent() ? urgent_cover : background_cover).find_gaps(fetch.range)) {
@@ -89,7 +96,7 @@ class RequestPlanner {
     for (Peer& peer : peers_) {
       fill_queue(peer);
     }
-    return std::move(requests_);
+    return {std::move(requests_), from_seconds(interval_s_)};
   }
 
  private:
@@ -155,6 +162,14 @@ class RequestPlanner {
     return cover;
   }
 
+  void set_pace() {
+    interval_s_ = finish_s_ > 0 ? urgent_interval_s : background_interval_s;
+    for (Peer& peer : peers_) {
+      peer.set_pace(interval_s_,
+                    std::clamp(finish_s_ * request_wait_fraction, request_duration_s, maximum_request_duration_s));
+    }
+  }
+
   ByteSet cover_background_bytes() {
     std::ranges::sort(arrivals_, {}, [](const Arrival& arrival) { return arrival.range.begin; });
     ByteSet cover;
@@ -211,16 +226,13 @@ class RequestPlanner {
     const std::size_t count_limit = queue.is_measured() ? maximum_request_count : probe_count;
     PeerForecast& forecast = peer.forecast;
     for (std::size_t count = queue.get_requests().size();
-         count < count_limit && (!queue.is_measured() || forecast.free_in_s < forecast.latency_s + peer.get_queue_s());
+         count < count_limit && (!queue.is_measured() || forecast.free_in_s < forecast.latency_s + peer.queue_s);
          ++count) {
       Span* span = choose_span(peer);
       if (!span) {
         return;
       }
-      // A remainder far below the minimum size is not worth a request of its own.
-      const double size_limit = get_size_limit(peer, *span);
-      const bool takes_all = static_cast<double>(span->range.size()) < size_limit + minimum_request_size / 4;
-      const std::int64_t size = takes_all ? span->range.size() : static_cast<std::int64_t>(size_limit);
+      const std::int64_t size = std::min(span->range.size(), static_cast<std::int64_t>(get_size_limit(peer, *span)));
       requests_.push_back({peer.index, {span->range.begin, span->range.begin + size}});
       span->range.begin += size;
       forecast.free_in_s += static_cast<double>(size) / forecast.bytes_per_second;
@@ -233,11 +245,11 @@ class RequestPlanner {
       return 0;
     }
     if (span.allowed_peers) {
-      return span.allowed_peers->contains(peer.supplier->id) ? peer.get_request_size() : 0;
+      return span.allowed_peers->contains(peer.supplier->id) ? peer.request_size : 0;
     }
     const double due_s = span.is_urgent() ? std::max(finish_s_, span.piece->finish_s) + finish_tolerance_s : infinity;
     const double timely_size = (due_s - peer.forecast.free_in_s) * peer.forecast.bytes_per_second;
-    return timely_size < minimum_request_size ? 0 : std::min(timely_size, peer.get_request_size());
+    return timely_size < minimum_request_size ? 0 : std::min(timely_size, peer.request_size);
   }
 
   /// Returns the first span that quicker peers would not deliver sooner, or else the last one that `peer` can supply.
@@ -268,16 +280,16 @@ class RequestPlanner {
   std::vector<Arrival> arrivals_;
   std::map<PieceIndex, Piece> pieces_;
   std::vector<Span> spans_;
-  /// The earliest time at which all urgent bytes can have arrived.
+  /// The earliest time at which all urgent bytes can have arrived; 0 if there are none.
   double finish_s_ = 0;
+  double interval_s_ = 0;
   std::vector<PlannedRequest> requests_;
 };
 
 }  // namespace
 
-std::vector<PlannedRequest> plan_requests(std::span<const Supplier* const> suppliers,
-                                          std::span<const FetchRange> fetches, const DownloadProgress& progress,
-                                          const TorrentLayout& layout, TimePoint now) {
+RequestPlan plan_requests(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches,
+                          const DownloadProgress& progress, const TorrentLayout& layout, TimePoint now) {
   return RequestPlanner(progress, layout).plan(suppliers, fetches, now);
 }
 

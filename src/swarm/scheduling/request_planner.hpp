@@ -23,8 +23,11 @@ struct PlannedRequest {
   ByteRange range;
 };
 
-/// How often plan_requests() must be called to keep every peer busy.
-inline constexpr Duration planning_interval = 15ms;
+struct RequestPlan {
+  std::vector<PlannedRequest> requests;
+  /// How soon to plan again so that every peer stays busy.
+  Duration interval;
+};
 
 /// Returns the requests to send now, so that `fetches` arrive in order and the last urgent byte as early as possible.
 ///
@@ -32,8 +35,7 @@ inline constexpr Duration planning_interval = 15ms;
 /// fraction of a request. A request lasts about equally long on every peer and lies within one block. A peer that
 /// answers late skips the bytes that quicker peers will deliver in the meantime. Bytes are requested a second time only
 /// if their peer is overdue, or if they are urgent and another peer delivers them clearly sooner.
-std::vector<PlannedRequest> plan_requests(std::span<const Supplier* const> suppliers,
-                                          std::span<const FetchRange> fetches, const DownloadProgress& progress,
-                                          const TorrentLayout& layout, TimePoint now);
+RequestPlan plan_requests(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches,
+                          const DownloadProgress& progress, const TorrentLayout& layout, TimePoint now);
 
 }  // namespace playhead

@@ -8,14 +8,14 @@ namespace {
 /// The assumed rate counts as much as a measurement of this duration.
 constexpr double assumption_weight_s = 0.01;
 /// Time constants, in a peer's busy time.
-constexpr double rate_memory_s = 1.0;
+constexpr double rate_memory_s = 0.5;
 constexpr double jitter_memory_s = 2.0;
 /// A longer gap between packets is an outage of either side, and says little about the rate.
 constexpr double maximum_gap_s = 1.5;
 constexpr double packet_size = 1460;
 /// A packet is overdue after its jitter, this time and this fraction of its transfer time.
 constexpr double overdue_tolerance_s = 0.04;
-constexpr double overdue_tolerance_ratio = 0.5;
+constexpr double overdue_tolerance_ratio = 0.25;
 
 }  // namespace
 

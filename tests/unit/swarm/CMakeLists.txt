@@ -1,1 +1,1 @@
-playhead_add_test(swarm playhead_swarm)
+playhead_add_test(swarm playhead_swarm playhead_sim_swarm)

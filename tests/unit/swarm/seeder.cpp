@@ -18,11 +18,10 @@ namespace {
 
 lt::session_params confine_settings(lt::settings_pack settings) {
   using Pack = lt::settings_pack;
-  if (!settings.has_val(Pack::listen_interfaces)) {
-    settings.set_str(Pack::listen_interfaces, "127.0.0.1:0");
-  }
+  settings.set_str(Pack::listen_interfaces, "127.0.0.1:0");
+  settings.set_bool(Pack::enable_dht, settings.has_val(Pack::enable_dht));
   settings.set_str(Pack::dht_bootstrap_nodes, "");
-  for (const int key : {Pack::enable_dht, Pack::enable_lsd, Pack::enable_upnp, Pack::enable_natpmp}) {
+  for (const int key : {Pack::enable_lsd, Pack::enable_upnp, Pack::enable_natpmp}) {
     settings.set_bool(key, false);
   }
   settings.set_bool(Pack::allow_multiple_connections_per_ip, true);

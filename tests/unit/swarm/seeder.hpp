@@ -28,7 +28,7 @@ class TestTorrent {
   Bytes metainfo_;
 };
 
-/// A stock libtorrent client on loopback.
+/// A stock libtorrent client on loopback. If its settings enable the DHT, it is the only node.
 class LibtorrentPeer {
  public:
   /// Returns once it has checked the files in `directory`. With the torrent's own directory it is a seeder.

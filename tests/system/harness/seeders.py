@@ -1,0 +1,116 @@
+"""Stock BitTorrent clients as seeders, and the trackers that list them. All stay on loopback."""
+
+import json
+import socket
+import socketserver
+import struct
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler
+from pathlib import Path
+
+import libtorrent
+
+from .process import Process
+
+LOOPBACK = "127.0.0.1"
+ANNOUNCE_INTERVAL_S = 5
+
+
+def find_free_port() -> int:
+    """The clients take only a port, and listen on LOOPBACK."""
+    with socket.create_server((LOOPBACK, 0)) as probe:
+        return int(probe.getsockname()[1])
+
+
+@contextmanager
+def run_tracker(scheme: str, seeder_port: int) -> Iterator[str]:
+    """Yield the URL of an "http" or "udp" tracker that answers every announce with one peer."""
+    peers = socket.inet_aton(LOOPBACK) + struct.pack("!H", seeder_port)
+
+    class HttpHandler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response_only(200)
+            self.end_headers()
+            self.wfile.write(libtorrent.bencode({"interval": ANNOUNCE_INTERVAL_S, "peers": peers}))
+
+    class UdpHandler(socketserver.DatagramRequestHandler):
+        def handle(self) -> None:
+            _, action, transaction = struct.unpack("!QII", self.rfile.read(16))
+            body = bytes(8) if action == 0 else struct.pack("!III", ANNOUNCE_INTERVAL_S, 0, 1) + peers
+            self.wfile.write(struct.pack("!II", action, transaction) + body)
+
+    is_http = scheme == "http"
+    server_type = socketserver.TCPServer if is_http else socketserver.UDPServer
+    with server_type((LOOPBACK, 0), HttpHandler if is_http else UdpHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"{scheme}://{LOOPBACK}:{server.server_address[1]}/announce"
+        finally:
+            server.shutdown()
+
+
+def write_torrent(content: Path, flags: int = libtorrent.create_torrent.v1_only) -> Path:
+    """Write a torrent without trackers beside the file or directory content, and return its path."""
+    files = libtorrent.file_storage()
+    libtorrent.add_files(files, str(content))
+    creator = libtorrent.create_torrent(files, 256 * 1024, flags)
+    libtorrent.set_piece_hashes(creator, str(content.parent))
+    path = content.with_suffix(".torrent")
+    path.write_bytes(libtorrent.bencode(creator.generate()))
+    return path
+
+
+class Seeder(Process):
+    """Seeds the content beside torrent_path once it logs READY_TEXT."""
+
+    READY_TEXT = ""
+
+    def __init__(self, torrent_path: Path, port: int) -> None:
+        super().__init__(self.prepare_command(torrent_path, port), torrent_path.with_name("seeder.log"))
+
+    def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
+        raise NotImplementedError
+
+    def is_ready(self) -> bool:
+        return self.READY_TEXT in self.read_log()
+
+
+class Aria2Seeder(Seeder):
+    READY_TEXT = "Verification finished successfully"
+
+    def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
+        options = (
+            f"--no-conf --interface={LOOPBACK} --disable-ipv6 --listen-port={port} --enable-dht=false"
+            " --enable-dht6=false --bt-enable-lpd=false --check-integrity --seed-ratio=0 --summary-interval=0"
+        )
+        return ["aria2c", *options.split(), "--dir", torrent_path.parent, torrent_path]
+
+
+class TransmissionSeeder(Seeder):
+    READY_TEXT = "Verification is done"
+
+    def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
+        settings = {
+            "bind-address-ipv4": LOOPBACK,
+            "bind-address-ipv6": "::1",
+            "peer-port": port,
+            "download-dir": str(torrent_path.parent),
+            "watch-dir": str(torrent_path.parent),
+            "watch-dir-enabled": True,
+            **{f"{feature}-enabled": False for feature in ("dht", "lpd", "port-forwarding", "rpc")},
+        }
+        config_directory = torrent_path.with_name("transmission")
+        config_directory.mkdir()
+        (config_directory / "settings.json").write_text(json.dumps(settings))
+        return ["transmission-daemon", "--foreground", "--log-debug", "--config-dir", config_directory]
+
+
+class LibtorrentSeeder(Seeder):
+    READY_TEXT = "seeding"
+
+    def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
+        # -I keeps this directory's http.py from hiding the standard library's.
+        return [sys.executable, "-I", Path(__file__).with_name("libtorrent_seeder.py"), torrent_path, str(port)]

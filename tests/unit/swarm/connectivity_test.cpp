@@ -1,0 +1,138 @@
+#include <gtest/gtest.h>
+#include <libtorrent/magnet_uri.hpp>
+#include <libtorrent/peer_info.hpp>
+#include <libtorrent/torrent_status.hpp>
+
+#include "seeder.hpp"
+#include "swarm_host.hpp"
+
+namespace playhead {
+namespace {
+
+using Pack = lt::settings_pack;
+
+constexpr ByteRange whole_film{0, 1'000'003};
+
+std::uint16_t find_free_port() {
+  lt::io_context context;
+  return lt::tcp::acceptor(context, {lt::address_v4::loopback(), 0}).local_endpoint().port();
+}
+
+class ConnectivityTest : public testing::Test {
+ protected:
+  static lt::peer_info get_only_peer(const LibtorrentPeer& client) {
+    std::vector<lt::peer_info> peers;
+    client.get_torrent().get_peer_info(peers);
+    return peers.at(0);
+  }
+
+  /// Returns whether the film arrives. The host stays in the swarm.
+  bool fetch_film(const std::string& magnet) {
+    source = host.emplace(data.get_path(), options).open_source({.magnet = magnet});
+    return host->read_range(*source, whole_film) == film;
+  }
+
+  /// Has a client without the film connect to a host that is the only peer with it.
+  LibtorrentPeer connect_leecher() {
+    const std::uint16_t port = find_free_port();
+    options.listen_port = port;
+    EXPECT_TRUE(fetch_film(LibtorrentPeer(torrent, torrent.get_directory()).get_magnet()));
+    LibtorrentPeer leecher(torrent, leecher_directory.get_path(), settings);
+    leecher.get_torrent().connect_peer({lt::address_v4::loopback(), port});
+    return leecher;
+  }
+
+  const std::string film = generate_content(whole_film.end);
+  const TestTorrent torrent{{{"film.mkv", film}}, "v1", 64 << 10};
+  const TemporaryDirectory data;
+  const TemporaryDirectory leecher_directory;
+  Pack settings;
+  SwarmOptions options{.scheduler = "earliest-finish"};
+  std::optional<SwarmHost> host;
+  std::shared_ptr<FilmSource> source;
+};
+
+TEST_F(ConnectivityTest, FetchesFromAPeerThatAcceptsOnlyUtp) {
+  settings.set_bool(Pack::enable_incoming_tcp, false);
+  const LibtorrentPeer seeder(torrent, torrent.get_directory(), settings);
+
+  EXPECT_TRUE(fetch_film(seeder.get_magnet()));
+  EXPECT_TRUE(get_only_peer(seeder).flags & lt::peer_info::utp_socket);
+}
+
+TEST_F(ConnectivityTest, FetchesFromAPeerThatRequiresEncryption) {
+  settings.set_int(Pack::in_enc_policy, Pack::pe_forced);
+  settings.set_int(Pack::allowed_enc_level, Pack::pe_rc4);
+  const LibtorrentPeer seeder(torrent, torrent.get_directory(), settings);
+
+  EXPECT_TRUE(fetch_film(seeder.get_magnet()));
+}
+
+TEST_F(ConnectivityTest, EncryptsWhenTheHostRequiresIt) {
+  options.require_encryption = true;
+  const LibtorrentPeer seeder(torrent, torrent.get_directory());
+
+  EXPECT_TRUE(fetch_film(seeder.get_magnet()));
+  EXPECT_TRUE(get_only_peer(seeder).flags & lt::peer_info::rc4_encrypted);
+}
+
+TEST_F(ConnectivityTest, FindsASeederThroughTheDht) {
+  settings.set_bool(Pack::enable_dht, true);
+  const TestTorrent other_torrent({{"other", "content"}}, "v1", 64 << 10);
+  LibtorrentPeer node(other_torrent, other_torrent.get_directory(), settings);
+  settings.set_int(Pack::dht_announce_interval, 1);
+  LibtorrentPeer seeder(torrent, torrent.get_directory(), settings);
+  seeder.get_session().add_dht_node({"127.0.0.1", node.get_session().listen_port()});
+  options.dht_bootstrap_nodes = {fmt::format("127.0.0.1:{}", node.get_session().listen_port())};
+
+  EXPECT_TRUE(fetch_film(lt::make_magnet_uri(seeder.get_torrent())));
+}
+
+TEST_F(ConnectivityTest, FindsASeederThroughPeerExchange) {
+  settings.set_bool(Pack::seeding_outgoing_connections, false);
+  settings.set_bool(Pack::close_redundant_connections, false);
+  LibtorrentPeer seeder(torrent, torrent.get_directory(), settings);
+  settings.set_bool(Pack::seeding_outgoing_connections, true);
+  const LibtorrentPeer introducer(torrent, leecher_directory.get_path(), settings);
+  introducer.get_torrent().set_flags(lt::torrent_flags::upload_mode);
+  introducer.get_torrent().connect_peer({lt::address_v4::loopback(), seeder.get_session().listen_port()});
+
+  EXPECT_TRUE(fetch_film(introducer.get_magnet()));
+  EXPECT_EQ(introducer.get_torrent().status().num_pieces, 0);
+}
+
+TEST_F(ConnectivityTest, RemembersThePeersOfASwarmThatItLeft) {
+  const LibtorrentPeer seeder(torrent, torrent.get_directory());
+  host.emplace(data.get_path(), options);
+  host->wait_for_metadata(*host->open_source({.magnet = seeder.get_magnet()}));
+
+  EXPECT_TRUE(host->read_range(*host->open_source({torrent.get_metainfo()}), whole_film) == film);
+}
+
+TEST_F(ConnectivityTest, FetchesFromAPeerThatConnectsToTheHost) {
+  const std::uint16_t port = find_free_port();
+  options.listen_port = port;
+  settings.set_int(Pack::out_enc_policy, Pack::pe_forced);
+  settings.set_int(Pack::allowed_enc_level, Pack::pe_rc4);
+  const LibtorrentPeer seeder(torrent, torrent.get_directory(), settings);
+  source = host.emplace(data.get_path(), options).open_source({torrent.get_metainfo()});
+  host->wait_for_metadata(*source);
+
+  seeder.get_torrent().connect_peer({lt::address_v4::loopback(), port});
+
+  EXPECT_TRUE(host->read_range(*source, whole_film) == film);
+}
+
+TEST_F(ConnectivityTest, UploadsNoFasterThanTheLimit) {
+  options.upload_limit_bytes_per_s = 200'000;
+  const LibtorrentPeer leecher = connect_leecher();
+  const TimePoint start = host->get_loop().now();
+
+  host->wait_until([&] { return leecher.get_torrent().status().is_seeding; });
+
+  EXPECT_GT(host->get_loop().now() - start, 4.9s);
+  EXPECT_EQ(leecher.get_torrent().status().total_failed_bytes, 0);
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,67 @@
+#include <gmock/gmock.h>
+
+#include "model_swarm.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+
+/// The swarm delivers one piece a second.
+class FetchOrderTest : public testing::Test {
+ protected:
+  static ByteRange get_pieces(std::int64_t first, std::int64_t count = 1) {
+    return ModelSwarm::layout.get_range({PieceIndex(first), PieceIndex(first + count)});
+  }
+
+  std::vector<FetchRange> order_demands(const std::vector<ByteDemand>& demands) const {
+    return order_fetches(demands, progress, ModelSwarm::layout.piece_size, now);
+  }
+
+  ModelSwarm progress;
+  const TimePoint now = progress.now();
+  const ByteDemand wait{get_pieces(10, 2), Urgency::waiting, now};
+  const FetchRange awaited{wait.range, FetchClass::urgent};
+};
+
+TEST_F(FetchOrderTest, ListsTheMissingBytesOfAWaitBeforeTheRestOfTheirPieces) {
+  progress.get_received().insert({2000, 3000});
+
+  EXPECT_THAT(order_demands({{{1000, 5000}, Urgency::waiting, now}}),
+              ElementsAre(FetchRange{{1000, 2000}, FetchClass::urgent}, FetchRange{{3000, 5000}, FetchClass::urgent},
+                          FetchRange{{0, 1000}, FetchClass::urgent_padding},
+                          FetchRange{{5000, get_pieces(0).end}, FetchClass::urgent_padding}));
+}
+
+TEST_F(FetchOrderTest, ServesTheOldestWaitFirstAndSharedBytesOnce) {
+  EXPECT_THAT(order_demands({wait, {get_pieces(9, 2), Urgency::waiting, now + 1ms}}),
+              ElementsAre(awaited, FetchRange{get_pieces(9), FetchClass::urgent}));
+}
+
+TEST_F(FetchOrderTest, PlaybackWithSlackYieldsToAWait) {
+  EXPECT_THAT(order_demands({wait, {get_pieces(50), Urgency::playback, now + 5s}}),
+              ElementsAre(awaited, FetchRange{get_pieces(50)}));
+}
+
+TEST_F(FetchOrderTest, PlaybackThatWouldStallPrecedesAWait) {
+  EXPECT_THAT(order_demands({wait, {get_pieces(50), Urgency::playback, now + 2s}}),
+              ElementsAre(FetchRange{get_pieces(50), FetchClass::urgent}, awaited));
+}
+
+TEST_F(FetchOrderTest, TheSegmentsAfterAWaitNeverPrecedeIt) {
+  EXPECT_THAT(
+      order_demands({wait, {get_pieces(12), Urgency::playback, now}, {get_pieces(13), Urgency::playback, now + 1s}}),
+      ElementsAre(awaited, FetchRange{get_pieces(12)}, FetchRange{get_pieces(13)}));
+}
+
+TEST_F(FetchOrderTest, SpeculatesOnlyOnceTheWaitsHaveTheirBytes) {
+  const std::vector<ByteDemand> demands{wait, {get_pieces(50), Urgency::speculative, now}};
+  EXPECT_THAT(order_demands(demands), ElementsAre(awaited));
+
+  progress.get_received().insert(wait.range);
+
+  EXPECT_THAT(order_demands(demands), ElementsAre(FetchRange{get_pieces(50)}));
+}
+
+}  // namespace
+}  // namespace playhead

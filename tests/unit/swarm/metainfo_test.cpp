@@ -1,0 +1,67 @@
+#include "swarm/metainfo.hpp"
+
+#include <libtorrent/magnet_uri.hpp>
+
+#include "seeder.hpp"
+#include "support/error_matchers.hpp"
+
+namespace playhead {
+namespace {
+
+const std::string hash(40, 'a');
+
+TEST(IdentifyTorrent, GivesAMagnetLinkAndItsFileTheSameFilm) {
+  for (const char* version : {"v1", "v2", "hybrid"}) {
+    const TorrentDescription file{TestTorrent({{"film.mkv", "content"}}, version, block_size).get_metainfo()};
+    const std::string magnet = lt::make_magnet_uri(*parse_torrent(file).ti);
+
+    EXPECT_EQ(identify_torrent({.magnet = magnet}).film, identify_torrent(file).film) << version;
+    EXPECT_EQ(identify_torrent(file).title, "film.mkv");
+  }
+}
+
+TEST(IdentifyTorrent, AcceptsAPastedLinkAndAppendsTheFileIndex) {
+  EXPECT_EQ(identify_torrent({.magnet = " magnet:?xt=urn:btih:" + hash + "\r\n", .file_index = 2}).film.value,
+            hash + "-2");
+}
+
+TEST(IdentifyTorrent, ReplacesInvalidUtf8InTheTitle) {
+  EXPECT_EQ(identify_torrent({.magnet = "magnet:?xt=urn:btih:" + hash + "&dn=a%FFz"}).title, "a\uFFFDz");
+}
+
+TEST(IdentifyTorrent, NamesTheCauseOfARefusal) {
+  const Bytes metainfo = TestTorrent({{"film.mkv", "content"}}, "v1", block_size).get_metainfo();
+  const std::vector<std::pair<TorrentDescription, std::string>> cases{
+      {{}, "empty"},
+      {{metainfo.slice(0, 40)}, "invalid .torrent file"},
+      {{Bytes(std::string(100'000, 'l'))}, "invalid .torrent file"},
+      {{.magnet = "magnet:?dn=film"}, "invalid magnet link"},
+      {{.metainfo = metainfo, .file_index = 1}, "file_index 1"},
+      {{.magnet = "magnet:?xt=urn:btih:" + hash, .file_index = -1}, "file_index -1"},
+      {{TestTorrent({{"film.mkv", "content"}}, "v1", 64 << 20).get_metainfo()}, "piece length"}};
+
+  for (const auto& [torrent, cause] : cases) {
+    const auto identify = [&torrent] { identify_torrent(torrent); };
+    EXPECT_THAT(identify, throws_error(ErrorCode::invalid_torrent));
+    EXPECT_THAT(identify, testing::ThrowsMessage<Error>(testing::HasSubstr(cause)));
+  }
+}
+
+TEST(ConfineToLoopback, KeepsOnlyLoopbackUrls) {
+  const std::vector<std::string> local{"http://127.0.0.1:80/announce", "udp://localhost:1", "http://127.9.8.7/"};
+  lt::add_torrent_params params;
+  params.trackers = {"http://tracker.invalid/", "http://127.0.0.1.invalid/",         "http://127.0.0.1:1@host.invalid/",
+                     "http://127.0.0.256/",     "http://host.invalid/://127.0.0.1/", "127.0.0.1"};
+  params.trackers.insert(params.trackers.end(), local.begin(), local.end());
+  params.url_seeds = params.trackers;
+  params.dht_nodes.emplace_back("node.invalid", 1);
+
+  confine_to_loopback(params);
+
+  EXPECT_THAT(params.trackers, testing::ElementsAreArray(local));
+  EXPECT_THAT(params.url_seeds, testing::ElementsAreArray(local));
+  EXPECT_TRUE(params.dht_nodes.empty());
+}
+
+}  // namespace
+}  // namespace playhead

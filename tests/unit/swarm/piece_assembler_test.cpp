@@ -1,0 +1,136 @@
+#include "swarm/verification/piece_assembler.hpp"
+
+#include <random>
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "seeder.hpp"
+#include "sim/swarm/merkle_tree.hpp"
+#include "swarm/metainfo.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr int piece_size = 512 << 10;
+constexpr ByteRange first_piece{0, piece_size};
+const std::string content = generate_content(piece_size + 40'000);
+
+/// Delivers `content` to an assembler on behalf of numbered peers.
+struct Assembly : PieceAssembler::Listener {
+  explicit Assembly(const std::string& version)
+      : params(parse_torrent({TestTorrent({{"film.mkv", content}}, version, piece_size).get_metainfo()})) {}
+
+  void on_piece_assembled(PieceIndex piece, Bytes bytes) override { pieces[piece] = bytes.view(); }
+  void on_peer_banned(PeerId peer) override { banned_peers.insert(peer); }
+
+  void deliver_range(PeerId peer, ByteRange range, bool is_corrupt = false) {
+    for (ByteRange part; !range.empty(); range.begin = part.end) {
+      part = range.intersect(layout.find_block(range.begin));
+      std::string bytes = content.substr(part.begin, part.size());
+      bytes.back() = static_cast<char>(bytes.back() ^ (is_corrupt ? 1 : 0));
+      assembler.add_fragment(peer, part.begin, bytes, now);
+      delivered_size += part.size();
+    }
+  }
+
+  bool deliver_leaves(std::int64_t offset, bool is_corrupt = false) {
+    std::string leaves;
+    for (std::size_t begin = 0; begin < content.size(); begin += block_size) {
+      leaves += compute_sha256(content.substr(begin, block_size));
+    }
+    const LeafRequest request = assembler.get_hashes().make_leaf_request(offset);
+    std::string hashes = *sim::MerkleTree(leaves).answer_request(
+        sim::HashRequest(0, request.first_leaf, request.leaf_count, request.proof_layer_count));
+    hashes.front() = static_cast<char>(hashes.front() ^ (is_corrupt ? 1 : 0));
+    return assembler.add_leaves(request, hashes, now);
+  }
+
+  /// Has random peers fill the gaps of the first piece until it passes.
+  void complete_first_piece(unsigned seed, std::uint64_t peer_count, const std::function<bool(PeerId)>& is_corrupt) {
+    for (std::mt19937 generator(seed); pieces.empty() && delivered_size < 100 * piece_size; now += 100us) {
+      const PeerId peer(generator() % peer_count);
+      const ByteRange gap = assembler.get_received().find_gaps(first_piece).front();
+      const PeerSet* allowed_peers = assembler.find_allowed_peers(gap.begin, now);
+      if (!banned_peers.contains(peer) && (!allowed_peers || allowed_peers->contains(peer))) {
+        deliver_range(peer, gap.intersect({gap.begin, gap.begin + 500}), is_corrupt(peer));
+      }
+    }
+  }
+
+  lt::add_torrent_params params;
+  TorrentLayout layout = make_layout(*params.ti, 0);
+  PieceAssembler assembler{layout, TorrentHashes(params, 0, layout), *this};
+  TimePoint now = TimePoint() + 1h;
+  std::map<PieceIndex, std::string> pieces;
+  PeerSet banned_peers;
+  std::int64_t delivered_size = 0;
+};
+
+TEST(PieceAssembler, VerifiesWholePiecesOfEveryVersionWithoutLeafHashes) {
+  for (const char* version : {"v1", "v2", "hybrid"}) {
+    Assembly assembly(version);
+
+    assembly.deliver_range(PeerId(1), {777, std::ssize(content)});
+    assembly.deliver_range(PeerId(2), {0, 2000});
+
+    EXPECT_TRUE(assembly.pieces[PieceIndex(0)] + assembly.pieces[PieceIndex(1)] == content) << version;
+    EXPECT_TRUE(assembly.assembler.get_received().empty());
+  }
+}
+
+TEST(PieceAssembler, OffersUnverifiedBytesOnlyOnRequest) {
+  Assembly assembly("v1");
+  assembly.deliver_range(PeerId(1), {100, 50'000});
+
+  EXPECT_TRUE(assembly.assembler.read_prefix({200, 90'000}, true) == content.substr(200, 49'800));
+  EXPECT_EQ(assembly.assembler.read_prefix({200, 90'000}, false), "");
+  EXPECT_EQ(assembly.assembler.read_prefix({0, 90'000}, true), "");
+}
+
+TEST(PieceAssembler, VerifiesBlocksOnceTheirHashesAreProven) {
+  Assembly assembly("hybrid");
+  assembly.deliver_range(PeerId(1), {0, 2 * block_size + 5});
+
+  EXPECT_FALSE(assembly.deliver_leaves(0, true));
+  EXPECT_EQ(assembly.assembler.read_prefix(first_piece, false), "");
+  EXPECT_TRUE(assembly.deliver_leaves(0));
+  EXPECT_TRUE(assembly.assembler.read_prefix(first_piece, false) == content.substr(0, 2 * block_size));
+}
+
+TEST(PieceAssembler, BansTheOnlySenderOfABadBlockAndDropsItsOtherBytes) {
+  Assembly assembly("v2");
+  assembly.deliver_leaves(0);
+  assembly.deliver_range(PeerId(7), {100'000, 101'000});
+
+  assembly.deliver_range(PeerId(7), {0, block_size}, true);
+
+  EXPECT_EQ(assembly.banned_peers, PeerSet{PeerId(7)});
+  EXPECT_TRUE(assembly.assembler.get_received().empty());
+}
+
+TEST(PieceAssembler, FindsCorruptPeersAmongManyWithoutFetchingThePieceAgain) {
+  Assembly assembly("v1");
+
+  assembly.complete_first_piece(1, 150, [](PeerId peer) { return peer.value < 3; });
+
+  EXPECT_EQ(assembly.banned_peers, (PeerSet{PeerId(0), PeerId(1), PeerId(2)}));
+  EXPECT_LT(assembly.delivered_size, piece_size * 1.25);
+}
+
+RC_GTEST_PROP(PieceAssembler, EndsWithTheTruePieceAndBansNoHonestPeer, (unsigned seed)) {
+  const auto peer_count = *rc::gen::inRange<std::uint64_t>(2, 40);
+  const auto corrupt_count = *rc::gen::inRange<std::uint64_t>(1, peer_count / 2 + 1);
+  std::bernoulli_distribution corrupts(*rc::gen::element(1.0, 0.3, 0.02));
+  std::mt19937 generator(seed + 1);
+  Assembly assembly("v1");
+
+  assembly.complete_first_piece(seed, peer_count,
+                                [&](PeerId peer) { return peer.value < corrupt_count && corrupts(generator); });
+
+  RC_ASSERT(compute_checksum(assembly.pieces[PieceIndex(0)]) == compute_checksum(content.substr(0, piece_size)));
+  RC_ASSERT(std::ranges::all_of(assembly.banned_peers, [=](PeerId peer) { return peer.value < corrupt_count; }));
+}
+
+}  // namespace
+}  // namespace playhead
