@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "owner/run_placement.hpp"
 
 namespace playhead {
@@ -39,7 +41,7 @@ class FilmDemand {
 
   FilmContext& film_;
   PlayheadTable playheads_;
-  std::map<ViewerKey, Lease> leases_;
+  std::unordered_map<ViewerKey, Lease> leases_;
   TimePoint next_expiry_check_;
   /// When the preparation of each rendition expires.
   std::map<RenditionId, TimePoint> preparations_;

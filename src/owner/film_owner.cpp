@@ -8,7 +8,7 @@ constexpr Duration clock_interval = 500ms;
 constexpr Duration preparation_lead = 40s;
 /// How long the owner and its swarm session outlive the last demand. After a takeover, every edge renews in that time.
 constexpr Duration idle_timeout = playhead_renewal_interval + 1s;
-/// An update takes time in proportion to the demands that it plans. A pause in the same proportion bounds the share of
+/// An update takes time in proportion to the demands and runs. A pause in the same proportion bounds the share of
 /// the loop that planning takes, however many statements arrive.
 constexpr Duration pause_per_demand = 10us;
 /// Likewise bounds the rate of playhead batches.
@@ -180,7 +180,7 @@ void FilmOwner::request_update() {
 
 /// Plans the renditions that have a cause, and carries out the plan. Without a cause, no run changes.
 void FilmOwner::update_plan() {
-  earliest_update_at_ = film_.host.loop.now();
+  earliest_update_at_ = film_.host.loop.now() + pause_per_demand * std::ssize(get_runs());
   const std::map<RenditionId, PlacementCause> causes = demand_.take_causes();
   for (const RenditionId& rendition : saved_.get_video_renditions()) {
     if (const auto cause = causes.find(rendition); cause != causes.end()) {

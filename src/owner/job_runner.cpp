@@ -122,8 +122,9 @@ void JobRunner::mark_active_runs() const {
 void JobRunner::update_priorities() {
   for (auto& [key, active] : jobs_) {
     HostedRun* run = active.film->find_run(key);
-    const Priority priority = (run != nullptr ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
-                                  .value_or(orphan_priority);
+    const Priority priority =
+        (run != nullptr ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
+            .value_or(orphan_priority);
     SegmentJob& job = active.job;
     // Each renewal shifts the deadlines by its transmission delay, which is not worth a message to the source host.
     if (job.urgency != priority.urgency || job.source_host != active.film->owner ||

@@ -25,7 +25,8 @@ bool is_refusal(ErrorCode code) {
 
 RpcOwnerClient::RpcOwnerClient(HostContext& host) : host_(host) {
   host.rpc.register_method(relay_poll_method, [this](const RpcMessage& request, const RpcContext& context) {
-    return make_poll_reply(wait_for_holders(request.body.at("key").get<SegmentKey>(), PollRoute::direct, host_.loop.now() + poll_duration, context.stop));
+    return make_poll_reply(wait_for_holders(request.body.at("key").get<SegmentKey>(), PollRoute::direct,
+                                            host_.loop.now() + poll_duration, context.stop));
   });
   membership_subscription_ = host.membership.subscribe([this] {
     for (const auto& [film, forwarded] : films_) {
@@ -97,7 +98,8 @@ Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Jso
 }
 
 /// A call with a long timeout ends as soon as the failure detector suspects `host`.
-Task<RpcMessage> RpcOwnerClient::call_while_reachable(HostId host, std::string method, Json request, RpcCallOptions options) const {
+Task<RpcMessage> RpcOwnerClient::call_while_reachable(HostId host, std::string method, Json request,
+                                                      RpcCallOptions options) const {
   std::stop_source host_lost;
   const Subscription subscription = host_.membership.subscribe([&] {
     if (!host_.membership.is_reachable(host)) {
@@ -150,7 +152,7 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
     const RpcMessage reply = co_await call_owner(film, update_playheads_method, encode_playhead_batch(batch, now));
     const auto acknowledgement = reply.body.get<PlayheadAcknowledgement>();
     forwarded.owner = acknowledgement.owner;
- forwarded.relay_count = acknowledgement.relay_count;
+    forwarded.relay_count = acknowledgement.relay_count;
     if (std::exchange(forwarded.session, acknowledgement.session) != acknowledgement.session && !is_renewal) {
       forwarded.renew_at = now;
     }
@@ -165,7 +167,8 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
   }
 }
 
-Task<std::vector<HostId>> RpcOwnerClient::wait_for_holders(SegmentKey key, PollRoute route, TimePoint deadline, std::stop_token stop) {
+Task<std::vector<HostId>> RpcOwnerClient::wait_for_holders(SegmentKey key, PollRoute route, TimePoint deadline,
+                                                           std::stop_token stop) {
   std::shared_ptr<Poll> poll = polls_[{key, route}].lock();
   if (!poll) {
     poll = std::make_shared<Poll>(host_.loop);
@@ -212,7 +215,8 @@ Task<std::optional<Bytes>> RpcOwnerClient::fetch_or_recover(SegmentKey key, std:
     co_return bytes;
   }
   try {
-    const RpcMessage recovered = co_await call_owner(key.track.film, recover_segment_method, {{"key", key}}, {.timeout = poll_timeout, .is_bulk = true});
+    const RpcMessage recovered = co_await call_owner(key.track.film, recover_segment_method, {{"key", key}},
+                                                     {.timeout = poll_timeout, .is_bulk = true});
     if (!recovered.payload.empty()) {
       co_return recovered.payload;
     }

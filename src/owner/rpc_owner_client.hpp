@@ -52,9 +52,9 @@ class RpcOwnerClient final : public OwnerClient {
   Task<Duration> send_batch(FilmId film);
 
   Task<std::vector<HostId>> wait_for_holders(SegmentKey key, PollRoute route, TimePoint deadline, std::stop_token stop);
- Task<> poll_segment(SegmentKey key, PollRoute route, std::shared_ptr<Poll> poll);
- Task<RpcMessage> send_poll(const SegmentKey& key, PollRoute route);
- Task<std::optional<Bytes>> fetch_or_recover(SegmentKey key, std::vector<HostId> holders);
+  Task<> poll_segment(SegmentKey key, PollRoute route, std::shared_ptr<Poll> poll);
+  Task<RpcMessage> send_poll(const SegmentKey& key, PollRoute route);
+  Task<std::optional<Bytes>> fetch_or_recover(SegmentKey key, std::vector<HostId> holders);
 
   HostContext& host_;
   std::map<FilmId, ForwardedFilm> films_;

@@ -1,5 +1,7 @@
 #include "owner/run_placement.hpp"
 
+#include <ranges>
+
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
@@ -15,6 +17,14 @@ bool is_within_reach(SegmentIndex cursor, SegmentIndex index) {
   return SegmentRange{cursor, cursor + unsaved_segment_limit}.contains(index);
 }
 
+/// Returns the run whose range contains `index`, or null.
+auto* find_run(auto& runs, const RenditionId& rendition, SegmentIndex index) {
+  const auto found = std::ranges::partition_point(runs, [&](const PlacedRun& placed) {
+    return std::tie(placed.rendition, placed.run.range.end) <= std::tie(rendition, index);
+  });
+  return found != runs.end() && found->rendition == rendition && found->run.range.contains(index) ? &*found : nullptr;
+}
+
 }  // namespace
 
 RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved)
@@ -23,25 +33,26 @@ RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved)
 void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
                                     const PlacementCause& cause) {
   record_locations(make_handover().locations);
+  const auto replaced = std::ranges::equal_range(runs_, rendition, {}, &PlacedRun::rendition);
   std::vector<Run> previous_runs;
   std::map<RunId, PlacedRun> previous;
-  for (const PlacedRun& placed : runs_) {
-    if (placed.rendition == rendition) {
-      previous_runs.push_back(placed.run);
-      previous.emplace(placed.run.id, placed);
-    }
+  for (PlacedRun& placed : replaced) {
+    previous_runs.push_back({placed.run.id, placed.run.range});
+    previous.emplace(previous_runs.back().id, std::move(placed));
   }
-  std::erase_if(runs_, [&](const PlacedRun& placed) { return placed.rendition == rendition; });
 
+  std::vector<PlacedRun> planned;
   const auto make_run_id = [this] { return RunId(fmt::format("{}-{}", film_.session, ++created_run_count_)); };
   for (Run& run : plan_runs(previous_runs, demands, saved_.get_finished(rendition), film_.grid.end, make_run_id)) {
     if (auto kept = previous.extract(run.id); kept.empty()) {
-      log_change("created", runs_.emplace_back(rendition, std::move(run), cause), cause);
-    } else if (PlacedRun& placed = runs_.emplace_back(std::move(kept.mapped()));
+      log_change("created", planned.emplace_back(rendition, std::move(run), cause), cause);
+    } else if (PlacedRun& placed = planned.emplace_back(std::move(kept.mapped()));
                std::exchange(placed.run, run).range != run.range) {
       log_change("resized", placed, cause);
     }
   }
+  runs_.insert(runs_.erase(replaced.begin(), replaced.end()), std::move_iterator(planned.begin()),
+               std::move_iterator(planned.end()));
   for (const auto& [id, placed] : previous) {
     if (placed.run.range.contains(find_cursor(placed))) {
       log_change("cancelled", placed, cause);
@@ -52,8 +63,9 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
 void RunPlacement::dispatch_runs() {
   release_lost_hosts();
   send_assignments();
-  if (find_next_unplaced_run() != nullptr && !std::exchange(is_placing_, true)) {
-    film_.spawn_task(place_due_runs());
+  if (std::vector<SegmentKey> cursors = list_unplaced_cursors();
+      !cursors.empty() && !std::exchange(is_placing_, true)) {
+    film_.spawn_task(place_runs(std::move(cursors)));
   }
 }
 
@@ -73,19 +85,16 @@ RunHandover RunPlacement::make_handover() const {
 }
 
 void RunPlacement::set_failure(const SegmentKey& key, const std::optional<Error>& failure) {
-  for (PlacedRun& placed : runs_) {
-    if (placed.host && placed.rendition == key.track.rendition && placed.run.range.contains(key.index)) {
-      placed.refusal = failure;
-    }
+  if (PlacedRun* placed = find_run(runs_, key.track.rendition, key.index); placed != nullptr && placed->host) {
+    placed->refusal = failure;
   }
 }
 
 std::optional<Error> RunPlacement::find_refusal(const SegmentKey& key) const {
-  const std::vector<RenditionId> renditions = saved_.list_producing_renditions(key.track.rendition);
   std::optional<Error> refusal;
-  for (const PlacedRun& placed : runs_) {
-    if (std::ranges::count(renditions, placed.rendition) > 0 && is_approaching(placed, key.index)) {
-      refusal = placed.refusal;
+  for (const RenditionId& rendition : saved_.list_producing_renditions(key.track.rendition)) {
+    if (const PlacedRun* placed = find_approaching_run(rendition, key.index)) {
+      refusal = placed->refusal;
       if (!refusal) {
         break;
       }
@@ -101,28 +110,26 @@ std::optional<Priority> RunPlacement::find_cursor_priority(const PlacedRun& plac
   return is_missing ? find_priority(placed.run.demands, cursor, horizon) : std::nullopt;
 }
 
-PlacedRun* RunPlacement::find_run(const RunId& id) {
-  const auto found = std::ranges::find_if(runs_, [&](const PlacedRun& placed) { return placed.run.id == id; });
-  return found == runs_.end() ? nullptr : &*found;
-}
-
-/// Returns the most urgent run that is due and has no host. Capacity that a viewer's seek has freed goes back to that
-/// viewer, so a run that has not been refused comes first.
-const PlacedRun* RunPlacement::find_next_unplaced_run() const {
-  std::map<std::pair<bool, Priority>, const PlacedRun*> candidates;
+/// Returns the cursors of the runs that are due and have no host, the most urgent first. Capacity that a viewer's seek
+/// has freed goes back to that viewer, so the runs that have been refused come last.
+std::vector<SegmentKey> RunPlacement::list_unplaced_cursors() const {
+  std::multimap<std::pair<bool, Priority>, SegmentKey> candidates;
   for (const PlacedRun& placed : runs_) {
     if (placed.host || placed.retry_at > film_.host.loop.now()) {
       continue;
     }
     if (const auto priority = find_cursor_priority(placed, film_.host.get_encoding_horizon())) {
-      candidates.emplace(std::pair(placed.refusal.has_value(), *priority), &placed);
+      candidates.insert(
+          {{placed.refusal.has_value(), *priority}, {film_.make_track(placed.rendition), find_cursor(placed)}});
     }
   }
-  return candidates.empty() ? nullptr : candidates.begin()->second;
+  const auto cursors = std::views::values(candidates);
+  return {cursors.begin(), cursors.end()};
 }
 
-bool RunPlacement::is_approaching(const PlacedRun& placed, SegmentIndex index) const {
-  return placed.run.range.contains(index) && is_within_reach(find_cursor(placed), index);
+const PlacedRun* RunPlacement::find_approaching_run(const RenditionId& rendition, SegmentIndex index) const {
+  const PlacedRun* placed = find_run(runs_, rendition, index);
+  return placed != nullptr && is_within_reach(find_cursor(*placed), index) ? placed : nullptr;
 }
 
 /// Returns a host that may already have begun the run's first segments. Only that host can avoid making them twice.
@@ -173,26 +180,31 @@ void RunPlacement::send_assignments() {
   links_.synchronize_hosts(std::move(runs_by_host));
 }
 
-Task<> RunPlacement::place_due_runs() {
+Task<> RunPlacement::place_runs(std::vector<SegmentKey> cursors) {
   const Subscription on_exit([this] { is_placing_ = false; });
   HostSelector selector(film_.host, film_.record->profile);
-  while (const PlacedRun* next = find_next_unplaced_run()) {
-    const RunId id = next->run.id;
-    std::optional<HostId> host = next->refusal ? std::nullopt : find_adjacent_host(*next);
+  for (const auto& [track, index] : cursors) {
+    // The plan may change while other hosts are asked for their load.
+    const auto find_unplaced_run = [&] {
+      PlacedRun* placed = find_run(runs_, track.rendition, index);
+      return placed != nullptr && !placed->host && find_cursor(*placed) == index ? placed : nullptr;
+    };
+    const PlacedRun* candidate = find_unplaced_run();
+    if (!candidate) {
+      continue;
+    }
+    std::optional<HostId> host = candidate->refusal ? std::nullopt : find_adjacent_host(*candidate);
     if (!host) {
-      const double segment_cpu_s = film_.host.estimate_segment_cpu_s(*film_.record, next->rendition);
-      host = co_await selector.select_host(estimate_run_load(next->run.demands, segment_cpu_s), next->declining_hosts);
+      const double segment_cpu_s = film_.host.estimate_segment_cpu_s(*film_.record, track.rendition);
+      host = co_await selector.select_host(estimate_run_load(candidate->run.demands, segment_cpu_s),
+                                           candidate->declining_hosts);
     }
-    if (film_.stop.stop_requested()) {
-      co_return;
-    }
-    if (PlacedRun* placed = find_run(id); placed && host) {
-      assign_host(*placed, *host);
-    } else if (placed) {
-      refuse_run(*placed, selector);
+    if (PlacedRun* placed = find_unplaced_run()) {
+      host ? assign_host(*placed, *host) : refuse_run(*placed, selector);
     }
     film_.request_update();
   }
+  film_.request_update();
 }
 
 void RunPlacement::assign_host(PlacedRun& placed, const HostId& host) {
@@ -206,19 +218,16 @@ void RunPlacement::assign_host(PlacedRun& placed, const HostId& host) {
   get_counter("playhead_run_starts_total", "Runs that were given an encoder host, by the cause of the run.",
               {{"cause", placed.cause.name}})
       .Increment();
-  send_assignments();
 }
 
 void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
   const SegmentIndex cursor = find_cursor(placed);
   std::vector<RenditionId> available;
   for (const RenditionId& rendition : saved_.get_video_renditions()) {
-    const auto is_making_it = [&](const PlacedRun& other) {
-      return other.host && other.rendition == rendition && is_approaching(other, cursor);
-    };
+    const PlacedRun* other = find_approaching_run(rendition, cursor);
     const RunLoad load{film_.host.estimate_segment_cpu_s(*film_.record, rendition) / film_.grid.segment_duration_s};
     if (rendition != placed.rendition && (saved_.get_finished(rendition).contains(cursor) ||
-                                          std::ranges::any_of(runs_, is_making_it) || selector.can_admit(load))) {
+                                          (other != nullptr && other->host) || selector.can_admit(load))) {
       available.push_back(rendition);
     }
   }
@@ -235,7 +244,8 @@ void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
 }
 
 void RunPlacement::handle_decline(const HostId& host, const RunId& id) {
-  if (PlacedRun* placed = find_run(id); placed && placed->host == host) {
+  const auto placed = std::ranges::find_if(runs_, [&](const PlacedRun& other) { return other.run.id == id; });
+  if (placed != runs_.end() && placed->host == host) {
     placed->host.reset();
     placed->declining_hosts.insert(host);
     film_.request_update();

@@ -58,14 +58,13 @@ class RunPlacement {
   const PlanVersion& get_version() const { return links_.get_version(); }
 
  private:
-  PlacedRun* find_run(const RunId& id);
-  const PlacedRun* find_next_unplaced_run() const;
-  bool is_approaching(const PlacedRun& placed, SegmentIndex index) const;
+  std::vector<SegmentKey> list_unplaced_cursors() const;
+  const PlacedRun* find_approaching_run(const RenditionId& rendition, SegmentIndex index) const;
   std::optional<HostId> find_adjacent_host(const PlacedRun& placed) const;
   void record_locations(const std::vector<RunLocation>& locations);
   void release_lost_hosts();
   void send_assignments();
-  Task<> place_due_runs();
+  Task<> place_runs(std::vector<SegmentKey> cursors);
   void assign_host(PlacedRun& placed, const HostId& host);
   void refuse_run(PlacedRun& placed, const HostSelector& selector);
   void handle_decline(const HostId& host, const RunId& id);
@@ -74,6 +73,7 @@ class RunPlacement {
   FilmContext& film_;
   const SavedSegments& saved_;
   EncoderLinks links_;
+  /// Ordered by rendition and range.
   std::vector<PlacedRun> runs_;
   /// Where encoders were working at the last changes of the plan or the owner, with the time of each record.
   std::map<RunLocation, TimePoint> recent_locations_;

@@ -19,7 +19,8 @@ std::vector<ByteDemand> list_run_byte_demands(const Run& run, const SegmentSet& 
   const SegmentIndex cursor = run.find_cursor(saved);
   const SegmentIndex end = std::min(cursor + segment_count, run.range.end);
   for (SegmentIndex index = cursor; index < end; index = saved.find_first_missing(index + 1)) {
-    if (const auto priority = find_priority(run.demands, index, no_deadline); priority && !sources[index.value].empty()) {
+    if (const auto priority = find_priority(run.demands, index, no_deadline);
+        priority && !sources[index.value].empty()) {
       const Duration allowance = priority->urgency == Urgency::playback ? encoding_allowance : Duration();
       demands.push_back({sources[index.value], priority->urgency, priority->deadline - allowance});
     }
@@ -33,7 +34,9 @@ std::vector<ByteDemand> list_likely_byte_demands(const SegmentSet& positions, st
   const auto add_demand = [&](SegmentRange origin, Interval<std::int64_t> offsets) {
     const std::int64_t first = std::max(origin.begin.value + offsets.begin, 0L);
     const std::int64_t last = std::min(origin.end.value - 1 + offsets.end, std::ssize(sources)) - 1;
-    if (const ByteRange range{sources[first].begin, sources[last].end}; !range.empty()) {demands.push_back({range, Urgency::speculative, earliest_deadline + 1s * std::ssize(demands)});}
+    if (const ByteRange range{sources[first].begin, sources[last].end}; !range.empty()) {
+      demands.push_back({range, Urgency::speculative, earliest_deadline + 1s * std::ssize(demands)});
+    }
   };
   for (const SegmentRange position : positions) {
     add_demand(position, short_skip_offsets);

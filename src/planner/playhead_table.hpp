@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_map>
 
 #include "planner/playhead.hpp"
 #include "planner/segment_demand.hpp"
@@ -75,7 +76,7 @@ class PlayheadTable {
 
   SegmentGrid grid_;
   Duration run_ahead_;
-  std::map<ViewerKey, Entry> entries_;
+  std::unordered_map<ViewerKey, Entry> entries_;
   std::map<GroupKey, std::multiset<GroupMember>> groups_;
 };
 

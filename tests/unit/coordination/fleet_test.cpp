@@ -66,7 +66,8 @@ TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
   const int relay = find_host_number(cluster.get_host(0).membership.rank_hosts("premiere/relay/0", 1).front());
   ASSERT_NE(relay, owner);
   for (int index = 0; index < 1000; ++index) {
-    get_host(owner).coordination.get_owner_client().set_playhead(FilmId("premiere"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")}, cluster.time.now());
+    get_host(owner).coordination.get_owner_client().set_playhead(
+        FilmId("premiere"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")}, cluster.time.now());
   }
   ModelViewer& viewer = open_viewing(owner, 0, "720p", "premiere");
   advance_time(20s);

@@ -27,13 +27,16 @@ std::int64_t EncoderWorld::count_duplicates() const {
   return std::ranges::count_if(encode_counts, [](const auto& entry) { return entry.second > 1; });
 }
 
-double ModelProducer::estimate_cost(const Rendition& rendition) const { return get_rendition_cost(rendition.id).cpu_s_per_film_s; }
+double ModelProducer::estimate_cost(const Rendition& rendition) const {
+  return get_rendition_cost(rendition.id).cpu_s_per_film_s;
+}
 
 SegmentProducer::StartedJob ModelProducer::start_job(std::size_t slot, SegmentJob job) {
   EXPECT_FALSE(slots_.at(slot).result.has_value()) << "slot " << slot << " is busy";
   const bool is_start = slots_[slot].job.key != SegmentKey{job.key.track, job.key.index - 1};
   world_.begun_segments.push_back({host_, slot, job.key, is_start, loop_.now()});
-  const double cpu_s = estimate_cost({job.key.track.rendition}) * segment_duration_s + (is_start ? reposition_cpu_s : 0);
+  const double cpu_s =
+      estimate_cost({job.key.track.rendition}) * segment_duration_s + (is_start ? reposition_cpu_s : 0);
   slots_[slot] = {std::move(job), StartedJob{Future<Duration>(loop_), Future<bool>(loop_)}, cpu_s};
   if (!timer_) {
     timer_ = loop_.schedule(loop_.now() + time_step, [this] { advance_jobs(); });
@@ -55,7 +58,9 @@ void ModelProducer::cancel_job(std::size_t slot) {
 
 void ModelProducer::advance_jobs() {
   const auto is_busy = [](const Slot& slot) { return slot.result.has_value(); };
-  const auto uses_cpu = [](const Slot& slot) { return slot.result && !slot.is_paused && !slot.status.is_waiting_for_source; };
+  const auto uses_cpu = [](const Slot& slot) {
+    return slot.result && !slot.is_paused && !slot.status.is_waiting_for_source;
+  };
   for (Slot& slot : slots_) {
     const bool is_waiting = is_busy(slot) && !world_.can_read_source(slot.job);
     if (std::exchange(slot.status.is_waiting_for_source, is_waiting) != is_waiting) {
@@ -67,12 +72,14 @@ void ModelProducer::advance_jobs() {
     if (!uses_cpu(slot)) {
       continue;
     }
-    slot.status.progress += std::min(get_core_count() / running_count, maximum_cores_per_job) * to_seconds(time_step) / slot.cpu_s;
+    slot.status.progress +=
+        std::min(get_core_count() / running_count, maximum_cores_per_job) * to_seconds(time_step) / slot.cpu_s;
     if (const auto failure = world_.failures.find(slot.job.key); slot.status.progress >= 1) {
       finish_job(slot, failure == world_.failures.end() ? std::nullopt : std::optional(failure->second));
     }
   }
-  timer_ = std::ranges::any_of(slots_, is_busy) ? loop_.schedule(loop_.now() + time_step, [this] { advance_jobs(); }) : Subscription();
+  timer_ = std::ranges::any_of(slots_, is_busy) ? loop_.schedule(loop_.now() + time_step, [this] { advance_jobs(); })
+                                                : Subscription();
 }
 
 void ModelProducer::finish_job(Slot& slot, std::optional<ErrorCode> failure) {

@@ -44,7 +44,9 @@ class ModelProducer final : public SegmentProducer {
   void cancel_job(std::size_t slot) override;
   void set_paused(std::size_t slot, bool is_paused) override { slots_.at(slot).is_paused = is_paused; }
   SlotStatus get_slot_status(std::size_t slot) const override { return slots_.at(slot).status; }
-  Subscription subscribe(std::function<void()> on_change) override { return on_change_.subscribe(std::move(on_change)); }
+  Subscription subscribe(std::function<void()> on_change) override {
+    return on_change_.subscribe(std::move(on_change));
+  }
 
  private:
   struct Slot {

@@ -14,11 +14,14 @@ class ModelSource final : public FilmSource {
   void set_demands(std::vector<ByteDemand> new_demands) override { demands = std::move(new_demands); }
   SwarmStatus get_status() const override { return {.is_unavailable = is_swarm_dead_}; }
 
-  Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override { throw std::logic_error("unexpected call"); }
+  Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override {
+    throw std::logic_error("unexpected call");
+  }
   Task<SourceChunk> read(ByteDemand /*demand*/, bool /*allow_unverified*/, std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
-  Task<bool> verify(std::vector<ReadReceipt> /*receipts*/, Urgency /*urgency*/, TimePoint /*deadline*/, std::stop_token /*stop*/) override {
+  Task<bool> verify(std::vector<ReadReceipt> /*receipts*/, Urgency /*urgency*/, TimePoint /*deadline*/,
+                    std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
 

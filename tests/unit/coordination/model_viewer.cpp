@@ -13,7 +13,8 @@ constexpr Duration time_step = 100ms;
 
 }  // namespace
 
-ModelViewer::ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film, const std::string& rendition, double position_s)
+ModelViewer::ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film,
+                         const std::string& rendition, double position_s)
     : loop_(loop), client_(client), segments_(segments), key_(std::move(key)), film_(std::move(film)) {
   playhead_.statement.rendition = RenditionId(rendition);
   seek_to(position_s);

@@ -11,7 +11,8 @@ namespace playhead {
 /// sends heartbeats, and states `waiting` when its buffer runs out.
 class ModelViewer {
  public:
-  ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film, const std::string& rendition, double position_s);
+  ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film,
+              const std::string& rendition, double position_s);
 
   void seek_to(double position_s);
   void switch_rendition(const std::string& rendition);

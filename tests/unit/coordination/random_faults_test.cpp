@@ -17,7 +17,8 @@ class FaultScenario : public CoordinatedFleet {
  public:
   explicit FaultScenario(std::uint64_t seed) : CoordinatedFleet(seed), random_(seed) {
     start_hosts(host_count, films);
-    cluster.network.set_conditions({.minimum_delay = 1ms, .maximum_delay = 40ms, .loss_probability = 0.02, .duplication_probability = 0.05});
+    cluster.network.set_conditions(
+        {.minimum_delay = 1ms, .maximum_delay = 40ms, .loss_probability = 0.02, .duplication_probability = 0.05});
     for (int index = 0; index < 6; ++index) {
       open_viewing(index % edge_count, draw_below(6000), renditions.at(draw_below(4)), films.at(index / 3));
     }

@@ -14,7 +14,8 @@ using testing::IsEmpty;
 
 class PlayheadTableTest : public testing::Test {
  protected:
-  Statement make_statement(std::int64_t sequence, double position_s, PlaybackState state = PlaybackState::playing) const {
+  Statement make_statement(std::int64_t sequence, double position_s,
+                           PlaybackState state = PlaybackState::playing) const {
     return {Generation(1), sequence, position_s, state, 1, rendition};
   }
   /// Returns whether the playhead has changed.
@@ -22,7 +23,9 @@ class PlayheadTableTest : public testing::Test {
     return !table.apply_statement(ViewerKey(viewer), {statement, start + time}, start + time).empty();
   }
   std::vector<SegmentDemand> list_demands() const { return table.list_demands(rendition, saved); }
-  std::optional<Priority> get_priority(std::int64_t index) const { return find_priority(list_demands(), SegmentIndex(index), no_deadline); }
+  std::optional<Priority> get_priority(std::int64_t index) const {
+    return find_priority(list_demands(), SegmentIndex(index), no_deadline);
+  }
 
   const TimePoint start = TimePoint() + 1h;
   const RenditionId rendition{"720p"};
@@ -107,8 +110,9 @@ TEST_F(PlayheadTableTest, ByteDemandsFollowTheUnsavedSegmentsWithKnownSources) {
   apply_statement(make_statement(1, 0, PlaybackState::waiting));
   saved.insert(SegmentIndex(1));
   const std::vector<ByteRange> sources{{0, 10}, {10, 20}, {}, {30, 40}, {40, 50}};
-  EXPECT_THAT(list_run_byte_demands({RunId(), make_segment_range(0, 5), list_demands()}, saved, sources, 4),
-              ElementsAre(ByteDemand{{0, 10}, Urgency::waiting, start}, ByteDemand{{30, 40}, Urgency::playback, start + 6s}));
+  EXPECT_THAT(
+      list_run_byte_demands({RunId(), make_segment_range(0, 5), list_demands()}, saved, sources, 4),
+      ElementsAre(ByteDemand{{0, 10}, Urgency::waiting, start}, ByteDemand{{30, 40}, Urgency::playback, start + 6s}));
 }
 
 TEST(LikelyTargetsTest, TargetsStayWithinTheFilm) {

@@ -38,13 +38,15 @@ class RandomPlan {
   /// Draws the state and the rate.
   void apply_statement(const ViewerKey& viewer, double position_s) {
     now += 1ms * draw_below(5000);
-    const Statement statement{Generation(1), ++sequence_, position_s, static_cast<PlaybackState>(draw_below(3)),
-                              0.5 * (1 + draw_below(4)), rendition};
+    const Statement statement{
+        Generation(1), ++sequence_, position_s, static_cast<PlaybackState>(draw_below(3)), 0.5 * (1 + draw_below(4)),
+        rendition};
     table.apply_statement(viewer, {statement, now}, now);
   }
 
   void replan_runs() {
-    runs = plan_runs(runs, table.list_demands(rendition, saved), saved, grid.end, [this] { return RunId(std::to_string(++sequence_)); });
+    runs = plan_runs(runs, table.list_demands(rendition, saved), saved, grid.end,
+                     [this] { return RunId(std::to_string(++sequence_)); });
   }
 
   void encode_segments() {
