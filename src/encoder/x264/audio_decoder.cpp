@@ -10,6 +10,7 @@ namespace {
 constexpr double timestamp_precision_s = 0.0015;
 /// A smaller difference between a timestamp and the count of samples is jitter; a larger one is a gap or an overlap.
 constexpr double maximum_jitter_s = 0.015;
+constexpr int vorbis_frame_size_divisor = 64;
 
 /// Resamples in integers, because the floating-point routines differ between processors.
 std::string describe_filters(const AVFrame& frame) {
@@ -21,15 +22,18 @@ std::string describe_filters(const AVFrame& frame) {
       frame.sample_rate, frame.format, layout.data(), audio_sample_rate, maximum_jitter_s);
 }
 
-/// Returns the film time of the first sample of `frame`. If `source_time_s` is a whole number of frames after the start
-/// of the track, that recovers the precision that the timestamp lacks.
-double align_frame_time_s(const AVFrame& frame, double source_time_s, const SourceTrack& track,
-                          const SourceLayout& layout) {
-  const double error_s = std::remainder(source_time_s - track.start_s, 1.0 * frame.nb_samples / frame.sample_rate);
-  const double track_time_s = source_time_s - track.start_s - (std::abs(error_s) < timestamp_precision_s ? error_s : 0);
-  return (std::round(track_time_s * frame.sample_rate) +
-          std::round((track.start_s - layout.start_s) * frame.sample_rate)) /
-         frame.sample_rate;
+/// Returns the film time of the first sample of `frame`. If a Matroska timestamp is about a whole number of frames
+/// after the start of the track, rounding to that number recovers the precision that it lacks.
+double get_frame_time_s(const AVFrame& frame, const SegmentContext& segment, const SourceTrack& track) {
+  const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
+  const double rate = frame.sample_rate;
+  double track_time_s = to_source_time_s(frame.best_effort_timestamp, stream) - track.start_s;
+  const int frame_size = stream.codecpar->codec_id == AV_CODEC_ID_VORBIS ? vorbis_frame_size_divisor : frame.nb_samples;
+  if (const double error_s = std::remainder(track_time_s, frame_size / rate);
+      segment.demuxer.get_container() == Container::matroska && std::abs(error_s) < timestamp_precision_s) {
+    track_time_s -= error_s;
+  }
+  return (std::round(track_time_s * rate) + std::round((track.start_s - segment.layout.start_s) * rate)) / rate;
 }
 
 std::span<const Packet> select_packets(std::span<const Packet> packets, TimeWindow window) {
@@ -86,8 +90,8 @@ std::vector<StereoSample> decode_audio(const SegmentContext& segment, const Sour
   std::optional<double> next_time_s;
   for (const Frame& frame :
        decode_packets(stream, select_packets(packets, get_audio_window(stream, segment.layout, samples)))) {
-    if (frame->pts != AV_NOPTS_VALUE) {
-      const double time_s = align_frame_time_s(*frame, to_source_time_s(frame->pts, stream), track, segment.layout);
+    if (frame->best_effort_timestamp != AV_NOPTS_VALUE) {
+      const double time_s = get_frame_time_s(*frame, segment, track);
       if (!next_time_s || std::abs(time_s - *next_time_s) > maximum_jitter_s) {
         resampler.flush();
         next_time_s = time_s;

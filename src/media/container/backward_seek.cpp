@@ -75,19 +75,25 @@ bool BackwardSeek::step_back() {
   if (offset_ ? *offset_ <= demuxer_.get_start().offset : get_time_s() <= demuxer_.get_keyframes().front().time_s) {
     return false;
   }
-  if (offset_) {
-    const std::int64_t size = std::llround(step_s_ * bytes_per_second_);
-    *offset_ -= size;
-    demuxer_.get_source().prefetch_range(*offset_, size);
-  }
+  const std::int64_t previous_offset = get_offset();
   time_s_ = get_time_s() - (is_keyframe_seek() ? av_q2d(demuxer_.get_video_stream().time_base) : step_s_);
+  if (offset_) {
+    *offset_ -= std::llround(step_s_ * bytes_per_second_);
+  }
   step_s_ *= 1.25;
+  if (offset_ || is_keyframe_seek()) {
+    demuxer_.get_source().prefetch_range(get_offset(), previous_offset - get_offset());
+  }
   position_demuxer();
   return true;
 }
 
 double BackwardSeek::get_time_s() const {
   return is_keyframe_seek() ? find_seek_point(demuxer_.get_keyframes(), time_s_).time_s : time_s_;
+}
+
+std::int64_t BackwardSeek::get_offset() const {
+  return offset_ ? *offset_ : find_seek_point(demuxer_.get_keyframes(), time_s_).offset;
 }
 
 bool BackwardSeek::is_keyframe_seek() const {
@@ -98,7 +104,7 @@ void BackwardSeek::position_demuxer() {
   if (demuxer_.has_packet_index()) {
     demuxer_.seek_to_time(stream_, time_s_);
   } else {
-    demuxer_.seek_to_offset(offset_ ? *offset_ : find_seek_point(demuxer_.get_keyframes(), time_s_).offset);
+    demuxer_.seek_to_offset(get_offset());
   }
 }
 

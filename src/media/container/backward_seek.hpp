@@ -18,6 +18,7 @@ class BackwardSeek {
   double get_time_s() const;
 
  private:
+  std::int64_t get_offset() const;
   bool is_keyframe_seek() const;
   void position_demuxer();
 

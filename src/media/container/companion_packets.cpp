@@ -7,17 +7,21 @@ namespace {
 
 /// How far apart in time a video packet and its neighbour in the file are assumed to be at most.
 constexpr double maximum_audio_skew_s = 1.5;
-constexpr double maximum_subtitle_skew_s = 0.5;
+constexpr double maximum_subtitle_skew_s = 0.25;
+/// This many video frames can be stored ahead of their time, by seconds if the frame rate is variable.
+constexpr int maximum_reorder_depth = 4;
 /// A cue that began earlier than this before a segment is not searched for.
 constexpr double maximum_cue_duration_s = 10;
 
-/// Returns the next packet of `stream`, or null at the end of the file or at a video packet later than `limit_s`.
+/// Returns the next packet of `stream`, or null at the end of the file or once the video is past `limit_s`.
 Packet read_stream_packet(Demuxer& demuxer, const AVStream& stream, double limit_s) {
+  int late_frame_count = 0;
   while (Packet packet = demuxer.read_packet()) {
     if (packet->stream_index == stream.index && packet->size > 0) {
       return packet;
     }
-    if (packet->stream_index == demuxer.get_video_stream().index && get_packet_time_s(*packet) > limit_s) {
+    if (packet->stream_index == demuxer.get_video_stream().index && get_packet_time_s(*packet) > limit_s &&
+        ++late_frame_count > maximum_reorder_depth) {
       break;
     }
   }

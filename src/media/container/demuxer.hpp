@@ -1,14 +1,12 @@
 #pragma once
 
-#include <exception>
 #include <vector>
 
-#include "media/container/block_cache.hpp"
-#include "media/container/libav.hpp"
+#include "media/container/format_input.hpp"
 
 namespace playhead {
 
-enum class Container { matroska, mp4, avi, mpegts };
+enum class Container { matroska, mp4, fragmented_mp4, avi, mpegts };
 
 /// A position that the container's index lists.
 struct SeekPoint {
@@ -18,7 +16,7 @@ struct SeekPoint {
 
 /// libavformat over a BlockCache. The packets that follow a seek depend only on the file and on that seek's arguments,
 /// never on earlier reads. Times are source times. Any function may throw the exception that the source threw.
-class Demuxer : private DamageListener {
+class Demuxer {
  public:
   /// Reads the header, the index and the first video packet. Throws ErrorCode::unsupported_media.
   explicit Demuxer(BlockCache& source);
@@ -39,44 +37,40 @@ class Demuxer : private DamageListener {
   /// Whether the index lists every packet.
   bool has_packet_index() const { return container_ == Container::mp4 || container_ == Container::avi; }
   /// Whether the container stores whole frames with their timestamps, so that no parser has to find them.
-  bool has_framed_packets() const { return container_ == Container::mp4 || container_ == Container::matroska; }
+  bool has_framed_packets() const { return container_ != Container::avi && container_ != Container::mpegts; }
   /// Returns the presentation time of `entry`. An MP4 index has only decoding times, so it can be a few frames early.
   double estimate_entry_time_s(const AVStream& stream, const AVIndexEntry& entry) const;
 
   /// For containers with a packet index. Continues with the packets of `stream` alone, from a keyframe near `time_s`.
   void seek_to_time(const AVStream& stream, double time_s);
-  /// For the other containers. Continues at the first cluster or transport packet at or after `offset`. Returns the
-  /// offset that it skipped to.
+  /// For the other containers. Continues at the first cluster, fragment or transport packet at or after `offset`.
+  /// Returns the offset that it skipped to.
   std::int64_t seek_to_offset(std::int64_t offset);
   /// Returns null at the end. AV_PKT_FLAG_CORRUPT marks a video packet that is damaged or follows skipped bytes.
   Packet read_packet();
   Packet read_video_packet();
 
  private:
-  static int read_source(void* opaque, std::uint8_t* buffer, int size);
-  static std::int64_t seek_source(void* opaque, std::int64_t offset, int whence);
-  static void free_io_context(AVIOContext** context);
-
-  void on_damage(std::int64_t /*packet_number*/) override { has_skipped_damage_ = true; }
-  void rethrow_source_failure();
   void open_container();
   void probe_streams();
   void select_video_stream();
   void collect_seek_points();
   void read_start_time();
+  void seek_frame(int stream_index, std::int64_t target, int flags);
 
   BlockCache& source_;
-  std::int64_t position_ = 0;
-  std::exception_ptr source_failure_;
-  LibavPointer<AVIOContext, free_io_context> io_;
-  LibavPointer<AVFormatContext, avformat_close_input> format_;
+  FormatInput input_;
+  /// A fragmented MP4 file is opened again at each seek, with the preceding fragments hidden.
+  std::optional<FormatInput> fragment_input_;
+  std::int64_t first_fragment_offset_ = 0;
+  std::int64_t seek_offset_ = 0;
+  AVFormatContext* format_ = nullptr;
   Container container_ = Container::matroska;
   AVStream* video_stream_ = nullptr;
   std::vector<std::vector<SeekPoint>> seek_points_;
   SeekPoint start_;
   /// The presentation time minus the decoding time of an MP4 file's first video packet.
   double reorder_delay_s_ = 0;
-  bool has_skipped_damage_ = false;
 };
 
 /// The result is valid until the next read or seek.

@@ -1,9 +1,6 @@
 #include "media/container/indexer.hpp"
 
-extern "C" {
-#include <libavutil/intreadwrite.h>
-}
-
+#include "media/container/container_scan.hpp"
 #include "media/container/segment_sources.hpp"
 #include "media/container/tracks.hpp"
 #include "media/container/video_timing.hpp"
@@ -40,16 +37,13 @@ class ReadAheadReader final : public SourceReader {
   std::int64_t prefetched_tail_offset_;
 };
 
-/// Prefetches the index of an MP4 file that has it at the head, with the first frame. Does nothing for other files.
-void prefetch_leading_movie_box(BlockCache& source) {
-  constexpr std::size_t box_header_size = 8;
-  const std::string_view head = source.read_block_suffix(0);
-  for (std::size_t offset = 0; offset + box_header_size <= head.size();) {
-    const std::size_t box_size = std::max<std::size_t>(AV_RB32(&head[offset]), box_header_size);
-    if (head.substr(offset + 4, 4) == "moov") {
-      source.prefetch_range(0, static_cast<std::int64_t>(offset + box_size) + head_prefetch_size);
-    }
-    offset += box_size;
+/// Prefetches the header, the index and the first frame, as far as their positions can be guessed.
+void prefetch_header(BlockCache& source) {
+  source.prefetch_range(0, head_prefetch_size);
+  source.prefetch_range(source.get_size() - tail_prefetch_size, tail_prefetch_size);
+  const bool is_mp4 = source.read_block_suffix(0).find("ftyp") == 4;
+  if (const auto movie_box = is_mp4 ? find_top_level_box(source, "moov") : std::nullopt) {
+    source.prefetch_range(movie_box->begin, movie_box->size() + head_prefetch_size);
   }
 }
 
@@ -77,20 +71,18 @@ Timeline measure_timeline(Demuxer& demuxer, SourceLayout& layout) {
 MediaIndex build_media_index(SourceReader& source) {
   ReadAheadReader reader(source);
   BlockCache cache(reader);
-  cache.prefetch_range(0, head_prefetch_size);
-  cache.prefetch_range(cache.get_size() - tail_prefetch_size, tail_prefetch_size);
-  prefetch_leading_movie_box(cache);
+  prefetch_header(cache);
 
   Demuxer demuxer(cache);
   ContainerState state{.header_blocks = cache.get_blocks()};
-  FilmInfo info{.renditions = list_video_renditions(demuxer.get_video_stream())};
+  FilmInfo info{.renditions = list_video_renditions(demuxer)};
   info.timeline = measure_timeline(demuxer, state.layout);
   info.chapters = list_chapters(demuxer, info.timeline);
   for (const auto& [rendition, track] : list_companion_tracks(demuxer)) {
     info.renditions.push_back(rendition);
     state.layout.tracks[rendition.id] = track;
   }
-  return {info, source.get_size(), locate_segment_sources(demuxer, state.layout, info),
+  return {info, source.get_size(), locate_segment_sources(demuxer, state.layout, info.timeline),
           serialize_container_state(state)};
 }
 

@@ -1,10 +1,19 @@
 #include "media/container/segment_sources.hpp"
 
+#include "media/container/backward_seek.hpp"
+#include "media/container/companion_packets.hpp"
+
 namespace playhead {
 namespace {
 
 /// A cluster's header precedes its frames, so interpolation underestimates their offsets by up to this size.
 constexpr std::int64_t cluster_header_size = 64;
+/// The audio that a segment's last AAC frames need is stored among the video of this long after the segment.
+constexpr double audio_lookahead_s = 0.25;
+/// Matroska's index does not show that a keyframe is as large as about this duration of other frames.
+constexpr double keyframe_allowance_s = 0.25;
+/// Audio further than this from its video is not interleaved with it, and is left out of the range.
+constexpr std::int64_t maximum_audio_distance = 4 << 20;
 
 /// Maps source frame numbers, in decoding order, to file offsets.
 class FrameOffsets {
@@ -53,11 +62,27 @@ class FrameOffsets {
   std::vector<Extent> extents_;
 };
 
+/// Extends `range` to the packets of the MP4 audio `stream` that `segment` needs.
+ByteRange include_audio(ByteRange range, const AVStream& stream, TimeWindow segment) {
+  constexpr double join_margin_s = (trailing_aac_frame_count + 2.0) * aac_frame_size / audio_sample_rate;
+  const auto get_time_s = [&stream](const AVIndexEntry& entry) { return to_source_time_s(entry.timestamp, stream); };
+  const auto entries = list_index_entries(stream);
+  const auto first = std::ranges::lower_bound(
+      entries, segment.begin_s - get_decoder_warmup_s(stream) - join_margin_s / 2, {}, get_time_s);
+  const auto end = std::ranges::lower_bound(first, entries.end(), segment.end_s + join_margin_s, {}, get_time_s);
+  const ByteRange bounds{range.begin - maximum_audio_distance, range.end + maximum_audio_distance};
+  for (const AVIndexEntry& entry : std::span(first, end)) {
+    if (bounds.contains(entry.pos)) {
+      range = {std::min(range.begin, entry.pos), std::max(range.end, entry.pos + entry.size)};
+    }
+  }
+  return range;
+}
+
 }  // namespace
 
 std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const SourceLayout& layout,
-                                                  const FilmInfo& info) {
-  const Timeline& timeline = info.timeline;
+                                                  const Timeline& timeline) {
   const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
   std::vector<SegmentSource> segments(timeline.get_segment_count());
   if (keyframes.empty()) {
@@ -65,16 +90,27 @@ std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const 
   }
   const FrameOffsets offsets(demuxer, layout);
   const std::int64_t source_size = demuxer.get_source().get_size();
+  const double lookahead_s = audio_lookahead_s + (demuxer.has_packet_index() ? 0 : keyframe_allowance_s);
+  const std::int64_t lookahead_count = std::llround(lookahead_s * layout.frames_per_second);
   for (SegmentIndex index; SegmentSource& segment : segments) {
     const std::int64_t first_number = timeline.get_first_frame(index) * layout.frame_step;
-    const std::int64_t end_number = timeline.get_first_frame(++index) * layout.frame_step;
-    const SeekPoint& keyframe = *std::prev(std::ranges::upper_bound(
-        keyframes.begin() + 1, keyframes.end(), layout.get_latest_time_s(first_number), {}, &SeekPoint::time_s));
-    segment.range.begin = std::clamp(keyframe.offset, 0L, source_size);
-    segment.range.end = std::clamp(offsets.get_end_offset(end_number), segment.range.begin, source_size);
+    const std::int64_t end_number = timeline.get_first_frame(index + 1) * layout.frame_step;
+    const SeekPoint& keyframe = find_seek_point(keyframes, layout.get_latest_time_s(first_number));
+    ByteRange range{keyframe.offset, offsets.get_end_offset(end_number)};
+    for (const auto& [id, track] : layout.tracks) {
+      const AVStream& stream = demuxer.get_stream(track.stream_index);
+      if (stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+        range = demuxer.get_container() == Container::mp4
+                    ? include_audio(range, stream, layout.get_segment_window(timeline, index))
+                    : ByteRange{range.begin, offsets.get_end_offset(end_number + lookahead_count)};
+      }
+    }
+    segment.range.begin = std::clamp(range.begin, 0L, source_size);
+    segment.range.end = std::clamp(range.end, segment.range.begin, source_size);
     const std::int64_t preroll_count =
         std::clamp(first_number - layout.get_frame_number(keyframe.time_s), 0L, first_number);
     segment.preroll_s = static_cast<double>(preroll_count) / layout.frames_per_second;
+    ++index;
   }
   return segments;
 }

@@ -1,5 +1,6 @@
 #include "media/container/tracks.hpp"
 
+#include "media/container/container_scan.hpp"
 #include "media/ladder.hpp"
 #include "media/media_limits.hpp"
 
@@ -15,13 +16,21 @@ std::string get_label(const AVDictionary* metadata, const char* key) {
   return remove_invalid_utf8(std::string_view(entry ? entry->value : "").substr(0, maximum_label_size));
 }
 
-[[noreturn]] void throw_unsupported_codec(const AVCodecParameters& codec) {
-  std::array<char, AV_FOURCC_MAX_STRING_SIZE> tag{};
-  const bool has_only_tag = codec.codec_id == AV_CODEC_ID_NONE && codec.codec_tag != 0;
-  const char* name =
-      has_only_tag ? av_fourcc_make_string(tag.data(), codec.codec_tag) : avcodec_get_name(codec.codec_id);
-  throw Error(ErrorCode::unsupported_media, fmt::format("there is no decoder for the {} codec '{}'",
-                                                        av_get_media_type_string(codec.codec_type), name));
+std::string get_codec_name(const Demuxer& demuxer, const AVCodecParameters& codec) {
+  if (codec.codec_id == AV_CODEC_ID_NONE && codec.codec_tag != 0) {
+    std::array<char, AV_FOURCC_MAX_STRING_SIZE> tag{};
+    return av_fourcc_make_string(tag.data(), codec.codec_tag);
+  }
+  if (codec.codec_id == AV_CODEC_ID_NONE && demuxer.get_container() == Container::matroska) {
+    return find_matroska_codec_id(demuxer.get_source(), codec.codec_type == AVMEDIA_TYPE_VIDEO ? "V_" : "A_");
+  }
+  return avcodec_get_name(codec.codec_id);
+}
+
+[[noreturn]] void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec) {
+  throw Error(ErrorCode::unsupported_media,
+              fmt::format("there is no decoder for the {} codec '{}'", av_get_media_type_string(codec.codec_type),
+                          get_codec_name(demuxer, codec)));
 }
 
 bool is_decodable(const AVCodecParameters& codec) {
@@ -44,7 +53,7 @@ std::vector<const AVStream*> list_decodable_streams(const Demuxer& demuxer, AVMe
     }
   }
   if (type == AVMEDIA_TYPE_AUDIO && streams.empty() && unsupported_stream) {
-    throw_unsupported_codec(*unsupported_stream->codecpar);
+    throw_unsupported_codec(demuxer, *unsupported_stream->codecpar);
   }
   return streams;
 }
@@ -79,10 +88,11 @@ Rendition describe_track(const AVStream& stream, RenditionKind kind, int number)
 
 }  // namespace
 
-std::vector<Rendition> list_video_renditions(const AVStream& stream) {
+std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
   const AVCodecParameters& codec = *stream.codecpar;
   if (!is_decodable(codec)) {
-    throw_unsupported_codec(codec);
+    throw_unsupported_codec(demuxer, codec);
   }
   const AVRational pixel_aspect =
       stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : codec.sample_aspect_ratio;

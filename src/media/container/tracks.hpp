@@ -6,8 +6,8 @@
 
 namespace playhead {
 
-/// Each function throws ErrorCode::unsupported_media, naming the codec or the value.
-std::vector<Rendition> list_video_renditions(const AVStream& stream);
+/// Throws ErrorCode::unsupported_media, naming the codec or the value.
+std::vector<Rendition> list_video_renditions(const Demuxer& demuxer);
 
 /// Returns the audio tracks, then the text subtitle tracks. A track that cannot be decoded is left out, unless that
 /// would leave a film with sound silent.

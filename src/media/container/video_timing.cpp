@@ -25,7 +25,7 @@ constexpr AVRational default_rate{25, 1};
 constexpr double maximum_plausible_rate = 241;
 /// Enough to tell 23.976 from 24 frames per second with timestamps in milliseconds.
 constexpr std::size_t matroska_sample_count = 72;
-constexpr std::size_t mpegts_sample_count = 13;
+constexpr std::size_t precise_sample_count = 13;
 constexpr std::int64_t initial_tail_size = 256 << 10;
 
 AVRational snap_frame_rate(double rate) {
@@ -48,7 +48,10 @@ AVRational estimate_frame_rate(std::vector<double> times_s) {
   }
   std::ranges::sort(intervals_s);
   const double median_s = intervals_s[intervals_s.size() / 2];
-  std::erase_if(intervals_s, [=](double value) { return std::max(value / median_s, median_s / value) > 1.55; });
+  const bool has_pulldown = intervals_s[intervals_s.size() * 2 / 3] > 1.4 * intervals_s[intervals_s.size() / 3];
+  const double maximum_ratio = has_pulldown ? 1.55 : 1.15;
+  std::erase_if(intervals_s,
+                [=](double value) { return std::max(value / median_s, median_s / value) > maximum_ratio; });
   const double rate = static_cast<double>(intervals_s.size()) / std::reduce(intervals_s.begin(), intervals_s.end());
   return snap_frame_rate(std::min(rate, maximum_plausible_rate));
 }
@@ -94,8 +97,8 @@ AVRational measure_frame_rate(Demuxer& demuxer) {
     }
     return estimate_frame_rate(std::move(times_s));
   }
-  if (demuxer.get_container() == Container::mpegts) {
-    return estimate_frame_rate(read_video_times(demuxer, 0, mpegts_sample_count));
+  if (demuxer.get_container() != Container::matroska) {
+    return estimate_frame_rate(read_video_times(demuxer, 0, precise_sample_count));
   }
   const double stated_rate = av_q2d(stream.avg_frame_rate);
   return stated_rate > 0 && stated_rate < maximum_plausible_rate

@@ -1,0 +1,1 @@
+playhead_add_test(media playhead_container playhead_sim_film)

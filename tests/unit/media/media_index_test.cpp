@@ -1,0 +1,54 @@
+#include "media/media_index.hpp"
+
+#include "media/framed_json.hpp"
+#include "media/ladder.hpp"
+#include "support/error_matchers.hpp"
+
+namespace playhead {
+namespace {
+
+MediaIndex make_index() {
+  return {.info = {{24, 1, 50}, build_video_ladder(854, 480), {{1.5, "line\nbreak"}}},
+          .source_size = 1000,
+          .segments = {{{10, 900}, 0}, {{10, 1000}, 2}},
+          .container_state = Bytes(std::string("\n\0\xFF", 3))};
+}
+
+TEST(MediaIndexTest, SurvivesSerialization) {
+  const MediaIndex expected = make_index();
+  const MediaIndex actual = parse_media_index(serialize_media_index(expected));
+
+  EXPECT_EQ(Json(actual.info), Json(expected.info));
+  EXPECT_EQ(actual.source_size, 1000);
+  EXPECT_EQ(actual.segments.at(1).range, ByteRange(10, 1000));
+  EXPECT_EQ(actual.segments.at(1).preroll_s, 2);
+  EXPECT_EQ(actual.container_state, expected.container_state);
+}
+
+TEST(MediaIndexTest, RejectsInvalidFields) {
+  const std::map<std::string, Json> values_by_path{{"/version", 2},
+                                                   {"/source_size", 999},
+                                                   {"/segments/0/0", -1},
+                                                   {"/segments/0/2", "text"},
+                                                   {"/info/timeline/frame_count", 97},
+                                                   {"/info/timeline/frame_rate_numerator", 0},
+                                                   {"/info/renditions", Json::array()},
+                                                   {"/info/renditions/0/id", "../480p"},
+                                                   {"/info/renditions/1/id", "480p"},
+                                                   {"/info/renditions/0/codecs", "avc1\"\n"},
+                                                   {"/info/chapters/0/start_s", 3}};
+  for (const auto& [path, value] : values_by_path) {
+    FramedJson stored = FramedJson::parse(serialize_media_index(make_index()));
+    stored.header.at(Json::json_pointer(path)) = value;
+    EXPECT_THAT([&] { parse_media_index(stored.serialize()); }, throws_error(ErrorCode::unsupported_media)) << path;
+  }
+}
+
+TEST(MediaIndexTest, RejectsMalformedInput) {
+  for (const std::string& input : {std::string(), std::string("{}"), std::string(1'000'000, '[')}) {
+    EXPECT_THAT([&] { parse_media_index(Bytes(input)); }, throws_error(ErrorCode::unsupported_media));
+  }
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,45 @@
+#include <gtest/gtest.h>
+
+#include "media/container/indexer.hpp"
+#include "sim/film/synthetic_film.hpp"
+#include "support/recording_reader.hpp"
+
+namespace playhead {
+namespace {
+
+class SyntheticIndexTest : public testing::TestWithParam<sim::Container> {};
+
+TEST_P(SyntheticIndexTest, RangesCoverEachSegmentFromItsKeyframe) {
+  for (const double maximum_interval_s : {2, 10}) {
+    sim::SyntheticFilm film({.seed = 1, .container = GetParam(), .keyframe_interval_s = {2, maximum_interval_s}});
+    const MediaIndex media = build_media_index(film);
+
+    ASSERT_EQ(Json(media.info.timeline), Json(film.get_timeline()));
+    for (SegmentIndex index; const SegmentSource& actual : media.segments) {
+      const SegmentSource expected = film.get_segment_source(index);
+      // The end of the last keyframe interval is unknown, so its ranges can extend into the index.
+      const std::int64_t tolerance = index.value + 6 < std::ssize(media.segments) ? 100 : 200'000;
+      ASSERT_EQ(actual.range.intersect(expected.range), expected.range) << index.value;
+      ASSERT_LE(actual.range.size(), expected.range.size() + tolerance) << index.value;
+      ASSERT_NEAR(actual.preroll_s, expected.preroll_s, 1e-6) << index.value;
+      ++index;
+    }
+  }
+}
+
+TEST_P(SyntheticIndexTest, ReadsOnlyTheHeaderAndTheIndex) {
+  sim::SyntheticFilm film({.seed = 1, .container = GetParam(), .chapters_s = {600, 1200}});
+  RecordingReader reader(film);
+  const MediaIndex media = build_media_index(reader);
+
+  EXPECT_LT(count_bytes(reader.requested_bytes), 1'000'000);
+  EXPECT_EQ(reader.unannounced_read_count, 0);
+  ASSERT_EQ(media.info.chapters.size(), 2);
+  EXPECT_DOUBLE_EQ(media.info.chapters[1].start_s, 1200);
+}
+
+INSTANTIATE_TEST_SUITE_P(Containers, SyntheticIndexTest,
+                         testing::Values(sim::Container::mkv, sim::Container::mp4, sim::Container::mp4_tail));
+
+}  // namespace
+}  // namespace playhead

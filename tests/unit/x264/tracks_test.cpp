@@ -1,0 +1,118 @@
+#include <gmock/gmock.h>
+
+#include "unit/x264/test_film.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+
+const std::string webvtt_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
+
+/// Encodes each subtitle segment with a new encoder, as after a seek, and returns what follows its header.
+std::vector<std::string> encode_cues(IndexedFilm& film) {
+  const RenditionId id("subtitles-0");
+  EncodeMonitor monitor;
+  std::vector<std::string> bodies;
+  for (SegmentIndex index; const RenditionBytes& played : film.play_through()) {
+    const Bytes segment = film.open_encoder()->encode_segment(index, {id}, monitor).at(id);
+    EXPECT_EQ(segment.view(), played.at(id).view());
+    EXPECT_TRUE(segment.view().starts_with(webvtt_header));
+    bodies.emplace_back(segment.view().substr(webvtt_header.size()));
+    ++index;
+  }
+  return bodies;
+}
+
+float find_peak(const std::vector<float>& samples, double begin_s, double end_s) {
+  return *std::max_element(&samples.at(std::lround(begin_s * 48000)), &samples.at(std::lround(end_s * 48000)));
+}
+
+TEST(SubtitlesTest, ACueAppearsInEverySegmentThatItSpans) {
+  const FilmWorkspace workspace;
+  write_file(workspace.get_path("cues.srt"),
+             "1\n00:00:01,000 --> 00:00:04,500\nlong <i>cue</i>\n\n"
+             "2\n00:00:05,950 --> 00:00:06,000\nété 字幕\nsecond line\n\n"
+             "3\n00:00:08,000 --> 00:00:08,500\nlast\n\n");
+  const std::string first = "00:00:01.000 --> 00:00:04.500\nlong <i>cue</i>\n\n";
+  const std::string second = "00:00:05.950 --> 00:00:06.000\nété 字幕\nsecond line\n\n";
+  for (const auto& [file_name, codec] :
+       {std::pair("film.mkv", "srt"), {"film.mkv", "ass"}, {"film.mkv", "webvtt"}, {"film.mp4", "mov_text"}}) {
+    IndexedFilm film(workspace.generate_film(
+        {.file_name = file_name, .audio_options = fmt::format("-an -c:s {}", codec), .extra_inputs = "-i cues.srt"}));
+    EXPECT_THAT(encode_cues(film),
+                ElementsAre(first, first, first + second, "", "00:00:08.000 --> 00:00:08.500\nlast\n\n"))
+        << codec;
+  }
+}
+
+TEST(SubtitlesTest, TextCannotBecomeMarkupAndSimultaneousCuesAreKept) {
+  const FilmWorkspace workspace;
+  write_file(workspace.get_path("cues.ass"), R"([Script Info]
+ScriptType: v4.00+
+[Events]
+Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text
+Dialogue: 0,0:00:00.50,0:00:01.00,Default,,0,0,0,,{\p1}m 0 0 l 10 10{\p0}
+Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,{\pos(1,2)\b1}<script> & a --> b,\N\Nc
+Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,second speaker
+)");
+  IndexedFilm film(
+      workspace.generate_film({.audio_options = "-an -c:s copy", .duration_s = 2, .extra_inputs = "-i cues.ass"}));
+  EXPECT_THAT(encode_cues(film),
+              ElementsAre("00:00:01.000 --> 00:00:01.500\n<b>&lt;script&gt; &amp; a --&gt; b,\nc</b>\n\n"
+                          "00:00:01.000 --> 00:00:01.500\nsecond speaker\n\n"));
+}
+
+TEST(TracksTest, ListsAudioTracksAndChapters) {
+  const FilmWorkspace workspace;
+  write_file(workspace.get_path("chapters.txt"),
+             ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/10\nSTART=0\nEND=25\ntitle=Opening \xFF<b>\n"
+             "[CHAPTER]\nTIMEBASE=1/10\nSTART=25\nEND=40\ntitle=終\n");
+  IndexedFilm film(workspace.generate_film(
+      {.audio_options = "-map 0 -map 1 -map 2 -c:a flac -metadata:s:a:1 language=fra -metadata:s:a:1 title=Silence "
+                        "-disposition:a:0 0 -disposition:a:1 default",
+       .duration_s = 4,
+       .extra_inputs = "-f lavfi -i anullsrc=d=4 -i chapters.txt"}));
+
+  const FilmInfo& info = film.media.info;
+  EXPECT_EQ(Json(info.chapters), Json(std::vector<Chapter>{{0, "Opening <b>"}, {2.5, "終"}}));
+  ASSERT_EQ(info.renditions.size(), 3);
+  EXPECT_FALSE(info.renditions[1].is_default);
+  const Rendition& second = info.renditions[2];
+  EXPECT_EQ(std::tie(second.id.value, second.language, second.name, second.is_default),
+            std::tuple("audio-1", "fra", "Silence", true));
+  const auto segments = film.play_through();
+  EXPECT_GT(find_peak(workspace.decode_samples(film.join_segments(segments, audio_rendition)), 0, 3.9), 0.3);
+  EXPECT_LT(find_peak(workspace.decode_samples(film.join_segments(segments, second.id)), 0, 3.9), 0.001);
+}
+
+TEST(AudioTest, GapsBecomeSilenceAtTheirOwnTimes) {
+  const FilmWorkspace workspace;
+  IndexedFilm film(workspace.generate_film(
+      {.audio_options = "-c:a pcm_s16le -af \"aselect='between(t,2.5,3)+between(t,3.5,6.5)'\""}));
+  const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
+
+  for (const auto& [begin_s, end_s] : {std::pair(0.0, 2.45), {3.07, 3.45}, {6.57, 9}}) {
+    EXPECT_LT(find_peak(samples, begin_s, end_s), 0.01) << begin_s;
+  }
+  for (const double time_s : {2.53, 2.97, 3.53, 6.47}) {
+    EXPECT_GT(find_peak(samples, time_s, time_s + 0.01), 0.3) << time_s;
+  }
+}
+
+TEST(AudioTest, ImpreciseTimestampsCauseNoClick) {
+  const FilmWorkspace workspace;
+  for (const char* options : {"-c:a libvorbis -q:a 8", "-c:a pcm_s16le -af asetpts=PTS*1.001"}) {
+    IndexedFilm film(workspace.generate_film({.audio_options = options}));
+    const std::vector<float> samples =
+        workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
+    for (std::size_t index = 6000; index + 6000 < samples.size(); ++index) {
+      // The second difference of the tone itself is below 0.007.
+      ASSERT_LT(std::abs(samples[index - 1] - 2 * samples[index] + samples[index + 1]), 0.015)
+          << options << " at " << index;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace playhead
