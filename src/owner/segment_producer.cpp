@@ -39,6 +39,26 @@ class FailureRecords {
   std::map<SegmentKey, Record> records_;
 };
 
+/// Core-seconds per film second of each rendition: a moving average over about 20 segments that starts at the table.
+class CostEstimates {
+ public:
+  double estimate_cost(const RenditionId& rendition) const {
+    const auto found = averages_.find(rendition);
+    return found == averages_.end() ? get_rendition_cost(rendition).cpu_s_per_film_s : found->second;
+  }
+
+  void record_cost(const RenditionId& rendition, double cost) {
+    const double average = estimate_cost(rendition);
+    averages_[rendition] = std::lerp(average, std::min(cost, maximum_cost), 0.05);
+  }
+
+ private:
+  /// Bounds the effect of one pathological segment.
+  static constexpr double maximum_cost = 10;
+
+  std::map<RenditionId, double> averages_;
+};
+
 void count_job(const std::string& outcome) {
   get_counter("playhead_encoder_jobs_total", "Segment jobs by outcome: saved, discarded or an error code.",
               {{"outcome", outcome}})
@@ -64,9 +84,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
 
   std::size_t get_slot_count() const override { return slots_.size(); }
   double get_core_count() const override { return core_count_; }
-  double estimate_cost(const Rendition& rendition) const override {
-    return cost_factor_ * get_rendition_cost(rendition.id).cpu_s_per_film_s;
-  }
+  double estimate_cost(const Rendition& rendition) const override { return costs_.estimate_cost(rendition.id); }
 
   StartedJob start_job(std::size_t slot, SegmentJob request) override {
     if (slots_.at(slot).job) {
@@ -181,7 +199,8 @@ class WorkerSegmentProducer final : public SegmentProducer {
     WorkerResult result = co_await job.worker->run_job({request, job.source, media}, stop);
     result.require_outputs(request.renditions);
     if (is_successor && !result.failure) {
-      learn_cost(key, media->info.timeline, result.cpu_time);
+      costs_.record_cost(key.track.rendition,
+                         to_seconds(result.cpu_time) / media->info.timeline.get_segment_duration_s());
     }
     co_return result;
   }
@@ -258,12 +277,6 @@ class WorkerSegmentProducer final : public SegmentProducer {
     }
   }
 
-  /// Keeps a moving average, over about 20 segments, of the measured cost relative to the cost table.
-  void learn_cost(const SegmentKey& key, const Timeline& timeline, Duration cpu_time) {
-    const double table_s = get_rendition_cost(key.track.rendition).cpu_s_per_film_s * timeline.get_segment_duration_s();
-    cost_factor_ = std::lerp(cost_factor_, std::min(to_seconds(cpu_time) / table_s, 10.0), 0.05);
-  }
-
   EventLoop& loop_;
   SourceService& sources_;
   FilmIndexes& indexes_;
@@ -271,7 +284,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
   const EncoderOptions& options_;
   ProfileId profile_;
   double core_count_;
-  double cost_factor_ = 1;
+  CostEstimates costs_;
   WorkerPool pool_;
   std::vector<Slot> slots_;
   /// The jobs that are being encoded, verified or published.

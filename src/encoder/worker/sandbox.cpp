@@ -16,11 +16,14 @@ namespace {
 
 /// Enough to decode 10-bit 4K video with several threads.
 constexpr rlim_t memory_limit_bytes = rlim_t{4} << 30;
+constexpr rlim_t descriptor_limit = 64;
 
 // clang-format off
 constexpr std::array allowed_system_calls{
     // Open descriptors.
-    SCMP_SYS(recvfrom), SCMP_SYS(sendto), SCMP_SYS(write), SCMP_SYS(writev),
+    SCMP_SYS(close), SCMP_SYS(recvfrom), SCMP_SYS(sendto), SCMP_SYS(write), SCMP_SYS(writev),
+    // UBSan probes an address by writing its contents to a pipe.
+    SCMP_SYS(pipe2),
     // Memory.
     SCMP_SYS(brk), SCMP_SYS(madvise), SCMP_SYS(mmap), SCMP_SYS(mprotect), SCMP_SYS(mremap), SCMP_SYS(munmap),
     // Threads.
@@ -78,6 +81,7 @@ void install_system_call_filter() {
 
 void enter_sandbox() {
   set_resource_limit(RLIMIT_DATA, get_data_size() + memory_limit_bytes);
+  set_resource_limit(RLIMIT_NOFILE, descriptor_limit);
   set_resource_limit(RLIMIT_CORE, 0);
   install_system_call_filter();
 }
