@@ -24,6 +24,7 @@ BlockDownload::BlockDownload(Session& session, DownloadSetup setup)
     : Download(session, std::move(setup)), planning_timer_(session.get_context(), [this] { schedule_requests(); }) {}
 
 std::shared_ptr<lt::peer_plugin> BlockDownload::new_connection(const lt::peer_connection_handle& connection) {
+  std::erase_if(links_, std::mem_fn(&PeerLink::is_closed));
   return links_.emplace_back(std::make_shared<PeerLink>(connection, static_cast<PeerLink::Listener&>(*this)));
 }
 
@@ -140,7 +141,6 @@ void BlockDownload::schedule_requests() {
 void BlockDownload::collect_suppliers() {
   suppliers_.clear();
   supplier_links_.clear();
-  std::erase_if(links_, std::mem_fn(&PeerLink::is_closed));
   for (const auto& link : links_) {
     const Supplier* supplier = link->find_supplier(now_);
     if (!supplier) {
@@ -167,7 +167,8 @@ std::vector<FetchRange> BlockDownload::list_fetches() const {
   for (const PieceIndex piece : assembler_->get_partial_pieces()) {
     position = demands.insert(position, {get_layout().get_range(piece), Urgency::speculative});
   }
-  return order_fetches(demands, *this, std::max(estimate_capacity(), assumed_swarm_rate), now_);
+  const double capacity = estimate_capacity();
+  return order_fetches(demands, *this, capacity > 0 ? capacity : assumed_swarm_rate, now_);
 }
 
 void BlockDownload::request_hashes(std::span<const FetchRange> fetches) {

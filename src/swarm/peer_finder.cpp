@@ -1,7 +1,5 @@
 #include "swarm/peer_finder.hpp"
 
-#include <libtorrent/peer_info.hpp>
-
 #include "swarm/libtorrent_internals.hpp"
 
 namespace playhead {
@@ -17,27 +15,22 @@ constexpr int maximum_backoff_factor = 12;
 class PeerFinder::ConnectionObserver final : public lt::peer_plugin {
  public:
   ConnectionObserver(const lt::peer_connection_handle& connection, PeerFinder& finder)
-      : endpoint_(connection.remote()),
-        transport_(get_transport(connection)),
-        finder_(finder),
-        connection_(connection) {}
+      : endpoint_(connection.remote()), transport_(get_transport(connection)), finder_(finder) {}
 
-  void on_connected() override {
-    // After the first failed handshake, libtorrent tries the same transport with encryption.
-    lt::peer_info info;
-    connection_.get_peer_info(info);
-    keeps_transport_ = info.failcount == 0;
-  }
+  void on_connected() override { has_connected_ = true; }
 
   bool on_handshake(lt::span<const char> /*reserved_bits*/) override {
     finder_.reachable_peers_.insert(endpoint_);
-    keeps_transport_ = true;
+    finder_.refusing_peers_.erase(endpoint_);
     return true;
   }
 
   void on_disconnect(const lt::error_code& /*error*/) override {
-    finder_.departure_count_ += finder_.reachable_peers_.erase(endpoint_);
-    if (!keeps_transport_ && transport_ == Transport::tcp) {
+    if (finder_.reachable_peers_.erase(endpoint_) > 0) {
+      finder_.has_lost_peer_ = true;
+    } else if (finder_.refusing_peers_.erase(endpoint_) == 0 && has_connected_) {
+      finder_.refusing_peers_.insert(endpoint_);
+    } else if (transport_ == Transport::tcp) {
       set_next_transport(finder_.torrent_, endpoint_, Transport::utp);
     }
   }
@@ -46,18 +39,17 @@ class PeerFinder::ConnectionObserver final : public lt::peer_plugin {
   lt::tcp::endpoint endpoint_;
   Transport transport_;
   PeerFinder& finder_;
-  lt::peer_connection_handle connection_;
-  bool keeps_transport_ = false;
+  bool has_connected_ = false;
 };
 
 void PeerFinder::announce_if_needed(bool is_starved, TimePoint now) {
   starved_announce_count_ = is_starved ? starved_announce_count_ : 0;
   const Duration interval = announce_interval * std::clamp(starved_announce_count_, 1, maximum_backoff_factor);
-  if (now < announce_time_ + interval || (!is_starved && departure_count_ == 0)) {
+  if (now < announce_time_ + interval || (!is_starved && !has_lost_peer_)) {
     return;
   }
   announce_time_ = now;
-  departure_count_ = 0;
+  has_lost_peer_ = false;
   if (is_starved) {
     ++starved_announce_count_;
     torrent_.force_reannounce(0, -1, lt::torrent_handle::ignore_min_interval);

@@ -28,8 +28,10 @@ class PeerFinder final : public lt::torrent_plugin {
 
   lt::torrent_handle torrent_;
   std::set<lt::tcp::endpoint> reachable_peers_;
+  /// The peers that refused one handshake. libtorrent next tries them with encryption, so they keep their transport.
+  std::set<lt::tcp::endpoint> refusing_peers_;
   /// Since the last announce.
-  std::size_t departure_count_ = 0;
+  bool has_lost_peer_ = false;
   int starved_announce_count_ = 0;
   TimePoint announce_time_ = TimePoint::clock::now();
 };
