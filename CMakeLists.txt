@@ -11,7 +11,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 foreach(directory IN ITEMS src/core src/planner src/media src/store src/swarm src/encoder src/net src/cluster src/owner
-                           src/edge src/cli sim bench packaging)
+                           src/edge src/cli sim web bench packaging)
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
     add_subdirectory(${directory})
   endif()

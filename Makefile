@@ -23,6 +23,7 @@ unit-test: build
 	scripts/install-packages demo test
 	cmake --build $(BUILD_DIRECTORY)
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+	npm --prefix web test
 
 system-test: build
 	scripts/install-packages demo test
@@ -31,12 +32,15 @@ system-test: build
 lint:
 	scripts/install-packages build test lint
 	cmake --preset release
+	cmake --build build --target web
 	scripts/lint
 
 format:
 	scripts/install-packages lint
 	git ls-files -z '*.cpp' '*.hpp' | xargs -0 clang-format-22 -i
 	$(PYTHON) -m black --quiet .
+	npm --prefix web ci --ignore-scripts
+	npm --prefix web run format
 
 clean:
 	rm -rf build build-* dist

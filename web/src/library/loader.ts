@@ -1,0 +1,51 @@
+import { LoadStats } from "hls.js";
+import type { HlsConfig, Loader, LoaderCallbacks, LoaderConfiguration, LoaderContext } from "hls.js";
+
+/** Resolves with undefined to make hls.js select its next segment again. It must not reject. */
+export type ResourceFetcher = (context: LoaderContext, signal: AbortSignal) => Promise<ArrayBuffer | undefined>;
+
+/**
+ * Returns an hls.js loader that never reports an error or a timeout. hls.js reacts to those by changing the rendition
+ * or skipping the segment, neither of which would be stated.
+ */
+export function createLoaderClass(fetchResource: ResourceFetcher): HlsConfig["loader"] {
+  return class implements Loader<LoaderContext> {
+    context: LoaderContext | null = null;
+    stats = new LoadStats();
+    readonly #request = new AbortController();
+    #callbacks?: LoaderCallbacks<LoaderContext>;
+
+    load(context: LoaderContext, _config: LoaderConfiguration, callbacks: LoaderCallbacks<LoaderContext>): void {
+      this.context = context;
+      this.#callbacks = callbacks;
+      this.stats.loading.start = performance.now();
+      void fetchResource(context, this.#request.signal).then((body) =>
+        body ? this.#reportSuccess(context, body) : this.abort(),
+      );
+    }
+
+    abort(): void {
+      const callbacks = this.#callbacks;
+      this.destroy();
+      if (callbacks && this.context) {
+        this.stats.aborted = true;
+        callbacks.onAbort?.(this.stats, this.context, null);
+      }
+    }
+
+    destroy(): void {
+      this.#callbacks = undefined;
+      this.#request.abort();
+    }
+
+    #reportSuccess(context: LoaderContext, body: ArrayBuffer): void {
+      const callbacks = this.#callbacks;
+      this.#callbacks = undefined;
+      this.stats.loading.first = this.stats.loading.end = performance.now();
+      this.stats.loaded = this.stats.total = body.byteLength;
+      const data = context.responseType === "arraybuffer" ? body : new TextDecoder().decode(body);
+      callbacks?.onProgress?.(this.stats, context, data, null);
+      callbacks?.onSuccess({ url: context.url, data, code: 200 }, this.stats, context, null);
+    }
+  };
+}

@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { QualitySelector } from "../../src/library/quality.ts";
+
+const LADDER = [
+  { id: "1080p", bits_per_second: 5e6 },
+  { id: "720p", bits_per_second: 2.8e6 },
+  { id: "480p", bits_per_second: 1.4e6 },
+  { id: "360p", bits_per_second: 0.8e6 },
+];
+
+function createSelector(bitsPerSecond) {
+  const selector = new QualitySelector(LADDER);
+  for (let count = 0; count < 3; count += 1) {
+    selector.recordTransfer({ byteCount: 1e6, durationS: 8e6 / bitsPerSecond });
+  }
+  return selector;
+}
+
+test("starts at 720p", () => {
+  assert.equal(new QualitySelector(LADDER).selectRendition(undefined, 0, 0), "720p");
+});
+
+test("switches up only when the buffer covers an encoder start", () => {
+  const selector = createSelector(50e6);
+  assert.equal(selector.selectRendition("720p", 9, 0), "720p");
+  assert.equal(selector.selectRendition("720p", 10, 0), "1080p");
+});
+
+test("keeps either of two neighbouring renditions at a throughput between them", () => {
+  const selector = createSelector(3.5e6);
+  assert.equal(selector.selectRendition("720p", 30, 0), "720p");
+  assert.equal(selector.selectRendition("480p", 30, 0), "480p");
+});
+
+test("switches down during the first slow transfer", () => {
+  const selector = createSelector(1e9);
+  selector.recordTransfer({ byteCount: 300_000, durationS: 1 });
+  assert.equal(selector.selectRendition("1080p", 30, 0), "480p");
+});
+
+test("ignores transfers that are too small to measure", () => {
+  const selector = new QualitySelector(LADDER);
+  selector.recordTransfer({ byteCount: 2000, durationS: 0.1 });
+  assert.equal(selector.selectRendition("720p", 30, 0), "720p");
+});
+
+test("keeps a manual quality at any throughput", () => {
+  const selector = createSelector(1e5);
+  selector.quality = "1080p";
+  assert.equal(selector.selectRendition("1080p", 0, 0), "1080p");
+});
+
+test("uses the best available rendition during an overload, and returns afterwards", () => {
+  const selector = createSelector(50e6);
+  selector.quality = "1080p";
+  selector.restrictRenditions([], 0);
+  assert.equal(selector.selectRendition("1080p", 0, 0), "1080p");
+  selector.restrictRenditions(["360p", "480p"], 0);
+  assert.equal(selector.selectRendition("1080p", 0, 0), "480p");
+  assert.equal(selector.selectRendition("480p", 30, 59_000), "480p");
+  assert.equal(selector.selectRendition("480p", 30, 61_000), "1080p");
+});

@@ -1,0 +1,140 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Viewing } from "../../src/library/viewing.ts";
+
+const SEGMENT_PATH = "720p/3.m4s";
+const { signal } = new AbortController();
+
+function createRefusal(error, details = {}) {
+  return Response.json({ error, retryable: true, message: error, ...details }, { status: 503 });
+}
+
+function waitForAbort(request) {
+  return new Promise((_, reject) => request.signal.addEventListener("abort", () => reject(request.signal.reason)));
+}
+
+/** Opens a viewing on the fake hosts a, b and c. `fleet.intercept` may return a reply in place of the default. */
+async function openViewing(context) {
+  const fleet = { requests: [], transfers: [], failures: [], viewingCount: 0, intercept: () => undefined };
+  context.mock.method(globalThis, "fetch", async (url, { method = "GET", body, signal }) => {
+    const request = { url, host: new URL(url).host, method, body: body && JSON.parse(body), signal };
+    fleet.requests.push(request);
+    const reply = await fleet.intercept(request);
+    if (reply || method !== "POST") {
+      return reply || new Response(method === "GET" ? url : "{}");
+    }
+    fleet.viewingCount += 1;
+    const base_urls = ["a", "b", "c"].map((host) => `http://${host}/v1/viewings/${fleet.viewingCount}`);
+    return Response.json({ generation: 1, base_urls });
+  });
+  const playhead = { position_s: 6, state: "waiting", rate: 1, rendition: "720p" };
+  const viewing = new Viewing({
+    serverUrl: "http://a",
+    token: "token",
+    filmId: "film",
+    getPlayhead: () => playhead,
+    onTransfer: (transfer) => fleet.transfers.push(transfer),
+    onRefusal: () => undefined,
+    onFailure: (error) => fleet.failures.push(error.code),
+  });
+  context.after(() => viewing.close());
+  await viewing.statePlayhead();
+  fleet.listStatements = () => fleet.requests.filter(({ method }) => method === "PUT").map(({ body }) => body);
+  return { fleet, playhead, viewing };
+}
+
+/** Returns the URL that served the segment. */
+async function fetchSegment(viewing) {
+  return new TextDecoder().decode(await viewing.fetchResource(SEGMENT_PATH, signal));
+}
+
+test("a seek supersedes held requests, and later ones carry its generation", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = (request) => {
+    fleet.intercept = () => undefined;
+    setImmediate(() => viewing.advanceGeneration());
+    return waitForAbort(request);
+  };
+  assert.equal(await viewing.fetchResource(SEGMENT_PATH, signal), undefined);
+  assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/1/720p/3.m4s?generation=2");
+});
+
+test("scrubbing states only its first and last position", async (context) => {
+  const { fleet, playhead, viewing } = await openViewing(context);
+  const clock = context.mock.method(performance, "now", () => 0);
+  for (playhead.position_s = 100; playhead.position_s < 120; playhead.position_s += 1) {
+    viewing.advanceGeneration();
+    await new Promise(setImmediate);
+  }
+  clock.mock.restore();
+  await viewing.statePlayhead();
+  assert.deepEqual(
+    fleet.listStatements().map(({ position_s }) => position_s),
+    [100, 120],
+  );
+});
+
+test("the hold is not part of the transfer time", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  fleet.intercept = () => void (nowMs += 5000);
+  const body = await fetchSegment(viewing);
+  assert.deepEqual(fleet.transfers, [{ byteCount: body.length, durationS: 0 }]);
+});
+
+test("a restate token is echoed in the next statement", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = () =>
+    !fleet.listStatements().some(({ restate_token }) => restate_token === "fresh") &&
+    createRefusal("restate_required", { restate_token: "fresh" });
+  assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/1/720p/3.m4s?generation=1");
+  assert.equal(fleet.listStatements().length, 1);
+});
+
+for (const [fault, createReply] of Object.entries({
+  "refuses connections": () => Promise.reject(new TypeError("fetch failed")),
+  "is behind a failing gateway": () => new Response("Bad Gateway", { status: 502 }),
+  "has no quorum": () => createRefusal("no_quorum"),
+  "never replies": waitForAbort,
+})) {
+  test(`the next host serves a seek when the first ${fault}`, async (context) => {
+    const { fleet, viewing } = await openViewing(context);
+    fleet.intercept = (request) => request.host === "a" && createReply(request);
+    viewing.advanceGeneration();
+    assert.equal(await fetchSegment(viewing), "http://b/v1/viewings/1/720p/3.m4s?generation=2");
+  });
+}
+
+for (const [code, retryable] of Object.entries({ viewing_closed: false, no_quorum: true })) {
+  test(`${code} from every host opens a new viewing, although the entry host is down`, async (context) => {
+    const { fleet, playhead, viewing } = await openViewing(context);
+    playhead.position_s = 7;
+    fleet.intercept = ({ url }) =>
+      url === "http://a/v1/viewings"
+        ? Promise.reject(new TypeError("fetch failed"))
+        : url.includes("/viewings/1") && createRefusal(code, { retryable });
+    viewing.advanceGeneration();
+    assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/2/720p/3.m4s?generation=1");
+    assert.equal(fleet.requests.findLast(({ method }) => method === "POST").body.position_s, 7);
+  });
+}
+
+test("an error that is not retryable ends a request", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = ({ method }) => method === "GET" && createRefusal("not_found", { retryable: false });
+  await assert.rejects(fetchSegment(viewing), { code: "not_found" });
+});
+
+test("a rejected statement closes the viewing and is reported once", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = () => createRefusal("bad_request", { retryable: false });
+  await viewing.statePlayhead();
+  await viewing.statePlayhead();
+  assert.deepEqual(fleet.failures, ["bad_request"]);
+  assert.deepEqual(
+    fleet.requests.map(({ method }) => method),
+    ["POST", "PUT", "DELETE"],
+  );
+});
