@@ -7,8 +7,9 @@
 namespace playhead {
 namespace {
 
-/// A call that takes longer than this has its host monitored.
-constexpr Duration slow_call_threshold = 100ms;
+/// A call that takes longer than this has its host monitored. With less, the hosts that wait for a hot segment
+/// overload its homes with pings (journal/segment-homes.md).
+constexpr Duration slow_call_threshold = 1s;
 
 }  // namespace
 
@@ -99,7 +100,7 @@ Task<std::optional<RpcMessage>> HostDirectory::try_call(HostId host, std::string
   try {
     co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::host_unreachable || error.get_code() == ErrorCode::cancelled) {
+    if (error.get_code() == ErrorCode::host_unreachable || error.get_code() == ErrorCode::timeout) {
       report_failure(host);
     }
     log_debug("call_failed", {{"host", host}, {"method", method}, {"reason", error.what()}});

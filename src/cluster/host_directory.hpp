@@ -45,7 +45,7 @@ class HostDirectory : public Membership {
 
   Subscription stop_when_unreachable(const HostId& host, const std::stop_source& stop);
   /// Like Rpc::call(), but returns nullopt for any failure, and as soon as the host is suspected. So a slow host gets
-  /// all of `options.timeout`, and a dead one about a second, once.
+  /// all of `options.timeout`, and a silent one about two seconds, once.
   Task<std::optional<RpcMessage>> try_call(HostId host, std::string method, RpcMessage request, RpcCallOptions options);
 
  private:

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "core/error.hpp"
 #include "store/file_names.hpp"
@@ -75,12 +76,15 @@ std::vector<SegmentFiles::FileStatus> SegmentFiles::list_segments(const TrackKey
   return files;
 }
 
-void SegmentFiles::remove_temporary_files(const TrackKey& track) const {
+void SegmentFiles::clean_track(const TrackKey& track) const {
   const fs::path directory = get_root() / get_relative_path(track);
   for (const std::string& name : list_file_names(directory)) {
     if (name.ends_with(temporary_file_extension)) {
       disk_->remove(directory / name);
     }
+  }
+  for (fs::path empty = directory; empty != get_root() && ::rmdir(empty.c_str()) == 0;) {
+    empty = empty.parent_path();
   }
 }
 

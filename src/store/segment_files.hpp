@@ -41,8 +41,8 @@ class SegmentFiles {
   std::vector<FilmId> list_films() const;
   std::vector<TrackKey> list_tracks(const FilmId& film) const;
   std::vector<FileStatus> list_segments(const TrackKey& track) const;
-  /// Removes what interrupted writes have left. No write to `track` may be in progress.
-  void remove_temporary_files(const TrackKey& track) const;
+  /// Removes what interrupted writes have left, and the directories if empty. No write to the film may be in progress.
+  void clean_track(const TrackKey& track) const;
 
   /// Reads every segment and changes nothing, so a host may be running on the directory.
   StoreVerification verify_segments() const;

@@ -132,7 +132,7 @@ Task<> SegmentStore::load_film(FilmId film) {
   std::map<TrackKey, std::vector<SegmentFiles::FileStatus>> tracks;
   co_await run_blocking(loop_, [&] {
     for (const TrackKey& track : files_.list_tracks(film)) {
-      files_.remove_temporary_files(track);
+      files_.clean_track(track);
       tracks[track] = files_.list_segments(track);
     }
   });

@@ -86,7 +86,7 @@ TEST_F(SegmentsTest, PausedHomeCostsLittle) {
   EXPECT_TRUE(run_task(others[2], get_host(others[2]).segments.list_saved(key.track, make_segment_range(0, 9)))
                   .contains(key.index));
   EXPECT_LT(time.now() - start_time, 200ms);
-  time.advance(1s);
+  time.advance(2s);
   EXPECT_LE(measure_fetch(others[1], make_test_key(2), false), 2ms);
 }
 
