@@ -67,12 +67,8 @@ void BlockDownload::on_fragment(PeerLink& link, std::int64_t offset, std::string
 }
 
 bool BlockDownload::on_hashes(const HashesMessage& message) {
-  const bool is_valid = leaf_attempts_.contains(message.request.first_leaf) &&
-                        assembler_->add_leaves(message.request, message.hashes, TimePoint::clock::now());
-  if (is_valid) {
-    leaf_attempts_.erase(message.request.first_leaf);
-  }
-  return is_valid;
+  return leaf_fetcher_.is_requested(message.request) &&
+         assembler_->add_leaves(message.request, message.hashes, TimePoint::clock::now());
 }
 
 void BlockDownload::on_piece_assembled(PieceIndex piece, Bytes bytes) { store_piece(piece, std::move(bytes)); }
@@ -172,50 +168,11 @@ std::vector<FetchRange> BlockDownload::list_fetches() const {
 }
 
 void BlockDownload::request_hashes(std::span<const FetchRange> fetches) {
-  const TorrentHashes& hashes = assembler_->get_hashes();
   ByteSet ranges = assembler_->get_received();
   for (const FetchRange& fetch : fetches | std::views::filter(&FetchRange::is_urgent)) {
     ranges.insert(fetch.range);
   }
-  std::int64_t offset = 0;
-  for (const ByteRange range : ranges) {
-    for (offset = std::max(offset, range.begin); offset < range.end;) {
-      const LeafRequest request = hashes.make_leaf_request(offset);
-      if (!hashes.has_block_hash(offset)) {
-        request_leaves(request, get_layout().find_piece(offset));
-      }
-      offset = hashes.get_range(request).end;
-    }
-  }
-}
-
-/// Asks the peer that should answer first, and after each timeout another.
-void BlockDownload::request_leaves(const LeafRequest& request, PieceIndex piece) {
-  LeafAttempt& attempt = leaf_attempts_[request.first_leaf];
-  if (now_ < attempt.retry_time) {
-    return;
-  }
-  if (const auto failed_link = std::exchange(attempt.link, {}).lock()) {
-    failed_link->record_hash_failure();
-  }
-  const auto get_delay = [this](const std::shared_ptr<PeerLink>& link) {
-    const PeerForecast forecast = link->find_supplier(now_)->queue.make_forecast(now_);
-    const auto is_pending = [&link](const auto& entry) { return entry.second.link.lock() == link; };
-    const auto reply_count = static_cast<double>(1 + std::ranges::count_if(leaf_attempts_, is_pending));
-    return from_seconds(forecast.free_in_s + 2 * std::max(forecast.overdue_s, 0.0) +
-                        reply_count * leaf_reply_size / forecast.bytes_per_second);
-  };
-  auto candidates =
-      supplier_links_ | std::views::filter([piece](const auto& link) { return link->serves_hashes(piece); });
-  const auto best = std::ranges::min_element(candidates, {}, [&](const auto& link) {
-    return std::pair(attempt.asked_peers.contains(link->get_id()), get_delay(link));
-  });
-  if (best != candidates.end()) {
-    attempt.retry_time = now_ + std::min(2 * get_delay(*best) + leaf_timeout_margin, idle_interval);
-    attempt.link = *best;
-    attempt.asked_peers.insert((*best)->get_id());
-    (*best)->request_leaves(request);
-  }
+  leaf_fetcher_.request_leaves(ranges, assembler_->get_hashes(), get_layout(), supplier_links_, now_);
 }
 
 }  // namespace playhead

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "swarm/download.hpp"
-#include "swarm/peer_link.hpp"
+#include "swarm/leaf_fetcher.hpp"
 #include "swarm/verification/piece_assembler.hpp"
 
 namespace playhead {
@@ -15,12 +15,6 @@ class BlockDownload final : public Download, PeerLink::Listener, PieceAssembler:
   std::shared_ptr<lt::peer_plugin> new_connection(const lt::peer_connection_handle& connection) override;
 
  private:
-  struct LeafAttempt {
-    std::weak_ptr<PeerLink> link;
-    TimePoint retry_time;
-    PeerSet asked_peers;
-  };
-
   void configure_torrent(lt::add_torrent_params& params) override;
   void on_metadata(const lt::add_torrent_params& params, lt::file_index_t file) override;
   void on_demands_changed() override;
@@ -43,12 +37,10 @@ class BlockDownload final : public Download, PeerLink::Listener, PieceAssembler:
   void collect_suppliers();
   std::vector<FetchRange> list_fetches() const;
   void request_hashes(std::span<const FetchRange> fetches);
-  void request_leaves(const LeafRequest& request, PieceIndex piece);
 
   std::optional<PieceAssembler> assembler_;
   std::vector<std::shared_ptr<PeerLink>> links_;
-  /// By first leaf.
-  std::map<std::int64_t, LeafAttempt> leaf_attempts_;
+  LeafFetcher leaf_fetcher_;
   NetworkTimer planning_timer_;
 
   // The state of the latest planning round. The vectors are parallel.

@@ -9,7 +9,8 @@ namespace playhead {
 namespace {
 
 constexpr Duration reject_backoff = 1s;
-constexpr int maximum_hash_failure_count = 8;
+constexpr int maximum_hash_timeout_count = 8;
+constexpr Duration hash_backoff = 5s;
 /// libtorrent's limit. Messages can arrive before the metadata tells the real count.
 constexpr int maximum_piece_count = 1 << 21;
 
@@ -31,8 +32,14 @@ const Supplier* PeerLink::find_supplier(TimePoint now) const {
   return !is_closed_ && now >= accept_time_ ? &*supplier_ : nullptr;
 }
 
-bool PeerLink::serves_hashes(PieceIndex piece) const {
-  return is_v2_ && supplier_->has_piece(piece) && hash_failure_count_ < maximum_hash_failure_count;
+bool PeerLink::serves_hashes(PieceIndex piece, TimePoint now) const {
+  return is_v2_ && supplier_->has_piece(piece) && now >= hash_backoff_end_;
+}
+
+void PeerLink::record_hash_timeout(TimePoint now) {
+  if (++hash_timeout_count_ >= maximum_hash_timeout_count) {
+    hash_backoff_end_ = now + hash_backoff;
+  }
 }
 
 void PeerLink::request_range(ByteRange range, const TorrentLayout& layout, TimePoint now) {
@@ -123,7 +130,7 @@ bool PeerLink::on_unknown_message(int length, int id, lt::span<const char> body)
   if (id - renamed_id_offset == static_cast<int>(MessageId::piece)) {
     receive_piece(received, outstanding_size);
   } else if (const auto message = outstanding_size == 0 ? parse_hashes_message(received) : std::nullopt) {
-    hash_failure_count_ = listener_.on_hashes(*message) ? 0 : hash_failure_count_;
+    hash_timeout_count_ = listener_.on_hashes(*message) ? 0 : hash_timeout_count_;
   }
   return true;
 }

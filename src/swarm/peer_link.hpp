@@ -30,13 +30,13 @@ class PeerLink final : public lt::peer_plugin {
   bool is_closed() const { return is_closed_; }
   /// Returns null unless the peer accepts requests.
   const Supplier* find_supplier(TimePoint now) const;
-  /// Returns whether the peer speaks v2, holds `piece`, and has not left many hash requests in a row unanswered.
-  bool serves_hashes(PieceIndex piece) const;
+  /// Returns whether the peer speaks v2, holds `piece`, and has not just left many hash requests in a row unanswered.
+  bool serves_hashes(PieceIndex piece, TimePoint now) const;
 
   /// Queues a request, which flush() sends.
   void request_range(ByteRange range, const TorrentLayout& layout, TimePoint now);
   void request_leaves(const LeafRequest& request);
-  void record_hash_failure() { ++hash_failure_count_; }
+  void record_hash_timeout(TimePoint now);
   void flush();
   void close(lt::errors::error_code_enum reason);
   void ban();
@@ -71,7 +71,8 @@ class PeerLink final : public lt::peer_plugin {
   std::int64_t piece_size_ = 0;
   std::string output_;
   bool is_v2_ = false;
-  int hash_failure_count_ = 0;
+  int hash_timeout_count_ = 0;
+  TimePoint hash_backoff_end_;
   bool is_closed_ = false;
 };
 
