@@ -101,7 +101,7 @@ ByteRange BlockDownload::align_to_verification_units(ByteRange range) const {
   const auto find_unit = [this](std::int64_t offset) {
     const TorrentHashes& hashes = assembler_->get_hashes();
     const PieceIndex piece = get_layout().find_piece(offset);
-    const auto serves_hashes = [piece](const auto& link) { return link->serves_hashes(piece); };
+    const auto serves_hashes = [&](const auto& link) { return link->serves_hashes(piece, now_); };
     const bool is_block = hashes.has_hash_tree() &&
                           (hashes.has_block_hash(offset) || std::ranges::any_of(supplier_links_, serves_hashes));
     return is_block ? get_layout().find_block(offset) : get_layout().get_range(piece);
