@@ -1,6 +1,6 @@
-add_subdirectory(workload)
-add_subdirectory(film)
-add_subdirectory(swarm)
+foreach(directory IN ITEMS workload film swarm history fleet viewer check bench)
+  add_subdirectory(${directory})
+endforeach()
 
 add_executable(playhead-sim main.cpp)
-target_link_libraries(playhead-sim PRIVATE playhead_sim_swarm)
+target_link_libraries(playhead-sim PRIVATE playhead_sim_bench)

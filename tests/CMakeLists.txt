@@ -3,6 +3,7 @@ find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
 add_subdirectory(support)
+add_subdirectory(fuzz)
 
 file(GLOB test_lists CONFIGURE_DEPENDS unit/*/CMakeLists.txt)
 foreach(test_list IN LISTS test_lists)

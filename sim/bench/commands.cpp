@@ -1,0 +1,106 @@
+#include "sim/bench/commands.hpp"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "core/future.hpp"
+#include "sim/bench/benchmark.hpp"
+#include "sim/check/checker.hpp"
+
+namespace playhead::sim {
+namespace {
+
+constexpr int violation_exit_code = 1;
+
+/// A loop that SIGINT, SIGTERM and SIGHUP stop, so that destructors end the child processes and remove their data.
+struct InterruptibleLoop {
+  InterruptibleLoop() {
+    signals.async_wait([this](const boost::system::error_code&, int) { loop.stop(); });
+  }
+
+  /// Faults share a random generator, so their blocking work runs on one thread.
+  EventLoop loop{1};
+  boost::asio::signal_set signals{loop.get_io_context(), SIGINT, SIGTERM, SIGHUP};
+};
+
+void add_fleet_options(CLI::App& command, FleetOptions& options) {
+  command.add_option("--playhead-binary", options.playhead_binary, "The proxy to run")->check(CLI::ExistingFile);
+  command.add_option("--work-dir", options.work_directory, "Where the hosts keep their data until the end")
+      ->capture_default_str();
+  command.add_flag("--isolated", options.is_isolated, "Run the hosts without etcd, each by itself");
+  command.add_option("--set", options.settings, "Set a key of every host's configuration")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+void check_or_exit(const std::filesystem::path& directory) {
+  if (!check_output_directory(directory)) {
+    throw CLI::RuntimeError(violation_exit_code);
+  }
+}
+
+void add_bench_command(CLI::App& app) {
+  const auto options = std::make_shared<BenchmarkOptions>();
+  const auto scale = std::make_shared<Scale>(100, 10);
+  CLI::App& command = *app.add_subcommand("bench", "Run, check and report a workload; exit with 1 on any violation");
+  command.add_option("WORKLOAD", options->workload_file, "The workload file")->required()->check(CLI::ExistingFile);
+  command.add_option("--output-dir", options->output_directory, "Receives the history, summary, report and logs")
+      ->required();
+  add_fleet_options(command, options->fleet);
+  CLI::Option* scaled =
+      command.add_flag("--scaled")->description("Let encoders sleep instead of using CPU, and divide bytes and peers");
+  command.add_option("--byte-divisor", scale->byte_divisor)
+      ->check(CLI::PositiveNumber)
+      ->needs(scaled)
+      ->capture_default_str();
+  command.add_option("--peer-divisor", scale->peer_divisor)
+      ->check(CLI::PositiveNumber)
+      ->needs(scaled)
+      ->capture_default_str();
+  command.callback([options, scale, scaled] {
+    if (*scaled) {
+      options->scale = *scale;
+    }
+    run_benchmark(std::make_unique<InterruptibleLoop>()->loop, *options);
+    check_or_exit(options->output_directory);
+  });
+}
+
+void add_check_command(CLI::App& app) {
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& command = *app.add_subcommand("check", "Check a recorded history again; exit with 1 on any violation");
+  command.add_option("DIR", *directory, "The output directory of a run")->required()->check(CLI::ExistingDirectory);
+  command.callback([directory] { check_or_exit(*directory); });
+}
+
+void run_cluster(const FleetOptions& options) {
+  InterruptibleLoop runner;
+  Fleet fleet(runner.loop, options);
+  const Subscription on_exit([&runner] { runner.loop.shut_down(); });
+  run_until_complete(runner.loop, fleet.start());
+  Json description = {{"directory", fleet.get_directory()}, {"secret_file", fleet.get_secret_path()}};
+  for (const FleetHost& host : fleet.get_hosts()) {
+    description["hosts"].push_back({{"url", host.url}, {"pid", host.process->get_pid()}});
+  }
+  write_all(STDOUT_FILENO, dump_json(description) + "\n");
+  runner.loop.run();
+}
+
+void add_cluster_command(CLI::App& app) {
+  const auto options = std::make_shared<FleetOptions>();
+  CLI::App& command =
+      *app.add_subcommand("cluster", "Start etcd and hosts, print their URLs as JSON, and stop them on exit");
+  command.add_option("--hosts", options->hosts.count, "The number of hosts")->required()->check(CLI::PositiveNumber);
+  add_fleet_options(command, *options);
+  command.callback([options] { run_cluster(*options); });
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& app) {
+  add_bench_command(app);
+  add_check_command(app);
+  add_cluster_command(app);
+}
+
+}  // namespace playhead::sim

@@ -1,0 +1,10 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace playhead::sim {
+
+/// Registers `bench`, `check` and `cluster`.
+void add_fleet_commands(CLI::App& app);
+
+}  // namespace playhead::sim

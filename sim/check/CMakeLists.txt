@@ -1,0 +1,1 @@
+playhead_add_library(sim_check playhead_sim_film playhead_sim_history playhead_container playhead_simulated)

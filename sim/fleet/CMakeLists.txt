@@ -1,0 +1,1 @@
+playhead_add_library(sim_fleet playhead_sim_history playhead_net playhead_store CLI11::CLI11)

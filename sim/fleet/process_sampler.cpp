@@ -1,0 +1,91 @@
+#include "sim/fleet/process_sampler.hpp"
+
+#include <algorithm>
+
+#include <unistd.h>
+
+namespace playhead::sim {
+
+ProcessSampler::ProcessSampler(Recorder& recorder) : recorder_(recorder) {
+  thread_ = std::jthread([this](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
+      const std::scoped_lock lock(mutex_);
+      const TimePoint now = std::chrono::steady_clock::now();
+      find_new_encoders(now);
+      sample_processes(now);
+    }
+  });
+}
+
+ProcessSampler::~ProcessSampler() {
+  thread_ = {};
+  for (const auto& [pid, usage] : hosts_) {
+    recorder_.record_event("host_usage", {{"host_index", usage.host_index},
+                                          {"proxy_cpu_s", usage.proxy_cpu_s},
+                                          {"encoder_cpu_s", usage.encoder_cpu_s},
+                                          {"peak_rss_bytes", usage.peak_rss_bytes}});
+  }
+}
+
+void ProcessSampler::add_host_process(int host_index, pid_t pid) {
+  const std::scoped_lock lock(mutex_);
+  hosts_[pid].host_index = host_index;
+}
+
+std::vector<pid_t> ProcessSampler::list_active_encoders(int host_index, Duration period) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<pid_t> active;
+  for (const auto& [pid, encoder] : encoders_) {
+    if (hosts_[encoder.host].host_index == host_index &&
+        std::chrono::steady_clock::now() - encoder.active_at < period) {
+      active.push_back(pid);
+    }
+  }
+  std::ranges::sort(active, std::greater(), [this](pid_t pid) { return encoders_[pid].active_at; });
+  return active;
+}
+
+void ProcessSampler::find_new_encoders(TimePoint now) {
+  const auto known_parents = std::exchange(parents_, {});
+  for (const pid_t pid : list_processes()) {
+    const pid_t parent =
+        known_parents.contains(pid) ? known_parents.at(pid) : read_process_status(pid).value_or(ProcessStatus()).parent;
+    parents_[pid] = parent;
+    if (hosts_.contains(parent) && !encoders_.contains(pid) && is_encoder_process(pid)) {
+      encoders_[pid] = {.host = parent, .active_at = now};
+    }
+  }
+}
+
+void ProcessSampler::sample_processes(TimePoint now) {
+  std::map<int, int> worker_counts;
+  for (auto& [pid, usage] : hosts_) {
+    worker_counts[usage.host_index] = 0;
+    if (const auto status = read_process_status(pid); status && status->parent == ::getpid()) {
+      usage.proxy_cpu_s = status->cpu_s;
+      usage.peak_rss_bytes = std::max(usage.peak_rss_bytes, status->resident_bytes);
+    }
+  }
+  for (auto next = encoders_.begin(); next != encoders_.end();) {
+    auto& [pid, encoder] = *next++;
+    const auto status = read_process_status(pid);
+    // An encoder that outlives its host counts until it has exited, and any other until its host has reaped it.
+    if (!status || (status->state == 'Z' && status->parent != encoder.host)) {
+      encoders_.erase(pid);
+      continue;
+    }
+    HostUsage& usage = hosts_[encoder.host];
+    ++worker_counts[usage.host_index];
+    if (status->cpu_s > encoder.cpu_s) {
+      usage.encoder_cpu_s += status->cpu_s - std::exchange(encoder.cpu_s, status->cpu_s);
+      encoder.active_at = now;
+    }
+  }
+  for (const auto& [host_index, count] : worker_counts) {
+    if (std::exchange(worker_counts_[host_index], count) != count) {
+      recorder_.record_event("worker_count", {{"host_index", host_index}, {"count", count}});
+    }
+  }
+}
+
+}  // namespace playhead::sim

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <thread>
+
+#include "sim/fleet/procfs.hpp"
+#include "sim/history/history.hpp"
+
+namespace playhead::sim {
+
+/// Observes the hosts and their encoder processes through the operating system, ten times a second on its own thread.
+/// It records `worker_count` when a host's count changes, and `host_usage` for each host process on destruction.
+class ProcessSampler {
+ public:
+  explicit ProcessSampler(Recorder& recorder);
+  ~ProcessSampler();
+
+  void add_host_process(int host_index, pid_t pid);
+  /// Returns the host's encoder processes that have used CPU in the last `period`, the most recently active first.
+  std::vector<pid_t> list_active_encoders(int host_index, Duration period);
+
+ private:
+  struct HostUsage {
+    int host_index = 0;
+    double proxy_cpu_s = 0;
+    double encoder_cpu_s = 0;
+    std::int64_t peak_rss_bytes = 0;
+  };
+  struct Encoder {
+    pid_t host = 0;
+    double cpu_s = 0;
+    TimePoint active_at;
+  };
+
+  void find_new_encoders(TimePoint now);
+  void sample_processes(TimePoint now);
+
+  Recorder& recorder_;
+  std::mutex mutex_;
+  std::map<pid_t, HostUsage> hosts_;
+  std::map<pid_t, Encoder> encoders_;
+  std::map<pid_t, pid_t> parents_;
+  std::map<int, int> worker_counts_;
+  std::jthread thread_;
+};
+
+}  // namespace playhead::sim

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include <sys/types.h>
+
+namespace playhead::sim {
+
+struct ProcessStatus {
+  /// As in proc(5): 'T' is stopped and 'Z' has exited.
+  char state = 0;
+  pid_t parent = 0;
+  double cpu_s = 0;
+  double reaped_children_cpu_s = 0;
+  std::int64_t resident_bytes = 0;
+};
+
+/// Returns nullopt if the process does not exist.
+std::optional<ProcessStatus> read_process_status(pid_t pid);
+std::vector<pid_t> list_processes();
+std::vector<pid_t> list_child_processes(pid_t parent);
+/// Returns whether the process runs `playhead-worker encode`.
+bool is_encoder_process(pid_t pid);
+
+}  // namespace playhead::sim

@@ -1,0 +1,1 @@
+playhead_add_library(sim_history playhead_sim_workload)

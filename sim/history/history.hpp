@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <functional>
+#include <mutex>
+
+#include "core/json.hpp"
+
+namespace playhead::sim {
+
+/// Appends events to a log in the format of the hosts' logs: JSON lines with "time" and "event". It is thread-safe.
+class Recorder {
+ public:
+  explicit Recorder(const std::filesystem::path& path);
+
+  void record_event(std::string_view event, Json fields);
+  void flush();
+
+ private:
+  std::mutex mutex_;
+  std::ofstream file_;
+};
+
+struct EventLog {
+  std::filesystem::path path;
+  /// Members to add to each event.
+  Json fields = Json::object();
+};
+
+/// Calls `visit` for each event of the log at `path`. Other lines, such as a library's messages, are skipped.
+void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit);
+
+/// Writes the events of `logs` in the order of their times. Each member whose name ends in "time" becomes relative to
+/// the Unix time `start_time_s`.
+void merge_logs(const std::vector<EventLog>& logs, double start_time_s, const std::filesystem::path& history_path);
+
+}  // namespace playhead::sim

@@ -1,0 +1,1 @@
+playhead_add_library(sim_viewer playhead_sim_history playhead_media playhead_net)

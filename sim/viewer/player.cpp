@@ -1,0 +1,237 @@
+#include "sim/viewer/player.hpp"
+
+#include "core/hash.hpp"
+
+namespace playhead::sim {
+namespace {
+
+constexpr Duration heartbeat_interval = 10s;
+constexpr double max_heartbeat_error_s = 0.25;
+constexpr double switch_lead_s = 4;
+
+}  // namespace
+
+Player::Player(ViewerContext& context, const ViewerSpec& spec, std::uint64_t seed)
+    : context_(context),
+      spec_(spec),
+      random_(compute_checksum(spec.id, seed)),
+      client_(context, spec, random_, [this] { return describe_playhead(); }) {}
+
+Task<> Player::perform_actions(TimePoint start_time) {
+  for (const Action& action : spec_.actions) {
+    co_await context_.loop.sleep_for(start_time + from_seconds(action.at_s) - context_.loop.now());
+    if (is_open_ || action.type == ActionType::open) {
+      context_.recorder.record_event("action",
+                                     {{"viewer_id", spec_.id}, {"type", get_name(action.type)}, {"at_s", action.at_s}});
+      update_position();
+      perform_action(action);
+      schedule_segment_end();
+    }
+  }
+}
+
+void Player::perform_action(const Action& action) {
+  switch (action.type) {
+    case ActionType::open:
+      stop(true);
+      is_open_ = true;
+      rendition_ = action.rendition;
+      client_.open();
+      seek(action.position_s, action.type);
+      break;
+    case ActionType::seek:
+      seek(action.position_s, action.type);
+      break;
+    case ActionType::skip:
+      seek(position_s_ + action.offset_s, action.type);
+      break;
+    case ActionType::switch_rendition:
+      switch_rendition(action.rendition);
+      break;
+    case ActionType::rate:
+      rate_ = action.rate;
+      state_playhead(false);
+      break;
+    case ActionType::pause:
+    case ActionType::resume:
+      is_paused_ = action.type == ActionType::pause;
+      finish_stall();
+      begin_stall();
+      state_playhead(false);
+      break;
+    case ActionType::close:
+    case ActionType::vanish:
+      stop(action.type == ActionType::close);
+      break;
+    case ActionType::probe:
+      for (const RenditionId& rendition : action.renditions) {
+        client_.probe_rendition(rendition, action.depth, current_index_);
+      }
+      break;
+    case ActionType::stale_request:
+      client_.send_stale_requests(rendition_, current_index_);
+      break;
+    case ActionType::replay_statement:
+      client_.replay_statement();
+      break;
+    case ActionType::stray_request:
+      client_.send_stray_request(rendition_, film_.find_segment(action.position_s));
+      break;
+  }
+}
+
+void Player::stop(bool tells_host) {
+  if (!std::exchange(is_open_, false)) {
+    return;
+  }
+  update_position();
+  finish_wait(false);
+  finish_stall();
+  context_.recorder.record_event("playback", {{"viewer_id", spec_.id},
+                                              {"played_s", std::exchange(played_s_, 0)},
+                                              {"unsaved_played_s", std::exchange(unsaved_played_s_, 0)}});
+  fetching_.request_stop();
+  buffer_.clear();
+  is_paused_ = false;
+  segment_end_timer_ = {};
+  heartbeat_timer_ = {};
+  client_.stop(tells_host);
+}
+
+void Player::seek(double position_s, ActionType cause) {
+  finish_stall();
+  has_underrun_ = false;
+  buffer_.clear();
+  needed_from_s_.reset();
+  position_s_ = std::clamp(position_s, 0.0, film_.timeline.get_duration_s());
+  current_index_ = film_.find_segment(position_s_);
+  restart_fetching(cause);
+}
+
+void Player::switch_rendition(const RenditionId& rendition) {
+  while (!buffer_.empty() && film_.timeline.get_segment_start_s(get_buffer_end() - 1) >= position_s_ + switch_lead_s) {
+    buffer_.pop_back();
+  }
+  rendition_ = rendition;
+  needed_from_s_ = film_.timeline.get_segment_start_s(get_buffer_end());
+  restart_fetching(ActionType::switch_rendition);
+  client_.probe_rendition(rendition, ProbeDepth::init, {});
+}
+
+void Player::restart_fetching(ActionType cause) {
+  finish_wait(false);
+  if (get_buffer_end().value < film_.timeline.get_segment_count()) {
+    wait_ = {{{"viewer_id", spec_.id},
+              {"kind", get_name(cause)},
+              {"start_time", get_unix_time_s()},
+              {"film", film_.id},
+              {"rendition", rendition_},
+              {"index", get_buffer_end()}},
+             context_.observe_swarm(spec_.film_index, get_buffer_end())};
+  }
+  state_playhead(true);
+  std::exchange(fetching_, {}).request_stop();
+  context_.loop.spawn(fetch_segments(fetching_.get_token()));
+}
+
+Task<> Player::fetch_segments(std::stop_token stop) {
+  while (!stop.stop_requested() && get_buffer_end().value < film_.timeline.get_segment_count()) {
+    if (!wait_ && !buffer_.empty() &&
+        film_.timeline.get_segment_start_s(get_buffer_end()) - position_s_ >= spec_.buffer_s) {
+      co_await buffer_drained_.wait(no_deadline, stop);
+      continue;
+    }
+    co_await client_.fetch_segment(rendition_, get_buffer_end(), stop);
+    update_position();
+    finish_wait(true);
+    buffer_.push_back(rendition_);
+    if (buffer_.size() == 1) {
+      finish_stall();
+      position_s_ = film_.timeline.get_segment_start_s(current_index_);
+      state_playhead(false);
+      schedule_segment_end();
+    }
+  }
+}
+
+void Player::finish_wait(bool is_served) {
+  if (auto wait = std::exchange(wait_, std::nullopt)) {
+    wait->fields.update({{"is_served", is_served}, {"end_time", get_unix_time_s()}});
+    wait->fields.update(wait->describe_swarm());
+    context_.recorder.record_event("wait", std::move(wait->fields));
+  }
+}
+
+void Player::finish_stall() {
+  if (auto stall = std::exchange(stall_, std::nullopt)) {
+    context_.recorder.record_event("stall", std::move(*stall));
+  }
+}
+
+void Player::update_position() {
+  const TimePoint now = context_.loop.now();
+  const double elapsed_s = to_seconds(now - std::exchange(position_time_, now));
+  if (is_playing()) {
+    position_s_ = std::min(position_s_ + elapsed_s * rate_, film_.timeline.get_segment_start_s(current_index_ + 1));
+    played_s_ += elapsed_s;
+    unsaved_played_s_ += film_.is_presaved(buffer_.front(), current_index_) ? 0 : elapsed_s;
+  }
+}
+
+void Player::schedule_segment_end() {
+  const double remaining_s = (film_.timeline.get_segment_start_s(current_index_ + 1) - position_s_) / rate_;
+  segment_end_timer_ =
+      is_playing() ? context_.loop.schedule(position_time_ + from_seconds(remaining_s), [this] { on_segment_end(); })
+                   : Subscription();
+}
+
+void Player::on_segment_end() {
+  update_position();
+  buffer_.pop_front();
+  position_s_ = film_.timeline.get_segment_start_s(++current_index_);
+  if (current_index_.value == film_.timeline.get_segment_count()) {
+    stop(true);
+    return;
+  }
+  buffer_drained_.notify_all();
+  schedule_segment_end();
+  if (buffer_.empty()) {
+    has_underrun_ = true;
+    begin_stall();
+    state_playhead(false);
+  }
+}
+
+void Player::begin_stall() {
+  if (has_underrun_ && buffer_.empty() && !is_paused_) {
+    stall_.emplace(Json{{"viewer_id", spec_.id},
+                        {"start_time", get_unix_time_s()},
+                        {"film", film_.id},
+                        {"rendition", rendition_},
+                        {"index", current_index_},
+                        {"is_presaved", film_.is_presaved(rendition_, current_index_)}});
+  }
+}
+
+void Player::state_playhead(bool raises_generation, double position_error_s) {
+  position_error_s_ = position_error_s;
+  client_.state_playhead(raises_generation);
+  heartbeat_timer_ = context_.loop.schedule(context_.loop.now() + heartbeat_interval, [this] {
+    state_playhead(false, std::uniform_real_distribution(-max_heartbeat_error_s, max_heartbeat_error_s)(random_));
+  });
+}
+
+Statement Player::describe_playhead() {
+  update_position();
+  const double stated_position_s = position_s_ + std::exchange(position_error_s_, 0);
+  Statement statement{.position_s = std::clamp(stated_position_s, 0.0, film_.timeline.get_duration_s()),
+                      .rate = rate_,
+                      .rendition = rendition_,
+                      .needed_from_s = needed_from_s_ > position_s_ ? needed_from_s_ : std::nullopt};
+  if (!buffer_.empty()) {
+    statement.state = is_paused_ ? PlaybackState::paused : PlaybackState::playing;
+  }
+  return statement;
+}
+
+}  // namespace playhead::sim

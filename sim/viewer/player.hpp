@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/viewer/viewing_client.hpp"
+
+namespace playhead::sim {
+
+/// One simulated viewer: its actions, its buffer and its playback clock. It records `wait`, `stall` and `playback`.
+class Player {
+ public:
+  Player(ViewerContext& context, const ViewerSpec& spec, std::uint64_t seed);
+
+  Task<> perform_actions(TimePoint start_time);
+  /// Stops all traffic, after closing the viewing if `tells_host`, and records what was in progress.
+  void stop(bool tells_host);
+  /// Returns the host that the viewer is using, or -1.
+  int get_host_index() const { return client_.get_host_index(); }
+
+ private:
+  struct Wait {
+    Json fields;
+    std::function<Json()> describe_swarm;
+  };
+
+  void perform_action(const Action& action);
+  void seek(double position_s, ActionType cause);
+  void switch_rendition(const RenditionId& rendition);
+  void restart_fetching(ActionType cause);
+  Task<> fetch_segments(std::stop_token stop);
+  void finish_wait(bool is_served);
+  void begin_stall();
+  void finish_stall();
+
+  /// Advances `position_s_` to the present. Call it before anything that changes the speed of playback.
+  void update_position();
+  void schedule_segment_end();
+  void on_segment_end();
+  void state_playhead(bool raises_generation, double position_error_s = 0);
+  Statement describe_playhead();
+
+  bool is_playing() const { return !is_paused_ && !buffer_.empty(); }
+  SegmentIndex get_buffer_end() const { return current_index_ + std::ssize(buffer_); }
+
+  ViewerContext& context_;
+  const ViewerSpec& spec_;
+  const ViewedFilm& film_ = context_.films[spec_.film_index];
+  std::mt19937_64 random_;
+  ViewingClient client_;
+
+  bool is_open_ = false;
+  bool is_paused_ = false;
+  /// Whether playback has emptied the buffer since the last seek, so that an empty buffer is a stall and no wait.
+  bool has_underrun_ = false;
+  double rate_ = 1;
+  double position_s_ = 0;
+  double position_error_s_ = 0;
+  TimePoint position_time_;
+  RenditionId rendition_;
+  std::optional<double> needed_from_s_;
+  SegmentIndex current_index_;
+  /// The rendition of each buffered segment, from `current_index_` on.
+  std::deque<RenditionId> buffer_;
+
+  std::optional<Wait> wait_;
+  std::optional<Json> stall_;
+  double played_s_ = 0;
+  double unsaved_played_s_ = 0;
+
+  Condition buffer_drained_{context_.loop};
+  std::stop_source fetching_;
+  Subscription segment_end_timer_;
+  Subscription heartbeat_timer_;
+};
+
+}  // namespace playhead::sim

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/interval_set.hpp"
+#include "media/film_info.hpp"
+#include "net/http_client.hpp"
+#include "sim/history/history.hpp"
+
+namespace playhead::sim {
+
+struct ViewedFilm {
+  FilmId id;
+  Timeline timeline;
+  std::map<RenditionId, SegmentSet> presaved;
+
+  bool is_presaved(const RenditionId& rendition, SegmentIndex index) const {
+    return presaved.contains(rendition) && presaved.at(rendition).contains(index);
+  }
+
+  /// Returns the segment that contains `position_s`, or the nearest one.
+  SegmentIndex find_segment(double position_s) const {
+    const auto index = static_cast<std::int64_t>(position_s / timeline.get_segment_duration_s());
+    return SegmentIndex(std::clamp<std::int64_t>(index, 0, timeline.get_segment_count() - 1));
+  }
+};
+
+/// What the simulated viewers of one loop share.
+struct ViewerContext {
+  EventLoop& loop;
+  Recorder& recorder;
+  std::vector<ViewedFilm> films;
+  std::vector<std::string> host_urls;
+  std::string viewer_token;
+  /// Called when a wait begins. The result is called when it ends, and returns the swarm's members of the `wait` event.
+  std::function<std::function<Json()>(std::size_t film_index, SegmentIndex)> observe_swarm;
+  HttpClient http{loop};
+};
+
+}  // namespace playhead::sim
