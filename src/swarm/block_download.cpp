@@ -12,8 +12,6 @@ namespace {
 constexpr double assumed_swarm_rate = 500'000;
 /// A peer whose next packet is this long overdue is disconnected.
 constexpr double silence_timeout_s = 30;
-constexpr double leaf_reply_size = 1500;
-constexpr Duration leaf_timeout_margin = 100ms;
 /// The bounds of the time between planning rounds.
 constexpr Duration minimum_interval = 15ms;
 constexpr Duration idle_interval = 500ms;
