@@ -11,6 +11,8 @@ namespace {
 /// The frames that let the encoder's rate control settle. Their packets are discarded.
 constexpr int priming_frame_count = 7;
 constexpr int crossfade_sample_count = 512;
+/// That of a tone with an amplitude of 0.4. The fast coder saturates from about 0.45.
+constexpr float loud_mean_square = 0.08F;
 
 std::int64_t get_first_sample(const Timeline& timeline, SegmentIndex index) {
   return aac_frame_size * av_rescale_rnd(timeline.get_first_frame(index),
@@ -42,6 +44,14 @@ std::vector<StereoSample> read_samples(const SegmentContext& segment, const Sour
   return output;
 }
 
+bool has_loud_frame(const std::vector<StereoSample>& samples) {
+  std::vector<float> energies(samples.size() / aac_frame_size);
+  for (std::size_t index = 0; const auto& [left, right] : samples) {
+    energies[index++ / aac_frame_size] += std::max(left * left, right * right);
+  }
+  return std::ranges::max(energies) > loud_mean_square * aac_frame_size;
+}
+
 /// Returns the frame at `offset` in `samples`. Before their beginning it mirrors them, which gives priming frames of
 /// the same spectrum without reading earlier source bytes.
 Frame make_audio_frame(const std::vector<StereoSample>& samples, std::int64_t offset) {
@@ -61,14 +71,14 @@ Frame make_audio_frame(const std::vector<StereoSample>& samples, std::int64_t of
 
 }  // namespace
 
-CodecContext open_aac_encoder(const Rendition& rendition) {
+CodecContext open_aac_encoder(const Rendition& rendition, const char* options) {
   CodecContext encoder = allocate_encoder("aac");
   encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
   encoder->sample_rate = audio_sample_rate;
   encoder->time_base = {1, audio_sample_rate};
   encoder->bit_rate = rendition.bits_per_second;
   av_channel_layout_default(&encoder->ch_layout, 2);
-  open_codec(*encoder, aac_options);
+  open_codec(*encoder, options);
   return encoder;
 }
 
@@ -76,7 +86,7 @@ Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendi
   const SampleRange range{get_first_sample(segment.timeline, segment.index),
                           get_first_sample(segment.timeline, segment.index + 1)};
   const std::vector<StereoSample> samples = read_samples(segment, segment.layout.tracks.at(rendition.id), range);
-  const CodecContext encoder = open_aac_encoder(rendition);
+  const CodecContext encoder = open_aac_encoder(rendition, has_loud_frame(samples) ? loud_aac_options : aac_options);
   FragmentMuxer muxer(*encoder, segment.index);
   const auto write_packet = [&](Packet packet) {
     if (range.contains(packet->pts)) {

@@ -15,8 +15,10 @@ inline constexpr const char* x264_options =
     "preset=veryfast,x264-params=sliced-threads=0:lookahead-threads=1:cpu-independent=1:keyint=infinite:scenecut=0:"
     "stitchable=1:force-cfr=1:bframes=0";
 
-/// The default coder and noise substitution carry state that makes joins audible.
+/// The fast coder is the more accurate one, but its quantizer saturates on very loud tones. Noise substitution would
+/// make joins audible. See journal/audio-joins.md.
 inline constexpr const char* aac_options = "aac_coder=fast,aac_pns=0";
+inline constexpr const char* loud_aac_options = "aac_coder=twoloop,aac_pns=0";
 
 inline constexpr const char* scaler_flags = "bicubic+bitexact+accurate_rnd";
 

@@ -105,9 +105,11 @@ class X264Backend final : public Backend {
     constexpr int relevant_cpu_flags = AV_CPU_FLAG_AVX | AV_CPU_FLAG_AVXSLOW | AV_CPU_FLAG_AVX2 | AV_CPU_FLAG_FMA3;
     utsname system{};
     check_system_call(::uname(&system), "uname");
-    const Json description = {x264_backend_revision, codec_thread_count, x264_options,
-                              aac_options,           scaler_flags,       muxer_options,
-                              av_version_info(),     system.machine,     av_get_cpu_flags() & relevant_cpu_flags};
+    const Json description = {x264_backend_revision, codec_thread_count,
+                              x264_options,          aac_options,
+                              loud_aac_options,      scaler_flags,
+                              muxer_options,         av_version_info(),
+                              system.machine,        av_get_cpu_flags() & relevant_cpu_flags};
     return ProfileId(
         fmt::format("x264-{:016x}", compute_checksum(description.dump().append(encode_sample_segment().view()))));
   }
@@ -118,7 +120,7 @@ class X264Backend final : public Backend {
       if (rendition.kind != RenditionKind::subtitles) {
         const CodecContext encoder = rendition.kind == RenditionKind::video
                                          ? open_x264_encoder(rendition, index.info.timeline)
-                                         : open_aac_encoder(rendition);
+                                         : open_aac_encoder(rendition, aac_options);
         segments[rendition.id] = FragmentMuxer(*encoder, {}).get_init_segment();
       }
     }

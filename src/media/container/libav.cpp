@@ -74,3 +74,7 @@ std::string remove_invalid_utf8(std::string_view text) {
 }
 
 }  // namespace playhead
+
+/// libavutil is not instrumented, so ThreadSanitizer misses the atomic reference counts that order its buffer pools.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" const char* __tsan_default_suppressions() { return "race:libavutil.so"; }

@@ -25,8 +25,8 @@ std::filesystem::path FilmWorkspace::generate_film(const FilmRecipe& recipe) con
       "testsrc2=s=320x148:r={0}[picture];[barcode][picture]vstack,format=yuv420p,trim=duration={2}",
       recipe.frame_rate, barcode_bit_count, recipe.duration_s);
   run_command(fmt::format(
-      "ffmpeg -v error -y -f lavfi -i \"{}\" -f lavfi -i 'aevalsrc=0.5*sin(2*PI*(300+30*t)*t):s=48000:d={}' {} "
-      "-vf \"{}\" -threads 2 -fflags +bitexact -aac_coder fast -aac_pns 0 -aac_tns 0 {} {} {}",
+      "ffmpeg -v error -y -f lavfi -i \"{}\" -f lavfi -i 'aevalsrc=0.4*sin(2*PI*(300+30*t)*t):s=48000:d={}' {} "
+      "-vf \"{}\" -threads 2 -fflags +bitexact -aac_coder fast -aac_pns 0  {} {} {}",
       video, recipe.duration_s, recipe.extra_inputs, recipe.video_filter, recipe.video_options, recipe.audio_options,
       recipe.file_name));
   return get_path(recipe.file_name);
