@@ -77,7 +77,7 @@ void disable_send_delay(const lt::peer_connection_handle& connection) {
 
 bool uses_protocol_v2(const lt::peer_connection_handle& connection) {
   const lt::torrent_peer* peer = connection.native_handle()->peer_info_struct();
-  return peer && peer->protocol_v2;
+  return peer != nullptr && peer->protocol_v2;
 }
 
 void mark_banned(const lt::peer_connection_handle& connection) {

@@ -109,7 +109,7 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
   }
   co_await run_blocking(loop_, [&] {
     // A piece that a power loss damages fails its checksum and is fetched again, so it need not delay segments' syncs.
-UnsyncedDisk disk;
+    UnsyncedDisk disk;
     write_checksummed_file(disk, directory_.parent_path(), get_path(piece), attach_checksum(get_name(piece), bytes));
   });
   const bool was_backlogged = is_backlogged();
@@ -218,7 +218,8 @@ PieceStore::PieceStore(EventLoop& loop, DiskQuota& quota, fs::path directory)
     : loop_(loop),
       quota_(quota),
       directory_(std::move(directory)),
-      cache_(cache_size), registration_(quota.add_consumer(DiskQuota::Content::source_pieces, *this)) {
+      cache_(cache_size),
+      registration_(quota.add_consumer(DiskQuota::Content::source_pieces, *this)) {
   loop_.spawn(load_films());
 }
 
@@ -242,6 +243,7 @@ std::int64_t PieceStore::get_used_bytes() const {
 
 Task<std::int64_t> PieceStore::evict(std::int64_t size) {
   std::vector<FilmPieces*> candidates;
+  candidates.reserve(films_.size());
   for (auto& [film, pieces] : films_) {
     candidates.push_back(&pieces);
   }

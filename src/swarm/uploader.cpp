@@ -10,9 +10,6 @@
 namespace playhead {
 namespace {
 
-constexpr std::size_t reciprocal_slot_count = 3;
-constexpr std::size_t slot_count = reciprocal_slot_count + 1;
-constexpr Duration choice_interval = 10s;
 /// The queue length that libtorrent announces to peers.
 constexpr std::size_t maximum_request_count = 2000;
 /// Our own requests queue behind unsent blocks.
@@ -21,14 +18,13 @@ constexpr Duration congestion_retry_interval = 20ms;
 
 }  // namespace
 
-class Uploader::Peer final : public lt::peer_plugin {
+class Uploader::Peer final : public lt::peer_plugin, public UnchokeCandidate {
  public:
   Peer(lt::peer_connection_handle connection, Uploader& uploader)
       : connection_(std::move(connection)), uploader_(uploader) {}
 
   bool is_closed() const { return is_closed_; }
   bool is_interested() const { return is_interested_; }
-  bool is_unchoked() const { return is_unchoked_; }
   bool has_requests() const { return !is_closed_ && !requests_.empty(); }
   bool is_congested() const { return get_unsent_size(connection_) > maximum_unsent_size; }
 
@@ -46,11 +42,11 @@ class Uploader::Peer final : public lt::peer_plugin {
     send_messages(messages);
   }
 
-  void set_unchoked(bool is_unchoked) {
-    if (std::exchange(is_unchoked_, is_unchoked) != is_unchoked) {
-      send_messages(encode_message(is_unchoked ? MessageId::unchoke : MessageId::choke));
+  void update_choke() {
+    if (std::exchange(is_unchoked_, has_slot) != has_slot) {
+      send_messages(encode_message(has_slot ? MessageId::unchoke : MessageId::choke));
     }
-    while (!is_unchoked && has_requests()) {
+    while (!has_slot && has_requests()) {
       send_reply(take_request(), {});
     }
   }
@@ -84,6 +80,7 @@ class Uploader::Peer final : public lt::peer_plugin {
 
   bool on_not_interested() override {
     is_interested_ = false;
+    has_slot = false;
     return true;
   }
 
@@ -104,9 +101,6 @@ class Uploader::Peer final : public lt::peer_plugin {
     return true;
   }
 
-  /// The bytes received from the peer, halved at each choice of peers.
-  std::int64_t credit = 0;
-  TimePoint last_choice_time;
   TimePoint last_block_time;
 
  private:
@@ -163,29 +157,12 @@ void Uploader::tick() {
 }
 
 void Uploader::choose_unchoked_peers() {
-  const TimePoint now = TimePoint::clock::now();
-  // Between choices, peers keep their slots and only free slots are filled.
-  const bool is_choice_due = now >= next_choice_time_;
-  std::vector<Peer*> candidates;
-  for (const auto& peer : peers_ | std::views::values) {
-    peer->credit /= is_choice_due ? 2 : 1;
-    if (peer->is_interested()) {
-      candidates.push_back(peer.get());
-    } else {
-      peer->set_unchoked(false);
-    }
+  std::vector<UnchokeCandidate*> candidates;
+  for (const auto& peer : peers_ | std::views::values | std::views::filter(&Peer::is_interested)) {
+    candidates.push_back(peer.get());
   }
-  std::ranges::sort(candidates, std::greater(), [is_choice_due](const Peer* peer) {
-    return std::pair(!is_choice_due && peer->is_unchoked(), peer->credit);
-  });
-  if (is_choice_due) {
-    next_choice_time_ = now + choice_interval;
-    std::ranges::sort(candidates | std::views::drop(reciprocal_slot_count), {}, &Peer::last_choice_time);
-  }
-  for (std::size_t rank = 0; rank < candidates.size(); ++rank) {
-    candidates[rank]->set_unchoked(rank < slot_count);
-    candidates[rank]->last_choice_time = rank < slot_count ? now : candidates[rank]->last_choice_time;
-  }
+  unchoke_policy_.assign_slots(candidates, TimePoint::clock::now());
+  std::ranges::for_each(peers_ | std::views::values, &Peer::update_choke);
 }
 
 void Uploader::serve_next_request() {

@@ -6,12 +6,13 @@
 
 #include "core/bytes.hpp"
 #include "swarm/network_timer.hpp"
+#include "swarm/scheduling/unchoke_policy.hpp"
 #include "swarm/session.hpp"
 
 namespace playhead {
 
-/// Serves stored pieces to the peers that recently sent the most, and in turn to one other, within the session's upload
-/// limit. It replaces libtorrent's choker, which knows neither the stored pieces nor what peers have sent.
+/// Serves stored pieces to the peers that UnchokePolicy chooses, within the session's upload limit. It replaces
+/// libtorrent's choker, which knows neither the stored pieces nor what peers have sent.
 class Uploader final : public lt::torrent_plugin {
  public:
   /// Starts to read a stored range; send_block() must follow.
@@ -45,7 +46,7 @@ class Uploader final : public lt::torrent_plugin {
   /// Sends the block that is being read.
   std::function<void(const Bytes&)> pending_reply_;
   TimePoint next_block_time_;
-  TimePoint next_choice_time_;
+  UnchokePolicy unchoke_policy_;
   NetworkTimer pacing_timer_;
 };
 

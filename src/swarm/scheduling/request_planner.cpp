@@ -193,6 +193,7 @@ class RequestPlanner {
 
   void forecast_pieces() {
     std::vector<std::pair<double, const Peer*>> responses;
+    responses.reserve(peers_.size());
     for (const Peer& peer : peers_) {
       responses.emplace_back(peer.get_response_s(), &peer);
     }

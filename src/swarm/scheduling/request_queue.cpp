@@ -5,8 +5,6 @@
 namespace playhead {
 namespace {
 
-/// The assumed rate counts as much as a measurement of this duration.
-constexpr double assumption_weight_s = 0.01;
 /// Time constants, in a peer's busy time.
 constexpr double rate_memory_s = 0.5;
 constexpr double jitter_memory_s = 2.0;
@@ -20,9 +18,7 @@ constexpr double overdue_tolerance_ratio = 0.25;
 }  // namespace
 
 RequestQueue::RequestQueue(double assumed_bytes_per_second, Duration handshake_time)
-    : handshake_s_(to_seconds(handshake_time)),
-      decayed_size_(assumed_bytes_per_second * assumption_weight_s),
-      decayed_busy_s_(assumption_weight_s) {}
+    : handshake_s_(to_seconds(handshake_time)), decayed_size_(assumed_bytes_per_second * assumption_weight_s) {}
 
 void RequestQueue::remove_request(ByteRange range) {
   std::erase_if(requests_, [range](const Request& request) { return request.range == range; });

@@ -47,6 +47,9 @@ class RequestQueue {
   PeerForecast make_forecast(TimePoint now, const std::function<void(ByteRange, double)>& on_arrival = {}) const;
 
  private:
+  /// The assumed rate counts as much as a measurement of this duration.
+  static constexpr double assumption_weight_s = 0.01;
+
   struct Response {
     double delay_s = 0;
     double size = 0;
@@ -63,7 +66,7 @@ class RequestQueue {
   TimePoint last_packet_time_;
   std::int64_t packet_count_ = 0;
   double decayed_size_;
-  double decayed_busy_s_;
+  double decayed_busy_s_ = assumption_weight_s;
   double jitter_s_ = 0;
 };
 

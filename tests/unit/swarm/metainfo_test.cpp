@@ -12,11 +12,12 @@ const std::string hash(40, 'a');
 
 TEST(IdentifyTorrent, GivesAMagnetLinkAndItsFileTheSameFilm) {
   for (const char* version : {"v1", "v2", "hybrid"}) {
-    const TorrentDescription file{TestTorrent({{"film.mkv", "content"}}, version, block_size).get_metainfo()};
+    const TorrentDescription file{
+        TestTorrent({{"film.mkv", "content"}, {"notes", "text"}}, version, block_size).get_metainfo()};
     const std::string magnet = lt::make_magnet_uri(*parse_torrent(file).ti);
 
     EXPECT_EQ(identify_torrent({.magnet = magnet}).film, identify_torrent(file).film) << version;
-    EXPECT_EQ(identify_torrent(file).title, "film.mkv");
+    EXPECT_EQ(identify_torrent(file).title, "release");
   }
 }
 

@@ -11,7 +11,9 @@ constexpr Duration seek_timeout = 60s;
 
 ModelSwarm::ModelSwarm(std::vector<ModelPeer> peers) : peers_(std::move(peers)), idle_times_(peers_.size()) {
   std::vector<bool> even_pieces(1 << 16);
-  std::generate(even_pieces.begin(), even_pieces.end(), [index = 0]() mutable { return index++ % 2 == 0; });
+  for (std::size_t index = 0; index < even_pieces.size(); index += 2) {
+    even_pieces[index] = true;
+  }
   for (const ModelPeer& peer : peers_) {
     const RequestQueue queue(500'000 / static_cast<double>(peers_.size()), peer.latency);
     suppliers_.push_back({PeerId(suppliers_.size()), queue, !peer.is_partial, even_pieces});
