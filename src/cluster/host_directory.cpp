@@ -9,7 +9,7 @@ namespace {
 
 /// A call that takes longer than this has its host monitored. With less, the hosts that wait for a hot segment
 /// overload its homes with pings (journal/segment-homes.md).
-constexpr Duration slow_call_threshold = 1s;
+Duration get_slow_call_threshold(std::int64_t host_count) { return 1s + host_count * 1ms; }
 
 }  // namespace
 
@@ -93,7 +93,7 @@ Task<std::optional<RpcMessage>> HostDirectory::try_call(HostId host, std::string
                                    [&call_stop] { call_stop.request_stop(); });
   Subscription monitoring;
   Subscription on_suspicion;
-  const Subscription timer = loop_.schedule(loop_.now() + slow_call_threshold, [&] {
+  const Subscription timer = loop_.schedule(loop_.now() + get_slow_call_threshold(std::ssize(hosts_)), [&] {
     monitoring = monitor_host(host);
     on_suspicion = stop_when_unreachable(host, call_stop);
   });

@@ -46,7 +46,8 @@ Task<> StoredCatalogue::update_film(FilmRecord record, std::optional<TorrentDesc
 
 Task<> StoredCatalogue::remove_film(FilmId film) {
   co_await modify_entry(film, std::nullopt, [&](const OptionalEntry& current) {
-    return (current ? current->record : find_film(film)) ? OptionalEntry(std::in_place) : std::nullopt;
+    const auto record = current ? current->record : find_film(film);
+    return record ? OptionalEntry(std::in_place) : std::nullopt;
   });
 }
 

@@ -7,7 +7,7 @@
 
 namespace playhead {
 
-const std::string& check_file_name(const std::string& name) {
+std::string check_file_name(const std::string& name) {
   if (name.empty() || name.size() > NAME_MAX || name == "." || name == ".." ||
       name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
     throw Error(ErrorCode::bad_request, fmt::format("{} is not a valid name in a storage key", dump_json(name)));

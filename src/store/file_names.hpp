@@ -7,7 +7,7 @@
 namespace playhead {
 
 /// Returns `name` if it names an entry of a directory and nothing outside it; otherwise throws ErrorCode::bad_request.
-const std::string& check_file_name(const std::string& name);
+std::string check_file_name(const std::string& name);
 
 /// Returns the sorted names in `directory`; none if it is missing or no directory.
 std::vector<std::string> list_file_names(const std::filesystem::path& directory);

@@ -128,6 +128,7 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
     const std::map<int, int> previous_counts = payload_counts;
     publish_segment(0, key);
     std::vector<Future<std::optional<Bytes>>> fetches;
+    fetches.reserve(hosts.size());
     for (auto& [number, host] : hosts) {
       fetches.push_back(start_task(host.loop, host.segments.fetch(key, {get_host_id(0)})));
     }
