@@ -11,6 +11,7 @@ constexpr std::int64_t maximum_listed_size = 24 << 20;
 constexpr double playback_margin_s = 0.5;
 /// Playback that is due this long after the waits end never precedes them, so an overload cannot starve a wait.
 constexpr double playback_horizon_s = 4;
+constexpr Duration spare_slack = 20s;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
 
@@ -105,7 +106,8 @@ std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const
       list.get_size() + std::clamp(static_cast<std::int64_t>(swarm_bytes_per_second * lookahead_s),
                                    minimum_lookahead_size, maximum_listed_size);
   for (const ByteDemand& demand : list.get_size() > 0 ? playback : demands.subspan(waits.size())) {
-    list.append_demand(demand.range, FetchClass::background, size_limit);
+    const bool is_spare = demand.urgency == Urgency::speculative || demand.deadline > now + spare_slack;
+    list.append_demand(demand.range, is_spare ? FetchClass::spare : FetchClass::background, size_limit);
   }
   return list.take_ranges();
 }

@@ -28,13 +28,15 @@ enum class FetchClass {
   /// Nobody reads these bytes yet, but urgent ones cannot be verified without them.
   urgent_padding,
   background,
+  /// Speculation, and playback that is far from its deadline.
+  spare,
 };
 
 struct FetchRange {
   ByteRange range;
   FetchClass fetch_class = FetchClass::background;
 
-  bool is_urgent() const { return fetch_class != FetchClass::background; }
+  bool is_urgent() const { return fetch_class < FetchClass::background; }
   bool operator==(const FetchRange&) const = default;
 };
 

@@ -1,6 +1,7 @@
 #include "swarm/scheduling/request_planner.hpp"
 
 #include <map>
+#include <numeric>
 #include <ranges>
 
 #include "swarm/scheduling/supply_curve.hpp"
@@ -8,7 +9,7 @@
 namespace playhead {
 namespace {
 
-// journal/swarm-scheduler.md measures each of these values.
+// journal/swarm-scheduler.md has the measurements behind these values.
 
 constexpr double urgent_interval_s = 0.015;
 constexpr double background_interval_s = 0.03;
@@ -17,6 +18,11 @@ constexpr double background_interval_s = 0.03;
 constexpr double request_duration_s = 0.1;
 constexpr double request_wait_fraction = 0.2;
 constexpr double maximum_request_duration_s = 0.6;
+/// Each packet costs CPU, so spare bytes use only the fastest peers that reach both this share of the swarm's rate and
+/// this rate. The others are free for a seek at once, so these may have longer requests.
+constexpr double spare_rate_share = 0.4;
+constexpr double minimum_spare_rate = 1'500'000;
+constexpr double spare_request_duration_s = 0.25;
 constexpr double minimum_request_size = 128;
 /// An unmeasured peer gets this many requests of the minimum size.
 constexpr std::size_t probe_count = 2;
@@ -84,7 +90,8 @@ class RequestPlanner {
   RequestPlan plan(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches, TimePoint now) {
     forecast_peers(suppliers, now);
     const ByteSet urgent_cover = cover_urgent_bytes(fetches);
-    set_pace();
+    const bool is_spare = !fetches.empty() && fetches.front().fetch_class == FetchClass::spare;
+    set_pace(is_spare && drop_slow_peers() ? spare_request_duration_s : request_duration_s);
     const ByteSet background_cover = cover_background_bytes();
     for (const FetchRange& fetch : fetches) {
       for (const ByteRange gap : (fetch.is_urgent() ? urgent_cover : background_cover).find_gaps(fetch.range)) {
@@ -162,12 +169,27 @@ class RequestPlanner {
     return cover;
   }
 
-  void set_pace() {
+  void set_pace(double minimum_duration_s) {
     interval_s_ = finish_s_ > 0 ? urgent_interval_s : background_interval_s;
+    const double duration_s =
+        std::clamp(finish_s_ * request_wait_fraction, minimum_duration_s, maximum_request_duration_s);
     for (Peer& peer : peers_) {
-      peer.set_pace(interval_s_,
-                    std::clamp(finish_s_ * request_wait_fraction, request_duration_s, maximum_request_duration_s));
+      peer.set_pace(interval_s_, duration_s);
     }
+  }
+
+  /// Drops the measured peers that spare bytes do not need, and returns whether there were any.
+  bool drop_slow_peers() {
+    std::vector<double> rates(peers_.size());
+    std::ranges::transform(peers_, rates.begin(), [](const Peer& peer) { return peer.forecast.bytes_per_second; });
+    std::ranges::sort(rates, std::greater());
+    double needed_rate = std::max(minimum_spare_rate, spare_rate_share * std::reduce(rates.begin(), rates.end()));
+    const auto slowest =
+        std::ranges::find_if(rates, [&needed_rate](double rate) { return (needed_rate -= rate) <= 0; });
+    const auto is_slow = [slowest](const Peer& peer) {
+      return peer.supplier->queue.is_measured() && peer.forecast.bytes_per_second < *slowest;
+    };
+    return slowest != rates.end() && std::erase_if(peers_, is_slow) > 0;
   }
 
   ByteSet cover_background_bytes() {

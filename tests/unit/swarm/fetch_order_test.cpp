@@ -60,7 +60,7 @@ TEST_F(FetchOrderTest, SpeculatesOnlyOnceTheWaitsHaveTheirBytes) {
 
   progress.get_received().insert(wait.range);
 
-  EXPECT_THAT(order_demands(demands), ElementsAre(FetchRange{get_pieces(50)}));
+  EXPECT_THAT(order_demands(demands), ElementsAre(FetchRange{get_pieces(50), FetchClass::spare}));
 }
 
 }  // namespace

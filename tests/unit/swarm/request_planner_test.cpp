@@ -83,6 +83,19 @@ TEST(RequestPlanner, FillsTheLinkOfAPeerThatSendsInBursts) {
   EXPECT_LT(swarm.seek({100 << 20, 110 << 20}), 12.5);
 }
 
+TEST(RequestPlanner, LeavesTheSlowPeersOfAFastSwarmOutOfSpeculation) {
+  ModelSwarm swarm({{2 * swarm_rate}, {swarm_rate / 10}});
+  swarm.seek(make_target(0));
+  const std::size_t earlier_request_count = swarm.get_requests().size();
+
+  swarm.run({{make_target(1), Urgency::speculative}}, 2s);
+
+  EXPECT_TRUE(swarm.get_received().contains(make_target(1)));
+  EXPECT_EQ(std::ranges::count(std::span(swarm.get_requests()).subspan(earlier_request_count), 1,
+                               &PlannedRequest::supplier_index),
+            0);
+}
+
 TEST(RequestPlanner, AsksOnlyAllowedPeers) {
   ModelSwarm swarm(draw_peers(10));
   const PeerSet allowed_peers{PeerId(1), PeerId(4)};
