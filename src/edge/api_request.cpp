@@ -1,0 +1,125 @@
+#include "edge/api_request.hpp"
+
+#include <charconv>
+
+#include <boost/algorithm/string.hpp>
+#include <boost/locale/encoding_utf.hpp>
+
+namespace playhead {
+namespace {
+
+constexpr int max_json_depth = 16;
+
+bool limit_json_depth(int depth, Json::parse_event_t /*event*/, const Json& /*value*/) {
+  if (depth > max_json_depth) {
+    throw Error(ErrorCode::bad_request, fmt::format("the body is nested deeper than {} levels", max_json_depth));
+  }
+  return true;
+}
+
+std::wstring fold_case(const std::string& text) {
+  static const std::locale unicode_locale("C.UTF-8");
+  return boost::to_lower_copy(boost::locale::conv::utf_to_utf<wchar_t>(text), unicode_locale);
+}
+
+}  // namespace
+
+std::optional<std::int64_t> parse_unsigned(std::string_view text) {
+  std::int64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() && value >= 0 ? std::optional(value) : std::nullopt;
+}
+
+std::string get_bearer_token(const HttpRequest& request) {
+  constexpr std::string_view scheme = "Bearer ";
+  const std::string_view authorization = get_header(request.headers, "authorization");
+  if (!boost::istarts_with(authorization, scheme)) {
+    throw Error(ErrorCode::unauthorized, "the request needs the header 'Authorization: Bearer <token>'");
+  }
+  return boost::trim_copy(std::string(authorization.substr(scheme.size())));
+}
+
+RequestBody::RequestBody(std::string_view text) {
+  try {
+    json_ = text.empty() ? Json::object() : Json::parse(text, &limit_json_depth);
+  } catch (const Json::exception& exception) {
+    throw Error(ErrorCode::bad_request, fmt::format("the body is not valid JSON: {:.200}", exception.what()));
+  }
+  if (!json_.is_object()) {
+    throw Error(ErrorCode::bad_request, fmt::format("the body must be a JSON object, not {}", json_.type_name()));
+  }
+}
+
+bool RequestBody::contains(const std::string& name) const { return json_.contains(name) && !json_[name].is_null(); }
+
+std::string RequestBody::get_string(const std::string& name) const {
+  return get_member(name, "a string", &Json::is_string);
+}
+
+std::vector<std::string> RequestBody::get_strings(const std::string& name) const {
+  return get_member(name, "an array of strings",
+                    [](const Json& value) { return value.is_array() && std::ranges::all_of(value, &Json::is_string); });
+}
+
+bool RequestBody::get_boolean(const std::string& name) const {
+  return get_member(name, "true or false", &Json::is_boolean);
+}
+
+double RequestBody::get_number(const std::string& name, double minimum, double maximum) const {
+  return get_member(name, fmt::format("a number from {} to {}", minimum, maximum),
+                    [&](const Json& value) { return value.is_number() && value >= minimum && value <= maximum; });
+}
+
+std::int64_t RequestBody::get_integer(const std::string& name, std::int64_t maximum) const {
+  return get_member(name, fmt::format("an integer from 0 to {}", maximum), [&](const Json& value) {
+    return value.is_number_unsigned() && std::cmp_less_equal(value.get<std::uint64_t>(), maximum);
+  });
+}
+
+const Json& RequestBody::get_member(const std::string& name, std::string_view expectation,
+                                    const std::function<bool(const Json&)>& is_valid) const {
+  if (!json_.contains(name)) {
+    throw Error(ErrorCode::bad_request, fmt::format("{} is missing; it must be {}", name, expectation));
+  }
+  if (!is_valid(json_[name])) {
+    throw Error(ErrorCode::bad_request, fmt::format("{} must be {}, not {:.100}", name, expectation, dump_json(json_[name])));
+  }
+  return json_[name];
+}
+
+std::string ApiRequest::get_query(const std::string& name) const {
+  return target.query.contains(name) ? target.query.at(name) : "";
+}
+
+std::optional<std::int64_t> ApiRequest::find_query_integer(const std::string& name, std::int64_t maximum) const {
+  const std::optional<std::int64_t> value = parse_unsigned(get_query(name));
+  if (target.query.contains(name) && (!value || *value > maximum)) {
+    throw Error(ErrorCode::bad_request, fmt::format("the query parameter {} must be an integer from 0 to {}, not '{}'",
+                                                    name, maximum, get_query(name)));
+  }
+  return value;
+}
+
+void ApiRequest::require_film_access(const FilmId& film) const {
+  if (claims.film.value_or(film) != film) {
+    throw Error(ErrorCode::forbidden, fmt::format("the token is limited to film {}", *claims.film));
+  }
+}
+
+PageSelector::PageSelector(const ApiRequest& request, std::int64_t default_limit, std::int64_t max_limit)
+    : offset_(request.find_query_integer("offset").value_or(0)),
+      limit_(request.find_query_integer("limit", max_limit).value_or(default_limit)) {
+  boost::split(words_, fold_case(request.get_query("query")), boost::is_space());
+  std::erase(words_, L"");
+}
+
+bool PageSelector::select_item(const std::string& text) {
+  const std::wstring folded = words_.empty() ? L"" : fold_case(text);
+  if (!std::ranges::all_of(words_, [&](const std::wstring& word) { return boost::contains(folded, word); })) {
+    return false;
+  }
+  const std::int64_t index = match_count_++;
+  return index >= offset_ && index < offset_ + limit_;
+}
+
+}  // namespace playhead

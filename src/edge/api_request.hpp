@@ -1,0 +1,75 @@
+#pragma once
+
+#include "edge/tokens.hpp"
+#include "net/http.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+
+/// The largest integer that JavaScript represents exactly.
+inline constexpr std::int64_t max_safe_integer = (1L << 53) - 1;
+
+/// Returns nullopt unless all of `text` is a decimal integer of at least 0.
+std::optional<std::int64_t> parse_unsigned(std::string_view text);
+
+/// Throws ErrorCode::unauthorized if there is none.
+std::string get_bearer_token(const HttpRequest& request);
+
+/// The JSON object of a request. Each function throws ErrorCode::bad_request, naming the member and what was expected.
+class RequestBody {
+ public:
+  /// An empty `text` is an empty object.
+  explicit RequestBody(std::string_view text);
+
+  const Json& get_json() const { return json_; }
+  /// A member that is null counts as absent.
+  bool contains(const std::string& name) const;
+  std::string get_string(const std::string& name) const;
+  std::vector<std::string> get_strings(const std::string& name) const;
+  bool get_boolean(const std::string& name) const;
+  double get_number(const std::string& name, double minimum, double maximum) const;
+  std::int64_t get_integer(const std::string& name, std::int64_t maximum = max_safe_integer) const;
+
+ private:
+  const Json& get_member(const std::string& name, std::string_view expectation,
+                         const std::function<bool(const Json&)>& is_valid) const;
+
+  Json json_;
+};
+
+/// A request that has been matched to a route and authorized for it.
+struct ApiRequest {
+  HttpRequest http;
+  ParsedTarget target;
+  std::stop_token disconnected;
+  /// The values of the route's "{name}" segments.
+  std::map<std::string, std::string> path_parameters;
+  TokenClaims claims;
+
+  /// Returns an empty string for an absent parameter.
+  std::string get_query(const std::string& name) const;
+  /// Throws ErrorCode::bad_request unless the parameter is absent or an integer from 0 to `maximum`.
+  std::optional<std::int64_t> find_query_integer(const std::string& name,
+                                                 std::int64_t maximum = max_safe_integer) const;
+  /// Throws ErrorCode::forbidden if the token is limited to another film.
+  void require_film_access(const FilmId& film) const;
+};
+
+/// Selects the page of a list that the parameters `query`, `offset` and `limit` ask for.
+class PageSelector {
+ public:
+  PageSelector(const ApiRequest& request, std::int64_t default_limit, std::int64_t max_limit);
+
+  /// Call it for each item in order. Returns whether the item is on the page. `text` matches if it contains each word
+  /// of the query, in any case.
+  bool select_item(const std::string& text);
+  std::int64_t get_match_count() const { return match_count_; }
+
+ private:
+  std::vector<std::wstring> words_;
+  std::int64_t offset_;
+  std::int64_t limit_;
+  std::int64_t match_count_ = 0;
+};
+
+}  // namespace playhead

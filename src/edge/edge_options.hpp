@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/settings.hpp"
+
+namespace playhead {
+
+struct EdgeOptions {
+  Duration hold_timeout = 7s;
+  Duration viewing_expiry = 60s;
+  Duration drain_timeout = 12s;
+  std::int64_t target_viewing_count = 20;
+  std::int64_t prefetch_segment_count = 1;
+  std::int64_t max_torrent_bytes = 10'000'000;
+  std::int64_t max_viewings_per_token = 10'000;
+  std::int64_t max_statements_per_second = 100;
+  std::int64_t max_held_requests = 256;
+  std::vector<std::string> cors_origins{"*"};
+  std::filesystem::path web_directory;
+};
+
+void declare_settings(EdgeOptions& options, Settings& settings);
+
+}  // namespace playhead

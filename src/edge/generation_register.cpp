@@ -1,0 +1,135 @@
+#include "edge/generation_register.hpp"
+
+#include <ranges>
+
+#include "edge/parallel_calls.hpp"
+
+namespace playhead {
+namespace {
+
+const std::string exchange_method = "edge.exchange_statement";
+
+bool is_vote(const Json& reply) { return reply.at("restate_token").get_ref<const std::string&>().empty(); }
+
+Error make_quorum_error(const ParallelCalls& calls, const std::vector<HostId>& peers) {
+  const auto has_replied = [&](const HostId& host) { return calls.get_replies().contains(host); };
+  const Error cause = calls.get_failure(*std::ranges::find_if_not(peers, has_replied));
+  return cause.get_code() == ErrorCode::limit_exceeded
+             ? cause
+             : Error(ErrorCode::no_quorum, fmt::format("a majority of the viewing's hosts is unavailable: {}", cause.what()));
+}
+
+}  // namespace
+
+/// The body of a request or a reply.
+struct GenerationRegister::Value {
+  std::optional<Statement> statement;
+  Duration age_s{};
+  bool is_closed = false;
+  /// In a request, the token that the viewer echoed with `statement`. In a reply, set if the host has no replica.
+  std::string restate_token;
+  /// In the request of a write, the host that serves the viewer.
+  std::optional<HostId> attached_host;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Value, statement, age_s, is_closed, restate_token, attached_host)
+};
+
+GenerationRegister::GenerationRegister(EdgeContext& context, ViewingTable& viewings)
+    : context_(context), viewings_(viewings) {
+  context.rpc.register_method(exchange_method, std::bind_front(&GenerationRegister::handle_exchange, this));
+}
+
+Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string restate_token) {
+  co_await exchange_values(id, {std::move(statement), {}, false, std::move(restate_token), id.claims.hosts.front()});
+}
+
+Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, std::string restate_token) {
+  std::string next_token = co_await exchange_values(
+      id, {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), context_.rpc.get_local_host()});
+  viewings_.require_open(id.key);
+  co_return next_token;
+}
+
+Task<std::shared_ptr<Viewing>> GenerationRegister::read(ViewingId id) {
+  co_await exchange_values(id, get_local_value(id));
+  viewings_.require_open(id.key);
+  co_return viewings_.find_viewing(id.key);
+}
+
+Task<> GenerationRegister::close(ViewingId id) { co_await exchange_values(id, {.is_closed = true}); }
+
+GenerationRegister::Value GenerationRegister::get_local_value(const ViewingId& id) const {
+  Value value{.is_closed = viewings_.is_closed(id.key)};
+  if (const auto viewing = viewings_.find_viewing(id.key)) {
+    value.statement = viewing->playhead.statement;
+    value.age_s = context_.loop.now() - viewing->playhead.stated_at;
+  }
+  return value;
+}
+
+std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, const Value& value) {
+  if (value.is_closed) {
+    viewings_.close_viewing(id);
+  }
+  if (!value.statement || viewings_.is_closed(id.key)) {
+    return nullptr;
+  }
+  auto viewing = viewings_.merge_statement(id, {*value.statement, context_.loop.now() - value.age_s}, value.restate_token);
+  if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
+    viewing->is_attached = value.attached_host == context_.rpc.get_local_host();
+    if (viewing->is_attached && !viewing->is_forwarded) {
+      viewings_.forward_statements(*viewing);
+    }
+  }
+  return viewing;
+}
+
+/// Returns the restate tokens of the hosts that replied without a replica.
+Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value proposal) {
+  std::vector<HostId> peers = id.claims.hosts;
+  const bool is_member = std::erase(peers, context_.rpc.get_local_host()) > 0;
+  const auto needed_count = std::ssize(id.claims.hosts) / 2 + (is_member ? 0 : 1);
+  const auto is_lost_here = [&] { return is_member && !viewings_.find_viewing(id.key) && !viewings_.is_closed(id.key); };
+  if (is_member) {
+    merge_value(id, proposal);
+  }
+  if (peers.empty() && !is_lost_here()) {
+    co_return "";
+  }
+
+  const TimePoint deadline = context_.loop.now() + ParallelCalls::timeout;
+  const ParallelCalls calls(context_, peers, exchange_method, {{"id", id.text}, {"value", proposal}});
+  const auto replies = calls.get_replies() | std::views::values;
+  const auto has_majority = [&] { return std::ranges::count_if(replies, is_vote) >= needed_count; };
+  co_await calls.wait_until([&] { return is_lost_here() ? std::ssize(replies) >= needed_count : has_majority(); });
+
+  std::string restate_token = is_lost_here() ? viewings_.issue_restate_token() : "";
+  for (const Value reply : replies) {
+    restate_token += reply.restate_token;
+    merge_value(id, reply);
+  }
+  if (std::ssize(replies) < needed_count) {
+    throw make_quorum_error(calls, peers);
+  }
+  if (has_majority() && context_.loop.now() > deadline) {
+    throw Error(ErrorCode::no_quorum, "this host was paused, so the replies of the viewing's hosts are out of date");
+  }
+  if (is_lost_here() || !has_majority()) {
+    throw Error(ErrorCode::restate_required,
+                "the viewing has expired or its host has restarted; send a new statement with restate_token",
+                {{"restate_token", restate_token}});
+  }
+  co_return restate_token;
+}
+
+Task<RpcMessage> GenerationRegister::handle_exchange(RpcMessage request, RpcContext /*call*/) {
+  const ViewingId id = decode_viewing_id(request.body.at("id"));
+  merge_value(id, request.body.at("value"));
+  Value reply = get_local_value(id);
+  if (!reply.statement && !reply.is_closed) {
+    reply.restate_token = viewings_.issue_restate_token();
+  }
+  co_return RpcMessage{.body = reply};
+}
+
+}  // namespace playhead

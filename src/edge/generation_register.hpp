@@ -1,0 +1,38 @@
+#pragma once
+
+#include "edge/viewing_table.hpp"
+
+namespace playhead {
+
+/// The max-register that holds each viewing's latest statement on the hosts named in its id.
+///
+/// Each operation exchanges values with a majority of those hosts. Majorities intersect, so after read() this host's
+/// replica is at least as new as every statement whose write() had returned, on any host, when the read began.
+///
+/// Each operation throws ErrorCode::no_quorum, or ErrorCode::restate_required with "restate_token". All but close()
+/// throw ErrorCode::viewing_closed.
+class GenerationRegister {
+ public:
+  GenerationRegister(EdgeContext& context, ViewingTable& viewings);
+
+  /// Creates the replicas, on the hosts whose tokens are in `restate_token`. This host need not be one of them.
+  Task<> open(ViewingId id, Statement statement, std::string restate_token);
+  /// Sends `statement` to the other replicas and to the film's owner at the same time. Returns the restate token of the
+  /// hosts that have lost the viewing, or an empty string.
+  Task<std::string> write(ViewingId id, Statement statement, std::string restate_token);
+  Task<std::shared_ptr<Viewing>> read(ViewingId id);
+  Task<> close(ViewingId id);
+
+ private:
+  struct Value;
+
+  Value get_local_value(const ViewingId& id) const;
+  std::shared_ptr<Viewing> merge_value(const ViewingId& id, const Value& value);
+  Task<std::string> exchange_values(const ViewingId& id, Value proposal);
+  Task<RpcMessage> handle_exchange(RpcMessage request, RpcContext call);
+
+  EdgeContext& context_;
+  ViewingTable& viewings_;
+};
+
+}  // namespace playhead

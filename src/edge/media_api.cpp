@@ -1,0 +1,118 @@
+#include "edge/media_api.hpp"
+
+#include "media/playlist.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr const char* playlist_type = "application/vnd.apple.mpegurl";
+
+const char* get_content_type(RenditionKind kind) {
+  if (kind == RenditionKind::subtitles) {
+    return "text/vtt; charset=utf-8";
+  }
+  return kind == RenditionKind::audio ? "audio/mp4" : "video/mp4";
+}
+
+const Rendition& get_requested_rendition(const ApiRequest& request, const FilmInfo& info) {
+  const RenditionId id(request.path_parameters.at("rendition"));
+  const Rendition* rendition = info.find_rendition(id);
+  if (!rendition) {
+    throw Error(ErrorCode::not_found, fmt::format("the film has no rendition '{:.100}'", id));
+  }
+  return *rendition;
+}
+
+SegmentIndex parse_segment_name(const std::string& name, const Timeline& timeline, RenditionKind kind) {
+  const std::string stem = name.substr(0, name.find('.'));
+  const std::optional<std::int64_t> index = parse_unsigned(stem);
+  const bool has_extension = name == stem + ".m4s" || name == fmt::format("{}.{}", stem, get_segment_extension(kind));
+  if (!index || !has_extension || *index >= timeline.get_segment_count()) {
+    throw Error(ErrorCode::not_found, fmt::format("the film has no segment '{:.100}'; the last index is {}", name,
+                                                  timeline.get_segment_count() - 1));
+  }
+  return SegmentIndex(*index);
+}
+
+/// Returns nullopt for anything but a single valid range, which a server may ignore (RFC 9110, section 14.2).
+std::optional<ByteRange> parse_range(std::string_view header, std::int64_t size) {
+  constexpr std::string_view unit = "bytes=";
+  const std::size_t dash = header.find('-');
+  if (!header.starts_with(unit) || dash == std::string_view::npos) {
+    return std::nullopt;
+  }
+  const std::optional<std::int64_t> first = parse_unsigned(header.substr(unit.size(), dash - unit.size()));
+  const std::optional<std::int64_t> last = parse_unsigned(header.substr(dash + 1));
+  if (dash == unit.size() && last) {
+    return ByteRange{std::max(size - *last, 0L), size};
+  }
+  if (first && (dash + 1 == header.size() || last >= first)) {
+    return ByteRange{*first, std::min(last.value_or(size), size - 1) + 1};
+  }
+  return std::nullopt;
+}
+
+HttpResponse make_media_response(const ApiRequest& request, const std::string& content_type, const Bytes& body) {
+  HttpResponse response{
+      200, {{"Content-Type", content_type}, {"Cache-Control", "no-store"}, {"Accept-Ranges", "bytes"}}, body};
+  const std::optional<ByteRange> range = parse_range(get_header(request.http.headers, "range"), std::ssize(body));
+  if (!range || request.http.headers.contains("if-range")) {
+    return response;
+  }
+  if (range->empty()) {
+    response = make_error_response(
+        {ErrorCode::range_not_satisfiable, fmt::format("the range is outside the {} bytes of the body", body.size())});
+    response.headers["Content-Range"] = fmt::format("bytes */{}", body.size());
+    return response;
+  }
+  response.status = 206;
+  response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, body.size());
+  response.body = body.slice(range->begin, range->size());
+  return response;
+}
+
+}  // namespace
+
+Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
+  const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  co_return make_media_response(request, playlist_type, Bytes(format_master_playlist(film->info, std::nullopt)));
+}
+
+Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
+  const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  const RenditionKind kind = get_requested_rendition(request, film->info).kind;
+  co_return make_media_response(request, playlist_type, Bytes(format_media_playlist(film->info.timeline, kind)));
+}
+
+Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
+  const TimePoint deadline = context_.loop.now() + context_.options.hold_timeout;
+  const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  const Rendition& rendition = get_requested_rendition(request, film->info);
+  if (rendition.kind == RenditionKind::subtitles) {
+    throw Error(ErrorCode::not_found, "subtitles have no init segment");
+  }
+  const auto loaded = start_task(
+      context_.loop, context_.indexes.load_init_segment({film->id, film->profile, rendition.id}, request.disconnected));
+  try {
+    co_return make_media_response(request, get_content_type(rendition.kind), co_await loaded.get(deadline));
+  } catch (const Error& error) {
+    throw loaded.is_ready() ? error : Error(ErrorCode::hold_timeout, "the init segment is being made again");
+  }
+}
+
+Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
+  const TimePoint deadline = context_.loop.now() + context_.options.hold_timeout;
+  auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  const std::optional<std::int64_t> generation = request.find_query_integer("generation");
+  if (!generation) {
+    throw Error(ErrorCode::bad_request, "the query parameter generation is missing");
+  }
+  const Rendition& rendition = get_requested_rendition(request, film->info);
+  const SegmentKey key{{film->id, film->profile, rendition.id},
+                       parse_segment_name(request.path_parameters.at("segment"), film->info.timeline, rendition.kind)};
+  const SegmentRequest segment_request{std::move(id), film, key, Generation(*generation), deadline, request.disconnected};
+  co_return make_media_response(request, get_content_type(rendition.kind),
+                                co_await delivery_.deliver_segment(segment_request));
+}
+
+}  // namespace playhead

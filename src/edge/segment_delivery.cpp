@@ -1,0 +1,110 @@
+#include "edge/segment_delivery.hpp"
+
+#include "core/linked_stop_source.hpp"
+#include "planner/playhead_table.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr double hold_window_s = 120;
+
+void require_planned(const SegmentRequest& request, const Playhead& playhead, TimePoint now) {
+  const FilmInfo& info = request.film->info;
+  const RenditionId& rendition = request.key.track.rendition;
+  if (rendition != playhead.statement.rendition && info.find_rendition(rendition)->kind == RenditionKind::video) {
+    throw Error(ErrorCode::not_planned, fmt::format("the segment is not saved, and the stated rendition is {}, not {}",
+                                                    playhead.statement.rendition, rendition));
+  }
+  const SegmentGrid grid{info.timeline.get_segment_duration_s(), SegmentIndex(info.timeline.get_segment_count())};
+  const double position_s = playhead.get_position_s(now);
+  const SegmentIndex first =
+      grid.find_index(std::max(playhead.statement.position_s, position_s - heartbeat_tolerance_s)) - 1;
+  if (request.key.index < first || request.key.index > grid.find_index(position_s + hold_window_s)) {
+    throw Error(ErrorCode::not_planned,
+                fmt::format("segment {} is not saved, and is behind the playhead at {:.1f} s or over {} s ahead of it",
+                            request.key.index, position_s, hold_window_s));
+  }
+}
+
+}  // namespace
+
+Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
+  refuse_if_superseded(request);
+  while (true) {
+    try {
+      Bytes bytes = co_await obtain_segment(request);
+      context_.loop.spawn(prefetch_segments(request.key, request.film->info.timeline.get_segment_count()));
+      co_return bytes;
+    } catch (const Error& error) {
+      refuse_if_superseded(request);
+      if (error.get_code() == ErrorCode::timeout) {
+        throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
+                                                         request.key.index, request.key.track.rendition));
+      }
+      // Otherwise the generation that the request waited for has begun, or the viewing has expired.
+      if (error.get_code() != ErrorCode::cancelled || request.disconnected.stop_requested()) {
+        throw;
+      }
+    }
+  }
+}
+
+/// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
+Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
+  const auto fetched = start_task(context_.loop, context_.segments.fetch(request.key, {}));
+  const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
+  const bool is_stated = request.generation == viewing->playhead.statement.generation;
+  if (is_stated && fetched.is_ready() && fetched.get_result()) {
+    co_return *fetched.get_result();
+  }
+
+  const LinkedStopSource stop(request.disconnected, viewing->generation_ended.get_token());
+  if (!is_stated) {
+    const Subscription hold = reserve_hold(viewing);
+    co_await context_.loop.sleep_for(request.deadline - context_.loop.now(), stop.get_token());
+    throw Error(ErrorCode::hold_timeout, fmt::format("no statement of generation {} has arrived", request.generation));
+  }
+  std::optional<Bytes> bytes = co_await fetched.get(request.deadline, stop.get_token());
+  if (!bytes) {
+    require_planned(request, viewing->playhead, context_.loop.now());
+    const Subscription hold = reserve_hold(viewing);
+    // The host that received the statement may have failed since.
+    viewings_.forward_statements(*viewing);
+    bytes = co_await context_.owners.wait_for_segment(request.key, request.deadline, stop.get_token());
+  }
+  co_await confirm_generation(request);
+  co_return *std::move(bytes);
+}
+
+Task<std::shared_ptr<Viewing>> SegmentDelivery::confirm_generation(const SegmentRequest& request) {
+  std::shared_ptr<Viewing> viewing = co_await generations_.read(request.id);
+  refuse_if_superseded(request);
+  co_return viewing;
+}
+
+void SegmentDelivery::refuse_if_superseded(const SegmentRequest& request) const {
+  viewings_.require_open(request.id.key);
+  const auto viewing = viewings_.find_viewing(request.id.key);
+  if (viewing && request.generation < viewing->playhead.statement.generation) {
+    throw Error(ErrorCode::stale_generation, fmt::format("generation {} has been superseded by {}", request.generation,
+                                                         viewing->playhead.statement.generation));
+  }
+}
+
+Subscription SegmentDelivery::reserve_hold(const std::shared_ptr<Viewing>& viewing) const {
+  if (viewing->held_request_count >= context_.options.max_held_requests) {
+    throw Error(ErrorCode::limit_exceeded, fmt::format("the viewing already has {} held requests (edge.max_held_requests)",
+                                                       viewing->held_request_count));
+  }
+  ++viewing->held_request_count;
+  return Subscription([viewing] { --viewing->held_request_count; });
+}
+
+Task<> SegmentDelivery::prefetch_segments(SegmentKey after, std::int64_t segment_count) const {
+  const SegmentIndex last = std::min(after.index + context_.options.prefetch_segment_count, SegmentIndex(segment_count - 1));
+  for (SegmentIndex index = after.index + 1; index <= last; ++index) {
+    co_await context_.segments.fetch({after.track, index}, {});
+  }
+}
+
+}  // namespace playhead

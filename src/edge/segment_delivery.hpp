@@ -1,0 +1,40 @@
+#pragma once
+
+#include "edge/generation_register.hpp"
+
+namespace playhead {
+
+struct SegmentRequest {
+  ViewingId id;
+  std::shared_ptr<const FilmRecord> film;
+  SegmentKey key;
+  Generation generation;
+  /// The end of the hold.
+  TimePoint deadline;
+  std::stop_token disconnected;
+};
+
+/// Answers requests for segments, which wait for bytes and never steer.
+///
+/// Bytes are returned only if a majority of the viewing's hosts has confirmed the request's generation, after the
+/// request arrived and after any wait for the bytes.
+class SegmentDelivery {
+ public:
+  SegmentDelivery(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations)
+      : context_(context), viewings_(viewings), generations_(generations) {}
+
+  Task<Bytes> deliver_segment(const SegmentRequest& request);
+
+ private:
+  Task<Bytes> obtain_segment(const SegmentRequest& request);
+  Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
+  void refuse_if_superseded(const SegmentRequest& request) const;
+  Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
+  Task<> prefetch_segments(SegmentKey after, std::int64_t segment_count) const;
+
+  EdgeContext& context_;
+  ViewingTable& viewings_;
+  GenerationRegister& generations_;
+};
+
+}  // namespace playhead

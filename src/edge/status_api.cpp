@@ -1,0 +1,77 @@
+#include "edge/status_api.hpp"
+
+#include "core/metrics.hpp"
+#include "edge/parallel_calls.hpp"
+
+namespace playhead {
+namespace {
+
+const std::string describe_host_method = "edge.describe_host";
+constexpr std::int64_t default_page_size = 50;
+constexpr std::int64_t max_page_size = 200;
+
+}  // namespace
+
+StatusApi::StatusApi(EdgeContext& context, ViewingTable& viewings) : context_(context), viewings_(viewings) {
+  context.rpc.register_method(describe_host_method, std::bind_front(&StatusApi::describe_host, this));
+}
+
+Task<HttpResponse> StatusApi::get_health(const ApiRequest& /*request*/) {
+  if (context_.get_local_host().is_draining) {
+    throw Error(ErrorCode::draining, "this host is stopping");
+  }
+  co_return make_json_response({{"status", "ready"}});
+}
+
+Task<HttpResponse> StatusApi::get_metrics(const ApiRequest& /*request*/) {
+  get_gauge("playhead_viewings", "Viewings whose statements arrive at this host.")
+      .Set(static_cast<double>(viewings_.count_attached()));
+  get_gauge("playhead_held_requests", "Requests that wait for a segment or a statement.")
+      .Set(static_cast<double>(count_held_requests()));
+  co_return HttpResponse{200, {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}}, Bytes(serialize_metrics())};
+}
+
+Task<HttpResponse> StatusApi::get_placement(const ApiRequest& /*request*/) {
+  co_return make_json_response(context_.describe_placement());
+}
+
+Task<HttpResponse> StatusApi::list_hosts(const ApiRequest& request) {
+  PageSelector page(request, default_page_size, max_page_size);
+  std::vector<HostId> hosts;
+  for (const auto& [host, info] : context_.membership.get_hosts()) {
+    if (page.select_item(host.value)) {
+      hosts.push_back(host);
+    }
+  }
+  const ParallelCalls calls(context_, hosts, describe_host_method, Json::object());
+  co_await calls.wait_for_all();
+  Json descriptions = Json::array();
+  for (const HostId& host : hosts) {
+    descriptions.push_back(calls.get_replies().contains(host)
+                               ? calls.get_replies().at(host)
+                               : Json{{"host", host}, {"error", calls.get_failure(host).to_json()}});
+  }
+  co_return make_json_response({{"hosts", std::move(descriptions)}, {"total_count", page.get_match_count()}});
+}
+
+std::int64_t StatusApi::count_held_requests() const {
+  std::int64_t count = 0;
+  for (const auto& [key, viewing] : viewings_.get_viewings()) {
+    count += viewing->held_request_count;
+  }
+  return count;
+}
+
+Task<RpcMessage> StatusApi::describe_host(RpcMessage /*request*/, RpcContext /*call*/) {
+  const HostInfo& host = context_.get_local_host();
+  Json description = context_.describe_host();
+  description.update({{"host", host.id},
+                      {"public_url", host.public_url},
+                      {"profile", host.profile},
+                      {"is_draining", host.is_draining},
+                      {"viewing_count", viewings_.count_attached()},
+                      {"held_request_count", count_held_requests()}});
+  co_return RpcMessage{.body = std::move(description)};
+}
+
+}  // namespace playhead

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "core/ids.hpp"
+#include "core/time.hpp"
+#include "net/secrets.hpp"
+
+namespace playhead {
+
+/// Each role may do everything that the roles before it may.
+enum class Role { anonymous, viewer, admin };
+
+struct TokenClaims {
+  Role role = Role::anonymous;
+  /// The only film that a viewer token may list and open.
+  std::optional<FilmId> film;
+};
+
+/// Uses the URL-safe alphabet, without padding.
+std::string encode_base64url(std::string_view data);
+
+/// Returns the HS256 key of the tokens of `role`. The key that signed a token determines its role, so the viewer key
+/// makes no other token.
+std::string get_token_key(const Secrets& secrets, Role role);
+
+/// Returns a JSON Web Token that expires after `lifetime`. Throws ErrorCode::bad_request for an admin token with a film.
+std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Duration lifetime);
+
+/// Throws ErrorCode::unauthorized with the cause.
+TokenClaims verify_token(const Secrets& secrets, std::string_view token);
+
+}  // namespace playhead

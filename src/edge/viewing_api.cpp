@@ -1,0 +1,175 @@
+#include "edge/viewing_api.hpp"
+
+#include "core/log.hpp"
+#include "edge/film_api.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration resumable_duration = 24h;
+constexpr Duration drain_poll_interval = 50ms;
+/// The range that browsers support. A rate of 0 is valid only while not playing.
+constexpr double min_playing_rate = 1.0 / 16;
+constexpr double max_rate = 16;
+
+/// A player's clock may end slightly after the film's last frame.
+double parse_position(const RequestBody& body, const std::string& name, const FilmInfo& info) {
+  return body.get_number(name, 0, info.timeline.get_duration_s() + heartbeat_tolerance_s);
+}
+
+PlaybackState parse_playback_state(const RequestBody& body) {
+  const Json name = body.get_string("state");
+  const auto state = name.get<PlaybackState>();
+  if (Json(state) != name) {
+    throw Error(ErrorCode::bad_request, fmt::format("state must be playing, paused or waiting, not {:.100}", dump_json(name)));
+  }
+  return state;
+}
+
+Statement parse_statement(const RequestBody& body, const FilmInfo& info) {
+  Statement statement{.generation = Generation(body.get_integer("generation")),
+                      .sequence = body.get_integer("sequence"),
+                      .position_s = parse_position(body, "position_s", info),
+                      .state = parse_playback_state(body),
+                      .rendition = parse_video_rendition(info, body.get_string("rendition"))};
+  if (body.contains("rate")) {
+    statement.rate = body.get_number("rate", statement.state == PlaybackState::playing ? min_playing_rate : 0, max_rate);
+  }
+  if (body.contains("needed_from_s")) {
+    statement.needed_from_s =
+        std::min(body.get_number("needed_from_s", 0, std::numeric_limits<int>::max()), info.timeline.get_duration_s());
+  }
+  return statement;
+}
+
+Statement parse_opening_statement(const RequestBody& body, const FilmInfo& info) {
+  return {.generation = Generation(1),
+          .position_s = body.contains("position_s") ? parse_position(body, "position_s", info) : 0,
+          .rendition = body.contains("rendition") ? parse_video_rendition(info, body.get_string("rendition"))
+                                                  : info.renditions.front().id};
+}
+
+void log_statement(const ViewingId& id, const Statement& statement) {
+  log_debug("statement_accepted", {{"film", id.claims.film},
+                                   {"viewer", id.key},
+                                   {"generation", statement.generation},
+                                   {"sequence", statement.sequence}});
+}
+
+}  // namespace
+
+ViewingApi::ViewingApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations)
+    : context_(context), viewings_(viewings), generations_(generations), assigner_(context, viewings) {}
+
+Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
+  ViewingId id = authenticate_viewing(request);
+  viewings_.require_open(id.key);
+  std::shared_ptr<const FilmRecord> film = context_.catalogue.find_film(id.claims.film);
+  if (!film || film->state != FilmState::ready) {
+    film = co_await wait_for_ready_film(context_, id.claims.film, request.disconnected);
+  }
+  if (film->profile != id.claims.profile) {
+    throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing");
+  }
+  co_return ViewedFilm{std::move(id), std::move(film)};
+}
+
+Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
+  const RequestBody body(request.http.body);
+  const FilmId film_id(body.get_string("film_id"));
+  request.require_film_access(film_id);
+  const auto film = co_await wait_for_ready_film(context_, film_id, request.disconnected);
+  const Statement statement = parse_opening_statement(body, film->info);
+
+  const HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
+  const ViewingId id = sign_viewing_id(
+      context_.secrets, {.nonce = encode_base64url(context_.generate_bytes(12)),
+                         .film = film_id,
+                         .profile = film->profile,
+                         .hosts = assignment.hosts,
+                         .token_digest = encode_base64url(compute_sha256(get_bearer_token(request.http)).substr(0, 9)),
+                         .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
+  co_await generations_.open(id, statement, assignment.restate_token);
+  log_statement(id, statement);
+  co_return make_json_response({{"viewing_id", id.text},
+                                {"viewer_key", id.key},
+                                {"generation", statement.generation},
+                                {"base_urls", list_base_urls(id)}});
+}
+
+Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
+  const auto [id, film] = co_await resolve_viewing(request);
+  const RequestBody body(request.http.body);
+  const Statement statement = parse_statement(body, film->info);
+  limit_statement_rate(id);
+  if (should_move(id)) {
+    throw Error(ErrorCode::draining, "this host is stopping; continue at the next of base_urls");
+  }
+  const std::string restate_token =
+      co_await generations_.write(id, statement, body.contains("restate_token") ? body.get_string("restate_token") : "");
+  log_statement(id, statement);
+  co_return make_json_response(restate_token.empty() ? Json::object() : Json{{"restate_token", restate_token}});
+}
+
+Task<HttpResponse> ViewingApi::close_viewing(const ApiRequest& request) {
+  co_await generations_.close(authenticate_viewing(request));
+  co_return make_json_response(Json::object());
+}
+
+Task<> ViewingApi::wait_for_viewers_to_move() const {
+  const TimePoint deadline = context_.loop.now() + context_.options.drain_timeout;
+  const auto has_yet_to_move = [this](const auto& entry) {
+    return entry.second->is_attached && should_move(entry.second->id);
+  };
+  while (context_.loop.now() < deadline && std::ranges::any_of(viewings_.get_viewings(), has_yet_to_move)) {
+    co_await context_.loop.sleep_for(drain_poll_interval);
+  }
+}
+
+/// The id of a live viewing needs no valid signature, so it outlives the secret that signed it.
+ViewingId ViewingApi::authenticate_viewing(const ApiRequest& request) const {
+  const std::string& text = request.path_parameters.at("viewing_id");
+  if (const auto viewing = viewings_.find_viewing(compute_viewer_key(text))) {
+    return viewing->id;
+  }
+  ViewingId id = verify_viewing_id(context_.secrets, text);
+  if (std::ranges::count(id.claims.hosts, context_.rpc.get_local_host()) == 0) {
+    throw Error(ErrorCode::not_found, "the viewing belongs to other hosts; use one of its base_urls");
+  }
+  return id;
+}
+
+bool ViewingApi::should_move(const ViewingId& id) const {
+  const Membership& membership = context_.membership;
+  return context_.get_local_host().is_draining && std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
+           return membership.is_reachable(host) && !membership.get_hosts().at(host).is_draining;
+         });
+}
+
+void ViewingApi::limit_statement_rate(const ViewingId& id) const {
+  const auto viewing = viewings_.find_viewing(id.key);
+  if (!viewing) {
+    return;
+  }
+  if (context_.loop.now() >= viewing->rate_window_end) {
+    viewing->rate_window_end = context_.loop.now() + 1s;
+    viewing->rate_window_statement_count = 0;
+  }
+  if (++viewing->rate_window_statement_count > context_.options.max_statements_per_second) {
+    throw Error(ErrorCode::limit_exceeded,
+                fmt::format("the viewing has made {} statements within a second (edge.max_statements_per_second)",
+                            context_.options.max_statements_per_second));
+  }
+}
+
+std::vector<std::string> ViewingApi::list_base_urls(const ViewingId& id) const {
+  std::vector<std::string> urls;
+  for (const HostId& host : id.claims.hosts) {
+    if (const auto& hosts = context_.membership.get_hosts(); hosts.contains(host)) {
+      urls.push_back(fmt::format("{}/v1/viewings/{}", hosts.at(host).public_url, id.text));
+    }
+  }
+  return urls;
+}
+
+}  // namespace playhead

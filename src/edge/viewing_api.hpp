@@ -1,0 +1,42 @@
+#pragma once
+
+#include "edge/api_request.hpp"
+#include "edge/generation_register.hpp"
+#include "edge/host_assignment.hpp"
+
+namespace playhead {
+
+struct ViewedFilm {
+  ViewingId id;
+  std::shared_ptr<const FilmRecord> film;
+};
+
+/// Opens and closes viewings and accepts their statements.
+class ViewingApi {
+ public:
+  ViewingApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations);
+
+  /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
+  /// another profile, whose segments a player must not mix with those that it has.
+  Task<ViewedFilm> resolve_viewing(const ApiRequest& request) const;
+
+  Task<HttpResponse> open_viewing(const ApiRequest& request);
+  Task<HttpResponse> accept_statement(const ApiRequest& request);
+  Task<HttpResponse> close_viewing(const ApiRequest& request);
+
+  /// Returns once every viewer that has another host has moved there, or after the drain timeout.
+  Task<> wait_for_viewers_to_move() const;
+
+ private:
+  ViewingId authenticate_viewing(const ApiRequest& request) const;
+  bool should_move(const ViewingId& id) const;
+  void limit_statement_rate(const ViewingId& id) const;
+  std::vector<std::string> list_base_urls(const ViewingId& id) const;
+
+  EdgeContext& context_;
+  ViewingTable& viewings_;
+  GenerationRegister& generations_;
+  HostAssigner assigner_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,128 @@
+#include "edge/viewing_table.hpp"
+
+#include <charconv>
+#include <ranges>
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t max_closed_key_count = 20'000;
+
+void end_generation(Viewing& viewing) { std::exchange(viewing.generation_ended, {}).request_stop(); }
+
+}  // namespace
+
+ViewingTable::ViewingTable(EdgeContext& context)
+    : context_(context),
+      incarnation_(encode_hex(context.generate_bytes(8))),
+      started_at_(context.loop.now()),
+      closed_keys_(max_closed_key_count) {}
+
+std::shared_ptr<Viewing> ViewingTable::find_viewing(const ViewerKey& key) const {
+  const auto found = viewings_.find(key);
+  return found == viewings_.end() ? nullptr : found->second;
+}
+
+bool ViewingTable::is_closed(const ViewerKey& key) const {
+  const auto viewing = find_viewing(key);
+  return viewing ? viewing->is_closed : closed_keys_.find(key).has_value();
+}
+
+void ViewingTable::require_open(const ViewerKey& key) const {
+  if (is_closed(key)) {
+    throw Error(ErrorCode::viewing_closed, "the viewing has been closed");
+  }
+}
+
+std::int64_t ViewingTable::count_attached() const {
+  return std::ranges::count_if(viewings_ | std::views::values, &Viewing::is_attached);
+}
+
+std::string ViewingTable::issue_restate_token() const {
+  return fmt::format("{}{}.", incarnation_, (context_.loop.now() - started_at_).count());
+}
+
+bool ViewingTable::is_fresh(std::string_view restate_token) const {
+  const std::size_t offset = restate_token.find(incarnation_);
+  if (offset == std::string_view::npos) {
+    return false;
+  }
+  const std::string_view digits = restate_token.substr(offset + incarnation_.size());
+  Duration::rep issued_after = 0;
+  return std::from_chars(digits.begin(), digits.end(), issued_after).ec == std::errc() &&
+         Duration(issued_after) > context_.loop.now() - started_at_ - context_.options.viewing_expiry;
+}
+
+std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, const Playhead& playhead,
+                                                       std::string_view restate_token) {
+  std::shared_ptr<Viewing> viewing = find_viewing(id.key);
+  if (!viewing && is_fresh(restate_token) && !is_closed(id.key)) {
+    viewing = create_viewing(id);
+  }
+  if (!viewing || viewing->is_closed || !playhead.statement.is_newer_than(viewing->playhead.statement)) {
+    return viewing;
+  }
+  if (playhead.statement.generation > viewing->playhead.statement.generation) {
+    end_generation(*viewing);
+  }
+  viewing->playhead = playhead;
+  restart_expiry_timer(*viewing);
+  if (viewing->is_forwarded) {
+    forward_statements(*viewing);
+  }
+  return viewing;
+}
+
+void ViewingTable::close_viewing(const ViewingId& id) {
+  closed_keys_.insert(id.key, true, 1);
+  if (const auto viewing = find_viewing(id.key); viewing && !viewing->is_closed) {
+    viewing->is_closed = true;
+    end_viewing(*viewing);
+    if (viewing->is_forwarded) {
+      context_.owners.close_playhead(id.claims.film, id.key);
+    }
+  }
+}
+
+void ViewingTable::forward_statements(Viewing& viewing) const {
+  viewing.is_forwarded = true;
+  context_.owners.set_playhead(viewing.id.claims.film, viewing.id.key, viewing.playhead.statement,
+                               viewing.playhead.stated_at);
+}
+
+std::shared_ptr<Viewing> ViewingTable::create_viewing(const ViewingId& id) {
+  std::int64_t& open_count = open_counts_by_token_[id.claims.token_digest];
+  if (open_count >= context_.options.max_viewings_per_token) {
+    throw Error(ErrorCode::limit_exceeded,
+                fmt::format("the token already has {} open viewings (edge.max_viewings_per_token)", open_count));
+  }
+  ++open_count;
+  const auto viewing = viewings_[id.key] = std::make_shared<Viewing>(id);
+  restart_expiry_timer(*viewing);
+  return viewing;
+}
+
+void ViewingTable::restart_expiry_timer(Viewing& viewing) {
+  viewing.expiry_timer = context_.loop.schedule(context_.loop.now() + context_.options.viewing_expiry,
+                                                [this, key = viewing.id.key] { expire_viewing(key); });
+}
+
+void ViewingTable::expire_viewing(const ViewerKey& key) {
+  const std::shared_ptr<Viewing> viewing = viewings_.extract(key).mapped();
+  if (!viewing->is_closed) {
+    end_viewing(*viewing);
+    if (viewing->is_forwarded) {
+      context_.owners.release_playhead(viewing->id.claims.film, key);
+    }
+  }
+}
+
+void ViewingTable::end_viewing(Viewing& viewing) {
+  viewing.is_attached = false;
+  end_generation(viewing);
+  if (--open_counts_by_token_[viewing.id.claims.token_digest] == 0) {
+    open_counts_by_token_.erase(viewing.id.claims.token_digest);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "core/future.hpp"
+#include "core/lru_cache.hpp"
+#include "edge/edge_context.hpp"
+#include "edge/viewing_id.hpp"
+#include "planner/playhead.hpp"
+
+namespace playhead {
+
+/// This host's replica of a viewing's register, and the state of the requests that it serves for the viewing.
+struct Viewing {
+  ViewingId id;
+  /// The highest statement that this host has seen.
+  Playhead playhead;
+  bool is_closed = false;
+  /// Requested, and then replaced, when the generation rises or the viewing closes or expires.
+  std::stop_source generation_ended;
+  /// Whether the viewer sends its statements to this host.
+  bool is_attached = false;
+  /// Whether this host passes the statements on to the film's owner.
+  bool is_forwarded = false;
+  std::int64_t held_request_count = 0;
+  TimePoint rate_window_end;
+  std::int64_t rate_window_statement_count = 0;
+  Subscription expiry_timer;
+};
+
+/// The replicas on this host. A replica is never behind a statement that this host has acknowledged, even before a
+/// restart or an expiry.
+///
+/// That holds because only a statement that echoes a fresh restate token creates a replica. The viewer made that
+/// statement after the token was issued, so it supersedes all that came before; and a token is fresh for no longer than
+/// a replica lives, so nothing that this process acknowledged after issuing the token has been forgotten.
+class ViewingTable {
+ public:
+  explicit ViewingTable(EdgeContext& context);
+
+  /// Returns null if this host has no replica.
+  std::shared_ptr<Viewing> find_viewing(const ViewerKey& key) const;
+  bool is_closed(const ViewerKey& key) const;
+  /// Throws ErrorCode::viewing_closed.
+  void require_open(const ViewerKey& key) const;
+  const std::map<ViewerKey, std::shared_ptr<Viewing>>& get_viewings() const { return viewings_; }
+  std::int64_t count_attached() const;
+
+  /// Tokens may be concatenated, and each host recognizes its own.
+  std::string issue_restate_token() const;
+
+  /// Raises the replica to `playhead` if that is newer, and returns it. Returns null if there is no replica and
+  /// `restate_token` is not fresh. Throws ErrorCode::limit_exceeded if the bearer token has too many viewings.
+  std::shared_ptr<Viewing> merge_statement(const ViewingId& id, const Playhead& playhead,
+                                           std::string_view restate_token);
+  void close_viewing(const ViewingId& id);
+  /// From now on, passes the viewing's statements to the film's owner, whichever host receives them.
+  void forward_statements(Viewing& viewing) const;
+
+ private:
+  bool is_fresh(std::string_view restate_token) const;
+  std::shared_ptr<Viewing> create_viewing(const ViewingId& id);
+  void restart_expiry_timer(Viewing& viewing);
+  void expire_viewing(const ViewerKey& key);
+  void end_viewing(Viewing& viewing);
+
+  EdgeContext& context_;
+  /// Distinguishes this process from earlier ones at the same address.
+  std::string incarnation_;
+  TimePoint started_at_;
+  std::map<ViewerKey, std::shared_ptr<Viewing>> viewings_;
+  std::map<std::string, std::int64_t> open_counts_by_token_;
+  mutable LruCache<ViewerKey, bool> closed_keys_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,52 @@
+#include "edge/web_pages.hpp"
+
+#include "core/file.hpp"
+#include "core/future.hpp"
+
+namespace playhead {
+namespace {
+
+const std::map<std::string, std::string> content_types = {
+    {".html", "text/html; charset=utf-8"}, {".js", "text/javascript; charset=utf-8"},
+    {".css", "text/css; charset=utf-8"},   {".map", "application/json"},
+    {".svg", "image/svg+xml"},             {".png", "image/png"}};
+
+/// The player reaches other hosts, and hls.js uses blob URLs for its media source and its worker.
+constexpr const char* content_security_policy =
+    "default-src 'self'; connect-src *; media-src * blob:; worker-src 'self' blob:; img-src 'self' data:";
+
+bool is_safe_name(const std::string& name) {
+  return !name.empty() && !name.starts_with('.') && std::ranges::all_of(name, [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '.' || character == '-' || character == '_';
+  });
+}
+
+}  // namespace
+
+Task<HttpResponse> get_web_file(EdgeContext& context, const ApiRequest& request) {
+  const std::vector<std::string>& names = request.target.path_segments;
+  std::filesystem::path path = context.options.web_directory.empty()
+                                   ? get_executable_directory() / "../share/playhead/web"
+                                   : context.options.web_directory;
+  path /= names.empty() ? "index" : fmt::to_string(fmt::join(names, "/"));
+  if (!path.has_extension()) {
+    path += ".html";
+  }
+  const auto read_content = [&] {
+    std::error_code ignored;
+    if (!std::ranges::all_of(names, is_safe_name) || !content_types.contains(path.extension()) ||
+        !std::filesystem::is_regular_file(path, ignored)) {
+      throw Error(ErrorCode::not_found, "neither a route nor a file in web_dir matches the path");
+    }
+    return Bytes(read_file(path));
+  };
+  const Bytes content = co_await run_blocking(context.loop, read_content);
+  co_return HttpResponse{200,
+                         {{"Content-Type", content_types.at(path.extension())},
+                          {"Cache-Control", "no-cache"},
+                          {"Content-Security-Policy", content_security_policy},
+                          {"Referrer-Policy", "no-referrer"}},
+                         content};
+}
+
+}  // namespace playhead
