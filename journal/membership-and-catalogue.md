@@ -27,9 +27,12 @@ were released within about a second. From the second row on, etcd had 3 cores an
 | The same with separate cores for etcd | All registered, then ever more hosts read the full list: 19,582 range requests and rising, with etcd at 3 cores. |
 | Relays are the lowest keys, so one read of 16 keys finds them, and that read is retried | No convergence in 60 s. Starting hosts pinged their relay, and a host that suspected all 16 went to etcd itself. |
 | No pings at the start; a suspected group is followed by the next 16 | etcd stayed healthy, but relays timed out: they built a JSON tree of 3,000 entries for each of 188 followers. |
-| Relays encode each entry once and concatenate | **Converged in 33.8, 33.0 and 25.9 s**, with 30 to 38 CPU-seconds and 170 MB in etcd, and 6 MB of heap per host. |
+| Relays encode each entry once and concatenate | **Converged in 33.8, 33.0, 25.9, 51.0 and 27.4 s**, with 30 to 39 CPU-seconds and 170 MB in etcd, and 6 MB of heap per host. |
 
 The wrong guess, made twice, was that "ask etcd yourself" is a harmless fallback. Under overload it is positive feedback.
+
+The hosts' 5 cores were the limit in these five runs. In the slowest, etcd timed out and expired leases on the way. After
+a tenth of the 3,000 was killed, the last view had dropped them after 26.3 and 24.9 s, including about 3 s to query all hosts.
 
 With 1,000 hosts: convergence in 3.5 and 2.9 s; 0.16 ms of CPU per host and second when idle; a tenth killed at once was
 gone from every view after 9.5 s, of which 9 s is the lease (14.2 s right after the films below were added). Adding 3,333
