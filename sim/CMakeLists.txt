@@ -1,4 +1,4 @@
-foreach(directory IN ITEMS workload film swarm history fleet viewer check bench)
+foreach(directory IN ITEMS workload film swarm history fleet viewer check report bench)
   add_subdirectory(${directory})
 endforeach()
 

@@ -3,15 +3,17 @@
 #include "core/semaphore.hpp"
 #include "encoder/cost_model.hpp"
 #include "sim/bench/fault_injector.hpp"
-#include "sim/bench/stores.hpp"
+#include "sim/history/descriptions.hpp"
 #include "sim/history/parallel.hpp"
 #include "sim/viewer/player.hpp"
-#include "swarm/torrent_description.hpp"
+
 
 namespace playhead::sim {
 namespace {
 
-constexpr Duration index_timeout = 3min;
+constexpr std::size_t max_concurrent_index_count = 32;
+/// Hosts outlive the workload by this much, so that no viewer of another part sees them end.
+constexpr Duration shutdown_delay = 500ms;
 constexpr Duration progress_interval = 20s;
 
 FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload& workload) {
@@ -53,48 +55,53 @@ class Benchmark {
 
   void run() {
     check_free_disk();
+    record_run();
     fmt::print(stderr, "preparing {} films\n", workload_.films.size());
     prepare_films();
-    fmt::print(stderr, "starting {} hosts and adding the films\n", workload_.hosts.count);
     run_until_complete(loop_, start_fleet());
+    run_until_complete(loop_, add_films());
     run_until_complete(loop_, replay_workload());
-
     loop_.shut_down();
-    sampler_.reset();
     fleet_.kill();
-    fmt::print(stderr, "reading the stores and merging the logs\n");
-    record_store_contents(fleet_.get_hosts(), recorder_);
-    recorder_.flush();
-    std::vector<EventLog> logs{{recorder_path_}};
-    for (int index = 0; const FleetHost& host : fleet_.get_hosts()) {
-      logs.push_back({host.process->get_log_path(), {{"host_index", index++}}});
-    }
-    merge_logs(logs, start_time_s_, options_.output_directory / "history.jsonl");
+    write_history();
   }
 
  private:
   void check_free_disk() const {
-    const double needed = estimate_disk_bytes(workload_, scale_);
+    const double local_share = static_cast<double>(local_hosts_.size()) / workload_.hosts.count;
+    // A presaved segment is stored here unless both of its homes are elsewhere.
+    const double needed = estimate_disk_bytes(workload_, scale_) * local_share * (2 - local_share);
     const auto available = static_cast<double>(std::filesystem::space(fleet_.get_directory()).available);
     if (needed > available) {
-      throw Error(ErrorCode::disk_full,
-                  fmt::format("the run needs up to {:.1f} GB but {} has {:.1f} GB free; see --work-dir", needed / 1e9,
-                              options_.fleet.work_directory.string(), available / 1e9));
+      throw Error(ErrorCode::disk_full, fmt::format("the run needs up to {:.1f} GB but {} has {:.1f} GB free; see --work-dir",
+                                                    needed / 1e9, options_.fleet.work_directory.string(), available / 1e9));
     }
   }
 
-  /// Calls `work` for each film in parallel, and skips the remaining films once the loop has been stopped.
-  void process_films(const std::function<void(std::size_t)>& work) {
+  void record_run() {
+    recorder_.record_event("run", RunDescription{.name = workload_.name,
+                                                 .seed = workload_.seed,
+                                                 .duration_s = workload_.duration_s,
+                                                 .warmup_s = workload_.warmup_s,
+                                                 .host_count = workload_.hosts.count,
+                                                 .encoder_budget = workload_.hosts.encoder_budget,
+                                                 .has_store_quota = workload_.hosts.store_quota_bytes.has_value(),
+                                                 .is_isolated = options_.fleet.is_isolated,
+                                                 .scale = options_.scale,
+                                                 .settings = options_.fleet.settings,
+                                                 .part_count = split_.get_part_count()});
+  }
+
+  /// Skips the remaining films once the loop has been stopped.
+  void prepare_films() {
     std::atomic<bool> is_interrupted = false;
-    const auto process_all = [&] {
-      run_in_parallel(workload_.films.size(), [&](std::size_t index) {
-        if (!is_interrupted) {
-          work(index);
-        }
-      });
+    const auto prepare_film = [&](std::size_t index) {
+      if (!is_interrupted) {
+        films_.prepare_film(index, presaver_);
+      }
     };
     try {
-      run_until_complete(loop_, run_blocking(loop_, process_all));
+      run_until_complete(loop_, run_blocking(loop_, [&] { run_in_parallel(workload_.films.size(), prepare_film); }));
     } catch (const Error&) {
       is_interrupted = true;
       loop_.shut_down();
@@ -102,44 +109,26 @@ class Benchmark {
     }
   }
 
-  void prepare_films() {
-    std::vector<std::shared_ptr<const Torrent>> torrents(workload_.films.size());
-    references_.resize(torrents.size());
-    process_films([&](std::size_t index) {
-      references_[index] = std::make_unique<ReferenceFilm>(workload_.films[index].content, scale_.byte_divisor);
-      torrents[index] = make_film_torrent(workload_.films[index], references_[index]->get_source());
-    });
-    std::vector<FilmId> film_ids;
-    for (std::size_t index = 0; index < torrents.size(); ++index) {
-      const FilmSpec& spec = workload_.films[index];
-      swarms_.add_swarm(torrents[index], spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
-      film_ids.push_back(identify_torrent({.metainfo = Bytes(swarms_.make_metainfo(index))}).film);
-      ViewedFilm& film = viewers_.films.emplace_back(film_ids.back(), references_[index]->get_source()->get_timeline());
-      for (const PresavedRange& range : spec.presaved) {
-        film.presaved[range.rendition].insert(
-            {film.find_segment(range.from_s), film.find_segment(std::nextafter(range.to_s, 0.0)) + 1});
-      }
-    }
-    recorder_.record_event("run", {{"workload", Json::parse(read_file(options_.workload_file))},
-                                   {"scale", options_.scale},
-                                   {"is_isolated", options_.fleet.is_isolated},
-                                   {"settings", options_.fleet.settings},
-                                   {"film_ids", film_ids}});
-    process_films([&](std::size_t index) {
-      presave_film(viewers_.films[index], *references_[index], fleet_.get_hosts(), options_.fleet.is_isolated,
-                   recorder_);
-    });
-  }
-
   Task<> start_fleet() {
+    co_await loop_.sleep_for(from_seconds(std::max(0.0, split_.host_start_time_s - get_unix_time_s())));
+    fmt::print(stderr, "starting {} of {} hosts\n", local_hosts_.size(), workload_.hosts.count);
+    const double start_time_s = get_unix_time_s();
     co_await fleet_.start();
+    if (!local_hosts_.empty()) {
+      recorder_.record_event("hosts_converged", {{"start_time", start_time_s}});
+    }
     for (const FleetHost& host : fleet_.get_hosts()) {
       viewers_.host_urls.push_back(host.url);
     }
-    Semaphore indexing_limit(loop_, 2 * viewers_.host_urls.size());
+  }
+
+  Task<> add_films() {
+    fmt::print(stderr, "adding the films\n");
     std::vector<Future<>> additions;
     for (std::size_t index = 0; index < workload_.films.size(); ++index) {
-      additions.push_back(start_task(loop_, add_film(index, indexing_limit)));
+      if (const auto swarm = films_.find_swarm(index)) {
+        additions.push_back(start_task(loop_, add_film(index, *swarm)));
+      }
     }
     for (const Future<>& addition : additions) {
       co_await addition.get();
@@ -152,86 +141,40 @@ class Benchmark {
     }
   }
 
-  Task<> add_film(std::size_t film_index, Semaphore& indexing_limit) {
-    const Subscription permit = co_await indexing_limit.acquire();
+  Task<> add_film(std::size_t film_index, SwarmIndex swarm) {
+    const Subscription permit = co_await indexing_limit_.acquire();
     const std::vector<std::string>& urls = viewers_.host_urls;
     const std::vector targets = options_.fleet.is_isolated ? urls : std::vector{urls[film_index % urls.size()]};
     for (const std::string& url : targets) {
       const TimePoint start_time = loop_.now();
-      Json film = co_await call_api({"POST",
-                                     url + "/v1/films",
-                                     {{"Content-Type", "application/x-bittorrent"}},
-                                     swarms_.make_metainfo(film_index)});
-      const auto id = film.at("film_id").get<FilmId>();
-      while (film.value("state", "") != "ready") {
-        if (film.value("state", "") == "failed" || loop_.now() > start_time + index_timeout) {
-          throw Error(ErrorCode::internal, "a film was not indexed: " + dump_json(film));
-        }
-        co_await loop_.sleep_for(25ms);
-        film = co_await call_api({.target = fmt::format("{}/v1/films/{}", url, id)});
-      }
+      const FilmId id = co_await fleet_.get_admin_client().add_film(url, swarms_.make_metainfo(swarm));
       recorder_.record_event("film_ready", {{"film", id}, {"index_s", loop_.now() - start_time}});
     }
   }
 
-  Task<Json> call_api(HttpRequest request) {
-    request.headers["Authorization"] = "Bearer " + admin_token_;
-    for (const TimePoint deadline = loop_.now() + index_timeout;; co_await loop_.sleep_for(250ms)) {
-      const HttpResponse response = co_await viewers_.http.send(request, index_timeout);
-      Json body = Json::parse(response.body.view());
-      if (response.status / 100 == 2) {
-        co_return body;
-      }
-      if (!body.value("retryable", false) || loop_.now() > deadline) {
-        throw Error::from_json(body);
-      }
+  Task<TimePoint> wait_for_start() {
+    const double ready_time_s = get_unix_time_s();
+    start_time_s_ = split_.is_enabled() ? split_.start_time_s : ready_time_s;
+    if (ready_time_s > start_time_s_) {
+      throw Error(ErrorCode::timeout, fmt::format("this part was ready {:.0f} s after --start-time", ready_time_s - start_time_s_));
     }
-  }
-
-  std::function<Json()> observe_swarm(std::size_t film_index, SegmentIndex index) const {
-    const ByteRange range = references_[film_index]->get_source()->get_segment_source(index).range;
-    const double floor_s = std::min(swarms_.compute_download_floor_s(film_index, range), workload_.duration_s);
-    return [this, film_index, floor_s, before = swarms_.get_counters(film_index)] {
-      const SwarmCounters after = swarms_.get_counters(film_index);
-      return Json{{"download_floor_s", floor_s},
-                  {"swarm_sent", ByteRange{before.sent_bytes, after.sent_bytes}},
-                  {"swarm_wasted", ByteRange{before.wasted_bytes, after.wasted_bytes}}};
-    };
-  }
-
-  std::int64_t count_viewers(int host_index) const {
-    return std::ranges::count(players_, host_index, &Player::get_host_index);
+    const TimePoint start_time = loop_.now() + from_seconds(start_time_s_ - ready_time_s);
+    fmt::print(stderr, "the workload starts in {:.0f} s\n", start_time_s_ - ready_time_s);
+    co_await loop_.sleep_for(start_time - loop_.now());
+    co_return start_time;
   }
 
   Task<> replay_workload() {
     sampler_.emplace(recorder_);
-    for (int index = 0; const FleetHost& host : fleet_.get_hosts()) {
-      sampler_->add_host_process(index++, *host.process->get_pid());
-    }
-    faults_.emplace(FaultInjector::Targets{loop_, recorder_, fleet_, *sampler_, swarms_,
-                                           std::bind_front(&Benchmark::count_viewers, this)},
-                    workload_);
+    faults_.emplace(FaultInjector::Targets{loop_, recorder_, fleet_, *sampler_, films_, [this] { return find_busiest_host(); }}, workload_);
+    const TimePoint start_time = co_await wait_for_start();
+    const TimePoint end_time = start_time + from_seconds(workload_.duration_s);
     const SwarmCounters before = swarms_.get_total_counters();
-    const TimePoint start_time = loop_.now();
-    start_time_s_ = get_unix_time_s();
-    std::vector<Future<>> tasks;
-    for (const ViewerSpec& viewer : workload_.viewers) {
-      tasks.push_back(
-          start_task(loop_, players_.emplace_back(viewers_, viewer, workload_.seed).perform_actions(start_time)));
-    }
-    for (const Fault& fault : workload_.faults) {
-      tasks.push_back(start_task(loop_, faults_->inject_fault(fault, start_time)));
-    }
-    for (const TimePoint end_time = start_time + from_seconds(workload_.duration_s); loop_.now() < end_time;) {
-      fmt::print(stderr, "{}: {:.0f} of {:.0f} s\n", workload_.name, to_seconds(loop_.now() - start_time),
-                 workload_.duration_s);
-      co_await loop_.sleep_for(std::min(progress_interval, end_time - loop_.now()));
+    const std::vector<Future<>> tasks = start_tasks(start_time, end_time);
+    while (loop_.now() < end_time) {
+      fmt::print(stderr, "{}: {:.0f} of {:.0f} s\n", workload_.name, to_seconds(loop_.now() - start_time), workload_.duration_s);
+      co_await measure_lag(std::min(loop_.now() + progress_interval, end_time));
       fleet_.check_processes();
-    }
-    for (const Future<>& task : tasks) {
-      if (task.is_ready()) {
-        task.get_result();
-      }
     }
     for (Player& player : players_) {
       player.stop(false);
@@ -239,24 +182,94 @@ class Benchmark {
     const SwarmCounters after = swarms_.get_total_counters();
     recorder_.record_event("swarm_totals", {{"sent_bytes", after.sent_bytes - before.sent_bytes},
                                             {"wasted_bytes", after.wasted_bytes - before.wasted_bytes}});
-    // The aborted requests record how long they were held.
-    co_await loop_.sleep_for(100ms);
+    co_await loop_.sleep_for(shutdown_delay);
+    for (const Future<>& task : tasks) {
+      if (task.is_ready()) {
+        task.get_result();
+      }
+    }
+  }
+
+  std::vector<Future<>> start_tasks(TimePoint start_time, TimePoint end_time) {
+    std::vector<Future<>> tasks;
+    for (const FleetHost* host : local_hosts_) {
+      sampler_->add_host_process(host->index, *host->process->get_pid());
+      tasks.push_back(start_task(loop_, count_messages(*host, end_time)));
+    }
+    for (const ViewerSpec* viewer : films_.get_local_viewers()) {
+      tasks.push_back(start_task(loop_, players_.emplace_back(viewers_, *viewer, workload_.seed).perform_actions(start_time)));
+    }
+    for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
+      tasks.push_back(start_task(loop_, faults_->inject_fault(index, start_time)));
+    }
+    return tasks;
+  }
+
+  /// Records how late the viewers' loop runs its timers, because that delay is part of every wait that they measure.
+  Task<> measure_lag(TimePoint end_time) {
+    constexpr Duration interval = 10ms;
+    Duration max_lag{};
+    for (TimePoint time = loop_.now(); time < end_time; time = loop_.now()) {
+      co_await loop_.sleep_for(interval);
+      max_lag = std::max(max_lag, loop_.now() - time - interval);
+    }
+    recorder_.record_event("simulator_lag", {{"lag_s", max_lag}});
+  }
+
+  /// Leaves out a host that has been restarted or does not answer.
+  Task<> count_messages(const FleetHost& host, TimePoint end_time) {
+    const auto read_count = [&] { return fleet_.get_admin_client().read_metric(host.url, "playhead_rpc_messages_total"); };
+    const std::optional<pid_t> pid = host.process->get_pid();
+    const std::optional<double> before = co_await read_count();
+    co_await loop_.sleep_for(end_time - loop_.now());
+    const std::optional<double> after = co_await read_count();
+    if (before && after && host.process->get_pid() == pid) {
+      recorder_.record_event("host_messages", {{"host_index", host.index}, {"count", *after - *before}});
+    }
+  }
+
+  /// The parts of a split run cannot compare their hosts, so they agree on the owner of the busiest film.
+  int find_busiest_host() {
+    if (split_.is_enabled()) {
+      return presaver_.find_owner(films_.get_busiest_film()).index;
+    }
+    const auto get_load = [this](const FleetHost* host) {
+      return std::pair(sampler_->list_active_encoders(host->index, 2s).size(), std::ranges::count(players_, host->index, &Player::get_host_index));
+    };
+    return std::ranges::max(local_hosts_, {}, get_load)->index;
+  }
+
+  void write_history() {
+    fmt::print(stderr, "reading the stores and merging the logs\n");
+    sampler_.reset();
+    record_store_contents(local_hosts_, recorder_);
+    recorder_.record_event("run_ended", {{"part_index", split_.part_index}});
+    recorder_.flush();
+    std::vector<EventLog> logs{{recorder_path_}};
+    for (const FleetHost* host : local_hosts_) {
+      logs.push_back({host->process->get_log_path(), {{"host_index", host->index}}});
+    }
+    merge_logs(logs, start_time_s_, options_.output_directory / history_file_name);
   }
 
   EventLoop& loop_;
   const BenchmarkOptions& options_;
+  const Split& split_ = options_.fleet.split;
   Scale scale_ = options_.scale.value_or(Scale());
   Workload workload_ = scale_.apply(load_workload(options_.workload_file));
   Fleet fleet_{loop_, make_fleet_options(options_, workload_)};
-  std::string admin_token_ = fleet_.make_token("admin");
+  std::vector<const FleetHost*> local_hosts_ = fleet_.list_local_hosts();
   std::filesystem::path recorder_path_ = options_.output_directory / "logs" / "simulator.log";
   Recorder recorder_{recorder_path_};
-  std::vector<std::unique_ptr<ReferenceFilm>> references_;
-  SwarmNetwork swarms_;
+  Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, recorder_};
+  FilmLibrary films_{workload_, split_, scale_.byte_divisor, recorder_};
+  SwarmNetwork& swarms_ = films_.get_swarms();
+  Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};
   ViewerContext viewers_{.loop = loop_,
                          .recorder = recorder_,
+                         .films = films_.get_viewed_films(),
                          .viewer_token = fleet_.make_token("viewer"),
-                         .observe_swarm = std::bind_front(&Benchmark::observe_swarm, this)};
+                         .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_)};
   std::deque<Player> players_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;

@@ -4,7 +4,7 @@
 
 namespace playhead::sim {
 
-/// Registers `bench`, `check` and `cluster`.
+/// Registers `bench`, `check`, `merge`, `pool` and `cluster`.
 void add_fleet_commands(CLI::App& app);
 
 }  // namespace playhead::sim

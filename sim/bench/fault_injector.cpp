@@ -16,15 +16,17 @@ namespace fs = std::filesystem;
 fs::path get_snapshot_directory(const FleetHost& host) { return host.data_directory.string() + "-old"; }
 
 /// Segment files are never modified in place, so links to them keep their state.
-void take_snapshot(const FleetHost& host) {
-  fs::create_directory(get_snapshot_directory(host));
-  host.process->set_paused(true);
-  for (const fs::path& path : fs::directory_iterator(host.data_directory)) {
+void copy_data_directory(const fs::path& source, const fs::path& target) {
+  fs::create_directory(target);
+  for (const fs::path& path : fs::directory_iterator(source)) {
     const auto method = path.filename() == "segments" ? fs::copy_options::create_hard_links : fs::copy_options::none;
-    fs::copy(path, get_snapshot_directory(host) / path.filename(), fs::copy_options::recursive | method);
+    fs::copy(path, target / path.filename(), fs::copy_options::recursive | method);
   }
-  host.process->set_paused(false);
 }
+
+bool is_swarm_fault(const Fault& fault) { return fault.type == FaultType::swarm_throughput || fault.type == FaultType::swarm_exodus; }
+
+bool is_host_fault(const Fault& fault) { return !is_swarm_fault(fault) && fault.type != FaultType::partition && fault.type != FaultType::stop_etcd; }
 
 /// Changes the file in place, as a failing disk would, after separating it from its other links.
 void flip_byte(const fs::path& path, std::uint64_t random_value) {
@@ -44,81 +46,73 @@ void flip_byte(const fs::path& path, std::uint64_t random_value) {
 }  // namespace
 
 FaultInjector::FaultInjector(Targets targets, const Workload& workload)
-    : targets_(std::move(targets)), random_(workload.seed) {
-  for (int index = 0; index < std::ssize(hosts_); ++index) {
-    const auto restores_disk = [index](const Fault& fault) {
-      return fault.disk == DiskState::old && fault.host.value_or(index) == index;
-    };
-    if (std::ranges::any_of(workload.faults, restores_disk)) {
-      take_snapshot(hosts_[index]);
+    : targets_(std::move(targets)), faults_(workload.faults), random_(workload.seed) {
+  for (const FleetHost* host : targets_.fleet.list_local_hosts()) {
+    const auto restores_disk = [host](const Fault& fault) { return fault.disk == DiskState::old && fault.host.value_or(host->index) == host->index; };
+    if (std::ranges::any_of(faults_, restores_disk)) {
+      host->process->set_paused(true);
+      copy_data_directory(host->data_directory, get_snapshot_directory(*host));
+      host->process->set_paused(false);
     }
   }
 }
 
-Task<> FaultInjector::inject_fault(Fault fault, TimePoint start_time) {
-  co_await targets_.loop.sleep_for(start_time + from_seconds(fault.at_s) - targets_.loop.now());
-  const int host_index = fault.host ? *fault.host : find_busiest_host();
-  Json fields = {{"type", get_name(fault.type)}};
-  if (fault.type == FaultType::partition) {
-    fields["host_indexes"] = fault.hosts;
-  } else if (fault.type == FaultType::swarm_throughput || fault.type == FaultType::swarm_exodus) {
-    fields["film_index"] = fault.film_index;
-  } else if (fault.type != FaultType::stop_etcd) {
-    fields["host_index"] = host_index;
+Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time) {
+  const Fault& fault = faults_[fault_index];
+  const auto sleep_until = [&](double time_s) { return targets_.loop.sleep_for(start_time + from_seconds(time_s) - targets_.loop.now()); };
+  co_await sleep_until(fault.at_s);
+  const double duration_s = fault.restart_after_s.value_or(fault.for_s);
+  Json fields = {{"type", get_name(fault.type)}, {"fault_index", fault_index}, {"for_s", duration_s}};
+  if (is_host_fault(fault)) {
+    fields["host_index"] = fault.host ? *fault.host : targets_.find_busiest_host();
   }
   targets_.recorder.record_event("fault", fields);
-  co_await apply_fault(std::move(fault), host_index);
+  if (!is_host_fault(fault)) {
+    co_await apply_fleet_fault(fault);
+  } else if (const int host_index = fields.at("host_index"); hosts_[host_index].process) {
+    co_await apply_host_fault(fault, host_index);
+  }
+  co_await sleep_until(fault.at_s + duration_s);
   targets_.recorder.record_event("fault_ended", fields);
 }
 
-int FaultInjector::find_busiest_host() const {
-  std::vector<std::pair<std::size_t, std::int64_t>> loads(hosts_.size());
-  for (int index = 0; index < std::ssize(hosts_); ++index) {
-    loads[index] = {targets_.sampler.list_active_encoders(index, 2s).size(), targets_.count_viewers(index)};
+Task<> FaultInjector::apply_fleet_fault(Fault fault) {
+  if (is_swarm_fault(fault)) {
+    apply_swarm_fault(fault);
+  } else if (fault.type == FaultType::partition) {
+    const Subscription partition = targets_.fleet.add_partition(fault.hosts);
+    co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
+  } else if (auto& etcd = targets_.fleet.get_etcd()) {
+    etcd->kill();
+    co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
+    etcd->start();
   }
-  return static_cast<int>(std::ranges::max_element(loads) - loads.begin());
 }
 
-Task<> FaultInjector::apply_fault(Fault fault, int host_index) {
-  const auto wait_for_end = [&] { return targets_.loop.sleep_for(from_seconds(fault.for_s)); };
-  switch (fault.type) {
-    case FaultType::kill_host:
-      co_await kill_host(fault, host_index);
-      break;
-    case FaultType::pause_host:
-      hosts_[host_index].process->set_paused(true);
-      co_await wait_for_end();
-      hosts_[host_index].process->set_paused(false);
-      break;
-    case FaultType::partition:
-      targets_.fleet.set_partition(fault.hosts);
-      co_await wait_for_end();
-      targets_.fleet.set_partition({});
-      break;
-    case FaultType::kill_encoder:
-      if (const auto encoders = targets_.sampler.list_active_encoders(host_index, Duration::max()); !encoders.empty()) {
-        ::kill(encoders.front(), SIGKILL);
-      }
-      break;
-    case FaultType::corrupt_segment:
-      co_await run_blocking(targets_.loop, [&] { corrupt_segments(host_index, fault.count); });
-      break;
-    case FaultType::corrupt_source:
-      co_await run_blocking(targets_.loop, [&] { corrupt_source(host_index, fault.count); });
-      break;
-    case FaultType::stop_etcd:
-      if (auto& etcd = targets_.fleet.get_etcd()) {
-        etcd->kill();
-        co_await wait_for_end();
-        etcd->start();
-      }
-      break;
-    case FaultType::swarm_throughput:
-      targets_.swarms.set_throughput_ratio(fault.film_index, fault.throughput_ratio);
-      break;
-    case FaultType::swarm_exodus:
-      targets_.swarms.replace_fastest_peers(fault.film_index, fault.fraction);
-      break;
+void FaultInjector::apply_swarm_fault(const Fault& fault) const {
+  const std::optional<SwarmIndex> swarm = targets_.films.find_swarm(fault.film_index);
+  if (swarm && fault.type == FaultType::swarm_throughput) {
+    targets_.films.get_swarms().set_throughput_ratio(*swarm, fault.throughput_ratio);
+  } else if (swarm) {
+    targets_.films.get_swarms().replace_fastest_peers(*swarm, fault.fraction);
+  }
+}
+
+Task<> FaultInjector::apply_host_fault(Fault fault, int host_index) {
+  if (fault.type == FaultType::kill_host) {
+    co_await kill_host(fault, host_index);
+  } else if (fault.type == FaultType::pause_host) {
+    hosts_[host_index].process->set_paused(true);
+    co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
+    hosts_[host_index].process->set_paused(false);
+  } else if (fault.type == FaultType::kill_encoder) {
+    if (const auto encoders = targets_.sampler.list_active_encoders(host_index, Duration::max()); !encoders.empty()) {
+      ::kill(encoders.front(), SIGKILL);
+    }
+  } else if (fault.type == FaultType::corrupt_segment) {
+    co_await run_blocking(targets_.loop, [&] { corrupt_segments(host_index, fault.count); });
+  } else {
+    co_await run_blocking(targets_.loop, [&] { corrupt_source(host_index, fault.count); });
   }
 }
 
@@ -131,9 +125,8 @@ Task<> FaultInjector::kill_host(Fault fault, int host_index) {
     co_await run_blocking(targets_.loop, [&] {
       fs::remove_all(host.data_directory);
       if (fault.disk == DiskState::old) {
-        fs::copy(get_snapshot_directory(host), host.data_directory,
-                 fs::copy_options::recursive | fs::copy_options::create_hard_links);
-      }
+        copy_data_directory(get_snapshot_directory(host), host.data_directory);
+}
     });
   }
   if (fault.restart_after_s) {

@@ -2,13 +2,14 @@
 
 #include <random>
 
-#include "sim/fleet/fleet.hpp"
+#include "sim/bench/film_library.hpp"
 #include "sim/fleet/process_sampler.hpp"
-#include "sim/swarm/swarm_network.hpp"
+
 
 namespace playhead::sim {
 
-/// Carries out a workload's faults. It records `fault` before each and `fault_ended` after it.
+/// Carries out a workload's faults. It records `fault` before each and `fault_ended` after it. In a split
+/// run, every part records every fault and applies it to what that part runs.
 class FaultInjector {
  public:
   struct Targets {
@@ -16,24 +17,26 @@ class FaultInjector {
     Recorder& recorder;
     Fleet& fleet;
     ProcessSampler& sampler;
-    SwarmNetwork& swarms;
-    std::function<std::int64_t(int host_index)> count_viewers;
+    FilmLibrary& films;
+    std::function<int()> find_busiest_host;
   };
 
   /// Copies the disks that `workload` restores to their present state.
   FaultInjector(Targets targets, const Workload& workload);
 
-  Task<> inject_fault(Fault fault, TimePoint start_time);
+  Task<> inject_fault(std::size_t fault_index, TimePoint start_time);
 
  private:
-  int find_busiest_host() const;
-  Task<> apply_fault(Fault fault, int host_index);
+  Task<> apply_fleet_fault(Fault fault);
+  Task<> apply_host_fault(Fault fault, int host_index);
+  void apply_swarm_fault(const Fault& fault) const;
   Task<> kill_host(Fault fault, int host_index);
   void corrupt_segments(int host_index, int count);
   void corrupt_source(int host_index, int count);
 
   Targets targets_;
-  std::vector<FleetHost>& hosts_ = targets_.fleet.get_hosts();
+  const std::vector<Fault>& faults_;
+  const std::vector<FleetHost>& hosts_ = targets_.fleet.get_hosts();
   std::mt19937_64 random_;
 };
 

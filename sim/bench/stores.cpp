@@ -1,59 +1,74 @@
 #include "sim/bench/stores.hpp"
 
-#include "cluster/rendezvous.hpp"
+#include "sim/history/segment_key_set.hpp"
 #include "sim/history/parallel.hpp"
 
 namespace playhead::sim {
 namespace {
 
-using TrackSegments = std::map<TrackKey, SegmentSet>;
+void record_segments(Recorder& recorder, std::string_view event, int host_index, const SegmentKeySet& keys) {
+  for (Json& fields : keys.describe_tracks()) {
+ fields["host_index"] = host_index;
+ recorder.record_event(event, std::move(fields));
+}
+}
 
-void record_segments(Recorder& recorder, std::string_view event, std::size_t host_index, const TrackSegments& tracks) {
-  for (const auto& [track, segments] : tracks) {
-    recorder.record_event(
-        event,
-        {{"host_index", host_index}, {"film", track.film}, {"rendition", track.rendition}, {"segments", segments}});
+void write_copies(const SegmentKey& key, const ReferenceFilm& reference, const std::vector<const FleetHost*>& homes) {
+  for (const FleetHost* home : homes) {
+    if (home == homes.front()) {
+      presave_segment(home->data_directory, key, reference.make_segment(key.track.rendition, key.index));
+      continue;
+    }
+    const std::filesystem::path path = SegmentFiles(home->data_directory).get_path(key);
+    std::filesystem::create_directories(path.parent_path());
+    std::filesystem::create_hard_link(SegmentFiles(homes.front()->data_directory).get_path(key), path);
   }
 }
 
 }  // namespace
 
-void presave_film(const ViewedFilm& film, const ReferenceFilm& reference, const std::vector<FleetHost>& hosts,
-                  bool is_isolated, Recorder& recorder) {
-  std::vector<HostId> host_ids;
-  std::map<HostId, std::size_t> host_indexes;
+Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder)
+    : is_isolated_(is_isolated), recorder_(recorder) {
   for (const FleetHost& host : hosts) {
-    host_indexes[host.id] = host_ids.size();
-    host_ids.push_back(host.id);
+    host_ids_.push_back(host.id);
+    hosts_[host.id] = &host;
   }
-  const RendezvousHash rendezvous(host_ids);
-  std::map<std::size_t, TrackSegments> saved;
-  const auto presave = [&](const SegmentKey& key) {
-    std::filesystem::path first_copy;
-    for (const HostId& home : is_isolated ? host_ids : find_segment_homes(rendezvous, key)) {
-      const std::filesystem::path& directory = hosts[host_indexes.at(home)].data_directory;
-      const std::filesystem::path path = SegmentFiles(directory).get_path(key);
-      if (first_copy.empty()) {
-        presave_segment(directory, key, reference.make_segment(key.track.rendition, key.index));
-        first_copy = path;
-      } else {
-        std::filesystem::create_directories(path.parent_path());
-        std::filesystem::create_hard_link(first_copy, path);
-      }
-      saved[host_indexes.at(home)][key.track].insert(key.index);
+  rendezvous_ = RendezvousHash(host_ids_);
+}
+
+void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const {
+  std::map<int, SegmentKeySet> saved;
+  const auto presave_span = [&](const TrackKey& track, SegmentRange range) {
+    const std::vector<const FleetHost*> homes = list_local_homes({track, range.begin});
+    for (SegmentIndex index = range.begin; index < range.end; ++index) {
+      write_copies({track, index}, reference, homes);
+    }
+    for (const FleetHost* home : homes) {
+      saved[home->index].tracks[track].insert(range);
     }
   };
   for (const auto& [rendition, segments] : film.presaved) {
-    const TrackKey track{film.id, reference.get_profile(), rendition};
     for (const SegmentRange range : segments) {
-      for (SegmentIndex index = range.begin; index < range.end; ++index) {
-        presave({track, index});
+      for (const Span& span : list_spans({film.id, reference.get_profile(), rendition}, range)) {
+        presave_span(span.track, span.get_range().intersect(range));
       }
     }
   }
-  for (const auto& [host_index, tracks] : saved) {
-    record_segments(recorder, "presaved", host_index, tracks);
+  for (const auto& [host_index, keys] : saved) {
+    record_segments(recorder_, "presaved", host_index, keys);
   }
+}
+
+const FleetHost& Presaver::find_owner(const FilmId& film) const { return *hosts_.at(rendezvous_.rank_hosts(film.value, 1).at(0)); }
+
+std::vector<const FleetHost*> Presaver::list_local_homes(const SegmentKey& key) const {
+  std::vector<const FleetHost*> homes;
+  for (const HostId& id : is_isolated_ ? host_ids_ : find_segment_homes(rendezvous_, key)) {
+    if (hosts_.at(id)->process) {
+      homes.push_back(hosts_.at(id));
+    }
+  }
+  return homes;
 }
 
 std::vector<SegmentKey> list_stored_segments(const SegmentFiles& files) {
@@ -69,16 +84,16 @@ std::vector<SegmentKey> list_stored_segments(const SegmentFiles& files) {
   return keys;
 }
 
-void record_store_contents(const std::vector<FleetHost>& hosts, Recorder& recorder) {
-  run_in_parallel(hosts.size(), [&](std::size_t host_index) {
-    const SegmentFiles files(hosts[host_index].data_directory);
-    TrackSegments intact;
+void record_store_contents(const std::vector<const FleetHost*>& hosts, Recorder& recorder) {
+  run_in_parallel(hosts.size(), [&](std::size_t index) {
+    const SegmentFiles files(hosts[index]->data_directory);
+    SegmentKeySet intact;
     for (const SegmentKey& key : list_stored_segments(files)) {
       if (files.read_segment(key)) {
-        intact[key.track].insert(key.index);
+        intact.insert(key);
       }
     }
-    record_segments(recorder, "store_contents", host_index, intact);
+    record_segments(recorder, "store_contents", hosts[index]->index, intact);
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/rendezvous.hpp"
 #include "sim/check/reference_film.hpp"
 #include "sim/fleet/fleet.hpp"
 #include "sim/viewer/viewer_context.hpp"
@@ -7,14 +8,29 @@
 
 namespace playhead::sim {
 
-/// Writes the film's presaved segments to their homes, or to every host if `is_isolated`, and records `presaved`.
-/// The copies of a segment are hard links to one file.
-void presave_film(const ViewedFilm& film, const ReferenceFilm& reference, const std::vector<FleetHost>& hosts,
-                  bool is_isolated, Recorder& recorder);
+/// Places films and segments on hosts as the fleet does, and writes presaved segments. It is thread-safe.
+class Presaver {
+ public:
+  Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder);
+
+  /// Writes the film's presaved segments to their local homes, or to every host if they are isolated, and records
+  /// `presaved`. The copies of a segment are hard links to one file.
+  void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
+  const FleetHost& find_owner(const FilmId& film) const;
+
+ private:
+  std::vector<const FleetHost*> list_local_homes(const SegmentKey& key) const;
+
+  std::vector<HostId> host_ids_;
+  std::map<HostId, const FleetHost*> hosts_;
+  RendezvousHash rendezvous_;
+  bool is_isolated_;
+  Recorder& recorder_;
+};
 
 std::vector<SegmentKey> list_stored_segments(const SegmentFiles& files);
 
 /// Records the segments that are intact on each host's disk as `store_contents`.
-void record_store_contents(const std::vector<FleetHost>& hosts, Recorder& recorder);
+void record_store_contents(const std::vector<const FleetHost*>& hosts, Recorder& recorder);
 
 }  // namespace playhead::sim

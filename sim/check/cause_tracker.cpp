@@ -29,11 +29,11 @@ void CauseTracker::observe(const Event& event) {
     --active_fault_count_;
     fault_end_time_ = event.time;
   } else if (event.name == "open" || event.name == "close") {
-    films_[event.get<FilmId>("film")].change_time = event.time;
+    films_[event.get_film()].change_time = event.time;
   } else if (event.is_request("close") && event.is_success()) {
-    films_[event.get<FilmId>("film")].viewings.erase(event.get("viewer"));
+    films_[event.get_film()].viewings.erase(event.get("viewer"));
   } else if (event.name == "statement") {
-    Film& film = films_[event.get<FilmId>("film")];
+    Film& film = films_[event.get_film()];
     Viewing& viewing = film.viewings[event.get("viewer")];
     viewing.last_statement_time = event.time;
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {

@@ -22,12 +22,12 @@ class CauseTracker {
   };
   struct Film {
     std::map<std::string, Viewing> viewings;
-    double change_time = -std::numeric_limits<double>::infinity();
+    double change_time = -infinite_time;
   };
 
   std::map<FilmId, Film> films_;
   int active_fault_count_ = 0;
-  double fault_end_time_ = -std::numeric_limits<double>::infinity();
+  double fault_end_time_ = -infinite_time;
 };
 
 }  // namespace playhead::sim

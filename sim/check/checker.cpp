@@ -1,91 +1,128 @@
 #include "sim/check/checker.hpp"
 
+#include <set>
+#include <span>
+
 #include "core/error.hpp"
 #include "sim/check/observer.hpp"
 #include "sim/history/history.hpp"
-#include "sim/history/parallel.hpp"
-#include "sim/history/scale.hpp"
 
 namespace playhead::sim {
 namespace {
 
-void load_run(const Event& event, RunFacts& run) {
-  const auto scale = event.get<std::optional<Scale>>("scale").value_or(Scale());
-  run.workload = scale.apply(parse_workload(event.fields.at("workload")));
-  run.films.resize(run.workload.films.size());
-  run_in_parallel(run.films.size(), [&](std::size_t index) {
-    run.films[index] = std::make_unique<ReferenceFilm>(run.workload.films[index].content, scale.byte_divisor);
-  });
-  for (std::size_t index = 0; const FilmId& film : event.get<std::vector<FilmId>>("film_ids")) {
-    run.film_indexes[film] = index++;
-  }
-}
+using ObserverFactory = std::unique_ptr<Observer> (*)();
 
-void print_slowest_waits(Json::array_t waits) {
-  std::ranges::sort(waits, std::greater(), [](const Json& wait) { return wait.value("wait_s", 0.0); });
-  waits.resize(std::min<std::size_t>(waits.size(), 6));
-  for (const Json& wait : waits) {
-    const Event event(wait);
-    fmt::print("{:5.2f} s (floor {:.2f}) at {:.1f} s, {} {} {:.8}/{}/{}:", event.get<double>("wait_s"),
-               wait.value("floor_s", 0.0), event.get<double>("start_time"), event.get("viewer_id"), event.get("kind"),
-               event.get("film"), event.get("rendition"), event.get<int>("index"));
-    for (const Json& stage : wait.value("stages_s", Json::array())) {
-      fmt::print(" {} {:.2f}", stage.at(0).get<std::string>(), stage.at(1).get<double>());
+constexpr std::array part_observers{make_bytes_check, make_generation_check, make_hold_check, make_transfer_figures};
+constexpr std::array fleet_observers{make_durability_check, make_placement_check,  make_budget_check,
+                                     make_encoder_figures,  make_resource_figures, make_refusal_figures,
+                                     make_stall_figures,    make_swarm_figures,    make_wait_figures};
+
+/// Passes the events of one history to observers, and collects their results.
+class Checker {
+ public:
+  void add_observers(std::span<const ObserverFactory> factories) {
+    for (const ObserverFactory make_observer : factories) {
+      observers_.push_back(make_observer());
     }
-    fmt::print("\n");
   }
-}
 
-void print_summary(Json summary) {
-  fmt::print("{:<18}{:>7}{:>8}{:>8}{:>8}{:>8}\n", summary.at("scale").is_null() ? "waits (s)" : "waits (s), scaled",
-             "count", "p50", "p95", "p99", "max");
-  for (const auto& [name, waits] : summary.at("waits").items()) {
-    fmt::print("{:<18}{:>7}{:8.3f}{:8.3f}{:8.3f}{:8.3f}\n", name, waits.value("count", 0), waits.value("p50_s", 0.0),
-               waits.value("p95_s", 0.0), waits.value("p99_s", 0.0), waits.value("max_s", 0.0));
+  void observe(const Event& event) {
+    if (event.name == "run") {
+      load_run(event);
+    } else if (event.name == "run_ended") {
+      ended_parts_.insert(event.get<int>("part_index"));
+    } else if (event.name == "film") {
+      event.fields.get_to(context_.films[event.get_film()]);
+    } else if (event.name == "part_checked") {
+      add_violations(event.fields);
+    }
+    for (const auto& observer : observers_) {
+      observer->observe(event, context_);
+    }
   }
-  summary.erase("waits");
-  for (const auto& [name, value] : summary.items()) {
-    fmt::print("{}: {}\n", name, dump_json(value));
+
+  void require_all_parts() const {
+    for (int part_index = 0; part_index < context_.run.part_count; ++part_index) {
+      if (const std::size_t count = ended_parts_.count(part_index); count != 1) {
+        throw Error(ErrorCode::bad_request, fmt::format(R"(expected 1 "run_ended" event of part {}, found {})", part_index, count));
+      }
+    }
   }
+
+  CheckResult finish() {
+    Json summary = context_.run;
+    for (const auto& observer : observers_) {
+      observer->finish(context_, summary);
+    }
+    summary.update({{"violations", context_.violation_counts}, {"violation_examples", context_.violation_examples}});
+    return {std::move(summary), std::move(context_.waits)};
+  }
+
+ private:
+  void load_run(const Event& event) {
+    if (const int version = event.fields.value("version", 0); version != RunDescription::current_version) {
+      throw Error(ErrorCode::bad_request, fmt::format("expected a history of version {}, found {}", RunDescription::current_version, version));
+    }
+    event.fields.get_to(context_.run);
+  }
+
+  void add_violations(const Json& part_summary) {
+    for (auto& [counter, count] : context_.violation_counts) {
+      count += part_summary.at("violations").at(counter).get<std::int64_t>();
+    }
+    std::ranges::copy(part_summary.at("violation_examples"), std::back_inserter(context_.violation_examples));
+  }
+
+  std::vector<std::unique_ptr<Observer>> observers_;
+  CheckContext context_;
+  std::multiset<int> ended_parts_;
+};
+
+/// False for the frequent events that only `part_observers` read, or none does.
+bool belongs_in_digest(const Event& event) {
+  if (event.name == "request") {
+    return !event.is_success() || event.is_request("close");
+  }
+  return event.name != "action" && event.name != "segment_sent" && event.name != "statement_accepted";
 }
 
 }  // namespace
 
-Json check_history(const std::filesystem::path& history_path) {
-  const std::array observers{make_bytes_check(),     make_durability_check(), make_generation_check(),
-                             make_placement_check(), make_hold_check(),       make_resource_figures(),
-                             make_wait_figures(),    make_stall_figures()};
-  RunFacts run;
-  Json summary;
-  read_events(history_path, [&](const Json& fields) {
-    const Event event(fields);
-    if (event.name == "run") {
-      load_run(event, run);
-      summary = {{"name", run.workload.name}, {"seed", run.workload.seed}, {"scale", fields.at("scale")}};
-    }
-    for (const auto& observer : observers) {
-      observer->observe(event, run);
-    }
-  });
-  if (summary.is_null()) {
-    throw Error(ErrorCode::bad_request, fmt::format("{} has no \"run\" event", history_path.string()));
-  }
-  for (const auto& observer : observers) {
-    observer->finish(run, summary);
-  }
-  summary.update({{"violations", run.violation_counts}, {"violation_examples", run.violation_examples}});
-  return summary;
+CheckResult check_history(const std::filesystem::path& history_path) {
+  Checker checker;
+  checker.add_observers(part_observers);
+  checker.add_observers(fleet_observers);
+  read_events(history_path, [&](const Json& fields) { checker.observe(Event(fields)); });
+  checker.require_all_parts();
+  return checker.finish();
 }
 
-bool check_output_directory(const std::filesystem::path& directory) {
-  Json summary = check_history(directory / "history.jsonl");
-  const Json waits = std::move(summary.at("wait_list"));
-  summary.erase("wait_list");
-  write_file(directory / "waits.json", dump_json(waits) + "\n");
-  write_file(directory / "summary.json", summary.dump(2) + "\n");
-  print_slowest_waits(waits.get<Json::array_t>());
-  print_summary(summary);
-  return summary.at("violation_examples").empty();
+Json check_part(const std::filesystem::path& history_path, const std::filesystem::path& digest_path) {
+  Checker checker;
+  checker.add_observers(part_observers);
+  Recorder digest(digest_path);
+  double last_time = 0;
+  SegmentKeySet served;
+  read_events(history_path, [&](Json& fields) {
+ const Event event(fields);
+    checker.observe(event);
+    last_time = event.time;
+    if (event.name == "request") {
+ fields["is_checked"] = true;
+}
+if (belongs_in_digest(event)) {
+      digest.record_event(event.name, fields, event.time);
+    } else if (event.is_request("segment")) {
+      served.insert(event.get_segment());
+    }
+  });
+  for (const Json& fields : served.describe_tracks()) {
+    digest.record_event("segments_served", fields, last_time);
+  }
+  Json summary = checker.finish().summary;
+  digest.record_event("part_checked", summary, last_time);
+  digest.flush();
+  return summary;
 }
 
 }  // namespace playhead::sim

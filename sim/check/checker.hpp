@@ -2,15 +2,22 @@
 
 #include <filesystem>
 
-#include "core/json.hpp"
+#include "sim/check/wait.hpp"
 
 namespace playhead::sim {
 
-/// Judges the history at `history_path` against the promises and returns its summary, with every wait in "wait_list".
-Json check_history(const std::filesystem::path& history_path);
+struct CheckResult {
+  Json summary;
+  /// The slowest first.
+  std::vector<Wait> waits;
+};
 
-/// Checks `directory`/history.jsonl, writes summary.json and waits.json beside it and prints the main figures. Returns
-/// whether there was no violation.
-bool check_output_directory(const std::filesystem::path& directory);
+/// Judges a whole run's history against the promises and computes its figures. Throws ErrorCode::bad_request if the
+/// history is truncated, has another version or lacks a part.
+CheckResult check_history(const std::filesystem::path& history_path);
+
+/// Judges the requests in the history of one part of a split run, and returns the result. Writes that, and the events
+/// which check_history() needs from this part, to `digest_path`.
+Json check_part(const std::filesystem::path& history_path, const std::filesystem::path& digest_path);
 
 }  // namespace playhead::sim

@@ -13,56 +13,47 @@ constexpr std::size_t max_alternations_per_minute = 6;
 /// An encoder that has had no job for this long could have taken a run.
 constexpr double idle_encoder_s = 10;
 
+/// Events are judged this much later, because the record of a cause can follow that of its effect: a worker abandons
+/// a segment before it begins the one that displaces it, and the clocks of a split run differ.
+constexpr double lookahead_s = 0.25;
+
 /// P4: every logged change of placement has a real cause, and every segment that a worker begins carries out the
-/// logged placement. It also counts the encoders' starts, repositions and duplicate segments.
+/// logged placement.
 class PlacementCheck : public Observer {
  public:
-  void observe(const Event& event, RunFacts& run) override {
+  void observe(const Event& event, CheckContext& context) override {
+    // After the workload the hosts are killed one by one, and the others react to that.
+    judge_events_before(std::min(event.time - lookahead_s, context.run.duration_s), context);
     causes_.observe(event);
-    if (event.name == "placement_changed") {
-      observe_placement(event, run);
+    if (event.name == "placement_changed" || event.name == "segment_encoded" || event.name == "segment_abandoned") {
+      pending_events_.push_back(event.fields);
     } else if (event.name == "segment_begun") {
-      observe_begin(event, run);
-    } else if (event.name == "segment_encoded" || event.name == "segment_abandoned") {
-      hosts_[event.get_host()].encoders[event.get<int>("slot")].idle_since = event.time;
-      if (event.name == "segment_abandoned" && !has_cause_on_host(event)) {
-        run.report_violation("placement_changed", "an encoder discarded work without a cause", event.fields);
-      }
-    } else if (event.name == "segment_discarded") {
-      observe_discard(event, run);
+      pending_events_.push_back(event.fields);
+      hosts_[event.get_host()].films.insert(event.get_film());
+    } else if (event.name == "segment_discarded" && context.films.at(event.get_film()).has_corrupt_peers) {
+      corruption_times_[event.get_film()] = event.time;
+    } else if (event.name == "open" || event.name == "statement") {
+      stated_tracks_.insert(event.get_track());
     } else if (event.name == "presaved") {
-      for (const SegmentRange range : event.get<SegmentSet>("segments")) {
-        started_segments_[event.get_track()].insert(range);
-        presaved_[event.get_track()].insert(range);
-      }
-    } else if (event.name == "segment_saved" && event.get("origin") == "encoded" && event.get<int>("index") >= 0) {
-      observe_save(event);
+      started_segments_.insert_listed(event);
     }
   }
 
-  void finish(RunFacts& run, Json& summary) override {
-    // A segment that was begun just before the end had no time to be saved.
-    const auto is_barren = [&](const auto& entry) { return entry.second < run.workload.duration_s - encoder_delay_s; };
-    summary["encoder"].update(
-        {{"start_count", start_count_},
-         {"reposition_count", reposition_count_},
-         {"barren_start_count", std::ranges::count_if(unsaved_starts_, is_barren)},
-         {"encoded_segment_counts", encoded_counts_},
-         {"duplicate_segment_count", duplicate_count_},
-         {"duplicate_segment_ratio", duplicate_count_ / std::max(1.0, static_cast<double>(encoded_.size()))}});
+  void finish(CheckContext& context, Json& summary) override {
+    judge_events_before(context.run.duration_s, context);
+    summary["encoder"]["segments_begun_between_causes"] = judged_segment_count_;
   }
 
  private:
   struct Encoder {
-    int pid = 0;
     std::string run_id;
     SegmentKey last_segment;
-    double idle_since = -std::numeric_limits<double>::infinity();
+    double idle_since = -infinite_time;
     std::deque<double> alternation_times;
   };
   struct Host {
     std::map<int, Encoder> encoders;
-    /// The films that have had a run or a job here.
+    /// The films that have had a job here.
     std::set<FilmId> films;
   };
   struct Run {
@@ -84,21 +75,34 @@ class PlacementCheck : public Observer {
     });
   }
 
-  void observe_discard(const Event& event, const RunFacts& run) {
-    const auto film = event.get<FilmId>("film");
-    if (run.workload.films.at(run.film_indexes.at(film)).swarm.corrupt_fraction > 0) {
-      corruption_times_[film] = event.time;
+  void judge_events_before(double time, CheckContext& context) {
+    for (; !pending_events_.empty() && pending_events_.front().at("time").get<double>() < time; pending_events_.pop_front()) {
+      const Event event(pending_events_.front());
+      if (event.name == "placement_changed") {
+        observe_placement(event, context);
+      } else if (event.name == "segment_begun") {
+        observe_begin(event, context);
+      } else {
+        observe_end(event, context);
+      }
     }
   }
 
-  void observe_placement(const Event& event, RunFacts& run) {
-    const auto film = event.get<FilmId>("film");
+  void observe_end(const Event& event, CheckContext& context) {
+    hosts_[event.get_host()].encoders[event.get<int>("slot")].idle_since = event.time;
+    if (event.name == "segment_abandoned" && !has_cause_on_host(event)) {
+      context.report_violation("placement_changed", "an encoder discarded work without a cause", event.fields);
+    }
+  }
+
+  void observe_placement(const Event& event, CheckContext& context) {
+    const auto film = event.get_film();
     const std::string cause = event.get("cause");
     const bool is_statement = cause == "open" || cause == "statement" || cause == "close";
     // A fault also delays statements and lets leases expire, so it excuses every cause.
     if (!has_fault(film, event.time) && !(cause == "expiry" && causes_.has_expiry(film, event.time)) &&
         !(is_statement && causes_.has_changed_statement(film, event.time, plan_delay_s))) {
-      run.report_violation("placement_changed", "the logged cause did not occur", event.fields);
+      context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
     Run& placed = runs_[event.get("run_id")];
     placed.track = event.get_track();
@@ -107,30 +111,26 @@ class PlacementCheck : public Observer {
                        : SegmentRange{event.get<SegmentIndex>("first_index"), event.get<SegmentIndex>("end_index")};
   }
 
-  void observe_begin(const Event& event, RunFacts& run) {
+  void observe_begin(const Event& event, CheckContext& context) {
     const SegmentKey key = event.get_segment();
-    Host& host = hosts_[event.get_host()];
-    host.films.insert(key.track.film);
-    Encoder& encoder = host.encoders[event.get<int>("slot")];
-    if (const std::string_view reason = has_cause_on_host(event) ? "" : judge_begin(event, encoder, run);
-        !reason.empty()) {
-      run.report_violation("placement_changed", std::string(reason), event.fields);
+    Encoder& encoder = hosts_[event.get_host()].encoders[event.get<int>("slot")];
+    if (!stated_tracks_.contains(key.track)) {
+      context.report_violation("placement_changed", "an encoder began a rendition that no viewer has stated", event.fields);
+    } else if (!has_cause_on_host(event)) {
+      ++judged_segment_count_;
+      if (const std::string_view reason = judge_begin(event, encoder, context); !reason.empty()) {
+        context.report_violation("placement_changed", reason, event.fields);
+      }
     }
-    const bool is_start = encoder.pid != event.get<int>("pid");
-    if (is_start || key != SegmentKey{encoder.last_segment.track, encoder.last_segment.index + 1}) {
-      ++(is_start ? start_count_ : reposition_count_);
-      unsaved_starts_.emplace(std::pair(event.get_host(), key), event.time);
-    }
-    encoder.pid = event.get<int>("pid");
     encoder.run_id = event.get("run_id");
     encoder.last_segment = key;
-    encoder.idle_since = std::numeric_limits<double>::infinity();
+    encoder.idle_since = infinite_time;
     runs_[encoder.run_id].host = event.get_host();
-    started_segments_[key.track].insert(key.index);
+    started_segments_.tracks[key.track].insert(key.index);
   }
 
   /// Returns why beginning this segment is not merely carrying out the plan, or an empty string if it is.
-  std::string_view judge_begin(const Event& event, Encoder& encoder, const RunFacts& run) {
+  std::string_view judge_begin(const Event& event, Encoder& encoder, const CheckContext& context) {
     const SegmentKey key = event.get_segment();
     const Run& placed = runs_[event.get("run_id")];
     if (placed.track != key.track || !placed.range.contains(key.index)) {
@@ -141,7 +141,7 @@ class PlacementCheck : public Observer {
     }
     const SegmentKey& previous = encoder.last_segment;
     const bool goes_forward = previous.track == key.track && previous.index < key.index &&
-                              started_segments_[key.track].contains({previous.index, key.index});
+                              started_segments_.tracks[key.track].contains({previous.index, key.index});
     if (goes_forward || !placed.host) {
       return "";
     }
@@ -157,37 +157,20 @@ class PlacementCheck : public Observer {
     const auto busy_count = std::ranges::count_if(hosts_[event.get_host()].encoders,
                                                   [&](const auto& entry) { return !is_idle(entry.second); });
     const bool leaves_run = !is_idle(encoder) && runs_[encoder.run_id].range.contains(previous.index + 1) &&
-                            !started_segments_[previous.track].contains(previous.index + 1);
-    return leaves_run && busy_count < run.workload.hosts.encoder_budget ? "an encoder alternated while another was idle"
+                            !started_segments_.tracks[previous.track].contains(previous.index + 1);
+    return leaves_run && busy_count < context.run.encoder_budget ? "an encoder alternated while another was idle"
                                                                         : "";
   }
 
-  void observe_save(const Event& event) {
-    const SegmentKey key = event.get_segment();
-    ++encoded_counts_[key.track.rendition.value];
-    if (!encoded_.insert(key).second || presaved_[key.track].contains(key.index)) {
-      ++duplicate_count_;
-    }
-    if (const auto [first, last] = unsaved_starts_.equal_range({event.get_host(), key}); first != last) {
-      unsaved_starts_.erase(std::prev(last));
-    }
-  }
-
+  std::deque<Json> pending_events_;
   CauseTracker causes_;
   std::map<FilmId, double> corruption_times_;
   std::map<int, Host> hosts_;
   std::map<std::string, Run> runs_;
-  std::map<TrackKey, SegmentSet> presaved_;
+  std::set<TrackKey> stated_tracks_;
   /// Presaved, or begun by any encoder.
-  std::map<TrackKey, SegmentSet> started_segments_;
-
-  /// The times of the starts and repositions whose first segment has not been saved, by host and segment.
-  std::multimap<std::pair<int, SegmentKey>, double> unsaved_starts_;
-  std::set<SegmentKey> encoded_;
-  std::map<std::string, int> encoded_counts_;
-  int start_count_ = 0;
-  int reposition_count_ = 0;
-  int duplicate_count_ = 0;
+  SegmentKeySet started_segments_;
+  int judged_segment_count_ = 0;
 };
 
 }  // namespace

@@ -2,46 +2,55 @@
 
 #include "core/hash.hpp"
 #include "sim/check/observer.hpp"
+#include "sim/check/reference_film.hpp"
 #include "sim/history/parallel.hpp"
 
 namespace playhead::sim {
 namespace {
 
+/// P1: every segment and init segment that a viewer received has the checksum of the reference.
 class BytesCheck : public Observer {
  public:
-  void observe(const Event& event, RunFacts& /*run*/) override {
+  void observe(const Event& event, CheckContext& /*context*/) override {
     if (event.name == "request" && event.fields.contains("checksum")) {
       checksums_[event.get_segment()].push_back(event.get<std::uint64_t>("checksum"));
+      ++checked_count_;
+    } else if (event.name == "part_checked") {
+      checked_count_ += event.get<std::int64_t>("checked_segment_count");
     }
   }
 
-  void finish(RunFacts& run, Json& summary) override {
+  void finish(CheckContext& context, Json& summary) override {
+    std::map<FilmId, std::shared_future<ReferenceFilm>> references;
+    for (const auto& [id, film] : context.films) {
+      references[id] = std::async(std::launch::deferred, [&] { return ReferenceFilm(film.content, context.run.scale.value_or(Scale()).byte_divisor); });
+    }
     const std::vector served(checksums_.begin(), checksums_.end());
     std::vector<std::uint64_t> expected(served.size());
     run_in_parallel(served.size(), [&](std::size_t index) {
       const SegmentKey& key = served[index].first;
-      const ReferenceFilm& film = *run.films.at(run.film_indexes.at(key.track.film));
+      const ReferenceFilm& film = references.at(key.track.film).get();
       expected[index] = compute_checksum(film.make_segment(key.track.rendition, key.index).view());
     });
-    std::int64_t checked_count = 0;
     for (std::size_t index = 0; index < served.size(); ++index) {
       for (const std::uint64_t checksum : served[index].second) {
-        ++checked_count;
         if (checksum != expected[index]) {
-          run.report_violation("wrong_bytes", "a served segment differs from the reference", served[index].first);
+          context.report_violation("wrong_bytes", "a served segment differs from the reference", served[index].first);
         }
       }
     }
-    summary["checked_segment_count"] = checked_count;
+    summary["checked_segment_count"] = checked_count_;
   }
 
  private:
   std::map<SegmentKey, std::vector<std::uint64_t>> checksums_;
+  std::int64_t checked_count_ = 0;
 };
 
+/// P3: a request gets no bytes if it was sent, or was still held, after a later generation had been acknowledged.
 class GenerationCheck : public Observer {
  public:
-  void observe(const Event& event, RunFacts& run) override {
+  void observe(const Event& event, CheckContext& context) override {
     if (event.is_request("statement") && event.is_success()) {
       acknowledgements_[event.get("viewer")].emplace(event.get<Generation>("generation"), event.time);
     }
@@ -54,7 +63,7 @@ class GenerationCheck : public Observer {
     const auto& acknowledged = acknowledgements_[event.get("viewer")];
     if (std::any_of(acknowledged.upper_bound(event.get<Generation>("generation")), acknowledged.end(),
                     [&](const auto& entry) { return entry.second < latest_stale_time; })) {
-      run.report_violation("stale_served", "a request got bytes after a later generation was acknowledged",
+      context.report_violation("stale_served", "a request got bytes after a later generation was acknowledged",
                            event.fields);
     }
   }
@@ -64,26 +73,36 @@ class GenerationCheck : public Observer {
   std::map<std::string, std::map<Generation, double>> acknowledgements_;
 };
 
+/// P7: every request ends within 15 s, and a request for playback ends in bytes or a retryable refusal.
 class HoldCheck : public Observer {
  public:
-  void observe(const Event& event, RunFacts& run) override {
+  void observe(const Event& event, CheckContext& context) override {
     if (event.name.starts_with("fault") && event.get("type") == "pause_host") {
-      paused_until_[event.get_host()] = event.name == "fault" ? std::numeric_limits<double>::infinity() : event.time;
+      paused_until_[event.get_host()] = event.name == "fault" ? infinite_time : event.time;
+    } else if (event.name == "part_checked") {
+      max_hold_s_ = std::max(max_hold_s_, event.get<double>("max_hold_s"));
     }
-    if (event.name != "request") {
+    if (event.name != "request" || event.fields.contains("is_checked")) {
       return;
     }
     // A stopped process holds nothing: its time counts from when it continues.
     const double hold_s = event.time - std::max(event.get<double>("sent_time"), paused_until_[event.get_host()]);
     max_hold_s_ = std::max(max_hold_s_, hold_s);
     if (hold_s > 15) {
-      run.report_violation("hold_exceeded", fmt::format("a request was held for {:.1f} s", hold_s), event.fields);
+      context.report_violation("hold_exceeded", fmt::format("a request was held for {:.1f} s", hold_s), event.fields);
+    } else if (event.fields.value("purpose", "") == "play" && is_final_refusal(event)) {
+      context.report_violation("hold_exceeded", "a request got neither bytes nor a retryable refusal", event.fields);
     }
   }
 
-  void finish(RunFacts& /*run*/, Json& summary) override { summary["max_hold_s"] = max_hold_s_; }
+  void finish(CheckContext& /*context*/, Json& summary) override { summary["max_hold_s"] = max_hold_s_; }
 
  private:
+  static bool is_final_refusal(const Event& request) {
+    const int status = request.get<int>("status");
+    return status >= 300 && status != 503 && !request.is_refusal("viewing_closed");
+  }
+
   std::map<int, double> paused_until_;
   double max_hold_s_ = 0;
 };

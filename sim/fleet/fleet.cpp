@@ -20,16 +20,20 @@ HostPort find_free_address() {
 }
 
 /// Returns an empty list for each host if they must share the cores.
-std::vector<std::vector<int>> assign_cpus(const HostsSpec& hosts) {
+std::vector<std::vector<int>> assign_cpus(const FleetOptions& options) {
+  int host_count = 0;
+  for (int index = 0; index < options.hosts.count; ++index) {
+    host_count += options.split.runs_host(index) ? 1 : 0;
+  }
+  const int core_count = host_count * options.hosts.cores;
   const std::vector<int> allowed = list_allowed_cpus();
-  std::vector<std::vector<int>> assigned(hosts.count);
-  if (std::ssize(allowed) < hosts.count * hosts.cores) {
-    fmt::print(stderr, "note: {} hosts need {} cores but only {} are available, so the hosts share them\n", hosts.count,
-               hosts.count * hosts.cores, allowed.size());
+  std::vector<std::vector<int>> assigned(host_count);
+  if (std::ssize(allowed) < core_count) {
+    fmt::print(stderr, "note: {} hosts need {} cores but only {} are available, so the hosts share them\n", host_count, core_count, allowed.size());
     return assigned;
   }
-  for (int index = 0; index < hosts.count * hosts.cores; ++index) {
-    assigned[index / hosts.cores].push_back(allowed[index]);
+  for (int index = 0; index < core_count; ++index) {
+    assigned[index / options.hosts.cores].push_back(allowed[index]);
   }
   return assigned;
 }
@@ -39,7 +43,7 @@ std::vector<std::vector<int>> assign_cpus(const HostsSpec& hosts) {
 Fleet::Fleet(EventLoop& loop, FleetOptions options)
     : loop_(loop),
       options_(std::move(options)),
-      http_(loop),
+      
       directory_(options_.work_directory / ("playhead-sim-" + encode_hex(generate_random_bytes(6)))),
       directory_removal_([directory = directory_] { std::filesystem::remove_all(directory); }) {
   if (options_.log_directory.empty()) {
@@ -48,94 +52,131 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
   std::filesystem::create_directories(directory_);
   std::filesystem::permissions(directory_, std::filesystem::perms::owner_all);
   std::filesystem::create_directories(options_.log_directory);
-  write_file(get_secret_path(), encode_hex(generate_random_bytes(32)));
+  if (options_.secret_file.empty()) {
+    options_.secret_file = directory_ / "secret";
+    write_file(options_.secret_file, encode_hex(generate_random_bytes(32)));
+  }
+  admin_.emplace(loop, make_token("admin"));
   if (options_.allows_partitions) {
     relay_.emplace();
   }
+  options_.split.validate(options_.hosts.count);
   const std::string etcd_url = options_.hosts.count > 1 && !options_.is_isolated ? configure_etcd() : "";
-  for (int index = 0; std::vector<int>& cpus : assign_cpus(options_.hosts)) {
-    configure_host(index++, etcd_url, std::move(cpus));
+  std::vector<std::vector<int>> cpu_sets = assign_cpus(options_);
+  for (int index = 0; index < options_.hosts.count; ++index) {
+    add_host(index, etcd_url, cpu_sets);
   }
 }
 
+HostPort Fleet::get_bind_address(const HostPort& address) const {
+  return {options_.split.is_enabled() ? options_.split.resolve_bind_address() : address.host, address.port};
+}
+
 std::string Fleet::configure_etcd() {
-  std::string url = "http://" + find_free_address().to_string();
-  const std::string peer_url = "http://" + find_free_address().to_string();
-  etcd_.emplace(ChildOptions{{"etcd", "--data-dir", directory_ / "etcd", "--listen-client-urls", url,
+  const Split& split = options_.split;
+  const HostPort address = split.is_enabled() ? HostPort{split.client_machines.at(0), split.first_port} : find_free_address();
+  std::string url = "http://" + address.to_string();
+  if (split.runs_etcd()) {
+    const std::string peer_url = "http://" + find_free_address().to_string();
+    etcd_.emplace(ChildOptions{{"etcd", "--data-dir", directory_ / "etcd", "--listen-client-urls", "http://" + get_bind_address(address).to_string(),
                               "--advertise-client-urls", url, "--listen-peer-urls", peer_url,
                               "--initial-advertise-peer-urls", peer_url, "--initial-cluster", "default=" + peer_url}},
                 options_.log_directory / "etcd.log");
+    etcd_->start();
+  }
   return url;
 }
 
-void Fleet::configure_host(int index, const std::string& etcd_url, std::vector<int> cpus) {
-  const HostPort address = find_free_address();
-  FleetHost& host = hosts_.emplace_back("http://" + address.to_string(),
-                                        HostId((relay_ ? relay_->add_host(address) : address).to_string()),
-                                        directory_ / fmt::format("host-{}", index));
+void Fleet::add_host(int index, const std::string& etcd_url, std::vector<std::vector<int>>& free_cpu_sets) {
+  const Split& split = options_.split;
+  const auto choose_address = [&](int port_offset) { return split.is_enabled() ? split.get_host_address(index, port_offset) : find_free_address(); };
+  const HostPort address = choose_address(0);
+  const HostPort advertised = relay_ ? choose_address(1) : address;
+  FleetHost& host = hosts_.emplace_back(index, "http://" + address.to_string(), HostId(advertised.to_string()), directory_ / fmt::format("host-{}", index));
+  if (!split.runs_host(index)) {
+    return;
+  }
+  if (relay_) {
+    relay_->add_host(host.id, get_bind_address(advertised), address);
+  }
+  configure_process(host, get_bind_address(address), etcd_url, std::move(free_cpu_sets.back()));
+  free_cpu_sets.pop_back();
+}
+
+void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url, std::vector<int> cpus) {
   std::vector<std::string> settings{
-      "listen=" + address.to_string(),
+      "listen=" + bind_address.to_string(),
       "advertise=" + host.id.value,
       "public_url=" + host.url,
       "data_dir=" + host.data_directory.string(),
       "secret_file=" + get_secret_path().string(),
       "cluster.etcd=" + etcd_url,
-      fmt::format("encoder.budget={}", options_.hosts.encoder_budget),
+ fmt::format("encoder.budget={}", options_.hosts.encoder_budget),
       fmt::format("encoder.cores={}", options_.hosts.cores),
       fmt::format("store.quota_bytes={}", options_.hosts.store_quota_bytes.value_or(0)),
   };
+  if (boost::asio::ip::make_address(bind_address.host).is_loopback()) {
+    settings.emplace_back("swarm.loopback_only=true");
+  } else {
+    settings.insert(settings.end(), {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false", "swarm.port_mapping=false"});
+  }
   settings.insert(settings.end(), options_.settings.begin(), options_.settings.end());
-  ChildOptions child{.arguments = {options_.playhead_binary, "serve", "--loopback-only"}, .cpus = std::move(cpus)};
+  ChildOptions child{.arguments = {options_.playhead_binary, "serve"}, .cpus = std::move(cpus)};
   for (const std::string& setting : settings) {
     child.arguments.insert(child.arguments.end(), {"--set", setting});
   }
-  host.process = std::make_unique<LoggedProcess>(child, options_.log_directory / fmt::format("host-{}.log", index));
+  host.process = std::make_unique<LoggedProcess>(child, options_.log_directory / fmt::format("host-{}.log", host.index));
+}
+
+std::vector<const FleetHost*> Fleet::list_local_hosts() const {
+  std::vector<const FleetHost*> local_hosts;
+  for (const FleetHost& host : hosts_) {
+    if (host.process) {
+      local_hosts.push_back(&host);
+    }
+  }
+  return local_hosts;
 }
 
 Task<> Fleet::start() {
-  if (etcd_) {
-    etcd_->start();
+  const std::vector<const FleetHost*> local_hosts = list_local_hosts();
+  for (const FleetHost* host : local_hosts) {
+    host->process->start();
   }
-  for (const FleetHost& host : hosts_) {
-    host.process->start();
+  const Split& split = options_.split;
+  const TimePoint deadline = loop_.now() + (split.is_enabled() ? from_seconds(split.start_time_s - get_unix_time_s()) : start_timeout);
+  for (const FleetHost* host : local_hosts) {
+    co_await wait_for_convergence(*host, deadline);
   }
-  const HttpHeaders headers{{"Authorization", "Bearer " + make_token("admin")}};
-  const std::string converged = fmt::format("\nplayhead_cluster_hosts {}\n", etcd_ ? hosts_.size() : 1);
-  for (const FleetHost& host : hosts_) {
-    co_await wait_for_reply({.target = host.url + "/metrics", .headers = headers}, converged);
-  }
+  co_await wait_for_convergence(hosts_[split.part_index % hosts_.size()], deadline);
 }
 
-Task<> Fleet::wait_for_reply(HttpRequest request, std::string expected_text) {
-  std::string last_outcome;
-  for (const TimePoint deadline = loop_.now() + start_timeout; loop_.now() < deadline; co_await loop_.sleep_for(50ms)) {
-    try {
-      const HttpResponse response = co_await http_.send(request, 5s);
-      if (response.body.view().find(expected_text) != std::string_view::npos) {
-        co_return;
-      }
-      last_outcome = fmt::format("status {}", response.status);
-    } catch (const Error& error) {
-      last_outcome = error.what();
+Task<> Fleet::wait_for_convergence(const FleetHost& host, TimePoint deadline) {
+  const double expected_count = options_.is_isolated ? 1 : options_.hosts.count;
+  for (;; co_await loop_.sleep_for(100ms)) {
+    const std::optional<double> host_count = co_await admin_->read_metric(host.url, "playhead_cluster_hosts");
+    if (host_count == expected_count) {
+      co_return;
     }
     check_processes();
+    if (loop_.now() > deadline) {
+      throw Error(ErrorCode::timeout, fmt::format("the fleet did not start in time: {} reports {} of {} hosts", host.url, host_count.value_or(0), expected_count));
+    }
   }
-  throw Error(ErrorCode::timeout,
-              fmt::format("{} never showed {}: {}", request.target, dump_json(expected_text), last_outcome));
 }
 
 void Fleet::check_processes() {
   if (etcd_) {
     etcd_->check_not_exited();
   }
-  for (const FleetHost& host : hosts_) {
-    host.process->check_not_exited();
+  for (const FleetHost* host : list_local_hosts()) {
+    host->process->check_not_exited();
   }
 }
 
 void Fleet::kill() {
-  for (const FleetHost& host : hosts_) {
-    host.process->kill();
+  for (const FleetHost* host : list_local_hosts()) {
+    host->process->kill();
   }
   etcd_.reset();
 }
@@ -146,12 +187,12 @@ std::string Fleet::make_token(const std::string& role) const {
   return line.substr(0, line.find('\n'));
 }
 
-void Fleet::set_partition(const std::vector<int>& host_indexes) {
-  std::set<std::string> addresses;
+Subscription Fleet::add_partition(const std::vector<int>& host_indexes) {
+  std::set<HostId> ids;
   for (const int index : host_indexes) {
-    addresses.insert(hosts_.at(index).id.value);
+    ids.insert(hosts_.at(index).id);
   }
-  relay_->set_partition(std::move(addresses));
+  return relay_->add_partition(std::move(ids));
 }
 
 }  // namespace playhead::sim

@@ -1,13 +1,14 @@
 #pragma once
 
-#include <deque>
-
-#include "net/http_client.hpp"
+#include "sim/fleet/admin_client.hpp"
+#include "sim/fleet/split.hpp"
 #include "sim/fleet/logged_process.hpp"
 #include "sim/fleet/partition_relay.hpp"
 #include "sim/workload/workload.hpp"
 
 namespace playhead::sim {
+
+
 
 struct FleetOptions {
   HostsSpec hosts;
@@ -21,23 +22,27 @@ struct FleetOptions {
   bool allows_partitions = false;
   /// Each is "key=value" for `playhead serve --set`.
   std::vector<std::string> settings;
+  /// A new secret is generated if empty.
+  std::filesystem::path secret_file;
+  Split split;
 };
 
 struct FleetHost {
+  int index = 0;
   std::string url;
   HostId id;
   std::filesystem::path data_directory;
+  /// Null if another part of a split run has the host.
   std::unique_ptr<LoggedProcess> process;
 };
 
-/// etcd and the hosts, as processes on this machine's loopback interface. Destruction kills them and removes their
-/// data.
+/// etcd and the hosts as processes, on loopback unless the run is split. Destruction kills them and removes their data.
 class Fleet {
  public:
-  /// Assigns addresses, directories and cores, and starts nothing.
+  /// Assigns addresses, directories and cores, and starts etcd.
   Fleet(EventLoop& loop, FleetOptions options);
 
-  /// Returns once every host is ready and knows the others.
+  /// Returns once every local host is ready and knows the whole fleet.
   Task<> start();
   /// Throws if a process has ended by itself.
   void check_processes();
@@ -46,21 +51,25 @@ class Fleet {
 
   std::string make_token(const std::string& role) const;
   const std::filesystem::path& get_directory() const { return directory_; }
-  std::filesystem::path get_secret_path() const { return directory_ / "secret"; }
-  std::vector<FleetHost>& get_hosts() { return hosts_; }
-  /// Absent for a single host and for isolated hosts.
+  const std::filesystem::path& get_secret_path() const { return options_.secret_file; }
+  AdminClient& get_admin_client() { return *admin_; }
+  const std::vector<FleetHost>& get_hosts() const { return hosts_; }
+  std::vector<const FleetHost*> list_local_hosts() const;
+  /// Absent for a single host, for isolated hosts, and if another part of a split run has it.
   std::optional<LoggedProcess>& get_etcd() { return etcd_; }
-  /// Requires `allows_partitions`.
-  void set_partition(const std::vector<int>& host_indexes);
+  /// Cuts the hosts off from the others while the result lives. Requires `allows_partitions`.
+  Subscription add_partition(const std::vector<int>& host_indexes);
 
  private:
   std::string configure_etcd();
-  void configure_host(int index, const std::string& etcd_url, std::vector<int> cpus);
-  Task<> wait_for_reply(HttpRequest request, std::string expected_text);
+  void add_host(int index, const std::string& etcd_url, std::vector<std::vector<int>>& free_cpu_sets);
+  void configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url, std::vector<int> cpus);
+  HostPort get_bind_address(const HostPort& address) const;
+  Task<> wait_for_convergence(const FleetHost& host, TimePoint deadline);
 
   EventLoop& loop_;
   FleetOptions options_;
-  HttpClient http_;
+  std::optional<AdminClient> admin_;
   std::filesystem::path directory_;
   Subscription directory_removal_;
   std::optional<PartitionRelay> relay_;

@@ -21,17 +21,17 @@ class PartitionRelay::Relay {
  public:
   ~Relay() { io_context_.stop(); }
 
-  HostPort add_host(const HostPort& host) {
-    asio::ip::tcp::acceptor acceptor(io_context_, {asio::ip::make_address(host.host), 0});
-    HostPort advertised{host.host, acceptor.local_endpoint().port()};
-    spawn(accept_connections(std::move(acceptor), host, advertised.to_string()));
-    return advertised;
+  void add_host(const HostId& id, const HostPort& relay_address, const HostPort& host_address) {
+    spawn(accept_connections({io_context_, {asio::ip::make_address(relay_address.host), relay_address.port}}, host_address, id));
   }
 
-  void set_partition(std::set<std::string> addresses) {
-    asio::post(io_context_, [this, partitioned = std::move(addresses)] {
-      partitioned_ = partitioned;
-      partition_changed_.cancel();
+  Subscription add_partition(std::set<HostId> hosts) {
+    asio::post(io_context_, [this, hosts] { partitions_.insert(hosts); });
+    return Subscription([this, hosts = std::move(hosts)] {
+      asio::post(io_context_, [this, hosts] {
+        partitions_.extract(hosts);
+        partition_changed_.cancel();
+      });
     });
   }
 
@@ -39,16 +39,16 @@ class PartitionRelay::Relay {
   struct Link {
     Socket caller;
     Socket callee;
-    std::string caller_address;
-    std::string callee_address;
+    HostId caller_id;
+    HostId callee_id;
   };
 
   void spawn(Task<> task) { asio::co_spawn(io_context_, std::move(task), asio::detached); }
 
-  Task<> accept_connections(asio::ip::tcp::acceptor acceptor, HostPort host, std::string advertised) {
+  Task<> accept_connections(asio::ip::tcp::acceptor acceptor, HostPort host, HostId id) {
     while (true) {
       Socket caller = co_await acceptor.async_accept(asio::use_awaitable);
-      spawn(connect_link(std::make_shared<Link>(std::move(caller), Socket(io_context_), "", advertised), host));
+      spawn(connect_link(std::make_shared<Link>(std::move(caller), Socket(io_context_), HostId(), id), host));
     }
   }
 
@@ -59,7 +59,7 @@ class PartitionRelay::Relay {
     beast::http::request_parser<beast::http::string_body> parser;
     boost::system::error_code ignored;
     parser.put(asio::buffer(request), ignored);
-    link->caller_address = RpcHandshake::get_caller(copy_headers(parser.get())).value;
+    link->caller_id = RpcHandshake::get_caller(copy_headers(parser.get()));
     co_await wait_until_connected(*link);
     co_await connect_socket(link->callee, host);
     co_await asio::async_write(link->callee, asio::buffer(request), asio::use_awaitable);
@@ -82,8 +82,9 @@ class PartitionRelay::Relay {
   }
 
   Task<> wait_until_connected(const Link& link) {
-    while (partitioned_.contains(link.caller_address) != partitioned_.contains(link.callee_address)) {
-      boost::system::error_code cancellation;
+    const auto separates = [&link](const std::set<HostId>& hosts) { return hosts.contains(link.caller_id) != hosts.contains(link.callee_id); };
+    while (std::ranges::any_of(partitions_, separates)) {
+    boost::system::error_code cancellation;
       co_await partition_changed_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
     }
   }
@@ -91,7 +92,7 @@ class PartitionRelay::Relay {
   asio::io_context io_context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
   asio::steady_timer partition_changed_{io_context_, no_deadline};
-  std::set<std::string> partitioned_;
+  std::multiset<std::set<HostId>> partitions_;
   std::jthread thread_{[this] { io_context_.run(); }};
 };
 
@@ -99,10 +100,10 @@ PartitionRelay::PartitionRelay() : relay_(std::make_unique<Relay>()) {}
 
 PartitionRelay::~PartitionRelay() = default;
 
-HostPort PartitionRelay::add_host(const HostPort& host) { return relay_->add_host(host); }
-
-void PartitionRelay::set_partition(std::set<std::string> advertised_addresses) {
-  relay_->set_partition(std::move(advertised_addresses));
+void PartitionRelay::add_host(const HostId& id, const HostPort& relay_address, const HostPort& host_address) {
+  relay_->add_host(id, relay_address, host_address);
 }
+
+Subscription PartitionRelay::add_partition(std::set<HostId> hosts) { return relay_->add_partition(std::move(hosts)); }
 
 }  // namespace playhead::sim

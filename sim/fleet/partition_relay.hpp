@@ -3,6 +3,8 @@
 #include <memory>
 #include <set>
 
+#include "core/ids.hpp"
+#include "core/subscription.hpp"
 #include "net/url.hpp"
 
 namespace playhead::sim {
@@ -14,10 +16,10 @@ class PartitionRelay {
   PartitionRelay();
   ~PartitionRelay();
 
-  /// Returns the address that the host which listens on `host` is to advertise.
-  HostPort add_host(const HostPort& host);
-  /// Cuts the hosts with these advertised addresses off from the others.
-  void set_partition(std::set<std::string> advertised_addresses);
+  /// Forwards the connections to `relay_address` to the host at `host_address`, which advertises `id`.
+  void add_host(const HostId& id, const HostPort& relay_address, const HostPort& host_address);
+  /// Cuts `hosts` off from the others while the result lives. Partitions may overlap.
+  Subscription add_partition(std::set<HostId> hosts);
 
  private:
   class Relay;

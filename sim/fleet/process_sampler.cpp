@@ -8,11 +8,12 @@ namespace playhead::sim {
 
 ProcessSampler::ProcessSampler(Recorder& recorder) : recorder_(recorder) {
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
+    for (Duration interval{}; !stop.stop_requested(); std::this_thread::sleep_for(interval)) {
       const std::scoped_lock lock(mutex_);
       const TimePoint now = std::chrono::steady_clock::now();
       find_new_encoders(now);
       sample_processes(now);
+      interval = std::max<Duration>(100ms, 5ms * hosts_.size());
     }
   });
 }
@@ -29,7 +30,7 @@ ProcessSampler::~ProcessSampler() {
 
 void ProcessSampler::add_host_process(int host_index, pid_t pid) {
   const std::scoped_lock lock(mutex_);
-  hosts_[pid].host_index = host_index;
+  hosts_[pid] = {.host_index = host_index, .initial_cpu_s = read_process_status(pid).value_or(ProcessStatus()).cpu_s};
 }
 
 std::vector<pid_t> ProcessSampler::list_active_encoders(int host_index, Duration period) {
@@ -62,7 +63,7 @@ void ProcessSampler::sample_processes(TimePoint now) {
   for (auto& [pid, usage] : hosts_) {
     worker_counts[usage.host_index] = 0;
     if (const auto status = read_process_status(pid); status && status->parent == ::getpid()) {
-      usage.proxy_cpu_s = status->cpu_s;
+      usage.proxy_cpu_s = status->cpu_s - usage.initial_cpu_s;
       usage.peak_rss_bytes = std::max(usage.peak_rss_bytes, status->resident_bytes);
     }
   }

@@ -8,8 +8,9 @@
 
 namespace playhead::sim {
 
-/// Observes the hosts and their encoder processes through the operating system, ten times a second on its own thread.
-/// It records `worker_count` when a host's count changes, and `host_usage` for each host process on destruction.
+/// Observes the hosts and their encoder processes through the operating system, on its own thread: ten times a second,
+/// or less often for over 20 hosts. It records `worker_count` when a host's count changes, and `host_usage` for each
+/// host process on destruction.
 class ProcessSampler {
  public:
   explicit ProcessSampler(Recorder& recorder);
@@ -22,6 +23,7 @@ class ProcessSampler {
  private:
   struct HostUsage {
     int host_index = 0;
+    double initial_cpu_s = 0;
     double proxy_cpu_s = 0;
     double encoder_cpu_s = 0;
     std::int64_t peak_rss_bytes = 0;

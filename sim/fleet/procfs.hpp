@@ -13,7 +13,6 @@ struct ProcessStatus {
   char state = 0;
   pid_t parent = 0;
   double cpu_s = 0;
-  double reaped_children_cpu_s = 0;
   std::int64_t resident_bytes = 0;
 };
 

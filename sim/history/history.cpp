@@ -22,9 +22,9 @@ Stream open_stream(const std::filesystem::path& path) {
 
 Recorder::Recorder(const std::filesystem::path& path) : file_(open_stream<std::ofstream>(path)) {}
 
-void Recorder::record_event(std::string_view event, Json fields) {
+void Recorder::record_event(std::string_view event, Json fields, double time_s) {
   fields["event"] = event;
-  fields["time"] = get_unix_time_s();
+  fields["time"] = time_s;
   const std::string line = dump_json(fields);
   const std::scoped_lock lock(mutex_);
   file_ << line << '\n';

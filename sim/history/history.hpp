@@ -9,12 +9,14 @@
 
 namespace playhead::sim {
 
+inline constexpr std::string_view history_file_name = "history.jsonl";
+
 /// Appends events to a log in the format of the hosts' logs: JSON lines with "time" and "event". It is thread-safe.
 class Recorder {
  public:
   explicit Recorder(const std::filesystem::path& path);
 
-  void record_event(std::string_view event, Json fields);
+  void record_event(std::string_view event, Json fields, double time_s = get_unix_time_s());
   void flush();
 
  private:

@@ -15,6 +15,8 @@ struct SwarmNetworkOptions {
   std::string bind_address = "127.0.0.1";
   /// The IPv4 address at which clients reach `bind_address`, if it differs.
   std::string advertise_address;
+  /// The ports to listen on; ephemeral ports if empty.
+  Interval<int> ports;
   int thread_count = 2;
   /// A swarm listens from its first announce on. Above this many listening peers, the swarms without connections that
   /// were announced to least recently stop listening until their next announce.

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "core/hash.hpp"
+#include "sim/swarm/listen_port.hpp"
 #include "sim/swarm/wire.hpp"
 
 namespace playhead::sim {
@@ -18,7 +19,7 @@ constexpr std::size_t default_peer_count = 50;
 Tracker::Tracker(EventLoop& loop, const SwarmNetworkOptions& options, std::size_t max_listener_count)
     : loop_(loop),
       max_listener_count_(max_listener_count),
-      server_(loop, {.host = options.bind_address}, {.thread_count = 1}),
+      server_(loop, {options.bind_address, find_listen_port(options)}, {.thread_count = 1}),
       url_(fmt::format("http://{}:{}/announce",
                        options.advertise_address.empty() ? options.bind_address : options.advertise_address,
                        server_.get_address().port)) {

@@ -127,7 +127,7 @@ void Player::restart_fetching(ActionType cause) {
               {"film", film_.id},
               {"rendition", rendition_},
               {"index", get_buffer_end()}},
-             context_.observe_swarm(spec_.film_index, get_buffer_end())};
+             context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end())};
   }
   state_playhead(true);
   std::exchange(fetching_, {}).request_stop();
@@ -209,7 +209,8 @@ void Player::begin_stall() {
                         {"film", film_.id},
                         {"rendition", rendition_},
                         {"index", current_index_},
-                        {"is_presaved", film_.is_presaved(rendition_, current_index_)}});
+                        {"is_switching", wait_.has_value()},
+{"is_presaved", film_.is_presaved(rendition_, current_index_)}});
   }
 }
 

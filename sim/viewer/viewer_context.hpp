@@ -27,11 +27,11 @@ struct ViewedFilm {
 struct ViewerContext {
   EventLoop& loop;
   Recorder& recorder;
-  std::vector<ViewedFilm> films;
+  const std::vector<ViewedFilm>& films;
   std::vector<std::string> host_urls;
   std::string viewer_token;
   /// Called when a wait begins. The result is called when it ends, and returns the swarm's members of the `wait` event.
-  std::function<std::function<Json()>(std::size_t film_index, SegmentIndex)> observe_swarm;
+  std::function<std::function<Json()>(std::size_t film_index, const RenditionId&, SegmentIndex)> observe_swarm;
   HttpClient http{loop};
 };
 

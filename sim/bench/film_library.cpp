@@ -1,0 +1,93 @@
+#include "sim/bench/film_library.hpp"
+
+#include "sim/history/descriptions.hpp"
+#include "swarm/torrent_description.hpp"
+
+namespace playhead::sim {
+namespace {
+
+SwarmNetworkOptions make_swarm_options(const Split& split) {
+  SwarmNetworkOptions options{.thread_count = std::clamp(static_cast<int>(list_allowed_cpus().size()) / 2, 2, 8)};
+  if (split.is_enabled()) {
+    options.bind_address = split.resolve_bind_address();
+    options.advertise_address = split.resolve_local_address();
+    // etcd takes the first port.
+    options.ports = {split.first_port + 1, split.last_port + 1};
+  }
+  return options;
+}
+
+/// Returns the index of the most watched film among those with nothing presaved, or among all if there is none.
+std::size_t find_busiest_film(const Workload& workload) {
+  std::vector<std::pair<bool, int>> loads(workload.films.size());
+  for (const ViewerSpec& viewer : workload.viewers) {
+    loads[viewer.film_index] = {workload.films[viewer.film_index].presaved.empty(), loads[viewer.film_index].second + 1};
+  }
+  return std::ranges::max_element(loads) - loads.begin();
+}
+
+}  // namespace
+
+FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, std::int64_t byte_divisor, Recorder& recorder)
+    : workload_(workload),
+      split_(split),
+      byte_divisor_(byte_divisor),
+      recorder_(recorder),
+      busiest_film_index_(find_busiest_film(workload)),
+      films_(workload.films.size()),
+      viewed_films_(workload.films.size()),
+      swarms_(split.is_host_part() ? SwarmNetworkOptions{.thread_count = 0} : make_swarm_options(split)) {
+  std::vector<std::size_t> viewer_counts(films_.size());
+  for (const ViewerSpec& viewer : workload.viewers) {
+    if (split.runs_viewer(viewer.film_index, viewer_counts[viewer.film_index]++)) {
+      local_viewers_.push_back(&viewer);
+      films_[viewer.film_index].has_local_viewer = true;
+    }
+  }
+}
+
+bool FilmLibrary::needs_film(std::size_t film_index) const {
+  return split_.runs_swarm(film_index) || films_[film_index].has_local_viewer || film_index == busiest_film_index_ ||
+         (split_.is_host_part() && !workload_.films[film_index].presaved.empty());
+}
+
+void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver) {
+  if (!needs_film(film_index)) {
+    return;
+  }
+  const FilmSpec& spec = workload_.films[film_index];
+  ReferenceFilm reference(spec.content, byte_divisor_);
+  const auto torrent = make_film_torrent(spec, reference.get_source());
+  ViewedFilm& film = viewed_films_[film_index];
+  film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))}).film;
+  film.timeline = reference.get_source()->get_timeline();
+  for (const PresavedRange& range : spec.presaved) {
+    film.presaved[range.rendition].insert({film.find_segment(range.from_s), film.find_segment(std::nextafter(range.to_s, 0.0)) + 1});
+  }
+  if (!split_.is_host_part()) {
+    recorder_.record_event("film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0});
+  }
+  presaver.presave_film(film, reference);
+  if (split_.runs_swarm(film_index)) {
+    films_[film_index].swarm = swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
+    films_[film_index].reference = std::move(reference);
+  }
+}
+
+std::function<Json()> FilmLibrary::observe_swarm(std::size_t film_index, const RenditionId& rendition, SegmentIndex index) const {
+  const Film& film = films_[film_index];
+  if (!film.swarm || viewed_films_[film_index].is_presaved(rendition, index)) {
+    return [] { return Json::object(); };
+  }
+  const ByteRange range = film.reference->get_source()->get_segment_source(index).range;
+  const double download_s = std::min(swarms_.compute_download_floor_s(*film.swarm, range), workload_.duration_s);
+  const double floor_s = std::max(download_s, film.reference->compute_encode_floor_s(rendition, index));
+  return [this, swarm = *film.swarm, floor_s, before = swarms_.get_counters(*film.swarm)] {
+    const SwarmCounters after = swarms_.get_counters(swarm);
+    return Json{{"floor_s", floor_s},
+                {"swarm_sent", ByteRange{before.sent_bytes, after.sent_bytes}},
+                {"swarm_wasted", ByteRange{before.wasted_bytes, after.wasted_bytes}}};
+  };
+}
+
+}  // namespace playhead::sim

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "sim/bench/stores.hpp"
+#include "sim/swarm/swarm_network.hpp"
+
+namespace playhead::sim {
+
+/// The films of a workload with their swarms. A part of a split run prepares only the films that it needs.
+class FilmLibrary {
+ public:
+  FilmLibrary(const Workload& workload, const Split& split, std::int64_t byte_divisor, Recorder& recorder);
+
+  /// Indexes and hashes the film, adds its swarm, presaves it and records `film`. Thread-safe for distinct films.
+  void prepare_film(std::size_t film_index, const Presaver& presaver);
+
+  const std::vector<ViewedFilm>& get_viewed_films() const { return viewed_films_; }
+  /// The film that will need the most encoders.
+  const FilmId& get_busiest_film() const { return viewed_films_.at(busiest_film_index_).id; }
+  /// The viewers that this part runs.
+  const std::vector<const ViewerSpec*>& get_local_viewers() const { return local_viewers_; }
+  SwarmNetwork& get_swarms() { return swarms_; }
+  /// Returns nullopt if another part runs the film's swarm.
+  std::optional<SwarmIndex> find_swarm(std::size_t film_index) const { return films_[film_index].swarm; }
+  /// Implements ViewerContext::observe_swarm.
+  std::function<Json()> observe_swarm(std::size_t film_index, const RenditionId& rendition, SegmentIndex index) const;
+
+ private:
+  struct Film {
+    bool has_local_viewer = false;
+    /// Both are absent if another part runs the swarm.
+    std::optional<ReferenceFilm> reference;
+    std::optional<SwarmIndex> swarm;
+  };
+
+  bool needs_film(std::size_t film_index) const;
+
+  const Workload& workload_;
+  const Split& split_;
+  std::int64_t byte_divisor_;
+  Recorder& recorder_;
+  std::size_t busiest_film_index_;
+  std::vector<Film> films_;
+  std::vector<ViewedFilm> viewed_films_;
+  std::vector<const ViewerSpec*> local_viewers_;
+  SwarmNetwork swarms_;
+};
+
+}  // namespace playhead::sim

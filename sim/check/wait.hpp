@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "core/json.hpp"
+
+namespace playhead::sim {
+
+/// The stages of a cold wait, in order.
+inline constexpr std::array wait_stage_names{"statement", "plan",         "first_block", "last_block",
+                                             "encode",    "verification", "sync",        "transfer"};
+
+/// The time from a viewer's action to the last byte of its first segment.
+struct Wait {
+  bool is_open() const { return kind == "open"; }
+
+  std::string viewer_id;
+  /// The type of the action.
+  std::string kind;
+  FilmId film;
+  std::string film_name;
+  RenditionId rendition;
+  SegmentIndex index;
+  double start_time = 0;
+  double wait_s = 0;
+  bool is_served = false;
+  bool is_presaved = false;
+  bool is_cold = false;
+  bool has_corrupt_peers = false;
+  /// The time until the first `over_capacity` refusal.
+  std::optional<double> refusal_s;
+  /// Absent for a warm wait, and in a split run if another part has the film's swarm.
+  std::optional<double> floor_s;
+  /// Empty for a warm wait.
+  std::map<std::string, double> stages_s;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wait, viewer_id, kind, film, film_name, rendition, index, start_time, wait_s, is_served,
+                                   is_presaved, is_cold, has_corrupt_peers, refusal_s, floor_s, stages_s)
+
+/// Returns the members "waits", "wait_stages" and "unserved_count" of a summary.
+Json summarize_waits(const std::vector<Wait>& waits);
+
+}  // namespace playhead::sim

@@ -1,0 +1,54 @@
+#include "sim/fleet/admin_client.hpp"
+
+namespace playhead::sim {
+namespace {
+
+constexpr Duration metrics_timeout = 5s;
+constexpr Duration index_timeout = 3min;
+
+}  // namespace
+
+Task<std::optional<double>> AdminClient::read_metric(std::string url, std::string name) {
+  try {
+    const std::string metrics((co_await send_request({.target = url + "/metrics"}, metrics_timeout)).body.view());
+    const std::string prefix = fmt::format("\n{} ", name);
+    const std::size_t offset = metrics.find(prefix);
+    co_return offset == std::string::npos ? 0 : std::stod(metrics.substr(offset + prefix.size()));
+  } catch (const Error&) {
+    co_return std::nullopt;
+  }
+}
+
+Task<FilmId> AdminClient::add_film(std::string url, std::string metainfo) {
+  const TimePoint deadline = loop_.now() + index_timeout;
+  Json film = co_await call_api({"POST", url + "/v1/films", {{"Content-Type", "application/x-bittorrent"}}, std::move(metainfo)}, deadline);
+  const auto id = film.at("film_id").get<FilmId>();
+  while (film.value("state", "") != "ready") {
+    if (film.value("state", "") == "failed" || loop_.now() > deadline) {
+      throw Error(ErrorCode::internal, "a film was not indexed: " + dump_json(film));
+    }
+    co_await loop_.sleep_for(25ms);
+    film = co_await call_api({.target = fmt::format("{}/v1/films/{}", url, id)}, deadline);
+  }
+  co_return id;
+}
+
+Task<Json> AdminClient::call_api(HttpRequest request, TimePoint deadline) {
+  for (;; co_await loop_.sleep_for(250ms)) {
+    const HttpResponse response = co_await send_request(request, index_timeout);
+    Json body = Json::parse(response.body.view());
+    if (response.status / 100 == 2) {
+      co_return body;
+    }
+    if (!body.value("retryable", false) || loop_.now() > deadline) {
+      throw Error::from_json(body);
+    }
+  }
+}
+
+Task<HttpResponse> AdminClient::send_request(HttpRequest request, Duration timeout) {
+  request.headers["Authorization"] = "Bearer " + token_;
+  return http_.send(std::move(request), timeout);
+}
+
+}  // namespace playhead::sim

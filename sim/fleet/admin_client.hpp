@@ -1,0 +1,27 @@
+#pragma once
+
+#include "net/http_client.hpp"
+
+namespace playhead::sim {
+
+/// Calls the hosts' HTTP API with an admin token. `url` is a host's origin.
+class AdminClient {
+ public:
+  AdminClient(EventLoop& loop, std::string token) : loop_(loop), http_(loop), token_(std::move(token)) {}
+
+  /// Returns the value of a metric without labels, 0 if the host has no such metric, or nullopt if it does not answer.
+  Task<std::optional<double>> read_metric(std::string url, std::string name);
+  /// Returns the film's id once the film is indexed.
+  Task<FilmId> add_film(std::string url, std::string metainfo);
+
+ private:
+  /// Retries until `deadline`.
+  Task<Json> call_api(HttpRequest request, TimePoint deadline);
+  Task<HttpResponse> send_request(HttpRequest request, Duration timeout);
+
+  EventLoop& loop_;
+  HttpClient http_;
+  std::string token_;
+};
+
+}  // namespace playhead::sim

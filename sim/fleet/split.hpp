@@ -1,0 +1,45 @@
+#pragma once
+
+#include "net/url.hpp"
+
+namespace playhead::sim {
+
+/// How a run is divided into parts, one per machine. The parts send each other nothing: each derives its share, and
+/// every host's address, from these values and the workload. Without machines, one part runs everything.
+struct Split {
+  bool is_enabled() const { return !host_machines.empty(); }
+  bool is_host_part() const { return part_index < host_machines.size(); }
+  int get_part_count() const;
+  /// Throws ErrorCode::bad_request unless a fleet of `host_count` hosts can be divided like this.
+  void validate(int host_count) const;
+
+  bool runs_etcd() const { return runs_client(0); }
+  bool runs_host(std::size_t host_index) const;
+  bool runs_swarm(std::size_t film_index) const { return runs_client(film_index); }
+  /// A film's first viewers run beside its swarm, and further ones are spread over the client machines.
+  bool runs_viewer(std::size_t film_index, std::size_t index_in_film) const;
+
+  // These require is_enabled().
+  /// Returns the IPv4 address of this part's machine.
+  std::string resolve_local_address() const;
+  /// Returns the wildcard address, unless the machine's address is a loopback address.
+  std::string resolve_bind_address() const;
+  /// `port_offset` is 0 for the host and 1 for its partition relay.
+  HostPort get_host_address(std::size_t host_index, int port_offset) const;
+
+  /// Names or IPv4 addresses. The parts are numbered in this order.
+  std::vector<std::string> host_machines;
+  std::vector<std::string> client_machines;
+  std::size_t part_index = 0;
+  /// Unix times. Hosts start as soon as possible after the first, and the workload starts at the second.
+  double host_start_time_s = 0;
+  double start_time_s = 0;
+  /// The inclusive range of the ports that each part may listen on.
+  std::uint16_t first_port = 2000;
+  std::uint16_t last_port = 16000;
+
+ private:
+  bool runs_client(std::size_t number) const;
+};
+
+}  // namespace playhead::sim

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "sim/history/scale.hpp"
+
+namespace playhead::sim {
+
+/// The members of the `run` event, which is the first of a history.
+struct RunDescription {
+  static constexpr int current_version = 1;
+
+  int version = current_version;
+  std::string name;
+  std::uint64_t seed = 0;
+  double duration_s = 0;
+  double warmup_s = 0;
+  int host_count = 1;
+  int encoder_budget = 0;
+  bool has_store_quota = false;
+  bool is_isolated = false;
+  std::optional<Scale> scale;
+  std::vector<std::string> settings;
+  int part_count = 1;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunDescription, version, name, seed, duration_s, warmup_s, host_count, encoder_budget,
+                                   has_store_quota, is_isolated, scale, settings, part_count)
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UniformRange, minimum, maximum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContentSpec, seed, duration_s, size_bytes, container, keyframe_interval_s,
+                                   bitrate_variation, chapters_s)
+
+/// The members of a `film` event.
+struct FilmDescription {
+  FilmId film;
+  /// The film's id in the workload.
+  std::string name;
+  ContentSpec content;
+  bool has_corrupt_peers = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmDescription, film, name, content, has_corrupt_peers)
+
+}  // namespace playhead::sim

@@ -1,0 +1,1 @@
+playhead_add_library(sim_report playhead_sim_check)

@@ -1,0 +1,1 @@
+playhead_add_test(sim_check playhead_sim_report)

@@ -1,0 +1,115 @@
+#include "history_fixture.hpp"
+
+namespace playhead::sim {
+namespace {
+
+using testing::IsEmpty;
+
+/// One viewer plays from time 0, and run "a" has encoded its first segment.
+class PlacementTest : public HistoryFixture {
+ protected:
+  PlacementTest() {
+    add_statement(0);
+    add_placement(0.1);
+    encode_segment(0.2, 0);
+  }
+
+  void expect_violation(const std::string& reason) {
+    ASSERT_EQ(count_violations(), (Violations{{"placement_changed", 1}}));
+    EXPECT_THAT(compute_summary().at("violation_examples").at(0).value("reason", ""), testing::HasSubstr(reason));
+  }
+
+  /// Adds run "b". The encoder changes runs `turn_count` times, once a second from time 20.
+  void alternate_runs(int turn_count) {
+    add_placement(0.1, {{"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
+    encode_segment(19, 100, {{"run_id", "b"}});
+    for (int turn = 0; turn < turn_count; ++turn) {
+      encode_segment(20 + turn, turn % 2 * 100 + turn / 2 + 1, {{"run_id", turn % 2 == 0 ? "a" : "b"}});
+    }
+  }
+};
+
+TEST_F(PlacementTest, AllowsPausingAndPassingOverSavedSegments) {
+  presave_segments(5);
+  encode_segment(40, 5);
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementTest, AHeartbeatIsNoCause) {
+  add_statement(20, {{"position_s", 20.9}});
+  add_placement(20.1, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, AStatementOverOneSecondFromTheClockedPositionIsACause) {
+  add_statement(20, {{"position_s", 21.1}});
+  add_placement(20.1, {{"cause", "statement"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementTest, AStatementOnAnotherFilmIsNoCause) {
+  add_statement(20, {{"film", "other"}});
+  add_placement(20.1, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
+  add_placement(20, {{"cause", "fault"}});
+  expect_violation("the logged cause did not occur");
+
+  add_fault(19, 0, "kill_host");
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementTest, ExpiryIsACauseOnlyAfter60SecondsWithoutAStatement) {
+  add_placement(61, {{"cause", "expiry"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_placement(30, {{"cause", "expiry"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, ReportsAnEncoderOnAProbedRenditionEvenAfterACause) {
+  encode_segment(1, 0, {{"rendition", "1080p"}});
+  expect_violation("no viewer has stated");
+}
+
+TEST_F(PlacementTest, ReportsASegmentOutsideItsRun) {
+  encode_segment(20, 2500);
+  expect_violation("outside every logged run");
+}
+
+TEST_F(PlacementTest, ReportsARepositionWithinARun) {
+  encode_segment(20, 50);
+  expect_violation("skipped an unsaved segment");
+}
+
+TEST_F(PlacementTest, ReportsARunThatMovesToAnotherHost) {
+  encode_segment(20, 1, {{"host_index", 1}});
+  expect_violation("moved to another host");
+}
+
+TEST_F(PlacementTest, ReportsDiscardedWork) {
+  add_worker_event(20, "segment_begun", 1);
+  add_worker_event(21, "segment_abandoned", 1);
+  expect_violation("discarded work");
+}
+
+TEST_F(PlacementTest, AllowsSixAlternationsAMinute) {
+  alternate_runs(6);
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementTest, ReportsTheSeventhAlternationInAMinute) {
+  alternate_runs(7);
+  expect_violation("more than 6 times");
+}
+
+TEST_F(PlacementTest, ReportsAnAlternationWhileAnotherEncoderIsIdle) {
+  run.encoder_budget = 2;
+  alternate_runs(1);
+  expect_violation("while another was idle");
+}
+
+}  // namespace
+}  // namespace playhead::sim

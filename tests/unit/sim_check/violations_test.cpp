@@ -1,0 +1,117 @@
+#include "history_fixture.hpp"
+
+namespace playhead::sim {
+namespace {
+
+using testing::IsEmpty;
+using ViolationsTest = HistoryFixture;
+
+TEST_F(ViolationsTest, ReportsEachAnswerThatDiffersFromTheReference) {
+  const ReferenceFilm reference(film.content, 1);
+  const auto checksum = compute_checksum(reference.make_segment(RenditionId("360p"), SegmentIndex(0)).view());
+  presave_segments(2);
+  add_request(1, 2, {{"checksum", checksum}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_request(3, 4, {{"checksum", checksum + 1}});
+  add_request(3, 4, {{"checksum", checksum}, {"index", 1}});
+  add_request(3, 4, {{"checksum", checksum}, {"index", -1}, {"kind", "init"}});
+  EXPECT_EQ(count_violations(), (Violations{{"wrong_bytes", 3}}));
+}
+
+TEST_F(ViolationsTest, ReportsASavedSegmentThatIsMissingFromItsHost) {
+  save_segment(1, 0);
+  add_segments(end_time, "store_contents", 1);
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  save_segment(2, 1);
+  add_segments(end_time, "store_contents", 2, 1);
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+}
+
+TEST_F(ViolationsTest, ReportsAServedSegmentThatNoHostHas) {
+  add_request(1, 2);
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+}
+
+TEST_F(ViolationsTest, AllowsEvictionOnlyUnderAQuota) {
+  save_segment(1, 0);
+  add_event(2, "segment_removed", {{"index", 0}, {"reason", "evicted"}});
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+
+  run.has_store_quota = true;
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(ViolationsTest, AllowsAFailedChecksumOnlyAfterInjectedCorruption) {
+  save_segment(1, 0);
+  add_event(3, "segment_removed", {{"index", 0}, {"reason", "checksum"}});
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+
+  add_event(2, "segment_corrupted", {{"index", 0}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(ViolationsTest, RequiresAMovedSegmentOnAnotherHost) {
+  save_segment(1, 0);
+  add_event(2, "segment_removed", {{"index", 0}, {"reason", "moved"}});
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+
+  add_segments(end_time, "store_contents", 1, 1);
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(ViolationsTest, RequiresOnlyThePresavedSegmentsOnAnOldDisk) {
+  add_segments(-1, "presaved", 2);
+  save_segment(1, 5);
+  add_event(2, "disk_replaced", {{"disk", "old"}});
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 2}}));
+}
+
+TEST_F(ViolationsTest, ReportsBytesForARequestSentOrHeldAfterALaterGeneration) {
+  presave_segments(1);
+  add_request(9.9, 10, {{"kind", "statement"}, {"generation", 2}, {"host_index", 1}});
+  add_request(9.95, 10.05);
+  add_request(10.1, 10.2, {{"status", 503}});
+  add_request(10.1, 10.2, {{"viewer", "other"}});
+  add_request(10.1, 10.2, {{"generation", 2}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_request(10.001, 10.002);
+  add_request(9, 12);
+  EXPECT_EQ(count_violations(), (Violations{{"stale_served", 2}}));
+}
+
+TEST_F(ViolationsTest, ReportsMoreWorkersThanTheBudget) {
+  add_event(1, "worker_count", {{"count", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_event(2, "worker_count", {{"count", 2}});
+  EXPECT_EQ(count_violations(), (Violations{{"over_budget", 1}}));
+}
+
+TEST_F(ViolationsTest, ReportsAWorkerThatEncodesTwoSegmentsAtOnce) {
+  add_statement(0);
+  encode_segment(1, 0);
+  encode_segment(1.1, 1);
+  EXPECT_EQ(count_violations(), (Violations{{"over_budget", 1}}));
+}
+
+TEST_F(ViolationsTest, ReportsAHoldOfOver15SecondsUnlessTheHostWasStopped) {
+  add_request(1, 15.9, {{"status", 503}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_request(1, 16.1, {{"status", 0}});
+  EXPECT_EQ(count_violations(), (Violations{{"hold_exceeded", 1}}));
+
+  add_fault(2, 10, "pause_host");
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(ViolationsTest, ReportsARefusalThatIsNotRetryable) {
+  add_request(1, 2, {{"purpose", "play"}, {"status", 500}});
+  EXPECT_EQ(count_violations(), (Violations{{"hold_exceeded", 1}}));
+}
+
+}  // namespace
+}  // namespace playhead::sim
