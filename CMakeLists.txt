@@ -17,6 +17,8 @@ foreach(directory IN ITEMS src/core src/planner src/media src/store src/swarm sr
   endif()
 endforeach()
 
+add_custom_target(programs DEPENDS playhead playhead-sim playhead-worker web default_config)
+
 if(BUILD_TESTING)
   add_subdirectory(tests)
 endif()

@@ -6,7 +6,7 @@ CORE_COUNT := $(shell nproc)
 SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
 PYTHON := /usr/bin/python3
 
-.PHONY: build demo test unit-test system-test lint format clean
+.PHONY: build demo test unit-test system-test lint format package bundle clean
 
 build:
 	scripts/install-packages build
@@ -26,7 +26,7 @@ unit-test: build
 	npm --prefix web test
 
 system-test: build
-	scripts/install-packages demo test
+	scripts/install-packages demo test package
 	PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" $(PYTHON) -m pytest tests/system --numprocesses $(SYSTEM_TEST_JOBS)
 
 lint:
@@ -41,6 +41,14 @@ format:
 	$(PYTHON) -m black --quiet .
 	npm --prefix web ci --ignore-scripts
 	npm --prefix web run format
+
+package: build
+	scripts/install-packages package
+	cpack --config $(BUILD_DIRECTORY)/CPackConfig.cmake -B dist
+
+bundle: build
+	scripts/install-packages demo package
+	scripts/make-bundle $(BUILD_DIRECTORY) dist/bundle
 
 clean:
 	rm -rf build build-* dist

@@ -130,6 +130,11 @@ std::string get_table_name(const Setting& setting) {
   return separator == std::string::npos ? "" : setting.key.substr(0, separator);
 }
 
+std::string format_assignment(const Setting& setting) {
+  return fmt::format("{} = {}\n", setting.key.substr(setting.key.rfind('.') + 1),
+                     std::visit(ValueFormatter{}, setting.target));
+}
+
 std::string format_comment(const std::string& text) {
   constexpr std::size_t line_width = 100;
   StringList lines{"##"};
@@ -157,17 +162,17 @@ void apply_setting_text(const Settings& settings, const std::string& key, const 
   std::visit(Assigner{setting, parse_command_line_value(setting, text).at("value")}, setting.target);
 }
 
-std::string format_settings_file(Settings settings) {
-  std::ranges::stable_sort(settings, {}, get_table_name);
-  std::string file =
-      "## Playhead's configuration. Each key is shown with its default; remove the \"#\" to change it.\n";
-  std::string table_name;
-  for (const Setting& setting : settings) {
-    if (std::exchange(table_name, get_table_name(setting)) != get_table_name(setting)) {
-      file += fmt::format("\n[{}]\n", table_name);
-    }
-    file += fmt::format("\n{}\n#{} = {}\n", format_comment(setting.description),
-                        setting.key.substr(setting.key.rfind('.') + 1), std::visit(ValueFormatter{}, setting.target));
+std::string format_settings_file(const Settings& defaults, const Settings& settings) {
+  std::map<std::string, std::string> tables;
+  for (const Setting& setting : defaults) {
+    const std::string default_line = format_assignment(setting);
+    const std::string line = format_assignment(find_setting(settings, setting.key));
+    tables[get_table_name(setting)] +=
+        fmt::format("\n{}\n#{}{}", format_comment(setting.description), default_line, line == default_line ? "" : line);
+  }
+  std::string file = "## Playhead's configuration. Each key is shown with its default; remove its # to change it.\n";
+  for (const auto& [name, content] : tables) {
+    file += name.empty() ? content : fmt::format("\n[{}]\n{}", name, content);
   }
   return file;
 }

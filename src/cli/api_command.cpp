@@ -1,0 +1,62 @@
+#include "cli/api_command.hpp"
+
+#include "core/future.hpp"
+#include "net/http_client.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+
+CLI::App& ApiCommand::add_to(CLI::App& parent, const std::string& name, const std::string& description,
+                             void (*run)(const ApiCommand&)) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  command.add_option("--server")
+      ->description("Any host of the fleet; the token comes from PLAYHEAD_TOKEN")
+      ->type_name("URL")
+      ->envname("PLAYHEAD_SERVER")
+      ->default_str("http://127.0.0.1:8080");
+  return *command.callback([&command, run] { run(ApiCommand(command)); });
+}
+
+Json ApiCommand::call_api(HttpRequest request) const {
+  const char* token = std::getenv("PLAYHEAD_TOKEN");
+  if (!token) {
+    throw Error(ErrorCode::unauthorized, "PLAYHEAD_TOKEN is not set; `playhead token --role admin` prints a token");
+  }
+  const auto server_url = command_.get_option("--server")->as<std::string>();
+  request.target.insert(0, server_url, 0, server_url.find_last_not_of('/') + 1);
+  request.headers["Authorization"] = fmt::format("Bearer {}", token);
+  request.headers.emplace("Content-Type", "application/json");
+
+  EventLoop loop(0);
+  HttpClient http(loop);
+  const Subscription on_exit([&loop] { loop.shut_down(); });
+  const HttpResponse response = run_until_complete(loop, http.send(std::move(request), 30s));
+  Json body = Json::parse(response.body.empty() ? "{}" : response.body.view(), nullptr, false);
+  if (!body.is_object()) {
+    throw Error(ErrorCode::host_unreachable,
+                fmt::format("{} answered with status {} and a body that is not JSON", server_url, response.status));
+  }
+  if (response.status / 100 != 2) {
+    throw Error::from_json(body);
+  }
+  return body;
+}
+
+Json ApiCommand::fetch_list(const std::string& name, const std::string& query) const {
+  Json items = Json::array();
+  while (true) {
+    const Json page =
+        call_api({.target = fmt::format("/v1/{}?query={}&offset={}", name, encode_url_component(query), items.size())});
+    items.insert(items.end(), page.at(name).begin(), page.at(name).end());
+    if (page.at(name).empty() || items.size() >= page.at("total_count")) {
+      return items;
+    }
+  }
+}
+
+CLI::App& add_json_flag(CLI::App& command) {
+  command.add_flag("--json")->description("Print the result as JSON");
+  return command;
+}
+
+}  // namespace playhead

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "net/http.hpp"
+
+namespace playhead {
+
+/// A subcommand that calls a host's HTTP API, with the token in the environment variable PLAYHEAD_TOKEN.
+class ApiCommand {
+ public:
+  /// Adds the subcommand with the option --server. `run` is called after parsing.
+  static CLI::App& add_to(CLI::App& parent, const std::string& name, const std::string& description,
+                          void (*run)(const ApiCommand&));
+
+  /// Returns the value of an option or a positional argument, or a value-initialized T if it is absent.
+  template <typename T = std::string>
+  T get_argument(const std::string& name) const {
+    return has_argument(name) ? command_.get_option(name)->as<T>() : T();
+  }
+  bool has_argument(const std::string& name) const { return command_.count(name) > 0; }
+
+  /// `request.target` is a path. Returns the JSON body, or throws the Error that the host answered with.
+  Json call_api(HttpRequest request) const;
+  /// Returns the items of all pages of /v1/`name` that match `query`.
+  Json fetch_list(const std::string& name, const std::string& query = "") const;
+
+ private:
+  explicit ApiCommand(const CLI::App& command) : command_(command) {}
+
+  const CLI::App& command_;
+};
+
+CLI::App& add_json_flag(CLI::App& command);
+
+}  // namespace playhead

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace playhead {
+
+enum ExitCode {
+  /// The command failed, or what it examined is unhealthy.
+  exit_failure = 1,
+  exit_bad_input = 2,
+  exit_retry_later = 3,
+  exit_not_permitted = 4,
+  exit_not_found = 5,
+};
+
+/// Registers the commands that work on local files: serve, config, token, reference and verify.
+void add_host_commands(CLI::App& app);
+/// Registers add, list, remove, prepare and move-profile.
+void add_film_commands(CLI::App& app);
+/// Registers status and catalogue.
+void add_fleet_commands(CLI::App& app);
+
+}  // namespace playhead

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cluster/cluster.hpp"
+#include "edge/edge.hpp"
+#include "encoder/encoder_options.hpp"
+#include "net/http_server.hpp"
+#include "owner/coordination.hpp"
+#include "store/storage.hpp"
+#include "swarm/swarm_options.hpp"
+
+namespace playhead {
+
+/// Everything that the configuration file and the flags of `playhead serve` can set.
+struct Config {
+  std::string listen = "127.0.0.1:8080";
+  std::string advertise;
+  std::string public_url;
+  std::filesystem::path data_directory = "playhead-data";
+  std::filesystem::path secret_file;
+  std::string log_level = "info";
+
+  HttpServerOptions http;
+  StoreOptions store;
+  ClusterOptions cluster;
+  SwarmOptions swarm;
+  EncoderOptions encoder;
+  CoordinationOptions coordination;
+  EdgeOptions edge;
+
+  /// The result points into this object.
+  Settings get_settings();
+  std::filesystem::path get_secret_path() const {
+    return secret_file.empty() ? data_directory / "secret" : secret_file;
+  }
+};
+
+}  // namespace playhead

@@ -1,0 +1,89 @@
+#include <fstream>
+
+#include "cli/api_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/terminal.hpp"
+#include "core/file.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+namespace {
+
+/// A host that did not answer has no load.
+bool has_answered(const Json& host) { return host.contains("load"); }
+
+std::vector<std::string> format_host(const Json& host) {
+  if (!has_answered(host)) {
+    return {host.at("host").get<std::string>(), "unreachable", ""};
+  }
+  const Json& load = host.at("load");
+  return {host.at("host"),
+          host.at("is_draining").get<bool>() ? "draining" : "up",
+          host.at("viewing_count").dump(),
+          std::to_string(host.at("films").size()),
+          load.at("run_count").dump(),
+          fmt::format("{:.1f}/{}", load.at("committed_core_count").get<double>(), load.at("core_count").get<double>()),
+          fmt::format("{:.1f} GB", host.at("store").at("used_bytes").get<double>() / 1e9),
+          host.at("etcd"),
+          host.at("profile")};
+}
+
+void print_status(const ApiCommand& command) {
+  const Json hosts = command.fetch_list("hosts");
+  Table table{{"HOST", "STATE", "VIEWERS", "FILMS", "RUNS", "CORES", "STORE", "ETCD", "PROFILE"}};
+  std::ranges::transform(hosts, std::back_inserter(table), format_host);
+  command.has_argument("--json") ? fmt::print("{}\n", dump_json(hosts)) : print_table(table);
+  if (!std::ranges::all_of(hosts, has_answered)) {
+    throw CLI::RuntimeError(exit_failure);
+  }
+}
+
+void export_catalogue(const ApiCommand& command) {
+  for (std::optional<std::string> after = ""; after;) {
+    const Json page = command.call_api({.target = "/v1/catalogue?after=" + encode_url_component(*after)});
+    for (const Json& entry : page.at("entries")) {
+      write_all(STDOUT_FILENO, dump_json(entry) + "\n");
+    }
+    page.at("next").get_to(after);
+  }
+}
+
+void restore_catalogue(const ApiCommand& command) {
+  const std::string path = command.get_argument("FILE");
+  std::ifstream file(path);
+  if (!file) {
+    throw_errno("cannot open " + path);
+  }
+  int entry_count = 0;
+  int restored_count = 0;
+  for (std::string entry; std::getline(file >> std::ws, entry); ++entry_count) {
+    try {
+      restored_count += command.call_api({"POST", "/v1/catalogue", {}, entry}).at("restored").get<bool>() ? 1 : 0;
+    } catch (const Error& error) {
+      throw Error(error.get_code(), fmt::format("{}, entry {}: {}", path, entry_count + 1, error.what()));
+    }
+  }
+  fmt::print("{}\n",
+             command.has_argument("--json")
+                 ? dump_json({{"entry_count", entry_count}, {"restored_count", restored_count}})
+                 : fmt::format("restored {} of {} entries; the others were present", restored_count, entry_count));
+}
+
+}  // namespace
+
+void add_fleet_commands(CLI::App& app) {
+  add_json_flag(
+      ApiCommand::add_to(app, "status", "Show each host's load; exit with 1 if one does not answer", print_status));
+
+  CLI::App& catalogue =
+      *app.add_subcommand("catalogue", "Back up or restore the film catalogue")->require_subcommand(1);
+  ApiCommand::add_to(catalogue, "export", "Write the catalogue to stdout as JSON lines", export_catalogue);
+  add_json_flag(
+      ApiCommand::add_to(catalogue, "restore", "Add the entries of an export that are missing", restore_catalogue))
+      .add_option("FILE")
+      ->description("The output of `playhead catalogue export`")
+      ->check(CLI::ExistingFile)
+      ->required();
+}
+
+}  // namespace playhead

@@ -1,0 +1,170 @@
+#include "cli/host.hpp"
+
+#include <random>
+#include <thread>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "cli/secret_file.hpp"
+#include "core/future.hpp"
+#include "core/log.hpp"
+#include "core/process_limits.hpp"
+#include "net/socket_rpc.hpp"
+#include "owner/production.hpp"
+#include "swarm/libtorrent_swarm.hpp"
+
+namespace playhead {
+namespace {
+
+/// Leaves threads for reads while the stores' writes wait in fsync.
+constexpr std::size_t blocking_thread_count = 6;
+
+/// Retries for a moment, because a host that has just been killed holds the lock until it has exited.
+FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
+  FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
+  for (int attempt = 0; ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0; ++attempt) {
+    if (attempt == 100) {
+      throw Error(ErrorCode::conflict, fmt::format("another host is using the data directory {}", directory.string()));
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return lock;
+}
+
+HostInfo describe_local_host(const Config& config, const HostPort& bound_address) {
+  const HostPort address = config.advertise.empty() ? bound_address : parse_host_port(config.advertise);
+  if ((address.host == "0.0.0.0" || address.host == "::") &&
+      (config.public_url.empty() || !config.cluster.etcd.endpoints.empty())) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("nobody can connect to {}; set --advertise to this host's address", address.to_string()));
+  }
+  std::string public_url = config.public_url.empty() ? "http://" + address.to_string() : config.public_url;
+  parse_url(public_url);
+  public_url.erase(public_url.find_last_not_of('/') + 1);
+  return {HostId(address.to_string()), public_url, query_encoder_profile(config.encoder)};
+}
+
+/// The composition root. Each member may refer to those before it.
+class Host {
+ public:
+  explicit Host(const Config& config) : config_(config) {}
+
+  ~Host() {
+    server_.stop();
+    loop_.shut_down();
+  }
+
+  void run() {
+    server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
+                   .allows_upload = std::bind_front(&Edge::is_admin_request, &edge_),
+                   .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &rpc_)});
+    log_info("listening", {{"address", server_.get_address().to_string()}, {"profile", info_.profile}});
+    wait_for_signal();
+    run_until_complete(loop_, serve_and_drain());
+  }
+
+ private:
+  Task<> serve_and_drain() {
+    co_await cluster_.start();
+    started_.set_value();
+    co_await termination_requested_.get();
+    log_info("drain_begun");
+    co_await cluster_.begin_drain();
+    const auto viewers_moved = start_task(loop_, edge_.drain());
+    co_await coordination_.drain();
+    co_await viewers_moved.get();
+    co_await cluster_.leave();
+    log_info("drain_finished");
+  }
+
+  Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected) {
+    if (request.target == rpc_path) {
+      co_return rpc_.refuse_plain_request(request);
+    }
+    co_await started_.get(no_deadline, disconnected);
+    co_return co_await edge_.handle_request(std::move(request), std::move(disconnected));
+  }
+
+  void wait_for_signal() {
+    signals_.async_wait([this](const boost::system::error_code& error, int signal) {
+      if (!error) {
+        handle_signal(signal);
+        wait_for_signal();
+      }
+    });
+  }
+
+  void handle_signal(int signal) {
+    if (signal == SIGHUP) {
+      reload_secrets();
+    } else if (termination_requested_.is_ready()) {
+      loop_.stop();
+    } else {
+      termination_requested_.set_value();
+    }
+  }
+
+  void reload_secrets() {
+    try {
+      secrets_ = read_secret_file(config_.get_secret_path());
+      rpc_.on_secrets_changed();
+      log_info("secrets_reloaded", {{"count", secrets_.values.size()}});
+    } catch (const std::exception& exception) {
+      log_error("secrets_not_reloaded", {{"reason", exception.what()}});
+    }
+  }
+
+  Json describe_host() const {
+    Json description = cluster_.describe_host();
+    description.update(coordination_.describe_host());
+    return description;
+  }
+
+  void remove_source_of_removed_film(const FilmId& film) {
+    if (!catalogue_.find_film(film)) {
+      swarm_->remove_film(film);
+    }
+  }
+
+  const Config& config_;
+  const std::filesystem::path& directory_ = config_.data_directory;
+  Secrets secrets_ = read_secret_file(config_.get_secret_path());
+  EventLoop loop_{blocking_thread_count};
+  boost::asio::signal_set signals_{loop_.get_io_context(), SIGTERM, SIGINT, SIGHUP};
+  Future<> started_{loop_};
+  Future<> termination_requested_{loop_};
+
+  HttpServer server_{loop_, parse_host_port(config_.listen), config_.http};
+  HostInfo info_ = describe_local_host(config_, server_.get_address());
+  SocketRpc rpc_{loop_, info_.id, secrets_};
+  Storage storage_{loop_, directory_, config_.store};
+  Cluster cluster_{loop_, rpc_, storage_, info_, directory_, config_.cluster};
+  Membership& membership_ = cluster_.get_membership();
+  Catalogue& catalogue_ = cluster_.get_catalogue();
+  SegmentService& segments_ = cluster_.get_segments();
+  std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
+  Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::remove_source_of_removed_film, this));
+  Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
+  FilmIndexes& indexes_ = production_.get_indexes();
+  Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,
+                                            production_.get_producer(), config_.coordination, std::random_device()());
+  Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
+              config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
+};
+
+}  // namespace
+
+void run_host(const Config& config) {
+  set_log_level(config.log_level);
+  raise_descriptor_limit();
+  get_system_disk().create_directories(config.data_directory);
+  get_system_disk().sync(config.data_directory / "..");
+  const FileDescriptor lock = lock_data_directory(config.data_directory);
+  create_secret_file(config.get_secret_path());
+  Host(config).run();
+}
+
+}  // namespace playhead
