@@ -1,0 +1,114 @@
+"""playhead-sim runs a workload on real hosts, alone and split into parts."""
+
+import json
+import signal
+import subprocess
+import time
+
+import psutil
+import pytest
+
+from harness.process import find_free_address, get_binary, run_command
+
+SIMULATOR = get_binary("playhead-sim")
+
+
+def make_viewer(index):
+    actions = [
+        {"at_s": 0, "type": "open", "position_s": 0, "rendition": "360p"},
+        {"at_s": 1, "type": "probe", "renditions": ["1080p"], "depth": "segment"},
+        {"at_s": 5, "type": "seek", "position_s": 200},
+        {"at_s": 9, "type": "stale_request"},
+        {"at_s": 9, "type": "replay_statement"},
+        {"at_s": 9, "type": "stray_request", "position_s": 500},
+        {"at_s": 10, "type": "switch", "rendition": "480p"},
+        {"at_s": 11, "type": "pause"},
+        {"at_s": 12, "type": "resume"},
+        {"at_s": 13, "type": "rate", "rate": 1.5},
+        {"at_s": 15, "type": "skip", "offset_s": -200},
+        {"at_s": 20, "type": ["close", "vanish"][index]},
+    ]
+    return {"id": f"viewer-{index}", "film": "film", "actions": actions}
+
+
+@pytest.fixture
+def bench_command(tmp_path):
+    film = {
+        "id": "film",
+        "seed": 1,
+        "duration_s": 600,
+        "size_bytes": 250_000_000,
+        "swarm": {"peer_count": 100, "throughput_ratio": 10},
+        "presaved": [{"rendition": rendition, "from_s": 0, "to_s": 120} for rendition in ["360p", "480p"]],
+    }
+    faults = [
+        {"at_s": 1, "type": "corrupt_segment", "host": 0, "count": 5},
+        {"at_s": 2, "type": "swarm_throughput", "film": "film", "throughput_ratio": 20},
+        {"at_s": 7, "type": "kill_encoder", "host": "busiest"},
+        {"at_s": 8, "type": "corrupt_source", "host": "busiest", "count": 5},
+        {"at_s": 8, "type": "swarm_exodus", "film": "film", "fraction": 0.2},
+        {"at_s": 11, "type": "pause_host", "host": 1, "for_s": 1},
+        {"at_s": 13, "type": "partition", "hosts": [2], "for_s": 1},
+        {"at_s": 14, "type": "stop_etcd", "for_s": 1},
+        {"at_s": 17, "type": "kill_host", "host": 0, "restart_after_s": 1, "disk": "old"},
+    ]
+    workload = {"name": "short", "seed": 1, "duration_s": 21, "hosts": {"count": 3}, "films": [film], "faults": faults}
+    path = tmp_path / "workload.json"
+    path.write_text(json.dumps(workload | {"viewers": [make_viewer(0), make_viewer(1)]}))
+    return [SIMULATOR, "bench", path, "--scaled", "--work-dir", tmp_path / "work"]
+
+
+def assert_complete_run(output_directory):
+    summary = json.loads((output_directory / "summary.json").read_text())
+    assert set(summary["violations"].values()) == {0}
+    assert summary["waits"]["open"]["count"] == 2
+    assert summary["waits"]["all"]["count"] == 6
+    assert summary["checked_segment_count"] > 0
+    assert summary["swarm"]["downloaded_bytes"] > 0
+    assert summary["encoder"]["peak_per_host"] > 0
+    assert "1080p" not in summary["encoder"]["encoded_segment_counts"]
+    assert "<svg" in (output_directory / "report.html").read_text()
+
+
+def test_run_with_every_action_and_fault_can_be_checked_again_and_pooled(bench_command, tmp_path):
+    output_directory = tmp_path / "output"
+    run_command(*bench_command, "--output-dir", output_directory)
+    assert_complete_run(output_directory)
+    assert not any((tmp_path / "work").iterdir())
+
+    copy_directory = tmp_path / "copy"
+    copy_directory.mkdir()
+    (output_directory / "history.jsonl").rename(copy_directory / "history.jsonl")
+    run_command(SIMULATOR, "check", copy_directory)
+    assert (copy_directory / "summary.json").read_text() == (output_directory / "summary.json").read_text()
+
+    pooled = json.loads(run_command(SIMULATOR, "pool", output_directory, copy_directory, "--from-s", "9", "--json"))
+    assert pooled["waits"]["all"]["count"] == 8
+
+
+def test_parts_of_a_split_run_merge_into_one_result(bench_command, tmp_path):
+    machines = [find_free_address().split(":")[0] for _ in range(3)]
+    (tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    command = [*bench_command, "--host-machines", ",".join(machines[:2]), "--client-machines", machines[2]]
+    command += ["--secret-file", tmp_path / "secret", "--start-time", str(time.time() + 40)]
+    directories = [tmp_path / f"part-{index}" for index in range(3)]
+    parts = [
+        subprocess.Popen([*command, "--part", str(index), "--output-dir", directory])
+        for index, directory in enumerate(directories)
+    ]
+    assert [part.wait() for part in parts] == [0, 0, 0]
+
+    run_command(SIMULATOR, "merge", *directories, "--output-dir", tmp_path / "merged")
+    assert_complete_run(tmp_path / "merged")
+
+
+def test_interrupted_run_leaves_no_process_and_no_data(bench_command, tmp_path):
+    with psutil.Popen([*bench_command, "--output-dir", tmp_path / "output"], stderr=subprocess.PIPE) as simulator:
+        assert any(b"short: 0 of 21 s" in line for line in simulator.stderr)
+        descendants = simulator.children(recursive=True)
+        simulator.send_signal(signal.SIGINT)
+        assert simulator.wait(timeout=60) == 2
+    assert len(descendants) >= 4
+    running = psutil.wait_procs(descendants, timeout=10)[1]
+    assert all(process.status() == psutil.STATUS_ZOMBIE for process in running)
+    assert not any((tmp_path / "work").iterdir())
