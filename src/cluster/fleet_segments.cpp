@@ -35,6 +35,12 @@ Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, std::vector<Host
   co_return segment ? std::optional(segment->bytes) : std::nullopt;
 }
 
+Task<> FleetSegments::prefetch(SegmentKey key) {
+  if (!local_.get_store().get_table().contains(key)) {
+    co_await fetch(std::move(key), {});
+  }
+}
+
 Task<SegmentSet> FleetSegments::list_saved(TrackKey track, SegmentRange range) {
   // The local list comes first: a copy that moves from here to its homes meanwhile is then in one of the lists.
   const auto listing = std::make_shared<Listing>(TrackRange{track, range}, Condition(loop_),

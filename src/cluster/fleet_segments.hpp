@@ -14,6 +14,7 @@ class FleetSegments : public SegmentService {
 
   Task<> publish(SegmentKey key, Bytes bytes) override;
   Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> holders) override;
+  Task<> prefetch(SegmentKey key) override;
   Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) override;
   Subscription protect_range(TrackKey track, SegmentRange range) override {
     return protection_.protect_range({std::move(track), range});
