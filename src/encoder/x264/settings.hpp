@@ -10,10 +10,11 @@ inline constexpr int x264_backend_revision = 1;
 /// The output depends on thread counts, so they never follow the number of cores.
 inline constexpr int codec_thread_count = 4;
 
-/// VBV is off because it is not deterministic with threads. See journal/x264-settings.md.
+/// VBV is not deterministic with threads. With B-frames, FFmpeg-based players show the video two frames late.
+/// See journal/x264-settings.md.
 inline constexpr const char* x264_options =
-    "preset=veryfast,x264-params=sliced-threads=0:lookahead-threads=1:cpu-independent=1:keyint=infinite:scenecut=0:"
-    "stitchable=1:force-cfr=1:bframes=0";
+    "preset=superfast,x264-params=sliced-threads=0:lookahead-threads=1:cpu-independent=1:keyint=infinite:scenecut=0:"
+    "stitchable=1:force-cfr=1:bframes=0:rc-lookahead=6:mbtree=1";
 
 /// The fast coder is the more accurate one, but its quantizer saturates on very loud tones. Noise substitution would
 /// make joins audible. See journal/audio-joins.md.

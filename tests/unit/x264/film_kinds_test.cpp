@@ -3,6 +3,10 @@
 
 #include <gtest/gtest.h>
 
+extern "C" {
+#include <libavutil/cpu.h>
+}
+
 #include "support/recording_reader.hpp"
 #include "unit/x264/test_film.hpp"
 
@@ -150,6 +154,13 @@ class FilmKindTest : public testing::TestWithParam<FilmKind> {
     }
   }
 
+  void expect_identity_without_simd() {
+    av_force_cpu_flags(0);
+    const RenditionBytes segment = film.encode_segment(*film.open_encoder(), 1);
+    av_force_cpu_flags(-1);
+    EXPECT_TRUE(segment.at(video_rendition) == segments.at(1).at(video_rendition));
+  }
+
   void expect_every_frame_once() const {
     const FilmKind& kind = GetParam();
     const std::string joined = film.join_segments(segments, video_rendition);
@@ -191,6 +202,7 @@ class FilmKindTest : public testing::TestWithParam<FilmKind> {
 TEST_P(FilmKindTest, SegmentsAreIdenticalAndJoinSeamlessly) {
   expect_reference_identity();
   expect_seek_identity();
+  expect_identity_without_simd();
   expect_every_frame_once();
   if (GetParam().recipe.audio_options != "-an") {
     expect_continuous_audio();
