@@ -1,0 +1,141 @@
+"""The `playhead` commands, as an operator types them."""
+
+import json
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import find_free_address, get_binary, make_synthetic_film
+
+
+def run_playhead(*arguments, **variables):
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("PLAYHEAD_")} | variables
+    command = [get_binary("playhead"), *arguments]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
+
+
+def run_on_host(host, *arguments, role="admin"):
+    return run_playhead(*arguments, "--server", host.url, PLAYHEAD_TOKEN=host.make_token(role))
+
+
+def get_output(result):
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def list_assignments(config_text):
+    return [line for line in config_text.splitlines() if " = " in line and not line.startswith("#")]
+
+
+def test_every_command_has_help():
+    listing = get_output(run_playhead("--help")).split("Subcommands:\n")[1].split("\n\n")[0]
+    commands = [line.split()[0] for line in listing.splitlines()]
+    assert {"serve", "token", "add", "reference", "list", "remove", "status", "verify", "prepare"} <= set(commands)
+    for command in commands:
+        assert "Usage:" in get_output(run_playhead(command, "--help"))
+
+
+def test_film_is_added_prepared_verified_and_removed(environment, tmp_path):
+    film = make_synthetic_film(tmp_path / "Amélie \u009b31m.mkv", duration_s=20, size_bytes=1_000_000)
+    host = environment.start_host({"encoder.simulated_cost": "skip"})
+    film_id = get_output(run_on_host(host, "add", environment.start_swarm(film.path).torrent_path, "--wait")).strip()
+
+    assert [item["film_id"] for item in json.loads(get_output(run_on_host(host, "list", "--json")))] == [film_id]
+    assert f"{film_id}  ready  00:00:20  Amélie  31m" in get_output(run_on_host(host, "list", "--search", "mélie"))
+    assert film_id not in get_output(run_on_host(host, "list", "--search", "other"))
+
+    prepared = run_on_host(host, "prepare", film_id, "--rendition", "360p", "--rendition", "480p", "--json")
+    assert json.loads(get_output(prepared)) == {"saved_count": 20, "total_count": 20}
+    assert "#] 20 of 20 segments" in prepared.stderr
+
+    assert "0 damaged" in get_output(run_playhead("verify", "--data-dir", host.data_directory))
+    damaged_path = next(path for path in host.list_segment_files() if path.stem == "3")
+    damaged_path.write_bytes(damaged_path.read_bytes()[:-1])
+    verification = run_playhead("verify", "--data-dir", host.data_directory)
+    assert verification.returncode == 1 and f"damaged: {damaged_path}" in verification.stdout
+
+    get_output(run_on_host(host, "remove", film_id))
+    assert json.loads(get_output(run_on_host(host, "list", "--json"))) == []
+
+
+def test_exported_catalogue_restores_on_another_host(environment, host, film_id, tmp_path):
+    (tmp_path / "export.jsonl").write_text(get_output(run_on_host(host, "catalogue", "export")))
+    other_host = environment.start_host({"encoder.simulated_byte_divisor": 2})
+    for expected_count in (1, 0):
+        output = get_output(run_on_host(other_host, "catalogue", "restore", tmp_path / "export.jsonl", "--json"))
+        assert json.loads(output) == {"entry_count": 1, "restored_count": expected_count}
+    get_output(run_on_host(other_host, "move-profile", "--all"))
+    assert len(other_host.open_viewing(film_id).fetch_segment(0)) == 100_000
+
+
+def test_status_fails_while_a_host_does_not_answer(cluster):
+    hosts = json.loads(get_output(run_on_host(cluster.hosts[0], "status", "--json")))
+    assert {host["host"] for host in hosts} == {host.address for host in cluster.hosts}
+    cluster.etcd.kill()
+    cluster.hosts[1].kill()
+    result = run_on_host(cluster.hosts[0], "status")
+    states = dict(line.split()[:2] for line in result.stdout.splitlines())
+    assert [states[host.address] for host in cluster.hosts] == ["up", "unreachable", "up"]
+    assert result.returncode == 1
+
+
+def test_exit_codes_name_the_kind_of_failure(host, tmp_path):
+    (tmp_path / "corrupt.torrent").write_text("d4:info")
+    assert run_playhead("serve", "--no-such-flag").returncode == 2
+    assert run_on_host(host, "add", tmp_path / "corrupt.torrent").returncode == 2
+    assert run_playhead("list", "--server", f"http://{find_free_address()}", PLAYHEAD_TOKEN="x").returncode == 3
+    assert run_playhead("list", "--server", host.url).returncode == 4
+    assert run_on_host(host, "status", role="viewer").returncode == 4
+    assert run_on_host(host, "prepare", "0" * 40).returncode == 5
+
+
+def test_first_start_creates_a_private_secret_and_locks_the_data_directory(environment, tmp_path):
+    host = environment.start_host({"secret_file": "", "data_dir": tmp_path / "données du club"})
+    assert (host.data_directory / "secret").stat().st_mode & 0o777 == 0o600
+    second = run_playhead("serve", "--loopback-only", "--listen", "127.0.0.1:0", "--data-dir", host.data_directory)
+    assert second.returncode == 1 and "another host is using" in second.stderr
+    assert host.stop() == 0
+
+
+def test_unreadable_secret_file_does_not_replace_the_secrets(host):
+    headers = {"Authorization": f"Bearer {host.make_token('admin')}"}
+    host.secret_file.write_text("short\n")
+    os.kill(host.pid, signal.SIGHUP)
+    assert "at least 16 characters" in host.wait_for_event("secrets_not_reloaded")["reason"]
+    assert host.send_request("GET", "/v1/films", None, headers=headers).status_code == 200
+
+
+def test_printed_defaults_are_the_defaults(tmp_path):
+    defaults = get_output(run_playhead("config"))
+    (tmp_path / "all.toml").write_text("\n".join(line.removeprefix("#") for line in defaults.splitlines()))
+    assert len(list_assignments((tmp_path / "all.toml").read_text())) > 40
+    assert get_output(run_playhead("config", "--config", tmp_path / "all.toml")) == defaults
+
+
+def test_config_saved_on_windows_is_read_and_flags_override_it(tmp_path):
+    path = tmp_path / "réglages du club.toml"
+    path.write_bytes('\ufeffdata_dir = "/srv/vidéos du club"\r\n\r\n[encoder]\r\nbudget = 2\r\ncores = 3\r\n'.encode())
+    output = get_output(run_playhead("config", "--config", path, "--encoder-budget", "5"))
+    assert list_assignments(output) == ['data_dir = "/srv/vidéos du club"', "budget = 5", "cores = 3.0"]
+
+
+@pytest.mark.parametrize(
+    "text, expected_message",
+    [
+        ("[encoder]\n\nbugdet = 2", 'line 3: unknown key "encoder.bugdet"'),
+        ("\n[encodr]\nbudget = 2", 'line 2: unknown key "encodr"'),
+        ('[encoder]\nbudget = "2"', "line 2: encoder.budget must be an integer"),
+        ("[encoder]\nbudget = 0", "not 0"),
+        ("[encoder]\ncores = nan", "not nan"),
+        ('[encoder]\nbackend = "x265"', 'not "x265"'),
+        ('[cluster]\netcd = "http://127.0.0.1:2379"', "must be a list of strings"),
+        ("\n\nlisten = 127.0.0.1:8080", "line 3"),
+    ],
+)
+def test_config_error_names_its_cause(tmp_path, text, expected_message):
+    (tmp_path / "playhead.toml").write_text(text)
+    result = run_playhead("config", "--config", tmp_path / "playhead.toml")
+    assert result.returncode == 2
+    assert expected_message in result.stderr
