@@ -50,6 +50,9 @@ void apply_options(Pack& pack, const SwarmOptions& options) {
   std::erase_if(nodes, [&](const std::string& node) { return options.loopback_only && !is_loopback_address(node); });
   pack.set_str(Pack::dht_bootstrap_nodes, fmt::to_string(fmt::join(nodes, ",")));
   pack.set_bool(Pack::enable_dht, !nodes.empty());
+  pack.set_bool(Pack::enable_lsd, options.local_discovery && !options.loopback_only);
+  pack.set_bool(Pack::enable_upnp, options.port_mapping && !options.loopback_only);
+  pack.set_bool(Pack::enable_natpmp, options.port_mapping && !options.loopback_only);
   if (options.require_encryption) {
     pack.set_int(Pack::in_enc_policy, Pack::pe_forced);
     pack.set_int(Pack::out_enc_policy, Pack::pe_forced);
@@ -58,8 +61,7 @@ void apply_options(Pack& pack, const SwarmOptions& options) {
 }
 
 void confine_to_loopback(lt::session_params& params) {
-  for (const int key : {Pack::enable_lsd, Pack::enable_upnp, Pack::enable_natpmp, Pack::dht_restrict_routing_ips,
-                        Pack::dht_restrict_search_ips}) {
+  for (const int key : {Pack::dht_restrict_routing_ips, Pack::dht_restrict_search_ips}) {
     params.settings.set_bool(key, false);
   }
   const auto add_rule = [&params](const char* first, const char* last, std::uint32_t flags) {

@@ -20,6 +20,10 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
                       "Limits what this host sends to the peers of all films; 0 sends nothing, which peers punish."});
   settings.push_back({"swarm.dht_bootstrap_nodes", &options.dht_bootstrap_nodes,
                       "The HOST:PORT of the nodes through which the DHT is joined. An empty list turns the DHT off."});
+  settings.push_back(
+      {"swarm.local_discovery", &options.local_discovery, "Finds peers on the local network by multicast."});
+  settings.push_back({"swarm.port_mapping", &options.port_mapping,
+                      "Asks the router to forward swarm.listen_port, with UPnP and NAT-PMP."});
 }
 
 }  // namespace playhead

@@ -6,6 +6,7 @@
 #include <libtorrent/bencode.hpp>
 #include <libtorrent/load_torrent.hpp>
 #include <libtorrent/magnet_uri.hpp>
+#include <libtorrent/posix_disk_io.hpp>
 #include <libtorrent/session_params.hpp>
 #include <libtorrent/torrent_info.hpp>
 #include <libtorrent/torrent_status.hpp>
@@ -25,7 +26,10 @@ lt::session_params confine_settings(lt::settings_pack settings) {
     settings.set_bool(key, false);
   }
   settings.set_bool(Pack::allow_multiple_connections_per_ip, true);
-  return {std::move(settings)};
+  lt::session_params params(std::move(settings));
+  // It has no threads, whose synchronization inside the uninstrumented library ThreadSanitizer cannot see.
+  params.disk_io_constructor = lt::posix_disk_io_constructor;
+  return params;
 }
 
 }  // namespace
@@ -46,7 +50,12 @@ TestTorrent::TestTorrent(const std::map<std::string, std::string>& files, const 
   const std::map<std::string, lt::create_flags_t> flags{
       {"v1", lt::create_torrent::v1_only}, {"v2", lt::create_torrent::v2_only}, {"hybrid", {}}};
   lt::create_torrent creator(storage, piece_size, flags.at(version));
-  lt::set_piece_hashes(creator, get_directory());
+  lt::error_code error;
+  lt::set_piece_hashes(
+      creator, get_directory(), lt::settings_pack(), lt::posix_disk_io_constructor, [](lt::piece_index_t) {}, error);
+  if (error) {
+    throw lt::system_error(error);
+  }
   std::string metainfo;
   lt::bencode(std::back_inserter(metainfo), creator.generate());
   metainfo_ = Bytes(metainfo);
