@@ -66,9 +66,8 @@ struct Edge::Parts {
   EdgeContext context;
   ViewingTable viewings{context};
   GenerationRegister generations{context, viewings};
-  SegmentDelivery delivery{context, viewings, generations};
   ViewingApi viewing_api{context, viewings, generations};
-  MediaApi media_api{context, viewing_api, delivery};
+  MediaApi media_api{context, viewings, generations, viewing_api};
   StatusApi status_api{context, viewings};
   Router router{context.secrets, list_routes()};
 };

@@ -77,8 +77,10 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
   auto viewing = viewings_.merge_statement(id, {*value.statement, context_.loop.now() - value.age_s}, value.restate_token);
   if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
     viewing->is_attached = value.attached_host == context_.rpc.get_local_host();
-    if (viewing->is_attached && !viewing->is_forwarded) {
+    if (viewing->is_attached) {
       viewings_.forward_statements(*viewing);
+    } else {
+      viewing->unserved_since.reset();
     }
   }
   return viewing;

@@ -34,6 +34,22 @@ SegmentIndex parse_segment_name(const std::string& name, const Timeline& timelin
   return SegmentIndex(*index);
 }
 
+Generation parse_generation(const ApiRequest& request) {
+  const std::optional<std::int64_t> generation = request.find_query_integer("generation");
+  if (!generation) {
+    throw Error(ErrorCode::bad_request, "the query parameter generation is missing");
+  }
+  return Generation(*generation);
+}
+
+/// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
+HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name) {
+  HttpResponse response = make_error_response(error);
+  response.status = 307;
+  response.headers["Location"] = segment_name;
+  return response;
+}
+
 /// Returns nullopt for anything but a single valid range, which a server may ignore (RFC 9110, section 14.2).
 std::optional<ByteRange> parse_range(std::string_view header, std::int64_t size) {
   constexpr std::string_view unit = "bytes=";
@@ -75,7 +91,7 @@ HttpResponse make_media_response(const ApiRequest& request, const std::string& c
 
 Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  co_return make_media_response(request, playlist_type, Bytes(format_master_playlist(film->info, std::nullopt)));
+  co_return make_media_response(request, playlist_type, Bytes(format_master_playlist(film->info, id.claims.plain_rendition)));
 }
 
 Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
@@ -102,17 +118,22 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
 
 Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const TimePoint deadline = context_.loop.now() + context_.options.hold_timeout;
-  auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  const std::optional<std::int64_t> generation = request.find_query_integer("generation");
-  if (!generation) {
-    throw Error(ErrorCode::bad_request, "the query parameter generation is missing");
-  }
+  const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  const bool is_plain = id.claims.plain_rendition.has_value();
+  const Generation generation = is_plain ? first_generation : parse_generation(request);
   const Rendition& rendition = get_requested_rendition(request, film->info);
-  const SegmentKey key{{film->id, film->profile, rendition.id},
-                       parse_segment_name(request.path_parameters.at("segment"), film->info.timeline, rendition.kind)};
-  const SegmentRequest segment_request{std::move(id), film, key, Generation(*generation), deadline, request.disconnected};
-  co_return make_media_response(request, get_content_type(rendition.kind),
-                                co_await delivery_.deliver_segment(segment_request));
+  const std::string& name = request.path_parameters.at("segment");
+  const SegmentKey key{{film->id, film->profile, rendition.id}, parse_segment_name(name, film->info.timeline, rendition.kind)};
+  const SegmentRequest segment{id, film, key, generation, deadline, request.disconnected};
+  try {
+    const Bytes bytes = co_await (is_plain ? plain_links_.deliver_segment(segment) : delivery_.deliver_segment(segment));
+    co_return make_media_response(request, get_content_type(rendition.kind), bytes);
+  } catch (const Error& error) {
+    if (!is_plain || error.get_code() != ErrorCode::hold_timeout) {
+      throw;
+    }
+    co_return make_retry_redirect(error, name);
+  }
 }
 
 }  // namespace playhead

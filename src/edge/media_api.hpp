@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/segment_delivery.hpp"
+#include "edge/plain_link_adapter.hpp"
 #include "edge/viewing_api.hpp"
 
 namespace playhead {
@@ -9,8 +9,8 @@ namespace playhead {
 /// conditional request bypasses the generation check.
 class MediaApi {
  public:
-  MediaApi(EdgeContext& context, ViewingApi& viewing_api, SegmentDelivery& delivery)
-      : context_(context), viewing_api_(viewing_api), delivery_(delivery) {}
+  MediaApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations, ViewingApi& viewing_api)
+      : context_(context), viewing_api_(viewing_api), delivery_(context, viewings, generations), plain_links_(context, viewings, delivery_) {}
 
   Task<HttpResponse> get_master_playlist(const ApiRequest& request);
   Task<HttpResponse> get_media_playlist(const ApiRequest& request);
@@ -20,7 +20,8 @@ class MediaApi {
  private:
   EdgeContext& context_;
   ViewingApi& viewing_api_;
-  SegmentDelivery& delivery_;
+  SegmentDelivery delivery_;
+  PlainLinkAdapter plain_links_;
 };
 
 }  // namespace playhead

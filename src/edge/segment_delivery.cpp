@@ -1,6 +1,7 @@
 #include "edge/segment_delivery.hpp"
 
 #include "core/linked_stop_source.hpp"
+#include "core/metrics.hpp"
 #include "planner/playhead_table.hpp"
 
 namespace playhead {
@@ -23,6 +24,14 @@ void require_planned(const SegmentRequest& request, const Playhead& playhead, Ti
     throw Error(ErrorCode::not_planned,
                 fmt::format("segment {} is not saved, and is behind the playhead at {:.1f} s or over {} s ahead of it",
                             request.key.index, position_s, hold_window_s));
+  }
+}
+
+void record_wait(const SegmentRequest& request, Viewing& viewing, TimePoint now, const std::string& cache_state) {
+  if (viewing.unserved_since && request.key.track.rendition == viewing.playhead.statement.rendition) {
+    get_histogram("playhead_wait_seconds", "Time from an open, seek or switch to its first video segment.",
+                  {{"segment", cache_state}})
+        .Observe(to_seconds(now - *std::exchange(viewing.unserved_since, std::nullopt)));
   }
 }
 
@@ -55,6 +64,7 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
   if (is_stated && fetched.is_ready() && fetched.get_result()) {
+    record_wait(request, *viewing, context_.loop.now(), "warm");
     co_return *fetched.get_result();
   }
 
@@ -65,7 +75,8 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
     throw Error(ErrorCode::hold_timeout, fmt::format("no statement of generation {} has arrived", request.generation));
   }
   std::optional<Bytes> bytes = co_await fetched.get(request.deadline, stop.get_token());
-  if (!bytes) {
+  const bool is_cold = !bytes;
+  if (is_cold) {
     require_planned(request, viewing->playhead, context_.loop.now());
     const Subscription hold = reserve_hold(viewing);
     // The host that received the statement may have failed since.
@@ -73,6 +84,7 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
     bytes = co_await context_.owners.wait_for_segment(request.key, request.deadline, stop.get_token());
   }
   co_await confirm_generation(request);
+  record_wait(request, *viewing, context_.loop.now(), is_cold ? "cold" : "warm");
   co_return *std::move(bytes);
 }
 

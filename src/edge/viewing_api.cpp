@@ -43,7 +43,7 @@ Statement parse_statement(const RequestBody& body, const FilmInfo& info) {
 }
 
 Statement parse_opening_statement(const RequestBody& body, const FilmInfo& info) {
-  return {.generation = Generation(1),
+  return {.generation = first_generation,
           .position_s = body.contains("position_s") ? parse_position(body, "position_s", info) : 0,
           .rendition = body.contains("rendition") ? parse_video_rendition(info, body.get_string("rendition"))
                                                   : info.renditions.front().id};
@@ -80,21 +80,28 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   request.require_film_access(film_id);
   const auto film = co_await wait_for_ready_film(context_, film_id, request.disconnected);
   const Statement statement = parse_opening_statement(body, film->info);
+  const bool is_plain = body.contains("plain") && body.get_boolean("plain");
 
-  const HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
+  HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
+  if (is_plain) {
+    assignment.hosts.resize(1);
+  }
   const ViewingId id = sign_viewing_id(
       context_.secrets, {.nonce = encode_base64url(context_.generate_bytes(12)),
                          .film = film_id,
                          .profile = film->profile,
                          .hosts = assignment.hosts,
                          .token_digest = encode_base64url(compute_sha256(get_bearer_token(request.http)).substr(0, 9)),
-                         .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
+                         .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
+.resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
   co_await generations_.open(id, statement, assignment.restate_token);
   log_statement(id, statement);
-  co_return make_json_response({{"viewing_id", id.text},
-                                {"viewer_key", id.key},
-                                {"generation", statement.generation},
-                                {"base_urls", list_base_urls(id)}});
+  const std::vector<std::string> base_urls = list_base_urls(id);
+  Json reply = {{"viewing_id", id.text}, {"viewer_key", id.key}, {"generation", statement.generation}, {"base_urls", base_urls}};
+  if (is_plain) {
+    reply["playlist_url"] = base_urls.at(0) + "/master.m3u8";
+  }
+  co_return make_json_response(reply);
 }
 
 Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {

@@ -15,7 +15,7 @@ constexpr std::size_t signature_length = 32;
 constexpr std::size_t viewer_key_size = 16;
 
 auto tie_claims(ViewingClaims& claims) {
-  return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.token_digest, claims.is_plain,
+  return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.token_digest, claims.plain_rendition,
                   claims.resumable_until_s);
 }
 

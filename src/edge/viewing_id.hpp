@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/ids.hpp"
 #include "net/secrets.hpp"
 
@@ -15,8 +17,8 @@ struct ViewingClaims {
   std::vector<HostId> hosts;
   /// Identifies the bearer token that opened the viewing.
   std::string token_digest;
-  /// Whether statements are inferred from requests.
-  bool is_plain = false;
+  /// Set for a plain link, whose statements are inferred from its requests.
+  std::optional<RenditionId> plain_rendition;
   /// After this Unix time, a viewing that has expired cannot be resumed.
   std::int64_t resumable_until_s = 0;
 };

@@ -3,12 +3,32 @@
 #include <charconv>
 #include <ranges>
 
+#include "core/metrics.hpp"
+
 namespace playhead {
 namespace {
 
 constexpr std::size_t max_closed_key_count = 20'000;
 
 void end_generation(Viewing& viewing) { std::exchange(viewing.generation_ended, {}).request_stop(); }
+
+/// Updates the metrics for the time from the viewing's statement to `next`. A wait after a seek is no stall.
+void record_playback(Viewing& viewing, const Playhead& next) {
+  static auto& played = get_counter("playhead_played_seconds_total", "Time for which viewers stated that they played.");
+  static auto& stalled = get_counter("playhead_stalled_seconds_total", "Time for which viewers' buffers were empty.");
+  static auto& stalls = get_counter("playhead_stalls_total", "Times that a playing viewer's buffer ran out.");
+  const Statement& previous = viewing.playhead.statement;
+  const bool was_playing = previous.state == PlaybackState::playing;
+  if (!was_playing && !viewing.is_stalled) {
+    return;
+  }
+  (was_playing ? played : stalled).Increment(to_seconds(next.stated_at - viewing.playhead.stated_at));
+  viewing.is_stalled =
+      next.statement.state == PlaybackState::waiting && next.statement.generation == previous.generation;
+  if (was_playing && viewing.is_stalled) {
+    stalls.Increment();
+  }
+}
 
 }  // namespace
 
@@ -62,13 +82,17 @@ std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, cons
   if (!viewing || viewing->is_closed || !playhead.statement.is_newer_than(viewing->playhead.statement)) {
     return viewing;
   }
+  if (viewing->is_attached) {
+    record_playback(*viewing, playhead);
+  }
   if (playhead.statement.generation > viewing->playhead.statement.generation) {
     end_generation(*viewing);
+    viewing->unserved_since = playhead.stated_at;
   }
   viewing->playhead = playhead;
   restart_expiry_timer(*viewing);
   if (viewing->is_forwarded) {
-    forward_statements(*viewing);
+    send_to_owner(*viewing);
   }
   return viewing;
 }
@@ -85,7 +109,12 @@ void ViewingTable::close_viewing(const ViewingId& id) {
 }
 
 void ViewingTable::forward_statements(Viewing& viewing) const {
-  viewing.is_forwarded = true;
+  if (!std::exchange(viewing.is_forwarded, true)) {
+    send_to_owner(viewing);
+  }
+}
+
+void ViewingTable::send_to_owner(const Viewing& viewing) const {
   context_.owners.set_playhead(viewing.id.claims.film, viewing.id.key, viewing.playhead.statement,
                                viewing.playhead.stated_at);
 }

@@ -8,6 +8,10 @@
 
 namespace playhead {
 
+inline constexpr Generation first_generation{1};
+
+struct RequestHistory;
+
 /// This host's replica of a viewing's register, and the state of the requests that it serves for the viewing.
 struct Viewing {
   ViewingId id;
@@ -20,9 +24,14 @@ struct Viewing {
   bool is_attached = false;
   /// Whether this host passes the statements on to the film's owner.
   bool is_forwarded = false;
+  bool is_stalled = false;
+  /// When the generation began, until its first video segment is served.
+  std::optional<TimePoint> unserved_since;
   std::int64_t held_request_count = 0;
   TimePoint rate_window_end;
   std::int64_t rate_window_statement_count = 0;
+  /// The state of PlainLinkAdapter.
+  std::shared_ptr<RequestHistory> request_history;
   Subscription expiry_timer;
 };
 
@@ -58,6 +67,7 @@ class ViewingTable {
  private:
   bool is_fresh(std::string_view restate_token) const;
   std::shared_ptr<Viewing> create_viewing(const ViewingId& id);
+  void send_to_owner(const Viewing& viewing) const;
   void restart_expiry_timer(Viewing& viewing);
   void expire_viewing(const ViewerKey& key);
   void end_viewing(Viewing& viewing);

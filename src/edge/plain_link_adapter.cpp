@@ -1,0 +1,85 @@
+#include "edge/plain_link_adapter.hpp"
+
+namespace playhead {
+
+struct RequestHistory {
+  Condition request_ended;
+  std::map<RenditionId, SegmentIndex> last_indexes;
+  /// The requests in progress for segments that were not saved.
+  std::int64_t pending_count = 0;
+
+  /// Returns whether `key` repeats or follows the previous request of its rendition.
+  bool record_request(const SegmentKey& key) {
+    const auto [last, is_first] = last_indexes.try_emplace(key.track.rendition);
+    const std::int64_t step = key.index - std::exchange(last->second, key.index);
+    return !is_first && (step == 0 || step == 1);
+  }
+
+  Subscription track_pending_request() {
+    ++pending_count;
+    return Subscription([this] {
+      --pending_count;
+      request_ended.notify_all();
+    });
+  }
+};
+
+namespace {
+
+/// A player that reads further ahead than this drags the playhead along, so it is not limited to real time.
+constexpr double max_buffer_s = 20;
+
+bool is_within_buffer(double position_s, double segment_start_s) {
+  return position_s <= segment_start_s && segment_start_s <= position_s + max_buffer_s;
+}
+
+}  // namespace
+
+Task<Bytes> PlainLinkAdapter::deliver_segment(const SegmentRequest& request) {
+  const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
+  const bool is_saved = (co_await context_.segments.fetch(request.key, {})).has_value();
+  std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
+  if (!viewing) {
+    viewing = make_statement(request.id, start_s, PlaybackState::waiting);
+  }
+  if (!viewing->request_history) {
+    viewing->request_history = std::make_shared<RequestHistory>(Condition(context_.loop));
+  }
+  RequestHistory& history = *viewing->request_history;
+  const bool is_sequential = history.record_request(request.key);
+  const auto get_position_s = [&] { return viewing->playhead.get_position_s(context_.loop.now()); };
+
+  while (!is_saved && history.pending_count > 0 && !is_within_buffer(get_position_s(), start_s)) {
+    if (!co_await history.request_ended.wait(request.deadline, request.disconnected)) {
+      throw Error(ErrorCode::hold_timeout, "the link is in use at another position");
+    }
+  }
+  if (history.pending_count > 0) {
+    make_statement(request.id, get_position_s(), viewing->playhead.statement.state);
+  } else if (!is_saved || request.key.track.rendition == request.id.claims.plain_rendition) {
+    const double position_s = is_sequential ? std::clamp(get_position_s(), start_s - max_buffer_s, start_s) : start_s;
+    make_statement(request.id, position_s,
+                   is_saved || position_s < start_s ? PlaybackState::playing : PlaybackState::waiting);
+  }
+
+  const Subscription pending = is_saved ? Subscription() : history.track_pending_request();
+  co_return co_await delivery_.deliver_segment(request);
+}
+
+std::shared_ptr<Viewing> PlainLinkAdapter::make_statement(const ViewingId& id, double position_s, PlaybackState state) {
+  viewings_.require_open(id.key);
+  // After a restart of this host, the film's owner may still hold an earlier statement, which the Unix time exceeds.
+  const auto previous = viewings_.find_viewing(id.key);
+  const Statement statement{
+      .generation = first_generation,
+      .sequence = previous ? previous->playhead.statement.sequence + 1 : std::lround(get_unix_time_s() * 1e6),
+      .position_s = position_s,
+      .state = state,
+      .rendition = *id.claims.plain_rendition};
+  auto viewing = viewings_.merge_statement(id, {statement, context_.loop.now()}, viewings_.issue_restate_token());
+  viewing->is_attached = true;
+  viewings_.forward_statements(*viewing);
+  return viewing;
+}
+
+}  // namespace playhead

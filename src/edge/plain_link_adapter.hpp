@@ -1,0 +1,26 @@
+#pragma once
+
+#include "edge/segment_delivery.hpp"
+
+namespace playhead {
+
+/// The one position source of a viewing whose player makes no statements: it infers them from segment requests.
+///
+/// The viewing has one video rendition, so there is no other to probe. Its playhead never leaves a segment for which a
+/// request is still held, so concurrent requests cannot make an encoder restart without producing anything.
+class PlainLinkAdapter {
+ public:
+  PlainLinkAdapter(EdgeContext& context, ViewingTable& viewings, SegmentDelivery& delivery)
+      : context_(context), viewings_(viewings), delivery_(delivery) {}
+
+  Task<Bytes> deliver_segment(const SegmentRequest& request);
+
+ private:
+  std::shared_ptr<Viewing> make_statement(const ViewingId& id, double position_s, PlaybackState state);
+
+  EdgeContext& context_;
+  ViewingTable& viewings_;
+  SegmentDelivery& delivery_;
+};
+
+}  // namespace playhead
