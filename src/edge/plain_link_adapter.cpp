@@ -50,6 +50,7 @@ Task<Bytes> PlainLinkAdapter::deliver_segment(const SegmentRequest& request) {
   const auto get_position_s = [&] { return viewing->playhead.get_position_s(context_.loop.now()); };
 
   while (!is_saved && history.pending_count > 0 && !is_within_buffer(get_position_s(), start_s)) {
+    const Subscription hold = delivery_.reserve_hold(viewing);
     if (!co_await history.request_ended.wait(request.deadline, request.disconnected)) {
       throw Error(ErrorCode::hold_timeout, "the link is in use at another position");
     }

@@ -24,12 +24,13 @@ class SegmentDelivery {
       : context_(context), viewings_(viewings), generations_(generations) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
+  /// Counts a held request while the result lives. Throws ErrorCode::limit_exceeded.
+  Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
 
  private:
   Task<Bytes> obtain_segment(const SegmentRequest& request);
   Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
   void refuse_if_superseded(const SegmentRequest& request) const;
-  Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
   Task<> prefetch_segments(SegmentKey after, std::int64_t segment_count) const;
 
   EdgeContext& context_;

@@ -1,0 +1,394 @@
+openapi: 3.1.0
+info:
+  title: Playhead
+  version: "1"
+  description: >-
+    Every host serves this API. api.md describes the protocol of a viewing, and security.md the tokens. The scope of the
+    bearer scheme is the least role that a route accepts. HEAD works wherever GET does.
+
+paths:
+  /healthz:
+    get:
+      summary: Check that the host is ready and not draining
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: &error {$ref: "#/components/responses/Error"}
+
+  /metrics:
+    get:
+      summary: Read this host's metrics
+      security: &admin [{bearer: [admin]}]
+      responses:
+        "200": {description: Prometheus text., content: {text/plain: {}}}
+        default: *error
+
+  /v1/films:
+    get:
+      summary: List films in order of title
+      description: A token that is limited to a film lists only that film.
+      security: &viewer [{bearer: [viewer]}]
+      parameters:
+        - {$ref: "#/components/parameters/Query"}
+        - {$ref: "#/components/parameters/Offset"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: One page, and the number of matches on all pages.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [films, total_count]
+                additionalProperties: false
+                properties:
+                  films: {type: array, items: {$ref: "#/components/schemas/Film"}}
+                  total_count: {type: integer}
+        default: *error
+    post:
+      summary: Add a film
+      description: Idempotent. It returns once the film is durable; indexing follows.
+      security: *admin
+      parameters:
+        - name: file_index
+          in: query
+          description: The file of a multi-file torrent, counted from 0. The default is the main video.
+          schema: {type: integer, minimum: 0}
+      requestBody:
+        required: true
+        content:
+          application/x-bittorrent: {}
+          application/json:
+            schema: {type: object, required: [magnet], properties: {magnet: {type: string}}}
+      responses:
+        "200": {$ref: "#/components/responses/FilmId"}
+        default: *error
+
+  /v1/films/{film_id}:
+    parameters: &film [{$ref: "#/components/parameters/FilmId"}]
+    get:
+      summary: Describe a film
+      security: *viewer
+      responses:
+        "200": {description: The film., content: {application/json: {schema: {$ref: "#/components/schemas/Film"}}}}
+        default: *error
+    delete:
+      summary: Remove a film, with its segments and source pieces, from every host
+      security: *admin
+      responses:
+        "200": {$ref: "#/components/responses/FilmId"}
+        default: *error
+
+  /v1/films/{film_id}/activity:
+    parameters: *film
+    get:
+      summary: Read the playheads, runs, saved segments and swarm status from the film's owner
+      security: *admin
+      responses:
+        "200":
+          description: The operator page's timeline.
+          content:
+            application/json:
+              schema: {type: object, required: [film, owner, playhead_count, playheads, runs, saved, swarm]}
+        default: *error
+
+  /v1/films/{film_id}/prepare:
+    parameters: *film
+    post:
+      summary: Encode a whole film with spare capacity
+      description: Repeat the request to read the progress. The work stops a minute after the last one.
+      security: *admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                renditions: {type: array, items: {type: string}, description: The default is every video rendition.}
+            example: {renditions: [360p]}
+      responses:
+        "200":
+          description: The progress in segments.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [saved_count, total_count]
+                properties: {saved_count: {type: integer}, total_count: {type: integer}}
+        default: *error
+
+  /v1/films/{film_id}/profile:
+    parameters: *film
+    put:
+      summary: Move a film to another encoder profile
+      description: Unless it has that profile already, the film is indexed again and its viewings are closed.
+      security: *admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                profile: {type: string, description: A profile that some host has. The default is this host's.}
+            example: {}
+      responses:
+        "200": {$ref: "#/components/responses/FilmId"}
+        default: *error
+
+  /v1/catalogue:
+    get:
+      summary: Export one page of the catalogue
+      security: *admin
+      parameters:
+        - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
+      responses:
+        "200":
+          description: Self-contained entries. `next` is null on the last page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, next]
+                properties: {entries: {type: array, items: {type: object}}, next: {type: [string, "null"]}}
+        default: *error
+    post:
+      summary: Restore one exported entry
+      security: *admin
+      requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
+      responses:
+        "200":
+          description: Whether the catalogue lacked the entry.
+          content:
+            application/json:
+              schema: {type: object, required: [restored], properties: {restored: {type: boolean}}}
+        default: *error
+
+  /v1/hosts:
+    get:
+      summary: List hosts with their load, in order of address
+      security: *admin
+      parameters:
+        - {$ref: "#/components/parameters/Query"}
+        - {$ref: "#/components/parameters/Offset"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 200, default: 50}}
+      responses:
+        "200":
+          description: One page, and the number of matches on all pages.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hosts, total_count]
+                additionalProperties: false
+                properties:
+                  hosts: {type: array, items: {$ref: "#/components/schemas/Host"}}
+                  total_count: {type: integer}
+        default: *error
+
+  /v1/placement:
+    get:
+      summary: Read this host's runs
+      security: *admin
+      responses:
+        "200":
+          description: The body has no progress, so it is constant while placement is.
+          content: {application/json: {schema: {type: object, required: [encoder_budget, runs]}}}
+        default: *error
+
+  /v1/viewings:
+    post:
+      summary: Open a viewing
+      description: The request is held while the film is being indexed.
+      security: *viewer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [film_id]
+              properties:
+                film_id: {type: string}
+                position_s: {type: number, minimum: 0, default: 0}
+                rendition: {type: string, description: A video rendition. The default is the highest.}
+                plain: {type: boolean, default: false, description: Opens a plain link that needs no statements.}
+      responses:
+        "200":
+          description: The viewing, in state `waiting` with sequence 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [viewing_id, viewer_key, generation, base_urls]
+                additionalProperties: false
+                properties:
+                  viewing_id: {type: string, description: The viewing's credential.}
+                  viewer_key: {type: string, description: Names the viewing in logs and on the operator page.}
+                  generation: {type: integer}
+                  base_urls: {type: array, minItems: 1, items: {type: string}, description: The preferred host first.}
+                  playlist_url: {type: string, description: The plain link.}
+        default: *error
+
+  /v1/viewings/{viewing_id}:
+    parameters: &viewing [{$ref: "#/components/parameters/ViewingId"}]
+    delete:
+      summary: Close a viewing
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: *error
+
+  /v1/viewings/{viewing_id}/playhead:
+    parameters: *viewing
+    put:
+      summary: Make a statement
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Statement"}
+            example: {generation: 1, sequence: 1, position_s: 0, state: playing, rate: 1, rendition: 360p}
+      responses:
+        "200":
+          description: A majority of the viewing's hosts has this statement or a newer one.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, properties: {restate_token: {type: string}}}
+        default: *error
+
+  /v1/viewings/{viewing_id}/master.m3u8:
+    parameters: *viewing
+    get:
+      summary: Read the multivariant playlist
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: *error
+
+  /v1/viewings/{viewing_id}/{rendition}/index.m3u8:
+    parameters: &rendition [{$ref: "#/components/parameters/ViewingId"}, {$ref: "#/components/parameters/Rendition"}]
+    get:
+      summary: Read a media playlist
+      responses:
+        "200": {$ref: "#/components/responses/Playlist"}
+        default: *error
+
+  /v1/viewings/{viewing_id}/{rendition}/init.mp4:
+    parameters: *rendition
+    get:
+      summary: Read the init segment of a video or audio rendition
+      responses:
+        "200": {$ref: "#/components/responses/Media"}
+        "206": {$ref: "#/components/responses/Media"}
+        default: *error
+
+  /v1/viewings/{viewing_id}/{rendition}/{segment}:
+    parameters: *rendition
+    get:
+      summary: Read a segment
+      description: The request is held if the segment is planned but not saved yet.
+      parameters:
+        - name: segment
+          in: path
+          required: true
+          description: The index, counted from 0, and `.m4s`, or `.vtt` for subtitles.
+          schema: {type: string}
+          example: 0.m4s
+        - name: generation
+          in: query
+          description: Required, except in a plain link.
+          schema: {type: integer, minimum: 0}
+          example: 1
+      responses:
+        "200": {$ref: "#/components/responses/Media"}
+        "206": {$ref: "#/components/responses/Media"}
+        "307": {description: The `hold_timeout` of a plain link. It redirects to the same URL.}
+        default: *error
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, bearerFormat: JWT}
+
+  parameters:
+    FilmId: {name: film_id, in: path, required: true, schema: {type: string}}
+    ViewingId: {name: viewing_id, in: path, required: true, schema: {type: string}}
+    Rendition: {name: rendition, in: path, required: true, schema: {type: string}, example: 360p}
+    Offset: {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+    Query:
+      name: query
+      in: query
+      description: Words that the film's title or the host's address must all contain, in any case.
+      schema: {type: string}
+
+  responses:
+    Error:
+      description: A 503 with Retry-After if it is retryable, and otherwise a 4xx.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Object: {description: Success., content: {application/json: {schema: {type: object}}}}
+    FilmId:
+      description: The change is durable.
+      content: {application/json: {schema: {type: object, required: [film_id], properties: {film_id: {type: string}}}}}
+    Playlist: {description: Its URIs are relative., content: {application/vnd.apple.mpegurl: {}}}
+    Media: {description: The whole object or the requested range., content: {video/mp4: {}, audio/mp4: {}, text/vtt: {}}}
+
+  schemas:
+    Error:
+      type: object
+      required: [error, retryable, message]
+      properties:
+        error: {type: string}
+        retryable: {type: boolean}
+        message: {type: string}
+        restate_token: {type: string, description: With `restate_required`.}
+        available_renditions: {type: array, items: {type: string}, description: With `over_capacity`.}
+
+    Statement:
+      type: object
+      required: [generation, sequence, position_s, state, rendition]
+      properties:
+        generation: {type: integer, minimum: 0, description: Raised with each seek or switch.}
+        sequence: {type: integer, minimum: 0, description: Raised with each statement.}
+        position_s: {type: number, minimum: 0, description: At most 1 s past the film's end.}
+        state: {enum: [playing, paused, waiting]}
+        rate: {type: number, minimum: 0, maximum: 16, default: 1, description: At least 1/16 while playing.}
+        rendition: {type: string, description: A video rendition.}
+        needed_from_s: {type: [number, "null"], minimum: 0, description: Where the rendition takes over in a switch.}
+        restate_token: {type: [string, "null"], description: The latest one that the viewer has received.}
+
+    Film:
+      type: object
+      description: The members from duration_s on are present in state `ready`.
+      required: [film_id, state, title, profile]
+      additionalProperties: false
+      properties:
+        film_id: {type: string}
+        state: {enum: [indexing, ready, failed]}
+        title: {type: string}
+        profile: {type: string}
+        failure: {$ref: "#/components/schemas/Error"}
+        duration_s: {type: number}
+        segment_duration_s: {type: number}
+        segment_count: {type: integer}
+        renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: The highest first.}
+        tracks: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: Audio and subtitles.}
+        chapters:
+          type: array
+          items: {type: object, properties: {start_s: {type: number}, title: {type: string}}}
+
+    Rendition:
+      type: object
+      required: [id, kind, bits_per_second, codecs, width, height, language, name, is_default]
+      properties:
+        id: {type: string}
+        kind: {enum: [video, audio, subtitles]}
+        bits_per_second: {type: integer}
+        codecs: {type: string}
+        width: {type: integer}
+        height: {type: integer}
+        language: {type: string}
+        name: {type: string}
+        is_default: {type: boolean}
+
+    Host:
+      type: object
+      oneOf:
+        - required: [host, public_url, profile, is_draining, viewing_count, held_request_count, load, films, store, etcd]
+        - required: [host, error]
+          properties: {error: {$ref: "#/components/schemas/Error"}}
