@@ -9,7 +9,7 @@ struct SwarmOptions {
   /// "piece-deadlines" leaves the requests to libtorrent's own picker. It can fetch from web seeds and sends only whole
   /// blocks, but seeks take two to four times as long, so it is off. Turn it on for films that only a web seed offers,
   /// or if a swarm's clients refuse short requests. See journal/swarm-scheduler.md.
-  std::string scheduler = "piece-deadlines";
+  std::string scheduler = "earliest-finish";
   std::int64_t listen_port = 0;
   /// Hides the protocol from the network. It is off because it excludes peers without encryption and adds two round
   /// trips to each connection; turn it on where a network throttles BitTorrent. See journal/swarm-libtorrent.md.

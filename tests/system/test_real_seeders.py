@@ -45,7 +45,7 @@ def assert_film_plays(environment, host, film, seeder_type, torrent_path, tracke
 def test_film_plays_from_one_seeder(
     environment, synthetic_film, release, seeder_type, tracker_scheme, require_encryption
 ):
-    host = environment.start_host({"swarm.require_encryption": require_encryption, "swarm.scheduler": "earliest-finish"})
+    host = environment.start_host({"swarm.require_encryption": require_encryption})
 
     assert_film_plays(environment, host, synthetic_film, seeder_type, write_torrent(release), tracker_scheme)
 

@@ -47,7 +47,7 @@ class ConnectivityTest : public testing::Test {
   const TemporaryDirectory data;
   const TemporaryDirectory leecher_directory;
   Pack settings;
-  SwarmOptions options{.scheduler = "earliest-finish"};
+  SwarmOptions options;
   std::optional<SwarmHost> host;
   std::shared_ptr<FilmSource> source;
 };

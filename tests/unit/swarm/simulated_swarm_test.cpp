@@ -29,7 +29,7 @@ class SimulatedSwarmTest : public testing::TestWithParam<sim::TorrentVersion> {
   const std::shared_ptr<sim::SyntheticFilm> film = std::make_shared<sim::SyntheticFilm>(spec.content);
   sim::SwarmNetwork network;
   const TemporaryDirectory data;
-  SwarmHost host{data.get_path(), {.scheduler = "earliest-finish"}};
+  SwarmHost host{data.get_path(), {}};
   std::shared_ptr<FilmSource> source;
 };
 
