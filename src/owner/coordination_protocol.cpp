@@ -10,13 +10,13 @@ Json encode_demand(const SegmentDemand& demand, TimePoint now) {
           {"urgency", demand.urgency},
           {"due_in_s", demand.first_deadline - now},
           {"interval_s", demand.interval},
-          {"is_playing", demand.is_playing}};
+          {"is_established", demand.is_established}};
 }
 
 SegmentDemand decode_demand(const Json& body, TimePoint now) {
   return {body.at("range").get<SegmentRange>(), body.at("urgency").get<Urgency>(),
           now + body.at("due_in_s").get<Duration>(), body.at("interval_s").get<Duration>(),
-          body.at("is_playing").get<bool>()};
+          body.at("is_established").get<bool>()};
 }
 
 Json encode_run(const AssignedRun& assigned, TimePoint now) {

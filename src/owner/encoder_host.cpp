@@ -83,11 +83,10 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, std::vector<Assig
   for (AssignedRun& assigned : runs) {
     const RunId id = assigned.run.id;
     const auto is_admitted = [&] {
-      const double segment_cpu_s = host_.estimate_segment_cpu_s(*film.record, assigned.track.rendition);
-      return get_load().can_admit(estimate_run_load(assigned.run.demands, segment_cpu_s));
+      return assigned.track.profile == profile && film.record->profile == profile &&
+             get_load().can_admit(host_.estimate_load(*film.record, assigned.track.rendition, assigned.run));
     };
-    if (film.runs.contains(id) ||
-        (assigned.track.profile == profile && film.record->profile == profile && is_admitted())) {
+    if (film.runs.contains(id) || is_admitted()) {
       film.runs[id].assigned = std::move(assigned);
     } else {
       declined.push_back(id);

@@ -27,6 +27,11 @@ double HostContext::estimate_segment_cpu_s(const FilmRecord& film, const Renditi
   return producer.estimate_cost(*film.info.find_rendition(rendition)) * film.info.timeline.get_segment_duration_s();
 }
 
+RunLoad HostContext::estimate_load(const FilmRecord& film, const RenditionId& rendition, const Run& run) const {
+  // The margin covers the transmission of a run that has just become due.
+  return estimate_run_load(run.demands, estimate_segment_cpu_s(film, rendition), get_encoding_horizon() + 1s);
+}
+
 bool HostContext::is_leaving(const HostId& host) const {
   const auto found = membership.get_hosts().find(host);
   if (found == membership.get_hosts().end() || !found->second.is_draining) {

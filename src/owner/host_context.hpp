@@ -9,6 +9,8 @@
 #include "owner/coordination_options.hpp"
 #include "owner/film_indexes.hpp"
 #include "owner/segment_producer.hpp"
+#include "planner/admission.hpp"
+#include "planner/run_plan.hpp"
 #include "swarm/swarm.hpp"
 
 namespace playhead {
@@ -32,6 +34,7 @@ struct HostContext {
   Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(FilmId film) const;
   /// Returns the expected CPU time of one segment of the video `rendition` on this host.
   double estimate_segment_cpu_s(const FilmRecord& film, const RenditionId& rendition) const;
+  RunLoad estimate_load(const FilmRecord& film, const RenditionId& rendition, const Run& run) const;
   /// Returns whether `host` is draining, and another one can take its work.
   bool is_leaving(const HostId& host) const;
   /// Segments whose deadline is after this time are not encoded yet.

@@ -40,8 +40,8 @@ HostLoad JobRunner::get_load() const {
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film->runs) {
       if (run.active_until > snapshot.now && !run.assigned.missing.empty()) {
-        const double segment_cpu_s = host_.estimate_segment_cpu_s(*film->record, run.assigned.track.rendition);
-        load.add_run(estimate_run_load(run.assigned.run.demands, segment_cpu_s), is_run_urgent(snapshot, id));
+        load.add_run(host_.estimate_load(*film->record, run.assigned.track.rendition, run.assigned.run),
+                     is_run_urgent(snapshot, id));
       }
     }
   }

@@ -195,9 +195,8 @@ Task<> RunPlacement::place_runs(std::vector<SegmentKey> cursors) {
     }
     std::optional<HostId> host = candidate->refusal ? std::nullopt : find_adjacent_host(*candidate);
     if (!host) {
-      const double segment_cpu_s = film_.host.estimate_segment_cpu_s(*film_.record, track.rendition);
-      host = co_await selector.select_host(estimate_run_load(candidate->run.demands, segment_cpu_s),
-                                           candidate->declining_hosts);
+      const RunLoad load = film_.host.estimate_load(*film_.record, track.rendition, candidate->run);
+      host = co_await selector.select_host(load, candidate->declining_hosts);
     }
     if (PlacedRun* placed = find_unplaced_run()) {
       host ? assign_host(*placed, *host) : refuse_run(*placed, selector);

@@ -4,15 +4,25 @@
 
 namespace playhead {
 
+/// Determines up to which load a host admits a run.
+enum class Precedence {
+  /// One of its viewers is already watching.
+  established,
+  newcomer,
+  /// A newcomer that several hosts could take. If none has a free slot, the fleet is overloaded, and newcomers would
+  /// fill every host and leave no room for the switches of established viewers.
+  pooled_newcomer,
+};
+
 /// What a run asks of a host.
 struct RunLoad {
   /// The cores that keep up with its fastest playhead.
   double core_count = 0;
-  bool has_playing_viewer = false;
+  Precedence precedence = Precedence::newcomer;
 };
 
-/// `segment_cpu_s` is the CPU time of one segment.
-RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment_cpu_s);
+/// `segment_cpu_s` is the CPU time of one segment. Playheads that reach the run after `horizon` do not count.
+RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment_cpu_s, TimePoint horizon);
 
 /// An encoder host's capacity and what its active runs take of it.
 struct HostLoad {
@@ -25,7 +35,7 @@ struct HostLoad {
 
   bool has_free_slot() const { return run_count < slot_count; }
   /// Returns whether the host can keep up with `run` besides its own. A part of the CPU is reserved for viewers who are
-  /// already playing, and a host with no run admits any.
+  /// already watching, and a host with no run admits any.
   bool can_admit(const RunLoad& run) const;
   /// Returns whether `run` would start as fast here as on an idle host.
   bool has_spare_cores(const RunLoad& run) const;

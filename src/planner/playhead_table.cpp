@@ -36,6 +36,7 @@ std::vector<RenditionId> PlayheadTable::apply_statement(const ViewerKey& viewer,
       return {};
     }
     renditions.push_back(entry.key.rendition);
+    entry.previous_state = entry.key.state;
     remove_from_group(entry);
   }
   add_to_group(entry, now);
@@ -70,11 +71,12 @@ std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendit
     const bool is_playing = key.state == PlaybackState::playing;
     const SegmentIndex first = key.awaited.begin;
     if (const SegmentIndex awaited = saved.find_first_missing(first); key.awaited.contains(awaited)) {
-      demands.push_back({{awaited, awaited + 1}, Urgency::waiting, earliest.stated_at, key.interval, is_playing});
+      demands.push_back(
+          {{awaited, awaited + 1}, Urgency::waiting, earliest.stated_at, key.interval, key.is_established});
     }
     const SegmentIndex end = is_playing ? grid_.end : std::min(grid_.end, first + 1 + grid_.count_segments(run_ahead_));
     const Urgency urgency = key.state == PlaybackState::paused ? Urgency::speculative : Urgency::playback;
-    demands.push_back({{first, end}, urgency, earliest.first_deadline, key.interval, is_playing});
+    demands.push_back({{first, end}, urgency, earliest.first_deadline, key.interval, key.is_established});
   }
   return demands;
 }
@@ -112,7 +114,8 @@ void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
   entry.key = {statement.rendition,
                {first, is_switching ? first + 1 : first},
                statement.state,
-               from_seconds(grid_.segment_duration_s / rate)};
+               from_seconds(grid_.segment_duration_s / rate),
+               statement.state != PlaybackState::waiting || entry.previous_state != PlaybackState::waiting};
   entry.member = {stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
   if (statement.state == PlaybackState::waiting) {
     entry.key.awaited.end = grid_.find_index(needed_s + awaited_duration_s) + 1;

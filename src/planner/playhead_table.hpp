@@ -52,6 +52,7 @@ class PlayheadTable {
     SegmentRange awaited;
     PlaybackState state = PlaybackState::waiting;
     Duration interval{};
+    bool is_established = false;
 
     auto operator<=>(const GroupKey&) const = default;
   };
@@ -66,6 +67,7 @@ class PlayheadTable {
 
   struct Entry {
     Playhead playhead;
+    PlaybackState previous_state = PlaybackState::waiting;
     GroupKey key;
     GroupMember member;
   };

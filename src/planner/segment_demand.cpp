@@ -8,7 +8,7 @@ bool is_dominated(const SegmentDemand& weaker, const SegmentDemand& stronger) {
   const auto is_no_later_at = [&](SegmentIndex index) {
     return stronger.range.contains(index) && stronger.get_deadline(index) <= weaker.get_deadline(index);
   };
-  return stronger.urgency == weaker.urgency && (stronger.is_playing || !weaker.is_playing) &&
+  return stronger.urgency == weaker.urgency && (stronger.is_established || !weaker.is_established) &&
          is_no_later_at(weaker.range.begin) && is_no_later_at(weaker.range.end - 1);
 }
 

@@ -16,8 +16,8 @@ struct SegmentDemand {
   TimePoint first_deadline;
   /// The time between the deadlines of consecutive segments.
   Duration interval{};
-  /// Whether the viewer is playing, and so has precedence under overload.
-  bool is_playing = false;
+  /// Whether the viewer is watching or was until this wait, and so has precedence under overload.
+  bool is_established = false;
 
   TimePoint get_deadline(SegmentIndex index) const { return first_deadline + interval * (index - range.begin); }
 

@@ -6,7 +6,7 @@ namespace {
 /// A run without a slot asks for a turn when its playhead is this close.
 constexpr Duration low_lead = 14s;
 /// A turn lasts until the run is this far ahead of the run that takes over, and at least `minimum_turn`.
-constexpr Duration turn_lead_difference = 16s;
+constexpr Duration turn_lead_difference = 8s;
 constexpr Duration minimum_turn = 10s;
 /// With less slack than this, a run cannot lend its slot for a waiting viewer's first segment.
 constexpr Duration endangered_slack = 2s;

@@ -173,11 +173,18 @@ TEST(SlotSchedulerTest, OnlyJobsWithSlackPauseForAWaitingViewer) {
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, false, false));
 }
 
-TEST(AdmissionTest, PlayingViewersHaveReservedCapacity) {
+TEST(AdmissionTest, EstablishedViewersHaveReservedCapacity) {
   const HostLoad load{.core_count = 4, .slot_count = 3, .committed_core_count = 3, .run_count = 3};
   EXPECT_FALSE(load.can_admit({.core_count = 0.55}));
-  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .has_playing_viewer = true}));
-  EXPECT_FALSE(load.can_admit({.core_count = 1, .has_playing_viewer = true}));
+  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .precedence = Precedence::established}));
+  EXPECT_FALSE(load.can_admit({.core_count = 1, .precedence = Precedence::established}));
+}
+
+TEST(AdmissionTest, PooledNewcomerFillsFreeSlotsButSharesThemOnlyAtLowLoad) {
+  const RunLoad run{.core_count = 1, .precedence = Precedence::pooled_newcomer};
+  EXPECT_TRUE((HostLoad{4, 3, 2, 2}.can_admit(run)));
+  EXPECT_FALSE((HostLoad{4, 3, 2, 3}.can_admit(run)));
+  EXPECT_TRUE((HostLoad{4, 3, 1.5, 3}.can_admit(run)));
 }
 
 TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
