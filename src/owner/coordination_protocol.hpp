@@ -18,6 +18,9 @@ inline constexpr auto wait_for_segment_method = "owner.wait_for_segment";
 inline constexpr auto relay_poll_method = "edge.relay_poll";
 /// {"key"} of a segment that counts as saved and cannot be fetched -> its bytes, or none if it will be encoded again.
 inline constexpr auto recover_segment_method = "owner.recover_segment";
+/// {"key"} -> see OwnerClient::explain_wait().
+inline constexpr auto explain_wait_method = "owner.explain_wait";
+/// {} -> see OwnerClient::describe_film().
 inline constexpr auto describe_film_method = "owner.describe_film";
 /// {"renditions"} -> {"saved_count", "total_count"}.
 inline constexpr auto prepare_film_method = "owner.prepare_film";

@@ -97,7 +97,7 @@ Json FilmDownload::describe_swarm() const {
 }
 
 bool FilmDownload::is_fetched(SegmentIndex index) const {
-  const ByteRange range = source_ranges_.at(index.value);
+  const ByteRange range = index.value < std::ssize(source_ranges_) ? source_ranges_.at(index.value) : ByteRange();
   return !range.empty() && status_.verified.contains(range);
 }
 

@@ -20,6 +20,9 @@ class FilmDownload {
   /// Chooses the likely seek targets of viewers at `positions`, and reads the swarm's status.
   void refresh_targets(const SegmentSet& positions);
 
+  /// As of the last refresh_targets().
+  bool is_fetched(SegmentIndex index) const;
+  std::int64_t get_peer_count() const { return status_.peer_count; }
   /// Throws ErrorCode::swarm_unavailable if no peer supplies bytes and the source of segment `index` is incomplete.
   void check_availability(SegmentIndex index) const;
   /// Returns the swarm's estimated throughput over the film's bitrate, or nullopt while it is unknown.
@@ -28,7 +31,6 @@ class FilmDownload {
   Json describe_swarm() const;
 
  private:
-  bool is_fetched(SegmentIndex index) const;
   Task<> load_source();
 
   FilmContext& film_;

@@ -130,6 +130,12 @@ bool FilmOwner::is_idle() const {
   return !demand_.has_leases() && awaited_segments_.empty() && film_.host.loop.now() >= last_demand_at_ + idle_timeout;
 }
 
+Json FilmOwner::explain_wait(const SegmentKey& key) const {
+  return {{"reason", find_wait_reason(key)},
+          {"peer_count", download_.get_peer_count()},
+          {"throughput_ratio", download_.get_throughput_ratio()}};
+}
+
 Json FilmOwner::describe_film() const {
   const TimePoint now = film_.host.loop.now();
   Json playheads = Json::array();
@@ -212,19 +218,41 @@ void FilmOwner::prepare_run(const PlacedRun& placed) {
   }
 }
 
+std::optional<std::vector<HostId>> FilmOwner::find_holders(const SegmentKey& key) const {
+  if (auto holders = saved_.find_holders(key)) {
+    return holders;
+  }
+  if (const std::optional<Error> refusal = placement_.find_refusal(key)) {
+    throw Error(*refusal);
+  }
+  download_.check_availability(key.index);
+  return std::nullopt;
+}
+
 bool FilmOwner::answer_waiters(const SegmentKey& key, const Future<std::vector<HostId>>& holders) const {
   try {
-    if (auto found = saved_.find_holders(key)) {
+    if (auto found = find_holders(key)) {
       holders.set_value(*std::move(found));
-    } else if (const std::optional<Error> refusal = placement_.find_refusal(key)) {
-      holders.set_error(*refusal);
-    } else {
-      download_.check_availability(key.index);
     }
   } catch (const Error& error) {
     holders.set_error(error);
   }
   return holders.is_ready();
+}
+
+std::string_view FilmOwner::find_wait_reason(const SegmentKey& key) const {
+  try {
+    if (find_holders(key)) {
+      return "ready";
+    }
+  } catch (const Error& error) {
+    return get_error_name(error.get_code());
+  }
+  if (const PlacedRun* placed = placement_.find_approaching_run(key.track.rendition, key.index);
+      placed == nullptr || !placed->host) {
+    return "queued";
+  }
+  return download_.is_fetched(key.index) ? "encoding" : "downloading";
 }
 
 Task<> FilmOwner::follow_clock() {

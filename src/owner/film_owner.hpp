@@ -35,6 +35,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   const FilmDownload& get_download() const { return download_; }
   std::size_t get_playhead_count() const { return demand_.get_playheads().size(); }
   const std::vector<PlacedRun>& get_runs() const { return placement_.get_runs(); }
+  Json explain_wait(const SegmentKey& key) const;
   Json describe_film() const;
 
  private:
@@ -47,8 +48,11 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   void request_update();
   void update_plan();
   void prepare_run(const PlacedRun& placed);
+  /// Returns nullopt if `key` is not saved yet, and throws the reason why it will not be saved soon.
+  std::optional<std::vector<HostId>> find_holders(const SegmentKey& key) const;
   /// Completes `holders` and returns true if `key` is saved or refused.
   bool answer_waiters(const SegmentKey& key, const Future<std::vector<HostId>>& holders) const;
+  std::string_view find_wait_reason(const SegmentKey& key) const;
   Task<> follow_clock();
 
   FilmContext film_;

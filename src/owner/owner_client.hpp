@@ -27,6 +27,9 @@ class OwnerClient {
   /// `profile_mismatch` or `source_damaged`.
   virtual Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
 
+  /// Returns {"reason", "peer_count", "throughput_ratio"}. The reason is "ready", "queued" (no encoder is about to make
+  /// `key`), "downloading", "encoding", or the code of a refusal.
+  virtual Task<Json> explain_wait(SegmentKey key) = 0;
   /// Returns the owner's view for the operator: playheads, runs, saved segments and swarm status.
   virtual Task<Json> describe_film(FilmId film) = 0;
   /// Starts or renews the encoding of all of `renditions` with spare capacity, and returns {"saved_count",

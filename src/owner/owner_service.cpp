@@ -29,6 +29,10 @@ Task<RpcMessage> handle_recover_segment(FilmOwner& owner, Json request, TimePoin
   co_return RpcMessage{.payload = co_await owner.recover_segment(request.at("key").get<SegmentKey>())};
 }
 
+Task<RpcMessage> handle_explain_wait(FilmOwner& owner, Json request, TimePoint /*now*/) {
+  co_return RpcMessage{owner.explain_wait(request.at("key").get<SegmentKey>())};
+}
+
 Task<RpcMessage> handle_describe_film(FilmOwner& owner, Json /*request*/, TimePoint /*now*/) {
   co_return RpcMessage{owner.describe_film()};
 }
@@ -58,7 +62,8 @@ OwnerService::OwnerService(HostContext& host)
                                                     {describe_film_method, handle_describe_film},
                                                     {prepare_film_method, handle_prepare_film},
                                                     {report_segment_method, handle_report_segment},
-                                                    {adopt_runs_method, handle_adopt_runs}};
+                                                    {adopt_runs_method, handle_adopt_runs},
+                                                    {explain_wait_method, handle_explain_wait}};
   for (const auto& [method, handler] : handlers) {
     host.rpc.register_method(method, std::bind_front(&OwnerService::route_request, this, method, handler));
   }

@@ -71,6 +71,10 @@ Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline,
   }
 }
 
+Task<Json> RpcOwnerClient::explain_wait(SegmentKey key) {
+  co_return (co_await call_owner(key.track.film, explain_wait_method, {{"key", key}})).body;
+}
+
 Task<Json> RpcOwnerClient::describe_film(FilmId film) {
   co_return (co_await call_owner(film, describe_film_method, Json::object(), {operator_call_timeout})).body;
 }

@@ -20,6 +20,7 @@ class RpcOwnerClient final : public OwnerClient {
   void release_playhead(const FilmId& film, const ViewerKey& viewer) override;
   void close_playhead(const FilmId& film, const ViewerKey& viewer) override;
   Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override;
+  Task<Json> explain_wait(SegmentKey key) override;
   Task<Json> describe_film(FilmId film) override;
   Task<Json> prepare_film(FilmId film, std::vector<RenditionId> renditions) override;
 

@@ -47,6 +47,8 @@ class RunPlacement {
   /// Sets or clears the refusal of the run that contains `key`, for a failure at its host.
   void set_failure(const SegmentKey& key, const std::optional<Error>& failure);
 
+  /// Returns the run whose cursor is at `index` or a few segments before it, or null.
+  const PlacedRun* find_approaching_run(const RenditionId& rendition, SegmentIndex index) const;
   /// Returns the reason why `key` will not be made soon, if every run that is about to reach it has one.
   std::optional<Error> find_refusal(const SegmentKey& key) const;
   /// Returns the priority of the run's cursor, if that segment is known to be missing and is needed by `horizon`.
@@ -59,7 +61,6 @@ class RunPlacement {
 
  private:
   std::vector<SegmentKey> list_unplaced_cursors() const;
-  const PlacedRun* find_approaching_run(const RenditionId& rendition, SegmentIndex index) const;
   std::optional<HostId> find_adjacent_host(const PlacedRun& placed) const;
   void record_locations(const std::vector<RunLocation>& locations);
   void release_lost_hosts();
