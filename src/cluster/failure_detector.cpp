@@ -27,17 +27,19 @@ Subscription FailureDetector::monitor_host(const HostId& host) {
   if (host == rpc_.get_local_host()) {
     return {};
   }
-  auto& count = monitor_counts_[host];
-  if (!count) {
-    count = std::make_shared<std::size_t>();
+  auto& probe = probes_[host];
+  if (!probe) {
+    probe = std::make_shared<Probe>();
     loop_.spawn(probe_host(host));
   }
-  ++*count;
-  return Subscription([count] { --*count; });
+  ++probe->monitor_count;
+  probe->is_requested = true;
+  return Subscription([probe] { --probe->monitor_count; });
 }
 
 Task<> FailureDetector::probe_host(HostId host) {
-  do {
+  Probe& probe = *probes_.at(host);
+  while (std::exchange(probe.is_requested, false) || probe.monitor_count > 0 || is_suspected(host)) {
     const TimePoint start_time = loop_.now();
     if (!is_registered_(host) ||
         co_await ping_host(host, is_suspected(host) ? recovery_timeout : first_timeout) == true) {
@@ -48,8 +50,8 @@ Task<> FailureDetector::probe_host(HostId host) {
     // All suspected hosts together get one ping per interval, however many have failed.
     const auto interval_count = is_suspected(host) ? std::ssize(suspected_hosts_) : 1;
     co_await loop_.sleep_for(start_time + ping_interval * interval_count - loop_.now());
-  } while (*monitor_counts_.at(host) > 0 || is_suspected(host));
-  monitor_counts_.erase(host);
+  }
+  probes_.erase(host);
 }
 
 Task<std::optional<bool>> FailureDetector::ping_host(HostId host, Duration timeout) {

@@ -15,21 +15,27 @@ class FailureDetector {
                   std::function<void()> on_change);
 
   bool is_suspected(const HostId& host) const { return suspected_hosts_.contains(host); }
+  void set_suspected(const HostId& host, bool is_suspected);
   /// Pings `host` at least once, and then while the result lives or the host is suspected and registered.
   Subscription monitor_host(const HostId& host);
 
  private:
+  struct Probe {
+    std::size_t monitor_count = 0;
+    /// monitor_host() has been called since the last ping began.
+    bool is_requested = false;
+  };
+
   Task<> probe_host(HostId host);
   /// Returns nullopt if this host was stalled, so that the reply may be waiting unread.
   Task<std::optional<bool>> ping_host(HostId host, Duration timeout);
-  void set_suspected(const HostId& host, bool is_suspected);
 
   EventLoop& loop_;
   Rpc& rpc_;
   std::function<bool(const HostId&)> is_registered_;
   std::function<void()> on_change_;
   /// Has an entry for each running probe_host().
-  std::map<HostId, std::shared_ptr<std::size_t>> monitor_counts_;
+  std::map<HostId, std::shared_ptr<Probe>> probes_;
   std::set<HostId> suspected_hosts_;
 };
 

@@ -31,10 +31,13 @@ std::vector<HostId> HostDirectory::rank_hosts(std::string_view key, std::size_t 
 
 void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
                                  const std::set<HostId>& removed_hosts) {
+  std::vector<HostId> restarted_hosts;
   for (const auto& [info, incarnation] : registrations) {
     if (!is_local(info.id)) {
       hosts_[info.id] = info;
-      incarnations_[info.id] = incarnation;
+      if (std::exchange(incarnations_[info.id], incarnation) != incarnation && is_suspected(info.id)) {
+        restarted_hosts.push_back(info.id);
+      }
     }
   }
   for (const HostId& host : removed_hosts) {
@@ -48,6 +51,11 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
                                {"registered_count", registrations.size()},
                                {"removed_count", removed_hosts.size()}});
     publish_version();
+  }
+  // The suspicion concerned an earlier process. The probe that follows judges the new one.
+  for (const HostId& host : restarted_hosts) {
+    detector_.set_suspected(host, false);
+    report_failure(host);
   }
 }
 

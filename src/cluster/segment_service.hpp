@@ -18,8 +18,8 @@ class SegmentService {
   /// Returns the segment, its checksum verified, from this host, `holders` or its homes; nullopt if no reachable host
   /// has it. Concurrent fetches of a key share one transfer.
   virtual Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> holders) = 0;
-  /// Brings a segment that only other hosts have into the cache. A local segment is not read.
-  virtual Task<> prefetch(SegmentKey key) = 0;
+  /// Makes a later fetch() of `key` fast. A local segment need not be read for that.
+  virtual Task<> prefetch(SegmentKey key) { co_await fetch(std::move(key), {}); }
   /// Returns the segments in `range` that this host or a reachable home has saved.
   virtual Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) = 0;
 

@@ -93,6 +93,15 @@ TEST_F(MembershipTest, ReportedHostIsSuspectedOnlyIfItDoesNotAnswer) {
   EXPECT_EQ(network.get_message_count(), message_count);
 }
 
+TEST_F(MembershipTest, RestartedHostIsReachableAsSoonAsItIsReady) {
+  start_hosts(2);
+  kill_host(1);
+  get_host(0).membership.report_failure(get_host_id(1));
+  EXPECT_TRUE(wait_for_reachability(0, 1, false, 10ms));
+  start_host(1);
+  EXPECT_FALSE(wait_for_reachability(0, 1, false, 2s));
+}
+
 TEST_F(MembershipTest, HostThatWasPausedSuspectsNobody) {
   network.set_conditions({.minimum_delay = 100ms, .maximum_delay = 200ms});
   start_hosts(2);
