@@ -9,7 +9,7 @@ namespace {
 Bytes close_output_buffer(AVFormatContext& format) {
   std::uint8_t* buffer = nullptr;
   const int size = avio_close_dyn_buf(std::exchange(format.pb, nullptr), &buffer);
-  const LibavPointer<std::uint8_t, av_freep> owner(buffer);
+  const std::unique_ptr<void, decltype(&av_free)> owner(buffer, av_free);
   return Bytes(std::string(buffer, buffer + size));
 }
 

@@ -128,8 +128,8 @@ TEST(CoreCountTest, TheReferenceCommandOnOneCoreGivesTheSameBytes) {
   const std::vector<RenditionBytes> expected = IndexedFilm(path).play_through();
   for (const auto& [id, bytes] : expected[1]) {
     const std::string reference =
-        capture_output({.arguments = {PLAYHEAD_BINARY_DIRECTORY "/playhead-worker", "reference", path, "--rendition",
-                                      id.value, "--index", "1"},
+        capture_output({.arguments = {std::filesystem::path(PLAYHEAD_BINARY_DIRECTORY) / "playhead-worker", "reference",
+                                      path, "--rendition", id.value, "--index", "1"},
                         .cpus = {list_allowed_cpus().front()}});
     EXPECT_TRUE(reference == bytes.view()) << id.value;
   }
