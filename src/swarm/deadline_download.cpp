@@ -71,17 +71,26 @@ DeadlineDownload::PiecePlan DeadlineDownload::plan_pieces() const {
   return plan;
 }
 
+/// libtorrent cannot forget one lost piece, only all. A block in flight can then make it pause with a hash error.
+void DeadlineDownload::restart_picker() {
+  applied_plan_.reset();
+  get_torrent().force_recheck();
+  get_torrent().resume();
+}
+
 void DeadlineDownload::apply_plan() {
   plan_timer_.schedule(1s);
   const lt::torrent_handle& torrent = get_torrent();
+  if (torrent.status({}).errc) {
+    restart_picker();
+    return;
+  }
   const PiecePlan plan = plan_pieces();
   if (plan != applied_plan_) {
     std::vector priorities(torrent.torrent_file()->num_pieces(), lt::dont_download);
     for (const auto& [piece, demand] : plan) {
       if (torrent.have_piece(static_cast<int>(piece.value))) {
-        // The piece was lost, and libtorrent can only forget all pieces. on_files_checked() follows.
-        applied_plan_.reset();
-        torrent.force_recheck();
+        restart_picker();
         return;
       }
       priorities[piece.value] = demand.first == Urgency::speculative ? lt::low_priority : lt::top_priority;

@@ -21,6 +21,7 @@ class DeadlineDownload final : public Download {
   void configure_torrent(lt::add_torrent_params& params) override;
   void on_demands_changed() override;
   PiecePlan plan_pieces() const;
+  void restart_picker();
   void apply_plan();
 
   std::string save_path_;

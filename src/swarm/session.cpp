@@ -40,6 +40,8 @@ void configure_picker(Pack& pack) {
   pack.set_int(Pack::piece_timeout, 1);
   pack.set_int(Pack::request_timeout, 1);
   pack.set_int(Pack::whole_pieces_threshold, 0);
+  // After a connect while no piece is demanded, libtorrent would not reconnect to seeds when pieces are demanded again.
+  pack.set_bool(Pack::seeding_outgoing_connections, false);
 }
 
 void apply_options(Pack& pack, const SwarmOptions& options) {
