@@ -21,6 +21,10 @@ maximum of 20 segments:
 With large pieces the encode disappears behind the download. With per-block verification there is nothing to gain,
 provided that the block hashes are there before the blocks. `encoder.verified_reads_only` keeps the other design.
 
+The whole proxy gains more than the scripted source suggests. With 50 simulated peers at twice the bitrate and v1 pieces
+of 1 MiB, 20 consecutive cold seeks (one run each, `sleep` mode) waited 3.70 / 5.25 s with verified reads only, and
+2.91 / 4.57 s with unverified reads. Only the `earliest-finish` scheduler supplies unverified bytes.
+
 ## What has to be verified
 
 These options were decided by argument; only the last was built.

@@ -31,6 +31,20 @@ through the socket pair, takes 5.1 and 6.0 ms (medians of two runs of 20), inclu
 generation. That bounds the gain at under 1% of a cold wait. A copy is also safer: a worker cannot change an output after
 the host has checksummed it.
 
+## From the last source byte to saved
+
+The whole proxy on one host with a real disk, 50 simulated peers at twice the bitrate, a hybrid torrent and the 1080p
+encoder in `sleep` mode. Milliseconds, median / maximum of 20 cold seeks:
+
+| Stage | Time |
+|---|---|
+| Seek sent, to `segment_begun` | 5 / 10 |
+| Last read, to `segment_encoded` (the modelled work of the remaining frames) | 45 / 246 |
+| To `segment_verified` | 4 / 14 |
+| To `segment_saved` | 5 / 9 |
+
+The median wait was 1.63 s, nearly all of it download, so these stages were not tuned further.
+
 ## Cancellation and pausing
 
 | Method | Slot usable after, median / maximum |

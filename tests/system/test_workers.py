@@ -1,0 +1,94 @@
+"""Encoder and index workers under crashes, hangs, corrupt peers and bad files."""
+
+import random
+import signal
+import time
+
+import psutil
+import pytest
+
+from harness import run_command, wait_until
+
+
+def has_exited(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_killing_the_host_loses_no_saved_segment_and_leaves_no_worker(environment, synthetic_film):
+    swarm = environment.start_swarm(synthetic_film.path, throughput_ratio=1000, rtt_ms=[1, 2])
+    host = environment.start_host({"encoder.simulated_cost": "skip"})
+    film_id = host.add_film(swarm.torrent_path)
+    generator = random.Random(1)
+    first_indexes = generator.sample(range(0, 288, 16), 18)
+    for round_index in range(6):
+        saved_count = len(host.list_events("segment_saved"))
+        for index in first_indexes[3 * round_index :][:3]:
+            host.open_viewing(film_id, 2 * index, "1080p")
+        wait_until(lambda: len(host.list_events("segment_saved")) > saved_count, "a segment to be saved")
+        workers = host.list_encoders()
+        generator.choice(workers).suspend()
+        time.sleep(generator.uniform(0, 0.2))
+        host.kill()
+        wait_until(lambda: all(map(has_exited, workers)), "the workers to exit")
+        host.start()
+
+    host.kill()
+    swarm.stop()
+    saved_indexes = {event["index"] for event in host.list_events("segment_saved", rendition="1080p")} - {-1}
+    begun_events = host.list_events("segment_begun")
+    host.start()
+    viewing = host.open_viewing(film_id, rendition="360p")
+    for index in saved_indexes | {event["index"] for event in begun_events}:
+        response = viewing.request_segment(index, "1080p")
+        assert response.ok or index not in saved_indexes, f"segment {index}: {response.text}"
+        assert not response.ok or response.content == synthetic_film.compute_reference("1080p", index), index
+    assert host.list_events("segment_begun", rendition="1080p") == begun_events
+
+
+@pytest.mark.parametrize("signal_number, reason", [(signal.SIGKILL, "signal 9"), (signal.SIGSTOP, "no progress")])
+def test_a_failed_worker_is_replaced_within_the_budget(environment, swarm, synthetic_film, signal_number, reason):
+    config = {"encoder.budget": 1, "encoder.simulated_cost": "sleep", "encoder.hang_timeout_s": 3}
+    host = environment.start_host(config)
+    viewing = host.open_viewing(host.add_film(swarm.torrent_path), rendition="1080p")
+    worker = psutil.Process(host.wait_for_event("segment_begun")["pid"])
+
+    worker.send_signal(signal_number)
+
+    def is_replaced():
+        children = host.list_children()
+        assert len(children) <= 1
+        return children and children != [worker]
+
+    wait_until(is_replaced, "the worker to be replaced")
+    assert reason in host.list_events("worker_failed")[0]["reason"]
+    index = host.wait_for_event("segment_begun", pid=worker.pid)["index"]
+    assert viewing.fetch_segment(index) == synthetic_film.compute_reference("1080p", index)
+
+
+@pytest.mark.parametrize("film_fixture", ["synthetic_film", "sample_film"])
+def test_corrupt_peers_cause_discarded_segments_but_no_wrong_byte(request, environment, film_fixture):
+    film = request.getfixturevalue(film_fixture)
+    options = {"torrent_version": "v1", "piece_bytes": 1 << 18, "throughput_ratio": 3, "corrupt_fraction": 0.25}
+    host = environment.start_host({"encoder.backend": film.encoder, "encoder.simulated_cost": "skip"})
+    film_id = host.add_film(environment.start_swarm(film.path, **options).torrent_path)
+    # The host forgets the peers that it banned while indexing.
+    host.restart()
+
+    viewing = host.open_viewing(film_id, position_s=30)
+
+    for index in range(15, 19):
+        assert viewing.fetch_segment(index) == film.compute_reference("360p", index), index
+    assert host.list_events("segment_discarded")
+
+
+def test_a_file_without_video_fails_with_the_cause(environment, host, tmp_path):
+    audio_file = tmp_path / "audio.mkv"
+    run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "sine", "-t", "20", "-c:a", "aac", audio_file)
+
+    film = host.wait_until_indexed(host.post_torrent(environment.start_swarm(audio_file).torrent_path))
+
+    assert film["state"] == "failed"
+    assert "no video" in film["failure"]["message"]
