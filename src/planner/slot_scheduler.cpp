@@ -44,8 +44,12 @@ Duration compute_slack(const HostSnapshot& host, const SegmentWork& work) {
   return work.priority.deadline - host.now - from_seconds(work.cpu_s * cost_margin / get_core_share(host));
 }
 
+/// A job does not count if a viewer waits for an earlier segment of its run, which was lost or discarded.
 bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
-  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) { return slot.job && slot.run == run.id; });
+  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) {
+    return slot.job && slot.run == run.id &&
+           (run.next->priority.urgency != Urgency::waiting || slot.job->work.key < run.next->key);
+  });
 }
 
 /// Returns the time that the runs without a job take for their segments that are due at about the same time as `work`.

@@ -156,6 +156,13 @@ TEST(SlotSchedulerTest, WaitingViewerTakesTheSlotWithTheMostSlack) {
   EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{1, RunId("new")}));
 }
 
+TEST(SlotSchedulerTest, AwaitedSegmentPreemptsALaterJobOfItsRun) {
+  HostSnapshot host = make_busy_host({{Urgency::playback, 1s}});
+  host.slots[0].job->work.key.index = SegmentIndex(1);
+  host.runs[0].next = make_work("0", Urgency::waiting, {});
+  EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("0")}));
+}
+
 TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {
   HostSnapshot host{
       start, 4, {{RunId("ahead")}, {RunId("gap"), make_work("gap", Urgency::playback, 39s)}}, {{RunId("ahead")}}};
