@@ -1,14 +1,22 @@
-import { LoadStats } from "hls.js";
+import Hls, { LoadStats } from "hls.js";
 import type { HlsConfig, Loader, LoaderCallbacks, LoaderConfiguration, LoaderContext } from "hls.js";
 
 /** Resolves with undefined to make hls.js select its next segment again. It must not reject. */
 export type ResourceFetcher = (context: LoaderContext, signal: AbortSignal) => Promise<ArrayBuffer | undefined>;
 
 /**
- * Returns an hls.js loader that never reports an error or a timeout. hls.js reacts to those by changing the rendition
- * or skipping the segment, neither of which would be stated.
+ * Returns the configuration of an hls.js loader that never reports an error, to which hls.js would react by changing
+ * the rendition or skipping the segment. A superseded request is reported as a timeout that is retried at once.
  */
-export function createLoaderClass(fetchResource: ResourceFetcher): HlsConfig["loader"] {
+export function createLoaderConfig(fetchResource: ResourceFetcher): Partial<HlsConfig> {
+  const timeoutRetry = { maxNumRetry: Infinity, retryDelayMs: 0, maxRetryDelayMs: 0, backoff: "linear" } as const;
+  return {
+    loader: createLoaderClass(fetchResource),
+    fragLoadPolicy: { default: { ...Hls.DefaultConfig.fragLoadPolicy.default, timeoutRetry } },
+  };
+}
+
+function createLoaderClass(fetchResource: ResourceFetcher): HlsConfig["loader"] {
   return class implements Loader<LoaderContext> {
     context: LoaderContext | null = null;
     stats = new LoadStats();
@@ -20,7 +28,7 @@ export function createLoaderClass(fetchResource: ResourceFetcher): HlsConfig["lo
       this.#callbacks = callbacks;
       this.stats.loading.start = performance.now();
       void fetchResource(context, this.#request.signal).then((body) =>
-        body ? this.#reportSuccess(context, body) : this.abort(),
+        body ? this.#reportSuccess(context, body) : this.#callbacks?.onTimeout(this.stats, context, null),
       );
     }
 

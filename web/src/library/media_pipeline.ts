@@ -1,10 +1,12 @@
 import Hls, { Events, type ErrorData, type FragmentLoaderContext, type LoaderContext } from "hls.js";
 
 import { PlayheadError, type ReadyFilm } from "./api.js";
-import { createLoaderClass } from "./loader.js";
+import { createLoaderConfig } from "./loader.js";
+import { createStreamControllers } from "./stream_controllers.js";
 import type { Viewing } from "./viewing.js";
 
-export interface MediaPipelineListener {
+export interface MediaPipelineOwner {
+  getPositionS: () => number;
   onSegmentLoaded: () => void;
   onSegmentDamaged: (index: number) => void;
   onFailure: (error: PlayheadError) => void;
@@ -12,6 +14,8 @@ export interface MediaPipelineListener {
 
 /** hls.js sees only URLs below this one, so it keeps its state when the host or the viewing changes. */
 const VIRTUAL_BASE_URL = "playhead://viewing/";
+/** The proxy rounds a stated position to a segment with the same tolerance. */
+const BOUNDARY_TOLERANCE_S = 1e-6;
 const FORWARD_BUFFER_S = 30;
 const BACK_BUFFER_S = 60;
 /** Frames this close to the playhead may be in the decoder already, and removing them freezes the picture. */
@@ -28,7 +32,7 @@ export class MediaPipeline {
   readonly #video: HTMLVideoElement;
   readonly #film: ReadyFilm;
   readonly #viewing: Viewing;
-  readonly #listener: MediaPipelineListener;
+  readonly #owner: MediaPipelineOwner;
   readonly #hls: Hls;
   readonly #prefetchedSegments = new Map<string, ArrayBuffer>();
   #preparation = new AbortController();
@@ -36,13 +40,16 @@ export class MediaPipeline {
   #audioTrack?: string;
   #subtitleTrack?: string;
 
-  constructor(video: HTMLVideoElement, film: ReadyFilm, viewing: Viewing, listener: MediaPipelineListener) {
+  constructor(video: HTMLVideoElement, film: ReadyFilm, viewing: Viewing, owner: MediaPipelineOwner) {
     this.#video = video;
     this.#film = film;
     this.#viewing = viewing;
-    this.#listener = listener;
+    this.#owner = owner;
     this.#hls = new Hls({
-      loader: createLoaderClass((context, signal) => this.#fetchResource(context, signal)),
+      ...createLoaderConfig((context, signal) => this.#fetchResource(context, signal)),
+      ...createStreamControllers(() =>
+        Math.floor((owner.getPositionS() + BOUNDARY_TOLERANCE_S) / film.segment_duration_s),
+      ),
       autoStartLoad: false,
       maxBufferLength: FORWARD_BUFFER_S,
       maxMaxBufferLength: FORWARD_BUFFER_S,
@@ -54,11 +61,11 @@ export class MediaPipeline {
     this.#hls.on(Events.ERROR, (_event, data) => this.#handleError(data));
   }
 
-  start(rendition: string, getPositionS: () => number): void {
+  start(rendition: string): void {
     this.#rendition = rendition;
     this.#hls.once(Events.MANIFEST_PARSED, () => {
       this.#applyRendition();
-      this.restartAt(getPositionS());
+      this.restartAt(this.#owner.getPositionS());
     });
     this.#hls.attachMedia(this.#video);
     this.#hls.loadSource(`${VIRTUAL_BASE_URL}master.m3u8`);
@@ -158,15 +165,15 @@ export class MediaPipeline {
       const body = this.#prefetchedSegments.get(path) ?? (await this.#viewing.fetchResource(path, signal));
       this.#prefetchedSegments.delete(path);
       if (body && index !== undefined) {
-        this.#listener.onSegmentLoaded();
+        this.#owner.onSegmentLoaded();
       }
       return body;
     } catch (cause) {
       const error = PlayheadError.from(cause);
       if (error.code === "source_damaged" && index !== undefined) {
-        this.#listener.onSegmentDamaged(index);
+        this.#owner.onSegmentDamaged(index);
       } else {
-        this.#listener.onFailure(error);
+        this.#owner.onFailure(error);
       }
       // hls.js would request the resource again at once.
       await new Promise((resolve) => signal.addEventListener("abort", resolve));
@@ -195,7 +202,7 @@ export class MediaPipeline {
   #handleError({ fatal, details, error }: ErrorData): void {
     if (fatal) {
       const message = `hls.js failed with ${details}: ${error.message}`;
-      this.#listener.onFailure(new PlayheadError({ error: "playback_failed", retryable: false, message }));
+      this.#owner.onFailure(new PlayheadError({ error: "playback_failed", retryable: false, message }));
     }
   }
 }

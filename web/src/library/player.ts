@@ -81,6 +81,7 @@ export class Player extends EventTarget {
       onFailure: (error) => this.#handleFailure(error),
     });
     this.#pipeline = new MediaPipeline(video, film, this.#viewing, {
+      getPositionS: () => this.#getPositionS(),
       onSegmentLoaded: () => (this.#refusal = undefined),
       onSegmentDamaged: (index) => this.#damagedIndexes.add(index),
       onFailure: (error) => this.#handleFailure(error),
@@ -88,7 +89,7 @@ export class Player extends EventTarget {
     // These listeners precede those of hls.js, so its request after a seek carries the new generation.
     this.#addListeners();
     this.#pipeline.selectTracks(this.#audioTrack, this.#subtitleTrack);
-    this.#pipeline.start(this.#rendition, () => this.#getPositionS());
+    this.#pipeline.start(this.#rendition);
   }
 
   getStatus(): PlayerStatus {

@@ -90,6 +90,8 @@ export function Stage({ film, onRetry }: { film: ReadyFilm; onRetry: () => void 
       <video
         ref={setVideo}
         playsInline
+        // Firefox puts its picture-in-picture button over the menus, where it takes their clicks.
+        disablePictureInPicture
         onPointerUp={handlePointerUp}
         onDblClick={playback && (() => toggleFullscreen(playback))}
       />
