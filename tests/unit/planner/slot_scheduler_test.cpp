@@ -109,6 +109,7 @@ void advance_host(HostSnapshot& host, Duration step) {
     SegmentWork& next = *std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next;
     slot = {assignment.run, next.key, assignment.is_alternation ? host.now : slot.alternated_at, JobSnapshot{next}};
     next.priority.deadline += 2s;
+    ++next.key.index;
   }
   const std::vector<bool> is_paused = select_paused_slots(host);
   std::vector<SlotSnapshot*> running;
