@@ -14,6 +14,7 @@ constexpr double playback_horizon_s = 4;
 constexpr Duration spare_slack = 20s;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
+constexpr std::int64_t maximum_lead_in_size = 256 << 10;
 
 /// A list in which each missing byte appears where it was first appended.
 class FetchList {
@@ -50,6 +51,18 @@ class FetchList {
   std::vector<FetchRange> ranges_;
   std::int64_t size_ = 0;
 };
+
+/// Extends `range` over the waits that lead into it. A demuxer starts reading a little before the range that the index
+/// predicts, and cannot use that range until it has those bytes.
+ByteRange include_lead_in(ByteRange range, std::span<const ByteDemand> waits) {
+  const ByteRange lead_in{range.begin - maximum_lead_in_size, range.begin};
+  for (const ByteDemand& wait : waits) {
+    if (lead_in.contains(wait.range.begin)) {
+      range.begin = std::min(range.begin, wait.range.begin);
+    }
+  }
+  return range;
+}
 
 /// Returns the playback that must precede `waits` to meet its deadlines.
 std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> waits, std::span<const ByteDemand> playback,
@@ -100,7 +113,7 @@ std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const
     list.append_demand(range, FetchClass::urgent);
   }
   for (const ByteDemand& wait : waits) {
-    list.append_demand(wait.range, FetchClass::urgent);
+    list.append_demand(include_lead_in(wait.range, waits), FetchClass::urgent);
   }
   const std::int64_t size_limit =
       list.get_size() + std::clamp(static_cast<std::int64_t>(swarm_bytes_per_second * lookahead_s),

@@ -14,9 +14,10 @@ namespace {
 constexpr double urgent_interval_s = 0.015;
 constexpr double background_interval_s = 0.03;
 /// What a peer has queued at a seek delays it, so a request lasts this long. Early in a long wait it lasts a fraction
-/// of the remaining time instead, which saves headers.
+/// of the time until the final phase instead, which saves headers.
 constexpr double request_duration_s = 0.1;
-constexpr double request_wait_fraction = 0.2;
+constexpr double request_wait_fraction = 0.25;
+constexpr double final_phase_s = 0.8;
 constexpr double maximum_request_duration_s = 0.6;
 /// Each packet costs CPU, so spare bytes use only the fastest peers that reach both this share of the swarm's rate and
 /// this rate. The others are free for a seek at once, so these may have longer requests.
@@ -172,7 +173,7 @@ class RequestPlanner {
   void set_pace(double minimum_duration_s) {
     interval_s_ = finish_s_ > 0 ? urgent_interval_s : background_interval_s;
     const double duration_s =
-        std::clamp(finish_s_ * request_wait_fraction, minimum_duration_s, maximum_request_duration_s);
+        std::clamp((finish_s_ - final_phase_s) * request_wait_fraction, minimum_duration_s, maximum_request_duration_s);
     for (Peer& peer : peers_) {
       peer.set_pace(interval_s_, duration_s);
     }

@@ -34,8 +34,14 @@ TEST_F(FetchOrderTest, ListsTheMissingBytesOfAWaitBeforeTheRestOfTheirPieces) {
 }
 
 TEST_F(FetchOrderTest, ServesTheOldestWaitFirstAndSharedBytesOnce) {
-  EXPECT_THAT(order_demands({wait, {get_pieces(9, 2), Urgency::waiting, now + 1ms}}),
-              ElementsAre(awaited, FetchRange{get_pieces(9), FetchClass::urgent}));
+  EXPECT_THAT(order_demands({wait, {get_pieces(8, 3), Urgency::waiting, now + 1ms}}),
+              ElementsAre(awaited, FetchRange{get_pieces(8, 2), FetchClass::urgent}));
+}
+
+TEST_F(FetchOrderTest, ALaterReadJustBeforeAWaitComesFirst) {
+  const ByteRange lead_in{wait.range.begin - 14'000, wait.range.begin};
+
+  EXPECT_EQ(order_demands({wait, {lead_in, Urgency::waiting, now + 5ms}}).front().range.begin, lead_in.begin);
 }
 
 TEST_F(FetchOrderTest, PlaybackWithSlackYieldsToAWait) {
