@@ -4,13 +4,14 @@
 #include "encoder/cost_model.hpp"
 #include "sim/bench/fault_injector.hpp"
 #include "sim/history/descriptions.hpp"
-#include "sim/history/parallel.hpp"
-#include "sim/viewer/player.hpp"
+#include "sim/threads/parallel.hpp"
+#include "sim/viewer/viewer_thread.hpp"
 
 
 namespace playhead::sim {
 namespace {
 
+constexpr std::size_t viewers_per_thread = 50;
 constexpr std::size_t max_concurrent_index_count = 32;
 /// Hosts outlive the workload by this much, so that no viewer of another part sees them end.
 constexpr Duration shutdown_delay = 500ms;
@@ -62,7 +63,8 @@ class Benchmark {
     run_until_complete(loop_, add_films());
     run_until_complete(loop_, replay_workload());
     loop_.shut_down();
-    fleet_.kill();
+    viewer_threads_.clear();
+fleet_.kill();
     write_history();
   }
 
@@ -170,16 +172,15 @@ class Benchmark {
     const TimePoint start_time = co_await wait_for_start();
     const TimePoint end_time = start_time + from_seconds(workload_.duration_s);
     const SwarmCounters before = swarms_.get_total_counters();
-    const std::vector<Future<>> tasks = start_tasks(start_time, end_time);
+    start_viewers(start_time);
+const std::vector<Future<>> tasks = start_tasks(start_time, end_time);
     while (loop_.now() < end_time) {
       fmt::print(stderr, "{}: {:.0f} of {:.0f} s\n", workload_.name, to_seconds(loop_.now() - start_time), workload_.duration_s);
-      co_await measure_lag(std::min(loop_.now() + progress_interval, end_time));
+      co_await loop_.sleep_for(std::min(progress_interval, end_time - loop_.now()));
       fleet_.check_processes();
     }
-    for (Player& player : players_) {
-      player.stop(false);
-    }
-    const SwarmCounters after = swarms_.get_total_counters();
+    std::ranges::for_each(viewer_threads_, &ViewerThread::stop_viewers);
+const SwarmCounters after = swarms_.get_total_counters();
     recorder_.record_event("swarm_totals", {{"sent_bytes", after.sent_bytes - before.sent_bytes},
                                             {"wasted_bytes", after.wasted_bytes - before.wasted_bytes}});
     co_await loop_.sleep_for(shutdown_delay);
@@ -196,24 +197,22 @@ class Benchmark {
       sampler_->add_host_process(host->index, *host->process->get_pid());
       tasks.push_back(start_task(loop_, count_messages(*host, end_time)));
     }
-    for (const ViewerSpec* viewer : films_.get_local_viewers()) {
-      tasks.push_back(start_task(loop_, players_.emplace_back(viewers_, *viewer, workload_.seed).perform_actions(start_time)));
-    }
     for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
       tasks.push_back(start_task(loop_, faults_->inject_fault(index, start_time)));
     }
     return tasks;
   }
 
-  /// Records how late the viewers' loop runs its timers, because that delay is part of every wait that they measure.
-  Task<> measure_lag(TimePoint end_time) {
-    constexpr Duration interval = 10ms;
-    Duration max_lag{};
-    for (TimePoint time = loop_.now(); time < end_time; time = loop_.now()) {
-      co_await loop_.sleep_for(interval);
-      max_lag = std::max(max_lag, loop_.now() - time - interval);
+  void start_viewers(TimePoint start_time) {
+    const std::vector<const ViewerSpec*>& viewers = films_.get_local_viewers();
+    const std::size_t thread_count = std::min(list_allowed_cpus().size(), (viewers.size() + viewers_per_thread - 1) / viewers_per_thread);
+    std::vector<std::vector<const ViewerSpec*>> shares(thread_count);
+    for (std::size_t index = 0; index < viewers.size(); ++index) {
+      shares[index % thread_count].push_back(viewers[index]);
     }
-    recorder_.record_event("simulator_lag", {{"lag_s", max_lag}});
+    for (const auto& share : shares) {
+      viewer_threads_.emplace_back(viewers_).start_viewers(share, workload_.seed, start_time);
+    }
   }
 
   /// Leaves out a host that has been restarted or does not answer.
@@ -234,8 +233,12 @@ class Benchmark {
       return presaver_.find_owner(films_.get_busiest_film()).index;
     }
     const auto get_load = [this](const FleetHost* host) {
-      return std::pair(sampler_->list_active_encoders(host->index, 2s).size(), std::ranges::count(players_, host->index, &Player::get_host_index));
-    };
+      std::int64_t viewer_count = 0;
+      for (ViewerThread& thread : viewer_threads_) {
+        viewer_count += thread.count_viewers(host->index);
+      }
+      return std::pair(sampler_->list_active_encoders(host->index, 2s).size(), viewer_count);
+};
     return std::ranges::max(local_hosts_, {}, get_load)->index;
   }
 
@@ -265,12 +268,12 @@ class Benchmark {
   FilmLibrary films_{workload_, split_, scale_.byte_divisor, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};
-  ViewerContext viewers_{.loop = loop_,
+  ViewerEnvironment viewers_{
                          .recorder = recorder_,
                          .films = films_.get_viewed_films(),
                          .viewer_token = fleet_.make_token("viewer"),
                          .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_)};
-  std::deque<Player> players_;
+  std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;
   double start_time_s_ = 0;

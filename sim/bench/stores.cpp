@@ -1,7 +1,7 @@
 #include "sim/bench/stores.hpp"
 
 #include "sim/history/segment_key_set.hpp"
-#include "sim/history/parallel.hpp"
+#include "sim/threads/parallel.hpp"
 
 namespace playhead::sim {
 namespace {

@@ -3,7 +3,7 @@
 #include "core/hash.hpp"
 #include "sim/check/observer.hpp"
 #include "sim/check/reference_film.hpp"
-#include "sim/history/parallel.hpp"
+#include "sim/threads/parallel.hpp"
 
 namespace playhead::sim {
 namespace {

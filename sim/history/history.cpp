@@ -1,9 +1,11 @@
 #include "sim/history/history.hpp"
 
 #include <cmath>
+#include <deque>
 #include <map>
 
 #include "core/error.hpp"
+#include "sim/threads/parallel.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -16,6 +18,41 @@ Stream open_stream(const std::filesystem::path& path) {
   }
   stream.exceptions(std::ios::badbit);
   return stream;
+}
+
+std::vector<std::string> read_line_batch(std::istream& file) {
+  constexpr std::size_t batch_size = 1024;
+  std::vector<std::string> lines;
+  for (std::string line; lines.size() < batch_size && std::getline(file, line);) {
+    lines.push_back(line);
+  }
+  return lines;
+}
+
+std::vector<Json> parse_events(const std::vector<std::string>& lines) {
+  std::vector<Json> events;
+  for (const std::string& line : lines) {
+    if (Json event = Json::parse(line, nullptr, false); event.contains("event")) {
+      events.push_back(std::move(event));
+    }
+  }
+  return events;
+}
+
+using TimedLine = std::pair<double, std::string>;
+
+std::vector<TimedLine> convert_log(const EventLog& log, double start_time_s) {
+  std::vector<TimedLine> lines;
+  read_events(log.path, [&](Json& event) {
+    event.update(log.fields);
+    for (const auto& [name, value] : event.items()) {
+      if (value.is_number_float()) {
+        value = std::round((value.get<double>() - (name.ends_with("time") ? start_time_s : 0)) * 1e6) / 1e6;
+      }
+    }
+    lines.emplace_back(event.at("time"), dump_json(event));
+  });
+  return lines;
 }
 
 }  // namespace
@@ -37,26 +74,28 @@ void Recorder::flush() {
 
 void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit) {
   auto file = open_stream<std::ifstream>(path);
-  for (std::string line; std::getline(file, line);) {
-    if (Json event = Json::parse(line, nullptr, false); event.contains("event")) {
+  const std::size_t max_batch_count = list_allowed_cpus().size();
+  std::deque<std::future<std::vector<Json>>> batches;
+  while (file || !batches.empty()) {
+    if (file && batches.size() < max_batch_count) {
+      batches.push_back(std::async(std::launch::async, parse_events, read_line_batch(file)));
+      continue;
+    }
+    for (Json& event : batches.front().get()) {
       visit(event);
     }
+    batches.pop_front();
   }
 }
 
 void merge_logs(const std::vector<EventLog>& logs, double start_time_s, const std::filesystem::path& history_path) {
-  std::multimap<double, std::string> lines;
-  for (const EventLog& log : logs) {
-    read_events(log.path, [&](Json& event) {
-      event.update(log.fields);
-      for (const auto& [name, value] : event.items()) {
-        if (name.ends_with("time") && value.is_number()) {
-          value = std::round((value.get<double>() - start_time_s) * 1e6) / 1e6;
-        }
-      }
-      lines.emplace(event.at("time").get<double>(), dump_json(event));
-    });
+  std::vector<std::vector<TimedLine>> lines_by_log(logs.size());
+  run_in_parallel(logs.size(), [&](std::size_t index) { lines_by_log[index] = convert_log(logs[index], start_time_s); });
+  std::vector<TimedLine> lines;
+  for (std::vector<TimedLine>& log_lines : lines_by_log) {
+    std::ranges::move(log_lines, std::back_inserter(lines));
   }
+  std::ranges::stable_sort(lines, {}, &TimedLine::first);
   auto file = open_stream<std::ofstream>(history_path);
   for (const auto& [time, line] : lines) {
     file << line << '\n';

@@ -34,7 +34,7 @@ struct EventLog {
 void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit);
 
 /// Writes the events of `logs` in the order of their times. Each member whose name ends in "time" becomes relative to
-/// the Unix time `start_time_s`.
+/// the Unix time `start_time_s`. Numbers are rounded to six decimals.
 void merge_logs(const std::vector<EventLog>& logs, double start_time_s, const std::filesystem::path& history_path);
 
 }  // namespace playhead::sim

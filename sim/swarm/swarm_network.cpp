@@ -1,10 +1,10 @@
 #include "sim/swarm/swarm_network.hpp"
 
-#include <future>
 #include <thread>
 
 #include "sim/swarm/download_floor.hpp"
 #include "sim/swarm/tracker.hpp"
+#include "sim/threads/call_on_loop.hpp"
 
 namespace playhead::sim {
 
@@ -21,16 +21,10 @@ class SwarmNetwork::Shard {
     loop_.shut_down();
   }
 
-  /// Calls `function` on the shard's thread, and returns its result or rethrows its exception.
   template <typename Function>
-  auto call(Function function) {
-    const auto task = std::make_shared<std::packaged_task<std::invoke_result_t<Function>()>>(std::move(function));
-    auto result = task->get_future();
-    loop_.post([task] { (*task)(); });
-    return result.get();
-  }
+ auto call(Function function) { return call_on_loop(loop_, std::move(function)); }
 
-  const std::string& get_tracker_url() const { return tracker_.get_url(); }
+const std::string& get_tracker_url() const { return tracker_.get_url(); }
 
   // The remaining methods must be called through call().
   SimulatedSwarm& get_swarm(SwarmIndex index) { return *swarms_.at(index); }
