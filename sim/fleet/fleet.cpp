@@ -1,5 +1,6 @@
 #include "sim/fleet/fleet.hpp"
 
+#include <csignal>
 #include <random>
 
 #include <boost/asio/io_context.hpp>
@@ -29,7 +30,8 @@ std::vector<std::vector<int>> assign_cpus(const FleetOptions& options) {
   const std::vector<int> allowed = list_allowed_cpus();
   std::vector<std::vector<int>> assigned(host_count);
   if (std::ssize(allowed) < core_count) {
-    fmt::print(stderr, "note: {} hosts need {} cores but only {} are available, so the hosts share them\n", host_count, core_count, allowed.size());
+    fmt::print(stderr, "note: {} hosts need {} cores but only {} are available, so the hosts share them\n", host_count,
+               core_count, allowed.size());
     return assigned;
   }
   for (int index = 0; index < core_count; ++index) {
@@ -43,7 +45,7 @@ std::vector<std::vector<int>> assign_cpus(const FleetOptions& options) {
 Fleet::Fleet(EventLoop& loop, FleetOptions options)
     : loop_(loop),
       options_(std::move(options)),
-      
+
       directory_(options_.work_directory / ("playhead-sim-" + encode_hex(generate_random_bytes(6)))),
       directory_removal_([directory = directory_] { std::filesystem::remove_all(directory); }) {
   if (options_.log_directory.empty()) {
@@ -74,14 +76,16 @@ HostPort Fleet::get_bind_address(const HostPort& address) const {
 
 std::string Fleet::configure_etcd() {
   const Split& split = options_.split;
-  const HostPort address = split.is_enabled() ? HostPort{split.client_machines.at(0), split.first_port} : find_free_address();
+  const HostPort address =
+      split.is_enabled() ? HostPort{split.client_machines.at(0), split.first_port} : find_free_address();
   std::string url = "http://" + address.to_string();
   if (split.runs_etcd()) {
     const std::string peer_url = "http://" + find_free_address().to_string();
-    etcd_.emplace(ChildOptions{{"etcd", "--data-dir", directory_ / "etcd", "--listen-client-urls", "http://" + get_bind_address(address).to_string(),
-                              "--advertise-client-urls", url, "--listen-peer-urls", peer_url,
-                              "--initial-advertise-peer-urls", peer_url, "--initial-cluster", "default=" + peer_url}},
-                options_.log_directory / "etcd.log");
+    etcd_.emplace(ChildOptions{{"etcd", "--data-dir", directory_ / "etcd", "--listen-client-urls",
+                                "http://" + get_bind_address(address).to_string(), "--advertise-client-urls", url,
+                                "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url,
+                                "--initial-cluster", "default=" + peer_url}},
+                  options_.log_directory / "etcd.log");
     etcd_->start();
   }
   return url;
@@ -89,10 +93,13 @@ std::string Fleet::configure_etcd() {
 
 void Fleet::add_host(int index, const std::string& etcd_url, std::vector<std::vector<int>>& free_cpu_sets) {
   const Split& split = options_.split;
-  const auto choose_address = [&](int port_offset) { return split.is_enabled() ? split.get_host_address(index, port_offset) : find_free_address(); };
+  const auto choose_address = [&](int port_offset) {
+    return split.is_enabled() ? split.get_host_address(index, port_offset) : find_free_address();
+  };
   const HostPort address = choose_address(0);
   const HostPort advertised = relay_ ? choose_address(1) : address;
-  FleetHost& host = hosts_.emplace_back(index, "http://" + address.to_string(), HostId(advertised.to_string()), directory_ / fmt::format("host-{}", index));
+  FleetHost& host = hosts_.emplace_back(index, "http://" + address.to_string(), HostId(advertised.to_string()),
+                                        directory_ / fmt::format("host-{}", index));
   if (!split.runs_host(index)) {
     return;
   }
@@ -103,7 +110,8 @@ void Fleet::add_host(int index, const std::string& etcd_url, std::vector<std::ve
   free_cpu_sets.pop_back();
 }
 
-void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url, std::vector<int> cpus) {
+void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url,
+                              std::vector<int> cpus) {
   std::vector<std::string> settings{
       "listen=" + bind_address.to_string(),
       "advertise=" + host.id.value,
@@ -111,21 +119,23 @@ void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, con
       "data_dir=" + host.data_directory.string(),
       "secret_file=" + get_secret_path().string(),
       "cluster.etcd=" + etcd_url,
- fmt::format("encoder.budget={}", options_.hosts.encoder_budget),
+      fmt::format("encoder.budget={}", options_.hosts.encoder_budget),
       fmt::format("encoder.cores={}", options_.hosts.cores),
       fmt::format("store.quota_bytes={}", options_.hosts.store_quota_bytes.value_or(0)),
   };
   if (boost::asio::ip::make_address(bind_address.host).is_loopback()) {
     settings.emplace_back("swarm.loopback_only=true");
   } else {
-    settings.insert(settings.end(), {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false", "swarm.port_mapping=false"});
+    settings.insert(settings.end(),
+                    {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false", "swarm.port_mapping=false"});
   }
   settings.insert(settings.end(), options_.settings.begin(), options_.settings.end());
   ChildOptions child{.arguments = {options_.playhead_binary, "serve"}, .cpus = std::move(cpus)};
   for (const std::string& setting : settings) {
     child.arguments.insert(child.arguments.end(), {"--set", setting});
   }
-  host.process = std::make_unique<LoggedProcess>(child, options_.log_directory / fmt::format("host-{}.log", host.index));
+  host.process =
+      std::make_unique<LoggedProcess>(child, options_.log_directory / fmt::format("host-{}.log", host.index));
 }
 
 std::vector<const FleetHost*> Fleet::list_local_hosts() const {
@@ -144,7 +154,8 @@ Task<> Fleet::start() {
     host->process->start();
   }
   const Split& split = options_.split;
-  const TimePoint deadline = loop_.now() + (split.is_enabled() ? from_seconds(split.start_time_s - get_unix_time_s()) : start_timeout);
+  const TimePoint deadline =
+      loop_.now() + (split.is_enabled() ? from_seconds(split.start_time_s - get_unix_time_s()) : start_timeout);
   for (const FleetHost* host : local_hosts) {
     co_await wait_for_convergence(*host, deadline);
   }
@@ -160,7 +171,8 @@ Task<> Fleet::wait_for_convergence(const FleetHost& host, TimePoint deadline) {
     }
     check_processes();
     if (loop_.now() > deadline) {
-      throw Error(ErrorCode::timeout, fmt::format("the fleet did not start in time: {} reports {} of {} hosts", host.url, host_count.value_or(0), expected_count));
+      throw Error(ErrorCode::timeout, fmt::format("the fleet did not start in time: {} reports {} of {} hosts",
+                                                  host.url, host_count.value_or(0), expected_count));
     }
   }
 }
@@ -175,6 +187,10 @@ void Fleet::check_processes() {
 }
 
 void Fleet::kill() {
+  // Reaping takes time, in which the remaining hosts would take over the work of those already killed.
+  for (const FleetHost* host : list_local_hosts()) {
+    host->process->send_signal(SIGKILL);
+  }
   for (const FleetHost* host : list_local_hosts()) {
     host->process->kill();
   }

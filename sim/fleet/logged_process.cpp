@@ -23,6 +23,12 @@ void LoggedProcess::start() {
   }
 }
 
+void LoggedProcess::send_signal(int signal) const {
+  if (child_) {
+    child_->send_signal(signal);
+  }
+}
+
 void LoggedProcess::set_paused(bool is_paused) {
   if (!child_) {
     return;

@@ -11,6 +11,9 @@ class LoggedProcess {
 
   /// Does nothing if the process has been started and not killed.
   void start();
+  /// Does not wait for any effect.
+  void send_signal(int signal) const;
+  /// Returns once the process has exited.
   void kill() { child_.reset(); }
   /// Sends SIGSTOP or SIGCONT to the process and its children. A child that the process had stopped stays stopped.
   void set_paused(bool is_paused);

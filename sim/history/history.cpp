@@ -39,10 +39,10 @@ std::vector<Json> parse_events(const std::vector<std::string>& lines) {
   return events;
 }
 
-using TimedLine = std::pair<double, std::string>;
+using LinesByTime = std::multimap<double, std::string>;
 
-std::vector<TimedLine> convert_log(const EventLog& log, double start_time_s) {
-  std::vector<TimedLine> lines;
+LinesByTime convert_log(const EventLog& log, double start_time_s) {
+  LinesByTime lines;
   read_events(log.path, [&](Json& event) {
     event.update(log.fields);
     for (const auto& [name, value] : event.items()) {
@@ -50,7 +50,7 @@ std::vector<TimedLine> convert_log(const EventLog& log, double start_time_s) {
         value = std::round((value.get<double>() - (name.ends_with("time") ? start_time_s : 0)) * 1e6) / 1e6;
       }
     }
-    lines.emplace_back(event.at("time"), dump_json(event));
+    lines.emplace(event.at("time"), dump_json(event));
   });
   return lines;
 }
@@ -89,13 +89,13 @@ void read_events(const std::filesystem::path& path, const std::function<void(Jso
 }
 
 void merge_logs(const std::vector<EventLog>& logs, double start_time_s, const std::filesystem::path& history_path) {
-  std::vector<std::vector<TimedLine>> lines_by_log(logs.size());
-  run_in_parallel(logs.size(), [&](std::size_t index) { lines_by_log[index] = convert_log(logs[index], start_time_s); });
-  std::vector<TimedLine> lines;
-  for (std::vector<TimedLine>& log_lines : lines_by_log) {
-    std::ranges::move(log_lines, std::back_inserter(lines));
+  std::vector<LinesByTime> lines_by_log(logs.size());
+  run_in_parallel(logs.size(),
+                  [&](std::size_t index) { lines_by_log[index] = convert_log(logs[index], start_time_s); });
+  LinesByTime lines;
+  for (LinesByTime& log_lines : lines_by_log) {
+    lines.merge(log_lines);
   }
-  std::ranges::stable_sort(lines, {}, &TimedLine::first);
   auto file = open_stream<std::ofstream>(history_path);
   for (const auto& [time, line] : lines) {
     file << line << '\n';
