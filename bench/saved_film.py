@@ -28,7 +28,8 @@ def start_host_with_saved_film(
         film_id = host.add_film(swarm.torrent_path)
         viewing = host.open_viewing(film_id, rendition=RENDITION)
         for index in range(segment_count):
-            viewing.send_statement(position_s=2 * index)
+            if index % 20 == 0:
+                viewing.send_statement(position_s=2 * index)
             viewing.fetch_segment(index)
         swarm.kill()
         host.restart()

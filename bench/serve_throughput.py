@@ -81,7 +81,7 @@ def main() -> None:
             nginx_rates, proxy_rates = [], []
             for _ in range(arguments.repeats):
                 nginx_rates.append(measure_request_rate(arguments, script, nginx_url, ".seg", count))
-                proxy_url = host.open_viewing(film_id, rendition=RENDITION).base_url + "/"
+                proxy_url = host.open_viewing(film_id, rendition=RENDITION).base_url + f"/{RENDITION}/"
                 proxy_rates.append(measure_request_rate(arguments, script, proxy_url, ".m4s?generation=1", count))
             ratio = statistics.median(proxy_rates) / statistics.median(nginx_rates)
             print(f"{count} segments, requests/s: nginx {nginx_rates}, proxy {proxy_rates}, median ratio {ratio:.0%}")
