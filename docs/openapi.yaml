@@ -254,10 +254,29 @@ paths:
               schema: {type: object, additionalProperties: false, properties: {restate_token: {type: string}}}
         default: *error
 
+  /v1/viewings/{viewing_id}/status:
+    parameters: *viewing
+    get:
+      summary: Learn why the player waits
+      responses:
+        "200":
+          description: The state of the video segment at the playhead.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reason, peer_count, throughput_ratio]
+                properties:
+                  reason: {type: string, description: "`ready`, `downloading`, `encoding`, `queued` or an error code."}
+                  peer_count: {type: integer}
+                  throughput_ratio: {type: [number, "null"], description: The swarm's throughput over the bitrate.}
+        default: *error
+
   /v1/viewings/{viewing_id}/master.m3u8:
     parameters: *viewing
     get:
       summary: Read the multivariant playlist
+      description: In a plain link, FFmpeg and mpv get a DASH manifest of the same segments.
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: *error

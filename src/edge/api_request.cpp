@@ -5,6 +5,9 @@
 #include <boost/algorithm/string.hpp>
 #include <boost/locale/encoding_utf.hpp>
 
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
 namespace playhead {
 namespace {
 
@@ -37,6 +40,16 @@ std::string get_bearer_token(const HttpRequest& request) {
     throw Error(ErrorCode::unauthorized, "the request needs the header 'Authorization: Bearer <token>'");
   }
   return boost::trim_copy(std::string(authorization.substr(scheme.size())));
+}
+
+HttpResponse refuse_request(const Error& error) {
+  get_counter("playhead_refusals_total", "Requests that were answered with an error.",
+              {{"code", std::string(get_error_name(error.get_code()))}})
+      .Increment();
+  if (error.get_code() == ErrorCode::internal) {
+    log_error("request_failed", error.to_json());
+  }
+  return make_error_response(error);
 }
 
 RequestBody::RequestBody(std::string_view text) {
@@ -82,7 +95,8 @@ const Json& RequestBody::get_member(const std::string& name, std::string_view ex
     throw Error(ErrorCode::bad_request, fmt::format("{} is missing; it must be {}", name, expectation));
   }
   if (!is_valid(json_[name])) {
-    throw Error(ErrorCode::bad_request, fmt::format("{} must be {}, not {:.100}", name, expectation, dump_json(json_[name])));
+    throw Error(ErrorCode::bad_request,
+                fmt::format("{} must be {}, not {:.100}", name, expectation, dump_json(json_[name])));
   }
   return json_[name];
 }

@@ -15,6 +15,9 @@ std::optional<std::int64_t> parse_unsigned(std::string_view text);
 /// Throws ErrorCode::unauthorized if there is none.
 std::string get_bearer_token(const HttpRequest& request);
 
+/// Counts the refusal, logs it if it is a defect, and returns its response.
+HttpResponse refuse_request(const Error& error);
+
 /// The JSON object of a request. Each function throws ErrorCode::bad_request, naming the member and what was expected.
 class RequestBody {
  public:

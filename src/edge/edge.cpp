@@ -1,7 +1,5 @@
 #include "edge/edge.hpp"
 
-#include "core/log.hpp"
-#include "core/metrics.hpp"
 #include "edge/film_api.hpp"
 #include "edge/media_api.hpp"
 #include "edge/router.hpp"
@@ -10,16 +8,6 @@
 
 namespace playhead {
 namespace {
-
-HttpResponse refuse_request(const Error& error) {
-  get_counter("playhead_refusals_total", "Requests that were answered with an error.",
-              {{"code", std::string(get_error_name(error.get_code()))}})
-      .Increment();
-  if (error.get_code() == ErrorCode::internal) {
-    log_error("request_failed", error.to_json());
-  }
-  return make_error_response(error);
-}
 
 bool is_allowed_origin(const EdgeContext& context, const std::string& origin) {
   const auto is_configured = [&](const std::string& allowed) { return allowed == "*" || allowed == origin; };
@@ -42,6 +30,7 @@ struct Edge::Parts {
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
+        {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
         {"DELETE", viewing, anonymous, bind_front(&ViewingApi::close_viewing, &viewing_api)},
         {"POST", "/v1/viewings", viewer, bind_front(&ViewingApi::open_viewing, &viewing_api)},
         {"GET", "/v1/films", viewer, with_context(&list_films)},

@@ -11,12 +11,22 @@ const std::string exchange_method = "edge.exchange_statement";
 
 bool is_vote(const Json& reply) { return reply.at("restate_token").get_ref<const std::string&>().empty(); }
 
+/// Without these tokens, a restarted host that always replies last would never get its replica back.
+std::string join_late_tokens(const ParallelCalls& previous, const ParallelCalls& current) {
+  std::string tokens;
+  for (const auto& [host, reply] : previous.get_replies()) {
+    tokens += current.get_replies().contains(host) ? "" : reply.value("restate_token", "");
+  }
+  return tokens;
+}
+
 Error make_quorum_error(const ParallelCalls& calls, const std::vector<HostId>& peers) {
   const auto has_replied = [&](const HostId& host) { return calls.get_replies().contains(host); };
   const Error cause = calls.get_failure(*std::ranges::find_if_not(peers, has_replied));
   return cause.get_code() == ErrorCode::limit_exceeded
              ? cause
-             : Error(ErrorCode::no_quorum, fmt::format("a majority of the viewing's hosts is unavailable: {}", cause.what()));
+             : Error(ErrorCode::no_quorum,
+                     fmt::format("a majority of the viewing's hosts is unavailable: {}", cause.what()));
 }
 
 }  // namespace
@@ -45,7 +55,8 @@ Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string r
 
 Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, std::string restate_token) {
   std::string next_token = co_await exchange_values(
-      id, {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), context_.rpc.get_local_host()});
+      id,
+      {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), context_.rpc.get_local_host()});
   viewings_.require_open(id.key);
   co_return next_token;
 }
@@ -74,7 +85,8 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
   if (!value.statement || viewings_.is_closed(id.key)) {
     return nullptr;
   }
-  auto viewing = viewings_.merge_statement(id, {*value.statement, context_.loop.now() - value.age_s}, value.restate_token);
+  auto viewing =
+      viewings_.merge_statement(id, {*value.statement, context_.loop.now() - value.age_s}, value.restate_token);
   if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
     viewing->is_attached = value.attached_host == context_.rpc.get_local_host();
     if (viewing->is_attached) {
@@ -91,7 +103,9 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
   std::vector<HostId> peers = id.claims.hosts;
   const bool is_member = std::erase(peers, context_.rpc.get_local_host()) > 0;
   const auto needed_count = std::ssize(id.claims.hosts) / 2 + (is_member ? 0 : 1);
-  const auto is_lost_here = [&] { return is_member && !viewings_.find_viewing(id.key) && !viewings_.is_closed(id.key); };
+  const auto is_lost_here = [&] {
+    return is_member && !viewings_.find_viewing(id.key) && !viewings_.is_closed(id.key);
+  };
   if (is_member) {
     merge_value(id, proposal);
   }
@@ -109,6 +123,10 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
   for (const Value reply : replies) {
     restate_token += reply.restate_token;
     merge_value(id, reply);
+  }
+  if (const auto viewing = viewings_.find_viewing(id.key)) {
+    restate_token += viewing->last_exchange ? join_late_tokens(*viewing->last_exchange, calls) : "";
+    viewing->last_exchange.emplace(calls);
   }
   if (std::ssize(replies) < needed_count) {
     throw make_quorum_error(calls, peers);

@@ -42,9 +42,16 @@ Generation parse_generation(const ApiRequest& request) {
   return Generation(*generation);
 }
 
+/// Releases of libavformat up to 2024 cannot seek in HLS with fMP4 segments. They can in DASH, which they detect by
+/// content.
+bool uses_libavformat(const ApiRequest& request) {
+  const std::string_view user_agent = get_header(request.http.headers, "user-agent");
+  return user_agent.starts_with("Lavf/") || user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
+}
+
 /// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
 HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name) {
-  HttpResponse response = make_error_response(error);
+  HttpResponse response = refuse_request(error);
   response.status = 307;
   response.headers["Location"] = segment_name;
   return response;
@@ -76,7 +83,7 @@ HttpResponse make_media_response(const ApiRequest& request, const std::string& c
     return response;
   }
   if (range->empty()) {
-    response = make_error_response(
+    response = refuse_request(
         {ErrorCode::range_not_satisfiable, fmt::format("the range is outside the {} bytes of the body", body.size())});
     response.headers["Content-Range"] = fmt::format("bytes */{}", body.size());
     return response;
@@ -91,7 +98,12 @@ HttpResponse make_media_response(const ApiRequest& request, const std::string& c
 
 Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  co_return make_media_response(request, playlist_type, Bytes(format_master_playlist(film->info, id.claims.plain_rendition)));
+  if (id.claims.plain_rendition && uses_libavformat(request)) {
+    co_return make_media_response(request, "application/dash+xml",
+                                  Bytes(format_dash_manifest(film->info, *id.claims.plain_rendition)));
+  }
+  co_return make_media_response(request, playlist_type,
+                                Bytes(format_master_playlist(film->info, id.claims.plain_rendition)));
 }
 
 Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
@@ -123,10 +135,12 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const Generation generation = is_plain ? first_generation : parse_generation(request);
   const Rendition& rendition = get_requested_rendition(request, film->info);
   const std::string& name = request.path_parameters.at("segment");
-  const SegmentKey key{{film->id, film->profile, rendition.id}, parse_segment_name(name, film->info.timeline, rendition.kind)};
+  const SegmentKey key{{film->id, film->profile, rendition.id},
+                       parse_segment_name(name, film->info.timeline, rendition.kind)};
   const SegmentRequest segment{id, film, key, generation, deadline, request.disconnected};
   try {
-    const Bytes bytes = co_await (is_plain ? plain_links_.deliver_segment(segment) : delivery_.deliver_segment(segment));
+    const Bytes bytes =
+        co_await (is_plain ? plain_links_.deliver_segment(segment) : delivery_.deliver_segment(segment));
     co_return make_media_response(request, get_content_type(rendition.kind), bytes);
   } catch (const Error& error) {
     if (!is_plain || error.get_code() != ErrorCode::hold_timeout) {
@@ -134,6 +148,11 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
     }
     co_return make_retry_redirect(error, name);
   }
+}
+
+Task<HttpResponse> MediaApi::explain_wait(const ApiRequest& request) {
+  const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  co_return make_json_response(co_await delivery_.explain_wait(id, film->info.timeline));
 }
 
 }  // namespace playhead

@@ -10,12 +10,16 @@ namespace playhead {
 class MediaApi {
  public:
   MediaApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations, ViewingApi& viewing_api)
-      : context_(context), viewing_api_(viewing_api), delivery_(context, viewings, generations), plain_links_(context, viewings, delivery_) {}
+      : context_(context),
+        viewing_api_(viewing_api),
+        delivery_(context, viewings, generations),
+        plain_links_(context, viewings, delivery_) {}
 
   Task<HttpResponse> get_master_playlist(const ApiRequest& request);
   Task<HttpResponse> get_media_playlist(const ApiRequest& request);
   Task<HttpResponse> get_init_segment(const ApiRequest& request);
   Task<HttpResponse> get_segment(const ApiRequest& request);
+  Task<HttpResponse> explain_wait(const ApiRequest& request);
 
  private:
   EdgeContext& context_;

@@ -28,6 +28,7 @@ namespace {
 
 /// A player that reads further ahead than this drags the playhead along, so it is not limited to real time.
 constexpr double max_buffer_s = 20;
+constexpr Duration retry_delay = 250ms;
 
 bool is_within_buffer(double position_s, double segment_start_s) {
   return position_s <= segment_start_s && segment_start_s <= position_s + max_buffer_s;
@@ -36,6 +37,22 @@ bool is_within_buffer(double position_s, double segment_start_s) {
 }  // namespace
 
 Task<Bytes> PlainLinkAdapter::deliver_segment(const SegmentRequest& request) {
+  while (true) {
+    try {
+      co_return co_await steer_and_deliver(request);
+    } catch (const Error& error) {
+      if (!is_retryable(error.get_code())) {
+        throw;
+      }
+      if (context_.loop.now() >= request.deadline) {
+        throw Error(ErrorCode::hold_timeout, error.what());
+      }
+    }
+    co_await context_.loop.sleep_for(retry_delay, request.disconnected);
+  }
+}
+
+Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
   const bool is_saved = (co_await context_.segments.fetch(request.key, {})).has_value();
   std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);

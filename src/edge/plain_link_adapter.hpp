@@ -13,9 +13,11 @@ class PlainLinkAdapter {
   PlainLinkAdapter(EdgeContext& context, ViewingTable& viewings, SegmentDelivery& delivery)
       : context_(context), viewings_(viewings), delivery_(delivery) {}
 
+  /// Retries on the player's behalf, so the only retryable refusal is ErrorCode::hold_timeout.
   Task<Bytes> deliver_segment(const SegmentRequest& request);
 
  private:
+  Task<Bytes> steer_and_deliver(const SegmentRequest& request);
   std::shared_ptr<Viewing> make_statement(const ViewingId& id, double position_s, PlaybackState state);
 
   EdgeContext& context_;

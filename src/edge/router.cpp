@@ -14,7 +14,8 @@ bool matches_segment(const std::string& pattern_segment, const std::string& segm
 void bind_path_parameters(ApiRequest& request, const std::vector<std::string>& pattern) {
   for (std::size_t index = 0; index < pattern.size(); ++index) {
     if (is_parameter(pattern[index])) {
-      request.path_parameters[pattern[index].substr(1, pattern[index].size() - 2)] = request.target.path_segments[index];
+      request.path_parameters[pattern[index].substr(1, pattern[index].size() - 2)] =
+          request.target.path_segments[index];
     }
   }
 }
@@ -31,7 +32,7 @@ HttpResponse answer_unrouted_request(const std::string& method, const std::set<s
              {"Access-Control-Max-Age", "86400"}}};
   }
   HttpResponse response =
-      make_error_response({ErrorCode::method_not_allowed, fmt::format("the path allows {}, not {}", allowed, method)});
+      refuse_request({ErrorCode::method_not_allowed, fmt::format("the path allows {}, not {}", allowed, method)});
   response.headers["Allow"] = allowed;
   return response;
 }

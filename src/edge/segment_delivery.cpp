@@ -8,6 +8,12 @@ namespace playhead {
 namespace {
 
 constexpr double hold_window_s = 120;
+/// A player stalls slightly before the end of its buffer.
+constexpr double stall_margin_s = 0.25;
+
+SegmentGrid make_grid(const Timeline& timeline) {
+  return {timeline.get_segment_duration_s(), SegmentIndex(timeline.get_segment_count())};
+}
 
 void require_planned(const SegmentRequest& request, const Playhead& playhead, TimePoint now) {
   const FilmInfo& info = request.film->info;
@@ -16,7 +22,7 @@ void require_planned(const SegmentRequest& request, const Playhead& playhead, Ti
     throw Error(ErrorCode::not_planned, fmt::format("the segment is not saved, and the stated rendition is {}, not {}",
                                                     playhead.statement.rendition, rendition));
   }
-  const SegmentGrid grid{info.timeline.get_segment_duration_s(), SegmentIndex(info.timeline.get_segment_count())};
+  const SegmentGrid grid = make_grid(info.timeline);
   const double position_s = playhead.get_position_s(now);
   const SegmentIndex first =
       grid.find_index(std::max(playhead.statement.position_s, position_s - heartbeat_tolerance_s)) - 1;
@@ -56,6 +62,14 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
       }
     }
   }
+}
+
+Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
+  const Playhead playhead = (co_await generations_.read(id))->playhead;
+  const double position_s = std::max(playhead.get_position_s(context_.loop.now()) + stall_margin_s,
+                                     playhead.statement.needed_from_s.value_or(0));
+  const TrackKey track{id.claims.film, id.claims.profile, playhead.statement.rendition};
+  co_return co_await context_.owners.explain_wait({track, make_grid(timeline).find_index(position_s)});
 }
 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
@@ -105,17 +119,19 @@ void SegmentDelivery::refuse_if_superseded(const SegmentRequest& request) const 
 
 Subscription SegmentDelivery::reserve_hold(const std::shared_ptr<Viewing>& viewing) const {
   if (viewing->held_request_count >= context_.options.max_held_requests) {
-    throw Error(ErrorCode::limit_exceeded, fmt::format("the viewing already has {} held requests (edge.max_held_requests)",
-                                                       viewing->held_request_count));
+    throw Error(
+        ErrorCode::limit_exceeded,
+        fmt::format("the viewing already has {} held requests (edge.max_held_requests)", viewing->held_request_count));
   }
   ++viewing->held_request_count;
   return Subscription([viewing] { --viewing->held_request_count; });
 }
 
 Task<> SegmentDelivery::prefetch_segments(SegmentKey after, std::int64_t segment_count) const {
-  const SegmentIndex last = std::min(after.index + context_.options.prefetch_segment_count, SegmentIndex(segment_count - 1));
+  const SegmentIndex last =
+      std::min(after.index + context_.options.prefetch_segment_count, SegmentIndex(segment_count - 1));
   for (SegmentIndex index = after.index + 1; index <= last; ++index) {
-    co_await context_.segments.fetch({after.track, index}, {});
+    co_await context_.segments.prefetch({after.track, index});
   }
 }
 

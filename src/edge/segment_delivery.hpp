@@ -24,6 +24,8 @@ class SegmentDelivery {
       : context_(context), viewings_(viewings), generations_(generations) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
+  /// Returns the owner's explanation for the video segment at the playhead.
+  Task<Json> explain_wait(ViewingId id, Timeline timeline);
   /// Counts a held request while the result lives. Throws ErrorCode::limit_exceeded.
   Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "core/future.hpp"
 #include "core/lru_cache.hpp"
-#include "edge/edge_context.hpp"
+#include "edge/parallel_calls.hpp"
 #include "edge/viewing_id.hpp"
 #include "planner/playhead.hpp"
 
@@ -20,6 +19,8 @@ struct Viewing {
   bool is_closed = false;
   /// Requested, and then replaced, when the generation rises or the viewing closes or expires.
   std::stop_source generation_ended;
+  /// The latest exchange with the other replicas, which still receives the replies that a majority did not need.
+  std::optional<ParallelCalls> last_exchange;
   /// Whether the viewer sends its statements to this host.
   bool is_attached = false;
   /// Whether this host passes the statements on to the film's owner.

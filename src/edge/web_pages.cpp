@@ -6,14 +6,16 @@
 namespace playhead {
 namespace {
 
-const std::map<std::string, std::string> content_types = {
-    {".html", "text/html; charset=utf-8"}, {".js", "text/javascript; charset=utf-8"},
-    {".css", "text/css; charset=utf-8"},   {".map", "application/json"},
-    {".svg", "image/svg+xml"},             {".png", "image/png"}};
+const std::map<std::string, std::string> content_types = {{".html", "text/html; charset=utf-8"},
+                                                          {".js", "text/javascript; charset=utf-8"},
+                                                          {".css", "text/css; charset=utf-8"},
+                                                          {".map", "application/json"},
+                                                          {".svg", "image/svg+xml"},
+                                                          {".png", "image/png"}};
 
-/// The player reaches other hosts, and hls.js uses blob URLs for its media source and its worker.
+/// The player reaches other hosts, and hls.js uses blob and data URLs for its media source, worker and text tracks.
 constexpr const char* content_security_policy =
-    "default-src 'self'; connect-src *; media-src * blob:; worker-src 'self' blob:; img-src 'self' data:";
+    "default-src 'self'; connect-src *; media-src * blob: data:; worker-src 'self' blob:; img-src 'self' data:";
 
 bool is_safe_name(const std::string& name) {
   return !name.empty() && !name.starts_with('.') && std::ranges::all_of(name, [](unsigned char character) {

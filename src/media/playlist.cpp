@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include <boost/property_tree/detail/xml_parser_utils.hpp>
+
 namespace playhead {
 namespace {
 
@@ -47,6 +49,24 @@ MediaGroup build_media_group(const FilmInfo& info, RenditionKind kind, std::stri
   return group;
 }
 
+std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition) {
+  return fmt::format(
+      R"(<AdaptationSet contentType="{0}" lang="{1}">
+<Representation id="{2}" mimeType="{0}/mp4" codecs="{3}" bandwidth="{4}">
+<SegmentTemplate initialization="{2}/init.mp4" media="{2}/$Number$.m4s" startNumber="0" timescale="{5}">
+<SegmentTimeline><S t="0" d="{6}" r="{7}"/></SegmentTimeline>
+</SegmentTemplate>
+</Representation>
+</AdaptationSet>
+)",
+      rendition.kind == RenditionKind::video ? "video" : "audio",
+      rendition.language.empty()
+          ? "und"
+          : boost::property_tree::xml_parser::encode_char_entities(sanitize_attribute(rendition.language)),
+      rendition.id, rendition.codecs, rendition.bits_per_second, timeline.frame_rate_numerator,
+      timeline.get_frames_per_segment() * timeline.frame_rate_denominator, timeline.get_segment_count() - 1);
+}
+
 }  // namespace
 
 std::string_view get_segment_extension(RenditionKind kind) { return kind == RenditionKind::subtitles ? "vtt" : "m4s"; }
@@ -79,6 +99,23 @@ std::string format_media_playlist(const Timeline& timeline, RenditionKind kind) 
                    get_segment_extension(kind));
   }
   return playlist + "#EXT-X-ENDLIST\n";
+}
+
+std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video) {
+  std::string adaptation_sets;
+  for (const Rendition& rendition : info.renditions) {
+    if (rendition.id == video || rendition.kind == RenditionKind::audio) {
+      adaptation_sets += format_adaptation_set(info.timeline, rendition);
+    }
+  }
+  return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
+<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" profiles="urn:mpeg:dash:profile:isoff-live:2011" type="static"
+     mediaPresentationDuration="PT{:.3f}S" minBufferTime="PT2S">
+<Period>
+{}</Period>
+</MPD>
+)",
+                     info.timeline.get_duration_s(), adaptation_sets);
 }
 
 }  // namespace playhead

@@ -16,4 +16,7 @@ std::string format_master_playlist(const FilmInfo& info, const std::optional<Ren
 /// Lists every segment of the film, whether it is saved or not.
 std::string format_media_playlist(const Timeline& timeline, RenditionKind kind);
 
+/// Describes the same segments of `video` and of every audio rendition in MPEG-DASH.
+std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video);
+
 }  // namespace playhead

@@ -1,0 +1,45 @@
+"""Partitions hosts without privileges: each host advertises a relay that stands in front of its real address."""
+
+import select
+import socket
+import threading
+from contextlib import suppress
+from socketserver import BaseRequestHandler, ThreadingTCPServer
+
+
+class Relay(ThreadingTCPServer):
+    """Forwards to target_address, and silently drops the traffic from and to the relays in isolated_addresses."""
+
+    daemon_threads = True
+
+    def __init__(self, target_address: str, isolated_addresses: set[str]) -> None:
+        super().__init__(("127.0.0.1", 0), RelayConnection)
+        self.address = f"127.0.0.1:{self.server_address[1]}"
+        self.target_address = target_address
+        self.isolated_addresses = isolated_addresses
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def close(self) -> None:
+        self.shutdown()
+        self.server_close()
+
+
+class RelayConnection(BaseRequestHandler):
+    server: Relay
+
+    def handle(self) -> None:
+        host, port = self.server.target_address.split(":")
+        with suppress(OSError), socket.create_connection((host, int(port))) as target:
+            # The first request names the caller's advertised address in a header.
+            endpoints = self.server.address + self.request.recv(4096, socket.MSG_PEEK).decode("latin-1")
+            has_dropped_data = False
+            while True:
+                source = select.select([self.request, target], [], [])[0][0]
+                if not (data := source.recv(1 << 20)):
+                    return
+                if any(address in endpoints for address in list(self.server.isolated_addresses)):
+                    has_dropped_data = True
+                elif has_dropped_data:
+                    return
+                else:
+                    (self.request if source is target else target).sendall(data)

@@ -1,0 +1,91 @@
+"""Stock players play and seek through a plain link, on a host with one encoder and nothing saved."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import make_sample_film, run_command, wait_until
+
+DURATION_S = 101
+FRAME_RATE = 24
+SEEK_TARGET_S = 90
+
+
+@pytest.fixture(scope="module")
+def film(tmp_path_factory):
+    return make_sample_film(tmp_path_factory.mktemp("film") / "small.mkv", DURATION_S, "128x72")
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host({"encoder.backend": "x264", "encoder.budget": 1})
+
+
+@pytest.fixture
+def swarm(environment, film):
+    return environment.start_swarm(film.path)
+
+
+def open_link(host, film_id):
+    return host.call_api("POST", "/v1/viewings", "viewer", json={"film_id": film_id, "plain": True})["playlist_url"]
+
+
+def decode_frames(source, *input_options):
+    """Return the checksum of each video frame."""
+    output_options = "-map 0:v -map 0:a? -fps_mode passthrough -f framecrc -".split()
+    output = run_command("ffmpeg", "-v", "error", *input_options, "-i", source, *output_options)
+    return [line.split(",")[5] for line in output.decode().splitlines() if line.startswith("0,")]
+
+
+def play_with_ffmpeg(link, start_s, _directory):
+    return decode_frames(link, "-ss", str(start_s))
+
+
+def play_with_mpv(link, start_s, directory):
+    options = f"--no-config --no-ytdl --msg-level=all=error --start={start_s} --ovc=rawvideo --oac=pcm_s16le".split()
+    run_command("mpv", *options, f"--o={directory}/played.nut", link)
+    return decode_frames(directory / "played.nut")
+
+
+def play_with_vlc(link, start_s, directory):
+    # VLC refuses to run as root.
+    launcher = "setpriv --reuid nobody --regid nogroup --clear-groups --reset-env".split() if os.getuid() == 0 else []
+    options = f"-q -I dummy --aout dummy --no-dbus --ignore-config --play-and-exit --start-time {start_s}".split()
+    output = "#es{access=file,mux=raw,dst-video=-,dst-audio=/dev/null}"
+    (directory / "played.h264").write_bytes(run_command(*launcher, "vlc", *options, "--sout", output, link))
+    return decode_frames(directory / "played.h264")
+
+
+PLAYERS = [play_with_ffmpeg, play_with_mpv, play_with_vlc]
+
+
+def decode_saved_frames(host, film_id, directory):
+    viewing = host.open_viewing(film_id)
+    segments = map(viewing.fetch_segment, range((DURATION_S + 1) // 2))
+    (directory / "saved.mp4").write_bytes(viewing.request_path("360p/init.mp4").content + b"".join(segments))
+    return decode_frames(directory / "saved.mp4")
+
+
+@pytest.mark.parametrize("play", PLAYERS)
+def test_player_seeks_and_plays_without_losing_a_frame(host, film_id, tmp_path, play):
+    link = open_link(host, film_id)
+    frames_after_seek = play(link, SEEK_TARGET_S, tmp_path)
+    assert not host.list_events("segment_saved", index=40), "the player read through instead of seeking"
+    all_frames = play(link, 0, tmp_path)
+
+    indexes = [event["index"] for event in host.list_events("segment_begun", rendition="360p")]
+    assert sum(later - earlier not in (0, 1) for earlier, later in zip(indexes, indexes[1:])) <= 5, indexes
+    assert len(all_frames) == DURATION_S * FRAME_RATE
+    assert all_frames == decode_saved_frames(host, film_id, tmp_path)
+    assert frames_after_seek == all_frames[SEEK_TARGET_S * FRAME_RATE :]
+
+
+@pytest.mark.parametrize("play", PLAYERS)
+def test_player_loses_no_frame_when_a_hold_times_out(host, swarm, film_id, tmp_path, play):
+    swarm.pause()
+    with ThreadPoolExecutor() as pool:
+        frames = pool.submit(play, open_link(host, film_id), 50, tmp_path)
+        wait_until(lambda: "hold_timeout" in host.send_request("GET", "/metrics").text, "a hold to time out")
+        swarm.resume()
+    assert len(frames.result()) == (DURATION_S - 50) * FRAME_RATE
