@@ -10,7 +10,7 @@ namespace playhead {
 namespace fs = std::filesystem;
 namespace {
 
-constexpr std::size_t cache_size = 32 << 20;
+constexpr std::size_t cache_size = 16 << 20;
 constexpr std::int64_t backlog_size = 16 << 20;
 constexpr std::int64_t maximum_unwritten_size = 96 << 20;
 constexpr Duration write_retry_interval = 1s;

@@ -5,6 +5,7 @@
 #include <libtorrent/version.hpp>
 
 #include "core/error.hpp"
+#include "core/hash.hpp"
 #include "swarm/metainfo.hpp"
 
 namespace playhead {
@@ -44,10 +45,22 @@ void configure_picker(Pack& pack) {
   pack.set_bool(Pack::seeding_outgoing_connections, false);
 }
 
+void configure_addresses(Pack& pack, const SwarmOptions& options) {
+  if (!options.loopback_only) {
+    pack.set_str(Pack::listen_interfaces, fmt::format("0.0.0.0:{0},[::]:{0}", options.listen_port));
+  } else if (options.listen_port != 0) {
+    pack.set_str(Pack::listen_interfaces, fmt::format("127.0.0.1:{}", options.listen_port));
+  } else {
+    // libtorrent binds each connection to a port of its own, so hosts that shared an address would run out of ports.
+    const std::string bytes = generate_random_bytes(2);
+    const std::string address = fmt::format("127.254.{}.{}", bytes[0] & 0xff, bytes[1] & 0xff);
+    pack.set_str(Pack::listen_interfaces, address + ":0");
+    pack.set_str(Pack::outgoing_interfaces, address);
+  }
+}
+
 void apply_options(Pack& pack, const SwarmOptions& options) {
-  pack.set_str(Pack::listen_interfaces, options.loopback_only
-                                            ? fmt::format("127.0.0.1:{}", options.listen_port)
-                                            : fmt::format("0.0.0.0:{0},[::]:{0}", options.listen_port));
+  configure_addresses(pack, options);
   std::vector<std::string> nodes = options.dht_bootstrap_nodes;
   std::erase_if(nodes, [&](const std::string& node) { return options.loopback_only && !is_loopback_address(node); });
   pack.set_str(Pack::dht_bootstrap_nodes, fmt::to_string(fmt::join(nodes, ",")));
