@@ -14,11 +14,11 @@ const char* get_content_type(RenditionKind kind) {
   return kind == RenditionKind::audio ? "audio/mp4" : "video/mp4";
 }
 
-const Rendition& get_requested_rendition(const ApiRequest& request, const FilmInfo& info) {
+const Rendition& get_requested_rendition(const ApiRequest& request, const ViewingClaims& claims, const FilmInfo& info) {
   const RenditionId id(request.path_parameters.at("rendition"));
   const Rendition* rendition = info.find_rendition(id);
-  if (!rendition) {
-    throw Error(ErrorCode::not_found, fmt::format("the film has no rendition '{:.100}'", id));
+  if (!rendition || (rendition->kind == RenditionKind::video && claims.plain_rendition.value_or(id) != id)) {
+    throw Error(ErrorCode::not_found, fmt::format("the viewing has no rendition '{:.100}'", id));
   }
   return *rendition;
 }
@@ -108,14 +108,14 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
 
 Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  const RenditionKind kind = get_requested_rendition(request, film->info).kind;
+  const RenditionKind kind = get_requested_rendition(request, id.claims, film->info).kind;
   co_return make_media_response(request, playlist_type, Bytes(format_media_playlist(film->info.timeline, kind)));
 }
 
 Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
   const TimePoint deadline = context_.loop.now() + context_.options.hold_timeout;
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  const Rendition& rendition = get_requested_rendition(request, film->info);
+  const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   if (rendition.kind == RenditionKind::subtitles) {
     throw Error(ErrorCode::not_found, "subtitles have no init segment");
   }
@@ -133,7 +133,7 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const bool is_plain = id.claims.plain_rendition.has_value();
   const Generation generation = is_plain ? first_generation : parse_generation(request);
-  const Rendition& rendition = get_requested_rendition(request, film->info);
+  const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   const std::string& name = request.path_parameters.at("segment");
   const SegmentKey key{{film->id, film->profile, rendition.id},
                        parse_segment_name(name, film->info.timeline, rendition.kind)};

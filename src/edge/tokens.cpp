@@ -19,15 +19,17 @@ std::vector<std::string> list_token_keys(const Secrets& secrets, Role role) {
 /// jwt::decode() does not compare in constant time and aborts on non-ASCII input, so it gets only authentic tokens.
 bool is_signed_with(std::string_view token, const std::string& key) {
   const std::string_view content = token.substr(0, token.rfind('.'));
-  return compare_in_constant_time(token, fmt::format("{}.{}", content, encode_base64url(compute_hmac_sha256(key, content))));
+  return compare_in_constant_time(token,
+                                  fmt::format("{}.{}", content, encode_base64url(compute_hmac_sha256(key, content))));
 }
 
 TokenClaims decode_claims(std::string_view token, const std::string& key, Role role) {
   try {
     const jwt::jwt_object decoded =
         jwt::decode(std::string(token), jwt::params::algorithms({signing_algorithm}), jwt::params::secret(key));
-    if (!decoded.has_claim(expiry_claim)) {
-      throw std::invalid_argument("it has no exp claim");
+    // The library reads a negative time as one in the far future.
+    if (!decoded.has_claim(expiry_claim) || decoded.payload().get_claim_value<double>(expiry_claim) < 0) {
+      throw std::invalid_argument("it needs a positive exp claim");
     }
     TokenClaims claims{role};
     if (decoded.has_claim(film_claim)) {

@@ -186,6 +186,14 @@ def test_bad_body_gets_an_error_that_names_the_cause(host, film_id, path, body, 
     assert expected_text in response.json()["message"]
 
 
+def test_torrent_size_is_limited(host, swarm):
+    metainfo = libtorrent.bdecode(swarm.torrent_path.read_bytes())
+    overhead = len(libtorrent.bencode(metainfo | {b"comment": bytes(1_000_000)})) - 1_000_000
+    for size, expected_status in ((10_000_000, 200), (10_000_001, 413)):
+        content = libtorrent.bencode(metainfo | {b"comment": bytes(size - overhead)})
+        assert host.send_request("POST", "/v1/films", data=content).status_code == expected_status
+
+
 def test_bad_statement_names_its_member_and_changes_nothing(viewing, synthetic_film):
     bad_values = {
         "generation": [-1, 1.5, "2", 2**63, None],

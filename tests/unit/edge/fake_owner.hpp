@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+
+#include "core/error.hpp"
+#include "owner/film_indexes.hpp"
+#include "owner/owner_client.hpp"
+#include "support/test_segments.hpp"
+
+namespace playhead {
+
+struct OwnerState {
+  /// Every statement that an edge has passed on.
+  std::vector<Statement> statements;
+  std::set<ViewerKey> released_viewers;
+  std::set<ViewerKey> closed_viewers;
+  std::set<std::int64_t> produced_indexes;
+  std::optional<Error> refusal;
+};
+
+/// One edge's connection to a shared OwnerState.
+class FakeOwner final : public OwnerClient, public FilmIndexes {
+ public:
+  FakeOwner(EventLoop& loop, OwnerState& state) : loop_(loop), state_(state) {}
+
+  void set_playhead(const FilmId& /*film*/, const ViewerKey& /*viewer*/, const Statement& statement,
+                    TimePoint /*stated_at*/) override {
+    state_.statements.push_back(statement);
+  }
+  void release_playhead(const FilmId& /*film*/, const ViewerKey& viewer) override {
+    state_.released_viewers.insert(viewer);
+  }
+  void close_playhead(const FilmId& /*film*/, const ViewerKey& viewer) override {
+    state_.closed_viewers.insert(viewer);
+  }
+
+  Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override {
+    while (!state_.produced_indexes.contains(key.index.value)) {
+      if (state_.refusal || loop_.now() >= deadline) {
+        throw state_.refusal.value_or(Error(ErrorCode::timeout, "the segment was not produced"));
+      }
+      co_await loop_.sleep_for(5ms, stop);
+    }
+    co_return make_test_bytes(key);
+  }
+  Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override {
+    return wait_for_segment({track, init_segment_index}, no_deadline, stop);
+  }
+
+  Task<Json> explain_wait(SegmentKey key) override { co_return key; }
+  Task<Json> describe_film(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
+  Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {
+    throw std::logic_error("unexpected call");
+  }
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, std::stop_token /*stop*/) override {
+    throw std::logic_error("unexpected call");
+  }
+
+ private:
+  EventLoop& loop_;
+  OwnerState& state_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,146 @@
+#include "edge_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+class GenerationRegisterTest : public EdgeTest {
+ protected:
+  GenerationRegisterTest() {
+    start_hosts(3);
+    viewing = open_viewing();
+    for (const int host : viewing.hosts) {
+      EXPECT_EQ(request_saved_segment(host, 1), "ok");
+    }
+  }
+
+  std::string request_saved_segment(int host, int generation, Duration timeout = immediately) {
+    return send_request(host, viewing.make_segment_request(0, Generation(generation)), timeout);
+  }
+
+  TestViewing viewing;
+};
+
+TEST_F(GenerationRegisterTest, PausedHostCostsNoTimeAndServesNothingStale) {
+  set_paused(2, true);
+  EXPECT_EQ(seek(viewing, 0, 100, immediately), "ok");
+  EXPECT_EQ(request_saved_segment(0, 2), "ok");
+  const auto queued = start_request(2, viewing.make_segment_request(0, Generation(1)));
+  cluster.time.advance(5s);
+  set_paused(2, false);
+  EXPECT_EQ(get_outcome(wait_for_response(queued)), "stale_generation");
+}
+
+TEST_F(GenerationRegisterTest, IsolatedHostRefusesWithinASecondAndCatchesUp) {
+  cluster.set_isolated(2, true);
+  EXPECT_EQ(seek(viewing, 0, 100, immediately), "ok");
+  EXPECT_EQ(request_saved_segment(2, 1, 1s), "no_quorum");
+  cluster.time.advance(2s);
+  EXPECT_EQ(request_saved_segment(2, 1, 150ms), "no_quorum");
+  cluster.set_isolated(2, false);
+  EXPECT_EQ(request_saved_segment(2, 1), "stale_generation");
+}
+
+TEST_F(GenerationRegisterTest, HoldEndsWithAnotherConfirmation) {
+  const auto held = start_request(2, viewing.make_segment_request(5));
+  cluster.time.advance(1s);
+  cluster.set_isolated(2, true);
+  ASSERT_EQ(seek(viewing, 0, 100), "ok");
+  cluster.time.advance(immediately);
+  cluster.set_isolated(2, false);
+  owner.produced_indexes = {5};
+  EXPECT_EQ(get_outcome(wait_for_response(held)), "stale_generation");
+}
+
+TEST_F(GenerationRegisterTest, StatementReachesTheOwnerWithoutWaitingForAMajority) {
+  cluster.set_isolated(2, true);
+  start_request(2, viewing.make_statement_request());
+  cluster.time.advance(1us);
+  EXPECT_EQ(owner.statements.back(), viewing.statement);
+}
+
+TEST_F(GenerationRegisterTest, DelayedDuplicateDoesNotLetARestartedHostVote) {
+  restart_host(1);
+  ASSERT_EQ(send_statement(viewing, 1), "restate_required");
+  const HttpRequest old_statement = viewing.make_statement_request();
+  ASSERT_EQ(send_request(1, old_statement), "ok");
+  cluster.set_isolated(2, true);
+  ASSERT_EQ(seek(viewing, 0, 100), "ok");
+  cluster.time.advance(immediately);
+
+  // Only host 0 still knows generation 2.
+  restart_host(1);
+  cluster.set_isolated(2, false);
+  cluster.set_isolated(0, true);
+  for (const int host : {1, 2}) {
+    EXPECT_EQ(send_request(host, old_statement), "restate_required");
+    EXPECT_EQ(request_saved_segment(host, 1, 1s), "restate_required");
+  }
+  EXPECT_EQ(send_statement(viewing, 2), "restate_required");
+  EXPECT_EQ(send_statement(viewing, 2), "ok");
+  EXPECT_EQ(request_saved_segment(2, 2), "ok");
+}
+
+TEST_F(GenerationRegisterTest, HeartbeatsRestoreAHostThatAlwaysRepliesLast) {
+  restart_host(2);
+  for (int count = 0; count < 3; ++count) {
+    set_paused(2, true);
+    ASSERT_EQ(send_statement(viewing, 0), "ok");
+    set_paused(2, false);
+    cluster.time.advance(10s);
+  }
+  kill_host(1);
+  EXPECT_EQ(request_saved_segment(0, 1), "ok");
+}
+
+TEST_F(GenerationRegisterTest, ExpiredViewingGoesOnOnlyWithAFreshToken) {
+  cluster.time.advance(59s);
+  EXPECT_EQ(request_saved_segment(0, 1), "ok");
+  cluster.time.advance(2s);
+  EXPECT_THAT(owner.released_viewers, testing::ElementsAre(viewing.key));
+  EXPECT_EQ(request_saved_segment(0, 1), "restate_required");
+  EXPECT_EQ(send_statement(viewing, 0), "restate_required");
+  const HttpRequest old_statement = viewing.make_statement_request();
+  EXPECT_EQ(send_request(0, old_statement), "ok");
+  EXPECT_EQ(seek(viewing, 0, 100), "ok");
+  EXPECT_EQ(owner.statements.back(), viewing.statement);
+
+  cluster.time.advance(60s + immediately);
+  EXPECT_EQ(send_request(0, old_statement), "restate_required");
+}
+
+TEST_F(GenerationRegisterTest, StatementOutOfOrderChangesNothing) {
+  const HttpRequest old_statement = viewing.make_statement_request();
+  ASSERT_EQ(seek(viewing, 0, 100), "ok");
+  cluster.time.advance(immediately);
+  owner.statements.clear();
+  for (const int host : viewing.hosts) {
+    EXPECT_EQ(send_request(host, old_statement), "ok");
+    EXPECT_EQ(request_saved_segment(host, 1), "stale_generation");
+  }
+  EXPECT_THAT(owner.statements, testing::IsEmpty());
+}
+
+TEST_F(GenerationRegisterTest, StatementRateIsLimited) {
+  for (int count = 0; count < options.max_statements_per_second; ++count) {
+    ASSERT_EQ(send_statement(viewing, 0), "ok");
+  }
+  EXPECT_EQ(send_statement(viewing, 0), "limit_exceeded");
+  cluster.time.advance(1s);
+  EXPECT_EQ(send_statement(viewing, 0), "ok");
+}
+
+TEST_F(GenerationRegisterTest, DrainEndsWhenTheViewerHasMoved) {
+  const int host = viewing.hosts[0];
+  cluster.run_task(host, cluster.get_host(host).cluster.begin_drain());
+  const auto drained = start_task(cluster.get_host(host).loop, get_edge(host).drain());
+  cluster.time.advance(10s);
+  EXPECT_EQ(request_saved_segment(host, 1), "ok");
+  EXPECT_EQ(send_statement(viewing, host), "draining");
+  EXPECT_NE(open_viewing(host).hosts[0], host);
+  EXPECT_FALSE(drained.is_ready());
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[1]), "ok");
+  EXPECT_TRUE(cluster.time.advance_until([&] { return drained.is_ready(); }, 100ms));
+}
+
+}  // namespace
+}  // namespace playhead

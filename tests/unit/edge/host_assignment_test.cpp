@@ -1,0 +1,76 @@
+#include "edge_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+class HostAssignmentTest : public EdgeTest {
+ protected:
+  void open_viewings(int count) {
+    for (int index = 0; index < count; ++index) {
+      const TestViewing viewing = open_viewing(index % static_cast<int>(cluster.hosts.size()));
+      ++viewer_counts[viewing.hosts[0]];
+    }
+  }
+
+  std::map<int, int> viewer_counts;
+};
+
+TEST_F(HostAssignmentTest, ViewersShareAHostUntilItIsFullAndThenSpreadOverTheFleet) {
+  start_hosts(100);
+  open_viewings(20);
+  EXPECT_EQ(viewer_counts.size(), 1);
+  open_viewings(60);
+  EXPECT_LE(viewer_counts.size(), 16);
+
+  const std::int64_t previous_message_count = cluster.network.get_message_count();
+  open_viewings(1420);
+  EXPECT_THAT(viewer_counts, testing::Each(testing::Pair(testing::_, testing::Le(24))));
+  EXPECT_LE(cluster.network.get_message_count() - previous_message_count, 1420 * 17);
+}
+
+TEST_F(HostAssignmentTest, FleetOfTwoUsesOneHost) {
+  start_hosts(2);
+  TestViewing viewing = open_viewing();
+  ASSERT_EQ(viewing.hosts.size(), 1);
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+  EXPECT_EQ(send_statement(viewing, 1 - viewing.hosts[0]), "not_found");
+}
+
+TEST_F(HostAssignmentTest, SilentHostIsNamedLast) {
+  start_hosts(3);
+  const int silent_host = open_viewing().hosts[0];
+  set_paused(silent_host, true);
+  TestViewing viewing = open_viewing((silent_host + 1) % 3);
+  ASSERT_THAT(viewing.hosts, UnorderedElementsAre(0, 1, 2));
+  EXPECT_EQ(viewing.hosts[2], silent_host);
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0], immediately), "ok");
+}
+
+TEST_F(HostAssignmentTest, IsolatedEntryHostServesTheViewingAlone) {
+  start_hosts(10);
+  cluster.set_isolated(7, true);
+  TestViewing viewing = open_viewing(7);
+  EXPECT_THAT(viewing.hosts, ElementsAre(7));
+  EXPECT_EQ(send_statement(viewing, 7, immediately), "ok");
+}
+
+TEST_F(HostAssignmentTest, TokenIsLimitedUntilAViewingClosesOrExpires) {
+  options.max_viewings_per_token = 2;
+  start_hosts(3);
+  const TestViewing viewing = open_viewing();
+  const auto expect_room_for = [&](int count) {
+    open_viewings(count);
+    EXPECT_EQ(send_request(0, make_open_request(), immediately), "limit_exceeded");
+  };
+  expect_room_for(1);
+  ASSERT_EQ(send_request(0, {"DELETE", viewing.path}), "ok");
+  expect_room_for(1);
+  cluster.time.advance(options.viewing_expiry);
+  expect_room_for(2);
+}
+
+}  // namespace
+}  // namespace playhead

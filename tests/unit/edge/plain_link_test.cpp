@@ -1,0 +1,95 @@
+#include "edge_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+using enum PlaybackState;
+
+MATCHER_P2(is_statement, state, position_s, "") {
+  return arg.state == state && std::abs(arg.position_s - position_s) < 0.1;
+}
+
+class PlainLinkTest : public EdgeTest {
+ protected:
+  PlainLinkTest() {
+    start_hosts(1);
+    viewing = open_viewing(0, {{"plain", true}});
+  }
+
+  Future<HttpResponse> request_path(const std::string& path, std::stop_token disconnected = {}) {
+    auto response = start_request(0, {"GET", viewing.path + "/" + path}, std::move(disconnected));
+    cluster.time.advance(1ms);
+    return response;
+  }
+
+  void read_segments(int begin, int end) {
+    for (int index = begin; index < end; ++index) {
+      owner.produced_indexes.insert(index);
+      EXPECT_EQ(get_outcome(wait_for_response(request_path(fmt::format("360p/{}.m4s", index)))), "ok");
+    }
+  }
+
+  TestViewing viewing;
+};
+
+TEST_F(PlainLinkTest, OffersNoOtherRenditionToProbe) {
+  const HttpResponse playlist = wait_for_response(request_path("master.m3u8"));
+  EXPECT_THAT(playlist.body.view(), AllOf(testing::HasSubstr("360p"), Not(testing::HasSubstr("1080p"))));
+  owner.statements.clear();
+  EXPECT_EQ(get_outcome(wait_for_response(request_path("1080p/100.m4s"), immediately)), "not_found");
+  EXPECT_THAT(owner.statements, testing::IsEmpty());
+}
+
+TEST_F(PlainLinkTest, JumpIsASeekAndReadingAheadIsNot) {
+  read_segments(100, 101);
+  EXPECT_THAT(owner.statements.back(), is_statement(waiting, 200));
+  read_segments(101, 111);
+  EXPECT_THAT(owner.statements.back(), is_statement(playing, 200));
+  read_segments(111, 200);
+  EXPECT_THAT(owner.statements.back(), is_statement(playing, 378));
+}
+
+TEST_F(PlainLinkTest, PlayheadStaysWithAHeldRequestUntilItIsAnswered) {
+  const auto video = request_path("360p/100.m4s");
+  const auto audio = request_path("audio-0/99.m4s");
+  cluster.time.advance(2s);
+  EXPECT_THAT(owner.statements.back(), is_statement(waiting, 200));
+  owner.produced_indexes = {99, 100};
+  EXPECT_EQ(get_outcome(wait_for_response(video, immediately)), "ok");
+  EXPECT_EQ(get_outcome(wait_for_response(audio, immediately)), "ok");
+  EXPECT_THAT(owner.statements.back(), is_statement(waiting, 198));
+}
+
+TEST_F(PlainLinkTest, PlayheadLeavesAHeldRequestWhoseClientDisconnects) {
+  const std::stop_source connection;
+  request_path("360p/100.m4s", connection.get_token());
+  request_path("360p/200.m4s");
+  connection.request_stop();
+  cluster.time.advance(immediately);
+  EXPECT_THAT(owner.statements.back(), is_statement(waiting, 400));
+}
+
+TEST_F(PlainLinkTest, RetryableRefusalBecomesARedirectAfterTheHold) {
+  owner.refusal = Error(ErrorCode::over_capacity, "no encoder is free");
+  const auto held = request_path("360p/100.m4s");
+  cluster.time.advance(6s);
+  EXPECT_FALSE(held.is_ready());
+  const HttpResponse response = wait_for_response(held, 2s);
+  EXPECT_EQ(response.status, 307);
+  EXPECT_EQ(response.headers.at("Location"), "100.m4s");
+}
+
+TEST_F(PlainLinkTest, SurvivesExpiryAndRestartButNotClosing) {
+  read_segments(1, 3);
+  cluster.time.advance(10min);
+  read_segments(3, 5);
+  const Statement previous = owner.statements.back();
+  restart_host(0);
+  read_segments(5, 6);
+  EXPECT_TRUE(owner.statements.back().is_newer_than(previous));
+  ASSERT_EQ(send_request(0, {"DELETE", viewing.path}), "ok");
+  EXPECT_EQ(get_outcome(wait_for_response(request_path("360p/0.m4s"))), "viewing_closed");
+}
+
+}  // namespace
+}  // namespace playhead
