@@ -22,18 +22,19 @@ std::string describe_filters(const AVFrame& frame) {
       frame.sample_rate, frame.format, layout.data(), audio_sample_rate, maximum_jitter_s);
 }
 
-/// Returns the film time of the first sample of `frame`. If a Matroska timestamp is about a whole number of frames
-/// after the start of the track, rounding to that number recovers the precision that it lacks.
+/// Returns the film time of the first sample of `frame`. If a rounded timestamp is about a whole number of frames from
+/// the track's grid origin, rounding to that number recovers the precision that it lacks.
 double get_frame_time_s(const AVFrame& frame, const SegmentContext& segment, const SourceTrack& track) {
   const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
   const double rate = frame.sample_rate;
-  double track_time_s = to_source_time_s(frame.best_effort_timestamp, stream) - track.start_s;
+  const double origin_s = track.frame_grid_origin_s.value_or(0);
+  double offset_s = to_source_time_s(frame.best_effort_timestamp, stream) - origin_s;
   const int frame_size = stream.codecpar->codec_id == AV_CODEC_ID_VORBIS ? vorbis_frame_size_divisor : frame.nb_samples;
-  if (const double error_s = std::remainder(track_time_s, frame_size / rate);
-      segment.demuxer.get_container() == Container::matroska && std::abs(error_s) < timestamp_precision_s) {
-    track_time_s -= error_s;
+  if (const double error_s = std::remainder(offset_s, frame_size / rate);
+      track.frame_grid_origin_s && std::abs(error_s) < timestamp_precision_s) {
+    offset_s -= error_s;
   }
-  return (std::round(track_time_s * rate) + std::round((track.start_s - segment.layout.start_s) * rate)) / rate;
+  return (std::round(offset_s * rate) + std::round((origin_s - segment.layout.start_s) * rate)) / rate;
 }
 
 std::span<const Packet> select_packets(std::span<const Packet> packets, TimeWindow window) {

@@ -14,10 +14,13 @@ constexpr int crossfade_sample_count = 512;
 /// That of a tone with an amplitude of 0.4. The fast coder saturates from about 0.45.
 constexpr float loud_mean_square = 0.08F;
 
+/// Rounds down, because a player that seeks to a segment's first video frame would otherwise also need the preceding
+/// audio segment. Only the film's end is rounded up.
 std::int64_t get_first_sample(const Timeline& timeline, SegmentIndex index) {
+  const AVRounding rounding = index.value < timeline.get_segment_count() ? AV_ROUND_DOWN : AV_ROUND_UP;
   return aac_frame_size * av_rescale_rnd(timeline.get_first_frame(index),
                                          timeline.frame_rate_denominator * audio_sample_rate,
-                                         timeline.frame_rate_numerator * aac_frame_size, AV_ROUND_UP);
+                                         timeline.frame_rate_numerator * aac_frame_size, rounding);
 }
 
 SampleRange add_join_margins(SampleRange samples) {

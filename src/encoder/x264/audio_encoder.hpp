@@ -6,7 +6,7 @@ namespace playhead {
 
 CodecContext open_aac_encoder(const Rendition& rendition, const char* options);
 
-/// Returns the AAC frames that begin during `segment`. Adjacent segments encode identical samples around their join, so
+/// Returns the AAC frames that end during `segment`. Adjacent segments encode identical samples around their join, so
 /// they play without a click although each has its own decoder and encoder.
 Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendition);
 

@@ -43,9 +43,10 @@ double get_decoder_warmup_s(const AVStream& stream) {
     case AV_CODEC_ID_OPUS:    // Predicts band energies from earlier frames.
     case AV_CODEC_ID_MP3:     // Stores part of a frame in earlier ones.
     case AV_CODEC_ID_TRUEHD:  // Starts only at a major sync frame.
+    case AV_CODEC_ID_VORBIS:  // Outputs nothing for its first packet.
       return 0.125;
     default:  // Overlaps each transform with the previous one.
-      return 0.024;
+      return 0.015;
   }
 }
 

@@ -198,6 +198,11 @@ void Demuxer::collect_seek_points() {
 }
 
 void Demuxer::read_start_time() {
+  if (container_ == Container::matroska && !get_keyframes().empty() &&
+      get_keyframes().front().offset == start_.offset) {
+    start_ = get_keyframes().front();
+    return;
+  }
   if (has_packet_index()) {
     if (get_keyframes().empty()) {
       throw Error(ErrorCode::unsupported_media, "the index lists no video keyframe");

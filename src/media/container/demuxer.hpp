@@ -18,7 +18,7 @@ struct SeekPoint {
 /// never on earlier reads. Times are source times. Any function may throw the exception that the source threw.
 class Demuxer {
  public:
-  /// Reads the header, the index and the first video packet. Throws ErrorCode::unsupported_media.
+  /// Reads the header, the index and the time of the first frame. Throws ErrorCode::unsupported_media.
   explicit Demuxer(BlockCache& source);
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;

@@ -64,11 +64,11 @@ class FrameOffsets {
 
 /// Extends `range` to the packets of the MP4 audio `stream` that `segment` needs.
 ByteRange include_audio(ByteRange range, const AVStream& stream, TimeWindow segment) {
-  constexpr double join_margin_s = (trailing_aac_frame_count + 2.0) * aac_frame_size / audio_sample_rate;
+  constexpr double join_margin_s = (trailing_aac_frame_count + 1.0) * aac_frame_size / audio_sample_rate;
   const auto get_time_s = [&stream](const AVIndexEntry& entry) { return to_source_time_s(entry.timestamp, stream); };
   const auto entries = list_index_entries(stream);
-  const auto first = std::ranges::lower_bound(
-      entries, segment.begin_s - get_decoder_warmup_s(stream) - join_margin_s / 2, {}, get_time_s);
+  const auto first =
+      std::ranges::lower_bound(entries, segment.begin_s - get_decoder_warmup_s(stream) - join_margin_s, {}, get_time_s);
   const auto end = std::ranges::lower_bound(first, entries.end(), segment.end_s + join_margin_s, {}, get_time_s);
   const ByteRange bounds{range.begin - maximum_audio_distance, range.end + maximum_audio_distance};
   for (const AVIndexEntry& entry : std::span(first, end)) {

@@ -16,10 +16,10 @@ struct TimeWindow {
 /// The stream from which an audio or subtitle rendition is made.
 struct SourceTrack {
   int stream_index = 0;
-  /// For audio, the source time of the first packet.
-  double start_s = 0;
+  /// For audio whose timestamps are rounded to milliseconds, the source time of any one frame.
+  std::optional<double> frame_grid_origin_s;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTrack, stream_index, start_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTrack, stream_index, frame_grid_origin_s)
 
 /// What indexing measured that the container's header does not state.
 struct SourceLayout {

@@ -8,7 +8,7 @@ namespace playhead {
 namespace {
 
 constexpr std::int64_t audio_bits_per_second = 128'000;
-/// How far into the film the first packet of an audio stream is searched for.
+/// How far after a keyframe a packet of an audio stream is searched for.
 constexpr double audio_search_duration_s = 1;
 
 std::string get_label(const AVDictionary* metadata, const char* key) {
@@ -58,19 +58,22 @@ std::vector<const AVStream*> list_decodable_streams(const Demuxer& demuxer, AVMe
   return streams;
 }
 
-double find_audio_start_s(Demuxer& demuxer, const AVStream& stream) {
-  if (demuxer.has_packet_index()) {
-    const auto entries = list_index_entries(stream);
-    return entries.empty() ? 0 : to_source_time_s(entries.front().timestamp, stream);
-  }
-  demuxer.seek_to_offset(0);
-  while (const Packet packet = demuxer.read_packet()) {
-    const double time_s = get_packet_time_s(*packet).value_or(demuxer.get_start().time_s);
-    if (packet->stream_index == stream.index || time_s > demuxer.get_start().time_s + audio_search_duration_s) {
-      return time_s;
+std::optional<double> find_packet_time_s(Demuxer& demuxer, const AVStream& stream, const SeekPoint& start) {
+  demuxer.seek_to_offset(start.offset);
+  for (Packet packet = demuxer.read_packet();
+       packet && get_packet_time_s(*packet) < start.time_s + audio_search_duration_s; packet = demuxer.read_packet()) {
+    if (packet->stream_index == stream.index) {
+      return get_packet_time_s(*packet);
     }
   }
-  return 0;
+  return std::nullopt;
+}
+
+/// Searches after the last keyframe first, because measuring the duration has read those bytes.
+std::optional<double> find_audio_frame_time_s(Demuxer& demuxer, const AVStream& stream) {
+  const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
+  const auto time_s = keyframes.empty() ? std::nullopt : find_packet_time_s(demuxer, stream, keyframes.back());
+  return time_s ? time_s : find_packet_time_s(demuxer, stream, demuxer.get_start());
 }
 
 bool has_default_flag(const AVStream* stream) { return (stream->disposition & AV_DISPOSITION_DEFAULT) != 0; }
@@ -118,7 +121,9 @@ std::vector<std::pair<Rendition, SourceTrack>> list_companion_tracks(Demuxer& de
     for (int number = 0; const AVStream* stream : streams) {
       Rendition rendition = describe_track(*stream, kind, number);
       rendition.is_default = number++ == default_number;
-      tracks.emplace_back(rendition, SourceTrack{stream->index, is_audio ? find_audio_start_s(demuxer, *stream) : 0});
+      const bool needs_grid = is_audio && demuxer.get_container() == Container::matroska;
+      tracks.emplace_back(
+          rendition, SourceTrack{stream->index, needs_grid ? find_audio_frame_time_s(demuxer, *stream) : std::nullopt});
     }
   }
   return tracks;

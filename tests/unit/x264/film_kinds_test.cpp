@@ -178,6 +178,9 @@ class FilmKindTest : public testing::TestWithParam<FilmKind> {
     for (int index = 0; const double time_s : workspace.list_packet_times_s(joined)) {
       ASSERT_NEAR(time_s, 1024 * index++ / sample_rate, 1e-5);
     }
+    const double second_start_s =
+        workspace.list_packet_times_s(film.join_segments({segments.at(1)}, audio_rendition)).at(0);
+    EXPECT_LE(second_start_s, film.media.info.timeline.get_segment_duration_s());
     const std::vector<float> samples = workspace.decode_samples(joined);
     ASSERT_NEAR(static_cast<double>(samples.size()) / sample_rate, film.media.info.timeline.get_duration_s(), 0.022);
 
