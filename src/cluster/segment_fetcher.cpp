@@ -12,7 +12,8 @@ constexpr Duration recipient_lifetime = 30s;
 constexpr std::size_t max_call_count = 24;
 constexpr Duration call_timeout = 4s;
 constexpr Duration arrival_timeout = 2s;
-constexpr Duration hedge_delay = 30ms;
+constexpr Duration min_hedge_delay = 30ms;
+constexpr Duration max_hedge_delay = 400ms;
 constexpr Duration silent_home_timeout = 100ms;
 
 }  // namespace
@@ -46,8 +47,14 @@ Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
       attempts.emplace_back(std::bind_front(&SegmentFetcher::fetch_through, this, source, transfer_key));
     }
   }
+  // Hedging a source that is only busy multiplies its load. A named holder has just shown that it is alive.
+  const Duration hedge_delay = transfer_key.second.empty()
+                                   ? std::clamp(4 * mean_transfer_time_, min_hedge_delay, max_hedge_delay)
+                                   : max_hedge_delay;
+  const TimePoint start_time = loop_.now();
   const OptionalSegment segment = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
   if (segment) {
+    mean_transfer_time_ += (loop_.now() - start_time - mean_transfer_time_) / 8;
     local_.cache_segment(key, *segment);
   }
   const auto transfer = transfers_.extract(transfer_key);

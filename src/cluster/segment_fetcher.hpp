@@ -57,6 +57,8 @@ class SegmentFetcher {
   LocalSegments& local_;
   SegmentHome& home_;
   std::map<TransferKey, Transfer> transfers_;
+  /// An exponential moving average.
+  Duration mean_transfer_time_{};
   std::map<SegmentKey, Recipients> recipients_;
 };
 
