@@ -12,7 +12,7 @@ namespace playhead {
 struct ClusterOptions {
   EtcdOptions etcd;
   Duration lease_time_to_live = 9s;
-  std::int64_t cache_bytes = 64'000'000;
+  std::int64_t cache_bytes = 48'000'000;
   std::int64_t repair_bytes_per_second = 20'000'000;
 };
 

@@ -1,16 +1,10 @@
 #include "cluster/local_segments.hpp"
 
-#include "store/memory_file.hpp"
-
 namespace playhead {
 namespace {
 
 /// The approximate memory of a cache entry beside its bytes.
 constexpr std::size_t cache_entry_overhead = 640;
-/// The kernel caches files too, so a segment from disk enters the cache only when it is hot (journal/warm-path.md).
-constexpr int min_cached_read_count = 4;
-/// A smaller segment is not worth a descriptor.
-constexpr std::size_t min_sendfile_size = 128 * 1024;
 
 }  // namespace
 
@@ -20,7 +14,6 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnap
       store_(store),
       catalogue_(catalogue),
       cache_(cache_bytes),
-      read_counts_(cache_bytes),
       catalogue_subscription_(catalogue.subscribe(std::bind_front(&LocalSegments::purge_if_removed, this))) {}
 
 Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
@@ -62,15 +55,7 @@ Task<> LocalSegments::purge_removed_films() {
 Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
   const Subscription on_exit([&] { loads_.erase(key); });
   auto segment = co_await store_.read_segment(key);
-  if (!segment) {
-    co_return std::nullopt;
-  }
-  const int read_count = read_counts_.find(key).value_or(0) + 1;
-  read_counts_.insert(key, read_count, segment->bytes.size() + cache_entry_overhead);
-  if (read_count >= min_cached_read_count) {
-    if (segment->bytes.size() >= min_sendfile_size) {
-      segment->bytes = co_await run_blocking(loop_, [&] { return copy_to_memory_file(segment->bytes); });
-    }
+  if (segment) {
     cache_segment(key, *segment);
   }
   co_return segment;

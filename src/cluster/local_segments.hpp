@@ -32,7 +32,6 @@ class LocalSegments {
   SegmentStore& store_;
   CatalogueSnapshot& catalogue_;
   LruCache<SegmentKey, ChecksummedBytes> cache_;
-  LruCache<SegmentKey, int> read_counts_;
   std::map<SegmentKey, Future<OptionalSegment>> loads_;
   Subscription catalogue_subscription_;
 };
