@@ -21,39 +21,34 @@ function createLoaderClass(fetchResource: ResourceFetcher): HlsConfig["loader"] 
     context: LoaderContext | null = null;
     stats = new LoadStats();
     readonly #request = new AbortController();
-    #callbacks?: LoaderCallbacks<LoaderContext>;
 
     load(context: LoaderContext, _config: LoaderConfiguration, callbacks: LoaderCallbacks<LoaderContext>): void {
+      const { signal } = this.#request;
       this.context = context;
-      this.#callbacks = callbacks;
       this.stats.loading.start = performance.now();
-      void fetchResource(context, this.#request.signal).then((body) =>
-        body ? this.#reportSuccess(context, body) : this.#callbacks?.onTimeout(this.stats, context, null),
-      );
+      void fetchResource(context, signal).then((body) => {
+        if (signal.aborted) {
+          return;
+        }
+        if (!body) {
+          callbacks.onTimeout(this.stats, context, null);
+          return;
+        }
+        this.stats.loading.first = this.stats.loading.end = performance.now();
+        this.stats.loaded = this.stats.total = body.byteLength;
+        const data = context.responseType === "arraybuffer" ? body : new TextDecoder().decode(body);
+        callbacks.onProgress?.(this.stats, context, data, null);
+        callbacks.onSuccess({ url: context.url, data, code: 200 }, this.stats, context, null);
+      });
     }
 
+    /** onAbort is not called: for an init segment, its handler in hls.js 1.7 aborts the next request and then hangs. */
     abort(): void {
-      const callbacks = this.#callbacks;
-      this.destroy();
-      if (callbacks && this.context) {
-        this.stats.aborted = true;
-        callbacks.onAbort?.(this.stats, this.context, null);
-      }
-    }
-
-    destroy(): void {
-      this.#callbacks = undefined;
       this.#request.abort();
     }
 
-    #reportSuccess(context: LoaderContext, body: ArrayBuffer): void {
-      const callbacks = this.#callbacks;
-      this.#callbacks = undefined;
-      this.stats.loading.first = this.stats.loading.end = performance.now();
-      this.stats.loaded = this.stats.total = body.byteLength;
-      const data = context.responseType === "arraybuffer" ? body : new TextDecoder().decode(body);
-      callbacks?.onProgress?.(this.stats, context, data, null);
-      callbacks?.onSuccess({ url: context.url, data, code: 200 }, this.stats, context, null);
+    destroy(): void {
+      this.abort();
     }
   };
 }

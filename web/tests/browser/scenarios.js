@@ -1,0 +1,208 @@
+/** The browser side of tests/system/test_browser.py, which starts the hosts and the swarm. */
+import assert from "node:assert/strict";
+import { createRequire } from "node:module";
+import { setTimeout as sleepFor } from "node:timers/promises";
+
+import { FRAME_RATE } from "./driver.js";
+
+const SEGMENT_PATH_PATTERN = /\/\d+p\/\d+\.m4s.*/;
+
+function getBaseUrl(driver) {
+  return driver.segmentUrls.at(-1).replace(SEGMENT_PATH_PATTERN, "");
+}
+
+export async function playSeekAndSwitch(driver) {
+  await driver.openFilm("480p");
+  await driver.seekAndPlay(7);
+  await driver.seekAndPlay(3);
+  await driver.selectMenuItem("Quality", "360p");
+  const frames = await driver.waitForHeight(360);
+  assert.ok(frames.slice(1).every(({ mediaTime }, index) => mediaTime >= frames[index].mediaTime));
+  await driver.waitForTone(440);
+  await driver.selectMenuItem("Audio", "French");
+  await driver.waitForTone(1000);
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.selectMenuItem("Chapters", "Second half");
+  await driver.waitForSubtitle("Subtitle from 60 s");
+  await driver.selectMenuItem("Subtitles", "Off");
+  await driver.waitForSubtitle("");
+}
+
+export async function signInSearchAndResume(driver, { viewer_token, title, duration_s }) {
+  const { page } = driver;
+  await driver.openPage("/#token=invalid");
+  await page.waitForSelector("form [role=alert]");
+  await page.locator("#token").fill(viewer_token);
+  await page.click("form button");
+  await page.locator("[type=search]").fill("no such film");
+  await driver.waitForText("No film matches");
+  await page.click("[type=search]", { count: 3 });
+  await page.keyboard.type("東京");
+  await driver.waitForText(title);
+  await driver.saveScreenshot("films");
+  await page.click(".film-card");
+  await driver.waitForPlayback(0);
+  await driver.seekAndPlay(4);
+  await page.keyboard.press("c");
+  await page.keyboard.press("Space");
+  await page.waitForSelector("button[aria-label=Play]");
+  await page.click("button[aria-label=Quality]");
+  await driver.saveScreenshot("desktop");
+
+  await page.setViewport({ width: 375, height: 667, isMobile: true, hasTouch: true });
+  await page.reload();
+  const [firstFrame] = await driver.waitForPlayback(0.4 * duration_s);
+  assert.ok(firstFrame.mediaTime >= 0.4 * duration_s, `resumed at ${firstFrame.mediaTime} s`);
+  await page.tap("video");
+  await page.tap("button[aria-label=Audio]");
+  await driver.saveScreenshot("phone");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+}
+
+/** Each burst interrupts hls.js at arbitrary points, the first before any media has loaded. */
+export async function actInBursts(driver, { viewer_token, film_id, duration_s, seed, burst_count }) {
+  const { page } = driver;
+  let randomState = seed;
+  const drawItem = (items) => items[(randomState = (randomState * 48_271) % 2_147_483_647) % items.length];
+  const actions = [
+    () => page.keyboard.press(drawItem([..."0123456789"])),
+    () => page.keyboard.press(drawItem(["ArrowLeft", "ArrowRight", "k", "c"])),
+    () => driver.selectMenuItem("Quality", drawItem(["Auto", "480p", "360p"])),
+    () => driver.selectMenuItem("Audio", drawItem(["English", "French"])),
+    () => sleepFor(drawItem([50, 200, 800])),
+  ];
+  await driver.openPage(`/#token=${viewer_token}&film=${film_id}`);
+  await page.waitForSelector(".controls");
+  for (let burst = 0; burst < burst_count; burst += 1) {
+    for (let count = 0; count < 5; count += 1) {
+      await drawItem(actions)();
+    }
+    if ((await driver.getPositionS()) > duration_s - 5) {
+      await page.keyboard.press("1");
+    }
+    await page.$eval("video", (video) => void video.play());
+    await page.waitForFunction(() => document.querySelector("video").readyState >= HTMLMediaElement.HAVE_FUTURE_DATA);
+    await driver.waitForPlayback(await driver.getPositionS());
+  }
+}
+
+/** Kills the serving host and `killed_host_count` - 1 others. */
+export async function surviveHostFailure(driver, { host_pids, killed_host_count }) {
+  await driver.openFilm("360p");
+  await driver.waitForBuffer(10);
+  const source = await driver.page.$eval("video", (video) => video.currentSrc);
+  const servingUrl = new URL(getBaseUrl(driver)).origin;
+  const killedUrls = [...new Set([servingUrl, ...Object.keys(host_pids)])].slice(0, killed_host_count);
+  killedUrls.forEach((url) => process.kill(host_pids[url], "SIGKILL"));
+  await driver.page.waitForResponse(
+    (response) => response.ok() && SEGMENT_PATH_PATTERN.test(response.url()) && !response.url().startsWith(servingUrl),
+  );
+  await driver.waitForPlayback(await driver.getPositionS());
+  const media = await driver.page.$eval("video", (video) => [video.currentSrc, Math.round(video.buffered.start(0))]);
+  assert.deepEqual(media, [source, 0], "the buffer was discarded");
+  await driver.seekAndPlay(8);
+}
+
+export async function surviveSleepAndClose(driver, { viewing_expiry_s }) {
+  await driver.openFilm("360p");
+  await driver.page.keyboard.press("k");
+  const session = await driver.page.createCDPSession();
+  await session.send("Debugger.enable");
+  await session.send("Debugger.pause");
+  await sleepFor(2000 * viewing_expiry_s);
+  const reply = await fetch(`${getBaseUrl(driver)}/360p/0.m4s?generation=${driver.statements.at(-1).generation}`);
+  assert.equal((await reply.json()).error, "restate_required");
+  await session.send("Debugger.disable");
+  await driver.page.keyboard.press("k");
+  await driver.seekAndPlay(5);
+
+  const closedUrl = getBaseUrl(driver);
+  assert.ok((await fetch(closedUrl, { method: "DELETE" })).ok);
+  await driver.seekAndPlay(9);
+  assert.notEqual(getBaseUrl(driver), closedUrl);
+}
+
+export async function adaptToBandwidth(driver) {
+  await driver.openFilm("Auto");
+  await driver.waitForHeight(480);
+  await driver.limitBandwidth(1.2e6);
+  await driver.page.waitForResponse((response) => /360p\/\d+\.m4s/.test(response.url()));
+  await driver.seekAndPlay(5);
+  await driver.waitForHeight(360);
+  await driver.limitBandwidth(null);
+  await driver.waitForHeight(480);
+}
+
+export async function explainDeadSwarm(driver, { server_url, admin_token, swarm_pid, title }) {
+  await driver.openFilm("360p");
+  await driver.waitForBuffer(10);
+  process.kill(swarm_pid, "SIGSTOP");
+  await driver.page.keyboard.press("9");
+  await driver.waitForText("Nobody is sharing this part of the film");
+  await driver.saveScreenshot("waiting");
+
+  const operator = await driver.openWindow();
+  await operator.page.goto(`${server_url}/operator.html#token=${admin_token}`);
+  await operator.waitForText("Swarm: no peer supplies the source of segment");
+  await operator.waitForText(title);
+  await operator.waitForText("3 hosts");
+  for (const kind of ["fetched", "saved", "run", "waiting"]) {
+    await operator.page.waitForSelector(`.lane .${kind}`);
+  }
+  assert.equal(await operator.page.$("main img"), null);
+  await operator.saveScreenshot("operator");
+  await operator.page.close();
+
+  process.kill(swarm_pid, "SIGCONT");
+  await driver.waitForPlayback(await driver.getPositionS());
+}
+
+export async function playPlainLink(driver, { playlist_url, duration_s }) {
+  const { page } = driver;
+  await page.setBypassCSP(true);
+  await driver.openPage("/");
+  await page.addScriptTag({ path: createRequire(import.meta.url).resolve("hls.js") });
+  await page.evaluate((url) => {
+    const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true }));
+    const hls = new window.Hls();
+    hls.loadSource(url);
+    hls.attachMedia(video);
+  }, playlist_url);
+  await driver.waitForPlayback(0);
+  const targetS = duration_s - 8;
+  for (const positionS of [80, 50, targetS]) {
+    await page.$eval("video", (video, timeS) => (video.currentTime = timeS), positionS);
+    await driver.waitForPlayback(positionS);
+  }
+  await page.waitForFunction(() => document.querySelector("video").ended);
+  // hls.js seeks over a segment that it could not load, which splits the played range.
+  const [startS, endS] = await page.$eval("video", ({ played }) => [
+    played.start(played.length - 1),
+    played.end(played.length - 1),
+  ]);
+  assert.deepEqual(
+    [startS, Math.min(endS, duration_s)].map((timeS) => Math.round(timeS * FRAME_RATE)),
+    [targetS * FRAME_RATE, duration_s * FRAME_RATE],
+  );
+}
+
+/** For bench/player_benchmark.py. Returns the longest time between two frames from each action until it has shown. */
+export async function measureFrameGaps(driver) {
+  const results = [];
+  const measureGap = async (cause, height, runAction) => {
+    await driver.takeFrames();
+    await runAction();
+    const timesMs = (await driver.waitForHeight(height)).map((frame) => frame.expectedDisplayTime);
+    const gapsMs = timesMs.slice(1).map((timeMs, index) => timeMs - timesMs[index]);
+    results.push([cause, Math.round(Math.max(...gapsMs))]);
+  };
+  await driver.openFilm("720p");
+  await measureGap("none", 720, () => sleepFor(5000));
+  for (const height of [360, 480, 720]) {
+    await measureGap("manual", height, () => driver.selectMenuItem("Quality", `${height}p`));
+  }
+  await driver.selectMenuItem("Quality", "Auto");
+  await measureGap("bandwidth", 360, () => driver.limitBandwidth(1.5e6));
+  await measureGap("bandwidth", 720, () => driver.limitBandwidth(null));
+  return results;
+}
