@@ -115,9 +115,6 @@ void BlockDownload::schedule_requests() {
   now_ = TimePoint::clock::now();
   collect_suppliers();
   const std::vector<FetchRange> fetches = list_fetches();
-  if (assembler_->get_hashes().has_hash_tree()) {
-    request_hashes(fetches);
-  }
   if (fetches.empty()) {
     planning_timer_.schedule(needs_bytes() ? minimum_interval : idle_interval);
   } else {
@@ -126,6 +123,10 @@ void BlockDownload::schedule_requests() {
     for (const auto& [index, range] : plan.requests) {
       supplier_links_[index]->request_range(range, get_layout(), now_);
     }
+  }
+  // Hashes are needed later than the first bytes, so they queue behind them.
+  if (assembler_->get_hashes().has_hash_tree()) {
+    request_hashes(fetches);
   }
   std::ranges::for_each(supplier_links_, &PeerLink::flush);
   // Last, so that their readers have a whole interval to state the next read.
