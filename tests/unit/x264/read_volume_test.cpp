@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "media/container/indexer.hpp"
+#include "support/recording_reader.hpp"
+#include "unit/x264/test_film.hpp"
+
+namespace playhead {
+namespace {
+
+/// The parameter holds the ffmpeg options that select the container.
+class ReadVolumeTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(ReadVolumeTest, IndexingAndSeekingReadASmallPartOfTheFile) {
+  const FilmWorkspace workspace;
+  // The bit rate is lower while the picture is covered.
+  IndexedFilm film(workspace.generate_film({"film", fmt::format("-c:v mpeg2video -q:v 3 -g 64 {}", GetParam()),
+                                            "-c:a ac3", "24", "drawbox=y=100:t=fill:enable='between(t,60,170)'", 300}));
+  RecordingReader reader(film.source);
+  const std::int64_t bytes_per_second = reader.get_size() / 300;
+
+  build_media_index(reader);
+  EXPECT_LT(count_bytes(reader.requested_bytes), reader.get_size() / 20);
+  const auto encoder = film.backend->open_film(film.media, reader);
+  for (const int index : {100, 37, 148, 75}) {
+    reader.requested_bytes = {};
+    const RenditionBytes segment = film.encode_segment(*encoder, index);
+    EXPECT_LT(count_bytes(reader.requested_bytes), 20 * bytes_per_second) << index;
+    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0), index * 48 % 1024);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Containers, ReadVolumeTest,
+                         testing::Values("-f matroska", "-f matroska -live 1", "-f mp4",
+                                         "-f mp4 -movflags frag_keyframe+delay_moov", "-f avi ", "-f mpegts "));
+
+}  // namespace
+}  // namespace playhead
