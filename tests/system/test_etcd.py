@@ -1,0 +1,181 @@
+"""A fleet with a real etcd that stops, loses its data, loses a member or requires credentials."""
+
+import shutil
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness import Cluster, Etcd, run_command, wait_until
+from test_commands import get_output, run_on_host
+
+RENDITION = "360p"
+
+
+def set_option(etcd, name, value):
+    if name in etcd.command:
+        etcd.command[etcd.command.index(name) + 1] = value
+    else:
+        etcd.command += [name, value]
+
+
+def add_magnet(host, number):
+    return host.call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{number:040x}"})["film_id"]
+
+
+def wait_for_film(host, film_id):
+    wait_until(lambda: film_id in host.send_request("GET", "/v1/films").text, f"{film_id} in the list of films")
+
+
+def assert_no_host_was_dropped(cluster):
+    assert all(event["removed_count"] == 0 for event in cluster.list_events("hosts_changed"))
+
+
+def test_opens_seeks_and_playback_continue_while_etcd_is_stopped_for_a_minute(cluster, swarm, synthetic_film):
+    film_id = cluster.add_film(swarm.torrent_path)
+    playing_viewing = cluster.hosts[0].open_viewing(film_id)
+    cluster.etcd.kill()
+    cluster.hosts[2].restart()
+
+    end_time = time.monotonic() + 60
+    for index in range(30):
+        playing_viewing.send_statement(position_s=2 * index, state="playing")
+        assert playing_viewing.fetch_segment(index) == synthetic_film.compute_reference(RENDITION, index)
+        viewing = cluster.hosts[index % 3].open_viewing(film_id)
+        target_index = 290 - 8 * index
+        viewing.seek(2 * target_index + 1)
+        assert viewing.fetch_segment(target_index) == synthetic_film.compute_reference(RENDITION, target_index)
+        viewing.close()
+        time.sleep(max(0, end_time - time.monotonic()) / (30 - index))
+
+    cluster.etcd.start()
+    wait_for_film(cluster.hosts[2], add_magnet(cluster.hosts[0], 1))
+    assert_no_host_was_dropped(cluster)
+
+
+def test_restoring_the_catalogue_interrupts_no_viewer(environment, cluster, swarm, synthetic_film):
+    film_id = cluster.add_film(swarm.torrent_path)
+    viewing = cluster.hosts[0].open_viewing(film_id)
+    first_segment = viewing.fetch_segment(0)
+
+    def assert_viewer_is_served_without_a_retry():
+        viewing.send_statement(state="paused")
+        assert viewing.request_segment(0).content == first_segment
+
+    cluster.etcd.kill()
+    shutil.rmtree(cluster.etcd.data_directory)
+    cluster.etcd.start()
+    wait_for_film(cluster.hosts[0], add_magnet(cluster.hosts[1], 1))
+    assert_viewer_is_served_without_a_retry()
+
+    export_path = environment.directory / "catalogue.jsonl"
+    export_path.write_text(get_output(run_on_host(cluster.hosts[1], "catalogue", "export")))
+    get_output(run_on_host(cluster.hosts[2], "catalogue", "restore", export_path))
+    assert_viewer_is_served_without_a_retry()
+    assert_no_host_was_dropped(cluster)
+    assert not cluster.list_events("segment_removed", reason="film_removed")
+
+    for host in cluster.hosts:
+        host.stop()
+    new_viewing = environment.start_host(cluster.config).open_viewing(film_id, 301)
+    assert new_viewing.fetch_segment(150) == synthetic_film.compute_reference(RENDITION, 150)
+
+
+def test_fleet_follows_changes_while_any_one_member_is_paused(environment):
+    members = [Etcd(environment.directory, f"member-{index}") for index in range(3)]
+    peer_urls = [member.command[member.command.index("--listen-peer-urls") + 1] for member in members]
+    for index, member in enumerate(members):
+        set_option(member, "--name", str(index))
+        set_option(member, "--initial-cluster", ",".join(f"{name}={url}" for name, url in enumerate(peer_urls)))
+        environment.processes.append(member)
+        member.spawn()
+    members[0].wait_until_ready()
+    hosts = [environment.start_host({"cluster.etcd": [member.url for member in members]}) for _ in range(2)]
+
+    for number, member in enumerate(members, 1):
+        member.pause()
+        wait_for_film(hosts[1], add_magnet(hosts[0], number))
+        member.resume()
+
+
+def test_paused_host_catches_up_after_etcd_has_restarted_and_compacted(environment):
+    cluster = environment.start_cluster(2)
+    cluster.hosts[1].pause()
+    cluster.etcd.kill()
+    cluster.etcd.start()
+    film_ids = [add_magnet(cluster.hosts[0], number) for number in range(1, 6)]
+    run_command("etcdctl", "--endpoints", cluster.etcd.url, "compaction", "--physical", "12")
+    cluster.hosts[1].resume()
+    for film_id in film_ids:
+        wait_for_film(cluster.hosts[1], film_id)
+
+
+class SecureEtcd(Etcd):
+    """Requires TLS with a client certificate, and a user that may use only the fleet's keys."""
+
+    def __init__(self, directory):
+        super().__init__(directory, "etcd")
+        self.url = self.url.replace("http:", "https:")
+        self.certificate_file, self.key_file = directory / "certificate.pem", directory / "key.pem"
+        # etcd's JSON gateway refuses a client certificate that has a common name.
+        subject = ["-subj", "/O=Playhead", "-addext", f"subjectAltName=IP:{urlsplit(self.url).hostname}"]
+        files = ["-out", self.certificate_file, "-keyout", self.key_file]
+        run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", *subject, *files)
+        set_option(self, "--listen-client-urls", self.url)
+        set_option(self, "--advertise-client-urls", self.url)
+        self.command += ["--cert-file", self.certificate_file, "--key-file", self.key_file]
+        self.command += ["--trusted-ca-file", self.certificate_file, "--client-cert-auth"]
+        self.etcdctl = ["etcdctl", "--endpoints", self.url, "--cacert", self.certificate_file]
+        self.etcdctl += ["--cert", self.certificate_file, "--key", self.key_file]
+
+    def is_ready(self):
+        return subprocess.run([*self.etcdctl, "member", "list"], capture_output=True).returncode == 0
+
+    def enable_authentication(self):
+        for command in [
+            "user add root:root-password",
+            "user add playhead:host-password",
+            "role add playhead",
+            "role grant-permission playhead --prefix readwrite /playhead/",
+            "user grant-role playhead playhead",
+            "auth enable",
+        ]:
+            run_command(*self.etcdctl, *command.split())
+        self.etcdctl += ["--user", "root:root-password"]
+
+
+@pytest.fixture
+def secure_cluster(environment):
+    etcd = environment.start_process(SecureEtcd(environment.directory))
+    etcd.enable_authentication()
+    password_file = environment.directory / "password"
+    password_file.write_bytes(b"host-password\r\n")
+    config = {
+        "cluster.etcd": [etcd.url],
+        "cluster.etcd_ca_file": etcd.certificate_file,
+        "cluster.etcd_certificate_file": etcd.certificate_file,
+        "cluster.etcd_key_file": etcd.key_file,
+        "cluster.etcd_user": "playhead",
+        "cluster.etcd_password_file": password_file,
+    }
+    return Cluster(etcd, config)
+
+
+def test_fleet_uses_tls_and_authenticates_again_after_etcd_restarts(environment, secure_cluster):
+    hosts = secure_cluster.hosts = [environment.start_host(secure_cluster.config) for _ in range(2)]
+    secure_cluster.wait_until_converged()
+    wait_for_film(hosts[1], add_magnet(hosts[0], 1))
+    secure_cluster.etcd.kill()
+    secure_cluster.etcd.start()
+    wait_for_film(hosts[1], add_magnet(hosts[0], 2))
+
+
+@pytest.mark.parametrize(
+    "change, expected_reason",
+    [({"cluster.etcd_user": "root"}, "authentication failed"), ({"cluster.etcd_ca_file": ""}, "verify failed")],
+)
+def test_wrong_credentials_are_named(environment, secure_cluster, change, expected_reason):
+    host = environment.start_host(secure_cluster.config | change)
+    assert expected_reason in host.wait_for_event("etcd_unavailable")["reason"]
+    assert "host-password" not in host.read_log()
