@@ -77,7 +77,7 @@ class LibtorrentSwarm final : public Swarm {
   }
 
   std::shared_ptr<Download> make_download(Session& session, DownloadSetup setup) const {
-    if (options_.scheduler == "piece-deadlines") {
+    if (options_.uses_piece_deadlines()) {
       return std::make_shared<DeadlineDownload>(session, std::move(setup));
     }
     return std::make_shared<BlockDownload>(session, std::move(setup));

@@ -12,8 +12,9 @@ namespace {
 
 constexpr std::size_t cache_size = 16 << 20;
 constexpr std::int64_t backlog_size = 16 << 20;
-constexpr std::int64_t maximum_unwritten_size = 96 << 20;
+constexpr std::int64_t maximum_unwritten_size = 64 << 20;
 constexpr Duration write_retry_interval = 1s;
+constexpr Duration unwritten_retention = 1min;
 constexpr Duration eviction_memory = 10min;
 constexpr std::string_view piece_extension = ".piece";
 
@@ -27,7 +28,7 @@ struct DirectoryListing {
 DirectoryListing list_pieces(const fs::path& directory) {
   DirectoryListing listing;
   for (const std::string& name : list_file_names(directory)) {
-    int index = 0;
+    unsigned index = 0;
     if (std::from_chars(name.data(), name.data() + name.size(), index).ptr == piece_extension) {
       listing.pieces.insert(PieceIndex(index));
       listing.file_size = std::max(listing.file_size, static_cast<std::int64_t>(fs::file_size(directory / name)));
@@ -63,8 +64,8 @@ Task<> FilmPieces::scan_directory() {
 }
 
 void FilmPieces::add_piece(PieceIndex piece, Bytes bytes) {
-  drop_unwritten_excess();
-  last_use_ = fs::file_time_type::clock::now();
+  limit_unwritten_size(maximum_unwritten_size);
+  record_use();
   file_size_ = std::max(file_size_, get_file_size({bytes}));
   pieces_.insert(piece);
   unwritten_[piece] = std::move(bytes);
@@ -73,21 +74,26 @@ void FilmPieces::add_piece(PieceIndex piece, Bytes bytes) {
   }
 }
 
-void FilmPieces::drop_unwritten_excess() {
-  if (get_unwritten_size() < maximum_unwritten_size) {
-    return;
+void FilmPieces::record_use() {
+  last_use_ = fs::file_time_type::clock::now();
+  retention_end_ = loop_.now() + unwritten_retention;
+}
+
+void FilmPieces::limit_unwritten_size(std::int64_t size) {
+  while (get_unwritten_size() > size) {
+    const PieceSet protected_pieces = list_protected_pieces();
+    const auto is_protected = [&](const auto& entry) { return protected_pieces.contains(entry.first); };
+    const PieceIndex piece = std::ranges::min_element(unwritten_, {}, is_protected)->first;
+    unwritten_.erase(piece);
+    forget_pieces({piece});
   }
-  const PieceSet protected_pieces = list_protected_pieces();
-  const auto is_protected = [&](const auto& entry) { return protected_pieces.contains(entry.first); };
-  const PieceIndex piece = std::ranges::min_element(unwritten_, {}, is_protected)->first;
-  unwritten_.erase(piece);
-  loop_.spawn(remove_pieces({piece}));
 }
 
 Task<> FilmPieces::write_pieces() {
   for (bool has_failed = false; !unwritten_.empty();) {
     if (has_failed) {
       co_await loop_.sleep_for(write_retry_interval);
+      limit_unwritten_size(loop_.now() < retention_end_ ? maximum_unwritten_size : 0);
     }
     try {
       while (!unwritten_.empty()) {
@@ -120,7 +126,7 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
 }
 
 Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
-  last_use_ = fs::file_time_type::clock::now();
+  record_use();
   if (const auto found = unwritten_.find(piece); found != unwritten_.end()) {
     co_return found->second;
   }
@@ -188,6 +194,10 @@ Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
       fs::remove(get_path(piece));
     }
   });
+  forget_pieces(pieces);
+}
+
+void FilmPieces::forget_pieces(const std::vector<PieceIndex>& pieces) {
   PieceSet lost_pieces;
   for (const PieceIndex piece : pieces) {
     if (pieces_.contains(piece) && !unwritten_.contains(piece)) {

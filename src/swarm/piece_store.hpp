@@ -15,7 +15,8 @@ namespace playhead {
 using PieceCache = LruCache<std::string, Bytes>;
 
 /// One film's verified pieces, one checksummed file each. A piece is readable from the moment it is added: until the
-/// disk has room for it, it stays in memory. A read never returns bytes other than those that were added.
+/// disk has room for it, it stays in memory while the film is in use. A read never returns bytes other than those that
+/// were added.
 class FilmPieces {
  public:
   FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::filesystem::path directory);
@@ -45,12 +46,15 @@ class FilmPieces {
   std::string get_name(PieceIndex piece) const;
   std::filesystem::path get_path(PieceIndex piece) const;
   std::int64_t get_unwritten_size() const { return std::ssize(unwritten_) * file_size_; }
+  void record_use();
   PieceSet list_protected_pieces() const;
-  void drop_unwritten_excess();
+  /// Drops unwritten pieces, unprotected ones first, until at most `size` bytes remain.
+  void limit_unwritten_size(std::int64_t size);
   Task<> scan_directory();
   Task<> write_pieces();
   Task<> write_piece(PieceIndex piece, Bytes bytes);
   Task<> remove_pieces(std::vector<PieceIndex> pieces);
+  void forget_pieces(const std::vector<PieceIndex>& pieces);
 
   EventLoop& loop_;
   DiskQuota& quota_;
@@ -66,6 +70,8 @@ class FilmPieces {
   std::int64_t file_size_ = 0;
   std::filesystem::file_time_type last_use_ = std::filesystem::file_time_type::min();
   TimePoint eviction_end_;
+  /// After this time without use, pieces that cannot be written leave memory.
+  TimePoint retention_end_;
   CallbackList<const PieceSet&> listeners_;
 };
 

@@ -22,7 +22,6 @@ void configure_connections(Pack& pack) {
   pack.set_int(Pack::torrent_connect_boost, 255);  // libtorrent stores it in 8 bits.
   pack.set_int(Pack::connection_speed, 2000);
   pack.set_bool(Pack::smooth_connects, false);
-  pack.set_int(Pack::tick_interval, 100);
   pack.set_int(Pack::min_reconnect_time, 2);
   pack.set_int(Pack::min_announce_interval, 5);
   pack.set_bool(Pack::announce_to_all_tiers, true);
@@ -35,6 +34,7 @@ void configure_connections(Pack& pack) {
 
 /// Keeps the queues of libtorrent's own picker short, so that it follows a seek.
 void configure_picker(Pack& pack) {
+  pack.set_int(Pack::tick_interval, 100);
   pack.set_bool(Pack::strict_end_game_mode, false);
   pack.set_int(Pack::request_queue_time, 1);
   pack.set_int(Pack::max_out_request_queue, 8);
@@ -95,7 +95,9 @@ lt::session_params make_session_params(const SwarmOptions& options, PieceBuffers
   lt::session_params params;
   params.settings.set_int(Pack::alert_mask, 0);
   configure_connections(params.settings);
-  configure_picker(params.settings);
+  if (options.uses_piece_deadlines()) {
+    configure_picker(params.settings);
+  }
   apply_options(params.settings, options);
   // Uploader decides whom to serve.
   params.settings.set_int(Pack::unchoke_slots_limit, 0);

@@ -7,7 +7,7 @@ namespace playhead {
 struct SwarmOptions {
   bool loopback_only = false;
   /// "piece-deadlines" leaves the requests to libtorrent's own picker. It can fetch from web seeds and sends only whole
-  /// blocks, but seeks take two to four times as long, so it is off. Turn it on for films that only a web seed offers,
+  /// blocks, but seeks take two to three times as long, so it is off. Turn it on for films that only a web seed offers,
   /// or if a swarm's clients refuse short requests. See journal/swarm-scheduler.md.
   std::string scheduler = "earliest-finish";
   std::int64_t listen_port = 0;
@@ -18,6 +18,8 @@ struct SwarmOptions {
   std::vector<std::string> dht_bootstrap_nodes{"dht.libtorrent.org:25401", "dht.transmissionbt.com:6881"};
   bool local_discovery = true;
   bool port_mapping = true;
+
+  bool uses_piece_deadlines() const { return scheduler == "piece-deadlines"; }
 };
 
 void declare_settings(SwarmOptions& options, Settings& settings);

@@ -91,8 +91,9 @@ class RequestPlanner {
   RequestPlan plan(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches, TimePoint now) {
     forecast_peers(suppliers, now);
     const ByteSet urgent_cover = cover_urgent_bytes(fetches);
-    const bool is_spare = !fetches.empty() && fetches.front().fetch_class == FetchClass::spare;
-    set_pace(is_spare && drop_slow_peers() ? spare_request_duration_s : request_duration_s);
+    const bool has_idle_peers = !fetches.empty() && fetches.front().fetch_class == FetchClass::spare &&
+                                drop_slow_peers(layout_.find_piece(fetches.front().range.begin));
+    set_pace(has_idle_peers ? spare_request_duration_s : request_duration_s);
     const ByteSet background_cover = cover_background_bytes();
     for (const FetchRange& fetch : fetches) {
       for (const ByteRange gap : (fetch.is_urgent() ? urgent_cover : background_cover).find_gaps(fetch.range)) {
@@ -179,10 +180,12 @@ class RequestPlanner {
     }
   }
 
-  /// Drops the measured peers that spare bytes do not need, and returns whether there were any.
-  bool drop_slow_peers() {
+  /// Drops the measured peers that spare bytes of `piece` do not need, and returns whether there were any.
+  bool drop_slow_peers(PieceIndex piece) {
     std::vector<double> rates(peers_.size());
-    std::ranges::transform(peers_, rates.begin(), [](const Peer& peer) { return peer.forecast.bytes_per_second; });
+    std::ranges::transform(peers_, rates.begin(), [piece](const Peer& peer) {
+      return peer.supplier->has_piece(piece) ? peer.forecast.bytes_per_second : 0;
+    });
     std::ranges::sort(rates, std::greater());
     double needed_rate = std::max(minimum_spare_rate, spare_rate_share * std::reduce(rates.begin(), rates.end()));
     const auto slowest =

@@ -96,6 +96,15 @@ TEST(RequestPlanner, LeavesTheSlowPeersOfAFastSwarmOutOfSpeculation) {
             0);
 }
 
+TEST(RequestPlanner, SpeculatesOnPiecesThatOnlySlowPeersHold) {
+  ModelSwarm swarm({{.bytes_per_second = 2 * swarm_rate, .is_partial = true}, {swarm_rate / 10}});
+  swarm.seek(make_target(0));
+
+  swarm.run({{make_target(1), Urgency::speculative}}, 10s);
+
+  EXPECT_TRUE(swarm.get_received().contains(make_target(1)));
+}
+
 TEST(RequestPlanner, AsksOnlyAllowedPeers) {
   ModelSwarm swarm(draw_peers(10));
   const PeerSet allowed_peers{PeerId(1), PeerId(4)};

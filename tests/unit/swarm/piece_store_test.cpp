@@ -1,0 +1,81 @@
+#include "swarm/piece_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include "store/evicting_quota.hpp"
+#include "support/temporary_directory.hpp"
+#include "support/virtual_time.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t piece_size = 1 << 20;
+
+/// The quota holds three pieces.
+class PieceStoreTest : public testing::Test {
+ protected:
+  void TearDown() override { loop.shut_down(); }
+
+  FilmPieces& add_pieces(const std::string& film, std::int64_t count) {
+    FilmPieces& pieces = store.get_film(FilmId(film));
+    time.run_task(loop, pieces.load());
+    for (PieceIndex piece; piece.value < count; ++piece) {
+      pieces.add_piece(piece, content);
+      time.advance(1ms);
+    }
+    return pieces;
+  }
+
+  Subscription protect_pieces(const std::string& film, std::int64_t count) {
+    return store.get_film(FilmId(film)).protect_pieces([count](PieceSet& pieces) {
+      pieces.insert({{}, PieceIndex(count)});
+    });
+  }
+
+  const Bytes content{std::string(piece_size, 'x')};
+  const TemporaryDirectory directory;
+  VirtualTime time;
+  EventLoop& loop = time.add_loop();
+  EvictingQuota quota{loop, piece_size * 7 / 2};
+  PieceStore store{loop, quota, directory.get_path()};
+};
+
+TEST_F(PieceStoreTest, EvictsTheLeastRecentlyUsedFilm) {
+  FilmPieces& reread = add_pieces("a", 1);
+  const FilmPieces& unused = add_pieces("b", 1);
+  time.run_task(loop, reread.read_piece(PieceIndex(0)));
+
+  add_pieces("c", 2);
+
+  EXPECT_FALSE(reread.get_pieces().empty());
+  EXPECT_TRUE(unused.get_pieces().empty());
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "b"));
+}
+
+TEST_F(PieceStoreTest, CountsThePiecesOfUnopenedFilmsAfterARestart) {
+  add_pieces("a", 2);
+  EvictingQuota restarted_quota(loop, 0);
+
+  PieceStore restarted_store(loop, restarted_quota, directory.get_path());
+  time.advance(1ms);
+
+  EXPECT_EQ(restarted_store.get_used_bytes(), 2 * std::filesystem::file_size(directory.get_path() / "a/0.piece"));
+}
+
+TEST_F(PieceStoreTest, BoundsItsMemoryWhileNothingCanBeWritten) {
+  const Subscription protection = protect_pieces("a", 10);
+
+  FilmPieces& pieces = add_pieces("a", 100);
+
+  EXPECT_TRUE(pieces.is_backlogged());
+  EXPECT_TRUE(time.run_task(loop, pieces.read_piece(PieceIndex(9))) == content);
+  EXPECT_FALSE(pieces.get_pieces().contains(PieceIndex(10)));
+
+  time.advance(2min);
+
+  EXPECT_FALSE(pieces.is_backlogged());
+  EXPECT_EQ(pieces.get_pieces().find_first_missing({}), PieceIndex(3));
+}
+
+}  // namespace
+}  // namespace playhead
