@@ -35,7 +35,7 @@ struct Split {
   double host_start_time_s = 0;
   double start_time_s = 0;
   /// The inclusive range of the ports that each part may listen on.
-  std::uint16_t first_port = 2000;
+  std::uint16_t first_port = 3000;
   std::uint16_t last_port = 16000;
 
  private:

@@ -1,0 +1,48 @@
+# Checking a run from outside
+
+**Problem.** The promises must be judged without trusting the proxy, for runs from one host to 3,000.
+
+## P4
+
+The proxy logs a cause with each placement change, but a dithering planner would log one too. So the checker derives
+causes itself, from the statements that viewers sent and the faults that were injected, and follows the segments that
+workers begin.
+
+- *Replaying the planner* would be exact, and would share its bugs. Not built.
+- *Windows after a cause* were chosen: 2 s for the plan and 10 s for encoders. The weakness is that a busy host always has
+  a recent cause. In scaled `evening-peak` on 30 hosts, 2,449 of 8,608 segments were begun between causes, and in
+  `stray-probes` none was, so the first version could not have seen an encoder on a probed rendition in the one workload
+  made for that. Beginning a rendition that nobody has stated is now a violation at any time, and the summary reports how
+  many segments were judged.
+- A cause can be recorded after its effect: a worker logs that it abandons one film's segment before it logs the segment of
+  the film that displaced it, and machines' clocks differ. Events are therefore judged 0.25 s late.
+
+The check is strict about false suspicion. On a machine with a load average of 270, the owner in `premiere` got no CPU for
+over a second, the runner-up took over, and the checker reported 8 violations, because no fault had been injected. We kept
+that, and moved the benchmarks to idle machines.
+
+## P7
+
+The player gives up after 10 s, so its own requests could never show a hold of over 15 s. A request that the player has
+given up stays open until 16 s for the checker.
+
+## History size
+
+Scaled `evening-peak` on 30 hosts records 62 MB, of which requests are 45% and `segment_sent` 20%. That would be 6 GB for
+3,000 hosts. P1, P3 and P7 need only one viewer's requests, so each part of a split run checks them itself and passes on
+a digest: 20 MB for the same run, and 1.3 MB after `xz`. A test shows that a digest gives the same summary as its history.
+P2 keeps ranges instead of keys, because 3,000 hosts hold 12 million presaved copies.
+
+## The simulator as a bottleneck
+
+With 1,500 viewers, one viewer thread ran at 100% on a busy machine, and 592 of 3,001 statements timed out in an 11 s
+sample. The players then failed over and reopened, which looks exactly like a failing fleet. Viewers now run on one thread
+per 50, up to the core count, and each thread reports how late its timers ran (`max_simulator_lag_s`).
+
+Killing the hosts one after another at the end let the last ones suspect the first and take over their films (299
+suspicion events, starting 0.6 s after the end). All now get their signal before any is reaped.
+
+## "Busiest" in a split run
+
+Each part could ask all hosts for their load, but two parts could then disagree, and kill two hosts or none. A coordinator
+would need a control protocol for this one word. The parts instead compute the owner of the most watched unsaved film.
