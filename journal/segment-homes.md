@@ -53,6 +53,16 @@ A fetch asks the second home 30 ms after the first. If one home lacks the segmen
 gets a miss after 100 ms, while the transfer goes on and fills the cache in case the home was only slow. In virtual time a
 paused home so costs a warm fetch under 40 ms and a miss under 150 ms, and nothing once it is suspected.
 
+A fixed 30 ms was wrong under load. In `seek-storm` (seed 1, 14 hosts on 16 shared cores), one segment was sent 36 times
+to 13 hosts, because every slow transfer was hedged. The delay is now four times the mean transfer time, from 30 to 400 ms,
+and 400 ms when the owner has named a holder. One run each; the machine's load and other code differed between them, so the
+counts say more than the times.
+
+| Hedge delay | Cancelled fetches | Copies sent per segment | From saved to received by the viewer, p50 / p99 of 625 |
+|---|---|---|---|
+| 30 ms | 1,907 | 16.4 | 0.51 / 0.82 s |
+| Adaptive | 3 | 12.3 | 0.085 / 0.22 s |
+
 ## A fault that the tests found
 
 Saves first reserved quota and then queued for a writer thread. A burst of saves reserved the whole quota, found nothing to

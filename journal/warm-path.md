@@ -1,0 +1,58 @@
+# Serving saved segments
+
+## Problem
+
+Saved segments should be served at 70% of nginx's throughput, and no damaged byte may be sent. nginx uses sendfile and
+never touches the bytes.
+
+## Why not sendfile from the store
+
+Hashing a mapping of the file and then calling sendfile would need no copy. But the socket refers to the file's pages until
+the client has them, so a write to the file after the check reaches the viewer, as does a page that is evicted and read
+again from a bad disk. A truncated file would raise SIGBUS. So the store reads a private copy, hashes that copy and sends it.
+A request then costs one copy more than in nginx if the segment is in the cache, and two copies and a hash more if not.
+
+Debian's libxxhash exports AVX2 and AVX-512 code only under the names in `xxh_x86dispatch.h`, so the checksum includes that
+header.
+
+## What was tried
+
+Segments of 0.7 MB, chosen uniformly, 32 connections, one core for the server and one for wrk, a 64 MB cache. Each cell is
+the median of 5 alternating runs of 1 s: requests per second, and the server's CPU per request. The machine, a 32-core AMD
+EPYC virtual machine, was overloaded by other work, and runs of one variant differed by up to a factor of 1.9.
+
+| Variant | 30 segments | 300 segments | Peak RSS |
+|---|---|---|---|
+| nginx | 1,339; 412 µs | 1,571; 382 µs | |
+| **Cache every read (chosen)** | 1,390; 443 µs | 1,181; 735 µs | 109 MB |
+| Cache a segment only at its fourth recent read | 1,453; 451 µs | 888; 966 µs | 88 MB |
+| The same, and malloc keeps 16 MB instead of trimming | 1,412; 439 µs | 1,164; 694 µs | 132 MB |
+| The same, and sendfile from a verified copy in a memfd | 929; 549 µs | 941; 772 µs | 144 MB |
+
+- Caching less was meant to keep buffers in the CPU's cache. It was slower, and the row after it shows why: malloc returned
+  the freed buffers to the kernel, and each read faulted them in again.
+- The memfd was meant to remove the last copy. A profile showed per-page lookups in its place. In an earlier run with
+  two server cores it gave 6,900 to 8,900 requests a second against 7,700 to 8,000 without. Both ideas are in commit 1c338e6.
+- With every read cached, the malloc settings gave 2,023 against 1,897 requests a second for 26 MB more, and were dropped.
+
+## Result
+
+`bench/serve_throughput.py --duration-s 3`, with four cores for the server and four for wrk, and a 48 MB cache:
+
+| Working set | nginx, requests/s | Proxy, requests/s | Ratio of medians |
+|---|---|---|---|
+| 30 segments, within the cache | 8,108; 7,028; 7,348 | 4,750; 5,145; 4,284 | 65% |
+| 600 segments | 7,970; 7,711; 7,636 | 1,769; 2,022; 1,927 | 25% |
+
+Peak RSS was 98 MB. The target is missed here, although the one-core ratios above are 104% and 75%. A request passes
+between an I/O thread, the loop and, outside the cache, a disk thread. On four cores those threads often sleep, and the
+overcommitted hypervisor took about 35% of those cores' time as steal; the proxy used only 1.6 to 2.1 of them. By CPU per request
+on four cores, it reaches 92% of nginx within the cache (409 against 376 µs) and 43% outside it (822 against 353 µs). So
+70% outside the cache needs sendfile from the store, and we keep the guarantee instead. The lower figure is 1.3 GB/s, a
+hundred times what a host's 20 viewers need.
+
+## Restart with a full store
+
+Reads do not wait for the list of segments: it loads in the background, and a film that a request names is loaded out of
+turn. With 200,000 segments and a warm page cache, `bench/store_restart.py` got the first segment 0.18, 0.12 and 0.18 s after
+starting the process. The list was complete after 1.5 to 1.8 s, and the RSS was 47 MB.
