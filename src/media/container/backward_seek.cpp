@@ -11,6 +11,8 @@ constexpr std::int64_t search_tolerance_bytes = 4 * BlockCache::block_size;
 /// After this many probes, every second one bisects, which bounds the search on a very uneven bit rate.
 constexpr int interpolated_probe_count = 6;
 constexpr double unindexed_prefetch_duration_s = 2.5;
+/// Covers a lace of 8 AC-3 frames and the warm-up of the audio decoder and encoder.
+constexpr double cluster_tail_duration_s = 0.4;
 
 SeekPoint probe_offset(Demuxer& demuxer, std::int64_t offset, double end_s) {
   const std::int64_t actual_offset = demuxer.seek_to_offset(offset);
@@ -75,6 +77,9 @@ bool BackwardSeek::step_back() {
   if (offset_ ? *offset_ <= demuxer_.get_start().offset : get_time_s() <= demuxer_.get_keyframes().front().time_s) {
     return false;
   }
+  if (!std::exchange(has_tried_cluster_tail_, true) && enter_preceding_cluster()) {
+    return true;
+  }
   const std::int64_t previous_offset = get_offset();
   time_s_ = get_time_s() - (is_keyframe_seek() ? av_q2d(demuxer_.get_video_stream().time_base) : step_s_);
   if (offset_) {
@@ -98,6 +103,23 @@ std::int64_t BackwardSeek::get_offset() const {
 
 bool BackwardSeek::is_keyframe_seek() const {
   return !offset_ && (!demuxer_.has_packet_index() || &stream_ == &demuxer_.get_video_stream());
+}
+
+/// Matroska audio needs only the last moments before a keyframe, not the whole preceding keyframe interval.
+bool BackwardSeek::enter_preceding_cluster() {
+  if (!is_keyframe_seek() || stream_.codecpar->codec_type != AVMEDIA_TYPE_AUDIO) {
+    return false;
+  }
+  const SeekPoint& current = find_seek_point(demuxer_.get_keyframes(), time_s_);
+  const SeekPoint& previous = *std::prev(&current);
+  const double fraction = std::min(cluster_tail_duration_s / (current.time_s - previous.time_s), 1.0);
+  const std::int64_t tail_size = std::llround(fraction * static_cast<double>(current.offset - previous.offset));
+  BlockCache& source = demuxer_.get_source();
+  source.prefetch_range(current.offset - tail_size, tail_size);
+  const ByteRange cluster = find_last_cluster(source, {previous.offset, current.offset});
+  const Overlay overlay = hide_cluster_head(source, cluster, tail_size);
+  demuxer_.seek_to_offset(cluster.begin, overlay);
+  return true;
 }
 
 void BackwardSeek::position_demuxer() {

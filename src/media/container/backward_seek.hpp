@@ -21,12 +21,14 @@ class BackwardSeek {
   std::int64_t get_offset() const;
   bool is_keyframe_seek() const;
   void position_demuxer();
+  bool enter_preceding_cluster();
 
   Demuxer& demuxer_;
   const AVStream& stream_;
   double bytes_per_second_;
   double time_s_;
   double step_s_ = 0.125;
+  bool has_tried_cluster_tail_ = false;
   /// Absent if the file has an index.
   std::optional<std::int64_t> offset_;
 };

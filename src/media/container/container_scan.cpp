@@ -1,5 +1,7 @@
 #include "media/container/container_scan.hpp"
 
+#include <bit>
+
 extern "C" {
 #include <libavutil/intreadwrite.h>
 }
@@ -12,6 +14,8 @@ using namespace std::string_view_literals;
 /// A box whose 32-bit size is 1 has a 64-bit size after its type.
 constexpr std::size_t long_box_header_size = 16;
 constexpr int maximum_leading_box_count = 16;
+/// The id of an EBML Void element, and a size field of 8 bytes.
+constexpr std::int64_t void_header_size = 9;
 
 /// Pads with zeros past the end of the file.
 std::string read_bytes(BlockCache& source, std::int64_t offset, std::size_t size) {
@@ -35,6 +39,30 @@ std::optional<std::int64_t> find_signature(BlockCache& source, std::int64_t offs
   return std::nullopt;
 }
 
+/// Returns the content of the EBML element whose variable-length size field is at `offset`.
+ByteRange read_element_content(BlockCache& source, std::int64_t offset) {
+  const std::uint64_t bits = AV_RB64(read_bytes(source, offset, 8).data());
+  const int length = std::min(std::countl_zero(bits) + 1, 8);
+  return {offset + length, offset + length + static_cast<std::int64_t>(bits << length >> (64 - 7 * length))};
+}
+
+/// For the children of a cluster, whose ids have one byte.
+std::int64_t skip_element(BlockCache& source, std::int64_t offset) {
+  return read_element_content(source, offset + 1).end;
+}
+
+/// Whether `offset` holds the id of a SimpleBlock or a BlockGroup.
+bool is_block(BlockCache& source, std::int64_t offset) {
+  const std::string_view bytes = source.read_block_suffix(offset);
+  return bytes.starts_with('\xA3') || bytes.starts_with('\xA0');
+}
+
+Overlay make_overlay(std::int64_t offset, std::string_view prefix, std::int64_t size_field) {
+  std::string bytes = std::string(prefix).append(sizeof(size_field), '\0');
+  AV_WB64(&bytes[prefix.size()], size_field);
+  return {offset, bytes};
+}
+
 }  // namespace
 
 std::int64_t find_cluster(BlockCache& source, std::int64_t offset) {
@@ -44,6 +72,15 @@ std::int64_t find_cluster(BlockCache& source, std::int64_t offset) {
 std::int64_t find_fragment(BlockCache& source, std::int64_t offset) {
   const auto type_offset = find_signature(source, offset + 4, "moof\0\0\0\x10mfhd"sv);
   return type_offset ? *type_offset - 4 : source.get_size();
+}
+
+ByteRange find_last_cluster(BlockCache& source, ByteRange clusters) {
+  for (std::int64_t offset = clusters.begin; offset < clusters.end;
+       offset = read_element_content(source, offset + cluster_id_size).end) {
+    source.prefetch_range(offset, cluster_id_size);
+    clusters.begin = offset;
+  }
+  return clusters;
 }
 
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix) {
@@ -72,11 +109,32 @@ std::optional<ByteRange> find_top_level_box(BlockCache& source, std::string_view
   return std::nullopt;
 }
 
-std::string make_skip_box_header(std::int64_t size) {
-  std::string header("\0\0\0\1skip"sv);
-  header.resize(long_box_header_size);
-  AV_WB64(&header[8], size);
-  return header;
+Overlay hide_mp4_boxes(ByteRange boxes) {
+  return boxes.empty() ? Overlay() : make_overlay(boxes.begin, "\0\0\0\1skip"sv, boxes.size());
+}
+
+Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size) {
+  const ByteRange content = read_element_content(source, cluster.begin + cluster_id_size);
+  if (content.end != cluster.end || cluster.size() <= tail_size) {
+    return {};
+  }
+  std::int64_t first_block = content.begin;
+  while (content.contains(first_block) && !is_block(source, first_block)) {
+    first_block = skip_element(source, first_block);
+  }
+  for (std::int64_t candidate = std::max(cluster.end - tail_size, first_block + void_header_size);
+       candidate < cluster.end; ++candidate) {
+    std::int64_t offset = candidate;
+    while (offset < cluster.end && is_block(source, offset)) {
+      offset = skip_element(source, offset);
+    }
+    if (offset == cluster.end) {
+      // The first link of the chain may be payload that looks like a block header.
+      const std::int64_t void_size = skip_element(source, candidate) - first_block - void_header_size;
+      return make_overlay(first_block, "\xEC", void_size | std::int64_t{1} << 56);
+    }
+  }
+  return {};
 }
 
 }  // namespace playhead

@@ -14,13 +14,23 @@ inline constexpr int cluster_id_size = 4;
 std::int64_t find_cluster(BlockCache& source, std::int64_t offset);
 std::int64_t find_fragment(BlockCache& source, std::int64_t offset);
 
+/// Returns the last of the consecutive Matroska clusters in `clusters`, reading only their headers.
+ByteRange find_last_cluster(BlockCache& source, ByteRange clusters);
+
 /// Returns the first Matroska codec id in the header that begins with `prefix`, or an empty string.
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix);
 
 /// Returns the first of the leading top-level MP4 boxes that has `type`.
 std::optional<ByteRange> find_top_level_box(BlockCache& source, std::string_view type);
 
-/// Returns the header of an MP4 box that makes a parser skip `size` bytes, the header included.
-std::string make_skip_box_header(std::int64_t size);
+/// Bytes that replace those of the file at `offset`, to make a demuxer skip a range without reading it.
+struct Overlay {
+  std::int64_t offset = 0;
+  std::string bytes;
+};
+
+Overlay hide_mp4_boxes(ByteRange boxes);
+/// Hides the blocks of the Matroska cluster that occupies `cluster`, except those in about its last `tail_size` bytes.
+Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size);
 
 }  // namespace playhead

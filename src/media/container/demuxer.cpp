@@ -84,7 +84,8 @@ void Demuxer::seek_to_time(const AVStream& stream, double time_s) {
              AVSEEK_FLAG_BACKWARD | (&stream == video_stream_ ? 0 : AVSEEK_FLAG_ANY));
 }
 
-std::int64_t Demuxer::seek_to_offset(std::int64_t offset) {
+std::int64_t Demuxer::seek_to_offset(std::int64_t offset, Overlay overlay) {
+  input_.set_overlay(std::move(overlay));
   offset = std::max(offset, start_.offset);
   if (container_ == Container::matroska) {
     // This demuxer resets its parser only when it seeks to an index entry, then drops the packets that precede the
@@ -95,8 +96,8 @@ std::int64_t Demuxer::seek_to_offset(std::int64_t offset) {
     seek_frame(video_stream_->index, cursor_timestamp, AVSEEK_FLAG_BACKWARD);
   } else if (container_ == Container::fragmented_mp4) {
     offset = offset < first_fragment_offset_ ? offset : find_fragment(source_, offset);
-    fragment_input_.emplace(source_, ByteRange{first_fragment_offset_, offset})
-        .open_format(*format_->iformat, AVFMT_FLAG_IGNIDX | AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN);
+    fragment_input_.emplace(source_).set_overlay(hide_mp4_boxes({first_fragment_offset_, offset}));
+    fragment_input_->open_format(*format_->iformat, AVFMT_FLAG_IGNIDX | AVFMT_FLAG_NOPARSE | AVFMT_FLAG_NOFILLIN);
   } else {
     seek_frame(-1, offset, AVSEEK_FLAG_BYTE);
   }

@@ -44,8 +44,8 @@ class Demuxer {
   /// For containers with a packet index. Continues with the packets of `stream` alone, from a keyframe near `time_s`.
   void seek_to_time(const AVStream& stream, double time_s);
   /// For the other containers. Continues at the first cluster, fragment or transport packet at or after `offset`.
-  /// Returns the offset that it skipped to.
-  std::int64_t seek_to_offset(std::int64_t offset);
+  /// Returns the offset that it skipped to. `overlay` applies until the next seek.
+  std::int64_t seek_to_offset(std::int64_t offset, Overlay overlay = {});
   /// Returns null at the end. AV_PKT_FLAG_CORRUPT marks a video packet that is damaged or follows skipped bytes.
   Packet read_packet();
   Packet read_video_packet();

@@ -1,13 +1,9 @@
 #include "media/container/format_input.hpp"
 
-#include "media/container/container_scan.hpp"
-
 namespace playhead {
 
-FormatInput::FormatInput(BlockCache& source, ByteRange hidden_boxes)
+FormatInput::FormatInput(BlockCache& source)
     : source_(source),
-      overlay_offset_(hidden_boxes.begin),
-      overlay_(hidden_boxes.empty() ? "" : make_skip_box_header(hidden_boxes.size())),
       io_(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(BlockCache::block_size)), BlockCache::block_size, 0,
                              this, read_source, nullptr, seek_source)) {
   install_libav_log_handler();
@@ -68,12 +64,12 @@ void FormatInput::free_io_context(AVIOContext** context) {
 }
 
 std::string_view FormatInput::read_available_bytes() {
-  const std::int64_t overlay_position = position_ - overlay_offset_;
+  const std::int64_t overlay_position = position_ - overlay_.offset;
   if (overlay_position < 0) {
     return source_.read_block_suffix(position_).substr(0, -overlay_position);
   }
-  return overlay_position < std::ssize(overlay_) ? std::string_view(overlay_).substr(overlay_position)
-                                                 : source_.read_block_suffix(position_);
+  return overlay_position < std::ssize(overlay_.bytes) ? std::string_view(overlay_.bytes).substr(overlay_position)
+                                                       : source_.read_block_suffix(position_);
 }
 
 }  // namespace playhead

@@ -2,7 +2,7 @@
 
 #include <exception>
 
-#include "media/container/block_cache.hpp"
+#include "media/container/container_scan.hpp"
 #include "media/container/libav.hpp"
 
 namespace playhead {
@@ -10,11 +10,12 @@ namespace playhead {
 /// An AVFormatContext that reads from a BlockCache.
 class FormatInput : private DamageListener {
  public:
-  /// The MP4 demuxer sees `hidden_boxes` as one box that it skips.
-  explicit FormatInput(BlockCache& source, ByteRange hidden_boxes = {});
+  explicit FormatInput(BlockCache& source);
   FormatInput(const FormatInput&) = delete;
   FormatInput& operator=(const FormatInput&) = delete;
 
+  /// Takes effect at the next seek.
+  void set_overlay(Overlay overlay) { overlay_ = std::move(overlay); }
   /// Returns null if libavformat does not recognize the file.
   const AVInputFormat* probe_format();
   /// `flags` are added to AVFormatContext::flags. Returns the result of avformat_open_input.
@@ -36,8 +37,7 @@ class FormatInput : private DamageListener {
   std::string_view read_available_bytes();
 
   BlockCache& source_;
-  const std::int64_t overlay_offset_;
-  const std::string overlay_;
+  Overlay overlay_;
   std::int64_t position_ = 0;
   std::exception_ptr source_failure_;
   bool has_damage_report_ = false;

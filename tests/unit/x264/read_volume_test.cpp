@@ -33,5 +33,20 @@ INSTANTIATE_TEST_SUITE_P(Containers, ReadVolumeTest,
                          testing::Values("-f matroska", "-f matroska -live 1", "-f mp4",
                                          "-f mp4 -movflags frag_keyframe+delay_moov", "-f avi ", "-f mpegts "));
 
+TEST(LacedAudioTest, ASeekToAKeyframeSkipsMostOfThePrecedingCluster) {
+  const FilmWorkspace workspace;
+  workspace.generate_film({.video_options = FilmRecipe().video_options + " -qp 5",
+                           .audio_options = "-c:a ac3",
+                           .video_filter = "noise=alls=9:allf=t"});
+  workspace.run_command("mkvmerge -q -o laced.mkv film.mkv");
+  IndexedFilm film(workspace.get_path("laced.mkv"));
+  RecordingReader reader(film.source);
+  film.encode_segment(*film.backend->open_film(film.media, reader), 2);
+
+  const ByteRange cluster{film.media.segments[1].range.begin, film.media.segments[2].range.begin};
+  EXPECT_TRUE(reader.read_bytes.contains(cluster.begin));
+  EXPECT_GT(count_bytes(reader.requested_bytes.find_gaps(cluster)), cluster.size() * 2 / 3);
+}
+
 }  // namespace
 }  // namespace playhead
