@@ -28,9 +28,9 @@ Task<std::optional<HostId>> HostSelector::select_host(RunLoad run, std::set<Host
   co_return selected;
 }
 
-std::optional<HostId> HostSelector::find_least_loaded(RunLoad run, const std::set<HostId>& excluded) const {
-  if (run.precedence == Precedence::newcomer && loads_.size() > 1) {
-    run.precedence = Precedence::pooled_newcomer;
+std::optional<HostId> HostSelector::find_least_loaded(const RunLoad& run, const std::set<HostId>& excluded) const {
+  if (!can_pool_admit(loads_, run)) {
+    return std::nullopt;
   }
   std::optional<HostId> selected;
   for (const auto& [host, load] : loads_) {

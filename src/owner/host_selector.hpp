@@ -22,7 +22,7 @@ class HostSelector {
  private:
   enum class Scope { none, local, neighbours, sample };
 
-  std::optional<HostId> find_least_loaded(RunLoad run, const std::set<HostId>& excluded) const;
+  std::optional<HostId> find_least_loaded(const RunLoad& run, const std::set<HostId>& excluded) const;
   Task<> widen_scope();
 
   HostContext& host_;

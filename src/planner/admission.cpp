@@ -6,7 +6,7 @@ namespace {
 /// The fractions of a host's cores up to which it admits runs. The rest lets the runs build up a lead.
 constexpr double established_utilization = 0.95;
 constexpr double newcomer_utilization = 0.82;
-constexpr double overloaded_pool_utilization = 0.7;
+constexpr double pool_newcomer_utilization = 0.7;
 constexpr double spare_core_utilization = 0.5;
 
 }  // namespace
@@ -18,18 +18,13 @@ RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment
       continue;
     }
     load.core_count = std::max(load.core_count, segment_cpu_s / to_seconds(demand.interval));
-    if (demand.is_established) {
-      load.precedence = Precedence::established;
-    }
+    load.is_established = load.is_established || demand.is_established;
   }
   return load;
 }
 
 bool HostLoad::can_admit(const RunLoad& run) const {
-  double utilization = run.precedence == Precedence::established ? established_utilization : newcomer_utilization;
-  if (run.precedence == Precedence::pooled_newcomer && !has_free_slot()) {
-    utilization = overloaded_pool_utilization;
-  }
+  const double utilization = run.is_established ? established_utilization : newcomer_utilization;
   return slot_count > 0 && (run_count == 0 || committed_core_count + run.core_count <= utilization * core_count);
 }
 
@@ -50,6 +45,16 @@ void HostLoad::add_run(const RunLoad& run, bool is_urgent) {
   committed_core_count += run.core_count;
   ++run_count;
   urgent_run_count += is_urgent ? 1 : 0;
+}
+
+bool can_pool_admit(const std::map<HostId, HostLoad>& pool, const RunLoad& run) {
+  double spare_core_count = 0;
+  std::int64_t free_slot_count = 0;
+  for (const auto& [host, load] : pool) {
+    spare_core_count += pool_newcomer_utilization * load.core_count - load.committed_core_count;
+    free_slot_count += load.slot_count - load.run_count;
+  }
+  return run.is_established || pool.size() == 1 || free_slot_count > 0 || run.core_count <= spare_core_count;
 }
 
 }  // namespace playhead

@@ -1,24 +1,17 @@
 #pragma once
 
+#include <map>
+
 #include "planner/segment_demand.hpp"
 
 namespace playhead {
-
-/// Determines up to which load a host admits a run.
-enum class Precedence {
-  /// One of its viewers is already watching.
-  established,
-  newcomer,
-  /// A newcomer that several hosts could take. If none has a free slot, the fleet is overloaded, and newcomers would
-  /// fill every host and leave no room for the switches of established viewers.
-  pooled_newcomer,
-};
 
 /// What a run asks of a host.
 struct RunLoad {
   /// The cores that keep up with its fastest playhead.
   double core_count = 0;
-  Precedence precedence = Precedence::newcomer;
+  /// Whether one of its viewers is already watching.
+  bool is_established = false;
 };
 
 /// `segment_cpu_s` is the CPU time of one segment. Playheads that reach the run after `horizon` do not count.
@@ -45,5 +38,9 @@ struct HostLoad {
   void add_run(const RunLoad& run, bool is_urgent);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLoad, core_count, slot_count, committed_core_count, run_count, urgent_run_count)
+
+/// Returns whether a pool of hosts has room for `run`. Under overload, newcomers would take each gap that a seek leaves
+/// on a host, until no host had room for a switch, so their limit applies to the pool as a whole.
+bool can_pool_admit(const std::map<HostId, HostLoad>& pool, const RunLoad& run);
 
 }  // namespace playhead

@@ -114,7 +114,10 @@ bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occ
   const Tier tier = classify_run(host, run);
   const TimePoint deadline = run.next->priority.deadline;
   if (tier == Tier::endangered) {
-    return occupant.tier != Tier::endangered || occupant.deadline > deadline;
+    // Runs that are equally far ahead swap as late as possible, or repositioning would take the CPU that builds a lead.
+    const bool can_wait = compute_slack(host, *run.next) > endangered_slack / 4 + compute_queue_delay(host, *run.next);
+    return occupant.tier == Tier::waiting || occupant.deadline < host.now - overdue_limit ||
+           occupant.deadline > deadline + (can_wait ? turn_lead_difference / 2 : Duration());
   }
   return tier == Tier::low_lead && host.runs.size() > host.slots.size() &&
          slot.alternated_at <= host.now - minimum_turn &&

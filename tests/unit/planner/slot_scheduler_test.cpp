@@ -184,15 +184,17 @@ TEST(SlotSchedulerTest, OnlyJobsWithSlackPauseForAWaitingViewer) {
 TEST(AdmissionTest, EstablishedViewersHaveReservedCapacity) {
   const HostLoad load{.core_count = 4, .slot_count = 3, .committed_core_count = 3, .run_count = 3};
   EXPECT_FALSE(load.can_admit({.core_count = 0.55}));
-  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .precedence = Precedence::established}));
-  EXPECT_FALSE(load.can_admit({.core_count = 1, .precedence = Precedence::established}));
+  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .is_established = true}));
+  EXPECT_FALSE(load.can_admit({.core_count = 1, .is_established = true}));
 }
 
-TEST(AdmissionTest, PooledNewcomerFillsFreeSlotsButSharesThemOnlyAtLowLoad) {
-  const RunLoad run{.core_count = 1, .precedence = Precedence::pooled_newcomer};
-  EXPECT_TRUE((HostLoad{4, 3, 2, 2}.can_admit(run)));
-  EXPECT_FALSE((HostLoad{4, 3, 2, 3}.can_admit(run)));
-  EXPECT_TRUE((HostLoad{4, 3, 1.5, 3}.can_admit(run)));
+TEST(AdmissionTest, PoolAdmitsANewcomerToAFreeSlotOrAtLowLoad) {
+  const auto can_admit_newcomer = [](const HostLoad& first, const HostLoad& second) {
+    return can_pool_admit({{HostId("first"), first}, {HostId("second"), second}}, {.core_count = 1});
+  };
+  EXPECT_TRUE(can_admit_newcomer({4, 3, 3, 3}, {4, 3, 2, 2}));
+  EXPECT_FALSE(can_admit_newcomer({4, 3, 3.5, 4}, {4, 3, 2, 2}));
+  EXPECT_TRUE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
 }
 
 TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
