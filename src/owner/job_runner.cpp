@@ -9,12 +9,18 @@ namespace {
 
 /// How long a run stays active after its last segment that had a deadline. It bridges a viewer's short pause.
 constexpr Duration run_activity_timeout = 8s;
+/// Playback on a host is steady once no viewer has begun to wait for this long.
+constexpr Duration settling_time = 9s;
+/// A minute, and the time that a worker may take to begin its job.
+constexpr Duration turn_count_window = 61s;
 constexpr Duration stall_timeout = 4s;
 constexpr Duration deadline_tolerance = 100ms;
 constexpr Duration retry_delay = 200ms;
 constexpr Duration disk_full_retry_delay = 2s;
-/// The priority of a job whose run has been cancelled. It is finished with spare capacity.
-constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 4)};
+/// The priority of a job whose run has been cancelled. It is finished with spare capacity, or cancelled after
+/// `orphan_timeout`.
+constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 8)};
+constexpr Duration orphan_timeout = 6s;
 
 }  // namespace
 
@@ -96,6 +102,10 @@ void JobRunner::schedule_slots() {
   mark_active_runs();
   update_priorities();
   check_progress();
+  for (Slot& slot : slots_) {
+    std::erase_if(slot.state.steady_turn_times,
+                  [this](TimePoint time) { return time + turn_count_window < host_.loop.now(); });
+  }
   const HostSnapshot snapshot = take_snapshot();
   for (const SlotAssignment& assignment : assign_slots(snapshot)) {
     apply_assignment(snapshot, assignment);
@@ -125,6 +135,9 @@ void JobRunner::update_priorities() {
     const Priority priority =
         (run != nullptr ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
             .value_or(orphan_priority);
+    if (priority != orphan_priority) {
+      active.needed_at = host_.loop.now();
+    }
     SegmentJob& job = active.job;
     // Each renewal shifts the deadlines by its transmission delay, which is not worth a message to the source host.
     if (job.urgency != priority.urgency || job.source_host != active.film->owner ||
@@ -137,7 +150,6 @@ void JobRunner::update_priorities() {
   }
 }
 
-/// Cancels the jobs that no run needs and whose source does not arrive.
 void JobRunner::check_progress() {
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     if (!slots_[slot].is_busy) {
@@ -146,7 +158,8 @@ void JobRunner::check_progress() {
     ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
     if (slots_[slot].is_paused || !host_.producer.get_slot_status(slot).is_waiting_for_source) {
       active.progressed_at = host_.loop.now();
-    } else if (describe_job(slot).is_stalled && active.film->find_run(active.job.key) == nullptr) {
+    }
+    if (host_.loop.now() > active.needed_at + orphan_timeout) {
       cancel_job(slot);
     }
   }
@@ -157,7 +170,13 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   if (slot.is_cancelled) {
     return;
   }
-  slot.state.run = assignment.run;
+  const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
+  if (work.priority.urgency == Urgency::waiting) {
+    steady_from_ = std::max(steady_from_, work.priority.deadline + settling_time);
+  }
+  if (std::exchange(slot.state.run, assignment.run) != assignment.run && snapshot.now >= steady_from_) {
+    slot.state.steady_turn_times.push_back(snapshot.now);
+  }
   if (assignment.is_alternation) {
     slot.state.alternated_at = snapshot.now;
     get_counter("playhead_encoder_alternations_total", "Turns that runs took on an encoder because none was free.")
@@ -167,7 +186,6 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
     cancel_job(assignment.slot);
     return;
   }
-  const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
   const std::shared_ptr<HostedFilm>& film = films_.at(work.key.track.film);
   const SegmentJob job{work.key,
                        list_companions(film->record->info),
@@ -178,7 +196,7 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   slot.state.last_key = work.key;
   slot.is_busy = true;
   film->mark_begun(work.key);
-  jobs_[work.key] = {film, job, assignment.slot, snapshot.now};
+  jobs_[work.key] = {film, job, assignment.slot, snapshot.now, snapshot.now};
   host_.loop.spawn(finish_job(work.key, host_.producer.start_job(assignment.slot, job)));
 }
 

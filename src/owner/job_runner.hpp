@@ -27,6 +27,8 @@ class JobRunner {
     std::size_t slot = 0;
     /// When the job was last seen not to be waiting for source bytes.
     TimePoint progressed_at;
+    /// When a run last had a demand for the segment.
+    TimePoint needed_at;
   };
 
   struct Slot {
@@ -58,6 +60,7 @@ class JobRunner {
   const HostedFilms& films_;
   std::vector<Slot> slots_;
   std::map<SegmentKey, ActiveJob> jobs_;
+  TimePoint steady_from_;
   Subscription scheduling_timer_;
   Subscription producer_subscription_;
 };

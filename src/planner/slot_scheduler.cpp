@@ -8,6 +8,8 @@ constexpr Duration low_lead = 14s;
 /// A turn lasts until the run is this far ahead of the run that takes over, and at least `minimum_turn`.
 constexpr Duration turn_lead_difference = 8s;
 constexpr Duration minimum_turn = 10s;
+/// Promise P4. It binds only on a host that has less CPU than its runs need.
+constexpr std::size_t maximum_steady_turns_per_minute = 6;
 /// With less slack than this, a run cannot lend its slot for a waiting viewer's first segment.
 constexpr Duration endangered_slack = 2s;
 /// With less slack than this, a job cannot lend its cores either.
@@ -113,6 +115,9 @@ bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occ
                    const RunSnapshot& run) {
   const Tier tier = classify_run(host, run);
   const TimePoint deadline = run.next->priority.deadline;
+  if (slot.steady_turn_times.size() >= maximum_steady_turns_per_minute) {
+    return false;
+  }
   if (tier == Tier::endangered) {
     // Runs that are equally far ahead swap as late as possible, or repositioning would take the CPU that builds a lead.
     const bool can_wait = compute_slack(host, *run.next) > endangered_slack / 4 + compute_queue_delay(host, *run.next);

@@ -35,6 +35,8 @@ struct SlotSnapshot {
   /// When a run last took the slot from another one in order to take its turn.
   TimePoint alternated_at = TimePoint::min();
   std::optional<JobSnapshot> job;
+  /// When the slot changed runs in steady playback, within the last minute.
+  std::vector<TimePoint> steady_turn_times;
 };
 
 /// An encoder host at one instant.
@@ -57,7 +59,8 @@ struct SlotAssignment {
 /// Returns the runs that begin their next segment, each on a slot of its own. A job on such a slot is to be cancelled.
 ///
 /// A run keeps its slot while there are no more runs than slots. Otherwise runs take turns at segment boundaries, at
-/// most once in 10 s on a slot unless a viewer is about to stall. A waiting viewer takes a slot at once from a run that
+/// most once in 10 s on a slot unless a viewer is about to stall, and never more than six times a minute in
+/// steady playback. A waiting viewer takes a slot at once from a run that
 /// has slack, and never from one that has none.
 std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
 

@@ -40,6 +40,8 @@ class FleetTest : public CoordinationTest {
 
 TEST_F(FleetTest, SeekStormStartsOneEncoderPerRenditionEachOnItsOwnHost) {
   start_hosts(6);
+  // A constant delay keeps messages in order, so a host's load includes the run that it was just sent.
+  cluster.network.set_conditions({.minimum_delay = 500us, .maximum_delay = 500us});
   const std::array renditions{"1080p", "720p", "480p", "360p"};
   for (int index = 0; index < 100; ++index) {
     open_viewing(index % 6, 0, renditions.at(index % 4));

@@ -72,8 +72,8 @@ void ModelProducer::advance_jobs() {
     if (!uses_cpu(slot)) {
       continue;
     }
-    slot.status.progress +=
-        std::min(get_core_count() / running_count, maximum_cores_per_job) * to_seconds(time_step) / slot.cpu_s;
+    slot.status.progress += std::min(world_.available_core_count / running_count, maximum_cores_per_job) *
+                            to_seconds(time_step) / slot.cpu_s;
     if (const auto failure = world_.failures.find(slot.job.key); slot.status.progress >= 1) {
       finish_job(slot, failure == world_.failures.end() ? std::nullopt : std::optional(failure->second));
     }

@@ -19,6 +19,8 @@ struct EncoderWorld {
   };
 
   std::size_t slot_count = 3;
+  /// The cores that other processes leave of each host's four.
+  double available_core_count = 4;
   std::vector<BegunSegment> begun_segments;
   std::map<SegmentKey, int> encode_counts;
   /// The jobs for these segments fail.

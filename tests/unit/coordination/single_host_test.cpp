@@ -109,6 +109,31 @@ TEST_F(SingleHostTest, RunsBeyondTheBudgetTakeLongTurns) {
   EXPECT_EQ(encoders.count_duplicates(), 0);
 }
 
+TEST_F(SingleHostTest, HostShortOfCpuKeepsTheLimitOfSixTurnsPerMinute) {
+  encoders.available_core_count = 2.5;
+  start_hosts(1);
+  for (int index = 0; index < 8; ++index) {
+    open_viewing(0, 800 * index, index % 2 == 0 ? "480p" : "360p");
+    advance_time(4s);
+  }
+  std::map<std::size_t, std::vector<TimePoint>> steady_turn_times;
+  TimePoint last_wait_at = cluster.time.now();
+  for (int step = 0; step < 3000; ++step) {
+    const TimePoint step_start = cluster.time.now();
+    advance_time(100ms);
+    if (!std::ranges::all_of(viewers, &ModelViewer::is_playing)) {
+      last_wait_at = step_start;
+    }
+    for (const auto& start : encoders.list_starts(std::max(step_start + 1ns, last_wait_at + 10s))) {
+      std::vector<TimePoint>& times = steady_turn_times[start.slot];
+      std::erase_if(times, [&](TimePoint time) { return time + 60s <= start.time; });
+      times.push_back(start.time);
+      ASSERT_THAT(times, SizeIs(Le(6)));
+    }
+  }
+  EXPECT_THAT(steady_turn_times, SizeIs(3));
+}
+
 class ScrubberTest : public CoordinationTest, public testing::WithParamInterface<std::tuple<int, Duration>> {};
 
 TEST_P(ScrubberTest, ScrubberStallsNoOtherViewer) {
