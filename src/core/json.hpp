@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+#include <concepts>
 #include <optional>
 
 #include <nlohmann/json.hpp>
@@ -36,5 +38,20 @@ struct nlohmann::adl_serializer<std::optional<T>> {
   static void to_json(json& output, const std::optional<T>& value) { output = value ? json(*value) : json(); }
   static void from_json(const json& input, std::optional<T>& value) {
     value = input.is_null() ? std::nullopt : std::optional<T>(input.get<T>());
+  }
+};
+
+/// The library casts a floating-point number to an integer unchecked, which is undefined outside the integer's range.
+template <typename T>
+  requires std::integral<T> && (!std::same_as<T, bool>)
+struct nlohmann::adl_serializer<T> {
+  static void to_json(json& output, T value) { nlohmann::to_json(output, value); }
+  static void from_json(const json& input, T& value) {
+    const double number = input.is_number_float() ? input.get<double>() : 0;
+    if (std::isnan(number) || number < static_cast<double>(std::numeric_limits<T>::min()) ||
+        number >= static_cast<double>(std::numeric_limits<T>::max())) {
+      throw json::out_of_range::create(406, fmt::format("{} is out of the range of an integer", number), &input);
+    }
+    nlohmann::from_json(input, value);
   }
 };

@@ -23,7 +23,10 @@ RpcFrame parse_frame(const Bytes& serialized) {
     const Bytes content = serialized.slice(prefix_size);
     const std::size_t size = boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(serialized.data()));
     Json fields = Json::from_msgpack(content.view().substr(0, size));
-    return {fields.at(0), fields.at(1), fields.at(2), {std::move(fields.at(3)), content.slice(size)}};
+    return {static_cast<RpcFrame::Type>(fields.at(0).get<int>()),
+            fields.at(1),
+            fields.at(2),
+            {std::move(fields.at(3)), content.slice(size)}};
   } catch (const std::exception& exception) {
     throw Error(ErrorCode::protocol_mismatch, fmt::format("malformed RPC frame: {}", exception.what()));
   }

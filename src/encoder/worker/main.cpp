@@ -28,10 +28,16 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
   // Ctrl-C reaches the whole process group, and the host needs its workers while it drains.
   std::ignore = std::signal(SIGINT, SIG_IGN);
   std::ignore = ::nice(nice_increment);
-  const auto backend = make_backend(arguments.backend);
-  enter_sandbox();
-  HostConnection host{FileDescriptor(worker_channel_descriptor)};
-  serve(host, *backend);
+  try {
+    const auto backend = make_backend(arguments.backend);
+    enter_sandbox();
+    HostConnection host{FileDescriptor(worker_channel_descriptor)};
+    serve(host, *backend);
+  } catch (const std::exception& failure) {
+    // stderr is the host's log, which holds only JSON lines.
+    log_error("worker_exited", {{"reason", failure.what()}});
+    throw CLI::RuntimeError(EXIT_FAILURE);
+  }
 }
 
 void add_reference_command(CLI::App& app, Arguments& arguments) {
