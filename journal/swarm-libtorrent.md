@@ -36,6 +36,9 @@ sees it, compares one offset with the library's at each handshake, and the sessi
 - The simulated tracker's interval is 30 minutes while sessions last 5, so the host announces again after a departure.
 - The peers of a swarm that was left are remembered in memory. The gain was not measured by itself; it is at most the
   tracker's reply time.
+- With several benchmarks on one machine, opens took 5 to 14 s. The likely cause: libtorrent binds each connection to a
+  port of its own, and the machine had more such sockets than its 28,000 ports. Loopback sessions now take an address each.
+  A direct comparison on a quieter machine showed no difference (8 opens each), so the cause is not proven.
 - `swarm.require_encryption` is off by default: it excludes peers without encryption and adds two round trips.
 
 ## Storage

@@ -76,6 +76,16 @@ Virtual time, 80 peers, half of them with 60% of the 2 MiB pieces; mean verified
 Wrong guess: fetching them first should have shortened the final phase, in which peers without the last pieces idle. It
 took away the freedom to balance the two end pieces, and was removed.
 
+## Order faults that only the whole system showed
+
+- In `seek-typical`, reads stopped just before a piece boundary until the wait was nearly over. A delayed peer that skipped
+  into a piece which it lacked fell back to the last bytes before it, instead of going on to later ones. Fixing that took
+  the encoded excess from 421 to 262 ms (virtual time, 200 peers at 16x, 2 MiB pieces, 48 seeks). Removing a tolerance of
+  50 ms of disorder, which I had thought necessary against fragmentation, took it to 240 ms at the same request rate.
+- With x264, the demuxer starts about 14 KB before the range that the index predicts. As the younger wait, that read came
+  last, so encoding did not overlap the download. Reads that lead into a wait now precede it: p50 2.22 s (2 seeks) before
+  and 1.89 s (5 seeks) after.
+
 ## CPU
 
 Two swarms at 10x (`busy-host`, 8.3 MB/s together) cost the swarm thread 0.21 core. The profile is flat: half is the

@@ -33,8 +33,6 @@ constexpr std::size_t maximum_request_count = 200;
 /// peer would be idle.
 constexpr double queue_margin_s = 0.01;
 constexpr double queue_jitter_factor = 1.5;
-/// Bytes may arrive this much out of order.
-constexpr double disorder_tolerance_s = 0.05;
 /// Urgent bytes may arrive this long after the earliest possible end of the wait.
 constexpr double finish_tolerance_s = 0.02;
 /// The least gain for which urgent bytes are requested again.
@@ -282,19 +280,22 @@ class RequestPlanner {
   /// Returns the first span that quicker peers would not deliver sooner, or else the last one that `peer` can supply.
   /// A peer that can shorten the wait never gets background bytes.
   Span* choose_span(const Peer& peer) {
-    const double skipped_s = peer.get_response_s() - disorder_tolerance_s;
+    const double skipped_s = peer.get_response_s();
     Span* chosen = nullptr;
     double skipped_fraction = 0;
     for (Span& span : spans_) {
-      if (chosen && (skipped_fraction >= 1 || chosen->allowed_peers || chosen->is_urgent() != span.is_urgent())) {
+      if (chosen && chosen->is_urgent() != span.is_urgent()) {
         break;
+      }
+      if (skipped_fraction < 1) {
+        skipped_fraction +=
+            static_cast<double>(span.range.size()) / std::max(1.0, span.piece->holders.get_size_at(skipped_s));
       }
       if (get_size_limit(peer, span) > 0) {
         chosen = &span;
-      }
-      if (skipped_fraction < 1 && !span.range.empty()) {
-        skipped_fraction +=
-            static_cast<double>(span.range.size()) / std::max(1.0, span.piece->holders.get_size_at(skipped_s));
+        if (skipped_fraction >= 1 || span.allowed_peers != nullptr) {
+          break;
+        }
       }
     }
     return chosen;

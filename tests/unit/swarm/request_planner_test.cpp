@@ -42,6 +42,7 @@ TEST(RequestPlanner, DeliversAWaitInOrderDespiteDelayedPeers) {
   std::vector<ModelPeer> peers = draw_peers(100);
   for (std::size_t index = 0; index < peers.size(); index += 3) {
     peers[index].latency += 900ms;
+    peers[index].is_partial = true;
   }
   ModelSwarm swarm(peers);
   swarm.seek({0, 8 << 20});
@@ -49,7 +50,7 @@ TEST(RequestPlanner, DeliversAWaitInOrderDespiteDelayedPeers) {
 
   swarm.run({{target, Urgency::waiting, swarm.now()}}, 800ms);
 
-  EXPECT_GT(swarm.get_received().find_first_missing(target.begin) - target.begin, 200'000);
+  EXPECT_GT(swarm.get_received().find_first_missing(target.begin) - target.begin, 300'000);
 }
 
 TEST(RequestPlanner, RequestsTheBytesOfASilentPeerElsewhere) {
