@@ -13,7 +13,10 @@ using namespace std::string_view_literals;
 
 /// A box whose 32-bit size is 1 has a 64-bit size after its type.
 constexpr std::size_t long_box_header_size = 16;
-constexpr int maximum_leading_box_count = 16;
+constexpr int maximum_header_element_count = 16;
+constexpr std::string_view cluster_id = "\x1F\x43\xB6\x75";
+constexpr std::string_view attachments_id = "\x19\x41\xA4\x69";
+constexpr std::string_view void_id = "\xEC";
 /// The id of an EBML Void element, and a size field of 8 bytes.
 constexpr std::int64_t void_header_size = 9;
 
@@ -63,10 +66,14 @@ Overlay make_overlay(std::int64_t offset, std::string_view prefix, std::int64_t 
   return {offset, bytes};
 }
 
+Overlay hide_elements(ByteRange elements) {
+  return make_overlay(elements.begin, void_id, (elements.size() - void_header_size) | std::int64_t{1} << 56);
+}
+
 }  // namespace
 
 std::int64_t find_cluster(BlockCache& source, std::int64_t offset) {
-  return find_signature(source, offset, "\x1F\x43\xB6\x75").value_or(source.get_size());
+  return find_signature(source, offset, cluster_id).value_or(source.get_size());
 }
 
 std::int64_t find_fragment(BlockCache& source, std::int64_t offset) {
@@ -76,8 +83,8 @@ std::int64_t find_fragment(BlockCache& source, std::int64_t offset) {
 
 ByteRange find_last_cluster(BlockCache& source, ByteRange clusters) {
   for (std::int64_t offset = clusters.begin; offset < clusters.end;
-       offset = read_element_content(source, offset + cluster_id_size).end) {
-    source.prefetch_range(offset, cluster_id_size);
+       offset = read_element_content(source, offset + top_level_id_size).end) {
+    source.prefetch_range(offset, top_level_id_size);
     clusters.begin = offset;
   }
   return clusters;
@@ -96,7 +103,7 @@ std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix) 
 
 std::optional<ByteRange> find_top_level_box(BlockCache& source, std::string_view type) {
   std::int64_t offset = 0;
-  for (int count = 0; count < maximum_leading_box_count; ++count) {
+  for (int count = 0; count < maximum_header_element_count; ++count) {
     const std::string header = read_bytes(source, offset, long_box_header_size);
     const std::uint64_t size = AV_RB32(header.data()) == 1 ? AV_RB64(&header[8]) : AV_RB32(header.data());
     const std::int64_t end =
@@ -113,8 +120,26 @@ Overlay hide_mp4_boxes(ByteRange boxes) {
   return boxes.empty() ? Overlay() : make_overlay(boxes.begin, "\0\0\0\1skip"sv, boxes.size());
 }
 
+Overlay hide_attachments(BlockCache& source) {
+  const std::int64_t segment_offset = read_element_content(source, top_level_id_size).end;
+  std::int64_t offset = read_element_content(source, segment_offset + top_level_id_size).begin;
+  for (int count = 0; count < maximum_header_element_count; ++count) {
+    const std::string id = read_bytes(source, offset, top_level_id_size);
+    if (id == cluster_id) {
+      break;
+    }
+    const ByteRange element{
+        offset, read_element_content(source, offset + (id.starts_with(void_id) ? 1 : top_level_id_size)).end};
+    if (id == attachments_id && element.size() > void_header_size) {
+      return hide_elements(element);
+    }
+    offset = element.end;
+  }
+  return {};
+}
+
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size) {
-  const ByteRange content = read_element_content(source, cluster.begin + cluster_id_size);
+  const ByteRange content = read_element_content(source, cluster.begin + top_level_id_size);
   if (content.end != cluster.end || cluster.size() <= tail_size) {
     return {};
   }
@@ -130,8 +155,7 @@ Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t ta
     }
     if (offset == cluster.end) {
       // The first link of the chain may be payload that looks like a block header.
-      const std::int64_t void_size = skip_element(source, candidate) - first_block - void_header_size;
-      return make_overlay(first_block, "\xEC", void_size | std::int64_t{1} << 56);
+      return hide_elements({first_block, skip_element(source, candidate)});
     }
   }
   return {};

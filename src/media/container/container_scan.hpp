@@ -8,7 +8,8 @@ namespace playhead {
 
 // The few facts about a container's bytes that libavformat does not expose.
 
-inline constexpr int cluster_id_size = 4;
+/// The size of the id of a cluster and of the other top-level Matroska elements.
+inline constexpr int top_level_id_size = 4;
 
 /// Both return the offset of the first Matroska cluster or MP4 fragment at or after `offset`, or the size of the file.
 std::int64_t find_cluster(BlockCache& source, std::int64_t offset);
@@ -30,6 +31,8 @@ struct Overlay {
 };
 
 Overlay hide_mp4_boxes(ByteRange boxes);
+/// Hides the fonts and pictures that are attached to the header of a Matroska file.
+Overlay hide_attachments(BlockCache& source);
 /// Hides the blocks of the Matroska cluster that occupies `cluster`, except those in about its last `tail_size` bytes.
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size);
 

@@ -149,6 +149,8 @@ void Demuxer::open_container() {
   if (const auto fragment = container_ == Container::mp4 ? find_top_level_box(source_, "moof") : std::nullopt) {
     container_ = Container::fragmented_mp4;
     first_fragment_offset_ = fragment->begin;
+  } else if (container_ == Container::matroska) {
+    input_.set_overlay(hide_attachments(source_));
   }
   // Without this flag, the demuxer would read the header of every fragment now.
   const int flags = container_ == Container::fragmented_mp4 ? AVFMT_FLAG_IGNIDX : 0;
@@ -157,7 +159,7 @@ void Demuxer::open_container() {
   format_ = input_.get_format();
   if (container_ == Container::matroska) {
     // The demuxer has read the id of the first cluster.
-    start_.offset = avio_tell(format_->pb) - cluster_id_size;
+    start_.offset = avio_tell(format_->pb) - top_level_id_size;
   }
   if (container_ == Container::avi && std::ranges::none_of(list_streams(*format_), avformat_index_get_entries_count)) {
     throw Error(ErrorCode::unsupported_media,
@@ -216,6 +218,9 @@ void Demuxer::read_start_time() {
   }
   if (!packet || !get_packet_time_s(*packet)) {
     throw Error(ErrorCode::unsupported_media, "the video stream has no keyframe with a timestamp");
+  }
+  if (av_packet_get_side_data(packet.get(), AV_PKT_DATA_ENCRYPTION_INFO, nullptr)) {
+    throw Error(ErrorCode::unsupported_media, "the video stream is encrypted");
   }
   start_.time_s = *get_packet_time_s(*packet);
   if (container_ == Container::mp4) {

@@ -1,5 +1,9 @@
 #include "media/container/tracks.hpp"
 
+extern "C" {
+#include <libavutil/dovi_meta.h>
+}
+
 #include "media/container/container_scan.hpp"
 #include "media/ladder.hpp"
 #include "media/media_limits.hpp"
@@ -96,6 +100,11 @@ std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
   const AVCodecParameters& codec = *stream.codecpar;
   if (!is_decodable(codec)) {
     throw_unsupported_codec(demuxer, codec);
+  }
+  const auto* dolby_vision = reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(
+      av_stream_get_side_data(&stream, AV_PKT_DATA_DOVI_CONF, nullptr));
+  if (dolby_vision && dolby_vision->dv_profile == 5) {
+    throw Error(ErrorCode::unsupported_media, "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer");
   }
   const AVRational pixel_aspect =
       stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : codec.sample_aspect_ratio;

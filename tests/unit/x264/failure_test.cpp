@@ -147,6 +147,10 @@ TEST(UnsupportedMediaTest, TheErrorNamesTheCause) {
   const std::map<std::string, std::string> causes_by_command{
       {"true", "is not Matroska"},
       {"head -c 99999 /dev/zero", "is not Matroska"},
+      {"ffmpeg -v error -i film.mkv -c copy -encryption_scheme cenc-aes-ctr -encryption_key $(printf %032d 1) "
+       "-encryption_kid $(printf %032d 2) encrypted.mp4 && cat encrypted.mp4",
+       "encrypted"},
+      {R"(LC_ALL=C sed 's/btrt.../dvcC\x01\x00\x0a/' film.mp4)", "Dolby Vision profile 5"},
       {"cat film.flv", "container flv"},
       {"head -c 9999 film.mp4", "cannot read the QuickTime / MOV header"},
       {"head -c 29999 film.avi", "AVI file has no index"},

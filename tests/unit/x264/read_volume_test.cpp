@@ -33,6 +33,18 @@ INSTANTIATE_TEST_SUITE_P(Containers, ReadVolumeTest,
                          testing::Values("-f matroska", "-f matroska -live 1", "-f mp4",
                                          "-f mp4 -movflags frag_keyframe+delay_moov", "-f avi ", "-f mpegts "));
 
+TEST(AttachmentsTest, IndexingSkipsThem) {
+  const FilmWorkspace workspace;
+  workspace.generate_film({.duration_s = 3});
+  workspace.run_command("truncate -s 20M font.ttf && mkvmerge -q -o fonts.mkv film.mkv --attach-file font.ttf");
+  IndexedFilm film(workspace.get_path("fonts.mkv"));
+  RecordingReader reader(film.source);
+  build_media_index(reader);
+
+  EXPECT_LT(count_bytes(reader.requested_bytes), 500'000);
+  EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).size(), 72);
+}
+
 TEST(LacedAudioTest, ASeekToAKeyframeSkipsMostOfThePrecedingCluster) {
   const FilmWorkspace workspace;
   workspace.generate_film({.video_options = FilmRecipe().video_options + " -qp 5",

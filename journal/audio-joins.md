@@ -1,0 +1,34 @@
+# Audio segments that join without a click
+
+## Problem
+
+Each audio segment has its own decoder, resampler and AAC encoder, or its bytes would depend on where the run began. The
+known recipe encodes 8 frames before and 2 after the segment and discards them. Those 8 frames lie before the segment's
+keyframe, which in Matroska means another cluster to download.
+
+## Design
+
+- Only 1 leading frame is real. It decides the window shape at the join. The 7 before it are the segment's own samples
+  mirrored, which is enough for the rate control.
+- Matroska's millisecond timestamps are rounded to the track's frame grid.
+- A segment decodes its last 64 ms a second time, exactly as its successor will, and crossfades into that. Both encoders
+  then see the same samples at the join, whatever noise substitution, resampler phase or drifting timestamps did.
+- Segments first began at the AAC frame after the video boundary. hls.js then requested the preceding audio segment after
+  a seek, which no run had planned. They now begin at the frame before it. For the same reason, delaying all audio
+  boundaries to avoid the earlier cluster was rejected.
+
+## Coder
+
+SNR in dB within 1,024 samples of 19 joins / of 19 points in mid-segment, from FLAC.
+
+| Signal | `fast` | `twoloop` |
+|---|---|---|
+| Rising tone, amplitude 0.3 | 77.6 / 77.9 | 41.5 / 43.9 |
+| Rising tone, amplitude 0.9 | 9.8 / 9.7 | 35.9 / 35.7 |
+| Loud bass with faint noise | 58.5 / 58.3 | 33.9 / 31.3 |
+| Transients | 39.0 / 39.0 | 25.0 / 22.9 |
+
+With `fast`, joins are as good as the middle. The second row was a surprise, first mistaken for a fault in the test's
+source: `fast` distorts pure tones above an amplitude of about 0.45, apparently because it lowers the step size until
+the quantizer saturates. `twoloop` is worse everywhere else and takes 3.6 times the CPU, so it encodes only segments that
+have a frame above -11 dBFS RMS.
