@@ -10,10 +10,10 @@ constexpr double promised_wait_s = 4;
 enum Stage { statement, plan, first_block, last_block, encode, verification, save };
 using StageEndTimes = std::array<std::optional<double>, wait_stage_names.size()>;
 
-/// `times` is sorted.
-std::optional<double> find_first_time(const std::vector<double>& times, double earliest) {
-  const auto found = std::ranges::lower_bound(times, earliest);
-  return found == times.end() ? std::nullopt : std::optional(*found);
+using ViewingGeneration = std::pair<ViewerKey, Generation>;
+
+ViewingGeneration get_viewing_generation(const Event& event) {
+  return {event.get<ViewerKey>("viewer"), event.get<Generation>("generation")};
 }
 
 /// Classifies the viewers' waits and splits each cold one into its stages.
@@ -23,9 +23,9 @@ class WaitFigures : public Observer {
     if (event.name == "presaved") {
       presaved_.insert_listed(event);
     } else if (event.name == "statement") {
-      viewer_keys_[event.get("viewer_id")] = event.get("viewer");
+      latest_generations_[event.get("viewer_id")] = get_viewing_generation(event);
     } else if (event.name == "playhead_changed") {
-      planning_times_[event.get("viewer")].push_back(event.time);
+      planning_times_.emplace(get_viewing_generation(event), event.time);
     } else if (event.name.starts_with("segment_") && event.fields.contains("index")) {
       observe_segment(event);
     } else if (event.name == "wait") {
@@ -78,7 +78,9 @@ class WaitFigures : public Observer {
     if (start_time < context.run.warmup_s || (!wait.is_served && wait.wait_s < promised_wait_s)) {
       return;
     }
-    if (const auto refusal_time = find_first_time(refusal_times_[wait.viewer_id], start_time)) {
+    const std::vector<double>& refusal_times = refusal_times_[wait.viewer_id];
+    if (const auto refusal_time = std::ranges::lower_bound(refusal_times, start_time);
+        refusal_time != refusal_times.end()) {
       wait.refusal_s = *refusal_time - start_time;
     }
     wait.is_cold = !wait.is_presaved && segments_[key][save].value_or(infinite_time) > start_time;
@@ -92,7 +94,7 @@ class WaitFigures : public Observer {
   /// A stage that ended before the wait began takes no time, and the first that has not ended takes the rest.
   void split_wait(Wait& wait, StageEndTimes times) {
     const double end_time = wait.start_time + wait.wait_s;
-    times[statement] = find_first_time(planning_times_[viewer_keys_[wait.viewer_id]], wait.start_time).value_or(0);
+    times[statement] = planning_times_[latest_generations_[wait.viewer_id]];
     double stage_start = wait.start_time;
     for (std::size_t stage = 0; stage < times.size(); ++stage) {
       const double stage_end = std::clamp(times[stage].value_or(end_time), stage_start, end_time);
@@ -101,8 +103,9 @@ class WaitFigures : public Observer {
   }
 
   SegmentKeySet presaved_;
-  std::map<std::string, std::string> viewer_keys_;
-  std::map<std::string, std::vector<double>> planning_times_;
+  std::map<std::string, ViewingGeneration> latest_generations_;
+  /// When an owner first had a statement of each generation.
+  std::map<ViewingGeneration, double> planning_times_;
   std::map<std::string, std::vector<double>> refusal_times_;
   std::map<SegmentKey, StageEndTimes> segments_;
 };

@@ -18,7 +18,12 @@ TEST_F(FiguresTest, ClassifiesWaitsByWhatWasSavedWhenTheViewerActed) {
   add_wait(20, 3, {{"index", 6}, {"kind", "open"}});
 
   const Json waits = compute_summary().at("waits");
-  for (const auto& [name, count, max_s] : {std::tuple("all", 3, 2.0), {"warm", 2, 0.25}, {"cold", 1, 2}, {"initially_unsaved", 2, 2}, {"open", 1, 3}, {"excess", 1, 0.5}}) {
+  for (const auto& [name, count, max_s] : {std::tuple("all", 3, 2.0),
+                                           {"warm", 2, 0.25},
+                                           {"cold", 1, 2},
+                                           {"initially_unsaved", 2, 2},
+                                           {"open", 1, 3},
+                                           {"excess", 1, 0.5}}) {
     EXPECT_EQ(waits.at(name).at("count"), count) << name;
     EXPECT_EQ(waits.at(name).at("max_s"), max_s) << name;
   }
@@ -46,7 +51,7 @@ TEST_F(FiguresTest, UsesNearestRankPercentiles) {
 
 TEST_F(FiguresTest, SplitsAColdWaitIntoStages) {
   add_statement(10);
-  add_event(11, "playhead_changed");
+  add_event(11, "playhead_changed", {{"generation", 1}});
   add_worker_event(13, "segment_begun", 0);
   add_worker_event(25, "segment_encoded", 0, {{"first_read_time", 16}, {"last_read_time", 20}});
   add_event(31, "segment_verified", {{"index", 0}});
@@ -128,7 +133,8 @@ TEST_F(FiguresTest, TheReportEscapesNamesAndLabelsAScaledRun) {
   add_wait(1, 2, {{"viewer_id", "<script>"}});
 
   EXPECT_TRUE(check_output_directory(write_history().parent_path()));
-  EXPECT_THAT(read_file(get_path("report.html")), testing::AllOf(HasSubstr("&#60;script&#62;, seed 0, scaled"), Not(HasSubstr("<script>"))));
+  EXPECT_THAT(read_file(get_path("report.html")),
+              testing::AllOf(HasSubstr("&#60;script&#62;, seed 0, scaled"), Not(HasSubstr("<script>"))));
 }
 
 }  // namespace
