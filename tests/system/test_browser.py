@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness import run_command
 from harness.browser import make_numbered_film, run_scenario
 
 TITLE = "Tōkyō 東京 Москва <img src=x onerror=alert(1)>"
@@ -58,6 +59,27 @@ def test_playback_continues_after_the_viewing_expires_or_is_closed(environment, 
     viewing_expiry_s = 6
     host = environment.start_host(CONFIG | {"edge.viewing_expiry_s": viewing_expiry_s})
     run_scenario("surviveSleepAndClose", host, host.add_film(swarm.torrent_path), viewing_expiry_s=viewing_expiry_s)
+
+
+def test_player_falls_back_to_an_available_rendition(host, film_id):
+    run_scenario("fallBackUnderOverload", host, film_id)
+
+
+def test_silent_ntsc_film_plays_past_a_damaged_range(environment, host):
+    path = environment.directory / "damaged.mp4"
+    arguments = "-v error -f lavfi -i testsrc2=size=640x360:rate=24000/1001:duration=15 -preset ultrafast -g 48"
+    run_command("ffmpeg", *arguments.split(), path)
+    content = path.read_bytes()
+    intact_size = len(content) // 4
+    path.write_bytes(content[:intact_size] + bytes(len(content) - 2 * intact_size) + content[-intact_size:])
+    film_id = host.add_film(environment.start_swarm(path).torrent_path)
+    (start_s, damage_start_s), *_, (damage_end_s, end_s) = run_scenario("playToEnd", host, film_id)
+    assert (start_s, end_s) == (0, 15)
+    assert 2 <= damage_start_s < damage_end_s <= 12
+
+
+def test_operator_page_pages_and_searches_3000_hosts(host, film_id):
+    run_scenario("browseLargeFleet", host, film_id)
 
 
 def test_player_page_and_operator_page_explain_a_dead_swarm(cluster, swarm):

@@ -14,8 +14,6 @@ export interface MediaPipelineOwner {
 
 /** hls.js sees only URLs below this one, so it keeps its state when the host or the viewing changes. */
 const VIRTUAL_BASE_URL = "playhead://viewing/";
-/** The proxy rounds a stated position to a segment with the same tolerance. */
-const BOUNDARY_TOLERANCE_S = 1e-6;
 const FORWARD_BUFFER_S = 30;
 const BACK_BUFFER_S = 60;
 /** Frames this close to the playhead may be in the decoder already, and removing them freezes the picture. */
@@ -47,9 +45,7 @@ export class MediaPipeline {
     this.#owner = owner;
     this.#hls = new Hls({
       ...createLoaderConfig((context, signal) => this.#fetchResource(context, signal)),
-      ...createStreamControllers(() =>
-        Math.floor((owner.getPositionS() + BOUNDARY_TOLERANCE_S) / film.segment_duration_s),
-      ),
+      ...createStreamControllers(film.segment_duration_s, owner.getPositionS),
       autoStartLoad: false,
       maxBufferLength: FORWARD_BUFFER_S,
       maxMaxBufferLength: FORWARD_BUFFER_S,
@@ -113,19 +109,25 @@ export class MediaPipeline {
     this.#applyRendition();
     const takeoverIndex = Math.round(takeoverS / this.#film.segment_duration_s);
     const isPrepared = await this.#prefetchSegments(takeoverIndex, signal);
-    if (signal.aborted) {
-      return;
-    }
     if (isPrepared && this.#prefetchedSegments.size > 0) {
-      const startOffset = Math.max(takeoverIndex, this.#findReplaceableIndex()) * this.#film.segment_duration_s;
-      this.#hls.trigger(Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: "video" });
+      await this.#removeVideoFrom(Math.max(takeoverIndex, this.#findReplaceableIndex()));
     }
-    this.#hls.resumeBuffering();
+    if (!signal.aborted) {
+      this.#hls.resumeBuffering();
+    }
   }
 
   destroy(): void {
     this.#preparation.abort();
     this.#hls.destroy();
+  }
+
+  #removeVideoFrom(index: number): Promise<unknown> {
+    const startOffset = index * this.#film.segment_duration_s;
+    return new Promise((resolve) => {
+      this.#hls.once(Events.BUFFER_FLUSHED, resolve);
+      this.#hls.trigger(Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: "video" });
+    });
   }
 
   #findReplaceableIndex(): number {
@@ -149,7 +151,7 @@ export class MediaPipeline {
     for (let index = firstIndex; index < findEndIndex(); index = Math.max(index + 1, this.#findReplaceableIndex())) {
       const path = `${this.#rendition}/${index}.m4s`;
       const body = await this.#viewing.fetchResource(path, signal).catch(() => undefined);
-      if (!body) {
+      if (!body || signal.aborted) {
         return false;
       }
       this.#prefetchedSegments.set(path, body);
@@ -175,8 +177,8 @@ export class MediaPipeline {
       } else {
         this.#owner.onFailure(error);
       }
-      // hls.js would request the resource again at once.
-      await new Promise((resolve) => signal.addEventListener("abort", resolve));
+      // Until the playhead jumps, hls.js would only request the same resource again.
+      await new Promise((resolve) => this.#video.addEventListener("seeking", resolve, { once: true, signal }));
       return undefined;
     }
   }

@@ -15,11 +15,6 @@ const AUTOMATIC_UPSWITCH_BUFFER_S = 10;
 const MANUAL_UPSWITCH_BUFFER_S = 4;
 const RESTRICTION_DURATION_MS = 60_000;
 
-function getBitsPerSecond(transfers: Transfer[]): number {
-  const sumOf = (key: keyof Transfer): number => transfers.reduce((sum, transfer) => sum + transfer[key], 0);
-  return (8 * sumOf("byteCount")) / sumOf("durationS");
-}
-
 /** Selects the video rendition. Hold time is no input, so a slow swarm or encoder never starts another encoder. */
 export class QualitySelector {
   /** A rendition id, or "auto". */
@@ -33,9 +28,11 @@ export class QualitySelector {
     this.#renditions = renditions;
   }
 
+  /** A long transfer replaces the earlier ones, so a drop in bandwidth is detected before that transfer ends. */
   recordTransfer(transfer: Transfer): void {
-    const isSignificant = transfer.byteCount >= MIN_TRANSFER_BYTES || transfer.durationS >= LONG_TRANSFER_S;
-    if (isSignificant && !this.#transfers.includes(transfer)) {
+    if (transfer.durationS >= LONG_TRANSFER_S) {
+      this.#transfers = [transfer];
+    } else if (transfer.byteCount >= MIN_TRANSFER_BYTES && !this.#transfers.includes(transfer)) {
       this.#transfers = [...this.#transfers, transfer].slice(-TRANSFER_WINDOW_SIZE);
     }
   }
@@ -67,13 +64,8 @@ export class QualitySelector {
     return shouldSwitch ? best.id : current.id;
   }
 
-  /** A long transfer counts by itself, so a drop in bandwidth is detected before that transfer ends. */
   #estimateBitsPerSecond(): number {
-    const latest = this.#transfers.at(-1);
-    if (!latest) {
-      return INITIAL_BITS_PER_SECOND;
-    }
-    const average = getBitsPerSecond(this.#transfers);
-    return latest.durationS >= LONG_TRANSFER_S ? Math.min(average, getBitsPerSecond([latest])) : average;
+    const sumField = (key: keyof Transfer): number => this.#transfers.reduce((sum, transfer) => sum + transfer[key], 0);
+    return this.#transfers.length > 0 ? (8 * sumField("byteCount")) / sumField("durationS") : INITIAL_BITS_PER_SECOND;
   }
 }

@@ -1,26 +1,36 @@
 import Hls, { AudioStreamController, SubtitleStreamController } from "hls.js";
 import type { BaseStreamController, HlsConfig, Level, MediaFragment } from "hls.js";
 
+/** The proxy rounds a stated position to a segment with the same tolerance. */
+const POSITION_TOLERANCE_S = 1e-6;
+/** Browsers report the end of a buffered segment a few microseconds early. */
+const BUFFER_TOLERANCE_S = 1e-4;
+
 // eslint-disable-next-line @typescript-eslint/no-explicit-any -- TypeScript requires this signature of a mixin's base.
 type ControllerClass = new (...parameters: any[]) => BaseStreamController;
 
-function skipPassedSegments<Base extends ControllerClass>(base: Base, getPlayheadIndex: () => number): Base {
+function skipPassedSegments<Base extends ControllerClass>(
+  base: Base,
+  findFirstIndex: (bufferedEndS: number) => number,
+): Base {
   return class extends base {
     protected override loadFragment(fragment: MediaFragment, level: Level, targetBufferTime: number): void {
-      const index = Math.max(fragment.sn, getPlayheadIndex());
+      const index = Math.max(fragment.sn, findFirstIndex(targetBufferTime));
       super.loadFragment(level.details?.fragments.at(index) ?? fragment, level, targetBufferTime);
     }
   };
 }
 
 /**
- * Returns hls.js controllers that never request a segment behind the playhead, for which no run exists. Unmodified,
- * they start with the previous subtitle segment after every seek, and the previous audio segment near a boundary.
+ * Returns hls.js controllers that never request a segment before the playhead or the end of the buffer, where runs
+ * begin. Unmodified, they request the previous segment near a boundary, and for subtitles after every seek.
  */
-export function createStreamControllers(getPlayheadIndex: () => number): Partial<HlsConfig> {
+export function createStreamControllers(segmentDurationS: number, getPositionS: () => number): Partial<HlsConfig> {
+  const findFirstIndex = (bufferedEndS: number): number =>
+    Math.floor(Math.max(getPositionS() + POSITION_TOLERANCE_S, bufferedEndS + BUFFER_TOLERANCE_S) / segmentDurationS);
   return {
-    streamController: skipPassedSegments(Hls.DefaultConfig.streamController, getPlayheadIndex),
-    audioStreamController: skipPassedSegments(AudioStreamController, getPlayheadIndex),
-    subtitleStreamController: skipPassedSegments(SubtitleStreamController, getPlayheadIndex),
+    streamController: skipPassedSegments(Hls.DefaultConfig.streamController, findFirstIndex),
+    audioStreamController: skipPassedSegments(AudioStreamController, findFirstIndex),
+    subtitleStreamController: skipPassedSegments(SubtitleStreamController, findFirstIndex),
   };
 }

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import puppeteer from "puppeteer-core";
 
-export const FRAME_RATE = 24;
+const FRAME_RATE = 24;
 const TIMEOUT_MS = 90_000;
 
 const LAUNCH_OPTIONS = {
@@ -165,12 +165,15 @@ export class Driver {
     return this.waitForPlayback(await this.getPositionS());
   }
 
-  waitForBuffer(durationS) {
+  /** Pauses meanwhile, so the buffer also grows when the encoder is slower than playback. */
+  async fillBuffer(durationS) {
     const hasBuffer = (expected) => {
       const { buffered, currentTime } = document.querySelector("video");
       return buffered.length > 0 && buffered.end(buffered.length - 1) - currentTime >= expected;
     };
-    return this.page.waitForFunction(hasBuffer, { polling: 100 }, durationS);
+    await this.page.keyboard.press("k");
+    await this.page.waitForFunction(hasBuffer, { polling: 100 }, durationS);
+    await this.page.keyboard.press("k");
   }
 
   waitForTone(frequencyHz) {
@@ -200,6 +203,26 @@ export class Driver {
         .flatMap(({ activeCues }) => [...activeCues].map((cue) => cue.text))
         .join("|") === expected;
     return this.page.waitForFunction(isShown, { polling: 100 }, text);
+  }
+
+  /** Returns the played ranges, in whole seconds. */
+  async waitForEnd() {
+    await this.page.waitForFunction(() => document.querySelector("video")?.ended);
+    return this.page.$eval("video", ({ played }) =>
+      Array.from(played, (_, index) => [played.start(index), played.end(index)].map(Math.round)),
+    );
+  }
+
+  /** `createBody` gets the query parameters. */
+  async mockReplies(urlPattern, status, createBody) {
+    await this.page.setRequestInterception(true);
+    this.page.on("request", (request) => {
+      if (!urlPattern.test(request.url())) {
+        return request.continue();
+      }
+      const body = JSON.stringify(createBody(new URL(request.url()).searchParams));
+      return request.respond({ status, contentType: "application/json", body });
+    });
   }
 
   /** null removes the limit. */

@@ -3,8 +3,6 @@ import assert from "node:assert/strict";
 import { createRequire } from "node:module";
 import { setTimeout as sleepFor } from "node:timers/promises";
 
-import { FRAME_RATE } from "./driver.js";
-
 const SEGMENT_PATH_PATTERN = /\/\d+p\/\d+\.m4s.*/;
 
 function getBaseUrl(driver) {
@@ -15,9 +13,13 @@ export async function playSeekAndSwitch(driver) {
   await driver.openFilm("480p");
   await driver.seekAndPlay(7);
   await driver.seekAndPlay(3);
+  await driver.fillBuffer(10);
   await driver.selectMenuItem("Quality", "360p");
   const frames = await driver.waitForHeight(360);
   assert.ok(frames.slice(1).every(({ mediaTime }, index) => mediaTime >= frames[index].mediaTime));
+  const takeoverS = driver.statements.find(({ rendition }) => rendition === "360p")?.needed_from_s ?? 0;
+  const indexes = driver.segmentUrls.flatMap((url) => /360p\/(\d+)/.exec(url)?.[1] ?? []);
+  assert.ok(2 * Math.min(...indexes) >= takeoverS, `segments ${indexes} were requested for a switch at ${takeoverS} s`);
   await driver.waitForTone(440);
   await driver.selectMenuItem("Audio", "French");
   await driver.waitForTone(1000);
@@ -89,7 +91,7 @@ export async function actInBursts(driver, { viewer_token, film_id, duration_s, s
 /** Kills the serving host and `killed_host_count` - 1 others. */
 export async function surviveHostFailure(driver, { host_pids, killed_host_count }) {
   await driver.openFilm("360p");
-  await driver.waitForBuffer(10);
+  await driver.fillBuffer(10);
   const source = await driver.page.$eval("video", (video) => video.currentSrc);
   const servingUrl = new URL(getBaseUrl(driver)).origin;
   const killedUrls = [...new Set([servingUrl, ...Object.keys(host_pids)])].slice(0, killed_host_count);
@@ -127,15 +129,45 @@ export async function adaptToBandwidth(driver) {
   await driver.waitForHeight(480);
   await driver.limitBandwidth(1.2e6);
   await driver.page.waitForResponse((response) => /360p\/\d+\.m4s/.test(response.url()));
-  await driver.seekAndPlay(5);
+  await driver.seekAndPlay(4);
   await driver.waitForHeight(360);
   await driver.limitBandwidth(null);
+  await driver.fillBuffer(20);
   await driver.waitForHeight(480);
+}
+
+export async function fallBackUnderOverload(driver) {
+  const body = { error: "over_capacity", retryable: true, message: "no capacity", available_renditions: ["360p"] };
+  await driver.mockReplies(/480p\/\d+\.m4s/, 503, () => body);
+  await driver.openFilm("480p");
+  await driver.waitForHeight(360);
+}
+
+export async function playToEnd(driver, { viewer_token, film_id }) {
+  await driver.openPage(`/#token=${viewer_token}&film=${film_id}`);
+  return driver.waitForEnd();
+}
+
+export async function browseLargeFleet(driver, { admin_token }) {
+  const { page } = driver;
+  const load = { core_count: 4, committed_core_count: 1, slot_count: 3, run_count: 1 };
+  const fleet = Array.from({ length: 3000 }, (_, index) => ({ host: `host-${index}:8080`, load }));
+  await driver.mockReplies(/\/v1\/hosts/, 200, (parameters) => {
+    const hosts = fleet.filter(({ host }) => host.includes(parameters.get("query")));
+    return { total_count: hosts.length, hosts: hosts.splice(parameters.get("offset"), parameters.get("limit")) };
+  });
+  await driver.openPage(`/operator.html#token=${admin_token}`);
+  await driver.waitForText("3,000 hosts");
+  await page.locator("button::-p-text(Next)").click();
+  await driver.waitForText("host-95:8080");
+  assert.equal((await page.$$(".host-card")).length, 48);
+  await page.locator("[aria-label='Search hosts']").fill("2999");
+  await driver.waitForText("host-2999:8080");
 }
 
 export async function explainDeadSwarm(driver, { server_url, admin_token, swarm_pid, title }) {
   await driver.openFilm("360p");
-  await driver.waitForBuffer(10);
+  await driver.fillBuffer(10);
   process.kill(swarm_pid, "SIGSTOP");
   await driver.page.keyboard.press("9");
   await driver.waitForText("Nobody is sharing this part of the film");
@@ -174,16 +206,8 @@ export async function playPlainLink(driver, { playlist_url, duration_s }) {
     await page.$eval("video", (video, timeS) => (video.currentTime = timeS), positionS);
     await driver.waitForPlayback(positionS);
   }
-  await page.waitForFunction(() => document.querySelector("video").ended);
   // hls.js seeks over a segment that it could not load, which splits the played range.
-  const [startS, endS] = await page.$eval("video", ({ played }) => [
-    played.start(played.length - 1),
-    played.end(played.length - 1),
-  ]);
-  assert.deepEqual(
-    [startS, Math.min(endS, duration_s)].map((timeS) => Math.round(timeS * FRAME_RATE)),
-    [targetS * FRAME_RATE, duration_s * FRAME_RATE],
-  );
+  assert.deepEqual((await driver.waitForEnd()).at(-1), [targetS, duration_s]);
 }
 
 /** For bench/player_benchmark.py. Returns the longest time between two frames from each action until it has shown. */

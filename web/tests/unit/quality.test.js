@@ -34,10 +34,12 @@ test("keeps either of two neighbouring renditions at a throughput between them",
   assert.equal(selector.selectRendition("480p", 30, 0), "480p");
 });
 
-test("switches down during the first slow transfer", () => {
+test("switches down during the first slow transfer, and stays down after the next short one", () => {
   const selector = createSelector(1e9);
   selector.recordTransfer({ byteCount: 300_000, durationS: 1 });
   assert.equal(selector.selectRendition("1080p", 30, 0), "480p");
+  selector.recordTransfer({ byteCount: 60_000, durationS: 0.2 });
+  assert.equal(selector.selectRendition("480p", 30, 0), "480p");
 });
 
 test("ignores transfers that are too small to measure", () => {
