@@ -172,7 +172,7 @@ def run_scenario(environment: harness.Environment, arguments: argparse.Namespace
         peers=50,
         throughput_ratio=2 if is_cold else 200,
         piece_bytes=256 << 10,
-        rtt_ms=[20, 150],
+        rtt_ms=[20, 150] if is_cold else [1, 2],
         duration_s=duration_s,
         seed=arguments.seed,
     )
