@@ -95,3 +95,22 @@ kernel, and all of it is per packet.
 - Fetching speculation, and playback with over 20 s of slack, only from the fastest peers that make up 40% of the swarm's
   rate and at least 1.5 MB/s: 0.105 against 0.177 core over 25 s with a seek every 10 s, and 129 against 207 MB
   fetched. Kept. It does not touch swarms below 1.5 MB/s.
+
+The whole proxy on `busy-host` then took 0.18 core, and 163 and 142 MB (seeds 1 and 2). A fixed malloc mmap threshold of
+200 kB gave 122 MB instead of 163 for 0.02 core more, and was not adopted. Short requests have a price: one swarm of 300
+peers at 2x costs about 0.16 core, and the busiest hosts of `seek-2x` reach 0.38 core and 230 MB.
+
+## The whole system
+
+`playhead-sim bench` on tuning seeds, on quiet 8-core machines, with encoders that sleep for their modelled time.
+
+| Workload | Seeds | Cold waits | Result |
+|---|---|---|---|
+| `seek-2x` | 2, 3 | 121 each | p99 2.41 and 2.37 s; excess p50 0.27 s; slowest of 16 opens 2.48 s; indexing 2.03 s |
+| `seek-2x-1mib` | 2 | 120 | p95 3.46 s, p99 4.08 s |
+| `seek-typical` | 1 to 3 | 241 | excess p50 0.27 s, p99 1.04 s; four waits above 1.0 s, the worst 1.24 s |
+
+`seek-typical` misses its 1.0 s narrowly. Three of those four waits had floors of 4 to 9 s, where a loss of 12 to 25% of
+the swarm's rate is a second. The floor assumes that every holder of any piece sends at its mean rate throughout. The
+likely losses, not measured apart, are peers that hold neither of the last two pieces, and replacements that are found
+late and unchoke after 5 s.
