@@ -135,7 +135,7 @@ bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, 
   if (slot.job->is_stalled) {
     return tier <= Tier::waiting || (tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn);
   }
-  return slot.job->is_waiting_for_source && occupant.tier != Tier::endangered && tier == Tier::endangered &&
+  return slot.job->is_waiting_for_source && occupant.tier == Tier::waiting && tier == Tier::endangered &&
          compute_slack(host, *run.next) < critical_slack;
 }
 

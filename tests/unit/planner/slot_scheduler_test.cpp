@@ -42,6 +42,7 @@ HostSnapshot draw_host() {
   HostSnapshot host = make_busy_host(jobs);
   for (SlotSnapshot& slot : host.slots) {
     slot.alternated_at = start - 1s * draw_between(0, 20);
+    slot.job->is_waiting_for_source = slot.job->work.priority.urgency != Urgency::waiting && draw_between(0, 1) == 0;
     if (draw_between(0, 1) == 0) {
       slot.job.reset();
     }

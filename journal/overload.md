@@ -1,0 +1,53 @@
+# Admission and turns under overload
+
+## Problem
+
+In `evening-cold` the viewers ask for about twice the fleet's encoder CPU. Those who play must stall below 1%, the others
+must be refused at once, and the encoders must stay busy. Each host has more runs than slots, so runs take turns, and each
+turn costs a reposition.
+
+The options were compared in virtual time: the real coordination code on six hosts, modelled encoders and no swarm. A
+cell gives the range over seeds 1 to 4, one run each.
+
+## Admission
+
+| Step | Stall ratio | Encoder starts |
+|---|---|---|
+| Waiting viewers up to 82% of a host's cores, playing viewers up to 95% | 1.4 to 6.1% | 774 to 1,544 |
+| Playing viewers up to 105%, so that no switch is refused (reverted) | 2.4 to 6.2%, in 41 to 148 stalls instead of 4 to 13 | 1,651 to 2,119 |
+| A viewer who seeks keeps the higher limit; retried runs only up to 65% (second part reverted) | 2.1 to 4.0% | 1,330 to 1,685 |
+| Newcomers up to 70% of a host without a free slot | 1.2 to 4.2% | 420 to 1,582 |
+| **Only playheads that reach a run within the run-ahead count** | 0 to 1.1% | 250 to 351 |
+| The same with newcomers back at 82% | 2.5 to 3.3% | 577 to 1,221 |
+| The same with turns that need a 16 s difference in lead, not 8 s | 0.2 to 1.5% | 254 to 442 |
+
+Three steps were wrong guesses, made without looking at the hosts' load. Printing it showed every host at 3.45 cores or
+more, above any limit for newcomers. A run carries the deadlines of all playheads behind it, so one playing viewer an hour
+earlier in the film made a newcomer's run count as playing. Nearly all frozen time came from switches to 1080p that no
+host had room for.
+
+## Turns
+
+With real processes (scaled, seed 1, on a busy machine) the stall ratio was still 2.5%, with 986 starts and repositions.
+Some hosts changed runs 20 times in 8 s: runs with equal, small leads swapped after each segment, and the repositions took
+the CPU that would have built a lead. The model reproduced this with 3.6 usable cores and 0.2 core-seconds per reposition:
+
+| Step | Stall ratio | Stalls | Encoder starts |
+|---|---|---|---|
+| As above | 1.0 to 2.7% | 72 to 182 | 760 to 1,390 |
+| **The 70% apply to the pool, not to each host** | 0 to 0.8% | 0 to 113 | 298 to 736 |
+| **Equally endangered runs swap as late as possible** | 0 to 0.9% | 0 to 44 | 248 to 625 |
+
+A limit per host works like a ratchet: a seek moves a viewer to another host under the higher limit, and a newcomer fills
+the gap. The pool limit costs about 6% of the watch time. Letting an endangered run wait for the slot that is furthest
+ahead was also tried, on the 105% variant; it made no fewer starts and more stalls.
+
+With both changes, real processes (scaled, quiet machine) stalled 0.15% and 0% on seeds 1 and 2, with 234 and 225 starts
+and repositions.
+
+## The limit of six turns a minute
+
+`scattered-host` on cores that other processes also used broke P4's limit in both of two runs, because a run that is
+about to stall could always take a turn. The limit is now absolute in steady playback. On such a host a viewer may stall
+briefly instead; its `waiting` statement is a cause, and it gets a slot at once. The model shows the difference between
+2.3 and 2.55 usable cores for 2.4 cores of demand, and none from 2.6 on.
