@@ -1,6 +1,7 @@
 #include "cluster/segment_fetcher.hpp"
 
 #include "cluster/hedged_search.hpp"
+#include "core/hash.hpp"
 
 namespace playhead {
 namespace {
@@ -15,11 +16,19 @@ constexpr Duration arrival_timeout = 2s;
 constexpr Duration min_hedge_delay = 30ms;
 constexpr Duration max_hedge_delay = 400ms;
 constexpr Duration silent_home_timeout = 100ms;
+constexpr std::size_t hosts_per_relay = 32;
+constexpr Duration hot_track_lifetime = 20s;
+constexpr Duration miss_lifetime = 500ms;
 
 }  // namespace
 
 SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentHome& home)
-    : loop_(loop), hosts_(hosts), local_(local), home_(home) {
+    : loop_(loop),
+      hosts_(hosts),
+      local_(local),
+      home_(home),
+      hot_tracks_(loop, hot_track_lifetime),
+      recent_misses_(loop, miss_lifetime) {
   rpc.register_method(fetch_method, [this](const RpcMessage& request, const RpcContext& context) {
     return serve_request(request.body, context);
   });
@@ -29,8 +38,24 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<
   if (auto segment = co_await local_.read_segment(key)) {
     co_return segment;
   }
-  const auto [transfer, is_new] = transfers_.try_emplace(
-      {std::move(key), std::move(holders)}, Future<OptionalSegment>(loop_), Future<OptionalSegment>(loop_));
+  const std::optional<HostId> relay = find_relay(key.track);
+  co_return co_await join_transfer({std::move(key), std::move(holders), relay});
+}
+
+std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
+  const std::size_t relay_count = hosts_.get_hosts().size() / hosts_per_relay;
+  if (relay_count < 2 || !hot_tracks_.contains(track)) {
+    return std::nullopt;
+  }
+  const HostId& local_host = hosts_.get_local_host().id;
+  const std::uint64_t group = compute_checksum(local_host.value) % relay_count;
+  const HostId relay = hosts_.rank_hosts(fmt::format("{}/{}/relay/{}", track.film, track.rendition, group), 1).front();
+  return relay == local_host ? std::nullopt : std::optional(relay);
+}
+
+Task<OptionalSegment> SegmentFetcher::join_transfer(TransferKey transfer_key) {
+  const auto [transfer, is_new] =
+      transfers_.try_emplace(std::move(transfer_key), Future<OptionalSegment>(loop_), Future<OptionalSegment>(loop_));
   if (is_new) {
     loop_.spawn(run_transfer(transfer->first));
   }
@@ -38,7 +63,25 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<
 }
 
 Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
-  auto [key, sources] = transfer_key;
+  OptionalSegment segment;
+  if (transfer_key.relay) {
+    segment = co_await fetch_through(*transfer_key.relay, transfer_key, {});
+  }
+  // A relay that reports a miss has asked the homes.
+  if (!segment && !transfers_.at(transfer_key).miss_timer) {
+    segment = co_await search_sources(transfer_key);
+  }
+  if (segment) {
+    local_.cache_segment(transfer_key.key, *segment);
+  }
+  const auto transfer = transfers_.extract(transfer_key);
+  transfer.mapped().result.set_value(segment);
+  transfer.mapped().outcome.set_value(segment);
+}
+
+Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
+  const SegmentKey& key = transfer_key.key;
+  std::vector<HostId> sources = transfer_key.holders;
   std::ranges::copy(hosts_.find_homes(Span(key)), std::back_inserter(sources));
   std::ranges::copy(home_.find_holders(key), std::back_inserter(sources));
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
@@ -48,28 +91,27 @@ Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
     }
   }
   // Hedging a source that is only busy multiplies its load. A named holder has just shown that it is alive.
-  const Duration hedge_delay = transfer_key.second.empty()
+  const Duration hedge_delay = transfer_key.holders.empty()
                                    ? std::clamp(4 * mean_transfer_time_, min_hedge_delay, max_hedge_delay)
                                    : max_hedge_delay;
   const TimePoint start_time = loop_.now();
   const OptionalSegment segment = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
   if (segment) {
     mean_transfer_time_ += (loop_.now() - start_time - mean_transfer_time_) / 8;
-    local_.cache_segment(key, *segment);
   }
-  const auto transfer = transfers_.extract(transfer_key);
-  transfer.mapped().result.set_value(segment);
-  transfer.mapped().outcome.set_value(segment);
+  co_return segment;
 }
 
 Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop) {
-  Request request{transfer_key.first};
+  Request request{transfer_key.key};
   std::vector<HostId> path{std::move(source)};
   for (std::size_t call_count = 0; !path.empty() && call_count < max_call_count; ++call_count) {
     request.is_redirected = path.size() > 1;
+    request.holders = path.back() == transfer_key.relay ? std::optional(transfer_key.holders) : std::nullopt;
     const auto reply = co_await hosts_.try_call(path.back(), fetch_method, {request}, {call_timeout, stop, true});
     if (reply && reply->body.contains("redirect")) {
       path.push_back(reply->body.at("redirect"));
+      hot_tracks_.insert(request.key.track);
       continue;
     }
     if (auto segment = reply ? co_await receive_segment(loop_, request.key, *reply) : std::nullopt) {
@@ -87,14 +129,16 @@ Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey t
 void SegmentFetcher::start_miss_timer(const TransferKey& transfer_key) {
   // A caller that names holders knows that the segment exists, and is better served by waiting.
   if (const auto transfer = transfers_.find(transfer_key);
-      transfer != transfers_.end() && transfer_key.second.empty()) {
+      transfer != transfers_.end() && transfer_key.holders.empty()) {
     auto& [result, outcome, miss_timer] = transfer->second;
     miss_timer = loop_.schedule(loop_.now() + silent_home_timeout, [result] { result.set_value(); });
   }
 }
 
 Task<RpcMessage> SegmentFetcher::serve_request(Request request, RpcContext context) {
-  if (const OptionalSegment segment = co_await find_for_request(request, context.stop)) {
+  const OptionalSegment segment = co_await (request.holders ? fetch_for_group(request.key, *request.holders)
+                                                            : find_for_request(request, context.stop));
+  if (segment) {
     const auto recipient = assign_recipient(request, context.caller);
     co_return recipient ? RpcMessage{{{"redirect", *recipient}}} : send_segment(request.key, *segment);
   }
@@ -106,10 +150,22 @@ Task<RpcMessage> SegmentFetcher::serve_request(Request request, RpcContext conte
   co_return RpcMessage();
 }
 
+Task<OptionalSegment> SegmentFetcher::fetch_for_group(SegmentKey key, std::vector<HostId> holders) {
+  OptionalSegment segment = co_await local_.read_segment(key);
+  if (segment || (holders.empty() && recent_misses_.contains(key))) {
+    co_return segment;
+  }
+  segment = co_await join_transfer({key, std::move(holders)});
+  if (!segment) {
+    recent_misses_.insert(key);
+  }
+  co_return segment;
+}
+
 Task<OptionalSegment> SegmentFetcher::find_for_request(Request request, std::stop_token stop) {
   std::vector<Future<OptionalSegment>> arrivals;
   for (auto transfer = transfers_.lower_bound({request.key, {}});
-       request.is_redirected && transfer != transfers_.end() && transfer->first.first == request.key; ++transfer) {
+       request.is_redirected && transfer != transfers_.end() && transfer->first.key == request.key; ++transfer) {
     arrivals.push_back(transfer->second.outcome);
   }
   const TimePoint deadline = loop_.now() + arrival_timeout;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/segment_home.hpp"
+#include "core/expiring_set.hpp"
 
 namespace playhead {
 
@@ -8,6 +9,9 @@ namespace playhead {
 ///
 /// A host sends a segment to a few hosts and redirects further requests to those, in turn. The hosts that want a hot
 /// segment so form a balanced tree in the order of their requests, and a segment that few want takes one hop.
+///
+/// In a large fleet the redirects alone would overload the root. So a host that has been redirected fetches the track's
+/// next segments through the relay of its group, and the root and the homes hear only from the relays.
 class SegmentFetcher {
  public:
   SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentHome& home);
@@ -21,8 +25,10 @@ class SegmentFetcher {
     std::set<HostId> failed_hosts;
     /// Another host has sent the segment to the callee, where it may not have arrived yet.
     bool is_redirected = false;
+    /// Present if the callee is the caller's relay: the holders from which it is to fetch the segment.
+    std::optional<std::vector<HostId>> holders;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Request, key, failed_hosts, is_redirected)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Request, key, failed_hosts, is_redirected, holders)
   };
 
   struct Transfer {
@@ -33,7 +39,14 @@ class SegmentFetcher {
     /// cache.
     Subscription miss_timer;
   };
-  using TransferKey = std::pair<SegmentKey, std::vector<HostId>>;
+  struct TransferKey {
+    SegmentKey key;
+    std::vector<HostId> holders;
+    /// A relay's transfers for its group have none, so relays never wait for each other.
+    std::optional<HostId> relay;
+
+    auto operator<=>(const TransferKey&) const = default;
+  };
 
   /// This host's children in the tree of one segment.
   struct Recipients {
@@ -42,12 +55,16 @@ class SegmentFetcher {
     Subscription expiry_timer;
   };
 
+  std::optional<HostId> find_relay(const TrackKey& track) const;
+  Task<OptionalSegment> join_transfer(TransferKey transfer_key);
   Task<> run_transfer(TransferKey transfer_key);
+  Task<OptionalSegment> search_sources(TransferKey transfer_key);
   /// Asks `source`, follows its redirects, and returns to the previous host after each dead end.
   Task<OptionalSegment> fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop);
   void start_miss_timer(const TransferKey& transfer_key);
 
   Task<RpcMessage> serve_request(Request request, RpcContext context);
+  Task<OptionalSegment> fetch_for_group(SegmentKey key, std::vector<HostId> holders);
   Task<OptionalSegment> find_for_request(Request request, std::stop_token stop);
   /// Returns nullopt if `caller` is to get the bytes, and otherwise the recipient that it should ask.
   std::optional<HostId> assign_recipient(const Request& request, const HostId& caller);
@@ -60,6 +77,8 @@ class SegmentFetcher {
   /// An exponential moving average.
   Duration mean_transfer_time_{};
   std::map<SegmentKey, Recipients> recipients_;
+  ExpiringSet<TrackKey> hot_tracks_;
+  ExpiringSet<SegmentKey> recent_misses_;
 };
 
 }  // namespace playhead

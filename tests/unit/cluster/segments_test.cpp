@@ -36,6 +36,29 @@ struct SegmentsTest : testing::TestWithParam<int>, TestFleet {
     }
   }
 
+  std::map<int, Future<std::optional<Bytes>>> fetch_on_all_hosts(const std::vector<HostId>& holders) {
+    std::map<int, Future<std::optional<Bytes>>> fetches;
+    for (auto& [number, host] : hosts) {
+      fetches.emplace(number, start_task(host.loop, host.segments.fetch(key, holders)));
+    }
+    return fetches;
+  }
+
+  /// Every host misses the next segment five times, and fetches it once host 0 has published it.
+  void spread_next_segment() {
+    ++key.index;
+    for (int attempt = 0; attempt < 5; ++attempt) {
+      fetch_on_all_hosts({});
+      time.advance(50ms);
+    }
+    publish_segment(0, key);
+    const auto fetches = fetch_on_all_hosts({get_host_id(0)});
+    time.advance(100ms);
+    for (const auto& [number, fetch] : fetches) {
+      EXPECT_EQ(fetch.get_result(), make_test_bytes(key)) << number;
+    }
+  }
+
   Duration measure_fetch(int number, const SegmentKey& fetched_key, bool is_expected) {
     const TimePoint start_time = time.now();
     EXPECT_EQ(fetch_segment(number, fetched_key), is_expected);
@@ -127,17 +150,29 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
     ++key.index;
     const std::map<int, int> previous_counts = payload_counts;
     publish_segment(0, key);
-    std::vector<Future<std::optional<Bytes>>> fetches;
-    fetches.reserve(hosts.size());
-    for (auto& [number, host] : hosts) {
-      fetches.push_back(start_task(host.loop, host.segments.fetch(key, {get_host_id(0)})));
-    }
+    const auto fetches = fetch_on_all_hosts({get_host_id(0)});
     time.advance(10 * delay);
     for (const auto& [number, count] : payload_counts) {
       EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
       EXPECT_LE(count - previous_counts.at(number), 16) << number;
     }
   }
+}
+
+TEST_F(SegmentsTest, RelaysShieldTheSourcesOfAHotTrackAndMayFail) {
+  constexpr int host_count = 200;
+  start_hosts(host_count);
+  spread_next_segment();
+  const std::map<int, int> previous_counts = reply_counts;
+  spread_next_segment();
+  for (const int source : {0, find_homes(key)[0], find_homes(key)[1]}) {
+    EXPECT_LT(reply_counts.at(source) - previous_counts.at(source), host_count / 2) << source;
+  }
+
+  for (int number = 1; number < host_count; number += 2) {
+    kill_host(number);
+  }
+  spread_next_segment();
 }
 
 TEST_F(SegmentsTest, RecipientsThatDiedOrDroppedTheSegmentAreReplaced) {

@@ -5,15 +5,15 @@
 namespace playhead {
 namespace {
 
-class PayloadCountingRpc : public Rpc {
+class ReplyCountingRpc : public Rpc {
  public:
-  PayloadCountingRpc(std::unique_ptr<Rpc> rpc, int& payload_count)
-      : rpc_(std::move(rpc)), payload_count_(payload_count) {}
+  ReplyCountingRpc(std::unique_ptr<Rpc> rpc, int& payload_count, int& reply_count)
+      : rpc_(std::move(rpc)), payload_count_(payload_count), reply_count_(reply_count) {}
 
   const HostId& get_local_host() const override { return rpc_->get_local_host(); }
   void register_method(const std::string& method, Handler handler) override {
     rpc_->register_method(method, [this, handler](RpcMessage request, RpcContext context) {
-      return count_payload(handler(std::move(request), std::move(context)));
+      return count_reply(handler(std::move(request), std::move(context)));
     });
   }
   Task<RpcMessage> call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
@@ -21,14 +21,16 @@ class PayloadCountingRpc : public Rpc {
   }
 
  private:
-  Task<RpcMessage> count_payload(Task<RpcMessage> handling) {
+  Task<RpcMessage> count_reply(Task<RpcMessage> handling) {
     const RpcMessage reply = co_await std::move(handling);
     payload_count_ += reply.body.contains("checksum") ? 1 : 0;
+    ++reply_count_;
     co_return reply;
   }
 
   std::unique_ptr<Rpc> rpc_;
   int& payload_count_;
+  int& reply_count_;
 };
 
 TorrentDescription make_torrent(const std::string& film, std::size_t size) {
@@ -39,8 +41,8 @@ TorrentDescription make_torrent(const std::string& film, std::size_t size) {
 
 TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
     : loop(fleet.time.add_loop()),
-      rpc(std::make_unique<PayloadCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
-                                               fleet.payload_counts[number])),
+      rpc(std::make_unique<ReplyCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
+                                             fleet.payload_counts[number], fleet.reply_counts[number])),
       storage(loop, fleet.get_data_directory(number), fleet.store_options, disk),
       cluster(loop, *rpc, storage, {.id = rpc->get_local_host(), .profile = ProfileId("profile")},
               fleet.get_data_directory(number), fleet.cluster_options,

@@ -77,6 +77,8 @@ class TestFleet {
   ClusterOptions cluster_options;
   /// By sender, the number of replies whose payload is a segment.
   std::map<int, int> payload_counts;
+  /// By sender, the number of all replies.
+  std::map<int, int> reply_counts;
   std::map<int, Host> hosts;
 };
 
