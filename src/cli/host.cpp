@@ -1,5 +1,6 @@
 #include "cli/host.hpp"
 
+#include <csignal>
 #include <random>
 #include <thread>
 
@@ -160,6 +161,8 @@ class Host {
 void run_host(const Config& config) {
   set_log_level(config.log_level);
   raise_descriptor_limit();
+  // The host outlives the reader of its log.
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
   get_system_disk().create_directories(config.data_directory);
   get_system_disk().sync(config.data_directory / "..");
   const FileDescriptor lock = lock_data_directory(config.data_directory);

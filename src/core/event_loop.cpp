@@ -138,8 +138,9 @@ Task<> EventLoop::sleep_for(Duration duration, std::stop_token stop) {
 void EventLoop::run() {
   while (!state_->io_context.stopped()) {
     state_->fire_due_timers();
-    if (state_->io_context.poll_one() == 0) {
-      state_->io_context.run_one_until(get_next_timer_time());
+    // run_one_until() runs nothing if the time has passed, which would let a busy timer starve the handlers.
+    if (state_->io_context.run_one_until(get_next_timer_time()) == 0) {
+      state_->io_context.poll_one();
     }
   }
   state_->io_context.restart();

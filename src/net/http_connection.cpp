@@ -9,7 +9,6 @@
 #include <boost/beast/http/span_body.hpp>
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
-#include <sys/sendfile.h>
 
 #include "net/socket_io.hpp"
 
@@ -62,7 +61,6 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     self->handle_ = *handle;
     const Subscription on_exit([&] { table.remove_connection(*handle); });
     self->socket_.set_option(asio::ip::tcp::no_delay(true));
-    self->socket_.native_non_blocking(true);
     std::optional<Error> refusal;
     try {
       co_await self->serve_requests();
@@ -206,27 +204,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     if (message.result() != http::status::no_content && message.result() != http::status::not_modified) {
       message.content_length(response.body.size());
     }
-    const Bytes body = is_head ? Bytes() : response.body;
-    if (!body.get_file_location()) {
-      message.body() = {body.data(), body.size()};
-    }
+    message.body() = {response.body.data(), is_head ? 0 : response.body.size()};
     co_await http::async_write(socket_, message, asio::use_awaitable);
-    if (body.get_file_location()) {
-      co_await send_file(*body.get_file_location(), body.size());
-    }
-  }
-
-  Task<> send_file(Bytes::FileLocation file, std::size_t size) {
-    while (size > 0) {
-      const ssize_t sent_size = ::sendfile(socket_.native_handle(), file.descriptor, &file.offset, size);
-      if (sent_size > 0) {
-        size -= sent_size;
-      } else if (sent_size < 0 && errno == EAGAIN) {
-        co_await socket_.async_wait(Socket::wait_write, asio::use_awaitable);
-      } else {
-        throw_errno("sendfile");
-      }
-    }
   }
 
   Task<> refuse_request(Error error) {

@@ -1,6 +1,5 @@
 #include "net/http_server.hpp"
 
-#include <csignal>
 #include <deque>
 #include <thread>
 
@@ -88,10 +87,7 @@ class HttpServer::Listener {
 };
 
 HttpServer::HttpServer(EventLoop& loop, const HostPort& address, const HttpServerOptions& options)
-    : listener_(std::make_shared<Listener>(loop, address, options)) {
-  // sendfile has no MSG_NOSIGNAL.
-  std::ignore = std::signal(SIGPIPE, SIG_IGN);
-}
+    : listener_(std::make_shared<Listener>(loop, address, options)) {}
 
 HttpServer::~HttpServer() = default;
 

@@ -1,10 +1,8 @@
-#include <fcntl.h>
-
 #include "core/future.hpp"
+#include "core/hash.hpp"
 #include "net/http_client.hpp"
 #include "net/http_server.hpp"
 #include "support/error_matchers.hpp"
-#include "support/temporary_directory.hpp"
 
 namespace playhead {
 namespace {
@@ -28,7 +26,7 @@ class HttpTest : public testing::TestWithParam<int> {
       hold_began.set_value();
       co_await loop.sleep_for(1h, disconnected);
     }
-    co_return HttpResponse{.body = request.target == "/file" ? file_body : Bytes(request.body)};
+    co_return HttpResponse{.body = request.target == "/large" ? large_body : Bytes(request.body)};
   }
 
   Task<HttpResponse> post(const std::string& path, std::size_t body_size = 0, std::stop_token stop = {}) {
@@ -48,7 +46,7 @@ class HttpTest : public testing::TestWithParam<int> {
   HttpClient client{loop};
   Future<> hold_began{loop};
   Future<> hold_ended{loop};
-  Bytes file_body;
+  Bytes large_body;
 };
 
 TEST_P(HttpTest, LimitsBodiesAndUploads) {
@@ -59,13 +57,9 @@ TEST_P(HttpTest, LimitsBodiesAndUploads) {
   EXPECT_EQ(get_status("/", 20'000'000), 413);
 }
 
-TEST_P(HttpTest, SendsAFileBackedBody) {
-  const TemporaryDirectory directory;
-  const std::string content = generate_random_bytes(9'000'000);
-  write_file(directory.get_path() / "body", content);
-  const FileDescriptor file = open_file(directory.get_path() / "body", O_RDONLY);
-  file_body = Bytes(nullptr, content, Bytes::FileLocation{file.get(), 0}).slice(10);
-  EXPECT_TRUE(run_until_complete(loop, post("/file")).body == file_body);
+TEST_P(HttpTest, SendsABodyLargerThanTheSocketBuffer) {
+  large_body = Bytes(generate_random_bytes(9'000'000));
+  EXPECT_TRUE(run_until_complete(loop, post("/large")).body == large_body);
 }
 
 TEST_P(HttpTest, ReleasesAHeldRequestWhenItsClientDisconnects) {
