@@ -1,0 +1,81 @@
+"""The causes that may change placement, derived from the client's record and the faults, not from the hosts' logs."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from audit.checker.history import CLOCK_TOLERANCE_S, History
+from audit.records import Json
+
+# The longest time from a statement to its effect, and from the end of a fault to the last effect.
+STATEMENT_EFFECT_S = 3
+FAULT_EFFECT_S = 20
+VIEWING_EXPIRY_S = 60
+# If an edge has failed, the owner keeps its playheads for a lease of 13 s, which it checks every 2 s.
+PLAYHEAD_LEASE_S = 15
+# A heartbeat that is delayed by more than this may arrive over 1 s from the clocked position.
+MAX_HEARTBEAT_DELAY_S = 0.5
+
+
+class Cause(NamedTuple):
+    start: float
+    end: float
+    viewer: str | None
+    renditions: set[str]
+
+
+class Causes:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._causes_by_film: dict[str, list[Cause]] = defaultdict(list)
+        requests_by_viewer: dict[str, list[Json]] = defaultdict(list)
+        for request in history.list_requests("open", "statement", "close"):
+            if request["kind"] != "open":
+                requests_by_viewer[request["viewer"]].append(request)
+            elif request["status"] == 200:
+                requests_by_viewer[request["reply"]["viewer_key"]].append(request)
+            else:
+                self._add_viewing(None, [request])
+        for viewer, requests in requests_by_viewer.items():
+            self._add_viewing(viewer, requests)
+
+    def list_statement_causes(self, time: float, film: str | None = None) -> list[Cause]:
+        films = [film] if film else list(self._causes_by_film)
+        return [cause for name in films for cause in self._causes_by_film[name] if cause.start <= time <= cause.end]
+
+    def has_recent_fault(self, time: float) -> bool:
+        return bool(self._history.list_faults(time - FAULT_EFFECT_S, time))
+
+    def was_stated(self, film: str, rendition: str) -> bool:
+        return any(rendition in cause.renditions for cause in self._causes_by_film[film])
+
+    def _add_viewing(self, viewer: str | None, requests: list[Json]) -> None:
+        def add_cause(request: Json, renditions: set[str], delay_s: float = 0) -> None:
+            start, end = request["start"] - CLOCK_TOLERANCE_S, request["time"] + STATEMENT_EFFECT_S
+            if delay_s and self._history.list_faults(requests[0]["start"], end + delay_s):
+                end += PLAYHEAD_LEASE_S
+            self._causes_by_film[request["film"]].append(Cause(start + delay_s, end + delay_s, viewer, renditions))
+
+        # The last acknowledged statement and those after it: a host may hold any of them.
+        candidates: list[Json] = []
+        for request in requests:
+            statements = candidates + [request] if request["body"] else candidates
+            if not candidates or not all(is_heartbeat(request, previous) for previous in candidates):
+                add_cause(request, {statement["body"]["rendition"] for statement in statements})
+            if request["status"] == 200:
+                for previous in candidates:
+                    if request["time"] > previous["start"] + VIEWING_EXPIRY_S:
+                        add_cause(previous, {previous["body"]["rendition"]}, VIEWING_EXPIRY_S)
+                statements = statements[len(candidates) :]
+            candidates = statements
+        for previous in candidates:
+            add_cause(previous, {previous["body"]["rendition"]}, VIEWING_EXPIRY_S)
+
+
+def is_heartbeat(request: Json, previous: Json) -> bool:
+    """The client leaves the clocked position only with a new generation."""
+    return (
+        request["kind"] == previous["kind"] == "statement"
+        and all(request["body"][name] == previous["body"][name] for name in ("generation", "state"))
+        and all(record["time"] - record["start"] < MAX_HEARTBEAT_DELAY_S for record in (request, previous))
+        and request["time"] < previous["start"] + VIEWING_EXPIRY_S
+    )

@@ -1,0 +1,91 @@
+"""P2: a saved segment stays saved, and is served after a restart."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from audit.checker.history import CLOCK_TOLERANCE_S, History, Violation
+from audit.records import Json, SegmentKey, get_segment_key
+
+DISK_REPLACEMENTS = ("empty_disk", "old_disk")
+# A host may drop its copy this long after another host has confirmed its own.
+CONFIRMATION_LIFETIME_S = 15
+
+
+def list_inventory_keys(inventory: Json) -> set[SegmentKey]:
+    return {SegmentKey(*segment[:3]) for segment in inventory["segments"]}
+
+
+def find_first_save_times(history: History) -> dict[SegmentKey, float]:
+    return {get_segment_key(event): event["time"] for event in reversed(history.list_records("segment_saved"))}
+
+
+def has_concurrent_save(removal: Json, saves: list[Json]) -> bool:
+    """Return whether another host's save may precede removal, although its clock says otherwise."""
+    times = (save["time"] for save in saves if save["host"] != removal["host"])
+    return any(0 <= time - removal["time"] <= CLOCK_TOLERANCE_S for time in times)
+
+
+def check_saved_segments(history: History) -> Iterator[Violation]:
+    """Follow each host's saved set through its log, and compare it with the disk whenever the host is down."""
+    saved: dict[str, set[SegmentKey]] = defaultdict(set)
+    # Damage persists across old_disk, because the snapshot has hard links.
+    damaged: set[tuple[str, SegmentKey]] = set()
+    destroyed_at: dict[SegmentKey, float] = {}
+    replaced_hosts: set[str] = set()
+    saves = defaultdict(list)
+    for save in history.list_records("segment_saved"):
+        saves[get_segment_key(save)].append(save)
+    for record in history.list_records("segment_saved", "segment_removed", "damage", "fault_start", "inventory"):
+        host = record["host"]
+        match record["type"]:
+            case "segment_saved":
+                saved[host].add(get_segment_key(record))
+            case "damage":
+                damaged.add((host, SegmentKey(*record["key"])))
+            case "fault_start" if record["kind"] in DISK_REPLACEMENTS:
+                replaced_hosts.add(host)
+            case "inventory":
+                for key in sorted(saved[host] - list_inventory_keys(record)):
+                    if host in replaced_hosts or (host, key) in damaged:
+                        destroyed_at[key] = record["time"]
+                    else:
+                        yield Violation("saved_segment_lost", {"host": host, "key": key, "time": record["time"]})
+                saved[host] = list_inventory_keys(record)
+                replaced_hosts.discard(host)
+            case "segment_removed":
+                key = get_segment_key(record)
+                saved[host].discard(key)
+                if record["reason"] == "checksum" and (host, key) in damaged:
+                    destroyed_at[key] = record["time"]
+                elif record["reason"] == "moved":
+                    was_just_destroyed = record["time"] < destroyed_at.get(key, 0) + CONFIRMATION_LIFETIME_S
+                    has_copy = any(key in keys for keys in saved.values()) or has_concurrent_save(record, saves[key])
+                    if not has_copy and not was_just_destroyed:
+                        yield Violation("last_copy_dropped", record)
+                elif record["reason"] != "evicted":
+                    yield Violation("intact_segment_removed", record)
+
+
+def check_served_after_save(history: History) -> Iterator[Violation]:
+    save_times = find_first_save_times(history)
+    for request in history.list_requests("segment"):
+        save_time = save_times.get(get_segment_key(request), float("inf"))
+        if request["status"] in (200, 206) and save_time > request["time"] + CLOCK_TOLERANCE_S:
+            yield Violation("served_before_saved", request)
+
+
+def check_restart(history: History) -> Iterator[Violation]:
+    """Every requested segment that was intact on some disk at the fleet's restart must be served again."""
+    damaged_digests = {damage["digest"] for damage in history.list_records("damage")}
+    restarts = {fault["host"]: fault for fault in history.list_records("fault") if fault["kind"] == "fleet_restart"}
+    intact_keys = {
+        SegmentKey(*key)
+        for inventory in history.list_records("inventory")
+        if (restart := restarts.get(inventory["host"])) and restart["start"] <= inventory["time"] <= restart["time"]
+        for *key, digest in inventory["segments"]
+        if digest not in damaged_digests
+    }
+    for refetch in history.list_records("refetch"):
+        for key in refetch["unserved"]:
+            if SegmentKey(*key) in intact_keys:
+                yield Violation("not_served_after_restart", {"key": key})

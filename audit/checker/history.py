@@ -1,0 +1,83 @@
+"""The records of all machines, on one time axis."""
+
+import json
+from bisect import bisect_left
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+from audit.records import FORMAT_VERSION, HOST_LOG_FILE_NAME, RECORDS_FILE_NAME, Json, read_records
+from audit.schedule import Phase
+
+# The machines' clocks agree within this at the start of a run.
+CLOCK_TOLERANCE_S = 0.25
+
+
+class Violation(NamedTuple):
+    check: str
+    evidence: Json
+
+
+@dataclass
+class History:
+    """records maps a record type or a logged event's name to its records, in order of time.
+
+    Every record of a host has its address in `host`. A fault without `host` concerns the network or etcd.
+    """
+
+    records: dict[str, list[Json]] = field(default_factory=dict)
+
+    def add_record(self, record: Json) -> None:
+        self.records.setdefault(record["type"], []).append(record)
+
+    def list_records(self, *record_types: str) -> list[Json]:
+        records = (record for name in record_types for record in self.records.get(name, []))
+        return sorted(records, key=lambda record: float(record["time"]))
+
+    def list_requests(self, *kinds: str) -> list[Json]:
+        return [request for request in self.list_records("request") if request["kind"] in kinds]
+
+    def list_phases(self, name: str) -> list[Phase]:
+        phases = (Phase(*phase) for client in self.list_records("client") for phase in client["phases"])
+        return [phase for phase in phases if phase.name == name]
+
+    def list_faults(self, start: float, end: float) -> list[Json]:
+        """Return the faults that overlap the period."""
+        start, end = start - CLOCK_TOLERANCE_S, end + CLOCK_TOLERANCE_S
+        return [fault for fault in self.records.get("fault", []) if fault["start"] <= end and fault["time"] >= start]
+
+
+def read_log_events(log_path: Path, samples: list[Json]) -> Iterator[Json]:
+    """Correct each event's time by the clock error of the sample before or after it, whichever fits."""
+    log_sizes = [sample["log_size"] for sample in samples]
+    offset = 0
+    for line in log_path.read_bytes().splitlines(keepends=True):
+        offset += len(line)
+        index = min(bisect_left(log_sizes, offset), len(samples) - 1)
+        sample_time = samples[index]["time"]
+        try:
+            event = json.loads(line)
+        except ValueError:
+            yield {"type": "malformed_log_line", "time": sample_time, "line": line.decode(errors="replace")}
+            continue
+        times: list[float] = [
+            event["time"] - sample["clock_error_s"] for sample in samples[max(0, index - 1) : index + 1]
+        ]
+        previous_time: float = samples[max(0, index - 1)]["time"]
+        yield event | {"type": event["event"], "time": min(times, key=lambda time: abs(time - previous_time))}
+
+
+def load_history(directory: Path) -> History:
+    history = History()
+    for path in sorted(directory.rglob(RECORDS_FILE_NAME)):
+        records = read_records(path)
+        if (version := records[0].get("version", FORMAT_VERSION)) != FORMAT_VERSION:
+            raise ValueError(f"{path} has version {version}, expected {FORMAT_VERSION}")
+        if records[0]["type"] == "host":
+            samples = [record for record in records if record["type"] == "sample"]
+            records += read_log_events(path.with_name(HOST_LOG_FILE_NAME), samples)
+            records = [record | {"host": records[0]["address"]} for record in records]
+        for record in records:
+            history.add_record(record)
+    return history

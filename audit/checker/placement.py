@@ -1,0 +1,92 @@
+"""P4: placement changes only for a cause that concerns it."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from audit.checker.causes import Causes
+from audit.checker.durability import DISK_REPLACEMENTS
+from audit.checker.history import History, Violation
+from audit.records import Json
+
+VIEWER_CAUSES = ("open", "statement", "close", "expiry")
+MAX_ALTERNATIONS_PER_MINUTE = 6
+# Playback is steady from this long after the start of a quiet phase.
+SETTLING_TIME_S = 5
+
+
+def check_placement(history: History) -> Iterator[Violation]:
+    causes = Causes(history)
+    yield from check_logged_changes(history, causes)
+    yield from check_begun_segments(history, causes)
+    yield from check_steady_playback(history, causes)
+
+
+def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation]:
+    for change in history.list_records("placement_changed"):
+        if not causes.has_recent_fault(change["time"]) and not has_logged_cause(history, causes, change):
+            yield Violation("change_without_cause", change)
+
+
+def has_logged_cause(history: History, causes: Causes, change: Json) -> bool:
+    if change["cause"] == "fault":
+        # A destroyed segment may go unnoticed until it is requested.
+        faults = history.list_faults(0, change["time"])
+        return any(fault["kind"] in (*DISK_REPLACEMENTS, "damage_files") for fault in faults)
+    return change["cause"] in VIEWER_CAUSES and any(
+        change["rendition"] in cause.renditions and cause.viewer in (None, change.get("viewer", cause.viewer))
+        for cause in causes.list_statement_causes(change["time"], change["film"])
+    )
+
+
+def check_begun_segments(history: History, causes: Causes) -> Iterator[Violation]:
+    """Workers encode only stated renditions, in logged runs, and each run goes forward on one host."""
+    logged_run_ids = {change["run_id"] for change in history.list_records("placement_changed")}
+    previous_by_run: dict[str, Json] = {}
+    for event in history.list_records("segment_begun"):
+        if not causes.was_stated(event["film"], event["rendition"]):
+            yield Violation("unstated_rendition_encoded", event)
+        if event["run_id"] not in logged_run_ids:
+            yield Violation("run_not_logged", event)
+        previous = previous_by_run.get(event["run_id"], event)
+        previous_by_run[event["run_id"]] = event
+        has_moved = event["host"] != previous["host"]
+        has_reversed = event["index"] < previous["index"] and not was_discarded(history, event)
+        if (has_moved or has_reversed) and not causes.has_recent_fault(event["time"]):
+            if not history.list_faults(previous["time"], event["time"]):
+                yield Violation("run_repositioned", event | {"previous": previous})
+
+
+def was_discarded(history: History, event: Json) -> bool:
+    """Return whether corrupt source bytes made the host encode this segment again."""
+    fields = ("host", "film", "rendition", "index")
+    discards = history.records.get("segment_discarded", [])
+    return any(all(discard[name] == event[name] for name in fields) for discard in discards)
+
+
+def list_steady_events(history: History, event_name: str) -> list[Json]:
+    periods = [(phase.start + SETTLING_TIME_S, phase.end) for phase in history.list_phases("quiet")]
+    events = history.list_records(event_name)
+    return [event for event in events if any(start <= event["time"] < end for start, end in periods)]
+
+
+def check_steady_playback(history: History, causes: Causes) -> Iterator[Violation]:
+    """No work is discarded, and an encoder changes its run at most 6 times a minute."""
+
+    def has_any_cause(event: Json) -> bool:
+        return causes.has_recent_fault(event["time"]) or bool(causes.list_statement_causes(event["time"]))
+
+    for event in list_steady_events(history, "segment_abandoned"):
+        if not has_any_cause(event) and not was_discarded(history, event):
+            yield Violation("work_discarded", event)
+    last_begin_times = {event["run_id"]: event["time"] for event in history.list_records("segment_begun")}
+    run_ids: dict[tuple[str, int], str] = {}
+    alternation_times: dict[tuple[str, int], list[float]] = defaultdict(list)
+    for event in list_steady_events(history, "segment_begun"):
+        encoder = (event["host"], event["slot"])
+        previous_run_id, run_ids[encoder] = run_ids.get(encoder, event["run_id"]), event["run_id"]
+        is_previous_unfinished = last_begin_times[previous_run_id] > event["time"]
+        if previous_run_id != event["run_id"] and is_previous_unfinished and not has_any_cause(event):
+            times = [time for time in alternation_times[encoder] if time > event["time"] - 60] + [event["time"]]
+            alternation_times[encoder] = times
+            if len(times) > MAX_ALTERNATIONS_PER_MINUTE:
+                yield Violation("alternation_too_frequent", event | {"times": times})

@@ -1,0 +1,107 @@
+"""The violations of a run, and figures that show what it exercised."""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from audit.checker.causes import Causes
+from audit.checker.content import check_content, list_compared_keys, list_served_requests
+from audit.checker.durability import check_restart, check_saved_segments, check_served_after_save
+from audit.checker.generations import check_generations, list_superseded_requests
+from audit.checker.history import History, Violation
+from audit.checker.hosts import check_budget, check_processes
+from audit.checker.placement import check_placement, list_steady_events
+from audit.checker.references import References
+from audit.checker.replies import check_replies, measure_hold_s
+from audit.records import Json, SegmentKey
+
+EXAMPLE_COUNT = 3
+PROMISED_WAIT_S = 4
+CHECKS = (
+    check_saved_segments,
+    check_served_after_save,
+    check_restart,
+    check_generations,
+    check_placement,
+    check_budget,
+    check_replies,
+    check_processes,
+)
+
+
+def find_violations(history: History, references: dict[SegmentKey, Json]) -> Iterator[Violation]:
+    yield from check_content(history, references)
+    for check in CHECKS:
+        yield from check(history)
+
+
+def make_report(history: History, references: References) -> Json:
+    evidence_by_check = defaultdict(list)
+    for check, evidence in find_violations(history, references.describe_segments(list_compared_keys(history))):
+        evidence_by_check[check].append(evidence)
+    violations = {
+        check: {"count": len(evidence), "examples": evidence[:EXAMPLE_COUNT]}
+        for check, evidence in evidence_by_check.items()
+    }
+    return {"coverage": measure_coverage(history), "waits": measure_waits(history), "violations": violations}
+
+
+def measure_coverage(history: History) -> Json:
+    requests, faults = history.list_records("request"), history.list_records("fault")
+    causes = Causes(history)
+    processors = {record["host"]: record["processor"] for record in history.list_records("host")}
+    return {
+        "records": {name: len(records) for name, records in sorted(history.records.items())},
+        "replies": Counter(request.get("reply", {}).get("error", str(request["status"])) for request in requests),
+        "faults": Counter(fault["kind"] for fault in faults),
+        "faults_at_owners_in_storms": sum(fault.get("is_aimed", False) for fault in faults),
+        "compared_replies": len(list_served_requests(history)),
+        "compared_segments": len(list_compared_keys(history)),
+        "encoded_segments_by_host": Counter(
+            f"{event['host']} ({processors[event['host']]})" for event in history.list_records("segment_encoded")
+        ),
+        "refetched_after_restart": [
+            {"requested": record["requested_count"], "unserved": len(record["unserved"])}
+            for record in history.list_records("refetch")
+        ],
+        "superseded_requests": Counter(
+            "sent_afterwards" if request["start"] > superseded_at else "in_flight"
+            for request, superseded_at in list_superseded_requests(history)
+        ),
+        "placement_changes_without_recent_fault": sum(
+            not causes.has_recent_fault(change["time"]) for change in history.list_records("placement_changed")
+        ),
+        "steady_placement_changes": Counter(
+            change["cause"] for change in list_steady_events(history, "placement_changed")
+        ),
+        "steady_begun_segments": len(list_steady_events(history, "segment_begun")),
+        "max_workers": max((len(sample["workers"]) for sample in history.list_records("sample")), default=0),
+        "max_hold_s": round(max((measure_hold_s(history, request) for request in requests), default=0), 2),
+    }
+
+
+def measure_waits(history: History) -> Json:
+    """P6: the time from a seek or switch to its first segment. An interrupted wait counts once it exceeds 4 s."""
+    starts = {
+        (request["viewer"], request["body"]["generation"]): request["start"]
+        for request in reversed(history.list_requests("statement"))
+    }
+    last_requests: dict[tuple[str, int], Json] = {}
+    for request in history.list_requests("segment"):
+        key = (request["viewer"], request["generation"])
+        is_after_seek = request.get("purpose") == "playback" and request["generation"] > 1 and key in starts
+        if is_after_seek and last_requests.get(key, {}).get("status") != 200:
+            last_requests[key] = request
+    causes = Causes(history)
+    waits = defaultdict(list)
+    for key, request in last_requests.items():
+        wait_s = request["time"] - starts[key]
+        if request["status"] == 200 or wait_s > PROMISED_WAIT_S:
+            waits["with_faults" if causes.has_recent_fault(request["time"]) else "without_faults"].append(wait_s)
+    return {name: summarize_waits(sorted(values)) for name, values in waits.items()}
+
+
+def summarize_waits(sorted_waits: list[float]) -> Json:
+    count = len(sorted_waits)
+    percentiles = {f"p{rank}_s": round(sorted_waits[math.ceil(count * rank / 100) - 1], 2) for rank in (50, 99)}
+    return {"count": count, **percentiles}

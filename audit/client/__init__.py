@@ -1,0 +1,1 @@
+"""The viewers, which record every request and reply."""

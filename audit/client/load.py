@@ -1,0 +1,88 @@
+"""The whole load of a run."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from audit.client.film import Film
+from audit.client.viewer import HEARTBEAT_INTERVAL_S, Viewer
+from audit.client.viewing import RETRY_DELAY_S, Fleet, open_viewing
+from audit.records import FORMAT_VERSION, SegmentKey, get_segment_key, read_records
+from audit.schedule import Phase
+
+# Every host has been killed by this time after the start of the restart phase.
+RESTART_DELAY_S = 3
+REFETCH_VIEWINGS_PER_FILM = 3
+REFETCH_TIMEOUT_S = 15
+INDEXING_TIMEOUT_S = 60
+
+
+def run_load(fleet: Fleet, film_ids: list[str], viewer_count: int, phases: list[Phase], seed: int) -> None:
+    """film_ids are in order of popularity, which follows Zipf's law."""
+    fleet.transport.recorder.write_record("client", version=FORMAT_VERSION, phases=phases, seed=seed)
+    films = [fetch_film(fleet, film_id, rank) for rank, film_id in enumerate(film_ids)]
+    weights = [1 / rank for rank in range(1, len(films) + 1)]
+    viewed_films = films + random.Random(seed).choices(films, weights, k=viewer_count - len(films))
+    viewers = [Viewer(fleet, film, f"{seed}/{index}") for index, film in enumerate(viewed_films)]
+    viewing_phases = [phase for phase in phases if phase.name != "restart"]
+    with ThreadPoolExecutor(len(viewers)) as pool:
+        tasks = [pool.submit(viewer.run_phases, viewing_phases) for viewer in viewers]
+        if phases[-1].name == "restart":
+            run_restart_phase(fleet, films, phases[-1])
+        for task in tasks:
+            task.result()
+    fleet.transport.recorder.write_record("finished")
+
+
+def fetch_film(fleet: Fleet, film_id: str, popularity_rank: int) -> Film:
+    for _ in range(round(INDEXING_TIMEOUT_S / RETRY_DELAY_S)):
+        record = fleet.call_api("GET", f"{random.choice(fleet.host_urls)}/v1/films/{film_id}", kind="readiness")
+        if record.get("reply", {}).get("state") == "ready":
+            return Film(record["reply"], popularity_rank)
+        time.sleep(RETRY_DELAY_S)
+    raise TimeoutError(f"film {film_id} is not ready after {INDEXING_TIMEOUT_S} s: {record}")
+
+
+def run_restart_phase(fleet: Fleet, films: list[Film], phase: Phase) -> None:
+    recorder = fleet.transport.recorder
+    recorder.sleep_until(phase.start + RESTART_DELAY_S)
+    requests = [record for record in read_records(recorder.path) if record.get("kind") == "segment"]
+    served_keys = sorted({get_segment_key(request) for request in requests if request["status"] == 200})
+    for host_url in fleet.host_urls:
+        while recorder.get_time() < phase.end:
+            if fleet.call_api("GET", f"{host_url}/healthz", kind="readiness")["status"] == 200:
+                break
+            time.sleep(RETRY_DELAY_S)
+    with ThreadPoolExecutor(len(films) * REFETCH_VIEWINGS_PER_FILM) as pool:
+        tasks = []
+        for film in films:
+            keys = [key for key in served_keys if key.film == film.id]
+            for offset in range(REFETCH_VIEWINGS_PER_FILM):
+                tasks.append(pool.submit(refetch_segments, fleet, film, keys[offset::REFETCH_VIEWINGS_PER_FILM], phase))
+        unserved_keys = [key for task in tasks for key in task.result()]
+    recorder.write_record("refetch", requested_count=len(served_keys), unserved=unserved_keys)
+
+
+def refetch_segments(fleet: Fleet, film: Film, keys: list[SegmentKey], phase: Phase) -> list[SegmentKey]:
+    """Request each of keys until it is served or REFETCH_TIMEOUT_S pass without progress. Return the others."""
+    recorder = fleet.transport.recorder
+    viewing = None
+    progress_at = recorder.get_time()
+    while keys and recorder.get_time() < min(phase.end - 1, progress_at + REFETCH_TIMEOUT_S):
+        if not viewing:
+            # At the end of the film, no request for a lost segment is held.
+            viewing = open_viewing(
+                fleet, random.choice(fleet.host_urls), film.id, film.duration_s, film.stated_renditions[0]
+            )
+        elif viewing.needs_statement or recorder.get_time() > viewing.acknowledged_at + HEARTBEAT_INTERVAL_S:
+            viewing.send_statement()
+        else:
+            key = keys.pop(0)
+            base_url, generation = random.choice(viewing.base_urls), viewing.playhead["generation"]
+            record = viewing.request_segment(base_url, key.rendition, key.segment_index, generation, purpose="refetch")
+            if record["status"] == 200:
+                progress_at = record["time"]
+            else:
+                keys.append(key)
+                time.sleep(RETRY_DELAY_S / 10)
+    return keys

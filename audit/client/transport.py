@@ -1,0 +1,68 @@
+"""HTTP requests that are recorded with their replies."""
+
+import json
+import threading
+from contextlib import suppress
+from http.client import HTTPConnection, HTTPException, HTTPResponse
+from typing import Any
+from urllib.parse import urlsplit
+
+from audit.records import Json, Recorder, compute_digest
+
+# Longer than the 15 s of P7, so that the checker sees a request that is held for too long.
+REQUEST_TIMEOUT_S = 30.0
+# Below the default of http.idle_timeout_s, so a host has no reason to close a connection that is reused.
+MAX_IDLE_S = 30
+RECORDED_HEADERS = ("Content-Range", "Retry-After", "Cache-Control")
+
+
+def describe_response(response: HTTPResponse) -> Json:
+    content = response.read()
+    reply: Json = {
+        "status": response.status,
+        "headers": {name: response.headers[name] for name in RECORDED_HEADERS if name in response.headers},
+    }
+    if response.headers.get_content_type() == "application/json":
+        with suppress(ValueError):
+            return reply | {"reply": json.loads(content)}
+    return reply | {"digest": compute_digest(content)}
+
+
+class Transport(threading.local):
+    """Keeps one connection per thread and host. A request that gets no complete reply has status 0."""
+
+    def __init__(self, recorder: Recorder) -> None:
+        self.recorder = recorder
+        self._connections: dict[str, HTTPConnection] = {}
+        self._idle_since: dict[str, float] = {}
+
+    def send_request(
+        self,
+        method: str,
+        url: str,
+        body: Json | None = None,
+        headers: dict[str, str] | None = None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+        **labels: Any,
+    ) -> Json:
+        """Return the record of the request, which includes labels."""
+        host = urlsplit(url).netloc
+        connection = self._connections.setdefault(host, HTTPConnection(host))
+        connection.timeout = timeout_s
+        if connection.sock and self.recorder.get_time() > self._idle_since[host] + MAX_IDLE_S:
+            connection.close()
+        if connection.sock:
+            connection.sock.settimeout(timeout_s)
+        request: Json = {"start": self.recorder.get_time(), "host": host, "method": method, "body": body, **labels}
+        if connection.sock:
+            request["idle_since"] = self._idle_since[host]
+        try:
+            connection.request(
+                method, url.partition(host)[2], json.dumps(body).encode() if body else None, headers or {}
+            )
+            reply = describe_response(connection.getresponse())
+        except (OSError, HTTPException) as error:
+            connection.close()
+            reply = {"status": 0, "failure": type(error).__name__}
+        self._idle_since[host] = self.recorder.get_time()
+        return self.recorder.write_record("request", **request, **reply)

@@ -1,0 +1,114 @@
+"""The protocol of one viewing."""
+
+import time
+from dataclasses import dataclass
+from typing import Any
+
+from audit.client.transport import Transport
+from audit.records import INIT_SEGMENT_INDEX, Json
+
+STATEMENT_TIMEOUT_S = 3.0
+RETRY_DELAY_S = 0.25
+
+
+@dataclass(frozen=True)
+class Fleet:
+    transport: Transport
+    host_urls: list[str]
+    token: str
+
+    def call_api(self, method: str, url: str, body: Json | None = None, **labels: Any) -> Json:
+        return self.transport.send_request(method, url, body, {"Authorization": f"Bearer {self.token}"}, **labels)
+
+
+class Viewing:
+    """One thread makes the statements, and any thread may send other requests."""
+
+    def __init__(self, transport: Transport, opening: Json) -> None:
+        """opening is the record of a successful POST /v1/viewings."""
+        self._transport = transport
+        self._labels = {"film": opening["film"], "viewer": opening["reply"]["viewer_key"]}
+        self._restate_token: str | None = None
+        self._changed_at: float = opening["start"]
+        self.base_urls: list[str] = opening["reply"]["base_urls"]
+        self.acknowledged_at: float = opening["time"]
+        self.needs_statement = False
+        self.sent_statements: list[Json] = []
+        # The latest changed statement, without its sequence. It is replaced, never modified.
+        self.playhead: Json = {
+            "generation": opening["reply"]["generation"],
+            "position_s": opening["body"]["position_s"],
+            "rendition": opening["body"]["rendition"],
+            "state": "waiting",
+            "rate": 1,
+        }
+
+    def get_position_s(self) -> float:
+        elapsed_s = self._transport.recorder.get_time() - self._changed_at
+        return float(self.playhead["position_s"] + (elapsed_s if self.playhead["state"] == "playing" else 0))
+
+    def change_state(self, state: str) -> None:
+        self._change_playhead(state=state, position_s=self.get_position_s())
+
+    def start_generation(self, position_s: float, rendition: str) -> None:
+        generation = self.playhead["generation"] + 1
+        self._change_playhead(generation=generation, state="waiting", position_s=position_s, rendition=rendition)
+
+    def send_statement(self, position_error_s: float = 0) -> None:
+        """State the clocked position to each host in turn, until one acknowledges it and becomes the preferred one."""
+        self.needs_statement = True
+        for _ in range(len(self.base_urls)):
+            statement = self.playhead | {
+                "sequence": len(self.sent_statements) + 1,
+                "position_s": max(0, self.get_position_s() + position_error_s),
+                "restate_token": self._restate_token,
+            }
+            self.sent_statements.append(statement)
+            url = f"{self.base_urls[0]}/playhead"
+            record = self.send_request("PUT", url, body=statement, timeout_s=STATEMENT_TIMEOUT_S, kind="statement")
+            if record["status"] == 200:
+                self.acknowledged_at = record["time"]
+                self.needs_statement = "restate_token" in record["reply"]
+                return
+            self.base_urls = self.base_urls[1:] + self.base_urls[:1]
+        time.sleep(RETRY_DELAY_S)
+
+    def request_segment(
+        self, base_url: str, rendition: str, index: int, generation: int, method: str = "GET", **options: Any
+    ) -> Json:
+        url = f"{base_url}/{rendition}/{index}.m4s?generation={generation}"
+        return self.send_request(
+            method, url, kind="segment", rendition=rendition, index=index, generation=generation, **options
+        )
+
+    def probe_rendition(self, base_url: str, rendition: str) -> None:
+        self.send_request("GET", f"{base_url}/master.m3u8", kind="playlist")
+        self.send_request("GET", f"{base_url}/{rendition}/index.m3u8", kind="playlist")
+        url = f"{base_url}/{rendition}/init.mp4"
+        self.send_request("GET", url, kind="init", rendition=rendition, index=INIT_SEGMENT_INDEX)
+
+    def close(self) -> None:
+        for base_url in self.base_urls:
+            if self.send_request("DELETE", base_url, timeout_s=STATEMENT_TIMEOUT_S, kind="close")["status"] == 200:
+                return
+
+    def send_request(self, method: str, url: str, **options: Any) -> Json:
+        record = self._transport.send_request(method, url, **options, **self._labels)
+        if restate_token := record.get("reply", {}).get("restate_token"):
+            self._restate_token = restate_token
+            self.needs_statement = True
+        return record
+
+    def _change_playhead(self, **changes: Any) -> None:
+        self.playhead, self._changed_at = self.playhead | changes, self._transport.recorder.get_time()
+        self.send_statement()
+
+
+def open_viewing(fleet: Fleet, host_url: str, film_id: str, position_s: float, rendition: str) -> Viewing | None:
+    """Return None, after the retry delay, if the host does not open the viewing."""
+    body = {"film_id": film_id, "position_s": position_s, "rendition": rendition}
+    record = fleet.call_api("POST", f"{host_url}/v1/viewings", body, kind="open", film=film_id)
+    if record["status"] == 200:
+        return Viewing(fleet.transport, record)
+    time.sleep(RETRY_DELAY_S)
+    return None

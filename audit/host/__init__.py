@@ -1,0 +1,1 @@
+"""Runs one host, injects faults into it, and records its workers and its disk."""

@@ -1,0 +1,130 @@
+"""The faults that a machine can inject into its own host."""
+
+import os
+import random
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from audit.host.process import FILE_HEADER_SIZE, SEGMENT_FILE_PATTERN, HostProcess, parse_segment_path
+from audit.records import compute_digest
+
+# A host has one process fault and one environment fault at a time.
+PROCESS_FAULTS = ("kill", "terminate", "pause", "empty_disk", "old_disk")
+ENVIRONMENT_FAULTS = ("kill_workers", "pause_workers", "damage_files", "full_disk", "clock_jump")
+# These affect every program on the machine.
+MACHINE_WIDE_FAULTS = ("full_disk", "clock_jump")
+CLOCK_JUMPS_S = (-3600, -90, -5, 5, 90, 3600)
+DAMAGED_FILE_COUNT = 5
+RECENT_FILE_COUNT = 100
+
+
+class FaultInjector:
+    """Records the start and the end of every fault, and the new digest of every segment file that it damages."""
+
+    def __init__(self, host: HostProcess, generator: random.Random) -> None:
+        self._host = host
+        self._recorder = host.recorder
+        self._random = generator
+        self._snapshot_directory = host.data_directory.with_name(f"{host.data_directory.name}.snapshot")
+        self._filler_path = host.data_directory.with_name(f"{host.data_directory.name}.filler")
+
+    def inject_fault(self, kind: str, duration_s: float, is_aimed: bool = False) -> None:
+        with self.record_fault(kind, is_aimed):
+            self._begin_fault(kind)
+            time.sleep(duration_s)
+            self.end_fault(kind)
+
+    @contextmanager
+    def record_fault(self, kind: str, is_aimed: bool = False) -> Iterator[None]:
+        start = self._recorder.write_record("fault_start", kind=kind, is_aimed=is_aimed)["time"]
+        yield
+        self._recorder.write_record("fault", kind=kind, is_aimed=is_aimed, start=start)
+
+    def _begin_fault(self, kind: str) -> None:
+        match kind:
+            case "kill" | "terminate":
+                self._host.stop(signal.SIGKILL if kind == "kill" else signal.SIGTERM)
+            case "empty_disk" | "old_disk":
+                self._host.stop()
+                self._replace_disk(use_snapshot=kind == "old_disk")
+            case "pause":
+                self._host.signal_all_processes(signal.SIGSTOP)
+            case "kill_workers" | "pause_workers":
+                self._host.signal_workers(signal.SIGKILL if kind == "kill_workers" else signal.SIGSTOP)
+            case "damage_files":
+                self._damage_files()
+            case "full_disk":
+                self._fill_disk()
+            case "clock_jump":
+                self._set_clock_error(self._random.choice(CLOCK_JUMPS_S))
+
+    def end_fault(self, kind: str) -> None:
+        """The host itself must replace killed and paused workers, and damaged files."""
+        match kind:
+            case "kill" | "terminate" | "empty_disk" | "old_disk":
+                self._host.start()
+            case "pause":
+                self._host.signal_all_processes(signal.SIGCONT)
+            case "full_disk":
+                self._filler_path.unlink(missing_ok=True)
+            case "clock_jump":
+                self._set_clock_error(0)
+
+    def take_snapshot(self) -> None:
+        """Keep the state for old_disk. Hard links suffice, because the host replaces files by renaming."""
+        if not self._snapshot_directory.exists():
+            # The running host may delete a file during the copy.
+            with suppress(shutil.Error):
+                ignore = shutil.ignore_patterns("*.tmp")
+                shutil.copytree(self._host.data_directory, self._snapshot_directory, False, ignore, os.link)
+
+    def _replace_disk(self, use_snapshot: bool) -> None:
+        shutil.rmtree(self._host.data_directory)
+        self._host.data_directory.mkdir()
+        if use_snapshot:
+            shutil.copytree(
+                self._snapshot_directory, self._host.data_directory, copy_function=os.link, dirs_exist_ok=True
+            )
+        descriptor = os.open(self._host.data_directory, os.O_RDONLY)
+        os.fsync(descriptor)
+        os.close(descriptor)
+
+    def _damage_files(self) -> None:
+        for path in self._choose_recent_files(SEGMENT_FILE_PATTERN) + self._choose_recent_files("source/*/*.piece"):
+            with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+                content = bytearray(file.read())
+                if len(content) <= FILE_HEADER_SIZE:
+                    continue
+                offset = self._random.randrange(FILE_HEADER_SIZE, len(content))
+                content[offset] ^= 1
+                if path.suffix == ".seg":
+                    digest = compute_digest(bytes(content[FILE_HEADER_SIZE:]))
+                    self._recorder.write_record("damage", key=parse_segment_path(path), digest=digest)
+                os.pwrite(file.fileno(), bytes([content[offset]]), offset)
+
+    def _choose_recent_files(self, pattern: str) -> list[Path]:
+        """The newest files are the most likely to be read soon."""
+        modification_times = {}
+        for path in self._host.data_directory.glob(pattern):
+            with suppress(FileNotFoundError):
+                modification_times[path] = path.stat().st_mtime
+        paths = sorted(modification_times, key=modification_times.__getitem__)[-RECENT_FILE_COUNT:]
+        return self._random.sample(paths, min(DAMAGED_FILE_COUNT, len(paths)))
+
+    def _fill_disk(self) -> None:
+        with self._filler_path.open("wb") as file:
+            chunk_size = 1 << 30
+            while chunk_size >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, chunk_size)
+                except OSError:
+                    chunk_size //= 2
+
+    def _set_clock_error(self, error_s: float) -> None:
+        self._host.workers.write_sample()
+        time.clock_settime(time.CLOCK_REALTIME, self._recorder.get_time() + error_s)
+        self._host.workers.write_sample()

@@ -1,0 +1,71 @@
+"""The host process and its data directory."""
+
+import os
+import signal
+import subprocess
+import time
+from contextlib import closing, suppress
+from http.client import HTTPConnection
+from pathlib import Path
+
+from audit.host.worker_recorder import WorkerRecorder
+from audit.records import HOST_LOG_FILE_NAME, Recorder, SegmentKey, compute_digest
+
+# See docs/stored-formats.md.
+FILE_HEADER_SIZE = 24
+SEGMENT_FILE_PATTERN = "segments/*/*/*/*.seg"
+
+
+def parse_segment_path(path: Path) -> SegmentKey:
+    film, _profile, rendition = path.parts[-4:-1]
+    return SegmentKey(film, rendition, int(path.stem))
+
+
+class HostProcess:
+    """Records the saved segments before every start, and any exit that stop() did not cause."""
+
+    def __init__(self, recorder: Recorder, command: list[str], address: str, data_directory: Path) -> None:
+        self.recorder = recorder
+        self.address = address
+        self.data_directory = data_directory
+        self._command = command
+        log_path = recorder.path.with_name(HOST_LOG_FILE_NAME)
+        self._log = log_path.open("ab")
+        self.workers = WorkerRecorder(recorder, log_path)
+
+    def start(self) -> None:
+        """Return once the host accepts connections, or has exited."""
+        self.record_inventory()
+        self._child = subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", *self._command], stdin=subprocess.DEVNULL, stderr=self._log
+        )
+        while self._child.poll() is None:
+            with suppress(OSError), closing(HTTPConnection(self.address)) as connection:
+                connection.connect()
+                return
+            time.sleep(0.02)
+
+    def stop(self, signal_number: int = signal.SIGKILL) -> None:
+        had_exited = self._child.poll() is not None
+        self._child.send_signal(signal_number)
+        exit_status = self._child.wait()
+        if had_exited or exit_status not in (0, -signal_number):
+            self.recorder.write_record("crash", exit_status=exit_status)
+
+    def signal_all_processes(self, signal_number: int) -> None:
+        self._child.send_signal(signal_number)
+        self.signal_workers(signal_number)
+
+    def signal_workers(self, signal_number: int) -> None:
+        for pid in self.workers.worker_pids:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
+
+    def record_inventory(self) -> None:
+        """The host must not be running."""
+        self.workers.write_sample()
+        segments = [
+            [*parse_segment_path(path), compute_digest(path.read_bytes()[FILE_HEADER_SIZE:])]
+            for path in self.data_directory.glob(SEGMENT_FILE_PATTERN)
+        ]
+        self.recorder.write_record("inventory", segments=segments)

@@ -1,0 +1,143 @@
+"""Takes one host through the phases of a run."""
+
+import json
+import random
+import re
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass
+from http.client import HTTPConnection
+from itertools import cycle
+from pathlib import Path
+from typing import NamedTuple
+
+from audit.host.faults import ENVIRONMENT_FAULTS, MACHINE_WIDE_FAULTS, PROCESS_FAULTS, FaultInjector
+from audit.host.process import HostProcess
+from audit.records import FORMAT_VERSION, Json, read_records
+from audit.schedule import Phase
+
+# From below the failure detector's second to above etcd's lease.
+FAULT_DURATIONS_S = (0.2, 0.7, 1.5, 3, 6, 12)
+
+
+@dataclass(frozen=True)
+class SupervisorOptions:
+    encoder_budget: int
+    fault_kinds: list[str]
+    mean_fault_interval_s: float
+    token: str
+    seed: int
+
+
+class PlannedFault(NamedTuple):
+    start: float
+    end: float
+    kind: str
+    # If set, the fault is injected only if this host owns the film at this index of the catalogue.
+    film_index: int | None
+
+
+def describe_processor() -> str:
+    fields = dict(re.findall(r"^(.+?)\s*: (.*)$", Path("/proc/cpuinfo").read_text(), re.MULTILINE))
+    extensions = [flag for flag in ("avx2", "avx512f") if flag in fields.get("flags", "").split()]
+    return f"{fields.get('model name')}, family {fields.get('cpu family')}, model {fields.get('model')}, {extensions}"
+
+
+class Supervisor:
+    """If it is started again with the same output directory, it records a power loss and resumes the run."""
+
+    def __init__(self, host: HostProcess, options: SupervisorOptions) -> None:
+        self._host = host
+        self._recorder = host.recorder
+        self._options = options
+        self._random = random.Random(f"{options.seed}/{host.address}")
+        self._injector = FaultInjector(host, random.Random(self._random.random()))
+
+    def run_phases(self, phases: list[Phase], stop: threading.Event) -> None:
+        """Return at the end of the last phase, or earlier if stop is set after the last fault."""
+        previous_records = read_records(self._recorder.path)
+        self._recorder.write_record(
+            "host",
+            version=FORMAT_VERSION,
+            address=self._host.address,
+            encoder_budget=self._options.encoder_budget,
+            processor=describe_processor(),
+        )
+        self._end_interrupted_faults(previous_records)
+        self._host.start()
+        if previous_records:
+            self._recorder.write_record("fault", kind="power_loss", start=previous_records[-1]["time"])
+        with ThreadPoolExecutor() as pool:
+            sampling = pool.submit(self._host.workers.record_samples, stop)
+            try:
+                for phase in phases:
+                    if phase.name == "faults":
+                        self._run_fault_phase(phase, pool)
+                    elif phase.name == "restart":
+                        self._restart_without_source(phase)
+                stop.wait(phases[-1].end - self._recorder.get_time())
+            finally:
+                stop.set()
+                self._host.stop()
+            sampling.result()
+        self._host.record_inventory()
+        self._recorder.write_record("finished")
+
+    def _end_interrupted_faults(self, records: list[Json]) -> None:
+        ended_starts = {record["start"] for record in records if record["type"] == "fault"}
+        for record in records:
+            if record["type"] == "fault_start" and record["time"] not in ended_starts:
+                kind = record["kind"]
+                if kind in MACHINE_WIDE_FAULTS:
+                    self._injector.end_fault(kind)
+                self._recorder.write_record("fault", kind=kind, is_aimed=record["is_aimed"], start=record["time"])
+
+    def _run_fault_phase(self, phase: Phase, pool: ThreadPoolExecutor) -> None:
+        self._recorder.sleep_until(phase.start)
+        self._injector.take_snapshot()
+        environment_task = pool.submit(self._inject_faults, self._plan_faults(phase, ENVIRONMENT_FAULTS, []))
+        self._inject_faults(self._plan_faults(phase, PROCESS_FAULTS, phase.list_storm_times()))
+        environment_task.result()
+
+    def _plan_faults(self, phase: Phase, group: tuple[str, ...], storm_times: list[float]) -> list[PlannedFault]:
+        kinds = [kind for kind in group if kind in self._options.fault_kinds]
+        self._random.shuffle(kinds)
+        fault_count = round((phase.end - phase.start) / self._options.mean_fault_interval_s)
+        targets: list[tuple[float, int | None]] = [
+            (self._random.uniform(phase.start, phase.end), None) for _ in range(fault_count)
+        ]
+        targets += [(time + self._random.uniform(0, 0.8), index) for index, time in enumerate(storm_times)]
+        return [
+            PlannedFault(start, min(start + self._random.choice(FAULT_DURATIONS_S), phase.end), kind, film_index)
+            for (start, film_index), kind in zip(targets, cycle(kinds))
+        ]
+
+    def _inject_faults(self, faults: list[PlannedFault]) -> None:
+        for start, end, kind, film_index in sorted(faults):
+            self._recorder.sleep_until(start)
+            duration_s = end - self._recorder.get_time()
+            if duration_s > 0 and (film_index is None or self._is_film_owner(film_index)):
+                self._injector.inject_fault(kind, duration_s, is_aimed=film_index is not None)
+
+    def _is_film_owner(self, film_index: int) -> bool:
+        if not (films := self._fetch_json("/v1/films").get("films")):
+            return False
+        film_id = films[film_index % len(films)]["film_id"]
+        return self._fetch_json(f"/v1/films/{film_id}/activity").get("owner") == self._host.address
+
+    def _fetch_json(self, path: str) -> Json:
+        try:
+            with closing(HTTPConnection(self._host.address, timeout=1)) as connection:
+                connection.request("GET", path, headers={"Authorization": f"Bearer {self._options.token}"})
+                return dict(json.load(connection.getresponse()))
+        except OSError:
+            return {}
+
+    def _restart_without_source(self, phase: Phase) -> None:
+        self._recorder.sleep_until(phase.start)
+        with self._injector.record_fault("fleet_restart"):
+            self._host.stop()
+            shutil.rmtree(self._host.data_directory / "source", ignore_errors=True)
+            self._host.start()

@@ -1,0 +1,66 @@
+"""Counts a host's encoder processes in /proc."""
+
+import os
+import threading
+from contextlib import suppress
+from pathlib import Path
+
+from audit.records import Recorder
+
+SAMPLE_INTERVAL_S = 0.02
+MAX_RECORD_INTERVAL_S = 0.25
+
+
+def read_process_status(pid: int) -> tuple[str, int]:
+    """Return the state letter and the parent's pid."""
+    state, parent_pid = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+    return state, int(parent_pid)
+
+
+class WorkerRecorder:
+    """Records the encoders of every process whose stderr is log_path, until they are reaped.
+
+    Paused and exiting workers count, and so do those that outlive their host. Each sample also has the size of the log
+    and the error of the system clock, from which the checker corrects the times in the log.
+    """
+
+    def __init__(self, recorder: Recorder, log_path: Path) -> None:
+        self._recorder = recorder
+        self._log_path = log_path
+        self._parent_pids: dict[int, int] = {}
+        self.worker_pids: list[int] = []
+
+    def record_samples(self, stop: threading.Event) -> None:
+        recorded_at = 0.0
+        while not stop.wait(SAMPLE_INTERVAL_S):
+            previous_pids, self.worker_pids = self.worker_pids, self.list_workers()
+            if self.worker_pids != previous_pids or self._recorder.get_time() > recorded_at + MAX_RECORD_INTERVAL_S:
+                recorded_at = self.write_sample()
+
+    def write_sample(self) -> float:
+        sample = self._recorder.write_record(
+            "sample",
+            workers=self.worker_pids,
+            log_size=self._log_path.stat().st_size,
+            clock_error_s=self._recorder.get_clock_error_s(),
+        )
+        return float(sample["time"])
+
+    def list_workers(self) -> list[int]:
+        """Workers are found first and confirmed afterwards, so all that are returned existed at the same instant."""
+        for pid in (int(name) for name in os.listdir("/proc") if name.isdigit()):
+            with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb", buffering=0) as command_line:
+                if command_line.read(4096).split(b"\0")[1:2] == [b"encode"]:
+                    _, parent_pid = read_process_status(pid)
+                    if self._log_path.samefile(f"/proc/{parent_pid}/fd/2"):
+                        self._parent_pids[pid] = parent_pid
+        self._parent_pids = {pid: parent for pid, parent in self._parent_pids.items() if self._is_present(pid)}
+        return sorted(self._parent_pids)
+
+    def _is_present(self, pid: int) -> bool:
+        try:
+            state, parent_pid = read_process_status(pid)
+        except OSError:
+            return False
+        # Only init can reap the zombie of a dead host.
+        return state not in "ZX" or parent_pid == self._parent_pids[pid]

@@ -1,0 +1,65 @@
+"""The record files, version 1: one JSON object per line, each with `type` and `time`."""
+
+import hashlib
+import json
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Json = dict[str, Any]
+
+FORMAT_VERSION = 1
+RECORDS_FILE_NAME = "records.jsonl"
+HOST_LOG_FILE_NAME = "host.log"
+INIT_SEGMENT_INDEX = -1
+
+
+class SegmentKey(NamedTuple):
+    film: str
+    rendition: str
+    segment_index: int
+
+
+def get_segment_key(record: Json) -> SegmentKey:
+    return SegmentKey(record["film"], record["rendition"], record["index"])
+
+
+def compute_digest(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()[:24]
+
+
+def read_records(path: Path) -> list[Json]:
+    """Return the complete lines' records, so that a file can be read while it grows."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+class Recorder:
+    """Appends records from any thread, on a clock that ignores changes of the system time.
+
+    The clock equals Unix time when the first Recorder of output_directory is created after a boot.
+    """
+
+    def __init__(self, output_directory: Path) -> None:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        offset_path = output_directory / f"clock-offset-{boot_id}"
+        if not offset_path.exists():
+            offset_path.write_text(str(time.time() - time.monotonic()))
+        self._clock_offset_s = float(offset_path.read_text())
+        self.path = output_directory / RECORDS_FILE_NAME
+        self._file = self.path.open("ab", buffering=0)
+
+    def get_time(self) -> float:
+        return time.monotonic() + self._clock_offset_s
+
+    def get_clock_error_s(self) -> float:
+        """Return how far the system time is ahead of this clock."""
+        return time.time() - self.get_time()
+
+    def sleep_until(self, deadline: float) -> None:
+        time.sleep(max(0, deadline - self.get_time()))
+
+    def write_record(self, record_type: str, **fields: Any) -> Json:
+        record = {"type": record_type, "time": self.get_time(), **fields}
+        self._file.write(json.dumps(record, separators=(",", ":")).encode() + b"\n")
+        return record

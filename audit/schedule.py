@@ -1,0 +1,32 @@
+"""The phases of a run. Every machine derives them from the same arguments, so the machines need no coordination."""
+
+import math
+from typing import NamedTuple
+
+# active: viewers seek, scrub and switch. faults: the same, while hosts fail. quiet: no statement changes.
+# restart: every host is killed and loses its source pieces, and the segments served so far are requested again.
+PHASE_NAMES = ("active", "faults", "quiet", "restart")
+STORM_INTERVAL_S = 20
+FIRST_STORM_DELAY_S = 5
+
+
+class Phase(NamedTuple):
+    name: str
+    start: float
+    end: float
+
+    def list_storm_times(self) -> list[float]:
+        offsets = range(FIRST_STORM_DELAY_S, math.floor(self.end - self.start), STORM_INTERVAL_S)
+        return [self.start + offset for offset in offsets]
+
+
+def parse_phases(text: str, start_time: float) -> list[Phase]:
+    """Parse a list of names and durations in seconds, such as "active:30,quiet:60"."""
+    phases = []
+    for item in text.split(","):
+        name, duration_s = item.split(":")
+        if name not in PHASE_NAMES:
+            raise ValueError(f"the phase name {name!r} is not one of {PHASE_NAMES}")
+        phases.append(Phase(name, start_time, start_time + float(duration_s)))
+        start_time = phases[-1].end
+    return phases

@@ -1,0 +1,68 @@
+"""A short run of the independent audit on one machine."""
+
+import json
+import shlex
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import Etcd, Process, find_free_address, get_binary, make_synthetic_film, run_command, wait_until
+from harness.http import is_healthy
+
+PHASES = "active:10,quiet:12,faults:30,active:5,restart:120"
+SETUP_DURATION_S = 8
+
+
+@pytest.fixture
+def secret_file(environment, monkeypatch):
+    path = environment.directory / "secret"
+    token = run_command(get_binary("playhead"), "token", "--role", "admin", "--secret-file", path)
+    monkeypatch.setenv("PLAYHEAD_TOKEN", token.decode().strip())
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
+    return path
+
+
+def make_audit_command(*arguments):
+    return [sys.executable, "-m", "audit", *map(str, arguments)]
+
+
+def start_audited_host(environment, address, run_options, serve_options):
+    directory = environment.directory / address
+    options = ["--address", address, "--data-dir", directory / "data", "--output-dir", directory / "output"]
+    command = make_audit_command("host", *run_options, *options, "--fault-interval-s", 15, "--")
+    command += [get_binary("playhead"), "serve", "--loopback-only", "--listen", address, *serve_options]
+    return environment.start_process(Process(command, environment.directory / f"{address}.log"))
+
+
+def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path):
+    playhead = get_binary("playhead")
+    film = make_synthetic_film(tmp_path / "film.mkv", duration_s=400, size_bytes=20_000_000)
+    swarm = environment.start_swarm(film.path, throughput_ratio=10, peers=20, corrupt_fraction=0.1)
+    etcd = environment.start_process(Etcd(tmp_path, "etcd"))
+    config_path = tmp_path / "host.toml"
+    config_path.write_text('log_level = "debug"\n[encoder]\nsimulated_cost = "sleep"\n')
+    serve_options = ["--config", config_path, "--secret-file", secret_file, "--etcd", etcd.url, "--encoder=simulated"]
+    run_options = ["--start-time", time.time() + SETUP_DURATION_S, "--phases", PHASES]
+    addresses = [find_free_address() for _ in range(3)]
+    supervisors = [start_audited_host(environment, address, run_options, serve_options) for address in addresses]
+    wait_until(lambda: all(is_healthy(f"http://{address}/healthz") for address in addresses), "the hosts to be ready")
+    film_id = run_command(playhead, "add", swarm.torrent_path, "--server", f"http://{addresses[0]}").decode().strip()
+
+    load_options = ["--viewers", 6, "--films", film_id, "--hosts", *addresses]
+    run_command(*make_audit_command("client", *run_options, *load_options, "--output-dir", tmp_path / "client"))
+    assert [supervisor.stop() for supervisor in supervisors] == [0, 0, 0]
+
+    source = shlex.join([str(film.path), "--encoder", film.encoder])
+    check_options = ["--source", film_id, source, "--reference-cache", tmp_path / "references"]
+    command = make_audit_command("check", tmp_path, "--playhead-binary", playhead, *check_options)
+    report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
+    assert not report["violations"], json.dumps(report["violations"], indent=2)
+    coverage = report["coverage"]
+    assert coverage["compared_replies"] > 0
+    assert coverage["superseded_requests"]["sent_afterwards"] > 0
+    assert coverage["refetched_after_restart"][0]["requested"] > 0
+    assert coverage["max_workers"] == 3
+    assert coverage["faults"].keys() > {"fleet_restart"}

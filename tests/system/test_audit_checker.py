@@ -1,0 +1,139 @@
+"""Each check of the independent audit finds a violation that is planted in an otherwise clean history."""
+
+import pytest
+
+from audit.checker.history import History, read_log_events
+from audit.checker.references import describe_content
+from audit.checker.report import find_violations
+from audit.records import SegmentKey, compute_digest
+
+CONTENT = bytes(range(200))
+DIGEST = compute_digest(CONTENT)
+KEY = SegmentKey("film", "360p", 5)
+SEGMENT = {"host": "a", "film": "film", "rendition": "360p", "index": 5}
+REFUSAL = {
+    "status": 503,
+    "headers": {"Retry-After": "1", "Cache-Control": "no-store"},
+    "reply": {"error": "stale_generation", "retryable": True, "message": ""},
+}
+PARTIAL_REPLY = {"status": 206, "range": "bytes=0-99", "headers": {"Content-Range": "bytes 0-99/200"}}
+
+
+def make_record(record_type, time, **fields):
+    return {"type": record_type, "time": time, **SEGMENT, **fields}
+
+
+def make_request(start, duration_s=0.01, **fields):
+    defaults = {"kind": "segment", "method": "GET", "viewer": "v", "generation": 2, "status": 200, "headers": {}}
+    return make_record("request", start + duration_s, start=start, **{**defaults, "digest": DIGEST, **fields})
+
+
+def make_statement(start, generation=2):
+    body = {"generation": generation, "state": "playing", "rendition": "360p"}
+    return make_request(start, kind="statement", body=body)
+
+
+def make_change(time, **fields):
+    return make_record("placement_changed", time, **{"run_id": "run-1", "cause": "statement", "viewer": "v", **fields})
+
+
+def make_begin(time, **fields):
+    return make_record("segment_begun", time, **{"run_id": "run-1", "slot": 0, **fields})
+
+
+def make_clean_records():
+    return [
+        make_record("client", 0, phases=[["quiet", 10, 60]]),
+        make_record("host", 0, encoder_budget=3),
+        make_record("sample", 1, workers=[1, 2, 3]),
+        make_request(1, kind="open", body={"rendition": "360p"}, reply={"viewer_key": "v", "generation": 1}),
+        make_statement(2),
+        make_change(2.1, run_id="run-0"),
+        make_change(2.1),
+        make_begin(2.2),
+        make_record("segment_saved", 3),
+        make_request(4),
+        make_request(4, digest=compute_digest(CONTENT[:100]), **PARTIAL_REPLY),
+        make_request(5, generation=1, **REFUSAL),
+        make_statement(30),
+        make_record("inventory", 201, segments=[[*KEY, DIGEST]]),
+        make_record("fault", 202, kind="fleet_restart", start=200),
+        make_record("finished", 300),
+        make_record("finished", 300, host=None),
+    ]
+
+
+def list_failed_checks(planted_records):
+    history = History()
+    for record in make_clean_records() + planted_records:
+        history.add_record(record)
+    return sorted({violation.check for violation in find_violations(history, {KEY: describe_content(CONTENT)})})
+
+
+def make_alternation(interval_s):
+    return [make_begin(16 + step * interval_s, run_id=f"run-{step % 2}", index=6 + step) for step in range(10)]
+
+
+@pytest.mark.parametrize(
+    "check, planted_records",
+    [
+        ("wrong_bytes_served", [make_request(6, digest="other")]),
+        ("wrong_bytes_served", [make_request(6, digest=compute_digest(CONTENT[1:101]), **PARTIAL_REPLY)]),
+        ("wrong_bytes_stored", [make_record("inventory", 100, segments=[[*KEY, "other"]])]),
+        ("saved_segment_lost", [make_record("inventory", 100, segments=[])]),
+        ("last_copy_dropped", [make_record("segment_removed", 100, reason="moved")]),
+        ("intact_segment_removed", [make_record("segment_removed", 100, reason="checksum")]),
+        ("served_before_saved", [make_request(2.5)]),
+        ("not_served_after_restart", [make_record("refetch", 250, unserved=[KEY])]),
+        ("stale_request_answered", [make_request(6, generation=1)]),
+        ("stale_request_answered", [make_request(6, generation=1, status=304)]),
+        ("stale_request_answered", [make_request(6, generation=1, method="HEAD")]),
+        ("held_request_answered", [make_request(1.5, 2, generation=1)]),
+        ("held_request_not_refused", [make_request(1.5, 7, generation=1, **REFUSAL)]),
+        ("change_without_cause", [make_change(30.1)]),
+        ("change_without_cause", [make_change(30.1, cause="fault")]),
+        ("change_without_cause", [make_change(50, cause="expiry")]),
+        ("change_without_cause", [make_change(100, cause="expiry")]),
+        ("change_without_cause", [make_change(2.1, rendition="720p")]),
+        ("change_without_cause", [make_change(2.1, viewer="other")]),
+        ("unstated_rendition_encoded", [make_begin(6, rendition="720p")]),
+        ("run_not_logged", [make_begin(6, run_id="other")]),
+        ("run_repositioned", [make_begin(6, index=4)]),
+        ("run_repositioned", [make_begin(6, index=6, host="b")]),
+        ("work_discarded", [make_record("segment_abandoned", 30.1)]),
+        ("alternation_too_frequent", make_alternation(interval_s=4)),
+        ("over_budget", [make_record("sample", 6, workers=[1, 2, 3, 4])]),
+        ("hold_exceeded", [make_request(6, 15.1)]),
+        ("hold_exceeded", [make_request(6, 19), make_record("fault", 10, kind="pause", start=7)]),
+        ("connection_failed", [make_request(6, status=0, failure="IncompleteRead")]),
+        ("refusal_not_retryable", [make_request(6, status=500)]),
+        ("refusal_not_retryable", [make_request(6, generation=1, status=409)]),
+        ("refusal_not_retryable", [make_request(6, **{**REFUSAL, "headers": {}})]),
+        ("host_failed", [make_record("crash", 6)]),
+        ("record_incomplete", [make_request(6, host="b")]),
+    ],
+)
+def test_planted_violation_is_found(check, planted_records):
+    assert list_failed_checks(planted_records) == [check]
+
+
+@pytest.mark.parametrize(
+    "planted_records",
+    [
+        [],
+        [make_change(90.1, cause="expiry")],
+        [make_change(100, cause="expiry"), make_record("fault", 8, kind="kill", start=7)],
+        [make_request(6, 19), make_record("fault", 12, kind="pause", start=7)],
+        [make_record("fault_start", 99, kind="empty_disk"), make_record("inventory", 100, segments=[])],
+        make_alternation(interval_s=10),
+    ],
+)
+def test_permitted_behaviour_is_no_violation(planted_records):
+    assert list_failed_checks(planted_records) == []
+
+
+def test_log_times_are_corrected_for_a_clock_jump(tmp_path):
+    log_path = tmp_path / "host.log"
+    log_path.write_text('{"event": "before", "time": 10.25}\n{"event": "after", "time": 3610.5}\n')
+    samples = [{"time": 10, "log_size": 0, "clock_error_s": 0}, {"time": 11, "log_size": 99, "clock_error_s": 3600}]
+    assert [event["time"] for event in read_log_events(log_path, samples)] == [10.25, 10.5]
