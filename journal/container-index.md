@@ -75,3 +75,8 @@ would fix that and was not done.
   frames of such a file at its very end, so frames were lost. Reverted; such a file reads all of its trailing audio.
 - Estimating the ranges of a file without an index from the mean bit rate was rejected untried: the planner would demand
   the wrong bytes with the highest urgency. Its ranges are empty.
+
+## Fuzzing
+
+`tests/fuzz/film_fuzzer.cpp` indexes its input and encodes one segment of every kind. From 8 tiny seed films, under ASan and
+UBSan, about 20,000 runs in 15 minutes found nothing. At 25 runs a second, that is shallow.

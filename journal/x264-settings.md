@@ -52,6 +52,23 @@ audio, fell from 1.73 to 1.37 core-seconds by the preset alone; 1080p takes 1.82
 Tone mapping interpolates a table in integers after scaling. The zscale filter was not tried, because it selects
 floating-point code by processor.
 
+## End to end
+
+`taskset -c 0-3 bench/real_encoder.py SCENARIO --seed N` on a shared AMD EPYC machine. The host, the swarm and the viewers
+shared the four cores with idle-priority work. Every first segment equalled the reference.
+
+| Scenario | Seed | Seeks | p50 s | Max s | Stall s | Frozen |
+|---|---|---|---|---|---|---|
+| one-viewer | 100 | 20 | 1.88 | 2.48 | 0.1 | |
+| one-viewer | 101 | 20 | 1.90 | 3.24 | 0 | |
+| one-viewer | 102 | 20 | 1.90 | 2.54 | 0 | |
+| twelve-viewers | 100 | 36 | 0.76 | 1.23 | 0 | 2.8% |
+| twelve-viewers | 101 | 36 | 0.50 | 0.67 | 0 | 1.9% |
+
+On seed 1, one viewer had a p50 of 4.00 s (5 seeks) with libtorrent's piece deadlines, and 2.28 s (7 seeks) with the
+earliest-finish scheduler. In that run the first byte reached the worker only after 1.4 to 2.1 s: the block cache's
+first read begins up to 16 KiB before the segment's range, and the scheduler queued it last. It now comes first.
+
 ## Tried without gain
 
 - Keeping freed memory in the allocator between segments: 1.73 against 1.78 core-seconds, and 1.03 against 1.00.
