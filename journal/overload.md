@@ -51,3 +51,16 @@ and repositions.
 about to stall could always take a turn. The limit is now absolute in steady playback. On such a host a viewer may stall
 briefly instead; its `waiting` statement is a cause, and it gets a slot at once. The model shows the difference between
 2.3 and 2.55 usable cores for 2.4 cores of demand, and none from 2.6 on.
+
+## Six opens at once
+
+Six viewers who open distinct unsaved positions at the same instant on one host (3.1 cores of demand) exposed a livelock.
+A job's slack counted only its remaining work, so a waiting run could cancel it. The cancelled run then had a whole segment
+to do, became endangered, took the slot back, and was cancelled again. One virtual-time run per row:
+
+| Step | Starts in the first 10 s | Stalls in 130 s |
+|---|---|---|
+| Before | 81 | 16 |
+| A job is displaced only if its *whole* segment has slack | 16 | 3 |
+| Equally endangered runs swap at 1 s of slack, not 0.5 s | 21 | 1, when a slot had used its six turns |
+| Each turn in the last minute raises the lead difference that the next one needs | 21 | 0 |

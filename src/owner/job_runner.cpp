@@ -77,9 +77,9 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
   const ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
   const SegmentJob& job = active.job;
   const SlotStatus status = host_.producer.get_slot_status(slot);
-  const double cpu_s =
-      host_.estimate_segment_cpu_s(*active.film->record, job.key.track.rendition) * (1 - status.progress);
+  const double cpu_s = host_.estimate_segment_cpu_s(*active.film->record, job.key.track.rendition);
   return {.work = {job.key, {job.urgency, job.deadline}, cpu_s},
+          .progress = status.progress,
           .is_waiting_for_source = status.is_waiting_for_source,
           .is_stalled = status.is_waiting_for_source && !slots_[slot].is_paused &&
                         host_.loop.now() > active.progressed_at + stall_timeout};

@@ -19,4 +19,10 @@ std::optional<HostId> find_film_owner(const Membership& membership, const FilmRe
   return hosts.empty() ? std::nullopt : std::optional(hosts.front());
 }
 
+Error make_no_owner_error(const ProfileId& profile) {
+  return {ErrorCode::over_capacity,
+          fmt::format("no reachable host has the film's encoder profile {}", profile),
+          {{"available_renditions", Json::array()}}};
+}
+
 }  // namespace playhead

@@ -15,4 +15,7 @@ std::vector<HostId> rank_profile_hosts(const Membership& membership, const Profi
 /// the film's profile.
 std::optional<HostId> find_film_owner(const Membership& membership, const FilmRecord& film);
 
+/// Returns the error for a film without an owner. It is retryable, because a partition or a restart may be the cause.
+Error make_no_owner_error(const ProfileId& profile);
+
 }  // namespace playhead

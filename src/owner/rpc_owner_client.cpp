@@ -94,8 +94,7 @@ Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Jso
   const std::shared_ptr<const FilmRecord> record = co_await host_.fetch_ready_film(film);
   const std::optional<HostId> owner = find_owner(*record);
   if (!owner) {
-    throw Error(ErrorCode::profile_mismatch,
-                fmt::format("no reachable host has the film's encoder profile {}", record->profile));
+    throw make_no_owner_error(record->profile);
   }
   request["film"] = film;
   co_return co_await call_while_reachable(*owner, std::move(method), std::move(request), std::move(options));

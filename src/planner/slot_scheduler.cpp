@@ -118,15 +118,17 @@ bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occ
   if (slot.steady_turn_times.size() >= maximum_steady_turns_per_minute) {
     return false;
   }
+  // Each turn makes the next one longer, so that the limit is not reached when a run needs a turn most.
+  const Duration lead_difference = turn_lead_difference * (2 + std::ssize(slot.steady_turn_times)) / 2;
   if (tier == Tier::endangered) {
     // Runs that are equally far ahead swap as late as possible, or repositioning would take the CPU that builds a lead.
-    const bool can_wait = compute_slack(host, *run.next) > endangered_slack / 4 + compute_queue_delay(host, *run.next);
+    const bool can_wait = compute_slack(host, *run.next) > endangered_slack / 2 + compute_queue_delay(host, *run.next);
     return occupant.tier == Tier::waiting || occupant.deadline < host.now - overdue_limit ||
-           occupant.deadline > deadline + (can_wait ? turn_lead_difference / 2 : Duration());
+           occupant.deadline > deadline + (can_wait ? lead_difference / 2 : Duration());
   }
   return tier == Tier::low_lead && host.runs.size() > host.slots.size() &&
          slot.alternated_at <= host.now - minimum_turn &&
-         occupant.deadline >= std::max(deadline, host.now) + turn_lead_difference;
+         occupant.deadline >= std::max(deadline, host.now) + lead_difference;
 }
 
 bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
@@ -177,7 +179,10 @@ std::vector<const RunSnapshot*> list_ready_runs(const HostSnapshot& host) {
 /// The order in which jobs get cores.
 enum class CpuClass { immediate, soon, run_ahead, speculative };
 
-CpuClass classify_job(const HostSnapshot& host, const SegmentWork& work) {
+/// Pausing keeps a job's progress. Losing the slot does not, so find_occupant() counts the whole segment.
+CpuClass classify_job(const HostSnapshot& host, const JobSnapshot& job) {
+  SegmentWork work = job.work;
+  work.cpu_s *= 1 - job.progress;
   switch (classify_work(host, work)) {
     case Tier::waiting:
       return CpuClass::immediate;
@@ -220,7 +225,7 @@ std::vector<bool> select_paused_slots(const HostSnapshot& host) {
   const std::vector<const RunSnapshot*> ready_runs = list_ready_runs(host);
   const bool is_turn_needed = !ready_runs.empty() && classify_run(host, *ready_runs.front()) <= Tier::low_lead;
   const auto get_class = [&](const JobSnapshot& job) {
-    return std::min(classify_job(host, job.work), is_turn_needed ? CpuClass::soon : CpuClass::speculative);
+    return std::min(classify_job(host, job), is_turn_needed ? CpuClass::soon : CpuClass::speculative);
   };
   std::vector<bool> is_paused;
   for (const SlotSnapshot& slot : host.slots) {

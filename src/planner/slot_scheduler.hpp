@@ -5,7 +5,7 @@
 
 namespace playhead {
 
-/// A segment that is to be encoded, or the rest of one in progress.
+/// A segment that is to be encoded or is in progress.
 struct SegmentWork {
   SegmentKey key;
   Priority priority;
@@ -22,6 +22,8 @@ struct RunSnapshot {
 
 struct JobSnapshot {
   SegmentWork work;
+  /// The fraction of `work` that is done.
+  double progress = 0;
   bool is_waiting_for_source = false;
   /// No source byte has reached the job for several seconds.
   bool is_stalled = false;

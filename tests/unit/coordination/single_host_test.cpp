@@ -134,6 +134,20 @@ TEST_F(SingleHostTest, HostShortOfCpuKeepsTheLimitOfSixTurnsPerMinute) {
   EXPECT_THAT(steady_turn_times, SizeIs(3));
 }
 
+TEST_F(SingleHostTest, SixSimultaneousOpensSettleIntoLongTurnsWithoutStalls) {
+  start_hosts(1);
+  for (int index = 0; index < 6; ++index) {
+    open_viewing(0, 800 * index, index < 5 ? "720p" : "480p");
+  }
+  advance_time(10s);
+  const TimePoint steady_since = cluster.time.now();
+  advance_time(60s);
+  EXPECT_THAT(encoders.list_starts(steady_since), SizeIs(Le(3 * 6)));
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
+  EXPECT_THAT(encoders.begun_segments, SizeIs(Le(encoders.encode_counts.size() + 6)));
+}
+
 class ScrubberTest : public CoordinationTest, public testing::WithParamInterface<std::tuple<int, Duration>> {};
 
 TEST_P(ScrubberTest, ScrubberStallsNoOtherViewer) {
@@ -213,6 +227,19 @@ TEST_F(SingleHostTest, DeadSwarmIsReportedHoldsNoEncoderAndRecovers) {
   is_swarm_dead[FilmId("film")] = false;
   advance_time(15s);
   EXPECT_TRUE(viewer.is_playing());
+}
+
+TEST_F(SingleHostTest, FilmWithoutAHostOfItsProfileIsRefusedAsRetryable) {
+  start_hosts(1);
+  Catalogue& catalogue = cluster.get_host(0).catalogue;
+  FilmRecord record = *catalogue.find_film(FilmId("film"));
+  record.profile = ProfileId("other-profile");
+  cluster.run_task(0, catalogue.update_film(record, {}));
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(100ms);
+  ASSERT_THAT(viewer.refusals, SizeIs(1));
+  EXPECT_TRUE(is_retryable(viewer.refusals[0].get_code()));
+  EXPECT_THAT(viewer.refusals[0].what(), testing::HasSubstr("other-profile"));
 }
 
 TEST_F(SingleHostTest, VideoWithoutItsAudioIsNotSaved) {
