@@ -41,3 +41,5 @@ carries each frame's number in the picture. In Chromium a `VideoFrame` gives the
 so every observed frame is checked. In Firefox 6 of 49 frames read one picture early although the segments were right,
 so there the check is only that pictures and timestamps coincide within each second. An `AudioContext` in Firefox
 detected no tone on a machine with no audio device; recording the element's stream works in both browsers.
+Around a pause Firefox also reported timestamps that went back by 0.3 s while the pictures advanced (2 of 3 runs), so
+the check that a switch never goes backward uses the numbers in the pictures.

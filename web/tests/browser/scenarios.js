@@ -16,7 +16,11 @@ export async function playSeekAndSwitch(driver) {
   await driver.fillBuffer(10);
   await driver.selectMenuItem("Quality", "360p");
   const frames = await driver.waitForHeight(360);
-  assert.ok(frames.slice(1).every(({ mediaTime }, index) => mediaTime >= frames[index].mediaTime));
+  const framePairs = frames.slice(1).map((frame, index) => [frames[index], frame]);
+  assert.deepEqual(
+    framePairs.filter(([previous, next]) => next.number < previous.number),
+    [],
+  );
   const takeoverS = driver.statements.find(({ rendition }) => rendition === "360p")?.needed_from_s ?? 0;
   const indexes = driver.segmentUrls.flatMap((url) => /360p\/(\d+)/.exec(url)?.[1] ?? []);
   assert.ok(2 * Math.min(...indexes) >= takeoverS, `segments ${indexes} were requested for a switch at ${takeoverS} s`);
