@@ -31,11 +31,18 @@ Task<> EtcdCatalogue::start() {
 }
 
 Task<std::shared_ptr<const FilmRecord>> EtcdCatalogue::fetch_film(FilmId film) {
-  if (!find_film(film) && refresh_count_ < max_refresh_count) {
-    try {
-      co_await start_task(loop_, refresh_entry(film)).get(loop_.now() + lookup_timeout);
-    } catch (const Error& error) {
-      log_debug("film_lookup_failed", {{"film", film}, {"reason", error.what()}});
+  if (find_film(film)) {
+    co_return find_film(film);
+  }
+  try {
+    if (refresh_count_ >= max_refresh_count) {
+      throw Error(ErrorCode::over_capacity, "too many lookups are in progress");
+    }
+    co_await start_task(loop_, refresh_entry(film)).get(loop_.now() + lookup_timeout);
+  } catch (const Error& error) {
+    // The snapshot may come from an old or empty disk, so its lack of an entry proves nothing.
+    if (!snapshot_.find_entry(film)) {
+      throw Error(ErrorCode::catalogue_unavailable, fmt::format("cannot look up film {:.100}: {}", film, error.what()));
     }
   }
   co_return find_film(film);

@@ -11,6 +11,7 @@ constexpr auto snapshot_name = "hosts";
 constexpr Duration retry_delay = 1s;
 /// A large fleet changes often and has a large snapshot, so it is saved less often.
 constexpr Duration save_interval_per_host = 10ms;
+constexpr Duration save_retry_delay = 5s;
 
 }  // namespace
 
@@ -102,12 +103,19 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
 Task<> EtcdMembership::save_snapshot() {
   const Subscription on_exit([this] { is_saving_ = false; });
   for (std::int64_t saved_version = 0; saved_version != hosts_.get_version();) {
-    saved_version = hosts_.get_version();
+    const std::int64_t version = hosts_.get_version();
     const auto infos = std::views::values(hosts_.get_hosts());
-    co_await run_blocking(loop_, [this, epoch = epoch_, hosts = std::vector(infos.begin(), infos.end())] {
-      files_.write_json(snapshot_name, {{"epoch", epoch}, {"hosts", hosts}});
-    });
-    co_await loop_.sleep_for(save_interval_per_host * std::ssize(hosts_.get_hosts()));
+    Duration delay = save_interval_per_host * std::ssize(infos);
+    try {
+      co_await run_blocking(loop_, [this, epoch = epoch_, hosts = std::vector(infos.begin(), infos.end())] {
+        files_.write_json(snapshot_name, {{"epoch", epoch}, {"hosts", hosts}});
+      });
+      saved_version = version;
+    } catch (const std::exception& exception) {
+      log_warning("hosts_snapshot_failed", {{"reason", exception.what()}});
+      delay += save_retry_delay;
+    }
+    co_await loop_.sleep_for(delay);
   }
 }
 

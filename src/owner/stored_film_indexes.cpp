@@ -47,7 +47,7 @@ Task<Bytes> StoredFilmIndexes::fetch_object(SegmentKey key, std::stop_token stop
   }
   const auto owner = find_film_owner(membership_, *co_await fetch_record(key.track.film));
   if (!owner) {
-    throw Error(ErrorCode::profile_mismatch, fmt::format("no host makes profile {}", key.track.profile));
+    throw make_no_owner_error(key.track.profile);
   }
   const RpcCallOptions options{.timeout = rebuild_timeout, .stop = std::move(stop), .is_bulk = true};
   co_return (co_await rpc_.call(*owner, rebuild_method, {.body = key}, options)).payload;

@@ -144,7 +144,17 @@ TEST_F(CatalogueTest, ChangesReachEveryHostAndAddingAgainChangesNothing) {
     EXPECT_TRUE(has_torrent(number, "a", torrent_size));
   }
   EXPECT_THAT([&] { add_film(0, "b"); }, throws_error(ErrorCode::catalogue_unavailable));
-  EXPECT_EQ(run_task(0, get_host(0).catalogue.fetch_film(FilmId("b"))), nullptr);
+}
+
+TEST_F(CatalogueTest, FilmIsMissingOnlyIfEtcdOrARemovalSaysSo) {
+  const auto fetch_film = [&](const char* film) { return run_task(0, get_host(0).catalogue.fetch_film(FilmId(film))); };
+  start_hosts(1);
+  add_film(0, "removed");
+  run_task(0, get_host(0).catalogue.remove_film(FilmId("removed")));
+  EXPECT_EQ(fetch_film("unknown"), nullptr);
+  etcd.set_available(false);
+  EXPECT_THAT([&] { fetch_film("unknown"); }, throws_error(ErrorCode::catalogue_unavailable));
+  EXPECT_EQ(fetch_film("removed"), nullptr);
 }
 
 TEST_F(CatalogueTest, RemovalDeletesSegmentsAndTorrentsEverywhere) {
