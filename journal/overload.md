@@ -61,6 +61,6 @@ to do, became endangered, took the slot back, and was cancelled again. One virtu
 | Step | Starts in the first 10 s | Stalls in 130 s |
 |---|---|---|
 | Before | 81 | 16 |
-| A job is displaced only if its *whole* segment has slack | 16 | 3 |
+| A job is displaced only if its *whole* segment has slack | 17 | 3 |
 | Equally endangered runs swap at 1 s of slack, not 0.5 s | 21 | 1, when a slot had used its six turns |
 | Each turn in the last minute raises the lead difference that the next one needs | 21 | 0 |
