@@ -12,9 +12,7 @@ include(cmake/targets.cmake)
 
 foreach(directory IN ITEMS src/core src/planner src/media src/store src/swarm src/encoder src/net src/cluster src/owner
                            src/edge src/cli sim web bench packaging)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)
-    add_subdirectory(${directory})
-  endif()
+  add_subdirectory(${directory})
 endforeach()
 
 add_custom_target(programs DEPENDS playhead playhead-sim playhead-worker web default_config)

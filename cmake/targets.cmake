@@ -2,13 +2,8 @@
 function(playhead_add_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
-  if(sources)
-    add_library(playhead_${name} STATIC ${sources})
-    target_link_libraries(playhead_${name} PUBLIC ${ARGN})
-  else()
-    add_library(playhead_${name} INTERFACE)
-    target_link_libraries(playhead_${name} INTERFACE ${ARGN})
-  endif()
+  add_library(playhead_${name} STATIC ${sources})
+  target_link_libraries(playhead_${name} PUBLIC ${ARGN})
 endfunction()
 
 # Builds the .cpp files of the current directory as the GoogleTest program <name>_test, linked to the other arguments.

@@ -1,4 +1,5 @@
 #include "cluster/change_follower.hpp"
+#include "support/power_loss_disk.hpp"
 #include "test_fleet.hpp"
 
 namespace playhead {
@@ -164,6 +165,19 @@ TEST_F(MembershipTest, LargeFleetFollowsEtcdThroughRelaysAndSurvivesTheLossOfATe
   for (const auto& [number, host] : hosts) {
     EXPECT_THAT(list_films(number), ElementsAre("film"));
   }
+}
+
+TEST_F(MembershipTest, SnapshotIsSavedOnceAFullDiskHasSpace) {
+  FillableDisk disk;
+  disk.set_full(true);
+  run_task(0, hosts.try_emplace(0, *this, 0, disk, true).first->second.cluster.start());
+  start_hosts(3);
+  time.advance(10s);
+  disk.set_full(false);
+  time.advance(10s);
+  etcd.set_available(false);
+  kill_host(0);
+  EXPECT_EQ(start_host(0).membership.get_hosts().size(), 3);
 }
 
 }  // namespace
