@@ -26,7 +26,7 @@ unit-test: build
 	npm --prefix web test
 
 system-test: build
-	scripts/install-packages demo test package
+	scripts/install-packages demo test
 	PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" $(PYTHON) -m pytest tests/system --numprocesses $(SYSTEM_TEST_JOBS)
 
 lint:
