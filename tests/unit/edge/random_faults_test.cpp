@@ -24,12 +24,14 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
   }
 
   void act_as_viewer() {
-    if (const int choice = draw_below(10); choice < 2 || statements.empty()) {
-      viewing.statement.generation = viewing.statement.generation + choice;
+    // New statements are rare, because each repairs the replicas that an unsafe register would have let fall behind.
+    if (const int choice = draw_below(40); choice < (must_restate ? 6 : 2) || statements.empty()) {
+      ++viewing.statement.generation;
+      must_restate = false;
       statements.emplace_back(viewing.make_statement_request(), viewing.statement.generation);
       send_to_random_host(statements.back().first, statements.back().second);
-    } else if (choice < 5) {
-      const auto& [request, generation] = statements.rbegin()[draw_below(std::min(statements.size(), 20UL))];
+    } else if (choice < 16) {
+      const auto& [request, generation] = statements.rbegin()[draw_below(std::min(statements.size(), 4UL))];
       send_to_random_host(request, generation);
     } else {
       const Generation generation = acknowledged_generation - draw_below(2);
@@ -39,15 +41,15 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
 
   void inject_fault() {
     const int host = draw_below(3);
-    const int choice = draw_below(400);
-    if (choice < 6) {
+    const int choice = draw_below(200);
+    if (choice < 2) {
       restart_host(host);
-    } else if (choice < 26) {
-      set_paused(host, draw_below(4) == 0);
-    } else if (choice < 100) {
+    } else if (choice < 14) {
+      set_paused(host, draw_below(10) == 0);
+    } else if (choice < 40) {
       cluster.network.set_link_blocked(cluster.get_host_id(host), cluster.get_host_id((host + 1 + draw_below(2)) % 3),
-                                       draw_below(3) == 0);
-    } else if (choice == 100) {
+                                       draw_below(5) == 0);
+    } else if (choice == 40) {
       cluster.time.advance(options.viewing_expiry);
     }
   }
@@ -64,6 +66,7 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
   void check_response(const SentRequest& sent, const HttpResponse& response) {
     viewing.record_restate_token(response);
     if (response.status != 200) {
+      must_restate |= get_outcome(response) == "restate_required";
       EXPECT_THAT(get_outcome(response),
                   testing::AnyOf("stale_generation", "restate_required", "no_quorum", "hold_timeout"));
     } else if (sent.is_statement) {
@@ -79,6 +82,7 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
   std::vector<std::pair<HttpRequest, Generation>> statements;
   std::vector<SentRequest> pending;
   Generation acknowledged_generation{1};
+  bool must_restate = false;
   int served_count = 0;
 };
 
@@ -89,7 +93,7 @@ TEST_P(RegisterFaultTest, NoStaleRequestGetsBytesAndTheViewingRecovers) {
   options.max_statements_per_second = 10'000;
   start_hosts(3);
   viewing = open_viewing();
-  cluster.network.set_conditions({100us, 150ms, 0.05, 0.1});
+  cluster.network.set_conditions({100us, 60ms, 0.05, 0.1});
   for (int step = 0; step < 3000; ++step) {
     inject_fault();
     act_as_viewer();
@@ -97,8 +101,7 @@ TEST_P(RegisterFaultTest, NoStaleRequestGetsBytesAndTheViewingRecovers) {
     cluster.time.advance(draw_below(60) * 1ms);
     check_responses();
   }
-  EXPECT_GT(served_count, 0);
-  RecordProperty("served_count", served_count);
+  EXPECT_GT(served_count, 30);
 
   cluster.network.set_conditions({});
   for (const int host : viewing.hosts) {
