@@ -64,3 +64,14 @@ to do, became endangered, took the slot back, and was cancelled again. One virtu
 | A job is displaced only if its *whole* segment has slack | 17 | 3 |
 | Equally endangered runs swap at 1 s of slack, not 0.5 s | 21 | 1, when a slot had used its six turns |
 | Each turn in the last minute raises the lead difference that the next one needs | 21 | 0 |
+
+## A stalled viewer must not starve
+
+With real processes (scaled), seeds 1, 4 and 5 then stalled 1.9%, 0% and 0%. In seed 1, two viewers froze for up to 15 s
+at a time. Two hosts carried about 3.7 cores, and a waiting run never took a slot from a run without slack. A viewer who
+was watching now gives way for 2 s at most. After that change, on another machine, seed 1 stalled 0.56% and 0.05% in two
+runs, and seeds 2, 3 and 4 stalled 0%, 0.74% and 0.31%. Runs of one seed differ as much as the versions do, so this shows
+no gain in the mean; the change bounds a freeze. In the worse run of seed 1, the longest freeze outside a switch was 2.1 s.
+
+What remains is mostly a switch to 1080p that no host has room for. It is refused with the available renditions, but the
+simulated player keeps asking, and freezes.

@@ -60,7 +60,8 @@ HostSnapshot JobRunner::take_snapshot() const {
     for (const auto& [id, run] : film->runs) {
       std::optional<SegmentWork> next = find_next_work(*film, run);
       if (next || (run.active_until > snapshot.now && film->find_next_segment(run))) {
-        snapshot.runs.push_back({id, std::move(next), run.has_stalled});
+        const RunLoad load = host_.estimate_load(*film->record, run.assigned.track.rendition, run.assigned.run);
+        snapshot.runs.push_back({id, std::move(next), run.has_stalled, load.is_established});
       }
     }
   }

@@ -16,6 +16,8 @@ constexpr Duration endangered_slack = 2s;
 constexpr Duration critical_slack = 400ms;
 /// A viewer that has not stated `waiting` this long after a deadline is not stalled by that segment.
 constexpr Duration overdue_limit = 1500ms;
+/// After waiting this long, a viewer who was watching no longer gives way to endangered runs.
+constexpr Duration starvation_limit = 2s;
 /// Covers the variation of CPU time between segments.
 constexpr double cost_margin = 1.3;
 constexpr double threads_per_job = 4;
@@ -78,7 +80,11 @@ Tier classify_work(const HostSnapshot& host, const SegmentWork& work) {
 }
 
 Tier classify_run(const HostSnapshot& host, const RunSnapshot& run) {
-  return std::max(classify_work(host, *run.next), run.has_stalled ? Tier::low_lead : Tier::endangered);
+  const Priority& priority = run.next->priority;
+  const bool is_starving =
+      run.is_established && priority.urgency == Urgency::waiting && priority.deadline + starvation_limit < host.now;
+  return std::max(is_starving ? Tier::endangered : classify_work(host, *run.next),
+                  run.has_stalled ? Tier::low_lead : Tier::endangered);
 }
 
 /// The work that loses a slot when another run takes it.
@@ -115,7 +121,8 @@ bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occ
                    const RunSnapshot& run) {
   const Tier tier = classify_run(host, run);
   const TimePoint deadline = run.next->priority.deadline;
-  if (slot.steady_turn_times.size() >= maximum_steady_turns_per_minute) {
+  if (slot.steady_turn_times.size() >= maximum_steady_turns_per_minute &&
+      run.next->priority.urgency != Urgency::waiting) {
     return false;
   }
   // Each turn makes the next one longer, so that the limit is not reached when a run needs a turn most.

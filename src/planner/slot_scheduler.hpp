@@ -18,6 +18,8 @@ struct RunSnapshot {
   std::optional<SegmentWork> next;
   /// The run's last job was cancelled when it had stalled. Until one succeeds, the run gets only ordinary turns.
   bool has_stalled = false;
+  /// See RunLoad.
+  bool is_established = false;
 };
 
 struct JobSnapshot {
@@ -63,7 +65,7 @@ struct SlotAssignment {
 /// A run keeps its slot while there are no more runs than slots. Otherwise runs take turns at segment boundaries, at
 /// most once in 10 s on a slot unless a viewer is about to stall, and never more than six times a minute in
 /// steady playback. A waiting viewer takes a slot at once from a run that
-/// has slack, and never from one that has none.
+/// has slack, and from one that has none only if it was already watching and has waited 2 s.
 std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
 
 /// Returns for each slot whether its job is paused to leave the cores to more urgent jobs. A job that would miss its

@@ -165,6 +165,18 @@ TEST(SlotSchedulerTest, AwaitedSegmentPreemptsALaterJobOfItsRun) {
   EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("0")}));
 }
 
+TEST(SlotSchedulerTest, EndangeredRunsDoNotStarveAStalledViewer) {
+  HostSnapshot host{
+      start,
+      4,
+      {{RunId("playing"), make_work("playing", Urgency::playback, 2s)},
+       {.id = RunId("stalled"), .next = make_work("stalled", Urgency::waiting, -1s), .is_established = true}},
+      {{RunId("playing")}}};
+  EXPECT_EQ(assign_slots(host).at(0).run, RunId("playing"));
+  host.runs[1].next->priority.deadline = start - 3s;
+  EXPECT_EQ(assign_slots(host).at(0).run, RunId("stalled"));
+}
+
 TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {
   HostSnapshot host{
       start, 4, {{RunId("ahead")}, {RunId("gap"), make_work("gap", Urgency::playback, 39s)}}, {{RunId("ahead")}}};
