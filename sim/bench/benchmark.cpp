@@ -7,7 +7,6 @@
 #include "sim/threads/parallel.hpp"
 #include "sim/viewer/viewer_thread.hpp"
 
-
 namespace playhead::sim {
 namespace {
 
@@ -64,7 +63,7 @@ class Benchmark {
     run_until_complete(loop_, replay_workload());
     loop_.shut_down();
     viewer_threads_.clear();
-fleet_.kill();
+    fleet_.kill();
     write_history();
   }
 
@@ -75,8 +74,9 @@ fleet_.kill();
     const double needed = estimate_disk_bytes(workload_, scale_) * local_share * (2 - local_share);
     const auto available = static_cast<double>(std::filesystem::space(fleet_.get_directory()).available);
     if (needed > available) {
-      throw Error(ErrorCode::disk_full, fmt::format("the run needs up to {:.1f} GB but {} has {:.1f} GB free; see --work-dir",
-                                                    needed / 1e9, options_.fleet.work_directory.string(), available / 1e9));
+      throw Error(ErrorCode::disk_full,
+                  fmt::format("the run needs up to {:.1f} GB but {} has {:.1f} GB free; see --work-dir", needed / 1e9,
+                              options_.fleet.work_directory.string(), available / 1e9));
     }
   }
 
@@ -158,7 +158,8 @@ fleet_.kill();
     const double ready_time_s = get_unix_time_s();
     start_time_s_ = split_.is_enabled() ? split_.start_time_s : ready_time_s;
     if (ready_time_s > start_time_s_) {
-      throw Error(ErrorCode::timeout, fmt::format("this part was ready {:.0f} s after --start-time", ready_time_s - start_time_s_));
+      throw Error(ErrorCode::timeout,
+                  fmt::format("this part was ready {:.0f} s after --start-time", ready_time_s - start_time_s_));
     }
     const TimePoint start_time = loop_.now() + from_seconds(start_time_s_ - ready_time_s);
     fmt::print(stderr, "the workload starts in {:.0f} s\n", start_time_s_ - ready_time_s);
@@ -168,19 +169,22 @@ fleet_.kill();
 
   Task<> replay_workload() {
     sampler_.emplace(recorder_);
-    faults_.emplace(FaultInjector::Targets{loop_, recorder_, fleet_, *sampler_, films_, [this] { return find_busiest_host(); }}, workload_);
+    faults_.emplace(
+        FaultInjector::Targets{loop_, recorder_, fleet_, *sampler_, films_, [this] { return find_busiest_host(); }},
+        workload_);
     const TimePoint start_time = co_await wait_for_start();
     const TimePoint end_time = start_time + from_seconds(workload_.duration_s);
     const SwarmCounters before = swarms_.get_total_counters();
     start_viewers(start_time);
-const std::vector<Future<>> tasks = start_tasks(start_time, end_time);
+    const std::vector<Future<>> tasks = start_tasks(start_time, end_time);
     while (loop_.now() < end_time) {
-      fmt::print(stderr, "{}: {:.0f} of {:.0f} s\n", workload_.name, to_seconds(loop_.now() - start_time), workload_.duration_s);
+      fmt::print(stderr, "{}: {:.0f} of {:.0f} s\n", workload_.name, to_seconds(loop_.now() - start_time),
+                 workload_.duration_s);
       co_await loop_.sleep_for(std::min(progress_interval, end_time - loop_.now()));
       fleet_.check_processes();
     }
     std::ranges::for_each(viewer_threads_, &ViewerThread::stop_viewers);
-const SwarmCounters after = swarms_.get_total_counters();
+    const SwarmCounters after = swarms_.get_total_counters();
     recorder_.record_event("swarm_totals", {{"sent_bytes", after.sent_bytes - before.sent_bytes},
                                             {"wasted_bytes", after.wasted_bytes - before.wasted_bytes}});
     co_await loop_.sleep_for(shutdown_delay);
@@ -205,7 +209,8 @@ const SwarmCounters after = swarms_.get_total_counters();
 
   void start_viewers(TimePoint start_time) {
     const std::vector<const ViewerSpec*>& viewers = films_.get_local_viewers();
-    const std::size_t thread_count = std::min(list_allowed_cpus().size(), (viewers.size() + viewers_per_thread - 1) / viewers_per_thread);
+    const std::size_t thread_count =
+        std::min(list_allowed_cpus().size(), (viewers.size() + viewers_per_thread - 1) / viewers_per_thread);
     std::vector<std::vector<const ViewerSpec*>> shares(thread_count);
     for (std::size_t index = 0; index < viewers.size(); ++index) {
       shares[index % thread_count].push_back(viewers[index]);
@@ -217,7 +222,9 @@ const SwarmCounters after = swarms_.get_total_counters();
 
   /// Leaves out a host that has been restarted or does not answer.
   Task<> count_messages(const FleetHost& host, TimePoint end_time) {
-    const auto read_count = [&] { return fleet_.get_admin_client().read_metric(host.url, "playhead_rpc_messages_total"); };
+    const auto read_count = [&] {
+      return fleet_.get_admin_client().read_metric(host.url, "playhead_rpc_messages_total");
+    };
     const std::optional<pid_t> pid = host.process->get_pid();
     const std::optional<double> before = co_await read_count();
     co_await loop_.sleep_for(end_time - loop_.now());
@@ -238,7 +245,7 @@ const SwarmCounters after = swarms_.get_total_counters();
         viewer_count += thread.count_viewers(host->index);
       }
       return std::pair(sampler_->list_active_encoders(host->index, 2s).size(), viewer_count);
-};
+    };
     return std::ranges::max(local_hosts_, {}, get_load)->index;
   }
 
@@ -268,11 +275,10 @@ const SwarmCounters after = swarms_.get_total_counters();
   FilmLibrary films_{workload_, split_, scale_.byte_divisor, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};
-  ViewerEnvironment viewers_{
-                         .recorder = recorder_,
-                         .films = films_.get_viewed_films(),
-                         .viewer_token = fleet_.make_token("viewer"),
-                         .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_)};
+  ViewerEnvironment viewers_{.recorder = recorder_,
+                             .films = films_.get_viewed_films(),
+                             .viewer_token = fleet_.make_token("viewer"),
+                             .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_)};
   std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;

@@ -27,7 +27,8 @@ void add_fleet_options(CLI::App& command, FleetOptions& options) {
   command.add_option("--playhead-binary", options.playhead_binary, "The proxy to run")->check(CLI::ExistingFile);
   command.add_option("--work-dir", options.work_directory, "Where the hosts keep their data until the end")
       ->capture_default_str();
-  command.add_option("--secret-file", options.secret_file, "The cluster secret; a new one by default")->check(CLI::ExistingFile);
+  command.add_option("--secret-file", options.secret_file, "The cluster secret; a new one by default")
+      ->check(CLI::ExistingFile);
   command.add_flag("--isolated", options.is_isolated, "Run the hosts without etcd, each by itself");
   command.add_option("--set", options.settings, "Set a key of every host's configuration")
       ->type_name("KEY=VALUE")
@@ -36,17 +37,26 @@ void add_fleet_options(CLI::App& command, FleetOptions& options) {
 
 void add_split_options(CLI::App& command, Split& split) {
   command.option_defaults()->group("Split runs");
-  CLI::Option* hosts = command.add_option("--host-machines", split.host_machines, "The machines that run hosts")->delimiter(',');
+  CLI::Option* hosts =
+      command.add_option("--host-machines", split.host_machines, "The machines that run hosts")->delimiter(',');
   for (CLI::Option* option :
-       {command.add_option("--client-machines", split.client_machines, "The machines that run swarms and viewers; the first also runs etcd")->delimiter(','),
+       {command
+            .add_option("--client-machines", split.client_machines,
+                        "The machines that run swarms and viewers; the first also runs etcd")
+            ->delimiter(','),
         command.add_option("--part", split.part_index, "This machine's index, counting the host machines first"),
         command.add_option("--start-time", split.start_time_s, "When the workload starts, in Unix seconds")}) {
     hosts->needs(option->needs(hosts));
   }
   hosts->needs("--secret-file");
-  command.add_option("--host-start-time", split.host_start_time_s, "When the hosts start, to time a cold start")->needs(hosts);
-  command.add_option("--first-port", split.first_port, "The lowest port to listen on")->capture_default_str()->needs(hosts);
-  command.add_option("--last-port", split.last_port, "The highest port to listen on")->capture_default_str()->needs(hosts);
+  command.add_option("--host-start-time", split.host_start_time_s, "When the hosts start, to time a cold start")
+      ->needs(hosts);
+  command.add_option("--first-port", split.first_port, "The lowest port to listen on")
+      ->capture_default_str()
+      ->needs(hosts);
+  command.add_option("--last-port", split.last_port, "The highest port to listen on")
+      ->capture_default_str()
+      ->needs(hosts);
 }
 
 void exit_on_violation(bool is_clean) {
@@ -94,8 +104,11 @@ void add_check_command(CLI::App& app) {
 void add_merge_command(CLI::App& app) {
   const auto parts = std::make_shared<std::vector<std::filesystem::path>>();
   const auto output_directory = std::make_shared<std::filesystem::path>();
-  CLI::App& command = *app.add_subcommand("merge", "Check the parts of a split run together; exit with 1 on any violation");
-  command.add_option("DIR", *parts, "For each part, a directory with its digest.jsonl")->required()->check(CLI::ExistingDirectory);
+  CLI::App& command =
+      *app.add_subcommand("merge", "Check the parts of a split run together; exit with 1 on any violation");
+  command.add_option("DIR", *parts, "For each part, a directory with its digest.jsonl")
+      ->required()
+      ->check(CLI::ExistingDirectory);
   command.add_option("--output-dir", *output_directory, "Receives the history, summary and report")->required();
   command.callback([parts, output_directory] { exit_on_violation(merge_parts(*parts, *output_directory)); });
 }
@@ -109,7 +122,8 @@ void add_pool_command(CLI::App& app) {
   command.add_option("--to-s", period_s->end, "Leave out waits that began at or after this time of the run");
   const auto prints_json = std::make_shared<bool>();
   command.add_flag("--json", *prints_json, "Print the figures as JSON");
-  command.callback([directories, period_s, prints_json] { exit_on_violation(pool_runs(*directories, *period_s, *prints_json)); });
+  command.callback(
+      [directories, period_s, prints_json] { exit_on_violation(pool_runs(*directories, *period_s, *prints_json)); });
 }
 
 void run_cluster(const FleetOptions& options) {

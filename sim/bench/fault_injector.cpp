@@ -24,9 +24,13 @@ void copy_data_directory(const fs::path& source, const fs::path& target) {
   }
 }
 
-bool is_swarm_fault(const Fault& fault) { return fault.type == FaultType::swarm_throughput || fault.type == FaultType::swarm_exodus; }
+bool is_swarm_fault(const Fault& fault) {
+  return fault.type == FaultType::swarm_throughput || fault.type == FaultType::swarm_exodus;
+}
 
-bool is_host_fault(const Fault& fault) { return !is_swarm_fault(fault) && fault.type != FaultType::partition && fault.type != FaultType::stop_etcd; }
+bool is_host_fault(const Fault& fault) {
+  return !is_swarm_fault(fault) && fault.type != FaultType::partition && fault.type != FaultType::stop_etcd;
+}
 
 /// Changes the file in place, as a failing disk would, after separating it from its other links.
 void flip_byte(const fs::path& path, std::uint64_t random_value) {
@@ -48,7 +52,9 @@ void flip_byte(const fs::path& path, std::uint64_t random_value) {
 FaultInjector::FaultInjector(Targets targets, const Workload& workload)
     : targets_(std::move(targets)), faults_(workload.faults), random_(workload.seed) {
   for (const FleetHost* host : targets_.fleet.list_local_hosts()) {
-    const auto restores_disk = [host](const Fault& fault) { return fault.disk == DiskState::old && fault.host.value_or(host->index) == host->index; };
+    const auto restores_disk = [host](const Fault& fault) {
+      return fault.disk == DiskState::old && fault.host.value_or(host->index) == host->index;
+    };
     if (std::ranges::any_of(faults_, restores_disk)) {
       host->process->set_paused(true);
       copy_data_directory(host->data_directory, get_snapshot_directory(*host));
@@ -59,7 +65,9 @@ FaultInjector::FaultInjector(Targets targets, const Workload& workload)
 
 Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time) {
   const Fault& fault = faults_[fault_index];
-  const auto sleep_until = [&](double time_s) { return targets_.loop.sleep_for(start_time + from_seconds(time_s) - targets_.loop.now()); };
+  const auto sleep_until = [&](double time_s) {
+    return targets_.loop.sleep_for(start_time + from_seconds(time_s) - targets_.loop.now());
+  };
   co_await sleep_until(fault.at_s);
   const double duration_s = fault.restart_after_s.value_or(fault.for_s);
   Json fields = {{"type", get_name(fault.type)}, {"fault_index", fault_index}, {"for_s", duration_s}};
@@ -126,7 +134,7 @@ Task<> FaultInjector::kill_host(Fault fault, int host_index) {
       fs::remove_all(host.data_directory);
       if (fault.disk == DiskState::old) {
         copy_data_directory(get_snapshot_directory(host), host.data_directory);
-}
+      }
     });
   }
   if (fault.restart_after_s) {

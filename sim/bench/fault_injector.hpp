@@ -5,7 +5,6 @@
 #include "sim/bench/film_library.hpp"
 #include "sim/fleet/process_sampler.hpp"
 
-
 namespace playhead::sim {
 
 /// Carries out a workload's faults. It records `fault` before each and `fault_ended` after it. In a split

@@ -21,7 +21,8 @@ SwarmNetworkOptions make_swarm_options(const Split& split) {
 std::size_t find_busiest_film(const Workload& workload) {
   std::vector<std::pair<bool, int>> loads(workload.films.size());
   for (const ViewerSpec& viewer : workload.viewers) {
-    loads[viewer.film_index] = {workload.films[viewer.film_index].presaved.empty(), loads[viewer.film_index].second + 1};
+    loads[viewer.film_index] = {workload.films[viewer.film_index].presaved.empty(),
+                                loads[viewer.film_index].second + 1};
   }
   return std::ranges::max_element(loads) - loads.begin();
 }
@@ -62,19 +63,22 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
   film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))}).film;
   film.timeline = reference.get_source()->get_timeline();
   for (const PresavedRange& range : spec.presaved) {
-    film.presaved[range.rendition].insert({film.find_segment(range.from_s), film.find_segment(std::nextafter(range.to_s, 0.0)) + 1});
+    film.presaved[range.rendition].insert(
+        {film.find_segment(range.from_s), film.find_segment(std::nextafter(range.to_s, 0.0)) + 1});
   }
   if (!split_.is_host_part()) {
     recorder_.record_event("film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0});
   }
   presaver.presave_film(film, reference);
   if (split_.runs_swarm(film_index)) {
-    films_[film_index].swarm = swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
+    films_[film_index].swarm =
+        swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
     films_[film_index].reference = std::move(reference);
   }
 }
 
-std::function<Json()> FilmLibrary::observe_swarm(std::size_t film_index, const RenditionId& rendition, SegmentIndex index) const {
+std::function<Json()> FilmLibrary::observe_swarm(std::size_t film_index, const RenditionId& rendition,
+                                                 SegmentIndex index) const {
   const Film& film = films_[film_index];
   if (!film.swarm || viewed_films_[film_index].is_presaved(rendition, index)) {
     return [] { return Json::object(); };

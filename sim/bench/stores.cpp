@@ -8,9 +8,9 @@ namespace {
 
 void record_segments(Recorder& recorder, std::string_view event, int host_index, const SegmentKeySet& keys) {
   for (Json& fields : keys.describe_tracks()) {
- fields["host_index"] = host_index;
- recorder.record_event(event, std::move(fields));
-}
+    fields["host_index"] = host_index;
+    recorder.record_event(event, std::move(fields));
+  }
 }
 
 void write_copies(const SegmentKey& key, const ReferenceFilm& reference, const std::vector<const FleetHost*>& homes) {
@@ -59,7 +59,9 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
   }
 }
 
-const FleetHost& Presaver::find_owner(const FilmId& film) const { return *hosts_.at(rendezvous_.rank_hosts(film.value, 1).at(0)); }
+const FleetHost& Presaver::find_owner(const FilmId& film) const {
+  return *hosts_.at(rendezvous_.rank_hosts(film.value, 1).at(0));
+}
 
 std::vector<const FleetHost*> Presaver::list_local_homes(const SegmentKey& key) const {
   std::vector<const FleetHost*> homes;

@@ -23,7 +23,9 @@ class BudgetCheck : public Observer {
     }
   }
 
-  void finish(CheckContext& /*context*/, Json& summary) override { summary["encoder"]["peak_per_host"] = peak_worker_count_; }
+  void finish(CheckContext& /*context*/, Json& summary) override {
+    summary["encoder"]["peak_per_host"] = peak_worker_count_;
+  }
 
  private:
   /// Pairs of a host index and a pid.

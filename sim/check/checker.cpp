@@ -44,7 +44,8 @@ class Checker {
   void require_all_parts() const {
     for (int part_index = 0; part_index < context_.run.part_count; ++part_index) {
       if (const std::size_t count = ended_parts_.count(part_index); count != 1) {
-        throw Error(ErrorCode::bad_request, fmt::format(R"(expected 1 "run_ended" event of part {}, found {})", part_index, count));
+        throw Error(ErrorCode::bad_request,
+                    fmt::format(R"(expected 1 "run_ended" event of part {}, found {})", part_index, count));
       }
     }
   }
@@ -61,7 +62,8 @@ class Checker {
  private:
   void load_run(const Event& event) {
     if (const int version = event.fields.value("version", 0); version != RunDescription::current_version) {
-      throw Error(ErrorCode::bad_request, fmt::format("expected a history of version {}, found {}", RunDescription::current_version, version));
+      throw Error(ErrorCode::bad_request,
+                  fmt::format("expected a history of version {}, found {}", RunDescription::current_version, version));
     }
     event.fields.get_to(context_.run);
   }
@@ -104,13 +106,13 @@ Json check_part(const std::filesystem::path& history_path, const std::filesystem
   double last_time = 0;
   SegmentKeySet served;
   read_events(history_path, [&](Json& fields) {
- const Event event(fields);
+    const Event event(fields);
     checker.observe(event);
     last_time = event.time;
     if (event.name == "request") {
- fields["is_checked"] = true;
-}
-if (belongs_in_digest(event)) {
+      fields["is_checked"] = true;
+    }
+    if (belongs_in_digest(event)) {
       digest.record_event(event.name, fields, event.time);
     } else if (event.is_request("segment")) {
       served.insert(event.get_segment());

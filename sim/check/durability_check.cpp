@@ -23,19 +23,20 @@ class DurabilityCheck : public Observer {
     } else if (event.name == "disk_replaced") {
       Host& host = hosts_[event.get_host()];
       for (const auto& [track, segments] : host.expected.tracks) {
- found_or_excused_.insert(track, segments);
-}
+        found_or_excused_.insert(track, segments);
+      }
       host.expected = event.get("disk") == "old" ? host.presaved : SegmentKeySet();
     } else if (event.name == "segments_served") {
- expected_anywhere_.insert_listed(event);
-} else if (event.is_request("segment") && event.is_success()) {
+      expected_anywhere_.insert_listed(event);
+    } else if (event.is_request("segment") && event.is_success()) {
       expected_anywhere_.insert(event.get_segment());
     }
   }
 
   void finish(CheckContext& context, Json& /*summary*/) override {
     for (auto& [host_index, host] : hosts_) {
-      report_missing(context, host.expected, host.found, fmt::format("host {} lacks a segment that it saved", host_index));
+      report_missing(context, host.expected, host.found,
+                     fmt::format("host {} lacks a segment that it saved", host_index));
     }
     report_missing(context, expected_anywhere_, found_or_excused_, "no host has a segment that was served or moved");
   }
@@ -48,11 +49,13 @@ class DurabilityCheck : public Observer {
     SegmentKeySet found;
   };
 
-  static void report_missing(CheckContext& context, const SegmentKeySet& expected, SegmentKeySet& found, const std::string& reason) {
+  static void report_missing(CheckContext& context, const SegmentKeySet& expected, SegmentKeySet& found,
+                             const std::string& reason) {
     for (const auto& [track, segments] : expected.tracks) {
       const SegmentSet& found_segments = found.tracks[track];
       for (const SegmentRange range : segments) {
-        for (SegmentIndex index = found_segments.find_first_missing(range.begin); index < range.end; index = found_segments.find_first_missing(index + 1)) {
+        for (SegmentIndex index = found_segments.find_first_missing(range.begin); index < range.end;
+             index = found_segments.find_first_missing(index + 1)) {
           context.report_violation("lost_segment", reason, SegmentKey{track, index});
         }
       }
@@ -73,10 +76,11 @@ class DurabilityCheck : public Observer {
       expected_anywhere_.insert(key);
       return;
     }
-    const bool is_allowed = (reason == "evicted" && context.run.has_store_quota) ||
-                            (reason == "checksum" && host.corrupted.contains(key));
+    const bool is_allowed =
+        (reason == "evicted" && context.run.has_store_quota) || (reason == "checksum" && host.corrupted.contains(key));
     if (!is_allowed) {
-      context.report_violation("lost_segment", "a segment was removed with no quota or fault to cause it", event.fields);
+      context.report_violation("lost_segment", "a segment was removed with no quota or fault to cause it",
+                               event.fields);
     }
     excuse_loss(host, key);
   }

@@ -57,7 +57,8 @@ class EncoderFigures : public Observer {
   void observe_begin(const Event& event) {
     const SegmentKey key = event.get_segment();
     const int pid = event.get<int>("pid");
-    const Encoder previous = std::exchange(encoders_[{event.get_host(), event.get<int>("slot")}], {pid, {key.track, key.index + 1}});
+    const Encoder previous =
+        std::exchange(encoders_[{event.get_host(), event.get<int>("slot")}], {pid, {key.track, key.index + 1}});
     if (previous.pid == pid && previous.next_segment == key) {
       return;
     }

@@ -76,7 +76,8 @@ class PlacementCheck : public Observer {
   }
 
   void judge_events_before(double time, CheckContext& context) {
-    for (; !pending_events_.empty() && pending_events_.front().at("time").get<double>() < time; pending_events_.pop_front()) {
+    for (; !pending_events_.empty() && pending_events_.front().at("time").get<double>() < time;
+         pending_events_.pop_front()) {
       const Event event(pending_events_.front());
       if (event.name == "placement_changed") {
         observe_placement(event, context);
@@ -115,7 +116,8 @@ class PlacementCheck : public Observer {
     const SegmentKey key = event.get_segment();
     Encoder& encoder = hosts_[event.get_host()].encoders[event.get<int>("slot")];
     if (!stated_tracks_.contains(key.track)) {
-      context.report_violation("placement_changed", "an encoder began a rendition that no viewer has stated", event.fields);
+      context.report_violation("placement_changed", "an encoder began a rendition that no viewer has stated",
+                               event.fields);
     } else if (!has_cause_on_host(event)) {
       ++judged_segment_count_;
       if (const std::string_view reason = judge_begin(event, encoder, context); !reason.empty()) {
@@ -158,8 +160,7 @@ class PlacementCheck : public Observer {
                                                   [&](const auto& entry) { return !is_idle(entry.second); });
     const bool leaves_run = !is_idle(encoder) && runs_[encoder.run_id].range.contains(previous.index + 1) &&
                             !started_segments_.tracks[previous.track].contains(previous.index + 1);
-    return leaves_run && busy_count < context.run.encoder_budget ? "an encoder alternated while another was idle"
-                                                                        : "";
+    return leaves_run && busy_count < context.run.encoder_budget ? "an encoder alternated while another was idle" : "";
   }
 
   std::deque<Json> pending_events_;

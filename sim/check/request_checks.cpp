@@ -23,7 +23,9 @@ class BytesCheck : public Observer {
   void finish(CheckContext& context, Json& summary) override {
     std::map<FilmId, std::shared_future<ReferenceFilm>> references;
     for (const auto& [id, film] : context.films) {
-      references[id] = std::async(std::launch::deferred, [&] { return ReferenceFilm(film.content, context.run.scale.value_or(Scale()).byte_divisor); });
+      references[id] = std::async(std::launch::deferred, [&] {
+        return ReferenceFilm(film.content, context.run.scale.value_or(Scale()).byte_divisor);
+      });
     }
     const std::vector served(checksums_.begin(), checksums_.end());
     std::vector<std::uint64_t> expected(served.size());
@@ -64,7 +66,7 @@ class GenerationCheck : public Observer {
     if (std::any_of(acknowledged.upper_bound(event.get<Generation>("generation")), acknowledged.end(),
                     [&](const auto& entry) { return entry.second < latest_stale_time; })) {
       context.report_violation("stale_served", "a request got bytes after a later generation was acknowledged",
-                           event.fields);
+                               event.fields);
     }
   }
 

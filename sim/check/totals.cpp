@@ -26,7 +26,8 @@ class ResourceFigures : public Observer {
   void finish(CheckContext& context, Json& summary) override {
     const double duration_s = context.run.duration_s;
     const double host_time_s = duration_s * context.run.host_count;
-    summary.update({{"fleet_start_s", fleet_start_.end - fleet_start_.begin}, {"max_simulator_lag_s", lags_s_.maximum}});
+    summary.update(
+        {{"fleet_start_s", fleet_start_.end - fleet_start_.begin}, {"max_simulator_lag_s", lags_s_.maximum}});
     summary["encoder"].update({{"cpu_s", encoder_cpu_s_.sum}, {"mean_cores", encoder_cpu_s_.sum / host_time_s}});
     summary["proxy"].update({{"cpu_s", proxy_cpu_s_.sum},
                              {"mean_cores", proxy_cpu_s_.sum / host_time_s},
@@ -70,7 +71,9 @@ class TransferFigures : public Observer {
     }
   }
 
-  void finish(CheckContext& /*context*/, Json& summary) override { summary["max_segment_copies_sent"] = max_copy_count_; }
+  void finish(CheckContext& /*context*/, Json& summary) override {
+    summary["max_segment_copies_sent"] = max_copy_count_;
+  }
 
  private:
   /// By the index of the sending host and segment.
@@ -94,11 +97,12 @@ class SwarmFigures : public Observer {
 
   void finish(CheckContext& /*context*/, Json& summary) override {
     summary["max_index_s"] = max_index_s_;
-    summary["swarm"] = {{"downloaded_bytes", sent_.total},
-                        {"wasted_bytes", wasted_.total},
-                        {"wasted_ratio", divide_or_zero(static_cast<double>(wasted_.total), static_cast<double>(sent_.total))},
-                        {"downloaded_bytes_during_waits", sent_.during_waits},
-                        {"wasted_bytes_during_waits", wasted_.during_waits}};
+    summary["swarm"] = {
+        {"downloaded_bytes", sent_.total},
+        {"wasted_bytes", wasted_.total},
+        {"wasted_ratio", divide_or_zero(static_cast<double>(wasted_.total), static_cast<double>(sent_.total))},
+        {"downloaded_bytes_during_waits", sent_.during_waits},
+        {"wasted_bytes_during_waits", wasted_.during_waits}};
   }
 
  private:
@@ -141,9 +145,10 @@ class RefusalFigures : public Observer {
     summary["over_capacity_count"] = error_counts_["over_capacity"];
     if (overload_start_) {
       const double host_time_s = (overload_end_.time - overload_start_->time) * context.run.host_count;
-      summary["overload"] = {{"start_s", overload_start_->time},
-                             {"end_s", overload_end_.time},
-                             {"mean_encoder_cores", divide_or_zero(overload_end_.cpu_s - overload_start_->cpu_s, host_time_s)}};
+      summary["overload"] = {
+          {"start_s", overload_start_->time},
+          {"end_s", overload_end_.time},
+          {"mean_encoder_cores", divide_or_zero(overload_end_.cpu_s - overload_start_->cpu_s, host_time_s)}};
     }
   }
 

@@ -52,7 +52,8 @@ void classify_wait(const Wait& wait, DurationsByClass& classes) {
 }  // namespace
 
 Json summarize_waits(const std::vector<Wait>& waits) {
-  DurationsByClass classes{{"all", {}}, {"warm", {}}, {"cold", {}}, {"initially_unsaved", {}}, {"open", {}}, {"excess", {}}};
+  DurationsByClass classes{{"all", {}},  {"warm", {}},  {"cold", {}}, {"initially_unsaved", {}},
+                           {"open", {}}, {"excess", {}}};
   DurationsByClass stages;
   for (const Wait& wait : waits) {
     classify_wait(wait, classes);

@@ -35,8 +35,8 @@ struct Wait {
   /// Empty for a warm wait.
   std::map<std::string, double> stages_s;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wait, viewer_id, kind, film, film_name, rendition, index, start_time, wait_s, is_served,
-                                   is_presaved, is_cold, has_corrupt_peers, refusal_s, floor_s, stages_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wait, viewer_id, kind, film, film_name, rendition, index, start_time, wait_s,
+                                   is_served, is_presaved, is_cold, has_corrupt_peers, refusal_s, floor_s, stages_s)
 
 /// Returns the members "waits", "wait_stages" and "unserved_count" of a summary.
 Json summarize_waits(const std::vector<Wait>& waits);

@@ -21,7 +21,8 @@ Task<std::optional<double>> AdminClient::read_metric(std::string url, std::strin
 
 Task<FilmId> AdminClient::add_film(std::string url, std::string metainfo) {
   const TimePoint deadline = loop_.now() + index_timeout;
-  Json film = co_await call_api({"POST", url + "/v1/films", {{"Content-Type", "application/x-bittorrent"}}, std::move(metainfo)}, deadline);
+  Json film = co_await call_api(
+      {"POST", url + "/v1/films", {{"Content-Type", "application/x-bittorrent"}}, std::move(metainfo)}, deadline);
   const auto id = film.at("film_id").get<FilmId>();
   while (film.value("state", "") != "ready") {
     if (film.value("state", "") == "failed" || loop_.now() > deadline) {

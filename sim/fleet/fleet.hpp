@@ -1,14 +1,12 @@
 #pragma once
 
 #include "sim/fleet/admin_client.hpp"
-#include "sim/fleet/split.hpp"
 #include "sim/fleet/logged_process.hpp"
 #include "sim/fleet/partition_relay.hpp"
+#include "sim/fleet/split.hpp"
 #include "sim/workload/workload.hpp"
 
 namespace playhead::sim {
-
-
 
 struct FleetOptions {
   HostsSpec hosts;
@@ -63,7 +61,8 @@ class Fleet {
  private:
   std::string configure_etcd();
   void add_host(int index, const std::string& etcd_url, std::vector<std::vector<int>>& free_cpu_sets);
-  void configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url, std::vector<int> cpus);
+  void configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url,
+                         std::vector<int> cpus);
   HostPort get_bind_address(const HostPort& address) const;
   Task<> wait_for_convergence(const FleetHost& host, TimePoint deadline);
 

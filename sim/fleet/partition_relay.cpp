@@ -22,7 +22,8 @@ class PartitionRelay::Relay {
   ~Relay() { io_context_.stop(); }
 
   void add_host(const HostId& id, const HostPort& relay_address, const HostPort& host_address) {
-    spawn(accept_connections({io_context_, {asio::ip::make_address(relay_address.host), relay_address.port}}, host_address, id));
+    spawn(accept_connections({io_context_, {asio::ip::make_address(relay_address.host), relay_address.port}},
+                             host_address, id));
   }
 
   Subscription add_partition(std::set<HostId> hosts) {
@@ -82,9 +83,11 @@ class PartitionRelay::Relay {
   }
 
   Task<> wait_until_connected(const Link& link) {
-    const auto separates = [&link](const std::set<HostId>& hosts) { return hosts.contains(link.caller_id) != hosts.contains(link.callee_id); };
+    const auto separates = [&link](const std::set<HostId>& hosts) {
+      return hosts.contains(link.caller_id) != hosts.contains(link.callee_id);
+    };
     while (std::ranges::any_of(partitions_, separates)) {
-    boost::system::error_code cancellation;
+      boost::system::error_code cancellation;
       co_await partition_changed_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
     }
   }

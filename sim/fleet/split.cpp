@@ -17,7 +17,9 @@ constexpr std::size_t viewer_group_size = 50;
 
 }  // namespace
 
-int Split::get_part_count() const { return std::max(1, static_cast<int>(host_machines.size() + client_machines.size())); }
+int Split::get_part_count() const {
+  return std::max(1, static_cast<int>(host_machines.size() + client_machines.size()));
+}
 
 void Split::validate(int host_count) const {
   if (!is_enabled()) {
@@ -33,11 +35,14 @@ void Split::validate(int host_count) const {
   }
   const std::size_t port_count = ports_per_host * (host_count / host_machines.size() + 1);
   if (first_port + port_count > last_port) {
-    throw Error(ErrorCode::bad_request, fmt::format("--last-port must be at least {}, got {}", first_port + port_count, last_port));
+    throw Error(ErrorCode::bad_request,
+                fmt::format("--last-port must be at least {}, got {}", first_port + port_count, last_port));
   }
 }
 
-bool Split::runs_host(std::size_t host_index) const { return !is_enabled() || host_index % host_machines.size() == part_index; }
+bool Split::runs_host(std::size_t host_index) const {
+  return !is_enabled() || host_index % host_machines.size() == part_index;
+}
 
 bool Split::runs_viewer(std::size_t film_index, std::size_t index_in_film) const {
   return runs_client(film_index + index_in_film / viewer_group_size);

@@ -21,8 +21,8 @@ struct RunDescription {
   std::vector<std::string> settings;
   int part_count = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunDescription, version, name, seed, duration_s, warmup_s, host_count, encoder_budget,
-                                   has_store_quota, is_isolated, scale, settings, part_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunDescription, version, name, seed, duration_s, warmup_s, host_count,
+                                   encoder_budget, has_store_quota, is_isolated, scale, settings, part_count)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UniformRange, minimum, maximum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContentSpec, seed, duration_s, size_bytes, container, keyframe_interval_s,

@@ -66,8 +66,9 @@ std::string render_wait_splits(std::vector<Wait> waits) {
                           std::min(99.0, *wait.floor_s * percent_per_s), *wait.floor_s);
     }
   }
-  return fmt::format(R"(<h2>Cold waits, slowest first</h2><p>{}{}<div class="scroll"><table><tr><th>Wait<th>Seconds<th>Stages{}</table></div>)",
-                     render_legend({wait_stage_names.begin(), wait_stage_names.end()}), render_legend({"floor"}), rows);
+  return fmt::format(
+      R"(<h2>Cold waits, slowest first</h2><p>{}{}<div class="scroll"><table><tr><th>Wait<th>Seconds<th>Stages{}</table></div>)",
+      render_legend({wait_stage_names.begin(), wait_stage_names.end()}), render_legend({"floor"}), rows);
 }
 
 /// The charts whose horizontal axis is the time of the run.
@@ -111,10 +112,11 @@ class TimeCharts {
   }
 
   std::string render_films() const {
-    std::string html = "<h2>Playheads and runs</h2><p>" + render_legend({"playhead", "waiting"}) + "Encoded segments: " +
-                       render_legend({"1080p", "720p", "480p", "360p"}, "rendition-");
+    std::string html = "<h2>Playheads and runs</h2><p>" + render_legend({"playhead", "waiting"}) +
+                       "Encoded segments: " + render_legend({"1080p", "720p", "480p", "360p"}, "rendition-");
     for (const auto& [id, film] : films_) {
-      html += fmt::format("<h3>{}</h3>{}", escape_html(film.name), film.chart.render(duration_s_, "time (s)", "position (s)"));
+      html += fmt::format("<h3>{}</h3>{}", escape_html(film.name),
+                          film.chart.render(duration_s_, "time (s)", "position (s)"));
     }
     return html;
   }
@@ -150,7 +152,8 @@ class TimeCharts {
     const double position_s = event.get<double>("index") * segment_duration_s;
     film.chart.add_line({begin_times_[key], position_s}, {event.time, position_s + segment_duration_s},
                         "rendition-" + key.track.rendition.value,
-                        fmt::format("{}/{} on host {}, slot {}", key.track.rendition, key.index, event.get_host(), event.get<int>("slot")));
+                        fmt::format("{}/{} on host {}, slot {}", key.track.rendition, key.index, event.get_host(),
+                                    event.get<int>("slot")));
   }
 
   double duration_s_;
@@ -165,9 +168,10 @@ class TimeCharts {
 std::string render_html_report(const std::filesystem::path& history_path, const CheckResult& result) {
   TimeCharts charts(result);
   read_events(history_path, [&](const Json& fields) { charts.observe(Event(fields)); });
-  return fmt::format(R"(<!doctype html><html lang="en"><meta charset="utf-8"><title>{0}</title><style>{1}</style><h1>{0}</h1><pre>{2}</pre>{3}{4}{5}</html>)",
-                     escape_html(describe_run(result.summary)), style_sheet, escape_html(format_summary(result.summary)),
-                     charts.render_waits(), render_wait_splits(result.waits), charts.render_films());
+  return fmt::format(
+      R"(<!doctype html><html lang="en"><meta charset="utf-8"><title>{0}</title><style>{1}</style><h1>{0}</h1><pre>{2}</pre>{3}{4}{5}</html>)",
+      escape_html(describe_run(result.summary)), style_sheet, escape_html(format_summary(result.summary)),
+      charts.render_waits(), render_wait_splits(result.waits), charts.render_films());
 }
 
 }  // namespace playhead::sim

@@ -32,9 +32,11 @@ bool check_part_directory(const std::filesystem::path& directory) {
   return !has_violation(summary);
 }
 
-bool merge_parts(const std::vector<std::filesystem::path>& part_directories, const std::filesystem::path& output_directory) {
+bool merge_parts(const std::vector<std::filesystem::path>& part_directories,
+                 const std::filesystem::path& output_directory) {
   std::vector<EventLog> digests(part_directories.size());
-  std::ranges::transform(part_directories, digests.begin(), [](const auto& part) { return EventLog{part / digest_file_name}; });
+  std::ranges::transform(part_directories, digests.begin(),
+                         [](const auto& part) { return EventLog{part / digest_file_name}; });
   std::filesystem::create_directories(output_directory);
   merge_logs(digests, 0, output_directory / history_file_name);
   return check_output_directory(output_directory);
@@ -47,7 +49,8 @@ bool pool_runs(const std::vector<std::filesystem::path>& directories, Interval<d
   for (const std::filesystem::path& directory : directories) {
     const Json summary = Json::parse(read_file(directory / summary_file_name));
     if (*pooled.emplace("scale", summary.at("scale")).first != summary.at("scale")) {
-      throw Error(ErrorCode::bad_request, fmt::format("the scale of {} differs from that of {}", directory.string(), directories[0].string()));
+      throw Error(ErrorCode::bad_request,
+                  fmt::format("the scale of {} differs from that of {}", directory.string(), directories[0].string()));
     }
     is_clean = is_clean && !has_violation(summary);
     pooled["runs"].push_back({{"run", describe_run(summary)},
@@ -56,7 +59,8 @@ bool pool_runs(const std::vector<std::filesystem::path>& directories, Interval<d
                               {"unsaved_stall_ratio", summary.at("unsaved_stall_ratio")},
                               {"wasted_ratio", summary.at("swarm").at("wasted_ratio")},
                               {"has_violation", has_violation(summary)}});
-    std::ranges::copy_if(Json::parse(read_file(directory / waits_file_name)).get<std::vector<Wait>>(), std::back_inserter(waits),
+    std::ranges::copy_if(Json::parse(read_file(directory / waits_file_name)).get<std::vector<Wait>>(),
+                         std::back_inserter(waits),
                          [&](const Wait& wait) { return period_s.contains(wait.start_time); });
   }
   pooled.update(summarize_waits(waits));

@@ -16,7 +16,8 @@ bool check_output_directory(const std::filesystem::path& directory);
 bool check_part_directory(const std::filesystem::path& directory);
 
 /// Merges the digests of all parts of a split run into a history in `output_directory`, and checks that.
-bool merge_parts(const std::vector<std::filesystem::path>& part_directories, const std::filesystem::path& output_directory);
+bool merge_parts(const std::vector<std::filesystem::path>& part_directories,
+                 const std::filesystem::path& output_directory);
 
 /// Prints the percentiles of the waits that began within `period_s` in any of the checked runs.
 bool pool_runs(const std::vector<std::filesystem::path>& directories, Interval<double> period_s, bool prints_json);

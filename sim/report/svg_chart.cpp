@@ -19,7 +19,9 @@ struct Axis {
   double first_pixel;
   double last_pixel;
 
-  double to_pixel(double value) const { return std::lerp(first_pixel, last_pixel, (value - minimum) / (maximum - minimum)); }
+  double to_pixel(double value) const {
+    return std::lerp(first_pixel, last_pixel, (value - minimum) / (maximum - minimum));
+  }
 
   std::vector<double> list_ticks() const {
     const double decade = std::pow(10, std::floor(std::log10(maximum - minimum)));
@@ -35,12 +37,14 @@ struct Axis {
 std::string render_grid(const Axis& x_axis, const Axis& y_axis) {
   std::string svg;
   for (const double tick : x_axis.list_ticks()) {
-    svg += fmt::format(R"(<path class="grid" d="M{0:.1f} {1}V{2}"/><text x="{0:.1f}" y="{2}" dy="16" text-anchor="middle">{3:g}</text>)",
-                       x_axis.to_pixel(tick), plot_top, plot_bottom, tick);
+    svg += fmt::format(
+        R"(<path class="grid" d="M{0:.1f} {1}V{2}"/><text x="{0:.1f}" y="{2}" dy="16" text-anchor="middle">{3:g}</text>)",
+        x_axis.to_pixel(tick), plot_top, plot_bottom, tick);
   }
   for (const double tick : y_axis.list_ticks()) {
-    svg += fmt::format(R"(<path class="grid" d="M{1} {0:.1f}H{2}"/><text x="{1}" y="{0:.1f}" dx="-6" dy="4" text-anchor="end">{3:g}</text>)",
-                       y_axis.to_pixel(tick), plot_left, plot_right, tick);
+    svg += fmt::format(
+        R"(<path class="grid" d="M{1} {0:.1f}H{2}"/><text x="{1}" y="{0:.1f}" dx="-6" dy="4" text-anchor="end">{3:g}</text>)",
+        y_axis.to_pixel(tick), plot_left, plot_right, tick);
   }
   return svg;
 }
@@ -74,16 +78,18 @@ std::string SvgChart::render(double max_x, std::string_view x_label, std::string
     y_axis.minimum = std::floor(std::min({y_axis.minimum, line.start.y, line.end.y}));
     y_axis.maximum = std::max({y_axis.maximum, line.start.y, line.end.y});
   }
-  std::string svg = fmt::format(R"(<svg viewBox="0 0 1100 306"><text y="12">{}</text><text x="{}" y="302" text-anchor="end">{}</text>{})",
-                                y_label, plot_right, x_label, render_grid(x_axis, y_axis));
+  std::string svg = fmt::format(
+      R"(<svg viewBox="0 0 1100 306"><text y="12">{}</text><text x="{}" y="302" text-anchor="end">{}</text>{})",
+      y_label, plot_right, x_label, render_grid(x_axis, y_axis));
   for (const Mark& band : bands_) {
-    svg += fmt::format(R"(<path class="{0}" d="M{1:.1f} {3}H{2:.1f}V{4}H{1:.1f}Z"><title>{5}</title></path>)", band.css_class,
-                       x_axis.to_pixel(band.start.x), x_axis.to_pixel(band.end.x), plot_top, plot_bottom, escape_html(band.tooltip));
+    svg += fmt::format(R"(<path class="{0}" d="M{1:.1f} {3}H{2:.1f}V{4}H{1:.1f}Z"><title>{5}</title></path>)",
+                       band.css_class, x_axis.to_pixel(band.start.x), x_axis.to_pixel(band.end.x), plot_top,
+                       plot_bottom, escape_html(band.tooltip));
   }
   for (const Mark& line : lines_) {
-    svg += fmt::format(R"(<path class="mark {}" d="M{:.1f} {:.1f}L{:.1f} {:.1f}"><title>{}</title></path>)", escape_html(line.css_class),
-                       x_axis.to_pixel(line.start.x), y_axis.to_pixel(line.start.y), x_axis.to_pixel(line.end.x),
-                       y_axis.to_pixel(line.end.y), escape_html(line.tooltip));
+    svg += fmt::format(R"(<path class="mark {}" d="M{:.1f} {:.1f}L{:.1f} {:.1f}"><title>{}</title></path>)",
+                       escape_html(line.css_class), x_axis.to_pixel(line.start.x), y_axis.to_pixel(line.start.y),
+                       x_axis.to_pixel(line.end.x), y_axis.to_pixel(line.end.y), escape_html(line.tooltip));
   }
   return svg + "</svg>\n";
 }

@@ -19,10 +19,12 @@ std::string format_figure(const Json& figure) {
 }
 
 std::string format_percentile_table(const std::string& title, const Json& rows) {
-  std::string text = fmt::format("{:<24}{:>7}{:>8}{:>8}{:>8}{:>8}\n", title, "count", "p50_s", "p95_s", "p99_s", "max_s");
+  std::string text =
+      fmt::format("{:<24}{:>7}{:>8}{:>8}{:>8}{:>8}\n", title, "count", "p50_s", "p95_s", "p99_s", "max_s");
   for (const auto& [name, row] : rows.items()) {
-    text += fmt::format("  {:<22}{:>7}{:8.3f}{:8.3f}{:8.3f}{:8.3f}\n", name, row.value("count", 0), row.value("p50_s", 0.0),
-                        row.value("p95_s", 0.0), row.value("p99_s", 0.0), row.value("max_s", 0.0));
+    text +=
+        fmt::format("  {:<22}{:>7}{:8.3f}{:8.3f}{:8.3f}{:8.3f}\n", name, row.value("count", 0), row.value("p50_s", 0.0),
+                    row.value("p95_s", 0.0), row.value("p99_s", 0.0), row.value("max_s", 0.0));
   }
   return text;
 }
@@ -30,11 +32,13 @@ std::string format_percentile_table(const std::string& title, const Json& rows) 
 }  // namespace
 
 std::string describe_run(const Json& summary) {
-  return fmt::format("{}, seed {}{}", summary.at("name").get<std::string>(), summary.at("seed").dump(), get_scale_label(summary));
+  return fmt::format("{}, seed {}{}", summary.at("name").get<std::string>(), summary.at("seed").dump(),
+                     get_scale_label(summary));
 }
 
 std::string describe_wait(const Wait& wait) {
-  return fmt::format("{} {} at {:.1f} s, {}/{}/{}", wait.viewer_id, wait.kind, wait.start_time, wait.film_name, wait.rendition, wait.index);
+  return fmt::format("{} {} at {:.1f} s, {}/{}/{}", wait.viewer_id, wait.kind, wait.start_time, wait.film_name,
+                     wait.rendition, wait.index);
 }
 
 std::string format_slowest_waits(const std::vector<Wait>& waits) {

@@ -22,7 +22,8 @@ std::uint16_t find_listen_port(const SwarmNetworkOptions& options) {
       return port;
     }
   }
-  throw Error(ErrorCode::limit_exceeded, fmt::format("ports {} to {} are all in use", options.ports.begin, options.ports.end - 1));
+  throw Error(ErrorCode::limit_exceeded,
+              fmt::format("ports {} to {} are all in use", options.ports.begin, options.ports.end - 1));
 }
 
 }  // namespace playhead::sim

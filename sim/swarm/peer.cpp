@@ -28,7 +28,8 @@ Peer::Peer(EventLoop& loop, SwarmState& swarm, const PeerProfile& profile, const
       swarm_(swarm),
       profile_(profile),
       uploads_(loop, swarm, profile_),
-      acceptor_(std::make_shared<Tcp::acceptor>(loop.get_io_context(), Tcp::endpoint(choose_bind_address(options), find_listen_port(options)),
+      acceptor_(std::make_shared<Tcp::acceptor>(loop.get_io_context(),
+                                                Tcp::endpoint(choose_bind_address(options), find_listen_port(options)),
                                                 /*reuse_addr=*/false)),
       advertised_endpoint_(acceptor_->local_endpoint()) {
   if (!options.advertise_address.empty()) {

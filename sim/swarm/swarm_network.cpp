@@ -22,9 +22,11 @@ class SwarmNetwork::Shard {
   }
 
   template <typename Function>
- auto call(Function function) { return call_on_loop(loop_, std::move(function)); }
+  auto call(Function function) {
+    return call_on_loop(loop_, std::move(function));
+  }
 
-const std::string& get_tracker_url() const { return tracker_.get_url(); }
+  const std::string& get_tracker_url() const { return tracker_.get_url(); }
 
   // The remaining methods must be called through call().
   SimulatedSwarm& get_swarm(SwarmIndex index) { return *swarms_.at(index); }

@@ -210,7 +210,7 @@ void Player::begin_stall() {
                         {"rendition", rendition_},
                         {"index", current_index_},
                         {"is_switching", wait_.has_value()},
-{"is_presaved", film_.is_presaved(rendition_, current_index_)}});
+                        {"is_presaved", film_.is_presaved(rendition_, current_index_)}});
   }
 }
 

@@ -25,18 +25,18 @@ struct ViewedFilm {
 
 /// What all simulated viewers share. It is thread-safe.
 struct ViewerEnvironment {
-Recorder& recorder;
+  Recorder& recorder;
   const std::vector<ViewedFilm>& films;
   std::vector<std::string> host_urls;
   std::string viewer_token;
   /// Called when a wait begins. The result is called when it ends, and returns the swarm's members of the `wait` event.
   std::function<std::function<Json()>(std::size_t film_index, const RenditionId&, SegmentIndex)> observe_swarm;
-  };
+};
 
 /// What the simulated viewers of one loop share.
 struct ViewerContext : ViewerEnvironment {
- EventLoop& loop;
- HttpClient http{loop};
+  EventLoop& loop;
+  HttpClient http{loop};
 };
 
 }  // namespace playhead::sim

@@ -10,7 +10,8 @@ ViewerThread::~ViewerThread() {
   loop_.shut_down();
 }
 
-void ViewerThread::start_viewers(const std::vector<const ViewerSpec*>& viewers, std::uint64_t seed, TimePoint start_time) {
+void ViewerThread::start_viewers(const std::vector<const ViewerSpec*>& viewers, std::uint64_t seed,
+                                 TimePoint start_time) {
   call_on_loop(loop_, [&] {
     loop_.spawn(measure_lag());
     for (const ViewerSpec* viewer : viewers) {

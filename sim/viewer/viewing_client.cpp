@@ -60,7 +60,8 @@ Task<bool> ViewingClient::open_viewing() {
   has_pending_statement_ = statement.state != PlaybackState::waiting;
   const Json body = {{"film_id", film_}, {"position_s", statement.position_s}, {"rendition", statement.rendition}};
   const HttpHeaders headers{{"Authorization", "Bearer " + context_.viewer_token}};
-  context_.recorder.record_event("open", {{"viewer_id", spec_.id}, {"film", film_}, {"rendition", statement.rendition}});
+  context_.recorder.record_event("open",
+                                 {{"viewer_id", spec_.id}, {"film", film_}, {"rendition", statement.rendition}});
   // The film is indexed, so nothing holds this request, and it counts as the viewing's first statement.
   const Reply reply =
       co_await send_request({"POST", context_.host_urls[host_index] + "/v1/viewings", headers, body.dump()},

@@ -16,7 +16,8 @@ class HistoryFixture : public testing::Test {
   using Violations = std::map<std::string, int>;
 
   void add_event(double time, std::string_view name, const Json& fields = Json::object()) {
-    Json event = {{"film", "film"}, {"rendition", "360p"}, {"viewer", "key"}, {"viewer_id", "viewer"}, {"host_index", 0}};
+    Json event = {
+        {"film", "film"}, {"rendition", "360p"}, {"viewer", "key"}, {"viewer_id", "viewer"}, {"host_index", 0}};
     event.update(fields);
     recorder_.record_event(name, std::move(event), time);
   }
@@ -28,17 +29,25 @@ class HistoryFixture : public testing::Test {
 
   void add_statement(double time, const Json& overrides = Json::object()) {
     add_event(time, "statement",
-              {{"generation", 1}, {"sequence", 0}, {"position_s", 0}, {"state", "playing"}, {"rate", 1}, {"needed_from_s", nullptr}},
+              {{"generation", 1},
+               {"sequence", 0},
+               {"position_s", 0},
+               {"state", "playing"},
+               {"rate", 1},
+               {"needed_from_s", nullptr}},
               overrides);
   }
 
   void add_request(double sent_time, double time, const Json& overrides = Json::object()) {
-    add_event(time, "request", {{"kind", "segment"}, {"sent_time", sent_time}, {"status", 200}, {"generation", 1}, {"index", 0}}, overrides);
+    add_event(time, "request",
+              {{"kind", "segment"}, {"sent_time", sent_time}, {"status", 200}, {"generation", 1}, {"index", 0}},
+              overrides);
   }
 
   /// Adds `presaved` or `store_contents` with the segments below `end_index`.
   void add_segments(double time, std::string_view name, int end_index, int host_index = 0) {
-    add_event(time, name, {{"host_index", host_index}, {"segments", Json::array({{{"begin", 0}, {"end", end_index}}})}});
+    add_event(time, name,
+              {{"host_index", host_index}, {"segments", Json::array({{{"begin", 0}, {"end", end_index}}})}});
   }
 
   void presave_segments(int end_index) {
@@ -47,7 +56,9 @@ class HistoryFixture : public testing::Test {
   }
 
   void add_placement(double time, const Json& overrides = Json::object()) {
-    add_event(time, "placement_changed", {{"action", "created"}, {"cause", "open"}, {"run_id", "a"}, {"first_index", 0}, {"end_index", 100}}, overrides);
+    add_event(time, "placement_changed",
+              {{"action", "created"}, {"cause", "open"}, {"run_id", "a"}, {"first_index", 0}, {"end_index", 100}},
+              overrides);
   }
 
   void add_worker_event(double time, std::string_view name, int index, const Json& overrides = Json::object()) {
@@ -59,7 +70,9 @@ class HistoryFixture : public testing::Test {
     add_worker_event(time + 0.5, "segment_encoded", index, overrides);
   }
 
-  void save_segment(double time, int index) { add_event(time, "segment_saved", {{"index", index}, {"origin", "encoded"}}); }
+  void save_segment(double time, int index) {
+    add_event(time, "segment_saved", {{"index", index}, {"origin", "encoded"}});
+  }
 
   void add_fault(double time, double duration_s, std::string_view type) {
     const Json fields = {{"type", type}, {"fault_index", 0}, {"for_s", duration_s}};
@@ -69,7 +82,12 @@ class HistoryFixture : public testing::Test {
 
   void add_wait(double start_time, double wait_s, const Json& overrides = Json::object()) {
     add_event(start_time + wait_s, "wait",
-              {{"kind", "seek"}, {"index", 0}, {"start_time", start_time}, {"end_time", start_time + wait_s}, {"is_served", true}}, overrides);
+              {{"kind", "seek"},
+               {"index", 0},
+               {"start_time", start_time},
+               {"end_time", start_time + wait_s},
+               {"is_served", true}},
+              overrides);
   }
 
   std::filesystem::path write_history() {
