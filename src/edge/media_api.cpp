@@ -17,7 +17,7 @@ const char* get_content_type(RenditionKind kind) {
 const Rendition& get_requested_rendition(const ApiRequest& request, const ViewingClaims& claims, const FilmInfo& info) {
   const RenditionId id(request.path_parameters.at("rendition"));
   const Rendition* rendition = info.find_rendition(id);
-  if (!rendition || (rendition->kind == RenditionKind::video && claims.plain_rendition.value_or(id) != id)) {
+  if (rendition == nullptr || (rendition->kind == RenditionKind::video && claims.plain_rendition.value_or(id) != id)) {
     throw Error(ErrorCode::not_found, fmt::format("the viewing has no rendition '{:.100}'", id));
   }
   return *rendition;

@@ -8,8 +8,6 @@ namespace playhead {
 namespace {
 
 constexpr double hold_window_s = 120;
-/// A player stalls slightly before the end of its buffer.
-constexpr double stall_margin_s = 0.25;
 
 SegmentGrid make_grid(const Timeline& timeline) {
   return {timeline.get_segment_duration_s(), SegmentIndex(timeline.get_segment_count())};
@@ -66,8 +64,7 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
 
 Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
   const Playhead playhead = (co_await generations_.read(id))->playhead;
-  const double position_s = std::max(playhead.get_position_s(context_.loop.now()) + stall_margin_s,
-                                     playhead.statement.needed_from_s.value_or(0));
+  const double position_s = playhead.get_awaited_position_s(context_.loop.now());
   const TrackKey track{id.claims.film, id.claims.profile, playhead.statement.rendition};
   co_return co_await context_.owners.explain_wait({track, make_grid(timeline).find_index(position_s)});
 }

@@ -28,10 +28,11 @@ Task<HttpResponse> StatusApi::get_metrics(const ApiRequest& /*request*/) {
       .Set(static_cast<double>(viewings_.count_attached()));
   get_gauge("playhead_held_requests", "Requests that wait for a segment or a statement.")
       .Set(static_cast<double>(count_held_requests()));
-  co_return HttpResponse{200, {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}}, Bytes(serialize_metrics())};
+  co_return HttpResponse{
+      200, {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}}, Bytes(serialize_metrics())};
 }
 
-Task<HttpResponse> StatusApi::get_placement(const ApiRequest& /*request*/) {
+Task<HttpResponse> StatusApi::get_placement(const ApiRequest& /*request*/) const {
   co_return make_json_response(context_.describe_placement());
 }
 

@@ -12,7 +12,7 @@ class StatusApi {
 
   Task<HttpResponse> get_health(const ApiRequest& request);
   Task<HttpResponse> get_metrics(const ApiRequest& request);
-  Task<HttpResponse> get_placement(const ApiRequest& request);
+  Task<HttpResponse> get_placement(const ApiRequest& request) const;
   Task<HttpResponse> list_hosts(const ApiRequest& request);
 
  private:

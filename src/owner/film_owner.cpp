@@ -143,6 +143,11 @@ Json FilmOwner::describe_film() const {
     playheads.push_back(playhead.statement);
     playheads.back().update(
         {{"viewer", viewer}, {"position_s", playhead.get_position_s(now)}, {"age_s", now - playhead.stated_at}});
+    if (playhead.statement.state == PlaybackState::waiting) {
+      const SegmentKey key{film_.make_track(playhead.statement.rendition),
+                           film_.grid.find_index(playhead.get_awaited_position_s(now))};
+      playheads.back()["wait"] = {{"index", key.index}, {"reason", find_wait_reason(key)}};
+    }
   }
   Json runs = Json::array();
   for (const PlacedRun& placed : get_runs()) {

@@ -4,6 +4,12 @@
 
 namespace playhead {
 
+double Playhead::get_awaited_position_s(TimePoint time) const {
+  // A player stalls slightly before the end of its buffer.
+  constexpr double stall_margin_s = 0.25;
+  return std::max(get_position_s(time) + stall_margin_s, statement.needed_from_s.value_or(0));
+}
+
 bool Playhead::apply_statement(Playhead next) {
   if (!next.statement.is_newer_than(statement)) {
     return false;

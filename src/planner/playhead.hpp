@@ -13,6 +13,8 @@ struct Playhead {
   TimePoint stated_at;
 
   double get_position_s(TimePoint time) const { return statement.get_position_after(time - stated_at); }
+  /// Returns the position whose segment the viewer lacks if it is waiting at `time`.
+  double get_awaited_position_s(TimePoint time) const;
 
   /// Applies `next` and returns whether the playhead has changed. An older statement or a duplicate has no effect, and
   /// a heartbeat only raises the sequence number.

@@ -132,6 +132,10 @@ def test_viewers_leave_each_host_before_it_exits_in_a_rolling_restart(cluster, f
         while not restarts.done():
             viewing.send_statement(position_s=2 * index)
             response = viewing.request_segment(index)
+            if get_error_code(response) == "restate_required":
+                # A restarted host rejoins the majority only through a statement that echoes its token.
+                viewing.send_statement()
+                response = viewing.request_segment(index)
             assert response.content == synthetic_film.compute_reference("360p", index), response.text[:200]
             index += 1
 

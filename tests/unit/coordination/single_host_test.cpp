@@ -229,6 +229,21 @@ TEST_F(SingleHostTest, DeadSwarmIsReportedHoldsNoEncoderAndRecovers) {
   EXPECT_TRUE(viewer.is_playing());
 }
 
+TEST_F(SingleHostTest, OperatorSeesWhyAViewerWaits) {
+  start_hosts(1);
+  const auto describe_wait = [&] {
+    const Json film = cluster.run_task(0, get_host(0).coordination.get_owner_client().describe_film(FilmId("film")));
+    return film["playheads"][0].value("wait", Json());
+  };
+  is_swarm_dead[FilmId("film")] = true;
+  open_viewing(0, 100);
+  advance_time(20s);
+  EXPECT_EQ(describe_wait(), Json({{"index", 50}, {"reason", "swarm_unavailable"}}));
+  is_swarm_dead[FilmId("film")] = false;
+  advance_time(15s);
+  EXPECT_EQ(describe_wait(), Json());
+}
+
 TEST_F(SingleHostTest, FilmWithoutAHostOfItsProfileIsRefusedAsRetryable) {
   start_hosts(1);
   Catalogue& catalogue = cluster.get_host(0).catalogue;

@@ -7,10 +7,18 @@ export interface SegmentRange {
   end: number;
 }
 
+interface Wait {
+  index: number;
+  /** A stage of the segment, or the code of a refusal. */
+  reason: string;
+}
+
 export interface ViewerPlayhead extends Playhead {
   viewer: string;
   /** The time since the statement. */
   age_s: number;
+  /** Set while the viewer is waiting. */
+  wait?: Wait;
 }
 
 export interface Run {
@@ -46,30 +54,13 @@ export interface FilmActivity {
   swarm: SwarmStatus | null;
 }
 
-function findRange(ranges: SegmentRange[] | undefined, index: number): SegmentRange | undefined {
-  return ranges?.find(({ begin, end }) => begin <= index && index < end);
-}
-
-/** Names the first stage, from the swarm to the viewer, that the awaited segment has not passed. */
-export function explainWait(activity: FilmActivity, { position_s, rendition }: ViewerPlayhead): string {
-  // A player stalls slightly before the end of its buffer, so it may be waiting for the next segment.
-  const index = [position_s, position_s + 0.5]
-    .map((timeS) => Math.min(Math.floor(timeS / activity.segment_duration_s), activity.segment_count - 1))
-    .find((candidate) => !findRange(activity.saved[rendition], candidate));
-  if (index === undefined) {
-    return "Delivery: the segment is saved, and has not reached the viewer yet";
-  }
-  const run = activity.runs.find(
-    (candidate) => candidate.rendition === rendition && candidate.first_index <= index && index < candidate.end_index,
-  );
-  const { swarm } = activity;
-  if (run?.refusal) {
-    return `Refused: ${run.refusal.message}`;
-  }
-  if (!findRange(swarm?.fetched, index)) {
-    return swarm?.is_unavailable
-      ? `Swarm: no peer supplies the source of segment ${index}`
-      : `Swarm: downloading the source of segment ${index}`;
-  }
-  return run?.host ? `Encoder: segment ${index} is on ${run.host}` : `Encoder: no host has accepted segment ${index}`;
+export function describeWait({ index, reason }: Wait): string {
+  const descriptions: Partial<Record<string, string>> = {
+    swarm_unavailable: `Swarm: no peer supplies the source of segment ${index}`,
+    downloading: `Swarm: downloading the source of segment ${index}`,
+    queued: `Encoder: no host has accepted segment ${index}`,
+    encoding: `Encoder: making segment ${index}`,
+    ready: `Delivery: segment ${index} is saved, and has not reached the viewer yet`,
+  };
+  return descriptions[reason] ?? `Refused: ${reason}`;
 }

@@ -4,7 +4,7 @@ import type { Film } from "../../library/api.js";
 import { formatCount, formatShare, formatTime } from "../shared/format.js";
 import { useResource } from "../shared/hooks.js";
 import { ErrorMessage } from "../shared/shell.js";
-import { explainWait, type FilmActivity, type SegmentRange, type ViewerPlayhead } from "./activity.js";
+import { describeWait, type FilmActivity, type SegmentRange, type ViewerPlayhead } from "./activity.js";
 
 const LISTED_WAIT_COUNT = 8;
 const LEGEND = {
@@ -127,7 +127,7 @@ function WaitList({ activity }: { activity: FilmActivity }): JSX.Element {
         <li key={playhead.viewer}>
           <span class="error">Waiting {playhead.age_s.toFixed(1)} s</span>
           <span class="muted">{describePlayhead(playhead)}</span>
-          <strong>{explainWait(activity, playhead)}</strong>
+          <strong>{playhead.wait && describeWait(playhead.wait)}</strong>
         </li>
       ))}
       {waits.length > LISTED_WAIT_COUNT && <li class="muted">and {waits.length - LISTED_WAIT_COUNT} more</li>}
