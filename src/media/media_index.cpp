@@ -1,6 +1,5 @@
 #include "media/media_index.hpp"
 
-#include <regex>
 #include <set>
 
 #include "core/error.hpp"
@@ -18,6 +17,7 @@ void from_json(const Json& input, SegmentSource& segment) { segment = {{input.at
 namespace {
 
 constexpr int format_version = 1;
+constexpr std::size_t maximum_token_size = 32;
 
 void require_valid(bool is_valid, std::string_view field) {
   if (!is_valid) {
@@ -39,16 +39,24 @@ void validate_timeline(const Timeline& timeline) {
   require_between(timeline.get_duration_s(), 0, maximum_film_duration_s, "duration");
 }
 
+bool is_valid_id(std::string_view id) {
+  constexpr std::string_view characters = "abcdefghijklmnopqrstuvwxyz0123456789-";
+  return !id.empty() && id.size() <= maximum_token_size && id.find_first_not_of(characters) == std::string_view::npos;
+}
+
+bool is_valid_codec_string(std::string_view codecs) {
+  constexpr std::string_view characters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.";
+  return codecs.size() <= maximum_token_size && codecs.find_first_not_of(characters) == std::string_view::npos;
+}
+
 /// Ids and codec strings appear unescaped in paths and playlists.
 void validate_renditions(const std::vector<Rendition>& renditions) {
-  static const std::regex id_pattern("[a-z0-9-]{1,32}");
-  static const std::regex codecs_pattern("[a-zA-Z0-9.]{0,32}");
   require_between(renditions.size(), 1, 3 * maximum_tracks_per_kind, "rendition count");
   require_valid(renditions.front().kind == RenditionKind::video, "first rendition");
   std::set<RenditionId> ids;
   for (const Rendition& rendition : renditions) {
-    require_valid(std::regex_match(rendition.id.value, id_pattern) && ids.insert(rendition.id).second, "rendition id");
-    require_valid(std::regex_match(rendition.codecs, codecs_pattern), "codec string");
+    require_valid(is_valid_id(rendition.id.value) && ids.insert(rendition.id).second, "rendition id");
+    require_valid(is_valid_codec_string(rendition.codecs), "codec string");
     require_between(rendition.bits_per_second, 0, 100'000'000, "bit rate");
     require_between(rendition.width, 0, maximum_frame_dimension, "width");
     require_between(rendition.height, 0, maximum_frame_dimension, "height");

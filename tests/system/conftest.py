@@ -1,5 +1,6 @@
-"""Fixtures of the system tests. A failed test's report includes the end of each of its processes' logs."""
+"""Fixtures of the system tests, and the checks of their processes' logs."""
 
+import re
 from contextlib import closing
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from harness import Environment, make_sample_film, make_synthetic_film
 
 REPORTED_LOG_LINE_COUNT = 40
+SANITIZER_REPORT = re.compile(r"^.*(?:(?:Address|Leak|Thread|UndefinedBehavior)Sanitizer|: runtime error: )", re.M)
 
 
 @pytest.fixture
@@ -53,9 +55,26 @@ def cluster(environment):
     return environment.start_cluster()
 
 
+def find_sanitizer_reports(item, stderr):
+    """Return the first sanitizer report in stderr and in each log file below the directories of the test item."""
+    directories = {value.directory for value in item.funcargs.values() if isinstance(value, Environment)}
+    if "tmp_path" in item.funcargs:
+        directories.add(item.funcargs["tmp_path"])
+    logs = {path: path.read_text(errors="replace") for directory in directories for path in directory.rglob("*.log")}
+    return [
+        "\n".join([f"sanitizer report in {name}:", *text[match.start() :].splitlines()[:REPORTED_LOG_LINE_COUNT]])
+        for name, text in {"stderr": stderr, **logs}.items()
+        if (match := SANITIZER_REPORT.search(text))
+    ]
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
+    """Fail a test that caused a sanitizer report, and add the end of each process's log to a failed test's report."""
     report = (yield).get_result()
+    if report.when == "teardown" and (sanitizer_reports := find_sanitizer_reports(item, report.capstderr)):
+        report.outcome = "failed"
+        report.longrepr = "\n\n".join(sanitizer_reports)
     if report.failed:
         environments = [value for value in item.funcargs.values() if isinstance(value, Environment)]
         for process in (process for instance in environments for process in instance.processes):

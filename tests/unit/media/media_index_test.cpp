@@ -35,6 +35,7 @@ TEST(MediaIndexTest, RejectsInvalidFields) {
                                                    {"/info/renditions", Json::array()},
                                                    {"/info/renditions/0/id", "../480p"},
                                                    {"/info/renditions/1/id", "480p"},
+                                                   {"/info/renditions/1/codecs", std::string(33, 'a')},
                                                    {"/info/renditions/0/codecs", "avc1\"\n"},
                                                    {"/info/chapters/0/start_s", 3}};
   for (const auto& [path, value] : values_by_path) {
