@@ -155,9 +155,3 @@ void VideoDecoder::assign_frame_number(AVFrame& frame) {
 }
 
 }  // namespace playhead
-
-#if __has_feature(thread_sanitizer)
-/// The threads of these decoders publish their results through atomic variables. The libraries are not instrumented, so
-/// ThreadSanitizer misses that ordering. The suppressions are compiled in, because workers do not inherit TSAN_OPTIONS.
-extern "C" const char* __tsan_default_suppressions() { return "race:libavcodec.so\nrace:libdav1d.so\n"; }
-#endif

@@ -75,6 +75,9 @@ std::string remove_invalid_utf8(std::string_view text) {
 
 }  // namespace playhead
 
-/// libavutil is not instrumented, so ThreadSanitizer misses the atomic reference counts that order its buffer pools.
+/// These libraries are not instrumented, so ThreadSanitizer misses the atomic operations that order their buffer pools
+/// and decoder threads. The suppressions are compiled in, because workers do not inherit TSAN_OPTIONS.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" const char* __tsan_default_suppressions() { return "race:libavutil.so"; }
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:libavutil.so\nrace:libavcodec.so\nrace:libdav1d.so";
+}
