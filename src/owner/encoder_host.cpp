@@ -50,7 +50,11 @@ Task<RpcMessage> EncoderHost::handle_set_runs(RpcMessage request, RpcContext con
   auto [film_id, version, runs] = decode_run_assignments(request.body, host_.loop.now());
   // A cancellation must succeed for a film that has left the catalogue.
   if (!runs.empty()) {
-    const std::shared_ptr<const FilmRecord> record = co_await host_.fetch_ready_film(film_id);
+    // A lookup would keep the runs here for as long as etcd is down, although another host could take them.
+    const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film_id);
+    if (!record || record->state != FilmState::ready) {
+      co_return make_set_runs_reply(list_run_ids(runs));
+    }
     films_.try_emplace(film_id, std::make_shared<HostedFilm>()).first->second->record = record;
   } else if (!films_.contains(film_id)) {
     co_return make_set_runs_reply({});

@@ -38,6 +38,21 @@ class FleetTest : public CoordinationTest {
   int edge = 0;
 };
 
+TEST_F(FleetTest, HostThatLacksTheFilmDeclinesItsRuns) {
+  start_hosts(2);
+  const int owner = find_owner();
+  const int other = 1 - owner;
+  cluster.etcd.set_available(false);
+  kill_host(other);
+  std::filesystem::remove_all(cluster.get_data_directory(other));
+  start_host(other);
+  advance_time(5s);
+  open_viewing(owner, 0, "360p");
+  open_viewing(owner, 3000, "360p");
+  advance_time(4s);
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
+}
+
 TEST_F(FleetTest, SeekStormStartsOneEncoderPerRenditionEachOnItsOwnHost) {
   start_hosts(6);
   // A constant delay keeps messages in order, so a host's load includes the run that it was just sent.
