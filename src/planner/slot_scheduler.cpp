@@ -18,6 +18,8 @@ constexpr Duration critical_slack = 400ms;
 constexpr Duration overdue_limit = 1500ms;
 /// After waiting this long, a viewer who was watching no longer gives way to endangered runs.
 constexpr Duration starvation_limit = 2s;
+/// Long enough for a job that was blocked when a wait began to count as stalled.
+constexpr Duration new_wait_limit = 6s;
 /// Covers the variation of CPU time between segments.
 constexpr double cost_margin = 1.3;
 constexpr double threads_per_job = 4;
@@ -141,6 +143,12 @@ bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occ
 bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
                             const RunSnapshot& run) {
   const Tier tier = classify_run(host, run);
+  if (slot.job->is_stalled && slot.job->work.key.track.film == run.next->key.track.film) {
+    // The run would most likely block on the same swarm, so only a new wait or a playing viewer may try.
+    const Priority& priority = run.next->priority;
+    return tier <= Tier::waiting &&
+           (priority.urgency == Urgency::playback || priority.deadline + new_wait_limit > host.now);
+  }
   if (slot.job->is_stalled) {
     return tier <= Tier::waiting || (tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn);
   }

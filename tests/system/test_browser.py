@@ -82,7 +82,8 @@ def test_operator_page_pages_and_searches_3000_hosts(host, film_id):
     run_scenario("browseLargeFleet", host, film_id)
 
 
-def test_player_page_and_operator_page_explain_a_dead_swarm(cluster, swarm):
+def test_player_page_and_operator_page_explain_a_dead_swarm(environment, swarm):
+    cluster = environment.start_cluster(config=CONFIG | {"owner.prefetch_whole_film": False})
     film_id = cluster.add_film(swarm.torrent_path)
     run_scenario("explainDeadSwarm", cluster.hosts[0], film_id, swarm_pid=swarm.pid, title=TITLE)
 

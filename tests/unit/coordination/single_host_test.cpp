@@ -229,6 +229,21 @@ TEST_F(SingleHostTest, DeadSwarmIsReportedHoldsNoEncoderAndRecovers) {
   EXPECT_TRUE(viewer.is_playing());
 }
 
+TEST_F(SingleHostTest, RunsOfOneDeadSwarmDoNotDisplaceEachOther) {
+  start_hosts(1);
+  is_swarm_dead[FilmId("film")] = true;
+  for (const char* rendition : {"1080p", "720p", "480p", "360p"}) {
+    open_viewing(0, 0, rendition);
+  }
+  advance_time(10s);
+  const TimePoint settled_at = cluster.time.now();
+  advance_time(90s);
+  EXPECT_THAT(encoders.list_starts(settled_at), IsEmpty());
+  is_swarm_dead[FilmId("film")] = false;
+  advance_time(15s);
+  EXPECT_THAT(viewers, Each(testing::Property(&ModelViewer::is_playing, true)));
+}
+
 TEST_F(SingleHostTest, OperatorSeesWhyAViewerWaits) {
   start_hosts(1);
   const auto describe_wait = [&] {
