@@ -75,3 +75,26 @@ no gain in the mean; the change bounds a freeze. In the worse run of seed 1, the
 
 What remains is mostly a switch to 1080p that no host has room for. It is refused with the available renditions, but the
 simulated player keeps asking, and freezes.
+
+## With real CPU burn
+
+Wrong guess: that sleeping encoders predict an overload. With them `evening-cold` stalled under 1%. With real burn on
+pinned four-core virtual machines it stalled 11%. The history showed two causes. Hosts with six or seven cheap runs used
+only 2.3 cores: each stalled viewer states `waiting`, its job paused the others, and the paused jobs held the slots that
+further runs were queued for. Hosts with 1080p runs lacked CPU, because the proxy and the network took up to a core.
+
+Seed 101, one run each, so this seed now counts as a tuning seed:
+
+| Change | Stall ratio | Repositions | Encoder cores per host |
+|---|---|---|---|
+| None | 8.5% | 734 | 2.85 |
+| Pause no job while an urgent run has no slot | 4.5% | 637 | 2.97 |
+| Also admit newcomers up to 60% of the pool instead of 70% | 1.3% | 312 | 2.88 |
+
+Both are kept. A still lower limit was not tried: `evening-peak` already averages 43% of the cores.
+
+## A starved swarm
+
+Fourteen isolated hosts on one swarm at twice the bitrate broke P4 71 times in one `seek-storm` run. Four waiting runs of
+one film shared three slots and got no bytes, so each in turn displaced a stalled job and then stalled on the same swarm.
+A run of the same film now displaces a stalled job only in the first 6 s of a wait, or for a viewer who is playing.

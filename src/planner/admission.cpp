@@ -6,7 +6,7 @@ namespace {
 /// The fractions of a host's cores up to which it admits runs. The rest lets the runs build up a lead.
 constexpr double established_utilization = 0.95;
 constexpr double newcomer_utilization = 0.82;
-constexpr double pool_newcomer_utilization = 0.7;
+constexpr double pool_newcomer_utilization = 0.6;
 constexpr double spare_core_utilization = 0.5;
 
 }  // namespace

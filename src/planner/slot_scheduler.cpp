@@ -238,10 +238,12 @@ std::vector<SlotAssignment> assign_slots(const HostSnapshot& host) {
 std::vector<bool> select_paused_slots(const HostSnapshot& host) {
   // A run that needs a turn gets it only at a segment boundary, so the jobs in progress then share its urgency.
   const std::vector<const RunSnapshot*> ready_runs = list_ready_runs(host);
-  const bool is_turn_needed = !ready_runs.empty() && classify_run(host, *ready_runs.front()) <= Tier::low_lead;
+  const Tier queued_tier = ready_runs.empty() ? Tier::speculative : classify_run(host, *ready_runs.front());
   const auto get_class = [&](const JobSnapshot& job) {
-    return std::min(classify_job(host, job), is_turn_needed ? CpuClass::soon : CpuClass::speculative);
+    const CpuClass own_class = queued_tier <= Tier::waiting ? CpuClass::immediate : classify_job(host, job);
+    return queued_tier == Tier::low_lead ? std::min(own_class, CpuClass::soon) : own_class;
   };
+
   std::vector<bool> is_paused;
   for (const SlotSnapshot& slot : host.slots) {
     const auto takes_precedence = [&](const SlotSnapshot& other) {

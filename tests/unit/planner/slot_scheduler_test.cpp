@@ -194,6 +194,13 @@ TEST(SlotSchedulerTest, OnlyJobsWithSlackPauseForAWaitingViewer) {
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, false, false));
 }
 
+TEST(SlotSchedulerTest, NoJobPausesWhileAnUrgentRunHasNoSlot) {
+  HostSnapshot host = make_busy_host({{Urgency::waiting, 0s}, {Urgency::playback, 8s}});
+  EXPECT_THAT(select_paused_slots(host), ElementsAre(false, true));
+  host.runs.push_back({RunId("queued"), host.slots[0].job->work});
+  EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false));
+}
+
 TEST(AdmissionTest, EstablishedViewersHaveReservedCapacity) {
   const HostLoad load{.core_count = 4, .slot_count = 3, .committed_core_count = 3, .run_count = 3};
   EXPECT_FALSE(load.can_admit({.core_count = 0.55}));
@@ -207,7 +214,8 @@ TEST(AdmissionTest, PoolAdmitsANewcomerToAFreeSlotOrAtLowLoad) {
   };
   EXPECT_TRUE(can_admit_newcomer({4, 3, 3, 3}, {4, 3, 2, 2}));
   EXPECT_FALSE(can_admit_newcomer({4, 3, 3.5, 4}, {4, 3, 2, 2}));
-  EXPECT_TRUE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
+  EXPECT_TRUE(can_admit_newcomer({4, 3, 1.8, 4}, {4, 3, 1.8, 4}));
+  EXPECT_FALSE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
 }
 
 TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
