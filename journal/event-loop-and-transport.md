@@ -44,3 +44,11 @@ a violation the first time that the parts were linked. That commit, 9677456, is 
 piece deadlines, and it already contains the fleet, so its figures for isolated hosts come from `--isolated`. In that
 run its five seeks waited 1.8 to 2.2 s against floors of 0.6 to 0.75 s, and playback stalled 12.7% of the time with a
 swarm at six times the bitrate.
+
+## The accept backlog
+
+In one scaled `evening-faults` run on a machine at load 270, each host got under a tenth of a core. Statements timed out,
+viewers reconnected, and 15 requests were held for over 15 s, while the same hosts kept logging and answered some requests
+at once. The likely cause is that the listener accepted one connection per turn of the loop, so abandoned connections
+queued ahead of live ones. It now empties the backlog before it suspends. The collapse has not been reproduced, with or
+without that change.

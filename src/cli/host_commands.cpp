@@ -18,6 +18,8 @@ class ConfigArguments {
   explicit ConfigArguments(CLI::App& command) : command_(command) {
     command.add_option("--config", file_, "A TOML file; `playhead config` prints the defaults")->type_name("FILE");
   }
+  /// The command's options point into this object.
+  ConfigArguments(const ConfigArguments&) = delete;
 
   void add_key_option(const std::string& flag, const std::string& key, const std::string& type_name) {
     const Settings settings = config_.get_settings();
@@ -88,25 +90,25 @@ void add_config_command(CLI::App& app) {
 
 void add_token_command(CLI::App& app) {
   struct Arguments {
-    ConfigArguments config;
     std::string role;
     std::optional<std::string> film;
     double lifetime_s = 24 * 3600;
     bool prints_key = false;
   };
   CLI::App& command = *app.add_subcommand("token", "Print a bearer token");
-  const auto arguments = std::make_shared<Arguments>(ConfigArguments(command));
+  const auto config = std::make_shared<ConfigArguments>(command);
+  const auto arguments = std::make_shared<Arguments>();
   command.add_option("--role", arguments->role, "What the token may do")
       ->required()
       ->check(CLI::IsMember({"admin", "viewer"}));
-  arguments->config.add_key_option("--secret-file", "secret_file", "FILE");
+  config->add_key_option("--secret-file", "secret_file", "FILE");
   command.add_option("--film", arguments->film, "Limit a viewer token to this film")->type_name("FILM_ID");
   command.add_option("--lifetime-s", arguments->lifetime_s, "Seconds until the token expires")
       ->check(CLI::Range(1.0, 1e9))
       ->capture_default_str();
   command.add_flag("--print-key", arguments->prints_key, "Print the role's HS256 signing key instead of a token");
-  command.callback([arguments] {
-    const Secrets secrets = read_secret_file(arguments->config.load_config().get_secret_path());
+  command.callback([arguments, config] {
+    const Secrets secrets = read_secret_file(config->load_config().get_secret_path());
     const TokenClaims claims{arguments->role == "admin" ? Role::admin : Role::viewer,
                              std::optional<FilmId>(arguments->film)};
     fmt::print("{}\n", arguments->prints_key ? get_token_key(secrets, claims.role)

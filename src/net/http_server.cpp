@@ -26,6 +26,7 @@ asio::ip::tcp::acceptor open_acceptor(asio::io_context& io_context, const HostPo
   try {
     const auto endpoints = asio::ip::tcp::resolver(io_context).resolve(address.host, std::to_string(address.port));
     asio::ip::tcp::acceptor acceptor(io_context, endpoints.begin()->endpoint());
+    acceptor.non_blocking(true);
     return acceptor;
   } catch (const boost::system::system_error& error) {
     throw Error(ErrorCode::conflict,
@@ -70,7 +71,11 @@ class HttpServer::Listener {
       auto& threads = self->threads;
       Socket socket(threads.empty() ? loop.get_io_context() : threads[index % threads.size()].io_context);
       boost::system::error_code error;
-      co_await self->acceptor.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+      // A suspension lasts a whole turn of the loop, so on a busy host one per connection would let the backlog grow.
+      self->acceptor.accept(socket, error);
+      if (error == asio::error::would_block) {
+        co_await self->acceptor.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
+      }
       if (!error) {
         serve_http_connection(self->state, std::move(socket));
       } else if (self->acceptor.is_open()) {

@@ -99,6 +99,11 @@ def test_first_start_creates_a_private_secret_and_locks_the_data_directory(envir
     assert host.stop() == 0
 
 
+def test_token_finds_the_secret_through_the_config_file(host):
+    token = get_output(run_playhead("token", "--config", host.config_path, "--role", "admin")).strip()
+    assert run_playhead("status", "--server", host.url, PLAYHEAD_TOKEN=token).returncode == 0
+
+
 def test_unreadable_secret_file_does_not_replace_the_secrets(host):
     headers = {"Authorization": f"Bearer {host.make_token('admin')}"}
     host.secret_file.write_text("short\n")
