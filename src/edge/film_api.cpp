@@ -164,7 +164,7 @@ Task<HttpResponse> set_film_profile(EdgeContext& context, const ApiRequest& requ
   const ProfileId profile =
       body.contains("profile") ? ProfileId(body.get_string("profile")) : context.get_local_host().profile;
   if (std::ranges::count(context.membership.get_hosts() | std::views::values, profile, &HostInfo::profile) == 0) {
-    throw Error(ErrorCode::conflict, fmt::format("no host has the profile '{:.100}'", profile));
+    throw Error(ErrorCode::profile_mismatch, fmt::format("no host has the profile '{:.100}'", profile));
   }
   co_await move_film_to_profile(context.catalogue, film->id, profile);
   co_return make_json_response({{"film_id", film->id}, {"profile", profile}});

@@ -55,8 +55,7 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
                                                          request.key.index, request.key.track.rendition));
       }
       // Otherwise the generation that the request waited for has begun, or the viewing has expired.
-      if (error.get_code() != ErrorCode::cancelled || request.disconnected.stop_requested() ||
-          context_.loop.now() >= request.deadline) {
+      if (error.get_code() != ErrorCode::cancelled || request.disconnected.stop_requested()) {
         throw;
       }
     }

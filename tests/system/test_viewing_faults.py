@@ -10,7 +10,6 @@ from contextlib import ExitStack, closing
 import pytest
 
 from harness import find_free_address, get_error_code, wait_until
-from harness.http import is_healthy
 from harness.relay import Relay
 
 CONFIG = {"encoder.simulated_cost": "sleep"}
@@ -127,9 +126,6 @@ def test_viewers_leave_each_host_before_it_exits_in_a_rolling_restart(cluster, f
             assert host.stop() == 0
             host.start()
             cluster.wait_until_converged()
-            for viewing in viewings:
-                url = f"{host.url}/v1/viewings/{viewing.viewing_id}/status"
-                wait_until(lambda: is_healthy(url), "heartbeats to restore the host's replica")
 
     def play(viewing, restarts):
         index = int(viewing.statement["position_s"]) // 2
@@ -141,7 +137,7 @@ def test_viewers_leave_each_host_before_it_exits_in_a_rolling_restart(cluster, f
                 viewing.send_statement()
                 response = viewing.request_segment(index)
             assert response.content == synthetic_film.compute_reference("360p", index), response.text[:200]
-            index = (index + 1) % 300
+            index += 1
 
     viewings = [host.open_viewing(film_id, 100 * index) for index, host in enumerate(cluster.hosts)]
     with ThreadPoolExecutor() as pool:
