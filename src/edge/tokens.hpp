@@ -24,7 +24,8 @@ std::string encode_base64url(std::string_view data);
 /// makes no other token.
 std::string get_token_key(const Secrets& secrets, Role role);
 
-/// Returns a JSON Web Token that expires after `lifetime`. Throws ErrorCode::bad_request for an admin token with a film.
+/// Returns a JSON Web Token that expires after `lifetime`. Throws ErrorCode::bad_request for an admin token with a
+/// film.
 std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Duration lifetime);
 
 /// Throws ErrorCode::unauthorized with the cause.

@@ -21,7 +21,8 @@ PlaybackState parse_playback_state(const RequestBody& body) {
   const Json name = body.get_string("state");
   const auto state = name.get<PlaybackState>();
   if (Json(state) != name) {
-    throw Error(ErrorCode::bad_request, fmt::format("state must be playing, paused or waiting, not {:.100}", dump_json(name)));
+    throw Error(ErrorCode::bad_request,
+                fmt::format("state must be playing, paused or waiting, not {:.100}", dump_json(name)));
   }
   return state;
 }
@@ -33,7 +34,8 @@ Statement parse_statement(const RequestBody& body, const FilmInfo& info) {
                       .state = parse_playback_state(body),
                       .rendition = parse_video_rendition(info, body.get_string("rendition"))};
   if (body.contains("rate")) {
-    statement.rate = body.get_number("rate", statement.state == PlaybackState::playing ? min_playing_rate : 0, max_rate);
+    statement.rate =
+        body.get_number("rate", statement.state == PlaybackState::playing ? min_playing_rate : 0, max_rate);
   }
   if (body.contains("needed_from_s")) {
     statement.needed_from_s =
@@ -93,11 +95,12 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
                          .hosts = assignment.hosts,
                          .token_digest = encode_base64url(compute_sha256(get_bearer_token(request.http)).substr(0, 9)),
                          .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
-.resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
+                         .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
   co_await generations_.open(id, statement, assignment.restate_token);
   log_statement(id, statement);
   const std::vector<std::string> base_urls = list_base_urls(id);
-  Json reply = {{"viewing_id", id.text}, {"viewer_key", id.key}, {"generation", statement.generation}, {"base_urls", base_urls}};
+  Json reply = {
+      {"viewing_id", id.text}, {"viewer_key", id.key}, {"generation", statement.generation}, {"base_urls", base_urls}};
   if (is_plain) {
     reply["playlist_url"] = base_urls.at(0) + "/master.m3u8";
   }
@@ -112,8 +115,8 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
   if (should_move(id)) {
     throw Error(ErrorCode::draining, "this host is stopping; continue at the next of base_urls");
   }
-  const std::string restate_token =
-      co_await generations_.write(id, statement, body.contains("restate_token") ? body.get_string("restate_token") : "");
+  const std::string restate_token = co_await generations_.write(
+      id, statement, body.contains("restate_token") ? body.get_string("restate_token") : "");
   log_statement(id, statement);
   co_return make_json_response(restate_token.empty() ? Json::object() : Json{{"restate_token", restate_token}});
 }
