@@ -56,3 +56,15 @@ hundred times what a host's 20 viewers need.
 Reads do not wait for the list of segments: it loads in the background, and a film that a request names is loaded out of
 turn. With 200,000 segments and a warm page cache, `bench/store_restart.py` got the first segment 0.18, 0.12 and 0.18 s after
 starting the process. The list was complete after 1.5 to 1.8 s, and the RSS was 47 MB.
+
+## Other allocators
+
+In a profile of the loop, malloc took 15% of the time and nothing else stood out. One run each on the busy machine, with the
+allocator preloaded into both servers; the ratio to nginx within and outside the cache, and peak RSS:
+
+| glibc | tcmalloc | jemalloc |
+|---|---|---|
+| 49%, 30%, 97 MB | 66%, 35%, 88 MB | 54%, 31%, 126 MB |
+
+The differences are within that machine's noise, and none comes near 70% outside the cache, so glibc stays. On an idle
+machine it gives 85% and 39%.
