@@ -34,6 +34,20 @@ audit also ran once against each of these deliberately broken proxies:
 | One slot more than the budget | 721 `over_budget` |
 | Holds of 21 s | 3 `hold_exceeded` |
 
+## Runs
+
+Each has a new seed, eight hosts on separate machines, and the same phases. The waits are those of an overloaded fleet with
+corrupt peers, so they say nothing about P6.
+
+| Commit | Requests | Faults | Findings | Wait without faults, p50 / p99 (count) | With faults |
+|---|---|---|---|---|---|
+| `fd24c05` | 214,066 | 137 | 2 to 5 | 0.70 / 7.6 s (456) | 0.57 / 30.1 s (1,352) |
+| `abc5899` | 238,212 | 139 | none | 0.75 / 4.2 s (439) | 0.31 / 19.1 s (1,421) |
+| `282758b` | 242,149 | 147 | 7 | 0.54 / 4.1 s (474) | 0.42 / 15.8 s (1,413) |
+
+Two local variants also passed, once each: a single host without etcd and with a budget of 1, and three hosts with a quota
+of 60 MB (271 evictions).
+
 ## Findings
 
 | | Finding | Evidence | Fix |
@@ -43,6 +57,8 @@ audit also ran once against each of these deliberately broken proxies:
 | 3 | When a partition hid every host of a film's profile, requests got a final 409. | 117 replies | A retryable 503 |
 | 4 | A full disk ended the task that saves the list of hosts. | 7 `task_failed` events | The task handles the failure. |
 | 5 | With six runs on three slots after a seek storm, the slots changed run at nearly every segment. A run that was rescued for one segment made the displaced run the next to need a rescue. | Up to 15 alternations a minute, 7 of them in 6 s | At most six turns a minute in steady playback, and each turn makes the next longer. The reproduction also showed waiting and endangered runs cancelling each other's jobs. |
+| 6 | docs/api.md did not cover three codes that viewers received. | `catalogue_unavailable`, `timeout`, `host_unreachable` | The table has a row for any other 503. |
+| 7 | A remainder of finding 5: until the scheduler's 9 s of settling time have passed, slots still change run at nearly every segment. | One slot alternated 7.6, 8.3, 9.6, 11.0, 12.2, 12.9 and 35.7 s after the last seek that gave its host a run. | Open. It is within the definition in docs/planner.md, but not within the audit's earlier one of 5 s, which was not relaxed. A shorter settling time may cost stalls and has not been measured. |
 
 ## The audit's own mistakes
 
