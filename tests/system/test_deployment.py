@@ -33,7 +33,8 @@ def test_viewer_plays_through_the_nginx_recipe(environment, swarm, synthetic_fil
     site = read_template("nginx.conf", {"443": address, "/etc/ssl/playhead": tmp_path, "127.0.0.1:8080": host.address})
     paths = "".join(f"{kind}_temp_path {tmp_path};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (tmp_path / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {tmp_path}/nginx.pid; events {{}} http {{ access_log off; {paths}\n{site} }}"
+        f"daemon off; master_process off; pid {tmp_path}/nginx.pid; events {{}}"
+        f" http {{ access_log off; {paths}\n{site} }}"
     )
     environment.start_process(
         Process(["/usr/sbin/nginx", "-e", "stderr", "-c", tmp_path / "nginx.conf"], tmp_path / "nginx.log")
