@@ -83,3 +83,9 @@ Emulation does not reproduce the approximate instructions in which Intel and AMD
 A seek was followed from `viewing_api` to `segment_store`, and matches the steps in docs/architecture.md. Searches for
 repeated runs of lines, for functions without a caller outside tests, and for names in the docs that the code lacks found
 nothing to change. No include points against the layering.
+
+## An attempt at the open finding
+
+Starting the scheduler's alternation limit 5 s after a wait begins, instead of 9 s, would match the audit. In virtual time,
+six simultaneous opens on three slots then stall (`SixSimultaneousOpensSettleIntoLongTurnsWithoutStalls`), so the change
+was not kept. A fix has to make the turns longer while buffers fill, not only count them earlier.
