@@ -89,3 +89,9 @@ nothing to change. No include points against the layering.
 Starting the scheduler's alternation limit 5 s after a wait begins, instead of 9 s, would match the audit. In virtual time,
 six simultaneous opens on three slots then stall (`SixSimultaneousOpensSettleIntoLongTurnsWithoutStalls`), so the change
 was not kept. A fix has to make the turns longer while buffers fill, not only count them earlier.
+
+## A late discard
+
+On two cores, the short audit once reported a job that was discarded with no recent cause. The job had been paused, and
+the scheduler gave the job of a cancelled run 6 s to finish, while the audit allows 5 s for a statement's effects. That
+timeout is now 4 s. The window in which a new wait may displace a stalled job had the same length, and is now 5 s.

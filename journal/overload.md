@@ -97,4 +97,4 @@ Both are kept. A still lower limit was not tried: `evening-peak` already average
 
 Fourteen isolated hosts on one swarm at twice the bitrate broke P4 71 times in one `seek-storm` run. Four waiting runs of
 one film shared three slots and got no bytes, so each in turn displaced a stalled job and then stalled on the same swarm.
-A run of the same film now displaces a stalled job only in the first 6 s of a wait, or for a viewer who is playing.
+A run of the same film now displaces a stalled job only in the first 5 s of a wait, or for a viewer who is playing.

@@ -20,7 +20,7 @@ constexpr Duration disk_full_retry_delay = 2s;
 /// The priority of a job whose run has been cancelled. It is finished with spare capacity, or cancelled after
 /// `orphan_timeout`.
 constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 8)};
-constexpr Duration orphan_timeout = 6s;
+constexpr Duration orphan_timeout = 4s;
 
 }  // namespace
 

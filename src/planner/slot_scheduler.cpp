@@ -19,7 +19,7 @@ constexpr Duration overdue_limit = 1500ms;
 /// After waiting this long, a viewer who was watching no longer gives way to endangered runs.
 constexpr Duration starvation_limit = 2s;
 /// Long enough for a job that was blocked when a wait began to count as stalled.
-constexpr Duration new_wait_limit = 6s;
+constexpr Duration new_wait_limit = 5s;
 /// Covers the variation of CPU time between segments.
 constexpr double cost_margin = 1.3;
 constexpr double threads_per_job = 4;
