@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
@@ -29,6 +30,12 @@ struct FilmRecord {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmRecord, id, title, state, profile, info, failure)
 
+struct TitleOrder {
+  bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {
+    return std::tie(left->title, left->id) < std::tie(right->title, right->id);
+  }
+};
+
 inline Error make_missing_film_error(const FilmId& film) {
   return {ErrorCode::not_found, fmt::format("film {} is not in the catalogue", film)};
 }
@@ -38,10 +45,12 @@ inline Error make_missing_film_error(const FilmId& film) {
 class Catalogue {
  public:
   using Films = std::map<FilmId, std::shared_ptr<const FilmRecord>>;
+  using FilmsByTitle = std::set<std::shared_ptr<const FilmRecord>, TitleOrder>;
 
   virtual ~Catalogue() = default;
 
   virtual const Films& get_films() const = 0;
+  virtual const FilmsByTitle& get_films_by_title() const = 0;
   /// Returns null if the snapshot lacks the film.
   std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const {
     const auto found = get_films().find(film);

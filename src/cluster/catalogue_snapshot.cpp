@@ -9,8 +9,10 @@ namespace playhead {
 namespace {
 
 constexpr auto cursor_name = "catalogue/cursor";
-/// Limits a replica to about 50 kB/s of writes.
+/// These limit a replica to one shard a second and to about 50 kB/s, after a burst of `save_burst_duration`.
+constexpr Duration save_delay_per_shard = 1s;
 constexpr Duration save_delay_per_entry = 20ms;
+constexpr Duration save_burst_duration = 16s;
 
 std::string get_shard_name(std::size_t shard_index) { return fmt::format("catalogue/films-{}", shard_index); }
 
@@ -117,10 +119,12 @@ std::size_t CatalogueSnapshot::get_shard_index(const FilmId& film) {
 
 void CatalogueSnapshot::set_entry(const FilmId& film, CatalogueEntry entry) {
   static auto& film_gauge = get_gauge("playhead_catalogue_films", "Films in this host's copy of the catalogue.");
+  if (const auto previous = films_.extract(film)) {
+    films_by_title_.erase(previous.mapped());
+  }
   if (entry.record) {
     films_[film] = entry.record;
-  } else {
-    films_.erase(film);
+    films_by_title_.insert(entry.record);
   }
   shards_[get_shard_index(film)][film] = std::move(entry);
   film_gauge.Set(static_cast<double>(films_.size()));
@@ -137,6 +141,14 @@ void CatalogueSnapshot::request_save() {
   }
 }
 
+Task<> CatalogueSnapshot::limit_save_rate(std::int64_t saved_entry_count) {
+  next_save_time_ = std::max(next_save_time_, loop_.now() - save_burst_duration) + save_delay_per_shard +
+                    save_delay_per_entry * saved_entry_count;
+  if (!is_flushing_) {
+    co_await flush_requested_.wait(next_save_time_);
+  }
+}
+
 Task<> CatalogueSnapshot::save_changes() {
   while (!dirty_shards_.empty() || saved_cursor_ != cursor_) {
     const ChangeCursor cursor = cursor_;
@@ -144,9 +156,7 @@ Task<> CatalogueSnapshot::save_changes() {
     try {
       for (const std::size_t shard_index : shard_indexes) {
         co_await write_shard(shard_index, shards_[shard_index]);
-        if (!is_flushing_) {
-          co_await flush_requested_.wait(loop_.now() + save_delay_per_entry * std::ssize(shards_[shard_index]));
-        }
+        co_await limit_save_rate(std::ssize(shards_[shard_index]));
       }
       co_await run_blocking(loop_, [&] { files_.write_json(cursor_name, cursor); });
       saved_cursor_ = cursor;

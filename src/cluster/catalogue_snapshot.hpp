@@ -31,6 +31,7 @@ class CatalogueSnapshot {
   CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica);
 
   const Catalogue::Films& get_films() const { return films_; }
+  const Catalogue::FilmsByTitle& get_films_by_title() const { return films_by_title_; }
   std::optional<CatalogueEntry> find_entry(const FilmId& film) const;
   bool is_removed(const FilmId& film) const { return !films_.contains(film) && find_entry(film); }
   std::vector<FilmId> list_removed_films() const;
@@ -60,17 +61,20 @@ class CatalogueSnapshot {
   void set_entry(const FilmId& film, CatalogueEntry entry);
   Task<> write_shard(std::size_t shard_index, Shard shard);
   void request_save();
+  Task<> limit_save_rate(std::int64_t saved_entry_count);
   Task<> save_changes();
 
   EventLoop& loop_;
   StateFiles files_;
   std::array<Shard, shard_count> shards_;
   Catalogue::Films films_;
+  Catalogue::FilmsByTitle films_by_title_;
   CallbackList<const FilmId&> callbacks_;
   ChangeCursor cursor_;
   ChangeCursor saved_cursor_;
   std::set<std::size_t> dirty_shards_;
   std::optional<Future<>> saving_;
+  TimePoint next_save_time_ = TimePoint::min();
   bool is_flushing_ = false;
   Condition flush_requested_;
 };

@@ -13,6 +13,7 @@ class StoredCatalogue : public Catalogue {
       : loop_(loop), snapshot_(snapshot), torrents_(torrents) {}
 
   const Films& get_films() const override { return snapshot_.get_films(); }
+  const FilmsByTitle& get_films_by_title() const override { return snapshot_.get_films_by_title(); }
   Task<TorrentDescription> load_torrent(FilmId film) override;
   Task<> add_film(FilmRecord record, TorrentDescription torrent) override;
   Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) override;

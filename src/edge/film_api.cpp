@@ -113,16 +113,9 @@ Task<HttpResponse> add_film(EdgeContext& context, const ApiRequest& request) {
 
 Task<HttpResponse> list_films(EdgeContext& context, const ApiRequest& request) {
   PageSelector page(request, default_page_size, max_page_size);
-  std::vector<const FilmRecord*> permitted_films;
-  for (const auto& [id, film] : context.catalogue.get_films()) {
-    if (request.claims.film.value_or(id) == id) {
-      permitted_films.push_back(film.get());
-    }
-  }
-  std::ranges::sort(permitted_films, {}, [](const FilmRecord* film) { return std::tie(film->title, film->id); });
   Json films = Json::array();
-  for (const FilmRecord* film : permitted_films) {
-    if (page.select_item(film->title)) {
+  for (const auto& film : context.catalogue.get_films_by_title()) {
+    if ((!request.claims.film || request.claims.film == film->id) && page.select_item(film->title)) {
       films.push_back(describe_film_record(*film));
     }
   }
