@@ -10,6 +10,8 @@ namespace {
 constexpr Duration initial_retry_interval = 250ms;
 constexpr Duration maximum_retry_interval = 10s;
 constexpr Duration rebuild_lifetime = 1min;
+/// A change of membership ranks the fleet for each unindexed film, so changes are batched for this long per film.
+constexpr Duration ranking_delay_per_film = 500us;
 
 }  // namespace
 
@@ -23,9 +25,9 @@ FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& cat
       local_host_(local_host),
       profile_(membership.get_hosts().at(local_host).profile),
       builder_(loop, sources, local_host, options),
+      queue_(loop, std::bind_front(&FilmIndexer::reconcile_film, this)),
       catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
-      membership_subscription_(membership.subscribe(
-          [this] { std::ranges::for_each(unindexed_films_, std::bind_front(&FilmIndexer::reconcile_film, this)); })) {
+      membership_subscription_(membership.subscribe([this] { handle_membership_change(); })) {
   for (const auto& [film, record] : catalogue.get_films()) {
     handle_film_change(film);
   }
@@ -48,15 +50,32 @@ void FilmIndexer::handle_film_change(const FilmId& film) {
   } else {
     unindexed_films_.erase(film);
   }
-  reconcile_film(film);
+  update_queue(film);
+}
+
+void FilmIndexer::handle_membership_change() {
+  if (!ranking_timer_) {
+    ranking_timer_ = loop_.schedule(loop_.now() + ranking_delay_per_film * std::ssize(unindexed_films_), [this] {
+      ranking_timer_ = {};
+      std::ranges::for_each(unindexed_films_, std::bind_front(&FilmIndexer::update_queue, this));
+    });
+  }
+}
+
+void FilmIndexer::update_queue(const FilmId& film) {
+  if (unindexed_films_.contains(film) && find_film_owner(membership_, *catalogue_.find_film(film)) == local_host_) {
+    queue_.add_film(film);
+  } else {
+    queue_.remove_film(film);
+    reconcile_film(film);
+  }
 }
 
 void FilmIndexer::reconcile_film(const FilmId& film) {
-  const auto record = catalogue_.find_film(film);
   const auto running = indexings_.find(film);
-  if (unindexed_films_.contains(film) && record && find_film_owner(membership_, *record) == local_host_) {
+  if (queue_.is_admitted(film)) {
     start_indexing(film);
-  } else if (running != indexings_.end() && (!record || !running->second->rebuild_expiry)) {
+  } else if (running != indexings_.end() && (!catalogue_.find_film(film) || !running->second->rebuild_expiry)) {
     running->second->cancellation.request_stop();
     running->second->outputs.set_error({ErrorCode::cancelled, fmt::format("indexing of film {} was cancelled", film)});
     indexings_.erase(running);

@@ -6,6 +6,7 @@
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
 #include "owner/index_builder.hpp"
+#include "owner/indexing_queue.hpp"
 
 namespace playhead {
 
@@ -32,7 +33,10 @@ class FilmIndexer {
   };
 
   void handle_film_change(const FilmId& film);
-  /// Starts or cancels the film's indexing, as its record and its owner require.
+  void handle_membership_change();
+  /// Keeps the film in the queue exactly while it is unindexed and this host owns it.
+  void update_queue(const FilmId& film);
+  /// Starts or cancels the film's indexing, as the queue and any rebuild require.
   void reconcile_film(const FilmId& film);
   Indexing& start_indexing(const FilmId& film);
   Task<> run_indexing(std::shared_ptr<Indexing> indexing);
@@ -51,6 +55,8 @@ class FilmIndexer {
   /// The films in state `indexing` with this host's profile, whoever owns them.
   std::set<FilmId> unindexed_films_;
   std::map<FilmId, std::shared_ptr<Indexing>> indexings_;
+  IndexingQueue queue_;
+  Subscription ranking_timer_;
   Subscription catalogue_subscription_;
   Subscription membership_subscription_;
 };
