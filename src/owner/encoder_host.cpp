@@ -19,6 +19,14 @@ std::vector<RunId> list_run_ids(const std::vector<AssignedRun>& runs) {
   return ids;
 }
 
+/// Ignores the deadlines, which each renewal shifts by its transmission delay.
+bool has_same_demands(const Run& first, const Run& second) {
+  const auto omit_deadline = [](const SegmentDemand& demand) {
+    return std::tuple(demand.range, demand.urgency, demand.interval);
+  };
+  return std::ranges::equal(first.demands, second.demands, {}, omit_deadline, omit_deadline);
+}
+
 void update_gauges(const HostLoad& load) {
   get_gauge("playhead_active_runs", "Runs that have work on this host's encoders.")
       .Set(static_cast<double>(load.run_count));
@@ -81,7 +89,9 @@ Task<RpcMessage> EncoderHost::handle_set_runs(RpcMessage request, RpcContext con
 
 std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, std::vector<AssignedRun> runs) {
   const std::vector<RunId> ids = list_run_ids(runs);
-  std::erase_if(film.runs, [&](const auto& entry) { return std::ranges::count(ids, entry.first) == 0; });
+  if (std::erase_if(film.runs, [&](const auto& entry) { return std::ranges::count(ids, entry.first) == 0; }) > 0) {
+    runner_.record_cause(host_.loop.now());
+  }
   const ProfileId& profile = host_.membership.get_hosts().at(host_.rpc.get_local_host()).profile;
   std::vector<RunId> declined;
   for (AssignedRun& assigned : runs) {
@@ -91,12 +101,26 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, std::vector<Assig
              get_load().can_admit(host_.estimate_load(*film.record, assigned.track.rendition, assigned.run));
     };
     if (film.runs.contains(id) || is_admitted()) {
-      film.runs[id].assigned = std::move(assigned);
+      accept_run(film, std::move(assigned));
     } else {
       declined.push_back(id);
     }
   }
   return declined;
+}
+
+/// Demands change only for a cause. A new run is no evidence of one, as it may have become due or been refused before.
+void EncoderHost::accept_run(HostedFilm& film, AssignedRun assigned) {
+  const auto [entry, is_new] = film.runs.try_emplace(assigned.run.id);
+  if (!is_new && !has_same_demands(entry->second.assigned.run, assigned.run)) {
+    runner_.record_cause(host_.loop.now());
+  }
+  for (const SegmentDemand& demand : assigned.run.demands) {
+    if (demand.urgency == Urgency::waiting) {
+      runner_.record_cause(demand.first_deadline);
+    }
+  }
+  entry->second.assigned = std::move(assigned);
 }
 
 void EncoderHost::follow_clock() {

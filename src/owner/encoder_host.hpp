@@ -18,6 +18,7 @@ class EncoderHost {
   Task<RpcMessage> handle_set_runs(RpcMessage request, RpcContext context);
   /// Returns the runs that are declined.
   std::vector<RunId> replace_runs(HostedFilm& film, std::vector<AssignedRun> runs);
+  void accept_run(HostedFilm& film, AssignedRun assigned);
   /// Expires leases, offers the runs of silent owners to their successors, and lets due work begin.
   void follow_clock();
   Task<> offer_runs(std::shared_ptr<const HostedFilm> film);

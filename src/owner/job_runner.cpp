@@ -9,8 +9,6 @@ namespace {
 
 /// How long a run stays active after its last segment that had a deadline. It bridges a viewer's short pause.
 constexpr Duration run_activity_timeout = 8s;
-/// Playback on a host is steady once no viewer has begun to wait for this long.
-constexpr Duration settling_time = 9s;
 /// A minute, and the time that a worker may take to begin its job.
 constexpr Duration turn_count_window = 61s;
 constexpr Duration stall_timeout = 4s;
@@ -21,6 +19,8 @@ constexpr Duration disk_full_retry_delay = 2s;
 /// `orphan_timeout`.
 constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 8)};
 constexpr Duration orphan_timeout = 4s;
+static_assert(orphan_timeout < settling_time, "P4 allows no discarded work in steady playback");
+static_assert(stall_timeout < settling_time, "a new wait must be able to displace a job that was already blocked");
 
 }  // namespace
 
@@ -39,6 +39,8 @@ void JobRunner::request_scheduling() {
   }
 }
 
+void JobRunner::record_cause(TimePoint time) { steady_from_ = std::max(steady_from_, time + settling_time); }
+
 HostLoad JobRunner::get_load() const {
   mark_active_runs();
   const HostSnapshot snapshot = take_snapshot();
@@ -56,6 +58,7 @@ HostLoad JobRunner::get_load() const {
 
 HostSnapshot JobRunner::take_snapshot() const {
   HostSnapshot snapshot{host_.loop.now(), host_.producer.get_core_count()};
+  snapshot.is_steady = snapshot.now >= steady_from_;
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film->runs) {
       std::optional<SegmentWork> next = find_next_work(*film, run);
@@ -172,10 +175,7 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
     return;
   }
   const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
-  if (work.priority.urgency == Urgency::waiting) {
-    steady_from_ = std::max(steady_from_, work.priority.deadline + settling_time);
-  }
-  if (std::exchange(slot.state.run, assignment.run) != assignment.run && snapshot.now >= steady_from_) {
+  if (std::exchange(slot.state.run, assignment.run) != assignment.run && snapshot.is_steady) {
     slot.state.steady_turn_times.push_back(snapshot.now);
   }
   if (assignment.is_alternation) {

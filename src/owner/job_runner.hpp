@@ -17,6 +17,8 @@ class JobRunner {
 
   /// Schedules the slots again, in a later iteration of the loop.
   void request_scheduling();
+  /// Records that a statement or a fault changed this host's runs at `time`, which interrupts steady playback.
+  void record_cause(TimePoint time);
   HostLoad get_load() const;
 
  private:

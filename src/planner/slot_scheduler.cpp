@@ -8,7 +8,7 @@ constexpr Duration low_lead = 14s;
 /// A turn lasts until the run is this far ahead of the run that takes over, and at least `minimum_turn`.
 constexpr Duration turn_lead_difference = 8s;
 constexpr Duration minimum_turn = 10s;
-/// Promise P4. It binds only on a host that has less CPU than its runs need.
+/// Promise P4.
 constexpr std::size_t maximum_steady_turns_per_minute = 6;
 /// With less slack than this, a run cannot lend its slot for a waiting viewer's first segment.
 constexpr Duration endangered_slack = 2s;
@@ -18,8 +18,6 @@ constexpr Duration critical_slack = 400ms;
 constexpr Duration overdue_limit = 1500ms;
 /// After waiting this long, a viewer who was watching no longer gives way to endangered runs.
 constexpr Duration starvation_limit = 2s;
-/// Long enough for a job that was blocked when a wait began to count as stalled.
-constexpr Duration new_wait_limit = 5s;
 /// Covers the variation of CPU time between segments.
 constexpr double cost_margin = 1.3;
 constexpr double threads_per_job = 4;
@@ -119,21 +117,41 @@ Claim claim_for_waiting_viewer(const SlotSnapshot& slot, const Occupant& occupan
   return slot.job ? Claim::from_running_job : Claim::between_segments;
 }
 
+bool has_turns_left(const SlotSnapshot& slot) {
+  return slot.steady_turn_times.size() < maximum_steady_turns_per_minute;
+}
+
+/// Returns whether P4 allows another run to take `slot`. A stalled job is a fault of its swarm, and so a cause.
+bool may_change_run(const HostSnapshot& host, const SlotSnapshot& slot) {
+  return !host.is_steady || (has_turns_left(slot) && (!slot.job || slot.job->is_stalled));
+}
+
+/// Returns whether the job of a run that is further ahead than `occupant` ends in time for `work` to take its slot. The
+/// further ahead the displaced run is, the later it needs a turn itself.
+bool can_await_longer_lead(const HostSnapshot& host, const Occupant& occupant, const SegmentWork& work) {
+  const Duration slack = compute_slack(host, work) - compute_queue_delay(host, work);
+  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) {
+    if (!slot.job || slot.job->is_waiting_for_source || !has_turns_left(slot)) {
+      return false;
+    }
+    const auto& [key, priority, cpu_s] = slot.job->work;
+    return priority.urgency == Urgency::playback && priority.deadline > occupant.deadline &&
+           from_seconds(cpu_s * (1 - slot.job->progress) / get_core_share(host)) < slack;
+  });
+}
+
 bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
                    const RunSnapshot& run) {
   const Tier tier = classify_run(host, run);
   const TimePoint deadline = run.next->priority.deadline;
-  if (slot.steady_turn_times.size() >= maximum_steady_turns_per_minute &&
-      run.next->priority.urgency != Urgency::waiting) {
-    return false;
-  }
   // Each turn makes the next one longer, so that the limit is not reached when a run needs a turn most.
   const Duration lead_difference = turn_lead_difference * (2 + std::ssize(slot.steady_turn_times)) / 2;
   if (tier == Tier::endangered) {
     // Runs that are equally far ahead swap as late as possible, or repositioning would take the CPU that builds a lead.
     const bool can_wait = compute_slack(host, *run.next) > endangered_slack / 2 + compute_queue_delay(host, *run.next);
     return occupant.tier == Tier::waiting || occupant.deadline < host.now - overdue_limit ||
-           occupant.deadline > deadline + (can_wait ? lead_difference / 2 : Duration());
+           (occupant.deadline > deadline + (can_wait ? lead_difference / 2 : Duration()) &&
+            !can_await_longer_lead(host, occupant, *run.next));
   }
   return tier == Tier::low_lead && host.runs.size() > host.slots.size() &&
          slot.alternated_at <= host.now - minimum_turn &&
@@ -147,7 +165,7 @@ bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, 
     // The run would most likely block on the same swarm, so only a new wait or a playing viewer may try.
     const Priority& priority = run.next->priority;
     return tier <= Tier::waiting &&
-           (priority.urgency == Urgency::playback || priority.deadline + new_wait_limit > host.now);
+           (priority.urgency == Urgency::playback || priority.deadline + settling_time > host.now);
   }
   if (slot.job->is_stalled) {
     return tier <= Tier::waiting || (tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn);
@@ -161,6 +179,9 @@ std::optional<Claim> claim_slot(const HostSnapshot& host, const SlotSnapshot& sl
   const std::optional<Occupant> occupant = find_occupant(host, slot);
   if (slot.run == run.id) {
     return Claim::own_slot;
+  }
+  if (!may_change_run(host, slot)) {
+    return std::nullopt;
   }
   if (!occupant) {
     return claim_free_slot(slot, run.next->key);

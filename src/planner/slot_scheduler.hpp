@@ -5,6 +5,10 @@
 
 namespace playhead {
 
+/// Playback on a host is steady once no statement has changed its runs for this long. P4 allows 5 s; the rest is the
+/// margin for the latency from the viewer to the worker.
+inline constexpr Duration settling_time = 4250ms;
+
 /// A segment that is to be encoded or is in progress.
 struct SegmentWork {
   SegmentKey key;
@@ -50,6 +54,8 @@ struct HostSnapshot {
   /// The runs that have work now or within seconds. No other run holds a slot.
   std::vector<RunSnapshot> runs;
   std::vector<SlotSnapshot> slots;
+  /// See settling_time.
+  bool is_steady = false;
 };
 
 struct SlotAssignment {
@@ -63,9 +69,10 @@ struct SlotAssignment {
 /// Returns the runs that begin their next segment, each on a slot of its own. A job on such a slot is to be cancelled.
 ///
 /// A run keeps its slot while there are no more runs than slots. Otherwise runs take turns at segment boundaries, at
-/// most once in 10 s on a slot unless a viewer is about to stall, and never more than six times a minute in
-/// steady playback. A waiting viewer takes a slot at once from a run that
+/// most once in 10 s on a slot unless a viewer is about to stall. A waiting viewer takes a slot at once from a run that
 /// has slack, and from one that has none only if it was already watching and has waited 2 s.
+///
+/// In steady playback no slot changes runs more than six times a minute, and only a stalled job is cancelled.
 std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
 
 /// Returns for each slot whether its job is paused to leave the cores to more urgent jobs. A job that would miss its

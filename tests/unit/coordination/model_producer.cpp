@@ -34,7 +34,7 @@ double ModelProducer::estimate_cost(const Rendition& rendition) const {
 SegmentProducer::StartedJob ModelProducer::start_job(std::size_t slot, SegmentJob job) {
   EXPECT_FALSE(slots_.at(slot).result.has_value()) << "slot " << slot << " is busy";
   const bool is_start = slots_[slot].job.key != SegmentKey{job.key.track, job.key.index - 1};
-  world_.begun_segments.push_back({host_, slot, job.key, is_start, loop_.now()});
+  world_.begun_segments.push_back({host_, slot, job.key, is_start, loop_.now(), job.run_id});
   const double cpu_s =
       estimate_cost({job.key.track.rendition}) * segment_duration_s + (is_start ? reposition_cpu_s : 0);
   slots_[slot] = {std::move(job), StartedJob{Future<Duration>(loop_), Future<bool>(loop_)}, cpu_s};
@@ -52,6 +52,7 @@ void ModelProducer::update_job(std::size_t slot, SegmentJob job) {
 
 void ModelProducer::cancel_job(std::size_t slot) {
   if (slots_.at(slot).result) {
+    world_.cancellation_times.push_back(loop_.now());
     finish_job(slots_[slot], ErrorCode::cancelled);
   }
 }

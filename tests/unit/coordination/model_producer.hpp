@@ -16,12 +16,14 @@ struct EncoderWorld {
     /// Whether the segment is not the successor of the slot's previous one.
     bool is_start = false;
     TimePoint time;
+    std::string run_id;
   };
 
   std::size_t slot_count = 3;
   /// The cores that other processes leave of each host's four.
   double available_core_count = 4;
   std::vector<BegunSegment> begun_segments;
+  std::vector<TimePoint> cancellation_times;
   std::map<SegmentKey, int> encode_counts;
   /// The jobs for these segments fail.
   std::map<SegmentKey, ErrorCode> failures;

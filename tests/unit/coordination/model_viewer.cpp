@@ -38,6 +38,7 @@ void ModelViewer::state_playback(PlaybackState state) { send_statement(state, ge
 
 void ModelViewer::close_viewing() {
   stop_activity();
+  change_times.push_back(loop_.now());
   client_.close_playhead(film_, key_);
 }
 
@@ -49,13 +50,16 @@ void ModelViewer::stop_activity() {
 void ModelViewer::start_generation(double needed_from_s) {
   std::exchange(generation_stop_, {}).request_stop();
   ++playhead_.statement.generation;
+  change_times.push_back(loop_.now());
   buffered_until_s_ = std::floor(needed_from_s / segment_duration_s) * segment_duration_s;
   loop_.spawn(fetch_segments(generation_stop_.get_token()));
 }
 
 void ModelViewer::send_statement(PlaybackState state, double position_s) {
   ++playhead_.statement.sequence;
-  playhead_.statement.state = state;
+  if (std::exchange(playhead_.statement.state, state) != state) {
+    change_times.push_back(loop_.now());
+  }
   playhead_.statement.position_s = position_s;
   playhead_.stated_at = loop_.now();
   client_.set_playhead(film_, key_, playhead_.statement, playhead_.stated_at);

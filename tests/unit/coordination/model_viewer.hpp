@@ -29,6 +29,8 @@ class ModelViewer {
   std::vector<double> waits_s;
   int stall_count = 0;
   std::vector<Error> refusals;
+  /// When it made a statement other than a heartbeat.
+  std::vector<TimePoint> change_times;
 
  private:
   void start_generation(double needed_from_s);

@@ -95,6 +95,19 @@ RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkIsDiscardedOnlyForAWaitingViewer,
   }
 }
 
+RC_GTEST_PROP(SlotSchedulerProperty, SteadyPlaybackChangesRunsOnlyBetweenSegmentsAndWithinTheTurnLimit, ()) {
+  HostSnapshot host = draw_host();
+  host.is_steady = true;
+  for (SlotSnapshot& slot : host.slots) {
+    slot.steady_turn_times.assign(draw_between(4, 6), start);
+  }
+  for (const SlotAssignment& assignment : assign_slots(host)) {
+    const SlotSnapshot& slot = host.slots[assignment.slot];
+    RC_ASSERT(!slot.job.has_value());
+    RC_ASSERT(slot.run == assignment.run || slot.steady_turn_times.size() < 6U);
+  }
+}
+
 RC_GTEST_PROP(SlotSchedulerProperty, SomeJobAlwaysRuns, ()) {
   const HostSnapshot host = draw_host();
   const auto job_count =
@@ -175,6 +188,15 @@ TEST(SlotSchedulerTest, EndangeredRunsDoNotStarveAStalledViewer) {
   EXPECT_EQ(assign_slots(host).at(0).run, RunId("playing"));
   host.runs[1].next->priority.deadline = start - 3s;
   EXPECT_EQ(assign_slots(host).at(0).run, RunId("stalled"));
+}
+
+TEST(SlotSchedulerTest, EndangeredRunAwaitsTheSlotThatIsFurthestAheadWhileItHasSlack) {
+  HostSnapshot host = make_busy_host({{Urgency::playback, 6s}, {Urgency::playback, 20s}});
+  host.slots[0].job.reset();
+  host.runs.push_back({RunId("endangered"), make_work("endangered", Urgency::playback, 2s)});
+  EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("0")}));
+  host.runs.back().next->priority.deadline = start + 1s;
+  EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("endangered"), true}));
 }
 
 TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {

@@ -1,0 +1,89 @@
+#include "coordination_test.hpp"
+
+namespace playhead {
+namespace {
+
+/// P4 applies from 5 s after the last changed statement. The difference is the margin for message latency.
+constexpr Duration settling_time = 4500ms;
+
+/// One host whose viewers open, seek, switch and pause in random bursts, and then only send heartbeats.
+class ArrivalScenario : public CoordinatedFleet {
+ public:
+  ArrivalScenario(std::uint64_t seed, double available_core_count) : CoordinatedFleet(seed), random_(seed) {
+    encoders.available_core_count = available_core_count;
+    start_hosts(1);
+    const Duration maximum_gap = std::array<Duration, 4>{0s, 500ms, 2s, 8s}.at(draw_below(4));
+    for (std::size_t count = 4 + draw_below(5); count > 0; --count) {
+      open_viewing(0, draw_position_s(), draw_rendition());
+      advance_time(maximum_gap * draw_below(100) / 100);
+    }
+    advance_time(10s * draw_below(4));
+    for (ModelViewer& viewer : viewers) {
+      perform_action(viewer);
+      advance_time(maximum_gap * draw_below(100) / 100);
+    }
+    advance_time(90s);
+  }
+
+  bool is_steady(TimePoint time) const {
+    const auto is_recent = [&](TimePoint changed_at) {
+      return changed_at <= time && time < changed_at + settling_time;
+    };
+    return std::ranges::none_of(
+        viewers, [&](const ModelViewer& viewer) { return std::ranges::any_of(viewer.change_times, is_recent); });
+  }
+
+  /// Returns the most run changes that one slot made in steady playback within a minute.
+  std::size_t count_peak_alternations() const {
+    std::map<std::size_t, std::string> run_by_slot;
+    std::map<std::size_t, std::vector<TimePoint>> times_by_slot;
+    std::size_t peak_count = 0;
+    for (const auto& begun : encoders.begun_segments) {
+      if (std::exchange(run_by_slot[begun.slot], begun.run_id) != begun.run_id && is_steady(begun.time)) {
+        std::vector<TimePoint>& times = times_by_slot[begun.slot];
+        std::erase_if(times, [&](TimePoint time) { return time + 60s <= begun.time; });
+        times.push_back(begun.time);
+        peak_count = std::max(peak_count, times.size());
+      }
+    }
+    return peak_count;
+  }
+
+  std::int64_t count_steady_cancellations() const {
+    return std::ranges::count_if(encoders.cancellation_times, [this](TimePoint time) { return is_steady(time); });
+  }
+
+ private:
+  int draw_below(int limit) { return static_cast<int>(random_() % limit); }
+  double draw_position_s() { return draw_below(6600); }
+  std::string draw_rendition() {
+    return std::array{"1080p", "720p", "720p", "720p", "480p", "480p", "360p", "360p"}.at(draw_below(8));
+  }
+
+  void perform_action(ModelViewer& viewer) {
+    const int action = draw_below(8);
+    if (action < 5) {
+      viewer.seek_to(draw_position_s());
+    } else if (action == 5) {
+      viewer.switch_rendition("360p");
+    } else if (action == 6 && viewer.is_playing()) {
+      viewer.state_playback(PlaybackState::paused);
+    }
+  }
+
+  std::mt19937_64 random_;
+};
+
+/// The parameters are the seed and the cores that other processes leave to the encoders.
+class SteadyPlaybackTest : public testing::TestWithParam<std::tuple<int, double>> {};
+
+TEST_P(SteadyPlaybackTest, SlotsAlternateAtMostSixTimesPerMinuteAndDiscardNoWork) {
+  const auto scenario = std::make_from_tuple<ArrivalScenario>(GetParam());
+  EXPECT_LE(scenario.count_peak_alternations(), 6);
+  EXPECT_EQ(scenario.count_steady_cancellations(), 0);
+  EXPECT_GE(std::ranges::count_if(scenario.viewers, &ModelViewer::is_playing), 1);
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, SteadyPlaybackTest, testing::Combine(testing::Range(0, 40), testing::Values(4.0, 3.0)));
+
+}  // namespace
+}  // namespace playhead
