@@ -3,6 +3,7 @@
 #include "core/semaphore.hpp"
 #include "encoder/cost_model.hpp"
 #include "sim/bench/fault_injector.hpp"
+#include "sim/bench/part_barrier.hpp"
 #include "sim/history/descriptions.hpp"
 #include "sim/threads/parallel.hpp"
 #include "sim/viewer/viewer_thread.hpp"
@@ -111,8 +112,17 @@ class Benchmark {
     }
   }
 
+  /// Returns the Unix time at which all parts continue.
+  Task<double> wait_for_parts(std::string step) {
+    if (!split_.is_enabled() || fleet_.get_etcd_url().empty()) {
+      co_return get_unix_time_s();
+    }
+    co_return co_await PartBarrier(loop_, split_, fleet_.get_etcd_url()).wait_for_parts(std::move(step));
+  }
+
   Task<> start_fleet() {
-    co_await loop_.sleep_for(from_seconds(std::max(0.0, split_.host_start_time_s - get_unix_time_s())));
+    const double common_start_s = co_await wait_for_parts("prepared");
+    co_await loop_.sleep_for(from_seconds(common_start_s - get_unix_time_s()));
     fmt::print(stderr, "starting {} of {} hosts\n", local_hosts_.size(), workload_.hosts.count);
     const double start_time_s = get_unix_time_s();
     co_await fleet_.start();
@@ -155,11 +165,11 @@ class Benchmark {
   }
 
   Task<TimePoint> wait_for_start() {
-    const double ready_time_s = get_unix_time_s();
-    start_time_s_ = split_.is_enabled() ? split_.start_time_s : ready_time_s;
+    start_time_s_ = split_.start_time_s ? *split_.start_time_s : co_await wait_for_parts("indexed");
+    const double ready_time_s = split_.is_enabled() ? get_unix_time_s() : start_time_s_;
     if (ready_time_s > start_time_s_) {
       throw Error(ErrorCode::timeout,
-                  fmt::format("this part was ready {:.0f} s after --start-time", ready_time_s - start_time_s_));
+                  fmt::format("this part was ready {:.0f} s after the start time", ready_time_s - start_time_s_));
     }
     const TimePoint start_time = loop_.now() + from_seconds(start_time_s_ - ready_time_s);
     fmt::print(stderr, "the workload starts in {:.0f} s\n", start_time_s_ - ready_time_s);

@@ -44,12 +44,13 @@ void add_split_options(CLI::App& command, Split& split) {
             .add_option("--client-machines", split.client_machines,
                         "The machines that run swarms and viewers; the first also runs etcd")
             ->delimiter(','),
-        command.add_option("--part", split.part_index, "This machine's index, counting the host machines first"),
-        command.add_option("--start-time", split.start_time_s, "When the workload starts, in Unix seconds")}) {
+        command.add_option("--part", split.part_index, "This machine's index, counting the host machines first")}) {
     hosts->needs(option->needs(hosts));
   }
   hosts->needs("--secret-file");
-  command.add_option("--host-start-time", split.host_start_time_s, "When the hosts start, to time a cold start")
+  command
+      .add_option("--start-time", split.start_time_s,
+                  "When the workload starts, in Unix seconds; by default, once all parts are ready")
       ->needs(hosts);
   command.add_option("--first-port", split.first_port, "The lowest port to listen on")
       ->capture_default_str()

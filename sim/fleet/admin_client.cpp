@@ -20,7 +20,8 @@ Task<std::optional<double>> AdminClient::read_metric(std::string url, std::strin
 }
 
 Task<FilmId> AdminClient::add_film(std::string url, std::string metainfo) {
-  const TimePoint deadline = loop_.now() + index_timeout;
+  const TimePoint start_time = loop_.now();
+  const TimePoint deadline = start_time + index_timeout;
   Json film = co_await call_api(
       {"POST", url + "/v1/films", {{"Content-Type", "application/x-bittorrent"}}, std::move(metainfo)}, deadline);
   const auto id = film.at("film_id").get<FilmId>();
@@ -28,7 +29,7 @@ Task<FilmId> AdminClient::add_film(std::string url, std::string metainfo) {
     if (film.value("state", "") == "failed" || loop_.now() > deadline) {
       throw Error(ErrorCode::internal, "a film was not indexed: " + dump_json(film));
     }
-    co_await loop_.sleep_for(25ms);
+    co_await loop_.sleep_for(std::max<Duration>(25ms, (loop_.now() - start_time) / 40));
     film = co_await call_api({.target = fmt::format("{}/v1/films/{}", url, id)}, deadline);
   }
   co_return id;

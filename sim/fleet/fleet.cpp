@@ -63,10 +63,13 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
     relay_.emplace();
   }
   options_.split.validate(options_.hosts.count);
-  const std::string etcd_url = options_.hosts.count > 1 && !options_.is_isolated ? configure_etcd() : "";
+  etcd_url_ = options_.hosts.count > 1 && !options_.is_isolated ? configure_etcd() : "";
+  if (options_.split.is_enabled() && etcd_url_.empty() && !options_.split.start_time_s) {
+    throw Error(ErrorCode::bad_request, "a split run of one host or of isolated hosts needs --start-time");
+  }
   std::vector<std::vector<int>> cpu_sets = assign_cpus(options_);
   for (int index = 0; index < options_.hosts.count; ++index) {
-    add_host(index, etcd_url, cpu_sets);
+    add_host(index, cpu_sets);
   }
 }
 
@@ -91,7 +94,7 @@ std::string Fleet::configure_etcd() {
   return url;
 }
 
-void Fleet::add_host(int index, const std::string& etcd_url, std::vector<std::vector<int>>& free_cpu_sets) {
+void Fleet::add_host(int index, std::vector<std::vector<int>>& free_cpu_sets) {
   const Split& split = options_.split;
   const auto choose_address = [&](int port_offset) {
     return split.is_enabled() ? split.get_host_address(index, port_offset) : find_free_address();
@@ -106,19 +109,18 @@ void Fleet::add_host(int index, const std::string& etcd_url, std::vector<std::ve
   if (relay_) {
     relay_->add_host(host.id, get_bind_address(advertised), address);
   }
-  configure_process(host, get_bind_address(address), etcd_url, std::move(free_cpu_sets.back()));
+  configure_process(host, get_bind_address(address), std::move(free_cpu_sets.back()));
   free_cpu_sets.pop_back();
 }
 
-void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url,
-                              std::vector<int> cpus) {
+void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, std::vector<int> cpus) {
   std::vector<std::string> settings{
       "listen=" + bind_address.to_string(),
       "advertise=" + host.id.value,
       "public_url=" + host.url,
       "data_dir=" + host.data_directory.string(),
       "secret_file=" + get_secret_path().string(),
-      "cluster.etcd=" + etcd_url,
+      "cluster.etcd=" + etcd_url_,
       fmt::format("encoder.budget={}", options_.hosts.encoder_budget),
       fmt::format("encoder.cores={}", options_.hosts.cores),
       fmt::format("store.quota_bytes={}", options_.hosts.store_quota_bytes.value_or(0)),
@@ -155,7 +157,7 @@ Task<> Fleet::start() {
   }
   const Split& split = options_.split;
   const TimePoint deadline =
-      loop_.now() + (split.is_enabled() ? from_seconds(split.start_time_s - get_unix_time_s()) : start_timeout);
+      loop_.now() + (split.start_time_s ? from_seconds(*split.start_time_s - get_unix_time_s()) : start_timeout);
   for (const FleetHost* host : local_hosts) {
     co_await wait_for_convergence(*host, deadline);
   }

@@ -55,14 +55,15 @@ class Fleet {
   std::vector<const FleetHost*> list_local_hosts() const;
   /// Absent for a single host, for isolated hosts, and if another part of a split run has it.
   std::optional<LoggedProcess>& get_etcd() { return etcd_; }
+  /// Empty for a single host and for isolated hosts.
+  const std::string& get_etcd_url() const { return etcd_url_; }
   /// Cuts the hosts off from the others while the result lives. Requires `allows_partitions`.
   Subscription add_partition(const std::vector<int>& host_indexes);
 
  private:
   std::string configure_etcd();
-  void add_host(int index, const std::string& etcd_url, std::vector<std::vector<int>>& free_cpu_sets);
-  void configure_process(FleetHost& host, const HostPort& bind_address, const std::string& etcd_url,
-                         std::vector<int> cpus);
+  void add_host(int index, std::vector<std::vector<int>>& free_cpu_sets);
+  void configure_process(FleetHost& host, const HostPort& bind_address, std::vector<int> cpus);
   HostPort get_bind_address(const HostPort& address) const;
   Task<> wait_for_convergence(const FleetHost& host, TimePoint deadline);
 
@@ -73,6 +74,7 @@ class Fleet {
   Subscription directory_removal_;
   std::optional<PartitionRelay> relay_;
   std::optional<LoggedProcess> etcd_;
+  std::string etcd_url_;
   std::vector<FleetHost> hosts_;
 };
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <optional>
+
 #include "net/url.hpp"
 
 namespace playhead::sim {
 
-/// How a run is divided into parts, one per machine. The parts send each other nothing: each derives its share, and
+/// How a run is divided into parts, one per machine. Each part derives its share, and
 /// every host's address, from these values and the workload. Without machines, one part runs everything.
 struct Split {
   bool is_enabled() const { return !host_machines.empty(); }
@@ -31,9 +33,8 @@ struct Split {
   std::vector<std::string> host_machines;
   std::vector<std::string> client_machines;
   std::size_t part_index = 0;
-  /// Unix times. Hosts start as soon as possible after the first, and the workload starts at the second.
-  double host_start_time_s = 0;
-  double start_time_s = 0;
+  /// The Unix time at which the workload starts.
+  std::optional<double> start_time_s;
   /// The inclusive range of the ports that each part may listen on.
   std::uint16_t first_port = 3000;
   std::uint16_t last_port = 16000;

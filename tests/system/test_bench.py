@@ -86,11 +86,14 @@ def test_run_with_every_action_and_fault_can_be_checked_again_and_pooled(bench_c
     assert pooled["waits"]["all"]["count"] == 8
 
 
-def test_parts_of_a_split_run_merge_into_one_result(bench_command, tmp_path):
+@pytest.mark.parametrize("has_start_time", [False, True])
+def test_parts_of_a_split_run_merge_into_one_result(bench_command, tmp_path, has_start_time):
     machines = [find_free_address().split(":")[0] for _ in range(3)]
     (tmp_path / "secret").write_text("0123456789abcdef" * 4)
     command = [*bench_command, "--host-machines", ",".join(machines[:2]), "--client-machines", machines[2]]
-    command += ["--secret-file", tmp_path / "secret", "--start-time", str(time.time() + 40)]
+    command += ["--secret-file", tmp_path / "secret"]
+    if has_start_time:
+        command += ["--start-time", str(time.time() + 45)]
     directories = [tmp_path / f"part-{index}" for index in range(3)]
     parts = [
         subprocess.Popen([*command, "--part", str(index), "--output-dir", directory])

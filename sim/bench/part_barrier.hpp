@@ -1,0 +1,23 @@
+#pragma once
+
+#include "cluster/etcd.hpp"
+#include "sim/fleet/split.hpp"
+
+namespace playhead::sim {
+
+/// Lets the parts of a split run wait for each other, through the fleet's etcd.
+class PartBarrier {
+ public:
+  PartBarrier(EventLoop& loop, const Split& split, const std::string& etcd_url);
+
+  /// Waits until every part has reached `step`, and returns a Unix time shortly after that, the same in each part.
+  /// Throws ErrorCode::timeout, naming the missing parts.
+  Task<double> wait_for_parts(std::string step);
+
+ private:
+  EventLoop& loop_;
+  const Split& split_;
+  std::unique_ptr<Etcd> etcd_;
+};
+
+}  // namespace playhead::sim
