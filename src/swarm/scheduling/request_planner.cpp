@@ -20,9 +20,10 @@ constexpr double request_wait_fraction = 0.25;
 constexpr double final_phase_s = 0.8;
 constexpr double maximum_request_duration_s = 0.6;
 /// Each packet costs CPU, so spare bytes use only the fastest peers that reach both this share of the swarm's rate and
-/// this rate. The others are free for a seek at once, so these may have longer requests.
+/// the rate that downloads the file in this time. The others are free for a seek at once, so these may have longer
+/// requests.
 constexpr double spare_rate_share = 0.4;
-constexpr double minimum_spare_rate = 1'500'000;
+constexpr double spare_download_duration_s = 2000;
 constexpr double spare_request_duration_s = 0.25;
 constexpr double minimum_request_size = 128;
 /// An unmeasured peer gets this many requests of the minimum size.
@@ -185,7 +186,8 @@ class RequestPlanner {
       return peer.supplier->has_piece(piece) ? peer.forecast.bytes_per_second : 0;
     });
     std::ranges::sort(rates, std::greater());
-    double needed_rate = std::max(minimum_spare_rate, spare_rate_share * std::reduce(rates.begin(), rates.end()));
+    double needed_rate = std::max(static_cast<double>(layout_.file.size()) / spare_download_duration_s,
+                                  spare_rate_share * std::reduce(rates.begin(), rates.end()));
     const auto slowest =
         std::ranges::find_if(rates, [&needed_rate](double rate) { return (needed_rate -= rate) <= 0; });
     const auto is_slow = [slowest](const Peer& peer) {
