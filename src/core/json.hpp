@@ -16,6 +16,12 @@ using Json = nlohmann::json;
 /// Serializes `value` on one line, replacing invalid UTF-8 in user-supplied text.
 inline std::string dump_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
+/// Assigns the elements of `array` to `members` in order. It reverses the conversion of std::tie() to Json.
+template <typename... Members>
+void unpack_array(const Json& array, std::tuple<Members&...> members) {
+  members = array.get<std::tuple<Members...>>();
+}
+
 }  // namespace playhead
 
 template <typename Tag, typename Representation>

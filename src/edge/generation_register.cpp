@@ -9,6 +9,9 @@ namespace {
 
 const std::string exchange_method = "edge.exchange_statement";
 
+/// How long a read that no viewer waits for gives its first peer, before it also asks the second.
+constexpr Duration second_peer_delay = 100ms;
+
 bool is_vote(const Json& reply) { return reply.at("restate_token").get_ref<const std::string&>().empty(); }
 
 /// Without these tokens, a restarted host that always replies last would never get its replica back.
@@ -62,7 +65,10 @@ Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, s
 }
 
 Task<std::shared_ptr<Viewing>> GenerationRegister::read(ViewingId id) {
-  co_await exchange_values(id, get_local_value(id));
+  const auto viewing = viewings_.find_viewing(id.key);
+  const bool is_buffering =
+      viewing && viewing->playhead.statement.state == PlaybackState::playing && !viewing->unserved_since;
+  co_await exchange_values(id, get_local_value(id), is_buffering ? Fanout::majority_first : Fanout::all);
   viewings_.require_open(id.key);
   co_return viewings_.find_viewing(id.key);
 }
@@ -98,8 +104,21 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
   return viewing;
 }
 
+Task<ParallelCalls> GenerationRegister::call_peers(std::vector<HostId> peers, Json request, Fanout fanout) const {
+  if (fanout == Fanout::all ||
+      !std::ranges::all_of(peers, std::bind_front(&Membership::is_reachable, &context_.membership))) {
+    co_return ParallelCalls(context_, peers, exchange_method, request);
+  }
+  const ParallelCalls calls(context_, {peers.front()}, exchange_method, request);
+  co_await calls.wait_for_hosts(peers, second_peer_delay);
+  if (std::ranges::none_of(calls.get_replies() | std::views::values, is_vote)) {
+    calls.start_call(peers.back(), exchange_method, request);
+  }
+  co_return calls;
+}
+
 /// Returns the restate tokens of the hosts that replied without a replica.
-Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value proposal) {
+Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value proposal, Fanout fanout) {
   std::vector<HostId> peers = id.claims.hosts;
   const bool is_member = std::erase(peers, context_.rpc.get_local_host()) > 0;
   const auto needed_count = std::ssize(id.claims.hosts) / 2 + (is_member ? 0 : 1);
@@ -114,7 +133,7 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
   }
 
   const TimePoint deadline = context_.loop.now() + ParallelCalls::timeout;
-  const ParallelCalls calls(context_, peers, exchange_method, {{"id", id.text}, {"value", proposal}});
+  const ParallelCalls calls = co_await call_peers(peers, {{"id", id.text}, {"value", proposal}}, fanout);
   const auto replies = calls.get_replies() | std::views::values;
   const auto has_majority = [&] { return std::ranges::count_if(replies, is_vote) >= needed_count; };
   co_await calls.wait_until([&] { return is_lost_here() ? std::ssize(replies) >= needed_count : has_majority(); });
@@ -124,7 +143,7 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
     restate_token += reply.restate_token;
     merge_value(id, reply);
   }
-  if (const auto viewing = viewings_.find_viewing(id.key)) {
+  if (const auto viewing = viewings_.find_viewing(id.key); viewing && fanout == Fanout::all) {
     restate_token += viewing->last_exchange ? join_late_tokens(*viewing->last_exchange, calls) : "";
     viewing->last_exchange.emplace(calls);
   }

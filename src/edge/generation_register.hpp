@@ -25,10 +25,13 @@ class GenerationRegister {
 
  private:
   struct Value;
+  /// Asking all peers gives the quickest majority. Asking one first halves the messages.
+  enum class Fanout { all, majority_first };
 
   Value get_local_value(const ViewingId& id) const;
   std::shared_ptr<Viewing> merge_value(const ViewingId& id, const Value& value);
-  Task<std::string> exchange_values(const ViewingId& id, Value proposal);
+  Task<ParallelCalls> call_peers(std::vector<HostId> peers, Json request, Fanout fanout) const;
+  Task<std::string> exchange_values(const ViewingId& id, Value proposal, Fanout fanout = Fanout::all);
   Task<RpcMessage> handle_exchange(RpcMessage request, RpcContext call);
 
   EdgeContext& context_;

@@ -10,11 +10,15 @@ constexpr Duration suspected_host_timeout = 100ms;
 
 ParallelCalls::ParallelCalls(EdgeContext& context, const std::vector<HostId>& hosts, const std::string& method,
                              const Json& request)
-    : context_(context),
-      started_at_(context.loop.now()),
-      state_(std::make_shared<State>(Condition(context.loop), std::set(hosts.begin(), hosts.end()))) {
-  for (const HostId& host : state_->pending) {
-    context.loop.spawn(call_host(context, state_, host, method, request));
+    : context_(context), started_at_(context.loop.now()), state_(std::make_shared<State>(Condition(context.loop))) {
+  for (const HostId& host : hosts) {
+    start_call(host, method, request);
+  }
+}
+
+void ParallelCalls::start_call(const HostId& host, const std::string& method, const Json& request) const {
+  if (state_->pending.insert(host).second) {
+    context_.loop.spawn(call_host(context_, state_, host, method, request));
   }
 }
 
@@ -29,8 +33,9 @@ Task<> ParallelCalls::wait_until(std::function<bool()> is_sufficient, Duration l
   }
 }
 
-Task<> ParallelCalls::wait_for_all(Duration limit) const {
-  return wait_until([] { return false; }, limit);
+Task<> ParallelCalls::wait_for_hosts(std::vector<HostId> hosts, Duration limit) const {
+  const auto is_pending = [this](const HostId& host) { return state_->pending.contains(host); };
+  co_await wait_until([&] { return std::ranges::none_of(hosts, is_pending); }, limit);
 }
 
 Error ParallelCalls::get_failure(const HostId& host) const {

@@ -15,9 +15,11 @@ class ParallelCalls {
 
   ParallelCalls(EdgeContext& context, const std::vector<HostId>& hosts, const std::string& method, const Json& request);
 
+  void start_call(const HostId& host, const std::string& method, const Json& request) const;
+
   /// Returns once `is_sufficient` holds, no further reply is expected, or `limit` has passed since the calls began.
   Task<> wait_until(std::function<bool()> is_sufficient, Duration limit = timeout) const;
-  Task<> wait_for_all(Duration limit = timeout) const;
+  Task<> wait_for_hosts(std::vector<HostId> hosts, Duration limit = timeout) const;
 
   const std::map<HostId, Json>& get_replies() const { return state_->replies; }
   /// Returns why `host` has not replied.

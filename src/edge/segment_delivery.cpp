@@ -8,6 +8,8 @@ namespace playhead {
 namespace {
 
 constexpr double hold_window_s = 120;
+/// A fetch of a saved segment that ends within this time is no hold, so the generation is not confirmed again.
+constexpr Duration quick_fetch_duration = 50ms;
 
 SegmentGrid make_grid(const Timeline& timeline) {
   return {timeline.get_segment_duration_s(), SegmentIndex(timeline.get_segment_count())};
@@ -43,7 +45,7 @@ void record_wait(const SegmentRequest& request, Viewing& viewing, TimePoint now,
 
 Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
   refuse_if_superseded(request);
-  while (true) {
+  do {
     try {
       Bytes bytes = co_await obtain_segment(request);
       context_.loop.spawn(prefetch_segments(request.key, request.film->info.timeline.get_segment_count()));
@@ -51,15 +53,16 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
     } catch (const Error& error) {
       refuse_if_superseded(request);
       if (error.get_code() == ErrorCode::timeout) {
-        throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
-                                                         request.key.index, request.key.track.rendition));
+        break;
       }
       // Otherwise the generation that the request waited for has begun, or the viewing has expired.
       if (error.get_code() != ErrorCode::cancelled || request.disconnected.stop_requested()) {
         throw;
       }
     }
-  }
+  } while (context_.loop.now() < request.deadline);
+  throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
+                                                   request.key.index, request.key.track.rendition));
 }
 
 Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
@@ -71,6 +74,7 @@ Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
 Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
+  const TimePoint started_at = context_.loop.now();
   const auto fetched = start_task(context_.loop, context_.segments.fetch(request.key, {}));
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
@@ -94,7 +98,9 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
     viewings_.forward_statements(*viewing);
     bytes = co_await context_.owners.wait_for_segment(request.key, request.deadline, stop.get_token());
   }
-  co_await confirm_generation(request);
+  if (is_cold || context_.loop.now() > started_at + quick_fetch_duration) {
+    co_await confirm_generation(request);
+  }
   record_wait(request, *viewing, context_.loop.now(), is_cold ? "cold" : "warm");
   co_return *std::move(bytes);
 }

@@ -45,7 +45,7 @@ Task<HttpResponse> StatusApi::list_hosts(const ApiRequest& request) {
     }
   }
   const ParallelCalls calls(context_, hosts, describe_host_method, Json::object());
-  co_await calls.wait_for_all();
+  co_await calls.wait_for_hosts(hosts);
   Json descriptions = Json::array();
   for (const HostId& host : hosts) {
     descriptions.push_back(calls.get_replies().contains(host)

@@ -158,14 +158,8 @@ bool ViewingApi::should_move(const ViewingId& id) const {
 
 void ViewingApi::limit_statement_rate(const ViewingId& id) const {
   const auto viewing = viewings_.find_viewing(id.key);
-  if (!viewing) {
-    return;
-  }
-  if (context_.loop.now() >= viewing->rate_window_end) {
-    viewing->rate_window_end = context_.loop.now() + 1s;
-    viewing->rate_window_statement_count = 0;
-  }
-  if (++viewing->rate_window_statement_count > context_.options.max_statements_per_second) {
+  if (viewing &&
+      viewing->statement_counter.count_event(context_.loop.now()) > context_.options.max_statements_per_second) {
     throw Error(ErrorCode::limit_exceeded,
                 fmt::format("the viewing has made {} statements within a second (edge.max_statements_per_second)",
                             context_.options.max_statements_per_second));

@@ -49,8 +49,7 @@ ViewingId decode_viewing_id(const std::string& text) {
   const std::string content = text.substr(signature_length);
   const Json values = Json::from_msgpack(jwt::base64_uri_decode(content.data(), content.size()));
   ViewingId id{text, compute_viewer_key(text)};
-  std::size_t index = 0;
-  std::apply([&](auto&... claim) { (values.at(index++).get_to(claim), ...); }, tie_claims(id.claims));
+  unpack_array(values, tie_claims(id.claims));
   return id;
 }
 

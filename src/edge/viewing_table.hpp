@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/lru_cache.hpp"
+#include "core/rate_counter.hpp"
 #include "edge/parallel_calls.hpp"
 #include "edge/viewing_id.hpp"
 #include "planner/playhead.hpp"
@@ -29,8 +30,7 @@ struct Viewing {
   /// When the generation began, until its first video segment is served.
   std::optional<TimePoint> unserved_since;
   std::int64_t held_request_count = 0;
-  TimePoint rate_window_end;
-  std::int64_t rate_window_statement_count = 0;
+  RateCounter statement_counter;
   /// The state of PlainLinkAdapter.
   std::shared_ptr<RequestHistory> request_history;
   Subscription expiry_timer;

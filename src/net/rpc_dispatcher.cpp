@@ -4,18 +4,24 @@
 
 namespace playhead {
 
+void RpcDispatcher::register_method(const std::string& method, Handler handler) {
+  methods_[method] = {std::move(handler), &get_counter("playhead_rpc_calls_total", "Calls that this host has served.",
+                                                       {{"method", method}})};
+}
+
 Task<RpcMessage> RpcDispatcher::call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) {
   return host == local_host_ ? call_local(std::move(method), std::move(request), std::move(options))
                              : call_remote(std::move(host), std::move(method), std::move(request), std::move(options));
 }
 
 Task<RpcMessage> RpcDispatcher::dispatch(std::string method, RpcMessage request, RpcContext context) {
-  const auto handler = handlers_.find(method);
-  if (handler == handlers_.end()) {
+  const auto found = methods_.find(method);
+  if (found == methods_.end()) {
     throw Error(ErrorCode::protocol_mismatch, fmt::format("host {} has no method {}", local_host_, method));
   }
+  found->second.call_counter->Increment();
   try {
-    co_return co_await handler->second(std::move(request), std::move(context));
+    co_return co_await found->second.handler(std::move(request), std::move(context));
   } catch (const std::exception& exception) {
     throw Error::from_exception(exception);
   }

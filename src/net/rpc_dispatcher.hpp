@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/metrics.hpp"
 #include "net/rpc.hpp"
 
 namespace playhead {
@@ -12,7 +13,7 @@ class RpcDispatcher : public Rpc {
   RpcDispatcher(EventLoop& loop, HostId local_host) : loop_(loop), local_host_(std::move(local_host)) {}
 
   const HostId& get_local_host() const final { return local_host_; }
-  void register_method(const std::string& method, Handler handler) final { handlers_[method] = std::move(handler); }
+  void register_method(const std::string& method, Handler handler) final;
   Task<RpcMessage> call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) final;
 
   /// Runs the handler of `method`. Every failure becomes an Error, as it would on the way to a remote caller.
@@ -24,11 +25,16 @@ class RpcDispatcher : public Rpc {
   virtual Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) = 0;
 
  private:
+  struct Method {
+    Handler handler;
+    prometheus::Counter* call_counter = nullptr;
+  };
+
   Task<RpcMessage> call_local(std::string method, RpcMessage request, RpcCallOptions options);
 
   EventLoop& loop_;
   HostId local_host_;
-  std::map<std::string, Handler> handlers_;
+  std::map<std::string, Method> methods_;
 };
 
 }  // namespace playhead

@@ -16,6 +16,7 @@ struct OwnerState {
   std::set<ViewerKey> closed_viewers;
   std::set<std::int64_t> produced_indexes;
   std::optional<Error> refusal;
+  Duration refusal_delay{};
 };
 
 /// One edge's connection to a shared OwnerState.
@@ -37,6 +38,7 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
   Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override {
     while (!state_.produced_indexes.contains(key.index.value)) {
       if (state_.refusal || loop_.now() >= deadline) {
+        co_await loop_.sleep_for(state_.refusal_delay);
         throw state_.refusal.value_or(Error(ErrorCode::timeout, "the segment was not produced"));
       }
       co_await loop_.sleep_for(5ms, stop);

@@ -1,3 +1,4 @@
+#include "core/metrics.hpp"
 #include "edge_fleet.hpp"
 
 namespace playhead {
@@ -36,6 +37,34 @@ TEST_F(GenerationRegisterTest, IsolatedHostRefusesWithinASecondAndCatchesUp) {
   EXPECT_EQ(request_saved_segment(2, 1, 1s), "no_quorum");
   cluster.time.advance(2s);
   EXPECT_EQ(request_saved_segment(2, 1, 150ms), "no_quorum");
+  cluster.set_isolated(2, false);
+  EXPECT_EQ(request_saved_segment(2, 1), "stale_generation");
+}
+
+TEST_F(GenerationRegisterTest, BufferingViewerCostsOneCallWhileEitherPeerMayFail) {
+  viewing.statement.state = PlaybackState::playing;
+  ASSERT_EQ(send_statement(viewing, 0), "ok");
+  cluster.time.advance(1s);
+  const auto& call_counter = get_counter("playhead_rpc_calls_total", "", {{"method", "edge.exchange_statement"}});
+  const double previous_call_count = call_counter.Value();
+  EXPECT_EQ(request_saved_segment(0, 1), "ok");
+  cluster.time.advance(1s);
+  EXPECT_EQ(call_counter.Value() - previous_call_count, 1);
+
+  for (const int peer : {1, 2}) {
+    set_paused(peer, true);
+    EXPECT_EQ(request_saved_segment(0, 1, 150ms), "ok");
+    set_paused(peer, false);
+    cluster.time.advance(1s);
+  }
+}
+
+TEST_F(GenerationRegisterTest, BufferingViewerIsRefusedByAHostThatMissedTheSeek) {
+  viewing.statement.state = PlaybackState::playing;
+  ASSERT_EQ(send_statement(viewing, 2), "ok");
+  cluster.set_isolated(2, true);
+  ASSERT_EQ(seek(viewing, 0, 100), "ok");
+  cluster.time.advance(immediately);
   cluster.set_isolated(2, false);
   EXPECT_EQ(request_saved_segment(2, 1), "stale_generation");
 }

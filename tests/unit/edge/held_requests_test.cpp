@@ -41,6 +41,12 @@ TEST_P(HeldRequestTest, TimesOutAfterSevenSeconds) {
   }
 }
 
+TEST_P(HeldRequestTest, TimesOutAlthoughEveryWaitIsCancelled) {
+  owner.refusal = Error(ErrorCode::cancelled, "the wait was cancelled");
+  owner.refusal_delay = 100ms;
+  EXPECT_EQ(send_request(0, viewing.make_segment_request(5), options.hold_timeout + 1s), "hold_timeout");
+}
+
 TEST_P(HeldRequestTest, IsRefusedAtOnceByANewerGeneration) {
   const auto held = start_held_request(viewing.make_segment_request(5));
   ASSERT_EQ(seek(viewing, last_host, 10), "ok");

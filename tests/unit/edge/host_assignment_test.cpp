@@ -1,3 +1,4 @@
+#include "edge/viewing_id.hpp"
 #include "edge_fleet.hpp"
 
 namespace playhead {
@@ -8,10 +9,11 @@ using testing::UnorderedElementsAre;
 
 class HostAssignmentTest : public EdgeTest {
  protected:
-  void open_viewings(int count) {
+  void open_viewings(int count, Duration interval = {}) {
     for (int index = 0; index < count; ++index) {
       const TestViewing viewing = open_viewing(index % static_cast<int>(cluster.hosts.size()));
       ++viewer_counts[viewing.hosts[0]];
+      cluster.time.advance(interval);
     }
   }
 
@@ -22,13 +24,42 @@ TEST_F(HostAssignmentTest, ViewersShareAHostUntilItIsFullAndThenSpreadOverTheFle
   start_hosts(100);
   open_viewings(20);
   EXPECT_EQ(viewer_counts.size(), 1);
-  open_viewings(60);
+  open_viewings(60, 100ms);
   EXPECT_LE(viewer_counts.size(), 16);
 
   const std::int64_t previous_message_count = cluster.network.get_message_count();
   open_viewings(1420);
   EXPECT_THAT(viewer_counts, testing::Each(testing::Pair(testing::_, testing::Le(24))));
   EXPECT_LE(cluster.network.get_message_count() - previous_message_count, 1420 * 17);
+}
+
+TEST_F(HostAssignmentTest, SimultaneousOpensGatherNoViewersReplicasOrProbesOnOneHost) {
+  constexpr int host_count = 100;
+  start_hosts(host_count);
+  cluster.network.set_conditions({.minimum_delay = 1ms, .maximum_delay = 80ms});
+  const std::map<int, int> previous_reply_counts = cluster.reply_counts;
+  std::map<HostId, int> attached_counts;
+  std::map<HostId, int> replica_counts;
+  for (int round = 0; round < 15; ++round) {
+    std::vector<Future<HttpResponse>> responses;
+    responses.reserve(host_count);
+    for (int number = 0; number < host_count; ++number) {
+      responses.push_back(start_request(number, make_open_request()));
+    }
+    for (const auto& response : responses) {
+      const ViewingId id = decode_viewing_id(parse_body(wait_for_response(response)).at("viewing_id"));
+      ++attached_counts[id.claims.hosts.front()];
+      for (const HostId& host : id.claims.hosts) {
+        ++replica_counts[host];
+      }
+    }
+  }
+  // The means are 15 viewers, 45 replicas and about 110 replies.
+  EXPECT_THAT(attached_counts, testing::Each(testing::Pair(testing::_, testing::Le(30))));
+  EXPECT_THAT(replica_counts, testing::Each(testing::Pair(testing::_, testing::Le(75))));
+  for (const auto& [number, count] : cluster.reply_counts) {
+    EXPECT_LE(count - previous_reply_counts.at(number), 300) << number;
+  }
 }
 
 TEST_F(HostAssignmentTest, FleetOfTwoUsesOneHost) {
