@@ -95,6 +95,10 @@ class WaitFigures : public Observer {
   void split_wait(Wait& wait, StageEndTimes times) {
     const double end_time = wait.start_time + wait.wait_s;
     times[statement] = planning_times_[latest_generations_[wait.viewer_id]];
+    if (!times[statement] && times[plan]) {
+      // The owner logs no statement that only repeats another viewer's demand.
+      times[statement] = wait.start_time;
+    }
     double stage_start = wait.start_time;
     for (std::size_t stage = 0; stage < times.size(); ++stage) {
       const double stage_end = std::clamp(times[stage].value_or(end_time), stage_start, end_time);

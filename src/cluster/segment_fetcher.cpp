@@ -1,7 +1,7 @@
 #include "cluster/segment_fetcher.hpp"
 
 #include "cluster/hedged_search.hpp"
-#include "core/hash.hpp"
+#include "cluster/relay_selection.hpp"
 
 namespace playhead {
 namespace {
@@ -17,7 +17,7 @@ constexpr Duration min_hedge_delay = 30ms;
 constexpr Duration max_hedge_delay = 400ms;
 constexpr Duration silent_home_timeout = 100ms;
 constexpr std::size_t hosts_per_relay = 32;
-constexpr Duration hot_track_lifetime = 20s;
+constexpr Duration hot_film_lifetime = 20s;
 constexpr Duration miss_lifetime = 500ms;
 
 }  // namespace
@@ -27,7 +27,7 @@ SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
       hosts_(hosts),
       local_(local),
       home_(home),
-      hot_tracks_(loop, hot_track_lifetime),
+      hot_films_(loop, hot_film_lifetime),
       recent_misses_(loop, miss_lifetime) {
   rpc.register_method(fetch_method, [this](const RpcMessage& request, const RpcContext& context) {
     return serve_request(request.body, context);
@@ -44,12 +44,11 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<
 
 std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
   const std::size_t relay_count = hosts_.get_hosts().size() / hosts_per_relay;
-  if (relay_count < 2 || !hot_tracks_.contains(track)) {
+  if (relay_count < 2 || !hot_films_.contains(track.film)) {
     return std::nullopt;
   }
   const HostId& local_host = hosts_.get_local_host().id;
-  const std::uint64_t group = compute_checksum(local_host.value) % relay_count;
-  const HostId relay = hosts_.rank_hosts(fmt::format("{}/{}/relay/{}", track.film, track.rendition, group), 1).front();
+  const HostId relay = select_relay(hosts_, local_host, fmt::format("{}/{}", track.film, track.rendition), relay_count);
   return relay == local_host ? std::nullopt : std::optional(relay);
 }
 
@@ -111,7 +110,7 @@ Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey t
     const auto reply = co_await hosts_.try_call(path.back(), fetch_method, {request}, {call_timeout, stop, true});
     if (reply && reply->body.contains("redirect")) {
       path.push_back(reply->body.at("redirect"));
-      hot_tracks_.insert(request.key.track);
+      hot_films_.insert(request.key.track.film);
       continue;
     }
     if (auto segment = reply ? co_await receive_segment(loop_, request.key, *reply) : std::nullopt) {
@@ -180,12 +179,14 @@ std::optional<HostId> SegmentFetcher::assign_recipient(const Request& request, c
   auto& [recipients, redirect_count, expiry_timer] = recipients_[request.key];
   expiry_timer =
       loop_.schedule(loop_.now() + recipient_lifetime, [this, key = request.key] { recipients_.erase(key); });
-  std::erase_if(recipients, [&](const HostId& host) { return host == caller || request.failed_hosts.contains(host); });
-  if (recipients.size() < max_recipient_count) {
+  std::erase_if(recipients, [&](const HostId& host) { return request.failed_hosts.contains(host); });
+  std::vector<HostId> others = recipients;
+  std::erase(others, caller);
+  if (recipients.size() < max_recipient_count || others.empty()) {
     recipients.push_back(caller);
     return std::nullopt;
   }
-  return recipients[redirect_count++ % recipients.size()];
+  return others[redirect_count++ % others.size()];
 }
 
 }  // namespace playhead

@@ -10,7 +10,7 @@ namespace playhead {
 /// A host sends a segment to a few hosts and redirects further requests to those, in turn. The hosts that want a hot
 /// segment so form a balanced tree in the order of their requests, and a segment that few want takes one hop.
 ///
-/// In a large fleet the redirects alone would overload the root. So a host that has been redirected fetches the track's
+/// In a large fleet the redirects alone would overload the root. So a host that has been redirected fetches the film's
 /// next segments through the relay of its group, and the root and the homes hear only from the relays.
 class SegmentFetcher {
  public:
@@ -50,6 +50,7 @@ class SegmentFetcher {
 
   /// This host's children in the tree of one segment.
   struct Recipients {
+    /// One entry for each copy sent, so a host that asked twice has two.
     std::vector<HostId> hosts;
     std::size_t redirect_count = 0;
     Subscription expiry_timer;
@@ -77,7 +78,7 @@ class SegmentFetcher {
   /// An exponential moving average.
   Duration mean_transfer_time_{};
   std::map<SegmentKey, Recipients> recipients_;
-  ExpiringSet<TrackKey> hot_tracks_;
+  ExpiringSet<FilmId> hot_films_;
   ExpiringSet<SegmentKey> recent_misses_;
 };
 

@@ -5,6 +5,11 @@
 namespace playhead {
 namespace {
 
+auto tie_statement(auto& statement) {
+  auto& [generation, sequence, position_s, state, rate, rendition, needed_from_s] = statement;
+  return std::tie(generation, sequence, position_s, state, rate, rendition, needed_from_s);
+}
+
 Json encode_demand(const SegmentDemand& demand, TimePoint now) {
   return {{"range", demand.range},
           {"urgency", demand.urgency},
@@ -41,26 +46,22 @@ AssignedRun decode_run(const Json& body, TimePoint now) {
 
 }  // namespace
 
+// A premiere's owner decodes tens of thousands of playheads a second, so they are arrays instead of objects.
 Json encode_playhead_batch(const PlayheadBatch& batch, TimePoint now) {
-  Json playheads = Json::object();
+  Json playheads = Json::array();
   for (const auto& [viewer, playhead] : batch.playheads) {
-    playheads[viewer.value] = playhead.statement;
-    playheads[viewer.value]["age_s"] = now - playhead.stated_at;
+    playheads.push_back({viewer, now - playhead.stated_at, tie_statement(playhead.statement)});
   }
-  return {{"edge", batch.edge},
-          {"playheads", std::move(playheads)},
-          {"released", batch.released},
-          {"closed", batch.closed}};
+  return {batch.edge, std::move(playheads), batch.released, batch.closed};
 }
 
 PlayheadBatch decode_playhead_batch(const Json& body, TimePoint now) {
-  PlayheadBatch batch{body.at("edge").get<HostId>()};
-  for (const auto& entry : body.at("playheads").items()) {
-    batch.playheads[ViewerKey(entry.key())] = {entry.value().get<Statement>(),
-                                               now - entry.value().at("age_s").get<Duration>()};
+  PlayheadBatch batch{body.at(0).get<HostId>(), {}, body.at(2), body.at(3)};
+  for (const Json& entry : body.at(1)) {
+    Playhead& playhead = batch.playheads[entry.at(0).get<ViewerKey>()];
+    playhead.stated_at = now - entry.at(1).get<Duration>();
+    unpack_array(entry.at(2), tie_statement(playhead.statement));
   }
-  body.at("released").get_to(batch.released);
-  body.at("closed").get_to(batch.closed);
   return batch;
 }
 

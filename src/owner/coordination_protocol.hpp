@@ -10,8 +10,10 @@
 // The messages between edges, film owners and encoder hosts. Every request to an owner has the member "film".
 namespace playhead {
 
-/// PlayheadBatch -> PlayheadAcknowledgement.
+/// {"batches": PlayheadBatch...} -> PlayheadAcknowledgement.
 inline constexpr auto update_playheads_method = "owner.update_playheads";
+/// The same, answered by a host that merges the calls of many edges into one.
+inline constexpr auto relay_playheads_method = "edge.relay_playheads";
 /// {"key"} -> {"holders"} once the segment is saved; they are null after `poll_duration`.
 inline constexpr auto wait_for_segment_method = "owner.wait_for_segment";
 /// The same, answered by a host that merges the polls of many edges into one.
@@ -53,9 +55,9 @@ struct PlayheadAcknowledgement {
   HostId owner;
   /// Changes when the owner has lost its state, so that the edge must send every playhead again.
   std::string session;
-  /// How long the edge collects changes for its next batch. It bounds the owner's request rate.
+  /// How long an edge or relay collects changes for its next call. It bounds the owner's request rate.
   Duration batch_delay{};
-  /// The number of hosts through which edges poll for segments; 0 if they poll the owner.
+  /// The number of hosts through which edges send their batches and polls; 0 if they call the owner.
   std::uint64_t relay_count = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadAcknowledgement, owner, session, batch_delay, relay_count)

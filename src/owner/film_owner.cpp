@@ -1,5 +1,7 @@
 #include "owner/film_owner.hpp"
 
+#include <bit>
+
 namespace playhead {
 namespace {
 
@@ -11,10 +13,10 @@ constexpr Duration idle_timeout = playhead_renewal_interval + 1s;
 /// An update takes time in proportion to the demands and runs. A pause in the same proportion bounds the share of
 /// the loop that planning takes, however many statements arrive.
 constexpr Duration pause_per_demand = 10us;
-/// Likewise bounds the rate of playhead batches.
-constexpr Duration batch_delay_per_playhead = 10us;
-/// The viewers of about 60 edges.
-constexpr std::size_t playheads_per_relay = 900;
+/// Likewise bounds the rate of calls with playhead batches, from edges or from relays.
+constexpr Duration batch_delay_per_caller = 1ms;
+constexpr std::size_t playheads_per_edge = 15;
+constexpr std::size_t min_playheads_per_relay = 40 * playheads_per_edge;
 constexpr std::size_t described_playhead_limit = 500;
 
 }  // namespace
@@ -47,14 +49,20 @@ void FilmOwner::cancel_runs(const PlacementCause& cause) {
   download_.close_source();
 }
 
-PlayheadAcknowledgement FilmOwner::update_playheads(const PlayheadBatch& batch) {
+void FilmOwner::update_playheads(const PlayheadBatch& batch) {
   demand_.apply_batch(batch);
   if (demand_.has_causes()) {
     last_demand_at_ = film_.host.loop.now();
     request_update();
   }
-  return {film_.host.rpc.get_local_host(), film_.session,
-          batch_delay_per_playhead * std::ssize(demand_.get_playheads()), get_playhead_count() / playheads_per_relay};
+}
+
+PlayheadAcknowledgement FilmOwner::make_acknowledgement() const {
+  // A power of two, because each change of the count moves edges to other relays.
+  const std::size_t relay_count = std::bit_floor(get_playhead_count() / min_playheads_per_relay);
+  const std::size_t caller_count =
+      std::max(relay_count, std::min(get_playhead_count(), min_playheads_per_relay) / playheads_per_edge);
+  return {film_.host.rpc.get_local_host(), film_.session, batch_delay_per_caller * caller_count, relay_count};
 }
 
 Task<std::vector<HostId>> FilmOwner::wait_for_segment(const SegmentKey& key) {

@@ -18,7 +18,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   RunHandover make_handover() const { return placement_.make_handover(); }
   void cancel_runs(const PlacementCause& cause);
 
-  PlayheadAcknowledgement update_playheads(const PlayheadBatch& batch);
+  void update_playheads(const PlayheadBatch& batch);
+  PlayheadAcknowledgement make_acknowledgement() const;
   /// Returns the holders of `key` once it is saved, or throws the reason why it will not be saved soon, or
   /// ErrorCode::timeout after `poll_duration`. It has no effect on the plan.
   Task<std::vector<HostId>> wait_for_segment(const SegmentKey& key);

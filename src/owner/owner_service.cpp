@@ -18,7 +18,10 @@ constexpr Duration takeover_grace_period = 3s;
 constexpr Duration source_linger_time = 2s;
 
 Task<RpcMessage> handle_update_playheads(FilmOwner& owner, Json request, TimePoint now) {
-  co_return RpcMessage{owner.update_playheads(decode_playhead_batch(request, now))};
+  for (const Json& batch : request.at("batches")) {
+    owner.update_playheads(decode_playhead_batch(batch, now));
+  }
+  co_return RpcMessage{owner.make_acknowledgement()};
 }
 
 Task<RpcMessage> handle_wait_for_segment(FilmOwner& owner, Json request, TimePoint /*now*/) {

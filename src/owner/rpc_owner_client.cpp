@@ -1,6 +1,6 @@
 #include "owner/rpc_owner_client.hpp"
 
-#include "core/hash.hpp"
+#include "cluster/relay_selection.hpp"
 #include "core/log.hpp"
 #include "owner/ownership.hpp"
 
@@ -23,7 +23,10 @@ bool is_refusal(ErrorCode code) {
 
 }  // namespace
 
-RpcOwnerClient::RpcOwnerClient(HostContext& host) : host_(host) {
+RpcOwnerClient::RpcOwnerClient(HostContext& host)
+    : host_(host), playhead_relay_(host.loop, host.rpc, [this](const FilmId& film, Json request) {
+        return call_owner(film, update_playheads_method, std::move(request));
+      }) {
   host.rpc.register_method(relay_poll_method, [this](const RpcMessage& request, const RpcContext& context) {
     return make_poll_reply(wait_for_holders(request.body.at("key").get<SegmentKey>(), PollRoute::direct,
                                             host_.loop.now() + poll_duration, context.stop));
@@ -90,6 +93,13 @@ std::optional<HostId> RpcOwnerClient::find_owner(const FilmRecord& film) const {
   return current && host_.membership.is_reachable(*current) ? current : find_film_owner(host_.membership, film);
 }
 
+std::optional<HostId> RpcOwnerClient::find_relay(const FilmId& film) const {
+  if (!films_.contains(film) || films_.at(film).relay_count == 0) {
+    return std::nullopt;
+  }
+  return select_relay(host_.membership, host_.rpc.get_local_host(), film.value, films_.at(film).relay_count);
+}
+
 Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Json request, RpcCallOptions options) {
   const std::shared_ptr<const FilmRecord> record = co_await host_.fetch_ready_film(film);
   const std::optional<HostId> owner = find_owner(*record);
@@ -152,7 +162,11 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
     forwarded.renew_at = now + playhead_renewal_interval;
   }
   try {
-    const RpcMessage reply = co_await call_owner(film, update_playheads_method, encode_playhead_batch(batch, now));
+    Json request = {{"film", film}, {"batches", Json::array({encode_playhead_batch(batch, now)})}};
+    const std::optional<HostId> relay = find_relay(film);
+    const RpcMessage reply =
+        co_await (relay ? call_while_reachable(*relay, relay_playheads_method, std::move(request), {})
+                        : call_owner(film, update_playheads_method, std::move(request)));
     const auto acknowledgement = reply.body.get<PlayheadAcknowledgement>();
     forwarded.owner = acknowledgement.owner;
     forwarded.relay_count = acknowledgement.relay_count;
@@ -202,14 +216,10 @@ Task<> RpcOwnerClient::poll_segment(SegmentKey key, PollRoute route, std::shared
 }
 
 Task<RpcMessage> RpcOwnerClient::send_poll(const SegmentKey& key, PollRoute route) {
-  const FilmId& film = key.track.film;
-  const std::uint64_t relay_count = films_.contains(film) ? films_.at(film).relay_count : 0;
-  if (route == PollRoute::direct || relay_count == 0) {
-    return call_owner(film, wait_for_segment_method, {{"key", key}}, {poll_timeout});
+  if (const std::optional<HostId> relay = find_relay(key.track.film); relay && route == PollRoute::any) {
+    return call_while_reachable(*relay, relay_poll_method, {{"key", key}}, {poll_timeout});
   }
-  const std::uint64_t relay_number = compute_checksum(host_.rpc.get_local_host().value) % relay_count;
-  const HostId relay = host_.membership.rank_hosts(fmt::format("{}/relay/{}", film, relay_number), 1).front();
-  return call_while_reachable(relay, relay_poll_method, {{"key", key}}, {poll_timeout});
+  return call_owner(key.track.film, wait_for_segment_method, {{"key", key}}, {poll_timeout});
 }
 
 /// Returns nullopt if the segment has to be waited for again.

@@ -5,12 +5,12 @@
 #include "owner/coordination_protocol.hpp"
 #include "owner/host_context.hpp"
 #include "owner/owner_client.hpp"
+#include "owner/playhead_relay.hpp"
 
 namespace playhead {
 
 /// However many viewers this host serves, a film's owner has at most one playhead batch and one poll per segment in
-/// flight from it. Heartbeats cause no message. The polls for a popular film go through relays, which
-/// merge them again.
+/// flight from it. Heartbeats cause no message. For a popular film both go through relays, which merge them again.
 class RpcOwnerClient final : public OwnerClient {
  public:
   explicit RpcOwnerClient(HostContext& host);
@@ -42,6 +42,7 @@ class RpcOwnerClient final : public OwnerClient {
   using Poll = Future<std::vector<HostId>>;
 
   std::optional<HostId> find_owner(const FilmRecord& film) const;
+  std::optional<HostId> find_relay(const FilmId& film) const;
   Task<RpcMessage> call_owner(FilmId film, std::string method, Json request, RpcCallOptions options = {});
   Task<RpcMessage> call_while_reachable(HostId host, std::string method, Json request, RpcCallOptions options) const;
 
@@ -58,6 +59,7 @@ class RpcOwnerClient final : public OwnerClient {
   Task<std::optional<Bytes>> fetch_or_recover(SegmentKey key, std::vector<HostId> holders);
 
   HostContext& host_;
+  PlayheadRelay playhead_relay_;
   std::map<FilmId, ForwardedFilm> films_;
   /// A poll is shared by its task and its waiters, and ends when the waiters have all left.
   std::map<std::pair<SegmentKey, PollRoute>, std::weak_ptr<Poll>> polls_;

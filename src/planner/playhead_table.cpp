@@ -28,28 +28,26 @@ std::int64_t SegmentGrid::count_segments(Duration duration) const {
 
 std::vector<RenditionId> PlayheadTable::apply_statement(const ViewerKey& viewer, const Playhead& playhead,
                                                         TimePoint now) {
-  std::vector<RenditionId> renditions{playhead.statement.rendition};
+  std::vector<RenditionId> renditions;
   const auto [found, is_new] = entries_.try_emplace(viewer, playhead);
   Entry& entry = found->second;
   if (!is_new) {
     if (!entry.playhead.apply_statement(playhead)) {
       return {};
     }
-    renditions.push_back(entry.key.rendition);
-    entry.previous_state = entry.key.state;
-    remove_from_group(entry);
+    entry.previous_state = entry.group->first.state;
+    renditions = remove_from_group(entry);
   }
   add_to_group(entry, now);
+  if (entry.is_earliest_member()) {
+    renditions.push_back(playhead.statement.rendition);
+  }
   return renditions;
 }
 
 std::vector<RenditionId> PlayheadTable::erase_playhead(const ViewerKey& viewer) {
   const auto node = entries_.extract(viewer);
-  if (node.empty()) {
-    return {};
-  }
-  remove_from_group(node.mapped());
-  return {node.mapped().key.rendition};
+  return node.empty() ? std::vector<RenditionId>() : remove_from_group(node.mapped());
 }
 
 void PlayheadTable::drop_passed_segments(TimePoint now) {
@@ -111,25 +109,28 @@ void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
   const SegmentIndex first = grid_.find_index(needed_s);
   const double first_start_s = static_cast<double>(first.value) * grid_.segment_duration_s;
 
-  entry.key = {statement.rendition,
+  GroupKey key{statement.rendition,
                {first, is_switching ? first + 1 : first},
                statement.state,
                from_seconds(grid_.segment_duration_s / rate),
                statement.state != PlaybackState::waiting || entry.previous_state != PlaybackState::waiting};
-  entry.member = {stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
+  GroupMember member{stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
   if (statement.state == PlaybackState::waiting) {
-    entry.key.awaited.end = grid_.find_index(needed_s + awaited_duration_s) + 1;
-    entry.member.first_deadline = stated_at + expected_wait;
+    key.awaited.end = grid_.find_index(needed_s + awaited_duration_s) + 1;
+    member.first_deadline = stated_at + expected_wait;
   }
-  groups_[entry.key].insert(entry.member);
+  entry.group = groups_.try_emplace(key).first;
+  entry.member = entry.group->second.insert(member);
 }
 
-void PlayheadTable::remove_from_group(const Entry& entry) {
-  const auto group = groups_.find(entry.key);
-  group->second.extract(entry.member);
-  if (group->second.empty()) {
-    groups_.erase(group);
+std::vector<RenditionId> PlayheadTable::remove_from_group(const Entry& entry) {
+  auto& [key, members] = *entry.group;
+  std::vector<RenditionId> renditions(entry.is_earliest_member() ? 1 : 0, key.rendition);
+  members.erase(entry.member);
+  if (members.empty()) {
+    groups_.erase(entry.group);
   }
+  return renditions;
 }
 
 }  // namespace playhead

@@ -27,8 +27,11 @@ class PlayheadTable {
  public:
   /// A playhead that is not moving demands `run_ahead` of the film.
   PlayheadTable(SegmentGrid grid, Duration run_ahead) : grid_(grid), run_ahead_(run_ahead) {}
+  PlayheadTable(const PlayheadTable&) = delete;
+  PlayheadTable& operator=(const PlayheadTable&) = delete;
 
-  /// Both return the renditions whose demands have changed: none for a heartbeat, a duplicate or an older statement.
+  /// Both return the renditions whose demands have changed: none for a heartbeat, a duplicate, an older statement or a
+  /// viewer who only follows others.
   std::vector<RenditionId> apply_statement(const ViewerKey& viewer, const Playhead& playhead, TimePoint now);
   std::vector<RenditionId> erase_playhead(const ViewerKey& viewer);
 
@@ -65,21 +68,27 @@ class PlayheadTable {
     auto operator<=>(const GroupMember&) const = default;
   };
 
+  using Groups = std::map<GroupKey, std::multiset<GroupMember>>;
+
   struct Entry {
+    /// Only a group's earliest member determines its demands.
+    bool is_earliest_member() const { return member == group->second.begin(); }
+
     Playhead playhead;
     PlaybackState previous_state = PlaybackState::waiting;
-    GroupKey key;
-    GroupMember member;
+    Groups::iterator group;
+    Groups::mapped_type::iterator member;
   };
 
   auto find_groups(const RenditionId& rendition) const;
   void add_to_group(Entry& entry, TimePoint now);
-  void remove_from_group(const Entry& entry);
+  /// Returns the rendition if its demands have changed.
+  std::vector<RenditionId> remove_from_group(const Entry& entry);
 
   SegmentGrid grid_;
   Duration run_ahead_;
   std::unordered_map<ViewerKey, Entry> entries_;
-  std::map<GroupKey, std::multiset<GroupMember>> groups_;
+  Groups groups_;
 };
 
 }  // namespace playhead

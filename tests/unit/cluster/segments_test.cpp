@@ -151,7 +151,10 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
     const std::map<int, int> previous_counts = payload_counts;
     publish_segment(0, key);
     const auto fetches = fetch_on_all_hosts({get_host_id(0)});
-    time.advance(10 * delay);
+    // Other holders make these separate transfers, so each host asks a source up to three times.
+    fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
+    fetch_on_all_hosts({});
+    time.advance(16 * delay);
     for (const auto& [number, count] : payload_counts) {
       EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
       EXPECT_LE(count - previous_counts.at(number), 16) << number;

@@ -97,6 +97,30 @@ TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.6), Lt(0.6), testing::AllOf(testing::Gt(1), Lt(2))));
 }
 
+TEST_F(FleetTest, RelayMergesTheStatementsOfAllEdgesAndLosesNone) {
+  constexpr int edge_count = 60;
+  start_hosts(edge_count);
+  save_segments({SegmentIndex(0), SegmentIndex(20)});
+  owner = find_owner();
+  const auto set_playheads = [&](int first_index) {
+    for (int index = first_index; index < first_index + 900; ++index) {
+      get_host(index % edge_count)
+          .coordination.get_owner_client()
+          .set_playhead(FilmId("film"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")},
+                        cluster.time.now());
+      advance_time(1ms);
+    }
+    advance_time(100ms);
+  };
+  set_playheads(0);
+  const int previous_reply_count = cluster.reply_counts.at(owner);
+  set_playheads(900);
+  EXPECT_LT(cluster.reply_counts.at(owner) - previous_reply_count, 150);
+  const Json film =
+      cluster.run_task(owner, get_host(owner).coordination.get_owner_client().describe_film(FilmId("film")));
+  EXPECT_EQ(film.at("playhead_count"), 1800);
+}
+
 TEST_F(FleetTest, OwnerEncodesAloneWithoutPooling) {
   options.pool_encoders = false;
   start_playback();
