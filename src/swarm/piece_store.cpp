@@ -44,8 +44,13 @@ DirectoryListing list_pieces(const fs::path& directory) {
 
 }  // namespace
 
-FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, fs::path directory)
-    : loop_(loop), quota_(quota), cache_(cache), directory_(std::move(directory)) {}
+FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::int64_t& total_used_bytes,
+                       fs::path directory)
+    : loop_(loop),
+      quota_(quota),
+      cache_(cache),
+      total_used_bytes_(total_used_bytes),
+      directory_(std::move(directory)) {}
 
 Task<> FilmPieces::load() {
   if (!scan_) {
@@ -58,6 +63,7 @@ Task<> FilmPieces::scan_directory() {
   try {
     const DirectoryListing listing = co_await run_blocking(loop_, [this] { return list_pieces(directory_); });
     std::tie(pieces_, file_size_, last_use_) = std::tie(listing.pieces, listing.file_size, listing.write_time);
+    update_used_bytes();
   } catch (const std::exception& exception) {
     log_warning("source_scan_failed", Error::from_exception(exception).to_json());
   }
@@ -120,6 +126,7 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
   });
   const bool was_backlogged = is_backlogged();
   unwritten_.erase(piece);
+  update_used_bytes();
   if (was_backlogged && !is_backlogged()) {
     listeners_.notify({});
   }
@@ -161,12 +168,12 @@ PieceSet FilmPieces::list_protected_pieces() const {
   return pieces;
 }
 
-std::int64_t FilmPieces::get_used_bytes() const {
+void FilmPieces::update_used_bytes() {
   std::int64_t size = -get_unwritten_size();
   for (const PieceRange pieces : pieces_) {
     size += pieces.size() * file_size_;
   }
-  return size;
+  total_used_bytes_ += size - std::exchange(used_bytes_, size);
 }
 
 Task<std::int64_t> FilmPieces::evict(std::int64_t size) {
@@ -205,6 +212,7 @@ void FilmPieces::forget_pieces(const std::vector<PieceIndex>& pieces) {
       lost_pieces.insert(piece);
     }
   }
+  update_used_bytes();
   listeners_.notify(lost_pieces);
 }
 
@@ -212,6 +220,7 @@ Task<> FilmPieces::remove_all() {
   co_await load();
   unwritten_.clear();
   listeners_.notify(std::exchange(pieces_, {}));
+  update_used_bytes();
   if (writer_) {
     co_await writer_->get();
   }
@@ -240,15 +249,8 @@ Task<> PieceStore::load_films() {
 }
 
 FilmPieces& PieceStore::get_film(const FilmId& film) {
-  return films_.try_emplace(film, loop_, quota_, cache_, directory_ / check_file_name(film.value)).first->second;
-}
-
-std::int64_t PieceStore::get_used_bytes() const {
-  std::int64_t size = 0;
-  for (const auto& [film, pieces] : films_) {
-    size += pieces.get_used_bytes();
-  }
-  return size;
+  return films_.try_emplace(film, loop_, quota_, cache_, used_bytes_, directory_ / check_file_name(film.value))
+      .first->second;
 }
 
 Task<std::int64_t> PieceStore::evict(std::int64_t size) {

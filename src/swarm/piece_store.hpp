@@ -19,7 +19,9 @@ using PieceCache = LruCache<std::string, Bytes>;
 /// were added.
 class FilmPieces {
  public:
-  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::filesystem::path directory);
+  /// Keeps the size of its files added to `total_used_bytes`.
+  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::int64_t& total_used_bytes,
+             std::filesystem::path directory);
 
   /// Lists the directory, once. get_pieces() is incomplete until then.
   Task<> load();
@@ -38,7 +40,6 @@ class FilmPieces {
   /// Exempts from eviction the pieces that `callback` adds to its argument.
   Subscription protect_pieces(std::function<void(PieceSet&)> callback);
   std::filesystem::file_time_type get_last_use() const { return last_use_; }
-  std::int64_t get_used_bytes() const;
   Task<std::int64_t> evict(std::int64_t size);
   Task<> remove_all();
 
@@ -47,6 +48,7 @@ class FilmPieces {
   std::filesystem::path get_path(PieceIndex piece) const;
   std::int64_t get_unwritten_size() const { return std::ssize(unwritten_) * file_size_; }
   void record_use();
+  void update_used_bytes();
   PieceSet list_protected_pieces() const;
   /// Drops unwritten pieces, unprotected ones first, until at most `size` bytes remain.
   void limit_unwritten_size(std::int64_t size);
@@ -59,6 +61,8 @@ class FilmPieces {
   EventLoop& loop_;
   DiskQuota& quota_;
   PieceCache& cache_;
+  std::int64_t& total_used_bytes_;
+  std::int64_t used_bytes_ = 0;
   std::filesystem::path directory_;
   std::optional<Future<>> scan_;
   std::optional<Future<>> writer_;
@@ -83,7 +87,7 @@ class PieceStore : public QuotaConsumer {
   /// The result lives as long as the store.
   FilmPieces& get_film(const FilmId& film);
 
-  std::int64_t get_used_bytes() const override;
+  std::int64_t get_used_bytes() const override { return used_bytes_; }
   Task<std::int64_t> evict(std::int64_t size) override;
 
  private:
@@ -93,6 +97,7 @@ class PieceStore : public QuotaConsumer {
   DiskQuota& quota_;
   std::filesystem::path directory_;
   PieceCache cache_;
+  std::int64_t used_bytes_ = 0;
   std::map<FilmId, FilmPieces> films_;
   Subscription registration_;
 };

@@ -62,6 +62,16 @@ TEST_F(PieceStoreTest, CountsThePiecesOfUnopenedFilmsAfterARestart) {
   EXPECT_EQ(restarted_store.get_used_bytes(), 2 * std::filesystem::file_size(directory.get_path() / "a/0.piece"));
 }
 
+TEST_F(PieceStoreTest, UsedBytesFollowEvictionAndRemoval) {
+  add_pieces("a", 2);
+  FilmPieces& removed = add_pieces("b", 2);
+  const auto file_size = std::filesystem::file_size(directory.get_path() / "b/0.piece");
+  EXPECT_EQ(store.get_used_bytes(), 3 * file_size);
+
+  time.run_task(loop, removed.remove_all());
+  EXPECT_EQ(store.get_used_bytes(), file_size);
+}
+
 TEST_F(PieceStoreTest, BoundsItsMemoryWhileNothingCanBeWritten) {
   const Subscription protection = protect_pieces("a", 10);
 
