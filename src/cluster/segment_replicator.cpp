@@ -12,6 +12,8 @@ constexpr Duration max_retry_delay = 8s;
 /// A pass ranks the whole fleet for each stored span, so it runs less often in a large fleet.
 constexpr Duration pass_interval_per_host = 1ms;
 constexpr std::int64_t spans_per_iteration = 100;
+/// A home answers a call without yielding, and one with thousands of spans would get it suspected.
+constexpr std::int64_t spans_per_call = 100;
 constexpr std::size_t max_background_call_count = 8;
 
 }  // namespace
@@ -120,28 +122,36 @@ Task<SegmentReplicator::Offers> SegmentReplicator::send_offers(Offers offers, bo
       ++offer.home_count;
     }
   }
-  std::map<HostId, Future<std::optional<RpcMessage>>> replies;
+  std::map<HostId, Future<std::vector<Json>>> replies;
   for (const auto& [home, home_offers] : offers_by_home) {
     std::vector<SpanSegments> spans;
     std::ranges::transform(home_offers, std::back_inserter(spans), &Offer::content);
     replies.emplace(home, start_task(loop_, call_home(home, std::move(spans), is_urgent)));
   }
   for (const auto& [home, home_offers] : offers_by_home) {
-    const auto reply = co_await replies.at(home).get();
-    for (std::size_t index = 0; reply && index < home_offers.size(); ++index) {
-      if (const Json& answer = reply->body.at(index); !answer.is_null()) {
-        home_offers[index]->confirmations.push_back(answer);
+    const std::vector<Json> answers = co_await replies.at(home).get();
+    for (std::size_t index = 0; index < answers.size(); ++index) {
+      if (!answers[index].is_null()) {
+        home_offers.at(index)->confirmations.push_back(answers[index]);
       }
     }
   }
   co_return offers;
 }
 
-Task<std::optional<RpcMessage>> SegmentReplicator::call_home(HostId home, std::vector<SpanSegments> spans,
-                                                             bool is_urgent) {
+Task<std::vector<Json>> SegmentReplicator::call_home(HostId home, std::vector<SpanSegments> spans, bool is_urgent) {
   const Subscription permit = is_urgent ? Subscription() : co_await background_calls_.acquire();
-  const Json request = {{"spans", spans}, {"is_urgent", is_urgent}};
-  co_return co_await hosts_.try_call(home, SegmentHome::offer_method, {request}, {offer_timeout, {}, true});
+  std::vector<Json> answers;
+  for (auto next = spans.begin(); next != spans.end();) {
+    const auto first = std::exchange(next, std::ranges::next(next, spans_per_call, spans.end()));
+    const Json request = {{"spans", std::vector(first, next)}, {"is_urgent", is_urgent}};
+    const auto reply = co_await hosts_.try_call(home, SegmentHome::offer_method, {request}, {offer_timeout, {}, true});
+    if (!reply) {
+      break;
+    }
+    answers.insert(answers.end(), reply->body.begin(), reply->body.end());
+  }
+  co_return answers;
 }
 
 Task<bool> SegmentReplicator::conclude_offer(Span span, Offer offer, std::int64_t hosts_version) {

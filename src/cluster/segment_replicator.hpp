@@ -38,7 +38,8 @@ class SegmentReplicator {
   /// Sends `offers`, deletes the copies that they prove surplus, and schedules another attempt for what is unfinished.
   Task<> settle_offers(Offers offers, bool is_urgent);
   Task<Offers> send_offers(Offers offers, bool is_urgent);
-  Task<std::optional<RpcMessage>> call_home(HostId home, std::vector<SpanSegments> spans, bool is_urgent);
+  /// Returns the home's answer for each of `spans`, up to the first call that fails.
+  Task<std::vector<Json>> call_home(HostId home, std::vector<SpanSegments> spans, bool is_urgent);
   /// Returns whether the offer needs no further attempt.
   Task<bool> conclude_offer(Span span, Offer offer, std::int64_t hosts_version);
 

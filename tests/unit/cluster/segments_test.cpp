@@ -219,6 +219,14 @@ TEST_F(SegmentsTest, RepairsAfterHostsJoinLeaveAndLoseTheirDisk) {
   expect_copies_only_at_homes();
 }
 
+TEST_F(SegmentsTest, MovesMoreSpansThanOneCallCarries) {
+  start_hosts(1);
+  publish_segments(800);
+  start_hosts(3);
+  time.advance(30s);
+  expect_copies_only_at_homes();
+}
+
 TEST_F(SegmentsTest, SegmentsAreFoundWhileAllHomesChangeAndRepairKeepsItsRate) {
   start_hosts(8);
   publish_segments(150);
