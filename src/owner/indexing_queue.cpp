@@ -31,7 +31,9 @@ void IndexingQueue::admit_films(Level& level) {
     const FilmId film = level.waiting_films.front();
     level.waiting_films.pop_front();
     --level.free_slice_count;
-    entries_.at(film).slice_timer = loop_.schedule(loop_.now() + level.slice, [this, film] { end_slice(film); });
+    const TimePoint earliest_end = loop_.now() + level.slice;
+    level.last_slice_end = std::clamp(level.last_slice_end + level.stagger, earliest_end, earliest_end + level.slice);
+    entries_.at(film).slice_timer = loop_.schedule(level.last_slice_end, [this, film] { end_slice(film); });
     on_change_(film);
   }
 }

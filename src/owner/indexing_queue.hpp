@@ -10,9 +10,9 @@ namespace playhead {
 
 /// Bounds the number of swarms that a host joins for indexing, as a feedback queue with two levels.
 ///
-/// A film first gets a short time slice, the newest film first, so it waits at most one short slice however many dead
-/// swarms were added before it. Films that need longer share the long slices in turn. A film is preempted only if
-/// others wait.
+/// A film first gets a short time slice, the newest film first. Films that need longer share the long slices in turn.
+/// A film is preempted only if others wait. The ends of the slices are staggered, so a new film waits only a fraction
+/// of a slice however many dead swarms were added before it.
 class IndexingQueue {
  public:
   static constexpr std::size_t short_slice_count = 16;
@@ -35,6 +35,8 @@ class IndexingQueue {
   struct Level {
     std::size_t free_slice_count;
     Duration slice;
+    Duration stagger = slice / free_slice_count;
+    TimePoint last_slice_end;
     std::list<FilmId> waiting_films;
   };
 

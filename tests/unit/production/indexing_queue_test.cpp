@@ -49,12 +49,12 @@ TEST_F(IndexingQueueTest, RemovedFilmPassesItsSliceToTheNewestThatStillWaits) {
   EXPECT_EQ(admitted_films.size(), IndexingQueue::short_slice_count + 1);
 }
 
-TEST_F(IndexingQueueTest, NewFilmWaitsAtMostOneShortSliceBehindDeadSwarms) {
+TEST_F(IndexingQueueTest, NewFilmWaitsAFractionOfASliceBehindDeadSwarms) {
   add_films(1000);
   time.advance(10s);
   EXPECT_EQ(admitted_films.size(), IndexingQueue::short_slice_count + IndexingQueue::long_slice_count);
   queue.add_film(FilmId("new"));
-  time.advance(IndexingQueue::short_slice);
+  time.advance(IndexingQueue::short_slice / IndexingQueue::short_slice_count);
   EXPECT_TRUE(admitted_films.contains(FilmId("new")));
 }
 
