@@ -3,26 +3,11 @@
 import json
 import os
 import signal
-import subprocess
 
 import pytest
 
-from harness import find_free_address, get_binary, make_synthetic_film
-
-
-def run_playhead(*arguments, **variables):
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("PLAYHEAD_")} | variables
-    command = [get_binary("playhead"), *arguments]
-    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
-
-
-def run_on_host(host, *arguments, role="admin"):
-    return run_playhead(*arguments, "--server", host.url, PLAYHEAD_TOKEN=host.make_token(role))
-
-
-def get_output(result):
-    assert result.returncode == 0, result.stderr
-    return result.stdout
+from harness import find_free_address, make_synthetic_film
+from harness.commands import get_output, run_on_host, run_playhead
 
 
 def list_assignments(config_text):

@@ -8,7 +8,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from harness import Cluster, Etcd, run_command, wait_until
-from test_commands import get_output, run_on_host
+from harness.commands import get_output, run_on_host
 
 RENDITION = "360p"
 

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from test_commands import get_output, run_on_host
+from harness.commands import get_output, run_on_host
 
 RENDITION = "360p"
 

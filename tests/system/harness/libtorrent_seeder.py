@@ -1,4 +1,4 @@
-"""Seed the content beside a torrent on loopback. Usage: libtorrent_seeder.py TORRENT_FILE PORT"""
+"""Seed the torrents in a directory, which has their content, on loopback. Usage: libtorrent_seeder.py DIRECTORY PORT"""
 
 import signal
 import sys
@@ -9,13 +9,22 @@ import libtorrent
 
 
 def main() -> None:
-    torrent_path, port = sys.argv[1:]
+    directory, port = sys.argv[1:]
     disabled = {f"enable_{feature}": False for feature in ("dht", "lsd", "upnp", "natpmp")}
-    session = libtorrent.session({"listen_interfaces": f"127.0.0.1:{port}", "dht_bootstrap_nodes": "", **disabled})
-    info = libtorrent.torrent_info(torrent_path)
-    torrent = session.add_torrent({"ti": info, "save_path": str(Path(torrent_path).parent), "flags": 0})
-    while not torrent.status().is_seeding:
-        time.sleep(0.01)
+    settings = {
+        "listen_interfaces": f"127.0.0.1:{port}",
+        "listen_queue_size": 1000,
+        "unchoke_slots_limit": -1,
+        "dht_bootstrap_nodes": "",
+    }
+    session = libtorrent.session(settings | disabled)
+    torrents = [
+        session.add_torrent({"ti": libtorrent.torrent_info(str(path)), "save_path": directory, "flags": 0})
+        for path in Path(directory).glob("*.torrent")
+    ]
+    for torrent in torrents:
+        while not torrent.status().is_seeding:
+            time.sleep(0.01)
     print("seeding", flush=True)
     signal.pause()
 

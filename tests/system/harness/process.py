@@ -112,6 +112,10 @@ class Process:
     def list_children(self) -> list[psutil.Process]:
         return psutil.Process(self.pid).children()
 
+    def count_connections(self) -> int:
+        """Return the number of this process's established TCP connections, as the kernel lists them."""
+        return sum(entry.status == psutil.CONN_ESTABLISHED for entry in psutil.Process(self.pid).connections("tcp"))
+
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
 

@@ -63,6 +63,11 @@ def write_torrent(content: Path, flags: int = libtorrent.create_torrent.v1_only)
     return path
 
 
+def read_torrent(path: Path, tracker_url: str) -> bytes:
+    """Return the torrent at path with tracker_url as its tracker."""
+    return bytes(libtorrent.bencode(libtorrent.bdecode(path.read_bytes()) | {b"announce": tracker_url}))
+
+
 class Seeder(Process):
     """Seeds the content beside torrent_path once it logs READY_TEXT."""
 
@@ -113,4 +118,4 @@ class LibtorrentSeeder(Seeder):
 
     def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
         # -I keeps this directory's http.py from hiding the standard library's.
-        return [sys.executable, "-I", Path(__file__).with_name("libtorrent_seeder.py"), torrent_path, str(port)]
+        return [sys.executable, "-I", Path(__file__).with_name("libtorrent_seeder.py"), torrent_path.parent, str(port)]

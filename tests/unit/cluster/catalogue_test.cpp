@@ -123,6 +123,32 @@ TEST_F(CatalogueTest, FleetHostReplacesDamagedFiles) {
   EXPECT_TRUE(has_torrent(0, "a"));
 }
 
+TEST_F(CatalogueTest, ReplicaWritesOneShardASecondDuringABulkImport) {
+  start_hosts(1);
+  for (int film = 0; film < 200; ++film) {
+    add_film(0, std::to_string(film));
+    time.advance(25ms);
+  }
+  EXPECT_THAT(list_file_names(get_data_directory(0) / "catalogue"), testing::SizeIs(testing::Lt(25)));
+
+  time.advance(2min);
+  etcd.set_available(false);
+  kill_host(0);
+  EXPECT_EQ(start_host(0).catalogue.get_films().size(), 200);
+}
+
+TEST_F(CatalogueTest, TitleOrderFollowsUpdatesAndRemovals) {
+  start_hosts(1);
+  Catalogue& catalogue = get_host(0).catalogue;
+  for (const auto& [film, title] : std::map<std::string, std::string>{{"a", "Z"}, {"b", "Y"}, {"c", "Y"}, {"d", "X"}}) {
+    add_film(0, film);
+    run_task(0, catalogue.update_film({FilmId(film), title}, std::nullopt));
+  }
+  remove_film(0, "d");
+  const auto find_film = [&](const char* film) { return catalogue.find_film(FilmId(film)); };
+  EXPECT_THAT(catalogue.get_films_by_title(), ElementsAre(find_film("b"), find_film("c"), find_film("a")));
+}
+
 TEST_F(CatalogueTest, ChangesReachEveryHostAndAddingAgainChangesNothing) {
   constexpr std::size_t torrent_size = 4'000'000;
   start_hosts(5);

@@ -1,0 +1,198 @@
+"""Measures what a large catalogue costs: adding and indexing, paging, idle hosts, restarts and swarm connections.
+
+Run it after `make build`: PYTHONPATH=tests/system /usr/bin/python3 bench/large_catalogue.py
+"""
+
+import argparse
+import statistics
+import tempfile
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from functools import partial
+from itertools import cycle
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from harness import Environment, Host, Process, get_json, make_synthetic_film, send_request, wait_until
+from harness.browser import run_scenario
+from harness.commands import get_output, run_on_host
+from harness.seeders import LibtorrentSeeder, find_free_port, read_torrent, run_tracker, write_torrent
+
+CONFIG = {"log_level": "info"}
+CLIENT_COUNT = 8
+PAGE_SIZE = 100
+IDLE_DURATION_S = 20
+REPEAT_COUNT = 3
+INDEXING_TIMEOUT_S = 600
+
+
+def write_films(directory: Path, film_count: int) -> list[Path]:
+    """Return the torrents of 10 s films that differ in their name and in 8 bytes of one frame."""
+    template = make_synthetic_film(directory / "template.mkv", duration_s=10, size_bytes=60_000).path.read_bytes()
+    torrent_paths = []
+    for index in range(film_count):
+        path = directory / f"Film {index:05} of the club's collection (1080p).mkv"
+        path.write_bytes(template[:30_000] + index.to_bytes(8, "big") + template[30_008:])
+        torrent_paths.append(write_torrent(path))
+    return torrent_paths
+
+
+def measure_duration_s(action: Callable[[], object]) -> float:
+    start_time = time.monotonic()
+    action()
+    return time.monotonic() - start_time
+
+
+def print_durations(name: str, durations_s: Iterable[float]) -> None:
+    values_ms = [1000 * duration_s for duration_s in durations_s]
+    print(f"{name}: median {statistics.median(values_ms):.1f} ms, maximum {max(values_ms):.1f} ms, n={len(values_ms)}")
+
+
+def get_cpu_s(process: Process) -> float:
+    return float(sum(psutil.Process(process.pid).cpu_times()[:2]))
+
+
+def print_idle_cost(name: str, hosts: list[Host]) -> None:
+    start_cpu_s = sum(map(get_cpu_s, hosts))
+    time.sleep(IDLE_DURATION_S)
+    core_share = (sum(map(get_cpu_s, hosts)) - start_cpu_s) / IDLE_DURATION_S / len(hosts)
+    rss_mb = [psutil.Process(host.pid).memory_info().rss // 10**6 for host in hosts]
+    print(f"idle, {name}: {core_share:.2%} of a core per host; RSS {rss_mb} MB")
+
+
+class Benchmark:
+    def __init__(self, hosts: list[Host], seeder: Process, film_count: int) -> None:
+        self.hosts = hosts
+        self.seeder = seeder
+        self.film_count = film_count
+        self.headers = {"Authorization": f"Bearer {hosts[0].make_token('admin')}"}
+        # In the order of their titles.
+        self.film_ids: list[str] = []
+
+    def fetch_page(self, host: Host, **parameters: Any) -> list[dict[str, Any]]:
+        response = send_request("GET", f"{host.url}/v1/films", headers=self.headers, params=parameters)
+        return list(get_json(response)["films"])
+
+    def post_torrents(self, torrents: list[bytes]) -> None:
+        def post_torrent(host: Host, torrent: bytes) -> str:
+            response = send_request("POST", f"{host.url}/v1/films", headers=self.headers, data=torrent)
+            return str(get_json(response)["film_id"])
+
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(CLIENT_COUNT) as clients:
+            self.film_ids = list(clients.map(post_torrent, cycle(self.hosts), torrents))
+        print(f"{len(set(self.film_ids))} films added after {time.monotonic() - start_time:.1f} s")
+
+    def add_films(self, torrents: list[bytes]) -> None:
+        def is_page_ready(offset: int) -> bool:
+            return all(film["state"] == "ready" for film in self.fetch_page(self.hosts[0], offset=offset))
+
+        start_time = time.monotonic()
+        self.post_torrents(torrents)
+        for offset in range(0, self.film_count, PAGE_SIZE):
+            wait_until(partial(is_page_ready, offset), f"the films at offset {offset} to be ready", INDEXING_TIMEOUT_S)
+        cpu_s = [round(get_cpu_s(host)) for host in self.hosts]
+        print(f"all ready after {time.monotonic() - start_time:.1f} s; host CPU without the workers {cpu_s} s")
+        print_durations("all ready to no swarm connection", [measure_duration_s(self.wait_until_disconnected)])
+
+    def wait_until_disconnected(self) -> None:
+        wait_until(lambda: self.seeder.count_connections() == 0, "the seeder to have no connection")
+
+    def measure_lists(self) -> None:
+        host = self.hosts[-1]
+        offsets = range(0, self.film_count, PAGE_SIZE)
+        listed_ids = [film["film_id"] for offset in offsets for film in self.fetch_page(host, offset=offset)]
+        assert listed_ids == self.film_ids, "the pages do not list each film once, in the order of titles"
+        for name, query in (("page of 100", ""), ("page of 100 with a query", "CLUB film")):
+            requests = [partial(self.fetch_page, host, offset=offset, query=query) for offset in offsets]
+            start_cpu_s = get_cpu_s(host)
+            print_durations(name, map(measure_duration_s, requests * REPEAT_COUNT))
+            print(f"  host CPU per page: {1000 * (get_cpu_s(host) - start_cpu_s) / len(offsets) / REPEAT_COUNT:.1f} ms")
+
+        def run_list_command() -> None:
+            assert get_output(run_on_host(host, "list")).count(" ready ") == self.film_count
+
+        print_durations("playhead list", (measure_duration_s(run_list_command) for _ in range(REPEAT_COUNT)))
+
+    def measure_browser_pages(self) -> None:
+        results = run_scenario("measureFilmList", self.hosts[-1], self.film_ids[0], film_count=self.film_count)
+        for name, durations_ms in results.items():
+            print_durations(name, (duration_ms / 1000 for duration_ms in durations_ms))
+
+    def measure_last_viewer_s(self, film_id: str) -> float:
+        """Return the time from the close of the film's only viewing until its swarm connection has ended."""
+        viewing = self.hosts[0].open_viewing(film_id)
+        viewing.fetch_segment(0)
+        wait_until(self.seeder.count_connections, "the seeder to have a connection")
+        viewing.close()
+        return measure_duration_s(self.wait_until_disconnected)
+
+    def measure_start_s(self, host: Host) -> float:
+        """Return the time from the start of host, after a crash if it is running, until it lists the last film."""
+        host.kill()
+        start_time = time.monotonic()
+        host.start()
+        wait_until(lambda: self.fetch_page(host, offset=self.film_count - 1), "the last film to be listed")
+        return time.monotonic() - start_time
+
+
+def measure_dead_swarms(environment: Environment, benchmark: Benchmark, torrents: list[bytes]) -> None:
+    benchmark.seeder.kill()
+    benchmark.post_torrents(torrents)
+    print_idle_cost("dead swarms", benchmark.hosts)
+    durations_s = []
+    for seed in range(REPEAT_COUNT):
+        swarm = environment.start_swarm(make_synthetic_film(environment.directory / f"{seed}.mkv", seed=seed).path)
+        start_time = time.monotonic()
+        benchmark.hosts[0].add_film(swarm.torrent_path)
+        durations_s.append(time.monotonic() - start_time)
+    print_durations("indexing of another film, which has peers", durations_s)
+
+
+def run_benchmark(environment: Environment, host_count: int, film_count: int, has_dead_swarms: bool) -> None:
+    film_directory = environment.directory / "films"
+    film_directory.mkdir()
+    torrent_paths = write_films(film_directory, film_count)
+    seeder_port = find_free_port()
+    seeder = environment.start_process(LibtorrentSeeder(torrent_paths[0], seeder_port))
+    cluster = environment.start_cluster(host_count, CONFIG) if host_count > 1 else None
+    hosts = cluster.hosts if cluster else [environment.start_host(CONFIG)]
+    benchmark = Benchmark(hosts, seeder, film_count)
+    print_idle_cost("no films", hosts)
+    with run_tracker("udp", seeder_port) as tracker_url:
+        torrents = [read_torrent(path, tracker_url) for path in torrent_paths]
+        if has_dead_swarms:
+            measure_dead_swarms(environment, benchmark, torrents)
+            return
+        benchmark.add_films(torrents)
+        print_idle_cost("after indexing", hosts)
+        viewed_ids = benchmark.film_ids[-REPEAT_COUNT:]
+        print_durations("last viewer's close to no swarm connection", map(benchmark.measure_last_viewer_s, viewed_ids))
+        benchmark.measure_lists()
+        benchmark.measure_browser_pages()
+        print_durations("restart", map(benchmark.measure_start_s, [hosts[0]] * REPEAT_COUNT))
+        print_idle_cost("first host restarted", hosts)
+        if cluster:
+            new_host = Host(environment.directory, "new-host", cluster.config)
+            environment.processes.append(new_host)
+            print_durations("catch-up of a new host", [benchmark.measure_start_s(new_host)])
+            print_idle_cost("one host joined", [*hosts, new_host])
+        print(f"swarm connections at the end: {seeder.count_connections()}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--hosts", type=int, default=3, help="the number of hosts; one host runs without etcd")
+    parser.add_argument("--films", type=int, default=10_000, help="the size of the catalogue")
+    parser.add_argument("--dead-swarms", action="store_true", help="the films have no peers and stay unindexed")
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory, closing(Environment(Path(directory))) as environment:
+        run_benchmark(environment, arguments.hosts, arguments.films, arguments.dead_swarms)
+
+
+if __name__ == "__main__":
+    main()
