@@ -18,8 +18,12 @@ constexpr Duration max_timer_delay = 100ms;
 }  // namespace
 
 FailureDetector::FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(const HostId&)> is_registered,
-                                 std::function<void()> on_change)
-    : loop_(loop), rpc_(rpc), is_registered_(std::move(is_registered)), on_change_(std::move(on_change)) {
+                                 std::function<std::vector<HostId>()> list_witnesses, std::function<void()> on_change)
+    : loop_(loop),
+      rpc_(rpc),
+      is_registered_(std::move(is_registered)),
+      list_witnesses_(std::move(list_witnesses)),
+      on_change_(std::move(on_change)) {
   rpc.register_method(ping_method, [](RpcMessage request, RpcContext) -> Task<RpcMessage> { co_return request; });
 }
 
@@ -69,7 +73,24 @@ void FailureDetector::set_suspected(const HostId& host, bool is_suspected) {
     log_info("host_suspicion_changed", {{"host", host}, {"is_suspected", is_suspected}});
     get_gauge("playhead_cluster_suspected_hosts", "Registered hosts that do not answer this host.")
         .Set(static_cast<double>(suspected_hosts_.size()));
+    check_witnesses(is_suspected);
     on_change_();
+  }
+}
+
+void FailureDetector::check_witnesses(bool has_new_suspicion) {
+  std::size_t suspected_count = 0;
+  for (const HostId& witness : list_witnesses_()) {
+    if (is_suspected(witness)) {
+      ++suspected_count;
+    } else if (has_new_suspicion && suspected_hosts_.size() > 1) {
+      std::ignore = monitor_host(witness);
+    }
+  }
+  const bool is_in_minority = suspected_count > witness_count / 2;
+  if (is_in_minority != minority_start_time_.has_value()) {
+    log_warning("minority_changed", {{"is_in_minority", is_in_minority}});
+    minority_start_time_ = is_in_minority ? std::optional(loop_.now()) : std::nullopt;
   }
 }
 

@@ -11,13 +11,18 @@ namespace playhead {
 /// only hosts that are monitored, reported or suspected, and discounts any ping during which this host was not running.
 class FailureDetector {
  public:
+  static constexpr std::size_t witness_count = 12;
+
+  /// `list_witnesses` returns a stable random sample of up to `witness_count` registered hosts.
   FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(const HostId&)> is_registered,
-                  std::function<void()> on_change);
+                  std::function<std::vector<HostId>()> list_witnesses, std::function<void()> on_change);
 
   bool is_suspected(const HostId& host) const { return suspected_hosts_.contains(host); }
   void set_suspected(const HostId& host, bool is_suspected);
   /// Pings `host` at least once, and then while the result lives or the host is suspected and registered.
   Subscription monitor_host(const HostId& host);
+  /// Set while more than half of `witness_count` witnesses are suspected, so never in a small fleet.
+  std::optional<TimePoint> get_minority_start_time() const { return minority_start_time_; }
 
  private:
   struct Probe {
@@ -26,6 +31,7 @@ class FailureDetector {
     bool is_requested = false;
   };
 
+  void check_witnesses(bool has_new_suspicion);
   Task<> probe_host(HostId host);
   /// Returns nullopt if this host was stalled, so that the reply may be waiting unread.
   Task<std::optional<bool>> ping_host(HostId host, Duration timeout);
@@ -33,10 +39,12 @@ class FailureDetector {
   EventLoop& loop_;
   Rpc& rpc_;
   std::function<bool(const HostId&)> is_registered_;
+  std::function<std::vector<HostId>()> list_witnesses_;
   std::function<void()> on_change_;
   /// Has an entry for each running probe_host().
   std::map<HostId, std::shared_ptr<Probe>> probes_;
   std::set<HostId> suspected_hosts_;
+  std::optional<TimePoint> minority_start_time_;
 };
 
 }  // namespace playhead

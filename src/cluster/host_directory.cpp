@@ -19,7 +19,9 @@ HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_ho
       hosts_{{local_host.id, local_host}},
       incarnations_{{local_host.id, 0}},
       detector_(
-          loop, rpc, [this](const HostId& host) { return hosts_.contains(host); }, [this] { callbacks_.notify(); }) {
+          loop, rpc, [this](const HostId& host) { return hosts_.contains(host); },
+          [this] { return rank_storage_hosts(rpc_.get_local_host().value, FailureDetector::witness_count); },
+          [this] { callbacks_.notify(); }) {
   publish_version();
 }
 

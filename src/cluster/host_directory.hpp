@@ -22,6 +22,7 @@ class HostDirectory : public Membership {
   bool is_reachable(const HostId& host) const override { return hosts_.contains(host) && !is_suspected(host); }
   Subscription monitor_host(const HostId& host) override { return detector_.monitor_host(host); }
   void report_failure(const HostId& host) override { std::ignore = monitor_host(host); }
+  std::optional<TimePoint> get_minority_start_time() const override { return detector_.get_minority_start_time(); }
   Subscription subscribe(std::function<void()> on_change) override {
     return callbacks_.subscribe(std::move(on_change));
   }

@@ -38,6 +38,8 @@ class Membership {
   virtual Subscription monitor_host(const HostId& host) = 0;
   /// Reports that a call to `host` timed out or could not connect. The host is then probed until it answers.
   virtual void report_failure(const HostId& host) = 0;
+  /// Returns since when most of the fleet has appeared unreachable, or nullopt while it does not.
+  virtual std::optional<TimePoint> get_minority_start_time() const = 0;
 
   /// Calls `on_change` after hosts have joined, left, begun draining, or changed reachability.
   virtual Subscription subscribe(std::function<void()> on_change) = 0;

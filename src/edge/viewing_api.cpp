@@ -66,6 +66,7 @@ ViewingApi::ViewingApi(EdgeContext& context, ViewingTable& viewings, GenerationR
 Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
   ViewingId id = authenticate_viewing(request);
   viewings_.require_open(id.key);
+  refuse_if_in_minority(id);
   std::shared_ptr<const FilmRecord> film = context_.catalogue.find_film(id.claims.film);
   if (!film || film->state != FilmState::ready) {
     film = co_await wait_for_ready_film(context_, id.claims.film, request.disconnected);
@@ -147,6 +148,16 @@ ViewingId ViewingApi::authenticate_viewing(const ApiRequest& request) const {
     throw Error(ErrorCode::not_found, "the viewing belongs to other hosts; use one of its base_urls");
   }
   return id;
+}
+
+/// A minority of the fleet reaches few saved segments and cannot encode the rest for all its viewers, so their players
+/// are made to open new viewings. It serves those that come back, and plain links, which cannot move. See
+/// journal/partitions.md.
+void ViewingApi::refuse_if_in_minority(const ViewingId& id) const {
+  const auto viewing = viewings_.find_viewing(id.key);
+  if (viewing && !id.claims.plain_rendition && viewing->created_at < context_.membership.get_minority_start_time()) {
+    throw Error(ErrorCode::no_quorum, "this host cannot reach most of the fleet; open a new viewing");
+  }
 }
 
 bool ViewingApi::should_move(const ViewingId& id) const {

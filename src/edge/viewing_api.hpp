@@ -29,6 +29,7 @@ class ViewingApi {
 
  private:
   ViewingId authenticate_viewing(const ApiRequest& request) const;
+  void refuse_if_in_minority(const ViewingId& id) const;
   bool should_move(const ViewingId& id) const;
   void limit_statement_rate(const ViewingId& id) const;
   std::vector<std::string> list_base_urls(const ViewingId& id) const;

@@ -126,7 +126,7 @@ std::shared_ptr<Viewing> ViewingTable::create_viewing(const ViewingId& id) {
                 fmt::format("the token already has {} open viewings (edge.max_viewings_per_token)", open_count));
   }
   ++open_count;
-  const auto viewing = viewings_[id.key] = std::make_shared<Viewing>(id);
+  const auto viewing = viewings_[id.key] = std::make_shared<Viewing>(id, context_.loop.now());
   restart_expiry_timer(*viewing);
   return viewing;
 }

@@ -15,6 +15,8 @@ struct RequestHistory;
 /// This host's replica of a viewing's register, and the state of the requests that it serves for the viewing.
 struct Viewing {
   ViewingId id;
+  /// When this host got its replica.
+  TimePoint created_at;
   /// The highest statement that this host has seen.
   Playhead playhead;
   bool is_closed = false;

@@ -28,6 +28,7 @@ struct TwoHosts final : Membership {
   bool is_reachable(const HostId& /*host*/) const override { return true; }
   Subscription monitor_host(const HostId& /*host*/) override { return {}; }
   void report_failure(const HostId& /*host*/) override {}
+  std::optional<TimePoint> get_minority_start_time() const override { return std::nullopt; }
   Subscription subscribe(std::function<void()> callback) override { return on_change.subscribe(std::move(callback)); }
 
   std::map<HostId, HostInfo> hosts;

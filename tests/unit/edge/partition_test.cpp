@@ -1,0 +1,61 @@
+#include "edge_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+class PartitionTest : public EdgeTest {
+ protected:
+  /// Each host then has two calls to the other side fail, as any traffic would cause.
+  void partition_fleet(const std::set<int>& minority) {
+    for (const auto& [number, host] : cluster.hosts) {
+      for (int failure_count = 0; const auto& [other, other_host] : cluster.hosts) {
+        const bool is_blocked = minority.contains(number) != minority.contains(other);
+        cluster.network.set_link_blocked(cluster.get_host_id(number), cluster.get_host_id(other), is_blocked);
+        if (is_blocked && failure_count++ < 2) {
+          host.membership.report_failure(cluster.get_host_id(other));
+        }
+      }
+    }
+    cluster.time.advance(2500ms);
+  }
+};
+
+TEST_F(PartitionTest, MinorityRefusesItsEarlierViewingsUntilThePartitionHeals) {
+  start_hosts(20);
+  TestViewing viewing = open_viewing();
+  const std::set minority{viewing.hosts[0], viewing.hosts[1]};
+  partition_fleet(minority);
+  for (const auto& [number, host] : cluster.hosts) {
+    EXPECT_EQ(host.membership.get_minority_start_time().has_value(), minority.contains(number)) << number;
+  }
+  for (const int number : minority) {
+    EXPECT_EQ(send_statement(viewing, number), "no_quorum");
+    EXPECT_EQ(send_request(number, viewing.make_segment_request(1), immediately), "no_quorum");
+  }
+
+  partition_fleet({});
+  cluster.time.advance(5s);
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+}
+
+TEST_F(PartitionTest, MinorityServesNewViewingsAndPlainLinks) {
+  start_hosts(20);
+  owner.produced_indexes = {1};
+  const TestViewing plain = open_viewing(0, {{"plain", true}});
+  const int number = plain.hosts[0];
+  partition_fleet({number});
+  ASSERT_TRUE(cluster.get_host(number).membership.get_minority_start_time());
+
+  EXPECT_EQ(send_request(number, plain.make_segment_request(1)), "ok");
+  EXPECT_EQ(send_request(number, open_viewing(number).make_segment_request(1)), "ok");
+}
+
+TEST_F(PartitionTest, SmallFleetServesEveryViewingThatHasItsQuorum) {
+  start_hosts(7);
+  TestViewing viewing = open_viewing();
+  partition_fleet({viewing.hosts[0], viewing.hosts[1]});
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+}
+
+}  // namespace
+}  // namespace playhead
