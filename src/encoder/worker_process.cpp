@@ -76,6 +76,7 @@ WorkerProcess::WorkerProcess(EventLoop& loop, const EncoderOptions& options, Chi
 Task<WorkerResult> WorkerProcess::run_job(WorkerJob job, std::stop_token stop) {
   const Subscription reset_job_state([this] {
     set_paused(false);
+    is_abandoning_ = false;
     progress_ = 0;
     message_count_ = 0;
   });
@@ -99,7 +100,7 @@ Task<WorkerResult> WorkerProcess::run_job(WorkerJob job, std::stop_token stop) {
 }
 
 void WorkerProcess::set_paused(bool is_paused) {
-  if (std::exchange(is_paused_, is_paused) != is_paused) {
+  if (!is_abandoning_ && std::exchange(is_paused_, is_paused) != is_paused) {
     child_.send_signal(is_paused ? SIGSTOP : SIGCONT);
   }
 }
@@ -180,6 +181,7 @@ Task<WorkerMessage> WorkerProcess::receive_message(std::stop_token stop) {
 
 Task<> WorkerProcess::abandon_job() {
   set_paused(false);
+  is_abandoning_ = true;
   channel_.enqueue({MessageType::cancel});
   const Subscription timer = loop_.schedule(loop_.now() + options_.cancel_timeout, [this] {
     kill(fmt::format("no response to a cancellation for {} s", to_seconds(options_.cancel_timeout)));

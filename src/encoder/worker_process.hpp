@@ -49,7 +49,7 @@ class WorkerProcess {
   /// When it returns or throws, the worker is idle or has been reaped. Throws ErrorCode::cancelled, the source's
   /// Error, or ErrorCode::encoder_failed if the worker could not start or was killed by another process.
   Task<WorkerResult> run_job(WorkerJob job, std::stop_token stop);
-  /// Applies to the current job only.
+  /// Applies to the current job only, and not once it is being abandoned: a stopped worker could not confirm that.
   void set_paused(bool is_paused);
   void set_core_share(double core_count) { core_share_ = core_count; }
   double get_progress() const { return progress_; }
@@ -83,6 +83,7 @@ class WorkerProcess {
 
   // The state of the current job.
   bool is_paused_ = false;
+  bool is_abandoning_ = false;
   double progress_ = 0;
   std::int64_t message_count_ = 0;
 };

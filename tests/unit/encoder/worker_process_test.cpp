@@ -88,5 +88,22 @@ TEST_F(FaultyWorkerTest, AWorkerThatIgnoresACancellationIsKilled) {
   EXPECT_THAT([&] { run_script("exec sleep 3600", cancellation.get_token()); }, throws_error(ErrorCode::cancelled));
 }
 
+TEST_F(FaultyWorkerTest, APauseDoesNotStopAWorkerFromConfirmingACancellation) {
+  options.cancel_timeout = 30s;
+  const std::filesystem::path path = directory.get_path() / "frames";
+  const std::string script =
+      fmt::format("until [ -s '{0}' ]; do sleep 0.01; done; cat '{0}' >&3; exec sleep 600", path.string());
+  WorkerProcess worker(loop, options, {.arguments = {"sh", "-c", script}});
+  const std::stop_source cancellation;
+  cancellation.request_stop();
+  const Subscription timer = loop.schedule(loop.now() + 100ms, [&] {
+    worker.set_paused(true);
+    write_file(path, make_frame(MessageType::done, "0"));
+  });
+  EXPECT_THAT([&] { run_until_complete(loop, worker.run_job({}, cancellation.get_token())); },
+              throws_error(ErrorCode::cancelled));
+  EXPECT_FALSE(worker.has_exited());
+}
+
 }  // namespace
 }  // namespace playhead
