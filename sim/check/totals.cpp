@@ -133,6 +133,10 @@ class RefusalFigures : public Observer {
       encoder_cpu_s_ += event.get<double>("cpu_s");
     } else if (event.name == "request" && event.fields.contains("error")) {
       ++error_counts_[event.get("error")];
+    } else if (event.name == "close") {
+      recovery_ = {event.time, event.time};
+    } else if (event.name == "wait" || event.name == "stall") {
+      observe_interruption(event);
     }
     if (event.is_refusal("over_capacity")) {
       overload_end_ = {event.time, encoder_cpu_s_};
@@ -148,7 +152,8 @@ class RefusalFigures : public Observer {
       summary["overload"] = {
           {"start_s", overload_start_->time},
           {"end_s", overload_end_.time},
-          {"mean_encoder_cores", divide_or_zero(overload_end_.cpu_s - overload_start_->cpu_s, host_time_s)}};
+          {"mean_encoder_cores", divide_or_zero(overload_end_.cpu_s - overload_start_->cpu_s, host_time_s)},
+          {"recovery_s", recovery_.end - recovery_.begin}};
     }
   }
 
@@ -158,10 +163,24 @@ class RefusalFigures : public Observer {
     double cpu_s = 0;
   };
 
+  /// A wait that is cut short by the viewer's next action continues in the next wait.
+  void observe_interruption(const Event& event) {
+    const auto entry = waiting_since_.emplace(event.get("viewer_id"), event.get<double>("start_time")).first;
+    if (entry->second <= recovery_.begin) {
+      recovery_.end = event.time;
+    }
+    if (event.fields.value("is_served", true)) {
+      waiting_since_.erase(entry);
+    }
+  }
+
   std::map<std::string, int> error_counts_;
   double encoder_cpu_s_ = 0;
   std::optional<CpuSample> overload_start_;
   CpuSample overload_end_;
+  std::map<std::string, double> waiting_since_;
+  /// From the last close until every viewer who was then waiting or stalled has a segment.
+  Interval<double> recovery_;
 };
 
 class StallFigures : public Observer {

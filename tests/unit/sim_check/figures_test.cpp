@@ -104,6 +104,15 @@ TEST_F(FiguresTest, TimesTheFirstRefusalOfAWait) {
   EXPECT_EQ(summary["over_capacity_count"], 3);
 }
 
+TEST_F(FiguresTest, RecoveryFromOverloadEndsWhenTheViewersWaitingAtTheLastCloseAreServed) {
+  add_request(10, 10, {{"status", 503}, {"error", "over_capacity"}});
+  add_event(20, "close", Json::object());
+  add_wait(10, 12, {{"is_served", false}});
+  add_wait(22, 3);
+  add_wait(30, 1);
+  EXPECT_EQ(compute_summary()["overload"]["recovery_s"], 5);
+}
+
 TEST_F(FiguresTest, ADigestGivesTheSameSummaryAsItsHistory) {
   presave_segments(1);
   add_request(1, 17, {{"checksum", 0}});
