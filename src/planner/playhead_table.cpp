@@ -35,7 +35,7 @@ std::vector<RenditionId> PlayheadTable::apply_statement(const ViewerKey& viewer,
     if (!entry.playhead.apply_statement(playhead)) {
       return {};
     }
-    entry.previous_state = entry.group->first.state;
+    entry.was_established = entry.group->first.is_established;
     renditions = remove_from_group(entry);
   }
   add_to_group(entry, now);
@@ -113,7 +113,7 @@ void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
                {first, is_switching ? first + 1 : first},
                statement.state,
                from_seconds(grid_.segment_duration_s / rate),
-               statement.state != PlaybackState::waiting || entry.previous_state != PlaybackState::waiting};
+               statement.state != PlaybackState::waiting || entry.was_established};
   GroupMember member{stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
   if (statement.state == PlaybackState::waiting) {
     key.awaited.end = grid_.find_index(needed_s + awaited_duration_s) + 1;

@@ -75,7 +75,8 @@ class PlayheadTable {
     bool is_earliest_member() const { return member == group->second.begin(); }
 
     Playhead playhead;
-    PlaybackState previous_state = PlaybackState::waiting;
+    /// Whether an earlier statement had a state other than `waiting`.
+    bool was_established = false;
     Groups::iterator group;
     Groups::mapped_type::iterator member;
   };
