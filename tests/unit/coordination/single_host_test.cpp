@@ -191,6 +191,37 @@ TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
+TEST_F(SingleHostTest, HostAdmitsOnlyWhatItsAvailableCpuSustains) {
+  encoders.available_core_count = 2.5;
+  start_hosts(1);
+  for (int index = 0; index < 4; ++index) {
+    open_viewing(0, 800 * index);
+    advance_time(5s);
+  }
+  const ModelViewer& late_viewer = open_viewing(0, 5000);
+  advance_time(120s);
+  EXPECT_THAT(late_viewer.refusals, Contains(has_error_code(ErrorCode::over_capacity)));
+  EXPECT_THAT(viewers, Contains(is_playing_without_stalls()).Times(4));
+}
+
+TEST_F(SingleHostTest, ViewerWhoSeeksRepeatedlyKeepsTheReservedCapacity) {
+  start_hosts(1);
+  for (const char* rendition : {"360p", "1080p", "1080p", "1080p"}) {
+    open_viewing(0, 1000 * static_cast<double>(viewers.size()), rendition);
+    advance_time(10s);
+  }
+  ModelViewer& viewer = viewers.front();
+  viewer.switch_rendition("720p");
+  advance_time(10s);
+  for (const double position_s : {4000, 5000, 6000}) {
+    viewer.seek_to(position_s);
+    advance_time(100ms);
+  }
+  advance_time(5s);
+  EXPECT_THAT(viewer.refusals, IsEmpty());
+  EXPECT_TRUE(viewer.is_playing());
+}
+
 TEST_F(SingleHostTest, DamagedSegmentFailsAloneAndOnce) {
   start_hosts(1);
   encoders.failures[make_test_key(3)] = ErrorCode::source_damaged;
