@@ -9,7 +9,7 @@ constexpr auto copy_method = "segments.read_copy";
 constexpr Duration copy_timeout = 30s;
 constexpr Duration failure_delay = 200ms;
 /// Small segments count as this size against the repair rate, because each costs its receiver two fsyncs.
-constexpr std::size_t min_paced_size = 64 * 1024;
+constexpr std::size_t min_paced_size = 512 * 1024;
 
 }  // namespace
 

@@ -235,7 +235,7 @@ TEST_F(SegmentsTest, SegmentsAreFoundWhileAllHomesChangeAndRepairKeepsItsRate) {
   time.advance(1min);
 
   port = 9090;
-  cluster_options.repair_bytes_per_second = 64 * 1024;
+  cluster_options.repair_bytes_per_second = 512 * 1024;
   payload_counts.clear();
   start_hosts(8);
   time.advance(3s);
