@@ -22,6 +22,8 @@ namespace {
 
 /// Leaves threads for reads while the stores' writes wait in fsync.
 constexpr std::size_t blocking_thread_count = 6;
+/// How long a request waits for the host to start. With the edge's own hold, it stays within the 15 s of P7.
+constexpr Duration start_hold_timeout = 2s;
 
 /// Retries for a moment, because a host that has just been killed holds the lock until it has exited.
 FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
@@ -85,7 +87,11 @@ class Host {
     if (request.target == rpc_path) {
       co_return rpc_.refuse_plain_request(request);
     }
-    co_await started_.get(no_deadline, disconnected);
+    try {
+      co_await started_.get(loop_.now() + start_hold_timeout, disconnected);
+    } catch (const Error&) {
+      throw Error(ErrorCode::host_unreachable, "this host is starting and has not caught up with the fleet yet");
+    }
     co_return co_await edge_.handle_request(std::move(request), std::move(disconnected));
   }
 

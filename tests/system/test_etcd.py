@@ -1,6 +1,7 @@
 """A fleet with a real etcd that stops, loses its data, loses a member or requires credentials."""
 
 import shutil
+import socket
 import subprocess
 import time
 from urllib.parse import urlsplit
@@ -52,6 +53,19 @@ def test_opens_seeks_and_playback_continue_while_etcd_is_stopped_for_a_minute(cl
     cluster.etcd.start()
     wait_for_film(cluster.hosts[2], add_magnet(cluster.hosts[0], 1))
     assert_no_host_was_dropped(cluster)
+
+
+def test_host_that_is_slow_to_start_refuses_requests_instead_of_holding_them(environment):
+    host = environment.start_host()
+    host.kill()
+    with socket.create_server(("127.0.0.1", 0)) as silent_etcd:
+        host.config["cluster.etcd"] = [f"http://127.0.0.1:{silent_etcd.getsockname()[1]}"] * 10
+        host.spawn()
+        wait_until(lambda: len(host.list_events("listening")) == 2, "the host to listen again")
+        response = host.send_request("GET", "/v1/films")
+    assert response.status_code == 503
+    assert response.json()["error"] == "host_unreachable"
+    assert "Retry-After" in response.headers
 
 
 def test_restoring_the_catalogue_interrupts_no_viewer(environment, cluster, swarm, synthetic_film):
