@@ -61,3 +61,7 @@ N^(1/3) and N^(2/3), two of all N, and the entry host. The first with room is pr
 ones hold the other replicas. The virtual-time test with 100 hosts holds this to: 20 viewers of a film on one host, 80
 on at most 16, and 1,500 with at most 24 on any host, at no more than 17 messages per open. The cost is that a film's
 first host answers one small probe for each of its opens.
+
+That cost, and the replicas' choice among whoever answered first, overloaded a premiere's owner on 1,000 hosts.
+[Growing the fleet](scaling.md) has the changes: hosts that were full are not probed again for 10 s, reads for a playing
+viewer ask one peer first, and a fetch of under 50 ms needs no second confirmation.

@@ -118,7 +118,8 @@ void BlockDownload::schedule_requests() {
   if (fetches.empty()) {
     planning_timer_.schedule(needs_bytes() ? minimum_interval : idle_interval);
   } else {
-    const RequestPlan plan = plan_requests(suppliers_, fetches, *this, get_layout(), now_);
+    const RequestPlan plan =
+        plan_requests(suppliers_, fetches, *this, get_layout(), get_playback_bytes_per_second(), now_);
     planning_timer_.schedule(plan.interval);
     for (const auto& [index, range] : plan.requests) {
       supplier_links_[index]->request_range(range, get_layout(), now_);

@@ -88,7 +88,8 @@ void Download::publish_metadata() {
   setup_.listener.post(&DownloadListener::on_metadata, *layout_, metainfo);
 }
 
-void Download::set_demands(std::vector<ByteDemand> demands) {
+void Download::set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
+  playback_bytes_per_second_ = playback_bytes_per_second;
   demands_ = std::move(demands);
   on_demands_changed();
 }

@@ -51,7 +51,7 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
   void forget_pieces(const PieceSet& pieces);
 
   // These may be called once the listener has the metadata.
-  void set_demands(std::vector<ByteDemand> demands);
+  void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second);
   void add_read(ReadId id, ByteDemand demand, bool allow_unverified);
   void cancel_read(ReadId id);
   /// See Uploader::send_block().
@@ -73,6 +73,7 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
   Session& get_session() { return session_; }
   const lt::torrent_handle& get_torrent() const { return torrent_; }
   const TorrentLayout& get_layout() const { return *layout_; }
+  double get_playback_bytes_per_second() const { return playback_bytes_per_second_; }
   const PieceSet& get_stored_pieces() const { return setup_.stored_pieces; }
   /// Returns whether a demand or read other than speculation lacks verified bytes.
   bool needs_bytes() const;
@@ -99,6 +100,7 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
   lt::torrent_handle torrent_;
   std::optional<TorrentLayout> layout_;
   std::vector<ByteDemand> demands_;
+  double playback_bytes_per_second_ = 0;
   std::map<ReadId, Read> reads_;
   Uploader uploader_;
   std::optional<PeerFinder> peer_finder_;

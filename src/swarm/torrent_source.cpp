@@ -69,7 +69,8 @@ void TorrentSource::add_needed_pieces(PieceSet& pieces) const {
 void TorrentSource::forward_demands() {
   if (layout_ && !failure_) {
     const Urgency lowest_urgency = pieces_.is_under_eviction() ? Urgency::playback : Urgency::speculative;
-    download_->post(&Download::set_demands, list_demands(pieces_.is_backlogged() ? Urgency::waiting : lowest_urgency));
+    download_->post(&Download::set_demands, list_demands(pieces_.is_backlogged() ? Urgency::waiting : lowest_urgency),
+                    playback_bytes_per_second_);
   }
 }
 

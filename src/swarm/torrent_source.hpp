@@ -20,6 +20,7 @@ class TorrentSource final : public FilmSource,
   bool has_failed() const { return failure_.has_value(); }
 
   Task<SourceMetadata> wait_for_metadata(std::stop_token stop) override;
+  void set_playback_rate(double bytes_per_second) override { playback_bytes_per_second_ = bytes_per_second; }
   void set_demands(std::vector<ByteDemand> demands) override;
   Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override;
   Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
@@ -58,6 +59,7 @@ class TorrentSource final : public FilmSource,
   std::optional<Error> failure_;
   /// The first element holds the argument of set_demands(); each other belongs to a running verify().
   std::list<std::vector<ByteDemand>> demand_sets_{1};
+  double playback_bytes_per_second_ = 0;
   std::map<ReadId, PendingRead> reads_;
   /// The ranges of the reads in the current and the previous status interval, which their readers return for.
   std::array<PieceSet, 2> recent_reads_;

@@ -20,10 +20,9 @@ constexpr double request_wait_fraction = 0.25;
 constexpr double final_phase_s = 0.8;
 constexpr double maximum_request_duration_s = 0.6;
 /// Each packet costs CPU, so spare bytes use only the fastest peers that reach both this share of the swarm's rate and
-/// the rate that downloads the file in this time. The others are free for a seek at once, so these may have longer
-/// requests.
+/// this multiple of the playback rate. The others are free for a seek at once, so these may have longer requests.
 constexpr double spare_rate_share = 0.4;
-constexpr double spare_download_duration_s = 2000;
+constexpr double minimum_spare_rate_ratio = 3.6;
 constexpr double spare_request_duration_s = 0.25;
 constexpr double minimum_request_size = 128;
 /// An unmeasured peer gets this many requests of the minimum size.
@@ -84,8 +83,10 @@ struct Span : FetchRange {
 
 class RequestPlanner {
  public:
-  RequestPlanner(const DownloadProgress& progress, const TorrentLayout& layout)
-      : progress_(progress), layout_(layout) {}
+  RequestPlanner(const DownloadProgress& progress, const TorrentLayout& layout, double playback_bytes_per_second)
+      : progress_(progress),
+        layout_(layout),
+        minimum_spare_rate_(minimum_spare_rate_ratio * playback_bytes_per_second) {}
 
   RequestPlan plan(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches, TimePoint now) {
     forecast_peers(suppliers, now);
@@ -186,8 +187,7 @@ class RequestPlanner {
       return peer.supplier->has_piece(piece) ? peer.forecast.bytes_per_second : 0;
     });
     std::ranges::sort(rates, std::greater());
-    double needed_rate = std::max(static_cast<double>(layout_.file.size()) / spare_download_duration_s,
-                                  spare_rate_share * std::reduce(rates.begin(), rates.end()));
+    double needed_rate = std::max(minimum_spare_rate_, spare_rate_share * std::reduce(rates.begin(), rates.end()));
     const auto slowest =
         std::ranges::find_if(rates, [&needed_rate](double rate) { return (needed_rate -= rate) <= 0; });
     const auto is_slow = [slowest](const Peer& peer) {
@@ -305,6 +305,7 @@ class RequestPlanner {
 
   const DownloadProgress& progress_;
   const TorrentLayout& layout_;
+  double minimum_spare_rate_;
   /// The peers that are not overdue, earliest free first.
   std::vector<Peer> peers_;
   std::vector<Arrival> arrivals_;
@@ -319,8 +320,9 @@ class RequestPlanner {
 }  // namespace
 
 RequestPlan plan_requests(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches,
-                          const DownloadProgress& progress, const TorrentLayout& layout, TimePoint now) {
-  return RequestPlanner(progress, layout).plan(suppliers, fetches, now);
+                          const DownloadProgress& progress, const TorrentLayout& layout,
+                          double playback_bytes_per_second, TimePoint now) {
+  return RequestPlanner(progress, layout, playback_bytes_per_second).plan(suppliers, fetches, now);
 }
 
 }  // namespace playhead

@@ -36,6 +36,7 @@ struct RequestPlan {
 /// answers late skips the bytes that quicker peers will deliver in the meantime. Bytes are requested a second time only
 /// if their peer is overdue, or if they are urgent and another peer delivers them clearly sooner.
 RequestPlan plan_requests(std::span<const Supplier* const> suppliers, std::span<const FetchRange> fetches,
-                          const DownloadProgress& progress, const TorrentLayout& layout, TimePoint now);
+                          const DownloadProgress& progress, const TorrentLayout& layout,
+                          double playback_bytes_per_second, TimePoint now);
 
 }  // namespace playhead

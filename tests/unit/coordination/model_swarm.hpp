@@ -11,6 +11,7 @@ class ModelSource final : public FilmSource {
  public:
   explicit ModelSource(const bool& is_swarm_dead) : is_swarm_dead_(is_swarm_dead) {}
 
+  void set_playback_rate(double /*bytes_per_second*/) override {}
   void set_demands(std::vector<ByteDemand> new_demands) override { demands = std::move(new_demands); }
   SwarmStatus get_status() const override { return {.is_unavailable = is_swarm_dead_}; }
 

@@ -32,7 +32,8 @@ void ModelSwarm::run(const std::vector<ByteDemand>& demands, Duration duration) 
       suppliers.push_back(&supplier);
       rate += supplier.queue.get_bytes_per_second();
     }
-    const RequestPlan plan = plan_requests(suppliers, order_fetches(demands, *this, rate, now_), *this, layout, now_);
+    const RequestPlan plan = plan_requests(suppliers, order_fetches(demands, *this, rate, now_), *this, layout,
+                                           playback_bytes_per_second, now_);
     std::ranges::for_each(plan.requests, std::bind_front(&ModelSwarm::send_request, this));
     now_ += plan.interval;
     for (; !packets_.empty() && packets_.begin()->first <= now_; packets_.erase(packets_.begin())) {
