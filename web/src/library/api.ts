@@ -41,6 +41,15 @@ export interface UnplayableFilm {
 
 export type Film = ReadyFilm | UnplayableFilm;
 
+/** The reply to `GET {base_url}/status`, which is about the video segment at the playhead. */
+export interface WaitStatus {
+  /** "ready", "downloading", "encoding", "queued" or an error code. */
+  reason: string;
+  peer_count: number;
+  /** The swarm's throughput over the film's bitrate, or null while it is unknown. */
+  throughput_ratio: number | null;
+}
+
 export interface ErrorBody {
   error: string;
   retryable: boolean;

@@ -1,4 +1,4 @@
-import type { PlayheadError, ReadyFilm, TokenSource, Track } from "./api.js";
+import type { PlayheadError, ReadyFilm, TokenSource, Track, WaitStatus } from "./api.js";
 import { MediaPipeline } from "./media_pipeline.js";
 import { QualitySelector } from "./quality.js";
 import { Viewing, type PlaybackState, type Playhead } from "./viewing.js";
@@ -105,6 +105,11 @@ export class Player extends EventTarget {
       refusal: this.#refusal,
       failure: this.#failure,
     };
+  }
+
+  /** Asks the proxy what the state `waiting` waits for. Returns undefined if there is no answer. */
+  fetchWaitStatus(): Promise<WaitStatus | undefined> {
+    return this.#viewing.fetchWaitStatus();
   }
 
   /** Unlike setting `currentTime`, this also works before the first segment has arrived. */

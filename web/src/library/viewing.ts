@@ -6,6 +6,7 @@ import {
   resolveToken,
   sleepFor,
   type TokenSource,
+  type WaitStatus,
 } from "./api.js";
 
 export type PlaybackState = "playing" | "paused" | "waiting";
@@ -48,6 +49,8 @@ interface OpenedViewing {
 }
 
 const HEARTBEAT_INTERVAL_MS = 5000;
+/** A held request cannot tell a hung host from a slow swarm, so a waiting viewer checks its host more often. */
+const WAITING_HEARTBEAT_INTERVAL_MS = 1000;
 const STATEMENT_TIMEOUT_MS = 2000;
 /** Seeks that follow each other within this time are scrubbing, of which only the first and the last are stated. */
 const SCRUB_INTERVAL_MS = 150;
@@ -142,6 +145,12 @@ export class Viewing {
     return undefined;
   }
 
+  /** Returns undefined if no viewing is open or its host does not answer. */
+  async fetchWaitStatus(): Promise<WaitStatus | undefined> {
+    const request = { timeoutMs: STATEMENT_TIMEOUT_MS };
+    return this.#opened && requestJson<WaitStatus>(`${this.#opened.activeUrl}/status`, request).catch(() => undefined);
+  }
+
   close(): void {
     this.#isClosed = true;
     clearTimeout(this.#heartbeat);
@@ -230,7 +239,9 @@ export class Viewing {
     if (this.#isClosed) {
       this.releaseViewing();
     } else {
-      this.#heartbeat = setTimeout(() => void this.statePlayhead(), HEARTBEAT_INTERVAL_MS);
+      const isWaiting = this.#options.getPlayhead().state === "waiting";
+      const intervalMs = isWaiting ? WAITING_HEARTBEAT_INTERVAL_MS : HEARTBEAT_INTERVAL_MS;
+      this.#heartbeat = setTimeout(() => void this.statePlayhead(), intervalMs);
     }
   }
 

@@ -234,3 +234,27 @@ export async function measureFrameGaps(driver) {
   await measureGap("bandwidth", 720, () => driver.limitBandwidth(null));
   return results;
 }
+
+/** Returns the milliseconds from each action until the page shows its result. A search includes 150 ms of debounce. */
+export async function measureFilmList(driver, { viewer_token, admin_token, film_count, title }) {
+  const durationsMs = {};
+  const measureAction = async (name, expectedText, runAction) => {
+    const startMs = performance.now();
+    await runAction();
+    await driver.waitForText(expectedText);
+    (durationsMs[name] ??= []).push(performance.now() - startMs);
+  };
+  const searchTitle = async () => {
+    await driver.page.focus("input[type=search]");
+    await driver.page.keyboard.sendCharacter(title);
+  };
+  await measureAction("player page, load", `of ${film_count}`, () => driver.openPage(`/#token=${viewer_token}`));
+  const pageSize = await driver.page.$$eval(".film-card", (cards) => cards.length);
+  for (let offset = pageSize; offset < film_count; offset += pageSize) {
+    await measureAction("player page, next page", `${offset + 1}–`, () => driver.page.click(".pager :last-child"));
+  }
+  await measureAction("player page, search", title, searchTitle);
+  await measureAction("operator page, load", "No films.", () => driver.openPage(`/operator.html#token=${admin_token}`));
+  await measureAction("operator page, search", title, searchTitle);
+  return durationsMs;
+}

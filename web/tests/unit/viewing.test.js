@@ -107,6 +107,30 @@ for (const [fault, createReply] of Object.entries({
   });
 }
 
+test("the wait status comes from the active host, and its failure is not the viewing's", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = ({ url }) => url === "http://a/v1/viewings/1/status" && Response.json({ reason: "queued" });
+  assert.deepEqual(await viewing.fetchWaitStatus(), { reason: "queued" });
+  fleet.intercept = () => createRefusal("no_quorum");
+  assert.equal(await viewing.fetchWaitStatus(), undefined);
+  assert.deepEqual(fleet.failures, []);
+});
+
+test("a waiting viewer leaves a host that hangs after acknowledging a seek", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = (request) => request.host === "a" && waitForAbort(request);
+  const segment = fetchSegment(viewing);
+  await new Promise(setImmediate);
+  context.mock.timers.tick(1000);
+  context.mock.timers.reset();
+  await new Promise(setImmediate);
+  assert.equal(fleet.listStatements().length, 1);
+  const keepAlive = setInterval(() => undefined, 1000);
+  context.after(() => clearInterval(keepAlive));
+  assert.equal(await segment, "http://b/v1/viewings/1/720p/3.m4s?generation=1");
+});
+
 for (const [code, retryable] of Object.entries({ viewing_closed: false, no_quorum: true })) {
   test(`${code} from every host opens a new viewing, although the entry host is down`, async (context) => {
     const { fleet, playhead, viewing } = await openViewing(context);

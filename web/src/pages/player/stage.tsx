@@ -1,33 +1,15 @@
 import type { JSX } from "preact";
 import { useContext, useEffect, useRef, useState } from "preact/hooks";
 
-import { Player, type PlayerStatus, type ReadyFilm } from "../../library/index.js";
+import { Player, type ReadyFilm } from "../../library/index.js";
 import { SessionContext, useWindowEvent } from "../shared/hooks.js";
 import { Controls } from "./controls.js";
 import { loadResumePosition, saveResumePosition } from "./resume.js";
 import { handleShortcut, startPlayback, toggleFullscreen, togglePlayback, type Playback } from "./shortcuts.js";
+import { WaitReason } from "./wait_reason.js";
 import "./stage.css";
 
 const IDLE_TIMEOUT_MS = 3000;
-
-const DEFAULT_WAIT_REASON = "Fetching this part of the film…";
-const SLOW_WAIT_REASON = "This part of the film is taking longer than usual to arrive…";
-const WAIT_REASONS: Partial<Record<string, string>> = {
-  stale_generation: DEFAULT_WAIT_REASON,
-  not_planned: DEFAULT_WAIT_REASON,
-  hold_timeout: SLOW_WAIT_REASON,
-  encoder_failed: SLOW_WAIT_REASON,
-  swarm_unavailable: "Nobody is sharing this part of the film right now. It will play as soon as someone does.",
-  over_capacity: "The servers are full. The film will play as soon as there is room.",
-  disk_full: "The server has run out of disk space. Still trying…",
-};
-
-function describeWait({ refusal }: PlayerStatus): string {
-  if (!refusal) {
-    return DEFAULT_WAIT_REASON;
-  }
-  return WAIT_REASONS[refusal.code] ?? (navigator.onLine ? "Reconnecting to the server…" : "You are offline.");
-}
 
 /** Returns whether the user has been inactive for IDLE_TIMEOUT_MS, and a function that records activity. */
 function useIdleState(): [boolean, () => void] {
@@ -104,7 +86,7 @@ export function Stage({ film, onRetry }: { film: ReadyFilm; onRetry: () => void 
             </button>
           </div>
         ) : (
-          status?.state === "waiting" && <div class="wait-reason">{describeWait(status)}</div>
+          playback?.status.state === "waiting" && <WaitReason playback={playback} />
         )}
       </div>
       {playback && !status?.failure && <Controls playback={playback} />}
