@@ -9,7 +9,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from itertools import cycle
 from pathlib import Path
@@ -26,6 +26,8 @@ CONFIG = {"log_level": "info"}
 CLIENT_COUNT = 8
 PAGE_SIZE = 100
 IDLE_DURATION_S = 20
+SETTLED_CORE_SHARE = 0.1
+SETTLING_TIMEOUT_S = 120
 REPEAT_COUNT = 3
 INDEXING_TIMEOUT_S = 600
 
@@ -56,12 +58,23 @@ def get_cpu_s(process: Process) -> float:
     return float(sum(psutil.Process(process.pid).cpu_times()[:2]))
 
 
-def print_idle_cost(name: str, hosts: list[Host]) -> None:
+def measure_core_share(hosts: list[Host], duration_s: float) -> float:
     start_cpu_s = sum(map(get_cpu_s, hosts))
-    time.sleep(IDLE_DURATION_S)
-    core_share = (sum(map(get_cpu_s, hosts)) - start_cpu_s) / IDLE_DURATION_S / len(hosts)
+    time.sleep(duration_s)
+    return (sum(map(get_cpu_s, hosts)) - start_cpu_s) / duration_s / len(hosts)
+
+
+def print_idle_cost(name: str, hosts: list[Host]) -> None:
+    def has_settled() -> bool:
+        return measure_core_share(hosts, 2) < SETTLED_CORE_SHARE
+
+    start_time = time.monotonic()
+    with suppress(TimeoutError):
+        wait_until(has_settled, "background work to end", SETTLING_TIMEOUT_S)
+    settling_s = time.monotonic() - start_time
+    core_share = measure_core_share(hosts, IDLE_DURATION_S)
     rss_mb = [psutil.Process(host.pid).memory_info().rss // 10**6 for host in hosts]
-    print(f"idle, {name}: {core_share:.2%} of a core per host; RSS {rss_mb} MB")
+    print(f"idle, {name}, {settling_s:.0f} s later: {core_share:.2%} of a core per host; RSS {rss_mb} MB")
 
 
 class Benchmark:

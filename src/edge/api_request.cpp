@@ -22,7 +22,9 @@ bool limit_json_depth(int depth, Json::parse_event_t /*event*/, const Json& /*va
 
 std::wstring fold_case(const std::string& text) {
   static const std::locale unicode_locale("C.UTF-8");
-  return boost::to_lower_copy(boost::locale::conv::utf_to_utf<wchar_t>(text), unicode_locale);
+  std::wstring folded = boost::locale::conv::utf_to_utf<wchar_t>(text);
+  std::use_facet<std::ctype<wchar_t>>(unicode_locale).tolower(folded.data(), folded.data() + folded.size());
+  return folded;
 }
 
 }  // namespace
