@@ -21,3 +21,49 @@ reachable home, so the small side had to encode nearly everything that its viewe
 A host counts itself on the small side while it suspects at least 7 of 12 witnesses, the first hosts in the rendezvous order
 of its own id. It pings them only when it comes to suspect a host and already suspects another, so a single failure costs
 nothing. The threshold is absolute, so a fleet of under 8 hosts never applies the rule.
+
+Measured with `playhead-sim bench --scaled` on four cores: the first 135 s of `evening-peak` on 12 hosts, with 3 hosts cut
+off for 25 s, twice. One run per row. With 24 hosts the four cores were saturated and the run was useless.
+
+| Seed | Rule | Seeks and switches | Waits over 4 s | Longest, s | `over_capacity` refusals | Frozen time, s |
+|---|---|---|---|---|---|---|
+| 1 | off | 258 | 9 | 16.1 | 355 | 12.3 |
+| 1 | on | 258 | 1 | 5.1 | 55 | 9.6 |
+
+The six hosts that were cut off in seed 1 noticed it after 2.0 to 3.5 s.
+
+## A much watched film loses both homes of some spans
+
+After a tenth of 1,000 hosts was killed, the longest warm wait was 19.7 s. Killing 3 of 12 hosts in `evening-peak`, twice,
+gave nothing like it: the longest of 438 waits took 2.2 s. So neither a lost majority nor a lost span is slow by itself.
+
+It does appear when 180 viewers watch one saved film, 4 of 12 hosts are killed, and every viewer seeks within the next
+20 s. A tenth of the viewers then need the film's one swarm at once. The owner also does not know what players have
+buffered: it plans each lost span from the playhead, so up to 30 s per viewer is fetched first although nobody will ask for
+it. Those demands fell ever further behind their deadlines, and so always preceded the waits.
+
+- **Expiry.** Playback whose deadline has passed no longer precedes a wait. Its viewer either has the segment or states
+  `waiting`.
+- **Partial loss.** The owner forgets only the lost segments from the requested one on.
+
+One run per cell, 180 seeks each: p95 / longest wait in seconds, unserved waits, frozen seconds.
+
+| Change | Swarm at 22 times the bitrate (seed 2) | At 9 times, less than the demand (seed 1) |
+|---|---|---|
+| None | 13.0 / 45.5, 1, 3 | 36.7 / 48.9, 18, 198 |
+| **Expiry (chosen)** | 11.3 / 17.7, 0, 13 | 32.7 / 36.7, 9, 118 |
+| Partial loss | not run | 38.9 / 46.6, 15, 218 |
+| Both | 3.6 / 11.7, 0, 10 | 2.3 / 41.0, 3, 98 |
+
+Partial loss was dropped despite these numbers. The segments that it leaves are found missing when another viewer reaches
+them, which changed the placement long after the fault, and the checker counted that against P4 in two of three runs.
+
+So this wait is shorter, but not solved. What remains untried: a third home for the most watched films, which would
+divide the lost spans by ten when a tenth of the fleet dies; and a statement that names the end of the player's buffer.
+
+## A host that hangs after acknowledging a seek
+
+The hung host holds the player's only request, so no other host can shorten the wait. The player library found out at its
+next heartbeat, after up to 5 s plus the statement's timeout of 2 s. It now sends a heartbeat every second while it waits,
+which makes that 3 s by construction. The simulated player is part of the workloads and was left alone, so it still
+waits for its 10 s timeout.

@@ -9,8 +9,10 @@ constexpr std::int64_t minimum_lookahead_size = 1 << 20;
 constexpr std::int64_t maximum_listed_size = 24 << 20;
 /// Playback keeps this much slack behind the waits.
 constexpr double playback_margin_s = 0.5;
-/// Playback that is due this long after the waits end never precedes them, so an overload cannot starve a wait.
+/// Playback that is due this long after the waits end never precedes them.
 constexpr double playback_horizon_s = 4;
+/// This long after the deadline of its source, a segment is playing from the viewer's buffer or has become a wait.
+constexpr double playback_expiry_s = 1;
 constexpr Duration spare_slack = 20s;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
@@ -85,6 +87,9 @@ std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> wait
     }
     if (blocked.contains(demand.range.begin)) {
       block(demand.range);
+      continue;
+    }
+    if (due_in_s < -playback_expiry_s) {
       continue;
     }
     const std::int64_t previous_size = trial.get_size();

@@ -54,6 +54,11 @@ TEST_F(FetchOrderTest, PlaybackThatWouldStallPrecedesAWait) {
               ElementsAre(FetchRange{get_pieces(50), FetchClass::urgent}, awaited));
 }
 
+TEST_F(FetchOrderTest, PlaybackThatItsViewerHasPassedYieldsToAWait) {
+  EXPECT_THAT(order_demands({wait, {get_pieces(50), Urgency::playback, now - 2s}}),
+              ElementsAre(awaited, FetchRange{get_pieces(50)}));
+}
+
 TEST_F(FetchOrderTest, TheSegmentsAfterAWaitNeverPrecedeIt) {
   EXPECT_THAT(
       order_demands({wait, {get_pieces(12), Urgency::playback, now}, {get_pieces(13), Urgency::playback, now + 1s}}),
