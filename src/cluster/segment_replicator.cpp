@@ -11,6 +11,8 @@ constexpr Duration min_retry_delay = 100ms;
 constexpr Duration max_retry_delay = 8s;
 /// A pass ranks the whole fleet for each stored span, so it runs less often in a large fleet.
 constexpr Duration pass_interval_per_host = 1ms;
+constexpr Duration stagger_per_departure = 400ms;
+constexpr Duration max_stagger = 2min;
 constexpr std::int64_t spans_per_iteration = 100;
 /// A home answers a call without yielding, and one with thousands of spans would get it suspected.
 constexpr std::int64_t spans_per_call = 100;
@@ -54,6 +56,7 @@ Task<> SegmentReplicator::hand_over_segments() {
 Task<> SegmentReplicator::offer_changed_spans() {
   for (Duration retry_delay = min_retry_delay;;) {
     const std::int64_t hosts_version = hosts_.get_version();
+    const std::int64_t host_count = std::ssize(hosts_.get_hosts());
     has_unfinished_offers_ = false;
     Offers offers = co_await collect_offers([this](const Span& span) {
       const std::uint64_t digest = compute_homes_digest(span);
@@ -73,7 +76,22 @@ Task<> SegmentReplicator::offer_changed_spans() {
     }
     if (hosts_version != hosts_.get_version()) {
       retry_delay = min_retry_delay;
+      co_await stagger_repair(host_count);
     }
+  }
+}
+
+/// After a mass failure, the viewers' recovery needs the CPU and the network more urgently than repair does. Hosts that
+/// join end the delay, because they cannot find their segments before the offers.
+Task<> SegmentReplicator::stagger_repair(std::int64_t previous_host_count) {
+  const TimePoint start_time = loop_.now();
+  const auto percent = static_cast<std::int64_t>(compute_checksum(hosts_.get_local_host().id.value) % 100);
+  const auto compute_end_time = [&] {
+    const std::int64_t departure_count = previous_host_count - std::ssize(hosts_.get_hosts());
+    return start_time + std::min(stagger_per_departure * departure_count, max_stagger) * percent / 100;
+  };
+  while (loop_.now() < compute_end_time()) {
+    co_await changed_.wait(compute_end_time());
   }
 }
 

@@ -31,6 +31,7 @@ class SegmentReplicator {
   using Offers = std::map<Span, Offer>;
 
   Task<> offer_changed_spans();
+  Task<> stagger_repair(std::int64_t previous_host_count);
   /// Returns an offer of each stored span that `is_selected`.
   Task<Offers> collect_offers(std::function<bool(const Span&)> is_selected);
   std::uint64_t compute_homes_digest(const Span& span) const;

@@ -245,6 +245,25 @@ TEST_F(SegmentsTest, SegmentsAreFoundWhileAllHomesChangeAndRepairKeepsItsRate) {
   expect_copies_only_at_homes();
 }
 
+TEST_F(SegmentsTest, RepairAfterAMassFailureIsStaggeredAndCompletes) {
+  start_hosts(100);
+  publish_segments(200);
+  for (int number = 70; number < 100; ++number) {
+    kill_host(number);
+  }
+  std::erase_if(keys, [this](const SegmentKey& saved_key) { return find_copies(saved_key).empty(); });
+  const auto count_single_copies = [this] {
+    return std::ranges::count_if(keys,
+                                 [this](const SegmentKey& saved_key) { return find_copies(saved_key).size() == 1; });
+  };
+  const auto single_copy_count = count_single_copies();
+  ASSERT_TRUE(wait_for_host_count(70));
+  time.advance(2s);
+  EXPECT_GT(count_single_copies(), single_copy_count / 3);
+  time.advance(30s);
+  expect_copies_only_at_homes();
+}
+
 TEST_F(SegmentsTest, LeavingHostHandsOverWhatOnlyItHas) {
   cluster_options.repair_bytes_per_second = 1000;
   start_hosts(1);
