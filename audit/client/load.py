@@ -17,13 +17,15 @@ REFETCH_TIMEOUT_S = 15
 INDEXING_TIMEOUT_S = 60
 
 
-def run_load(fleet: Fleet, film_ids: list[str], viewer_count: int, phases: list[Phase], seed: int) -> None:
+def run_load(
+    fleet: Fleet, film_ids: list[str], viewer_count: int, probes_per_second: float, phases: list[Phase], seed: int
+) -> None:
     """film_ids are in order of popularity, which follows Zipf's law."""
     fleet.transport.recorder.write_record("client", version=FORMAT_VERSION, phases=phases, seed=seed)
     films = [fetch_film(fleet, film_id, rank) for rank, film_id in enumerate(film_ids)]
     weights = [1 / rank for rank in range(1, len(films) + 1)]
     viewed_films = films + random.Random(seed).choices(films, weights, k=viewer_count - len(films))
-    viewers = [Viewer(fleet, film, f"{seed}/{index}") for index, film in enumerate(viewed_films)]
+    viewers = [Viewer(fleet, film, probes_per_second, f"{seed}/{index}") for index, film in enumerate(viewed_films)]
     viewing_phases = [phase for phase in phases if phase.name != "restart"]
     with ThreadPoolExecutor(len(viewers)) as pool:
         tasks = [pool.submit(viewer.run_phases, viewing_phases) for viewer in viewers]
