@@ -1,14 +1,33 @@
 # Growing the fleet
 
-**Problem.** The wait should stay flat up to 3,000 hosts. We went up through 30, 100, 300 and 1,000 scaled hosts, one run
-each, and looked for anything that grows with the fleet. The waits are in `docs/scaling.md`.
+**Problem.** The wait should stay flat up to 3,000 hosts. We went up through 30, 100, 300, 1,000 and 3,000 scaled hosts,
+one run each, and looked for anything that grows with the fleet. The waits are in `docs/scaling.md`.
 
 ## What a scaled host costs
 
 We expected over a hundred hosts per 8-core machine. A host with 15 viewers takes 0.08 core, about a third of it in the
 swarm thread, and with the simulator and the machines' tunnels, 100 hosts kept about 17 cores busy. We suspected the
-sleeping encoders' 10 ms steps; a profile put the workers at 1.3% of the machine, so they stayed. 3,000 hosts therefore need
-about 950 cores.
+sleeping encoders' 10 ms steps; a profile put the workers at 1.3% of the machine, so they stayed.
+
+Counting packets by socket on 100 hosts gave 14,400 data packets a second between hosts and 36,400 between hosts and the
+simulator. Two things were avoidable:
+
+- Each segment request read the generation register from both peers, and again if the segment came from another host. Now a
+  playing viewer's read asks one peer and the other only after 100 ms, and a fetch of under 50 ms is not confirmed again.
+  The first segment after a seek still asks both, because the quicker of two replies has the shorter tail.
+- Speculation left out slow peers only in swarms above 1.5 MB/s. No scaled swarm is that fast, so it used every peer, in
+  requests of about 400 bytes. The limit is now 3.6 times the film's bitrate. A first version derived it from the file's
+  size, which would have left a short film on a slow swarm without speculation.
+
+The first 90 s of `evening-peak` on 100 hosts and 14 cores, one run each. The changes were measured together; only the first
+affects the messages.
+
+| Version | Messages per host and second | Cores per host | Warm p99 (1,240) | Cold p99 (130) | Swarm bytes |
+|---|---|---|---|---|---|
+| Before | 130 | 0.084 | 79 ms | 2.04 s | 548 MB |
+| After | 90 | 0.066 | 25 ms | 2.02 s | 327 MB |
+
+The rest of the profile is flat, with 14% in the allocator.
 
 On one saturated machine, 23% of the hosts' samples were in the kernel's search for a free port: libtorrent binds each
 outgoing connection, and all hosts shared 127.0.0.1. Loopback sessions now have an address each.
@@ -45,22 +64,41 @@ So most of its load came from holding generation registers, which are meant to b
 loopback the effect was absent (2,262 such calls in 60 s). Our reading of the code: an open probes the film's first hosts
 and two random ones, and waited 25 ms for the rest after three answers. Every edge is already connected to the first hosts,
 while a random one needs a new connection, which took longer than that between machines. The replicas then went to whoever
-had answered. The remedy is a `slow_candidate_timeout` that covers a new connection. **Its gain has not been measured.**
-After it, the owner still gets one probe per open and every playhead batch.
+had answered.
 
-## Still growing
+**The changes.** Each removes a term that grew with the audience:
 
-- The warm wait: p50 5, 15, 18 and 47 ms. In a larger fleet, fewer calls find an open connection. That is a guess; the
-  tunnels may matter as much.
-- Indexing while all films are added at once: the slowest film took 5.6, 6.4, 10.9 and 19.9 s, with up to 32 additions in
-  flight per client machine.
-- In `evening-peak`, the most copies of one segment sent by a host over the whole run: 6, 12, 21 and 27. A sender forgets
-  its recipients after 30 s, which probably lets a chapter start be sent anew several times.
+| Term | Change | The owner's calls on 3,000 hosts, first 70 s |
+|---|---|---|
+| Replicas went to whoever answered first | The sampled candidates get 300 ms | 1,441 `exchange_statement` |
+| One probe per open | A host that was full is not probed for 10 s, and tells at most 20 probes a second that it has room | 3,206 `probe_load` for 45,000 opens |
+| One playhead batch per edge, 450 ms apart at this size | 64 relays merge them, 64 ms apart | 35,649 `update_playheads` |
+| A replan and a log line per statement: 23 µs on a saturated machine, or a second per jump | A viewer who only follows others changes no demand | |
 
-## 3,000 hosts: no result
+With all four, the busiest of 3,000 hosts sent 1,410 messages a second and used 0.39 core, less than the busiest of 1,000
+before. We did not run the old code on 3,000 hosts, nor the changes one by one.
 
-Both attempts, on 118 machines, failed in our launch procedure, and there was no machine time for a third. In the first,
-each machine rounded its own clock to get the start time, and one rounded differently. The other 2,967 hosts started, and
-the four that we looked at each knew all 2,967 within 90 s, but the run refuses to begin with hosts missing. The second was
-launched while the first one's processes still held the ports, and was discarded. Compute `--start-time` once and pass the
-same number to every machine.
+The 16 copies on 1,000 hosts came from hosts that asked twice for one segment, with different holders, and were counted
+once. Each copy now uses one of the sender's eight, and the most on 3,000 hosts was 10, the two homes included.
+
+## Launching 3,000 hosts
+
+Two attempts on 118 machines failed in our launch procedure. In the first, each machine rounded its own clock to get the
+start time, and one rounded differently. The second was launched while the first one's processes still held the ports. A
+fixed start time also has to be guessed with a margin, during which 950 cores idle. The parts now meet at a barrier in etcd:
+preparing, starting 3,000 hosts and indexing 6,485 films takes 96 s.
+
+## What the first runs on 3,000 hosts found
+
+Seed 301, with 25 hosts on each five-core machine. `premiere` was clean. `evening-peak` had a cold p99 of 2.77 s (12,261)
+against 2.06 s on 100 hosts, 130 `hold_exceeded` and 359 `placement_changed`. With a tenth of the hosts killed, there were 11
+and 3, and the cold p99 went from 2.47 s (3,494) to 3.25 s (890) in the period from 15 to 30 s after the failure.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Three hosts in the two runs froze for good, each just after starting a worker | Asio can deliver a queued event of a closed socket to the descriptor that reuses its state. The new worker's pidfd seemed readable, and the loop blocked in `waitid`. It takes the connection churn of a large fleet to hit this. | A wait confirms the readiness with `poll`. Ten lines reproduce the event. |
+| A restarted host held requests for over 15 s | They waited, without a deadline, for it to catch up with etcd | They are refused after 2 s |
+| A worker began a segment of a run that had been cancelled 19 s before | After a seek back, the new run's range contained the old job, so the job was paused instead of discarded | A job whose deadline is beyond the run-ahead counts as cancelled |
+| About 1,000 false suspicions between 30 and 60 s, and the runs that moved for them | All viewers fill their buffers then, and the machines were saturated. The virtual machine's own tunnel and agent took 1.2 of the 5 cores. | More cores per machine |
+| Slow recovery | Every host repaired at once: 25 copies per host and second instead of 3, on the same saturated machines | Repair starts at a different time on each host, within 0.4 s per departed host. We first capped it at 40 segments a second, before seeing that it never ran faster than that on average. |
+| Waits of up to 59 s on five popular films | Spans that had lost both homes. Their swarms had to supply every viewer's position at once. | [Overdue playback no longer precedes a wait](partitions.md); the swarm's rate remains the limit |
