@@ -12,6 +12,10 @@ const std::string exchange_method = "edge.exchange_statement";
 /// How long a read that no viewer waits for gives its first peer, before it also asks the second.
 constexpr Duration second_peer_delay = 100ms;
 
+/// Longer than the interval of a player's heartbeats.
+constexpr Duration silence_threshold = 11s;
+constexpr Duration silence_check_interval = 3s;
+
 bool is_vote(const Json& reply) { return reply.at("restate_token").get_ref<const std::string&>().empty(); }
 
 /// Without these tokens, a restarted host that always replies last would never get its replica back.
@@ -50,6 +54,7 @@ struct GenerationRegister::Value {
 GenerationRegister::GenerationRegister(EdgeContext& context, ViewingTable& viewings)
     : context_(context), viewings_(viewings) {
   context.rpc.register_method(exchange_method, std::bind_front(&GenerationRegister::handle_exchange, this));
+  context.loop.spawn(refresh_silent_viewings());
 }
 
 Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string restate_token) {
@@ -74,6 +79,19 @@ Task<std::shared_ptr<Viewing>> GenerationRegister::read(ViewingId id) {
 }
 
 Task<> GenerationRegister::close(ViewingId id) { co_await exchange_values(id, {.is_closed = true}); }
+
+/// A replica that was cut off when its viewing closed would otherwise renew the playhead until the expiry.
+Task<> GenerationRegister::refresh_silent_viewings() {
+  while (true) {
+    co_await context_.loop.sleep_for(silence_check_interval);
+    for (const auto& [key, viewing] : viewings_.get_viewings()) {
+      if (viewing->is_forwarded && !viewing->is_closed &&
+          viewing->playhead.stated_at + silence_threshold < context_.loop.now()) {
+        start_task(context_.loop, read(viewing->id));
+      }
+    }
+  }
+}
 
 GenerationRegister::Value GenerationRegister::get_local_value(const ViewingId& id) const {
   Value value{.is_closed = viewings_.is_closed(id.key)};

@@ -28,6 +28,7 @@ class GenerationRegister {
   /// Asking all peers gives the quickest majority. Asking one first halves the messages.
   enum class Fanout { all, majority_first };
 
+  Task<> refresh_silent_viewings();
   Value get_local_value(const ViewingId& id) const;
   std::shared_ptr<Viewing> merge_value(const ViewingId& id, const Value& value);
   Task<ParallelCalls> call_peers(std::vector<HostId> peers, Json request, Fanout fanout) const;

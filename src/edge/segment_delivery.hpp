@@ -17,7 +17,7 @@ struct SegmentRequest {
 /// Answers requests for segments, which wait for bytes and never steer.
 ///
 /// Bytes are returned only if a majority of the viewing's hosts has confirmed the request's generation, after the
-/// request arrived and after any wait for the bytes.
+/// request arrived and after a wait of over 50 ms or for an encoder.
 class SegmentDelivery {
  public:
   SegmentDelivery(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations)

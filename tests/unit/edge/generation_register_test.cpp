@@ -80,6 +80,32 @@ TEST_F(GenerationRegisterTest, HoldEndsWithAnotherConfirmation) {
   EXPECT_EQ(get_outcome(wait_for_response(held)), "stale_generation");
 }
 
+TEST_F(GenerationRegisterTest, SlowFetchOfASavedSegmentEndsWithAnotherConfirmation) {
+  const SegmentKey key{{FilmId("film"), ProfileId("profile"), RenditionId("360p")}, SegmentIndex(70)};
+  const std::vector<int> homes = cluster.find_homes(key);
+  const int edge = cluster.find_non_homes(key).front();
+  cluster.publish_segment(homes[0], key);
+  cluster.time.advance(1s);
+  cluster.network.set_conditions({.minimum_delay = 15ms, .maximum_delay = 15ms});
+  set_paused(homes[0], true);
+  // The generation is confirmed after 30 ms, and the second home's segment arrives after 60 ms.
+  const auto response = start_request(edge, viewing.make_segment_request(70));
+  cluster.time.advance(61ms);
+  cluster.set_isolated(edge, true);
+  EXPECT_EQ(get_outcome(wait_for_response(response)), "no_quorum");
+}
+
+TEST_F(GenerationRegisterTest, HostThatMissedTheCloseStopsRenewingThePlayhead) {
+  ASSERT_EQ(send_statement(viewing, 2), "ok");
+  cluster.set_isolated(2, true);
+  ASSERT_EQ(send_request(0, {"DELETE", viewing.path}), "ok");
+  cluster.time.advance(3s);
+  cluster.set_isolated(2, false);
+  owner.closed_viewers.clear();
+  cluster.time.advance(12s);
+  EXPECT_TRUE(owner.closed_viewers.contains(viewing.key));
+}
+
 TEST_F(GenerationRegisterTest, StatementReachesTheOwnerWithoutWaitingForAMajority) {
   cluster.set_isolated(2, true);
   start_request(2, viewing.make_statement_request());
