@@ -76,7 +76,8 @@ had answered.
 | A replan and a log line per statement: 23 µs on a saturated machine, or a second per jump | A viewer who only follows others changes no demand | |
 
 With all four, the busiest of 3,000 hosts sent 1,410 messages a second and used 0.39 core, less than the busiest of 1,000
-before. We did not run the old code on 3,000 hosts, nor the changes one by one.
+before. We did not run the old code on 3,000 hosts, nor the changes one by one. Counting probes has a cost: 80 viewers who open
+one film within a second land on 21 of 100 hosts, where they took at most 16.
 
 The 16 copies on 1,000 hosts came from hosts that asked twice for one segment, with different holders, and were counted
 once. Each copy now uses one of the sender's eight, and the most on 3,000 hosts was 10, the two homes included.

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration retry_delay = 50ms;
 constexpr Duration poll_timeout = poll_duration + 1s;
 constexpr Duration operator_call_timeout = 5s;
+constexpr std::size_t relay_rank_count = 4;
 
 bool has_changes(const PlayheadBatch& batch) {
   return !batch.playheads.empty() || !batch.released.empty() || !batch.closed.empty();
@@ -97,7 +98,9 @@ std::optional<HostId> RpcOwnerClient::find_relay(const FilmId& film) const {
   if (!films_.contains(film) || films_.at(film).relay_count == 0) {
     return std::nullopt;
   }
-  return select_relay(host_.membership, host_.rpc.get_local_host(), film.value, films_.at(film).relay_count);
+  const ForwardedFilm& forwarded = films_.at(film);
+  return select_relay(host_.membership, host_.rpc.get_local_host(), film.value, forwarded.relay_count,
+                      forwarded.relay_rank);
 }
 
 Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Json request, RpcCallOptions options) {
@@ -174,7 +177,9 @@ Task<Duration> RpcOwnerClient::send_batch(FilmId film) {
       forwarded.renew_at = now;
     }
     co_return acknowledgement.batch_delay;
-  } catch (const Error&) {
+  } catch (const Error& error) {
+    log_debug("playhead_batch_failed", {{"film", film}, {"cause", error.to_json()}});
+    forwarded.relay_rank = (forwarded.relay_rank + 1) % relay_rank_count;
     // Released playheads are left to expire with their leases.
     forwarded.renew_at = now;
     if (const auto record = host_.catalogue.find_film(film); record && find_owner(*record)) {

@@ -35,6 +35,8 @@ class RpcOwnerClient final : public OwnerClient {
     std::optional<HostId> owner;
     std::string session;
     std::uint64_t relay_count = 0;
+    /// Changes after each failed batch, because a relay that answers pings may still be unable to reach the owner.
+    std::size_t relay_rank = 0;
   };
 
   /// A relay polls the owner directly, so that polls cannot form a cycle.

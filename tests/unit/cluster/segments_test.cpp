@@ -145,16 +145,19 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
   network.set_conditions({.minimum_delay = 1ms, .maximum_delay = 1ms});
   start_hosts(200);
   // The second delay makes every host hedge.
-  for (const Duration delay : {1ms, 40ms}) {
+  const std::vector<std::pair<Duration, bool>> cases{{1ms, false}, {40ms, false}, {1ms, true}, {40ms, true}};
+  for (const auto& [delay, has_duplicates] : cases) {
     network.set_conditions({.minimum_delay = delay / 2, .maximum_delay = delay});
     ++key.index;
     const std::map<int, int> previous_counts = payload_counts;
     publish_segment(0, key);
     const auto fetches = fetch_on_all_hosts({get_host_id(0)});
-    // Other holders make these separate transfers, so each host asks a source up to three times.
-    fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
-    fetch_on_all_hosts({});
-    time.advance(16 * delay);
+    if (has_duplicates) {
+      // Other holders make these separate transfers, so each host asks a source up to three times.
+      fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
+      fetch_on_all_hosts({});
+    }
+    time.advance((has_duplicates ? 16 : 10) * delay);
     for (const auto& [number, count] : payload_counts) {
       EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
       EXPECT_LE(count - previous_counts.at(number), 16) << number;

@@ -26,6 +26,17 @@ class FleetTest : public CoordinationTest {
     advance_time(30s);
   }
 
+  /// Gives the film "premiere" enough playheads for one relay, and returns that relay.
+  int start_premiere() {
+    start_hosts(host_count, {"premiere"});
+    owner = find_owner("premiere");
+    for (int index = 0; index < 1000; ++index) {
+      get_host(owner).coordination.get_owner_client().set_playhead(
+          FilmId("premiere"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")}, cluster.time.now());
+    }
+    return find_host_number(cluster.get_host(0).membership.rank_hosts("premiere/relay/0", 1).front());
+  }
+
   std::set<int> list_encoder_hosts(TimePoint since = {}) {
     std::set<int> numbers;
     for (const auto& start : encoders.list_starts(since)) {
@@ -78,14 +89,8 @@ TEST_F(FleetTest, SeekStormStartsOneEncoderPerRenditionEachOnItsOwnHost) {
 }
 
 TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
-  start_hosts(host_count, {"premiere"});
-  owner = find_owner("premiere");
-  const int relay = find_host_number(cluster.get_host(0).membership.rank_hosts("premiere/relay/0", 1).front());
+  const int relay = start_premiere();
   ASSERT_NE(relay, owner);
-  for (int index = 0; index < 1000; ++index) {
-    get_host(owner).coordination.get_owner_client().set_playhead(
-        FilmId("premiere"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")}, cluster.time.now());
-  }
   ModelViewer& viewer = open_viewing(owner, 0, "720p", "premiere");
   advance_time(20s);
   viewer.seek_to(100);
@@ -95,6 +100,18 @@ TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
   advance_time(5s);
   // The last wait includes the detection of the relay's failure.
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.6), Lt(0.6), testing::AllOf(testing::Gt(1), Lt(2))));
+}
+
+TEST_F(FleetTest, RelayThatAnswersPingsButLacksTheFilmIsReplaced) {
+  const int relay = start_premiere();
+  ModelViewer& viewer = open_viewing(owner, 0, "720p", "premiere");
+  advance_time(20s);
+  cluster.etcd.set_available(false);
+  kill_host(relay);
+  std::filesystem::remove_all(cluster.get_data_directory(relay));
+  start_host(relay);
+  advance_time(90s);
+  EXPECT_THAT(viewer, is_playing_without_stalls());
 }
 
 TEST_F(FleetTest, RelayMergesTheStatementsOfAllEdgesAndLosesNone) {
