@@ -57,10 +57,8 @@ HostLoad JobRunner::get_load() const {
 }
 
 HostSnapshot JobRunner::take_snapshot() const {
-  const TimePoint now = host_.loop.now();
-  HostSnapshot snapshot{.now = now,
-                        .core_count = capacity_.estimate_core_count(host_.producer.get_core_count(), now),
-                        .is_steady = now >= steady_from_};
+  HostSnapshot snapshot{host_.loop.now(), host_.producer.get_core_count()};
+  snapshot.is_steady = snapshot.now >= steady_from_;
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film->runs) {
       std::optional<SegmentWork> next = find_next_work(*film, run);
@@ -88,8 +86,7 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
           .progress = status.progress,
           .is_waiting_for_source = status.is_waiting_for_source,
           .is_stalled = status.is_waiting_for_source && !slots_[slot].is_paused &&
-                        host_.loop.now() > active.progressed_at + stall_timeout,
-          .is_paused = slots_[slot].is_paused};
+                        host_.loop.now() > active.progressed_at + stall_timeout};
 }
 
 std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, const HostedRun& run) const {
@@ -124,7 +121,6 @@ void JobRunner::schedule_slots() {
       host_.producer.set_paused(slot, is_paused[slot]);
     }
   }
-  capacity_.record_snapshot(take_snapshot());
 }
 
 void JobRunner::mark_active_runs() const {
@@ -251,7 +247,6 @@ Task<bool> JobRunner::wait_until_saved(std::size_t slot, SegmentProducer::Starte
       request_scheduling();
     });
     co_await started.encoded.get();
-    capacity_.record_completion(describe_job(slot).work);
   }
   co_return co_await started.saved.get();
 }

@@ -3,7 +3,7 @@
 #include "owner/host_context.hpp"
 #include "owner/hosted_film.hpp"
 #include "planner/admission.hpp"
-#include "planner/capacity_estimator.hpp"
+#include "planner/slot_scheduler.hpp"
 
 namespace playhead {
 
@@ -63,7 +63,6 @@ class JobRunner {
   std::vector<Slot> slots_;
   std::map<SegmentKey, ActiveJob> jobs_;
   TimePoint steady_from_;
-  CapacityEstimator capacity_;
   Subscription scheduling_timer_;
   Subscription producer_subscription_;
 };

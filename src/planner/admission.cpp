@@ -28,16 +28,14 @@ bool HostLoad::can_admit(const RunLoad& run) const {
   return slot_count > 0 && (run_count == 0 || committed_core_count + run.core_count <= utilization * core_count);
 }
 
-bool HostLoad::has_headroom(const RunLoad& run) const { return can_admit({run.core_count}); }
-
 bool HostLoad::has_spare_cores(const RunLoad& run) const {
   return has_free_slot() && urgent_run_count == 0 &&
          (run_count == 0 || committed_core_count + run.core_count <= spare_core_utilization * core_count);
 }
 
-bool HostLoad::is_less_loaded_than(const HostLoad& other, const RunLoad& run) const {
-  const auto get_rank = [&](const HostLoad& load) {
-    return std::tuple(!load.has_headroom(run), !load.has_free_slot(), load.has_free_slot() ? load.urgent_run_count : 0,
+bool HostLoad::is_less_loaded_than(const HostLoad& other) const {
+  const auto get_rank = [](const HostLoad& load) {
+    return std::tuple(!load.has_free_slot(), load.has_free_slot() ? load.urgent_run_count : 0,
                       load.committed_core_count - load.core_count);
   };
   return get_rank(*this) < get_rank(other);

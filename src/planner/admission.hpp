@@ -30,12 +30,10 @@ struct HostLoad {
   /// Returns whether the host can keep up with `run` besides its own. A part of the CPU is reserved for viewers who are
   /// already watching, and a host with no run admits any.
   bool can_admit(const RunLoad& run) const;
-  /// Returns whether `run` fits without the reserved part, so that the host's runs can still build up a lead.
-  bool has_headroom(const RunLoad& run) const;
   /// Returns whether `run` would start as fast here as on an idle host.
   bool has_spare_cores(const RunLoad& run) const;
-  /// Returns whether this host is a better choice for `run` than `other`: by headroom, then by how soon it starts.
-  bool is_less_loaded_than(const HostLoad& other, const RunLoad& run) const;
+  /// Returns whether a new run starts sooner here than on `other`.
+  bool is_less_loaded_than(const HostLoad& other) const;
 
   void add_run(const RunLoad& run, bool is_urgent);
 };
