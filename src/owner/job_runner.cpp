@@ -134,10 +134,13 @@ void JobRunner::mark_active_runs() const {
 }
 
 void JobRunner::update_priorities() {
+  // After a backward seek, the new run contains the old run's job but does not need it yet. The margin covers the shift
+  // of deadlines between renewals.
+  const TimePoint horizon = host_.get_encoding_horizon() + 1s;
   for (auto& [key, active] : jobs_) {
     HostedRun* run = active.film->find_run(key);
     const Priority priority =
-        (run != nullptr ? find_priority(run->assigned.run.demands, key.index, no_deadline) : std::nullopt)
+        (run != nullptr ? find_priority(run->assigned.run.demands, key.index, horizon) : std::nullopt)
             .value_or(orphan_priority);
     if (priority != orphan_priority) {
       active.needed_at = host_.loop.now();

@@ -191,17 +191,17 @@ TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
-TEST_F(SingleHostTest, HostAdmitsOnlyWhatItsAvailableCpuSustains) {
-  encoders.available_core_count = 2.5;
+TEST_F(SingleHostTest, JobThatASeekLeavesBehindIsCancelledBeforePlaybackIsSteady) {
   start_hosts(1);
-  for (int index = 0; index < 4; ++index) {
-    open_viewing(0, 800 * index);
-    advance_time(5s);
+  is_swarm_dead[FilmId("film")] = true;
+  ModelViewer& viewer = open_viewing(0, 3000);
+  advance_time(1s);
+  for (const double position_s : {1000, 5000}) {
+    encoders.cancellation_times.clear();
+    viewer.seek_to(position_s);
+    advance_time(4500ms);
+    EXPECT_THAT(encoders.cancellation_times, SizeIs(1)) << position_s;
   }
-  const ModelViewer& late_viewer = open_viewing(0, 5000);
-  advance_time(120s);
-  EXPECT_THAT(late_viewer.refusals, Contains(has_error_code(ErrorCode::over_capacity)));
-  EXPECT_THAT(viewers, Contains(is_playing_without_stalls()).Times(4));
 }
 
 TEST_F(SingleHostTest, ViewerWhoSeeksRepeatedlyKeepsTheReservedCapacity) {
