@@ -11,6 +11,9 @@ namespace {
 constexpr Duration run_activity_timeout = 8s;
 /// A minute, and the time that a worker may take to begin its job.
 constexpr Duration turn_count_window = 61s;
+/// On a slot with this many turns in the window, a run encodes twice as far ahead, so that it needs its next turn
+/// later.
+constexpr std::size_t frequent_turn_count = 4;
 constexpr Duration stall_timeout = 4s;
 constexpr Duration deadline_tolerance = 100ms;
 constexpr Duration retry_delay = 200ms;
@@ -89,13 +92,20 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
                         host_.loop.now() > active.progressed_at + stall_timeout};
 }
 
+TimePoint JobRunner::get_horizon(const RunId& run) const {
+  const bool needs_longer_turn = std::ranges::any_of(slots_, [&](const Slot& slot) {
+    return slot.state.run == run && slot.state.steady_turn_times.size() >= frequent_turn_count;
+  });
+  return host_.get_encoding_horizon() + (needs_longer_turn ? host_.options.run_ahead : Duration());
+}
+
 std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, const HostedRun& run) const {
   const std::optional<SegmentKey> key = film.find_next_segment(run);
   if (!key || run.retry_at > host_.loop.now()) {
     return std::nullopt;
   }
   const std::optional<Priority> priority =
-      find_priority(run.assigned.run.demands, key->index, host_.get_encoding_horizon());
+      find_priority(run.assigned.run.demands, key->index, get_horizon(run.assigned.run.id));
   if (!priority) {
     return std::nullopt;
   }
@@ -134,10 +144,10 @@ void JobRunner::mark_active_runs() const {
 }
 
 void JobRunner::update_priorities() {
-  // After a backward seek, the new run contains the old run's job but does not need it yet. The margin covers the shift
-  // of deadlines between renewals.
-  const TimePoint horizon = host_.get_encoding_horizon() + 1s;
   for (auto& [key, active] : jobs_) {
+    // After a backward seek, the new run contains the old run's job but does not need it yet. The margin covers the
+    // shift of deadlines between renewals.
+    const TimePoint horizon = std::max(active.initial_horizon, host_.get_encoding_horizon()) + 1s;
     HostedRun* run = active.film->find_run(key);
     const Priority priority =
         (run != nullptr ? find_priority(run->assigned.run.demands, key.index, horizon) : std::nullopt)
@@ -178,8 +188,10 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
     return;
   }
   const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
+  const TimePoint horizon = get_horizon(assignment.run);
   if (std::exchange(slot.state.run, assignment.run) != assignment.run && snapshot.is_steady) {
     slot.state.steady_turn_times.push_back(snapshot.now);
+    slot.state.alternated_at = snapshot.now;
   }
   if (assignment.is_alternation) {
     slot.state.alternated_at = snapshot.now;
@@ -200,7 +212,7 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   slot.state.last_key = work.key;
   slot.is_busy = true;
   film->mark_begun(work.key);
-  jobs_[work.key] = {film, job, assignment.slot, snapshot.now, snapshot.now};
+  jobs_[work.key] = {film, job, assignment.slot, snapshot.now, snapshot.now, horizon};
   host_.loop.spawn(finish_job(work.key, host_.producer.start_job(assignment.slot, job)));
 }
 
@@ -211,6 +223,7 @@ void JobRunner::cancel_job(std::size_t slot) {
   const SegmentKey& key = *slots_[slot].state.last_key;
   if (HostedRun* run = jobs_.at(key).film->find_run(key); run != nullptr && describe_job(slot).is_stalled) {
     run->has_stalled = true;
+    log_info("job_stalled", describe_segment(key));
   }
   host_.producer.cancel_job(slot);
 }

@@ -31,6 +31,8 @@ class JobRunner {
     TimePoint progressed_at;
     /// When a run last had a demand for the segment.
     TimePoint needed_at;
+    /// The result of get_horizon() when the job began.
+    TimePoint initial_horizon;
   };
 
   struct Slot {
@@ -43,6 +45,8 @@ class JobRunner {
 
   HostSnapshot take_snapshot() const;
   JobSnapshot describe_job(std::size_t slot) const;
+  /// Returns the latest playback deadline of a segment that `run` may begin now.
+  TimePoint get_horizon(const RunId& run) const;
   std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run) const;
 
   void schedule_slots();

@@ -168,7 +168,10 @@ bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, 
            (priority.urgency == Urgency::playback || priority.deadline + settling_time > host.now);
   }
   if (slot.job->is_stalled) {
-    return tier <= Tier::waiting || (tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn);
+    // The swarm may only be serving earlier deadlines, so steady playback discards the job as late as possible. A run
+    // that has stalled itself never gets a higher tier.
+    const bool is_turn_due = tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn;
+    return tier <= Tier::waiting || (is_turn_due && (run.has_stalled || !host.is_steady));
   }
   return slot.job->is_waiting_for_source && occupant.tier == Tier::waiting && tier == Tier::endangered &&
          compute_slack(host, *run.next) < critical_slack;

@@ -40,7 +40,7 @@ struct SlotSnapshot {
   RunId run;
   /// The segment that the slot began last.
   std::optional<SegmentKey> last_key;
-  /// When a run last took the slot from another one in order to take its turn.
+  /// When a run last took the slot for its turn, or for any reason in steady playback.
   TimePoint alternated_at = TimePoint::min();
   std::optional<JobSnapshot> job;
   /// When the slot changed runs in steady playback, within the last minute.

@@ -6,12 +6,16 @@ namespace {
 /// P4 applies from 5 s after the last changed statement. The difference is the margin for message latency.
 constexpr Duration settling_time = 4500ms;
 
-/// One host whose viewers open, seek, switch and pause in random bursts, and then only send heartbeats.
-class ArrivalScenario : public CoordinatedFleet {
+/// One host, and the figures that P4 limits.
+class PlaybackScenario : public CoordinatedFleet {
  public:
-  ArrivalScenario(std::uint64_t seed, double available_core_count) : CoordinatedFleet(seed), random_(seed) {
+  PlaybackScenario(std::uint64_t seed, double available_core_count) : CoordinatedFleet(seed), random_(seed) {
     encoders.available_core_count = available_core_count;
     start_hosts(1);
+  }
+
+  /// Viewers open, seek, switch and pause in random bursts, and then only send heartbeats.
+  void play_random_arrivals() {
     const Duration maximum_gap = std::array<Duration, 4>{0s, 500ms, 2s, 8s}.at(draw_below(4));
     for (std::size_t count = 4 + draw_below(5); count > 0; --count) {
       open_viewing(0, draw_position_s(), draw_rendition());
@@ -78,12 +82,28 @@ class ArrivalScenario : public CoordinatedFleet {
 class SteadyPlaybackTest : public testing::TestWithParam<std::tuple<int, double>> {};
 
 TEST_P(SteadyPlaybackTest, SlotsAlternateAtMostSixTimesPerMinuteAndDiscardNoWork) {
-  const auto scenario = std::make_from_tuple<ArrivalScenario>(GetParam());
+  auto scenario = std::make_from_tuple<PlaybackScenario>(GetParam());
+  scenario.play_random_arrivals();
   EXPECT_LE(scenario.count_peak_alternations(), 6);
   EXPECT_EQ(scenario.count_steady_cancellations(), 0);
   EXPECT_GE(std::ranges::count_if(scenario.viewers, &ModelViewer::is_playing), 1);
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyPlaybackTest, testing::Combine(testing::Range(0, 40), testing::Values(4.0, 3.0)));
+
+TEST(ShortGapsTest, ManyViewersNeitherStallNorExceedTheAlternationLimit) {
+  PlaybackScenario scenario(1, 4);
+  for (int index = 0; index < 3600; index += 10) {
+    scenario.save_segments(make_segment_range(index, index + 9), {"360p", "audio-0"});
+  }
+  for (int index = 0; index < 14; ++index) {
+    scenario.open_viewing(0, 500 * index, "360p");
+    scenario.advance_time(2300ms);
+  }
+  scenario.advance_time(400s);
+  EXPECT_THAT(scenario.viewers, testing::Each(is_playing_without_stalls()));
+  EXPECT_LE(scenario.count_peak_alternations(), 6);
+  EXPECT_EQ(scenario.count_steady_cancellations(), 0);
+}
 
 }  // namespace
 }  // namespace playhead
