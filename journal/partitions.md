@@ -29,8 +29,11 @@ off for 25 s, twice. One run per row. With 24 hosts the four cores were saturate
 |---|---|---|---|---|---|---|
 | 1 | off | 258 | 9 | 16.1 | 355 | 12.3 |
 | 1 | on | 258 | 1 | 5.1 | 55 | 9.6 |
+| 2 | off | 273 | 5 | 24.1 | 138 | 7.0 |
+| 2 | on | 273 | 4 | 18.4 | 69 | 1.5 |
 
-The six hosts that were cut off in seed 1 noticed it after 2.0 to 3.5 s.
+The six hosts that were cut off in seed 1 noticed it after 2.0 to 3.5 s. The 18.4 s in seed 2 belongs to a player that
+reopened on the small side again and waited until the partition healed. The rule makes such viewers rarer, no more.
 
 ## A much watched film loses both homes of some spans
 

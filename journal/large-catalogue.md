@@ -1,0 +1,50 @@
+# A catalogue of 10,000 films
+
+## Method
+
+`bench/large_catalogue.py` adds 10,000 distinct films of 10 s and 60 kB through `POST /v1/films`, from eight clients. All
+are really indexed, from one libtorrent seeder, whose established TCP connections are the count of swarm connections. Hosts,
+workers, etcd, seeder and browser shared four cores of a busy 32-core virtual machine, with the data in memory
+(`TMPDIR=/dev/shm`). Each column is one run; times are median / maximum, with the sample count after the name.
+
+| | One host without etcd | Three hosts with etcd |
+|---|---|---|
+| All added; all ready | 137 s; 333 s | 315 s; 357 s |
+| Swarm connections within 0.1 s of that, and at the end | 0 | 0 |
+| From the last viewer's close to no connection (3) | 5.2 / 5.3 s | 5.2 / 5.2 s |
+| A page of 100 (300) | 15 / 21 ms | 32 / 69 ms |
+| The same with a query that matches every title (300) | 28 / 65 ms | 44 / 94 ms |
+| `playhead list` (3) | 1.9 / 2.3 s | 3.4 / 3.5 s |
+| Player page, next page (208) | 69 / 153 ms | 81 / 130 ms |
+| Player page, load; search with 150 ms of debounce (1) | 320; 243 ms | 429; 238 ms |
+| Operator page, the same (1) | 143; 268 ms | 122; 263 ms |
+| Restart after a crash, until the last film is listed (3) | 0.5 / 0.8 s | 3.9 / 3.9 s |
+| The same for a new host with an empty disk (1) | | 1.3 s |
+| Idle CPU per host over 20 s | 0.2% of a core | 0.4%, after 31 s of background work |
+| RSS without films; after indexing; after a restart | 15; 184; 68 MB | 15; 335 to 380; 137 MB |
+
+Indexing is limited by the start of a worker for each film, much of which is dynamic linking.
+
+## What the first runs showed
+
+| Finding | Change | Effect |
+|---|---|---|
+| With `--dead-swarms`, the host stayed in all 10,000 swarms: 1.47 cores and 365 MB while idle. | `IndexingQueue` admits 48 films at a time. | 0.06 cores and 41 MB |
+| With the queue, a film that has peers took 2.8 s to index behind the dead ones, against 1.0 s before (3 films each). All time slices ended together. | Their ends are staggered. | 0.5 s |
+| Hosts suspected each other during the import (118 changes of suspicion), 25 films were indexed twice, and replication fell minutes behind. One offer carried all of a home's unfinished spans. | An offer carries at most 100 spans. | With the next row: no suspicion in two runs, and 97 s of CPU per host instead of 142 s |
+| Each saved segment summed the source pieces of all films for the quota: at least 11% of a host's profile. | A running total. | Not measured alone |
+| Each page sorted the whole catalogue. | The snapshot keeps the films in order of title. | Not measured alone |
+| A search looked up the locale's facet for each character. | One lookup per title. | A query adds 12 ms to a page instead of 24 ms |
+| By reading: a replica paused only per entry between writes, which allows 50 synced shards a second on every host while the shards are small. | One shard a second, after a burst of 16. | A test counts the writes |
+
+A plain limit on concurrent indexing was not built, because 48 dead swarms would block it for good. Nor was a queue in order
+of arrival: a new film would wait for a turn of every dead film before it.
+
+## What remains
+
+- Hosts keep the memory of a large import until they restart. Their pages are then slower too: in one profile, `malloc`
+  took about 40% of the time. We did not find out how much of that memory is live.
+- With three hosts, each stores 33,000 index and init objects, and a join moves a quarter of them. That still took 18% of a
+  core per host 45 s later. With 3,000 hosts, each would store 33.
+- A page still walks the whole catalogue to count the matches.
+- A single host rewrites a 64th of the catalogue for each change, so an import is still quadratic there.
