@@ -26,7 +26,7 @@ def run_client(arguments: argparse.Namespace) -> None:
     host_urls = [f"http://{address}" for address in arguments.hosts]
     fleet = Fleet(Transport(Recorder(arguments.output_dir)), host_urls, os.environ["PLAYHEAD_TOKEN"])
     phases = parse_phases(arguments.phases, arguments.start_time)
-    run_load(fleet, arguments.films, arguments.viewers, arguments.probes_per_second, phases, arguments.seed)
+    run_load(fleet, arguments.films, arguments.viewers, arguments.crowd_size, phases, arguments.seed)
 
 
 def run_host(arguments: argparse.Namespace) -> None:
@@ -67,7 +67,7 @@ def make_parser() -> argparse.ArgumentParser:
     client.add_argument("--hosts", nargs="+", required=True, metavar="HOST:PORT")
     client.add_argument("--films", nargs="+", required=True, metavar="FILM_ID", help="the most popular first")
     client.add_argument("--viewers", type=int, default=60)
-    client.add_argument("--probes-per-second", type=float, default=8, help="the mean rate of each viewer's probes")
+    client.add_argument("--crowd-size", type=int, default=0, help="more viewers, who watch the first film together")
 
     fault_kinds = PROCESS_FAULTS + ENVIRONMENT_FAULTS
     host = commands.add_parser("host", parents=[run], help="run and record one host, and inject faults")

@@ -44,6 +44,7 @@ corrupt peers, so they say nothing about P6.
 | `fd24c05` | 214,066 | 137 | 2 to 5 | 0.70 / 7.6 s (456) | 0.57 / 30.1 s (1,352) |
 | `abc5899` | 238,212 | 139 | none | 0.75 / 4.2 s (439) | 0.31 / 19.1 s (1,421) |
 | `282758b` | 242,149 | 147 | 7 | 0.54 / 4.1 s (474) | 0.42 / 15.8 s (1,413) |
+| `b64a1da` | 234,237 | 146 | 8 | 0.71 / 3.8 s (447) | 0.35 / 30.1 s (1,402) |
 
 Two local variants also passed, once each: a single host without etcd and with a budget of 1, and three hosts with a quota
 of 60 MB (271 evictions).
@@ -58,7 +59,9 @@ of 60 MB (271 evictions).
 | 4 | A full disk ended the task that saves the list of hosts. | 7 `task_failed` events | The task handles the failure. |
 | 5 | With six runs on three slots after a seek storm, the slots changed run at nearly every segment. A run that was rescued for one segment made the displaced run the next to need a rescue. | Up to 15 alternations a minute, 7 of them in 6 s | At most six turns a minute in steady playback, and each turn makes the next longer. The reproduction also showed waiting and endangered runs cancelling each other's jobs. |
 | 6 | docs/api.md did not cover three codes that viewers received. | `catalogue_unavailable`, `timeout`, `host_unreachable` | The table has a row for any other 503. |
-| 7 | A remainder of finding 5: until the scheduler's 9 s of settling time have passed, slots still change run at nearly every segment. | One slot alternated 7.6, 8.3, 9.6, 11.0, 12.2, 12.9 and 35.7 s after the last seek that gave its host a run. | Open. It is within the definition in docs/planner.md, but not within the audit's earlier one of 5 s, which was not relaxed. A shorter settling time may cost stalls and has not been measured. |
+| 7 | A remainder of finding 5: until the scheduler's 9 s of settling time have passed, slots still change run at nearly every segment. | One slot alternated 7.6, 8.3, 9.6, 11.0, 12.2, 12.9 and 35.7 s after the last seek that gave its host a run. | The limit applies from 4.25 s, and turns lengthen while buffers fill. The audit's 5 s were not relaxed, and the next run had no violation. |
+| 8 | A replica behind a one-way partition missed a close, and nothing repeated it. It renewed the playhead until its own expiry, and an owner's record of the close is not handed over. | Three successive owners created a run for the closed viewing. It was cancelled 59 s after the close: 2 `change_without_cause`. | `5b5cd34` |
+| 9 | While a cancelled job was still ending, its run began the next segment on another slot, abandoned that, and went back. The model producer cancels at once, which hid it. | 4 `run_repositioned` after 840 simultaneous opens | Open |
 
 ## The audit's own mistakes
 
@@ -71,9 +74,47 @@ of 60 MB (271 evictions).
 - 2 `change_without_cause` were an expiry 70 s after the last statement. After an edge fails, the owner waits for its
   lease, as documented. The check allows that only for a viewing that has seen a fault.
 
+## A premiere
+
+Relays need 600 viewers of a film, and the minority rule rarely applies among eight hosts. So `b64a1da` also ran as 16
+hosts on eight machines, with 840 viewers of one film in seven client processes: 262,709 requests, 94 faults, 8,500 relayed
+batches before the faults and 31 changes of the minority state. It had no wrong byte, lost segment, answered stale request
+or host over budget, and showed finding 9.
+
+**It failed the checks that depend on the client's timing**, with 601 `hold_exceeded`, 180 `held_request_not_refused`, 1,010
+`connection_failed` and 2 `change_without_cause`. The client's eight cores had a load average of 122. Before any fault,
+playlists, which are never held, took 1.4 s at the median and up to 17 s (3,144 requests), and the client recorded
+acknowledgements up to 14 s after the host had logged them. The two changes came from a replay that overtook its original
+statement. The record cannot exclude that some long holds were the hosts', so the run says nothing about P7. The client now
+records `Server-Timing` too.
+
+Each of those viewers polled on two threads. `--crowd-size` replaces them with viewers that sleep between heartbeats and
+seek together, which also exercises statements that only follow another viewer's. With 700 of them, 12 ordinary viewers and
+five hosts on one machine, the unchanged checks passed at the first attempt: 61,113 requests, 38 faults, and a longest hold
+of 8.1 s.
+
+## Reading the changes from `282758b` to `b64a1da`
+
+The figures come from reproductions in virtual time, one run each.
+
+| | Finding | Evidence | Fix |
+|---|---|---|---|
+| 10 | Edges never left a relay that answered pings but failed its calls. | A relay returned with an empty disk while etcd was down. The healthy owner lost all 1,001 playheads. | `9119ec0` |
+| 11 | The estimate of a host's cores counted a pause as encoding without progress. The host then admitted too few runs to measure again. | After pauses of 8 and 12 s, seeks took 39 and 60 s instead of 0.9 s. | The estimate was removed. |
+| 12 | The limit of six turns kept runs off idle slots. | With every tenth segment unsaved, 14 viewers at 360p had 2 stalls, and none with idle slots exempt. | `a236eb7` |
+| 13 | Admission charges a run its full rate even if nearly all of its segments are saved. | The same film at 720p: 12 viewers had 523 refusals and a stall on one host. | Open |
+| 14 | The minority state outlasts a partition, because witnesses share one ping rate with all suspected hosts. | Of 16 hosts cut off from 84, 12 still refused their viewings 6 s after the partition, and 3 after 12 s. | Open |
+| 15 | The format of playhead batches changed, and the protocol version did not. | Read in the code | `9119ec0` |
+| 16 | A relay does not add its queueing time to the ages of playheads. | Read in the code | Open |
+| 17 | No test covers the second confirmation after a slow fetch of a saved segment. | All 68 edge tests pass with 50 s in place of 50 ms. | Open |
+| 18 | A test of host assignment was loosened by spacing its opens. | With the earlier timing, 80 viewers use 21 hosts, and the limit is 16. | Open |
+
+Three changes keep their promises. A read that asks one peer first still needs the same votes. Skipping the second
+confirmation within 50 ms affects only requests sent before the acknowledgement. A follower's statement changes no demand.
+
 ## x264 on other processors
 
-Every machine had the same processor (AMD EPYC, family 26, model 2, with AVX-512). So `playhead reference` also ran under
+Every machine of every run had the same processor (AMD EPYC, family 26, model 2, with AVX-512). So `playhead reference` also ran under
 QEMU as a Haswell (AVX2), a Nehalem (SSE4.2) and `qemu64` (SSE3), which select other assembly in FFmpeg, x264 and libm.
 All four gave the same bytes for 16 segments: video and audio of two H.264 films, one HEVC HDR10 film and one MPEG-4 film.
 Emulation does not reproduce the approximate instructions in which Intel and AMD differ, so that comparison is still open.
@@ -84,7 +125,7 @@ A seek was followed from `viewing_api` to `segment_store`, and matches the steps
 repeated runs of lines, for functions without a caller outside tests, and for names in the docs that the code lacks found
 nothing to change. No include points against the layering.
 
-## An attempt at the open finding
+## A first attempt at finding 7
 
 Starting the scheduler's alternation limit 5 s after a wait begins, instead of 9 s, would match the audit. In virtual time,
 six simultaneous opens on three slots then stall (`SixSimultaneousOpensSettleIntoLongTurnsWithoutStalls`), so the change

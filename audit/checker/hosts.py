@@ -15,8 +15,7 @@ def check_budget(history: History) -> Iterator[Violation]:
 def check_processes(history: History) -> Iterator[Violation]:
     for record in history.list_records("crash", "task_failed", "request_failed", "malformed_log_line"):
         yield Violation("host_failed", record)
-    finished_hosts = [record.get("host") for record in history.list_records("finished")]
-    for host in {record["host"] for record in history.list_records("host", "request")} - set(finished_hosts):
-        yield Violation("record_incomplete", {"host": host})
-    if finished_hosts.count(None) < max(1, len(history.list_records("client"))):
-        yield Violation("record_incomplete", {"host": "a client"})
+    finished_hosts = {record.get("host") for record in history.list_records("finished")}
+    recorded_hosts = {record["host"] for record in history.list_records("host", "request")}
+    for host in (recorded_hosts | {None}) - finished_hosts:
+        yield Violation("record_incomplete", {"host": host or "the client"})

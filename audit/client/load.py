@@ -4,6 +4,7 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from audit.client.crowd import CrowdMember
 from audit.client.film import Film
 from audit.client.viewer import HEARTBEAT_INTERVAL_S, Viewer
 from audit.client.viewing import RETRY_DELAY_S, Fleet, open_viewing
@@ -18,17 +19,19 @@ INDEXING_TIMEOUT_S = 60
 
 
 def run_load(
-    fleet: Fleet, film_ids: list[str], viewer_count: int, probes_per_second: float, phases: list[Phase], seed: int
+    fleet: Fleet, film_ids: list[str], viewer_count: int, crowd_size: int, phases: list[Phase], seed: int
 ) -> None:
-    """film_ids are in order of popularity, which follows Zipf's law."""
+    """film_ids are in order of popularity, which follows Zipf's law. The crowd watches the first."""
     fleet.transport.recorder.write_record("client", version=FORMAT_VERSION, phases=phases, seed=seed)
     films = [fetch_film(fleet, film_id, rank) for rank, film_id in enumerate(film_ids)]
     weights = [1 / rank for rank in range(1, len(films) + 1)]
     viewed_films = films + random.Random(seed).choices(films, weights, k=viewer_count - len(films))
-    viewers = [Viewer(fleet, film, probes_per_second, f"{seed}/{index}") for index, film in enumerate(viewed_films)]
+    viewers = [Viewer(fleet, film, f"{seed}/{index}") for index, film in enumerate(viewed_films)]
+    crowd = [CrowdMember(fleet, films[0], f"{seed}/crowd/{index}") for index in range(crowd_size)]
     viewing_phases = [phase for phase in phases if phase.name != "restart"]
-    with ThreadPoolExecutor(len(viewers)) as pool:
+    with ThreadPoolExecutor(len(viewers) + crowd_size) as pool:
         tasks = [pool.submit(viewer.run_phases, viewing_phases) for viewer in viewers]
+        tasks += [pool.submit(member.run_phases, viewing_phases) for member in crowd]
         if phases[-1].name == "restart":
             run_restart_phase(fleet, films, phases[-1])
         for task in tasks:

@@ -13,7 +13,7 @@ from audit.records import Json, Recorder, compute_digest
 REQUEST_TIMEOUT_S = 30.0
 # Below the default of http.idle_timeout_s, so a host has no reason to close a connection that is reused.
 MAX_IDLE_S = 30
-RECORDED_HEADERS = ("Content-Range", "Retry-After", "Cache-Control")
+RECORDED_HEADERS = ("Content-Range", "Retry-After", "Cache-Control", "Server-Timing")
 
 
 def describe_response(response: HTTPResponse) -> Json:

@@ -19,15 +19,15 @@ BUFFER_S = 16
 END_MARGIN_S = 15
 POLL_INTERVAL_S = 0.05
 PROBE_THREAD_COUNT = 2
+MEAN_PROBE_INTERVAL_S = 0.25
 
 
 class Viewer:
     """Makes statements, fetches segments and sends probes on separate threads, so a held request delays no seek."""
 
-    def __init__(self, fleet: Fleet, film: Film, probes_per_second: float, seed: str) -> None:
+    def __init__(self, fleet: Fleet, film: Film, seed: str) -> None:
         self._fleet = fleet
         self._film = film
-        self._probes_per_second = probes_per_second
         self._recorder = fleet.transport.recorder
         self._random = random.Random(seed)
         self._viewing: Viewing | None = None
@@ -151,4 +151,4 @@ class Viewer:
         while not self._is_finished:
             if viewing := self._viewing:
                 send_probe(viewing, self._film, generator)
-            time.sleep(generator.expovariate(self._probes_per_second / PROBE_THREAD_COUNT))
+            time.sleep(generator.expovariate(1 / MEAN_PROBE_INTERVAL_S))

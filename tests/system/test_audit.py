@@ -51,7 +51,7 @@ def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path)
     wait_until(lambda: all(is_healthy(f"http://{address}/healthz") for address in addresses), "the hosts to be ready")
     film_id = run_command(playhead, "add", swarm.torrent_path, "--server", f"http://{addresses[0]}").decode().strip()
 
-    load_options = ["--viewers", 6, "--films", film_id, "--hosts", *addresses]
+    load_options = ["--viewers", 6, "--crowd-size", 4, "--films", film_id, "--hosts", *addresses]
     run_command(*make_audit_command("client", *run_options, *load_options, "--output-dir", tmp_path / "client"))
     assert [supervisor.stop() for supervisor in supervisors] == [0, 0, 0]
 

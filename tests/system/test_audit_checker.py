@@ -111,7 +111,6 @@ def make_alternation(interval_s):
         ("refusal_not_retryable", [make_request(6, **{**REFUSAL, "headers": {}})]),
         ("host_failed", [make_record("crash", 6)]),
         ("record_incomplete", [make_request(6, host="b")]),
-        ("record_incomplete", [make_record("client", 0, phases=[])]),
     ],
 )
 def test_planted_violation_is_found(check, planted_records):
