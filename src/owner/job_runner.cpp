@@ -101,7 +101,12 @@ TimePoint JobRunner::get_horizon(const RunId& run) const {
 
 std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, const HostedRun& run) const {
   const std::optional<SegmentKey> key = film.find_next_segment(run);
-  if (!key || run.retry_at > host_.loop.now()) {
+  // A cancelled segment counts as begun until its worker has abandoned it, and the run must not pass over it meanwhile.
+  const auto is_abandoning_predecessor = [&](const Slot& slot) {
+    return slot.is_cancelled && slot.state.last_key->track == key->track &&
+           SegmentRange{run.assigned.run.range.begin, key->index}.contains(slot.state.last_key->index);
+  };
+  if (!key || run.retry_at > host_.loop.now() || std::ranges::any_of(slots_, is_abandoning_predecessor)) {
     return std::nullopt;
   }
   const std::optional<Priority> priority =

@@ -53,7 +53,7 @@ void ModelProducer::update_job(std::size_t slot, SegmentJob job) {
 void ModelProducer::cancel_job(std::size_t slot) {
   if (slots_.at(slot).result) {
     world_.cancellation_times.push_back(loop_.now());
-    finish_job(slots_[slot], ErrorCode::cancelled);
+    slots_[slot].abandon_at = loop_.now() + world_.cancellation_latency;
   }
 }
 
@@ -63,6 +63,9 @@ void ModelProducer::advance_jobs() {
     return slot.result && !slot.is_paused && !slot.status.is_waiting_for_source;
   };
   for (Slot& slot : slots_) {
+    if (is_busy(slot) && slot.abandon_at <= loop_.now()) {
+      finish_job(slot, ErrorCode::cancelled);
+    }
     const bool is_waiting = is_busy(slot) && !world_.can_read_source(slot.job);
     if (std::exchange(slot.status.is_waiting_for_source, is_waiting) != is_waiting) {
       on_change_.notify();

@@ -22,6 +22,8 @@ struct EncoderWorld {
   std::size_t slot_count = 3;
   /// The cores that other processes leave of each host's four.
   double available_core_count = 4;
+  /// How long a worker takes to abandon a cancelled job.
+  Duration cancellation_latency = 10ms;
   std::vector<BegunSegment> begun_segments;
   std::vector<TimePoint> cancellation_times;
   std::map<SegmentKey, int> encode_counts;
@@ -60,6 +62,7 @@ class ModelProducer final : public SegmentProducer {
     double cpu_s = 0;
     bool is_paused = false;
     SlotStatus status;
+    TimePoint abandon_at = no_deadline;
   };
 
   void advance_jobs();

@@ -57,6 +57,14 @@ class PlaybackScenario : public CoordinatedFleet {
     return std::ranges::count_if(encoders.cancellation_times, [this](TimePoint time) { return is_steady(time); });
   }
 
+  /// Returns how often a run began an earlier segment than its previous one.
+  std::int64_t count_reversals() const {
+    std::map<std::string, SegmentIndex> index_by_run;
+    return std::ranges::count_if(encoders.begun_segments, [&](const EncoderWorld::BegunSegment& begun) {
+      return std::exchange(index_by_run[begun.run_id], begun.key.index) > begun.key.index;
+    });
+  }
+
  private:
   int draw_below(int limit) { return static_cast<int>(random_() % limit); }
   double draw_position_s() { return draw_below(6600); }
@@ -81,14 +89,36 @@ class PlaybackScenario : public CoordinatedFleet {
 /// The parameters are the seed and the cores that other processes leave to the encoders.
 class SteadyPlaybackTest : public testing::TestWithParam<std::tuple<int, double>> {};
 
-TEST_P(SteadyPlaybackTest, SlotsAlternateAtMostSixTimesPerMinuteAndDiscardNoWork) {
+TEST_P(SteadyPlaybackTest, RunsGoForwardAlternateAtMostSixTimesPerMinuteAndDiscardNoWork) {
   auto scenario = std::make_from_tuple<PlaybackScenario>(GetParam());
   scenario.play_random_arrivals();
   EXPECT_LE(scenario.count_peak_alternations(), 6);
   EXPECT_EQ(scenario.count_steady_cancellations(), 0);
+  EXPECT_EQ(scenario.count_reversals(), 0);
   EXPECT_GE(std::ranges::count_if(scenario.viewers, &ModelViewer::is_playing), 1);
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyPlaybackTest, testing::Combine(testing::Range(0, 40), testing::Values(4.0, 3.0)));
+
+TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
+  PlaybackScenario scenario(1, 4);
+  scenario.encoders.cancellation_latency = 200ms;
+  scenario.open_viewing(0, 0, "360p");
+  ModelViewer& closing_viewer = scenario.open_viewing(0, 0, "480p");
+  scenario.advance_time(30s);
+  scenario.open_viewing(0, 0, "1080p");
+  scenario.advance_time(20s);
+  for (const std::size_t count = scenario.encoders.begun_segments.size();
+       scenario.encoders.begun_segments.size() == count ||
+       scenario.encoders.begun_segments.back().key.track.rendition != RenditionId("1080p");) {
+    scenario.advance_time(10ms);
+  }
+  scenario.open_viewing(0, 3000, "1080p");
+  scenario.advance_time(20ms);
+  closing_viewer.close_viewing();
+  scenario.advance_time(5s);
+  ASSERT_THAT(scenario.encoders.cancellation_times, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(scenario.count_reversals(), 0);
+}
 
 TEST(ShortGapsTest, ManyViewersNeitherStallNorExceedTheAlternationLimit) {
   PlaybackScenario scenario(1, 4);
