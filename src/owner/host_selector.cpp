@@ -14,7 +14,7 @@ constexpr Duration load_reply_timeout = 100ms;
 
 Task<std::optional<HostId>> HostSelector::select_host(RunLoad run, std::set<HostId> excluded) {
   const auto is_sufficient = [&](const HostLoad& load) {
-    return scope_ == Scope::local ? load.has_spare_cores(run) : load.has_free_slot();
+    return scope_ == Scope::local ? load.has_spare_cores(run) : load.has_free_slot() && load.has_headroom(run);
   };
   const Scope widest_scope = host_.options.pool_encoders ? Scope::sample : Scope::local;
   std::optional<HostId> selected = find_least_loaded(run, excluded);
@@ -35,7 +35,7 @@ std::optional<HostId> HostSelector::find_least_loaded(const RunLoad& run, const 
   std::optional<HostId> selected;
   for (const auto& [host, load] : loads_) {
     if (!excluded.contains(host) && load.can_admit(run) &&
-        (!selected || load.is_less_loaded_than(loads_.at(*selected)))) {
+        (!selected || load.is_less_loaded_than(loads_.at(*selected), run))) {
       selected = host;
     }
   }

@@ -47,7 +47,8 @@ void JobRunner::record_cause(TimePoint time) { steady_from_ = std::max(steady_fr
 HostLoad JobRunner::get_load() const {
   mark_active_runs();
   const HostSnapshot snapshot = take_snapshot();
-  HostLoad load{snapshot.core_count, host_.is_leaving(host_.rpc.get_local_host()) ? 0 : std::ssize(slots_)};
+  HostLoad load{host_.producer.get_core_count(), host_.is_leaving(host_.rpc.get_local_host()) ? 0 : std::ssize(slots_)};
+  load.unavailable_core_count = load.core_count - snapshot.core_count;
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film->runs) {
       if (run.active_until > snapshot.now && !run.assigned.missing.empty()) {
@@ -60,8 +61,10 @@ HostLoad JobRunner::get_load() const {
 }
 
 HostSnapshot JobRunner::take_snapshot() const {
-  HostSnapshot snapshot{host_.loop.now(), host_.producer.get_core_count()};
-  snapshot.is_steady = snapshot.now >= steady_from_;
+  const TimePoint now = host_.loop.now();
+  HostSnapshot snapshot{.now = now,
+                        .core_count = capacity_.estimate_core_count(host_.producer.get_core_count(), now),
+                        .is_steady = now >= steady_from_};
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film->runs) {
       std::optional<SegmentWork> next = find_next_work(*film, run);
@@ -89,7 +92,8 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
           .progress = status.progress,
           .is_waiting_for_source = status.is_waiting_for_source,
           .is_stalled = status.is_waiting_for_source && !slots_[slot].is_paused &&
-                        host_.loop.now() > active.progressed_at + stall_timeout};
+                        host_.loop.now() > active.progressed_at + stall_timeout,
+          .is_paused = slots_[slot].is_paused};
 }
 
 TimePoint JobRunner::get_horizon(const RunId& run) const {
@@ -136,6 +140,7 @@ void JobRunner::schedule_slots() {
       host_.producer.set_paused(slot, is_paused[slot]);
     }
   }
+  capacity_.record_snapshot(take_snapshot());
 }
 
 void JobRunner::mark_active_runs() const {
@@ -268,6 +273,7 @@ Task<bool> JobRunner::wait_until_saved(std::size_t slot, SegmentProducer::Starte
       request_scheduling();
     });
     co_await started.encoded.get();
+    capacity_.record_completion(describe_job(slot).work);
   }
   co_return co_await started.saved.get();
 }

@@ -3,7 +3,7 @@
 #include "owner/host_context.hpp"
 #include "owner/hosted_film.hpp"
 #include "planner/admission.hpp"
-#include "planner/slot_scheduler.hpp"
+#include "planner/capacity_estimator.hpp"
 
 namespace playhead {
 
@@ -67,6 +67,7 @@ class JobRunner {
   std::vector<Slot> slots_;
   std::map<SegmentKey, ActiveJob> jobs_;
   TimePoint steady_from_;
+  CapacityEstimator capacity_;
   Subscription scheduling_timer_;
   Subscription producer_subscription_;
 };

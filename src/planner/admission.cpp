@@ -24,19 +24,22 @@ RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment
 }
 
 bool HostLoad::can_admit(const RunLoad& run) const {
-  const double utilization = run.is_established ? established_utilization : newcomer_utilization;
-  return slot_count > 0 && (run_count == 0 || committed_core_count + run.core_count <= utilization * core_count);
+  const double core_limit =
+      run.is_established ? established_utilization * core_count : newcomer_utilization * get_available_core_count();
+  return slot_count > 0 && (run_count == 0 || committed_core_count + run.core_count <= core_limit);
 }
+
+bool HostLoad::has_headroom(const RunLoad& run) const { return can_admit({run.core_count}); }
 
 bool HostLoad::has_spare_cores(const RunLoad& run) const {
   return has_free_slot() && urgent_run_count == 0 &&
          (run_count == 0 || committed_core_count + run.core_count <= spare_core_utilization * core_count);
 }
 
-bool HostLoad::is_less_loaded_than(const HostLoad& other) const {
-  const auto get_rank = [](const HostLoad& load) {
-    return std::tuple(!load.has_free_slot(), load.has_free_slot() ? load.urgent_run_count : 0,
-                      load.committed_core_count - load.core_count);
+bool HostLoad::is_less_loaded_than(const HostLoad& other, const RunLoad& run) const {
+  const auto get_rank = [&](const HostLoad& load) {
+    return std::tuple(!load.has_headroom(run), !load.has_free_slot(), load.has_free_slot() ? load.urgent_run_count : 0,
+                      load.committed_core_count - load.get_available_core_count());
   };
   return get_rank(*this) < get_rank(other);
 }
@@ -51,7 +54,7 @@ bool can_pool_admit(const std::map<HostId, HostLoad>& pool, const RunLoad& run) 
   double spare_core_count = 0;
   std::int64_t free_slot_count = 0;
   for (const auto& [host, load] : pool) {
-    spare_core_count += pool_newcomer_utilization * load.core_count - load.committed_core_count;
+    spare_core_count += pool_newcomer_utilization * load.get_available_core_count() - load.committed_core_count;
     free_slot_count += load.slot_count - load.run_count;
   }
   return run.is_established || pool.size() == 1 || free_slot_count > 0 || run.core_count <= spare_core_count;

@@ -33,6 +33,7 @@ struct JobSnapshot {
   bool is_waiting_for_source = false;
   /// No source byte has reached the job for several seconds.
   bool is_stalled = false;
+  bool is_paused = false;
 };
 
 struct SlotSnapshot {

@@ -204,6 +204,19 @@ TEST_F(SingleHostTest, JobThatASeekLeavesBehindIsCancelledBeforePlaybackIsSteady
   }
 }
 
+TEST_F(SingleHostTest, HostAdmitsOnlyWhatItsAvailableCpuSustains) {
+  encoders.available_core_count = 2.5;
+  start_hosts(1);
+  for (int index = 0; index < 4; ++index) {
+    open_viewing(0, 800 * index);
+    advance_time(5s);
+  }
+  const ModelViewer& late_viewer = open_viewing(0, 5000);
+  advance_time(120s);
+  EXPECT_THAT(late_viewer.refusals, Contains(has_error_code(ErrorCode::over_capacity)));
+  EXPECT_THAT(viewers, Contains(is_playing_without_stalls()).Times(4));
+}
+
 TEST_F(SingleHostTest, ViewerWhoSeeksRepeatedlyKeepsTheReservedCapacity) {
   start_hosts(1);
   for (const char* rendition : {"360p", "1080p", "1080p", "1080p"}) {

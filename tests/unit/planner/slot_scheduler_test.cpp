@@ -240,6 +240,20 @@ TEST(AdmissionTest, PoolAdmitsANewcomerToAFreeSlotOrAtLowLoad) {
   EXPECT_FALSE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
 }
 
+TEST(AdmissionTest, FreeSlotIsPreferredOnlyWithHeadroom) {
+  const HostLoad with_free_slot{.core_count = 3.5, .slot_count = 3, .committed_core_count = 2, .run_count = 2};
+  const HostLoad with_cheap_runs{.core_count = 3.5, .slot_count = 3, .committed_core_count = 1.2, .run_count = 3};
+  EXPECT_TRUE(with_free_slot.is_less_loaded_than(with_cheap_runs, {.core_count = 0.55}));
+  EXPECT_TRUE(with_cheap_runs.is_less_loaded_than(with_free_slot, {.core_count = 1, .is_established = true}));
+}
+
+TEST(AdmissionTest, UnavailableCoresCauseTheRefusalOfNewcomersOnly) {
+  const HostLoad load{
+      .core_count = 4, .slot_count = 3, .committed_core_count = 2, .run_count = 2, .unavailable_core_count = 1};
+  EXPECT_FALSE(load.can_admit({.core_count = 1}));
+  EXPECT_TRUE(load.can_admit({.core_count = 1, .is_established = true}));
+}
+
 TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
   EXPECT_TRUE((HostLoad{.core_count = 1, .slot_count = 1}.can_admit({.core_count = 2})));
 }

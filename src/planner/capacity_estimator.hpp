@@ -1,0 +1,33 @@
+#pragma once
+
+#include "planner/slot_scheduler.hpp"
+
+namespace playhead {
+
+/// Estimates how many of a host's cores its encoders can use, from the rate at which they work while every slot is
+/// encoding. The estimate falls within seconds when the proxy, the kernel or other processes take the CPU, and returns
+/// to the configured core count when there has been no such measurement for about two minutes.
+class CapacityEstimator {
+ public:
+  /// Records the progress of the jobs. It must be called whenever a job starts, ends, pauses or blocks.
+  void record_snapshot(const HostSnapshot& host);
+  /// Records that the job for `work` was completed, before the next snapshot.
+  void record_completion(const SegmentWork& work) { completed_cpu_s_ += work.cpu_s; }
+
+  /// Returns 75 to 100% of `configured_core_count`.
+  double estimate_core_count(double configured_core_count, TimePoint now) const;
+
+ private:
+  double get_sample_weight(TimePoint now) const;
+
+  double completed_cpu_s_ = 0;
+  /// These three describe the last snapshot.
+  TimePoint recorded_at_;
+  double recorded_cpu_s_ = 0;
+  bool was_saturated_ = false;
+  /// The exponentially weighted sums of the time in which every slot was encoding, and of the work done in it.
+  double saturated_s_ = 0;
+  double saturated_cpu_s_ = 0;
+};
+
+}  // namespace playhead
