@@ -106,7 +106,10 @@ TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
   ModelViewer& closing_viewer = scenario.open_viewing(0, 0, "480p");
   scenario.advance_time(30s);
   scenario.open_viewing(0, 0, "1080p");
-  scenario.advance_time(20s);
+  scenario.advance_time(16s);
+  // Its run keeps a slot without a job, which the close frees during the cancellation.
+  closing_viewer.state_playback(PlaybackState::paused);
+  scenario.advance_time(4s);
   for (const std::size_t count = scenario.encoders.begun_segments.size();
        scenario.encoders.begun_segments.size() == count ||
        scenario.encoders.begun_segments.back().key.track.rendition != RenditionId("1080p");) {
@@ -115,7 +118,7 @@ TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
   scenario.open_viewing(0, 3000, "1080p");
   scenario.advance_time(20ms);
   closing_viewer.close_viewing();
-  scenario.advance_time(5s);
+  scenario.advance_time(40s);
   ASSERT_THAT(scenario.encoders.cancellation_times, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(scenario.count_reversals(), 0);
 }
