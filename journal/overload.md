@@ -98,3 +98,74 @@ Both are kept. A still lower limit was not tried: `evening-peak` already average
 Fourteen isolated hosts on one swarm at twice the bitrate broke P4 71 times in one `seek-storm` run. Four waiting runs of
 one film shared three slots and got no bytes, so each in turn displaced a stalled job and then stalled on the same swarm.
 A run of the same film now displaces a stalled job only in the first 5 s of a wait, or for a viewer who is playing.
+
+## The limit from 5 s after a statement
+
+The audit counts alternations from 5 s after the last changed statement. The scheduler counted from 9 s after a wait
+began, and did not apply the limit to free slots, old waits or blocked jobs. A wait older than 5 s could also cancel a job.
+
+Now one check, `may_change_run`, guards every change of run, from 4.25 s after the last cause that the host has seen. A
+run's demands change only for a cause, so the host needs no new message: a changed or removed run is one, and so is the
+start of a wait. In a burst of opens the last cause is the last `playing` statement, about 3.5 s after the opens.
+
+A trace of six opens showed why the limit then stalls: an endangered run took the first slot that reached a segment
+boundary, often from a run that had had it for one segment and so needed another turn within seconds.
+
+One host in virtual time, 100 seeded bursts of opens, seeks, switches and pauses by four to eight viewers. Each cell gives
+4 usable cores, then 3.5:
+
+| Step | Bursts over the limit | Stalls | Bursts with a stall | Encoder starts | Six opens stall |
+|---|---|---|---|---|---|
+| Before (also 4 late discards each) | 22, 24 | 211, 750 | 14, 33 | 3,762, 4,694 | no |
+| The single check | 0, 0 | 105, 599 | 21, 37 | 3,833, 6,031 | yes |
+| **Also wait for the slot that is furthest ahead** | 0, 0 | 78, 584 | 16, 33 | 3,684, 5,842 | no |
+| The same, and an early swap needs twice the lead difference | 0, 0 | 96, 582 | 17, 32 | 3,737, 5,772 | no |
+| The same, and a late swap ignores the queue delay | 0, 0 | 108, 534 | 16, 33 | 3,608, 5,025 | no |
+| The same, and a late swap needs a 2 s lead difference | 0, 0 | 81, 489 | 16, 35 | 3,359, 4,685 | yes |
+
+Waiting for the furthest slot had failed earlier, on hosts with no CPU to build a lead. The price is a quarter more starts
+on a host that is short of CPU, because each stall is a cause that lifts the limit. Bursts that fill a lone host still
+stall briefly, about as often as before.
+
+## Other paths to a P4 violation
+
+| Defect | Found by | Fix |
+|---|---|---|
+| After a backward seek the new run contained the old run's job, which got a deadline an hour away, stayed paused and held its slot for 45 s. | 3,000 hosts | A job beyond the horizon has the orphan timeout. |
+| While a cancelled job was being abandoned, its run began the next segment on another slot and then went back. | The audit, with 840 simultaneous opens | The run waits. The model hid this by cancelling at once, and now has a latency. |
+| With every tenth segment missing, 14 viewers used up the turns of idle slots and stalled twice. | Review of the single check | After four turns in a minute a slot's run may encode 80 s ahead: no stall. Exempting idle slots would break the audit's count. |
+| A cancelled worker was resumed, then paused again by an update for another job, and killed for not responding. | 3 of 4,500 seeks | A worker ignores pauses while it abandons a job. |
+
+Still open: admission charges a run its full rate even if most of its segments are saved, so on that film at 720p a lone
+host refuses some of 12 viewers who need less than one core together.
+
+## Hosts that lose CPU to other work
+
+Wrong guess: that the 1.9% of `evening-cold` came from the admission limits or from refused switches. On one quiet machine
+the same limits stall 0% (three hosts, seeds 1 and 2; six hosts, seeds 103 to 105). That figure came from machines whose
+network tunnels ran on the hosts' cores. Admission counted cores that the encoders did not get.
+
+A process on each host core that burns 2 ms in every 10 reproduces it. Three hosts, real CPU burn, one run per cell,
+stall ratio and encoder cores per host:
+
+| Version | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|
+| Before (901dbb0) | 0.75%, 2.52 | 3.19%, 2.58 | 2.51%, 2.52 |
+| The P4 changes | 3.51%, 2.42 | | |
+| Also measure the capacity | 1.88%, 2.47 | | |
+| Also keep viewers established, rank hosts by headroom, use the estimate for slack (d7ee714) | 1.30%, 2.36 | 1.72%, 2.46 | 0%, 2.44 |
+
+The history of the second row showed two causes:
+
+- Hosts had committed 2.6 to 3.0 cores and delivered 2.4, so their 1080p viewers stalled for a fraction of a second at
+  most segments. `CapacityEstimator` now measures the encoders' rate while all slots work. Reading the kernel's idle time
+  was rejected without a trial: it is wrong for sleeping encoders and for hosts that share cores.
+- One viewer froze for 31 s of the 73 s. It stalled and then switched, and two consecutive `waiting` statements made it a
+  newcomer, who was refused. A viewer now stays established.
+
+The first estimator counted a pause of the host as time without work. The host then admitted too few runs to measure again,
+and refused watching viewers for up to 60 s. With only seeds 2 and 3 known it was removed; seed 4 brought it back, with
+bounds: no sample over 1 s, at least 75% of the cores, and no effect on the limit for established viewers.
+
+The remaining stalls are mostly on hosts that took three 1080p runs in the first 10 s, before any measurement. P4 forbids
+moving those runs.
