@@ -53,7 +53,10 @@ Task<> FailureDetector::probe_host(HostId host) {
     }
     // All suspected hosts together get one ping per interval, however many have failed.
     const auto interval_count = is_suspected(host) ? std::ssize(suspected_hosts_) : 1;
-    co_await loop_.sleep_for(start_time + ping_interval * interval_count - loop_.now());
+    co_await loop_.sleep_for(start_time + ping_interval - loop_.now());
+    if (interval_count > 1 && last_recovery_time_ < start_time) {
+      co_await recovery_.wait(start_time + ping_interval * interval_count);
+    }
   }
   probes_.erase(host);
 }
@@ -73,6 +76,10 @@ void FailureDetector::set_suspected(const HostId& host, bool is_suspected) {
     log_info("host_suspicion_changed", {{"host", host}, {"is_suspected", is_suspected}});
     get_gauge("playhead_cluster_suspected_hosts", "Registered hosts that do not answer this host.")
         .Set(static_cast<double>(suspected_hosts_.size()));
+    if (!is_suspected) {
+      last_recovery_time_ = loop_.now();
+      recovery_.notify_all();
+    }
     check_witnesses(is_suspected);
     on_change_();
   }

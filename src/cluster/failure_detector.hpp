@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "core/future.hpp"
 #include "net/rpc.hpp"
 
 namespace playhead {
@@ -44,6 +45,9 @@ class FailureDetector {
   /// Has an entry for each running probe_host().
   std::map<HostId, std::shared_ptr<Probe>> probes_;
   std::set<HostId> suspected_hosts_;
+  /// One host's recovery may be the end of a partition, so the other suspected hosts are then pinged at once.
+  Condition recovery_{loop_};
+  TimePoint last_recovery_time_;
   std::optional<TimePoint> minority_start_time_;
 };
 

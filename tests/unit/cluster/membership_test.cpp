@@ -94,6 +94,23 @@ TEST_F(MembershipTest, ReportedHostIsSuspectedOnlyIfItDoesNotAnswer) {
   EXPECT_EQ(network.get_message_count(), message_count);
 }
 
+TEST_F(MembershipTest, AllSuspicionsEndSoonAfterAPartitionHeals) {
+  constexpr int host_count = 100;
+  start_hosts(host_count);
+  Membership& membership = get_host(0).membership;
+  set_isolated(0, true);
+  for (int number = 1; number < host_count; ++number) {
+    membership.report_failure(get_host_id(number));
+    time.advance(250ms);
+  }
+  time.advance(5s);
+  ASSERT_TRUE(membership.get_minority_start_time());
+  set_isolated(0, false);
+  time.advance(3s);
+  EXPECT_FALSE(membership.get_minority_start_time());
+  EXPECT_EQ(membership.rank_hosts("key", host_count).size(), host_count);
+}
+
 TEST_F(MembershipTest, RestartedHostIsReachableAsSoonAsItIsReady) {
   start_hosts(2);
   kill_host(1);
