@@ -85,14 +85,6 @@ bool HostDirectory::is_home(const Span& span) const {
   return std::ranges::count(find_homes(span), rpc_.get_local_host()) > 0;
 }
 
-Subscription HostDirectory::stop_when_unreachable(const HostId& host, const std::stop_source& stop) {
-  return subscribe([this, host, stop] {
-    if (!is_reachable(host)) {
-      stop.request_stop();
-    }
-  });
-}
-
 Task<std::optional<RpcMessage>> HostDirectory::try_call(HostId host, std::string method, RpcMessage request,
                                                         RpcCallOptions options) {
   if (is_suspected(host) || options.stop.stop_requested()) {
@@ -110,9 +102,7 @@ Task<std::optional<RpcMessage>> HostDirectory::try_call(HostId host, std::string
   try {
     co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::host_unreachable || error.get_code() == ErrorCode::timeout) {
-      report_failure(host);
-    }
+    report_call_error(host, error);
     log_debug("call_failed", {{"host", host}, {"method", method}, {"reason", error.what()}});
   }
   co_return std::nullopt;

@@ -44,7 +44,6 @@ class HostDirectory : public Membership {
   std::vector<HostId> find_remote_homes(const Span& span) const;
   bool is_home(const Span& span) const;
 
-  Subscription stop_when_unreachable(const HostId& host, const std::stop_source& stop);
   /// Like Rpc::call(), but returns nullopt for any failure, and as soon as the host is suspected. A slow call has
   /// the host monitored, so only a host that answers pings gets all of `options.timeout`.
   Task<std::optional<RpcMessage>> try_call(HostId host, std::string method, RpcMessage request, RpcCallOptions options);

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <map>
+#include <stop_token>
 #include <vector>
 
+#include "core/error.hpp"
 #include "core/json.hpp"
 #include "core/subscription.hpp"
 
@@ -43,6 +45,22 @@ class Membership {
 
   /// Calls `on_change` after hosts have joined, left, begun draining, or changed reachability.
   virtual Subscription subscribe(std::function<void()> on_change) = 0;
+
+  /// Calls report_failure() unless `error` is the host's own answer.
+  void report_call_error(const HostId& host, const Error& error) {
+    if (error.get_code() == ErrorCode::timeout || error.get_code() == ErrorCode::host_unreachable) {
+      report_failure(host);
+    }
+  }
+
+  /// Requests `stop` if `host` becomes unreachable while the result lives.
+  Subscription stop_when_unreachable(const HostId& host, const std::stop_source& stop) {
+    return subscribe([this, host, stop] {
+      if (!is_reachable(host)) {
+        stop.request_stop();
+      }
+    });
+  }
 };
 
 }  // namespace playhead

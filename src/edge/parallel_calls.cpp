@@ -49,9 +49,7 @@ Task<> ParallelCalls::call_host(EdgeContext& context, std::shared_ptr<State> sta
     RpcMessage reply = co_await context.rpc.call(host, std::move(method), {.body = std::move(request)}, {timeout});
     state->replies.emplace(host, std::move(reply.body));
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::timeout || error.get_code() == ErrorCode::host_unreachable) {
-      context.membership.report_failure(host);
-    }
+    context.membership.report_call_error(host, error);
     state->failures.emplace(host, error);
   }
   state->pending.erase(host);

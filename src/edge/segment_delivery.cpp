@@ -2,7 +2,7 @@
 
 #include "core/linked_stop_source.hpp"
 #include "core/metrics.hpp"
-#include "planner/playhead_table.hpp"
+#include "owner/film_grid.hpp"
 
 namespace playhead {
 namespace {
@@ -10,10 +10,6 @@ namespace {
 constexpr double hold_window_s = 120;
 /// A fetch of a saved segment that ends within this time is no hold, so the generation is not confirmed again.
 constexpr Duration quick_fetch_duration = 50ms;
-
-SegmentGrid make_grid(const Timeline& timeline) {
-  return {timeline.get_segment_duration_s(), SegmentIndex(timeline.get_segment_count())};
-}
 
 void require_planned(const SegmentRequest& request, const Playhead& playhead, TimePoint now) {
   const FilmInfo& info = request.film->info;

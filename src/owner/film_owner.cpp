@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "owner/film_grid.hpp"
+
 namespace playhead {
 namespace {
 
@@ -24,8 +26,7 @@ constexpr std::size_t described_playhead_limit = 500;
 FilmOwner::FilmOwner(HostContext& host, const std::shared_ptr<const FilmRecord>& record)
     : film_{.host = host,
             .record = record,
-            .grid = {record->info.timeline.get_segment_duration_s(),
-                     SegmentIndex(record->info.timeline.get_segment_count())},
+            .grid = make_grid(record->info.timeline),
             .session = fmt::format("{:08x}", static_cast<std::uint32_t>(host.random())),
             .request_update = [this] { request_update(); }},
       last_demand_at_(host.loop.now()) {}

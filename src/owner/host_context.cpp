@@ -8,9 +8,7 @@ Task<RpcMessage> HostContext::call_host(HostId host, std::string method, Json bo
   try {
     co_return co_await rpc.call(host, std::move(method), {.body = std::move(body)}, std::move(call_options));
   } catch (const Error& error) {
-    if (error.get_code() == ErrorCode::timeout || error.get_code() == ErrorCode::host_unreachable) {
-      membership.report_failure(host);
-    }
+    membership.report_call_error(host, error);
     throw;
   }
 }

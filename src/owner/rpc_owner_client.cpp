@@ -116,12 +116,8 @@ Task<RpcMessage> RpcOwnerClient::call_owner(FilmId film, std::string method, Jso
 /// A call with a long timeout ends as soon as the failure detector suspects `host`.
 Task<RpcMessage> RpcOwnerClient::call_while_reachable(HostId host, std::string method, Json request,
                                                       RpcCallOptions options) const {
-  std::stop_source host_lost;
-  const Subscription subscription = host_.membership.subscribe([&] {
-    if (!host_.membership.is_reachable(host)) {
-      host_lost.request_stop();
-    }
-  });
+  const std::stop_source host_lost;
+  const Subscription subscription = host_.membership.stop_when_unreachable(host, host_lost);
   const Subscription monitor = options.timeout >= poll_timeout ? host_.membership.monitor_host(host) : Subscription();
   options.stop = host_lost.get_token();
   co_return co_await host_.call_host(host, std::move(method), std::move(request), std::move(options));
