@@ -155,14 +155,15 @@ void JobRunner::mark_active_runs() const {
 
 void JobRunner::update_priorities() {
   for (auto& [key, active] : jobs_) {
-    // After a backward seek, the new run contains the old run's job but does not need it yet. The margin covers the
-    // shift of deadlines between renewals.
-    const TimePoint horizon = std::max(active.initial_horizon, host_.get_encoding_horizon()) + 1s;
     HostedRun* run = active.film->find_run(key);
+    // After a backward seek, a new run may contain the old run's job without needing it yet. A run that survives the
+    // seek finishes its job, or it would have to go back to that segment.
+    const bool is_own_run = run != nullptr && run->assigned.run.id.value == active.job.run_id;
+    const TimePoint horizon = is_own_run ? no_deadline : host_.get_encoding_horizon();
     const Priority priority =
         (run != nullptr ? find_priority(run->assigned.run.demands, key.index, horizon) : std::nullopt)
             .value_or(orphan_priority);
-    if (priority != orphan_priority) {
+    if (is_own_run || priority != orphan_priority) {
       active.needed_at = host_.loop.now();
     }
     SegmentJob& job = active.job;
@@ -198,7 +199,6 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
     return;
   }
   const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
-  const TimePoint horizon = get_horizon(assignment.run);
   if (std::exchange(slot.state.run, assignment.run) != assignment.run && snapshot.is_steady) {
     slot.state.steady_turn_times.push_back(snapshot.now);
     slot.state.alternated_at = snapshot.now;
@@ -222,7 +222,7 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   slot.state.last_key = work.key;
   slot.is_busy = true;
   film->mark_begun(work.key);
-  jobs_[work.key] = {film, job, assignment.slot, snapshot.now, snapshot.now, horizon};
+  jobs_[work.key] = {film, job, assignment.slot, snapshot.now, snapshot.now};
   host_.loop.spawn(finish_job(work.key, host_.producer.start_job(assignment.slot, job)));
 }
 

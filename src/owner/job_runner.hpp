@@ -31,8 +31,6 @@ class JobRunner {
     TimePoint progressed_at;
     /// When a run last had a demand for the segment.
     TimePoint needed_at;
-    /// The result of get_horizon() when the job began.
-    TimePoint initial_horizon;
   };
 
   struct Slot {

@@ -123,6 +123,24 @@ TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
   EXPECT_EQ(scenario.count_reversals(), 0);
 }
 
+TEST(SurvivingRunTest, FinishesItsJobAfterTheViewerSkipsBack) {
+  for (const PlaybackState state : {PlaybackState::playing, PlaybackState::paused}) {
+    PlaybackScenario scenario(1, 4);
+    ModelViewer& viewer = scenario.open_viewing(0, 0);
+    scenario.advance_time(60s);
+    // The next job outlasts the timeout of a cancelled run's job, like one that is paused for other viewers.
+    scenario.is_swarm_dead[FilmId("film")] = true;
+    scenario.advance_time(2s);
+    viewer.seek_to(10);
+    scenario.advance_time(100ms);
+    viewer.state_playback(state);
+    scenario.advance_time(8s);
+    scenario.is_swarm_dead[FilmId("film")] = false;
+    scenario.advance_time(60s);
+    EXPECT_THAT(scenario.encoders.cancellation_times, testing::IsEmpty());
+  }
+}
+
 TEST(ShortGapsTest, ManyViewersNeitherStallNorExceedTheAlternationLimit) {
   PlaybackScenario scenario(1, 4);
   for (int index = 0; index < 3600; index += 10) {
