@@ -143,7 +143,7 @@ host refuses some of 12 viewers who need less than one core together.
 
 Wrong guess: that the 1.9% of `evening-cold` came from the admission limits or from refused switches. On one quiet machine
 the same limits stall 0% (three hosts, seeds 1 and 2; six hosts, seeds 103 to 105). That figure came from machines whose
-network tunnels ran on the hosts' cores. Admission counted cores that the encoders did not get.
+network tunnels ran on the hosts' cores, so the likely cause is that admission counted cores that the encoders did not get.
 
 A process on each host core that burns 2 ms in every 10 reproduces it. Three hosts, real CPU burn, one run per cell,
 stall ratio and encoder cores per host:
@@ -154,6 +154,9 @@ stall ratio and encoder cores per host:
 | The P4 changes | 3.51%, 2.42 | | |
 | Also measure the capacity | 1.88%, 2.47 | | |
 | Also keep viewers established, rank hosts by headroom, use the estimate for slack (d7ee714) | 1.30%, 2.36 | 1.72%, 2.46 | 0%, 2.44 |
+| **Also bound the estimate (756459c)** | 1.69%, 2.43 | 1.42%, 2.67 | 0%, 2.60 |
+
+Pooled, the stall ratio fell from 2.1% to 1.0%, but seed 2 got worse, and single runs cannot separate the middle rows.
 
 The history of the second row showed two causes:
 
@@ -169,3 +172,13 @@ bounds: no sample over 1 s, at least 75% of the cores, and no effect on the limi
 
 The remaining stalls are mostly on hosts that took three 1080p runs in the first 10 s, before any measurement. P4 forbids
 moving those runs.
+
+Six hosts on one otherwise idle 32-core machine, real CPU burn, one run per seed, no violation:
+
+| Commit | Seeds | Stall ratios | Encoder cores per host | Slowest refusal (count) | Slowest recovery |
+|---|---|---|---|---|---|
+| 901dbb0 | 103 to 105 | 0, 0, 0 | 3.23 to 3.26 | 0.031 s (551) | 2.0 s |
+| d7ee714 | 103 to 105 | 0, 0.006%, 0 | 3.24 to 3.31 | 0.021 s (549) | 1.9 s |
+| 756459c | 106 to 108 | 0, 0, 0.075% | 3.15 to 3.29 | 0.031 s (558) | 2.4 s |
+
+The one stall of seed 108 was a refused switch to 1080p, which ended after 4 s only because the load fell.
