@@ -72,7 +72,8 @@ class SeekingClient {
     const double floor_s =
         co_await run_blocking(loop_, [&] { return network_.compute_download_floor_s(swarm_index_, range); });
     const TimePoint start = loop_.now();
-    source.set_demands(list_demands(target));
+    source.set_demands(list_demands(target),
+                       static_cast<double>(film_->get_size()) / film_->get_timeline().get_duration_s());
     double encoded_s = 0;
     std::string content;
     for (bool is_verified = false; !is_verified;) {

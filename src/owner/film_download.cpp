@@ -28,7 +28,7 @@ void FilmDownload::open_source() {
 
 void FilmDownload::close_source() {
   if (source_) {
-    source_->set_demands({});
+    source_->set_demands({}, 0);
   }
   source_.reset();
   current_demands_.clear();
@@ -49,7 +49,7 @@ void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const Sav
   }
   if (demands != current_demands_) {
     current_demands_ = demands;
-    source_->set_demands(std::move(demands));
+    source_->set_demands(std::move(demands), get_playback_bytes_per_second());
   }
 }
 
@@ -75,8 +75,11 @@ std::optional<double> FilmDownload::get_throughput_ratio() const {
   if (status_.capacity_bytes_per_second <= 0) {
     return std::nullopt;
   }
-  return status_.capacity_bytes_per_second * film_.record->info.timeline.get_duration_s() /
-         static_cast<double>(source_size_);
+  return status_.capacity_bytes_per_second / get_playback_bytes_per_second();
+}
+
+double FilmDownload::get_playback_bytes_per_second() const {
+  return static_cast<double>(source_size_) / film_.record->info.timeline.get_duration_s();
 }
 
 Json FilmDownload::describe_swarm() const {

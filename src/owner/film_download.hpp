@@ -31,6 +31,7 @@ class FilmDownload {
   Json describe_swarm() const;
 
  private:
+  double get_playback_bytes_per_second() const;
   Task<> load_source();
 
   FilmContext& film_;

@@ -48,10 +48,9 @@ class FilmSource {
   virtual ~FilmSource() = default;
 
   virtual Task<SourceMetadata> wait_for_metadata(std::stop_token stop) = 0;
-  /// Sets the mean rate at which playback consumes the file. It applies from the next demands on.
-  virtual void set_playback_rate(double bytes_per_second) = 0;
   /// Replaces the previous demands. They may overlap and may cover bytes that are already there.
-  virtual void set_demands(std::vector<ByteDemand> demands) = 0;
+  /// `playback_bytes_per_second` is the film's mean bitrate.
+  virtual void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) = 0;
   /// Waits for the first byte of `demand.range` and returns the longest available prefix of the range. While it waits,
   /// `demand` counts as one more demand. Pieces that come from disk are verified again.
   virtual Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) = 0;

@@ -37,7 +37,8 @@ Task<SourceMetadata> TorrentSource::wait_for_metadata(std::stop_token stop) {
   return metadata_.get(no_deadline, std::move(stop));
 }
 
-void TorrentSource::set_demands(std::vector<ByteDemand> demands) {
+void TorrentSource::set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
+  playback_bytes_per_second_ = playback_bytes_per_second;
   demand_sets_.front() = std::move(demands);
   forward_demands();
 }

@@ -20,8 +20,7 @@ class TorrentSource final : public FilmSource,
   bool has_failed() const { return failure_.has_value(); }
 
   Task<SourceMetadata> wait_for_metadata(std::stop_token stop) override;
-  void set_playback_rate(double bytes_per_second) override { playback_bytes_per_second_ = bytes_per_second; }
-  void set_demands(std::vector<ByteDemand> demands) override;
+  void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) override;
   Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override;
   Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
                     std::stop_token stop) override;

@@ -11,8 +11,10 @@ class ModelSource final : public FilmSource {
  public:
   explicit ModelSource(const bool& is_swarm_dead) : is_swarm_dead_(is_swarm_dead) {}
 
-  void set_playback_rate(double /*bytes_per_second*/) override {}
-  void set_demands(std::vector<ByteDemand> new_demands) override { demands = std::move(new_demands); }
+  void set_demands(std::vector<ByteDemand> new_demands, double bytes_per_second) override {
+    demands = std::move(new_demands);
+    playback_bytes_per_second = bytes_per_second;
+  }
   SwarmStatus get_status() const override { return {.is_unavailable = is_swarm_dead_}; }
 
   Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override {
@@ -27,6 +29,7 @@ class ModelSource final : public FilmSource {
   }
 
   std::vector<ByteDemand> demands;
+  double playback_bytes_per_second = 0;
 
  private:
   const bool& is_swarm_dead_;

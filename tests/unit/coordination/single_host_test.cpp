@@ -74,6 +74,7 @@ TEST_F(SingleHostTest, WaitingViewerGetsTheCoresAndTheSwarm) {
   std::vector<ByteDemand> demands = get_host(0).swarm.sources.at(FilmId("film")).lock()->demands;
   std::erase_if(demands, [](const ByteDemand& demand) { return demand.urgency != Urgency::waiting; });
   EXPECT_THAT(demands, ElementsAre(Field(&ByteDemand::range, ByteRange{1'500'000, 1'501'000})));
+  EXPECT_EQ(get_host(0).swarm.sources.at(FilmId("film")).lock()->playback_bytes_per_second, 500);
   advance_time(60s);
   // The segment takes 0.875 s on idle cores and 1.575 s on an equal share of them.
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.95)));

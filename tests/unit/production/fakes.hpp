@@ -34,8 +34,7 @@ class FakeFilmSource final : public FilmSource {
   Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override {
     co_return SourceMetadata{std::ssize(content_), metainfo_};
   }
-  void set_playback_rate(double /*bytes_per_second*/) override {}
-  void set_demands(std::vector<ByteDemand> /*demands*/) override {}
+  void set_demands(std::vector<ByteDemand> /*demands*/, double /*playback_bytes_per_second*/) override {}
   Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override {
     demands.push_back(demand);
     const ByteSet& available = allow_unverified ? received_ : verified_;

@@ -69,7 +69,7 @@ TEST_P(FilmSourceTest, FetchesDemandedRangesWithoutARead) {
   const auto source = host.open_source(magnet);
   const ByteRange range{2'000'000, 2'500'000};
 
-  source->set_demands({{range, Urgency::playback, host.get_loop().now() + 60s}});
+  source->set_demands({{range, Urgency::playback, host.get_loop().now() + 60s}}, 400'000);
 
   EXPECT_NO_THROW(host.wait_until([&] { return source->get_status().verified.contains(range); }));
 }
@@ -110,7 +110,7 @@ TEST_P(FilmSourceTest, FetchesDamagedPiecesAgain) {
 TEST_P(FilmSourceTest, PlaysAFilmLargerThanTheQuotaAndSparesDemandedPieces) {
   SwarmHost host(data.get_path(), options, {.quota_bytes = 8 * piece_size});
   const auto source = host.open_source(magnet);
-  source->set_demands({{{0, 1000}, Urgency::playback, host.get_loop().now()}});
+  source->set_demands({{{0, 1000}, Urgency::playback, host.get_loop().now()}}, 400'000);
 
   EXPECT_TRUE(host.read_range(*source, whole_film) == film);
   host.wait_until([&] { return !source->get_status().verified.contains(whole_film); });

@@ -45,7 +45,7 @@ TEST_P(SimulatedSwarmTest, VerifiesOnlyTrueBytesAndBansCorruptPeers) {
     const ByteRange range{rest.begin, rest.begin + std::ssize(chunk.bytes)};
     const bool is_true = chunk.bytes.view() == read_film(range);
     ASSERT_TRUE(is_true || !chunk.is_verified);
-    source->set_demands({{rest, Urgency::playback, host.get_loop().now()}});
+    source->set_demands({{rest, Urgency::playback, host.get_loop().now()}}, 400'000);
     ASSERT_EQ(host.verify(*source, {{range, compute_checksum(chunk.bytes.view())}}), is_true);
     rest.begin = range.end;
   }
@@ -83,7 +83,7 @@ TEST_P(HashTreeSwarmTest, ReportsADeadSwarmAndRecovers) {
   host.read_range(*source, {0, 1000});
   network.set_online(0, false);
   const ByteRange range{9'000'000, 9'100'000};
-  source->set_demands({{range, Urgency::waiting, host.get_loop().now()}});
+  source->set_demands({{range, Urgency::waiting, host.get_loop().now()}}, 400'000);
   host.wait_until([this] { return source->get_status().is_unavailable; });
 
   network.set_online(0, true);
