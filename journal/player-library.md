@@ -28,6 +28,7 @@ proxy, 3 of 3 scenarios hung. A stand-in hides exactly the requests that matter:
 | Found in the request log: subtitle segment N-1 precedes N after every seek | hls.js looks for cues that span segments | The same |
 | A switch before the first segment hung | A superseded request was reported through `onAbort`, which hls.js ignores until it has a transmuxer | Report a timeout, with unlimited immediate retries |
 | Two seeks before the first segment hung (1 of 7 random runs) | The abort handler of an init segment aborts whichever request is current by then | Never call `onAbort`; 8 of 8 runs then passed (92 bursts of 5 actions) |
+| Two switches and two seeks within 0.3 s hung, once in the same random test | The abandoned rendition's init segment arrived late, and hls.js aborted the current request, which without `onAbort` it never repeats | Each new segment request aborts a pending init request. A scenario with delayed replies hangs without that. |
 | A skip over a damaged segment hung | hls.js keeps a request when the seek lands within 0.25 s of its segment | Any seek releases that request |
 | Menu items ignored clicks in Firefox | Its picture-in-picture button took them through the menu | `disablePictureInPicture` |
 

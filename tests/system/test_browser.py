@@ -42,6 +42,10 @@ def test_playback_recovers_from_bursts_of_seeks_and_switches(host, film_id):
     run_scenario("actInBursts", host, film_id, seed=1, burst_count=8)
 
 
+def test_late_init_segment_of_an_abandoned_rendition_does_not_stop_loading(host, film_id):
+    run_scenario("ignoreLateInitSegment", host, film_id)
+
+
 def test_automatic_quality_follows_the_bandwidth(host, film_id):
     run_scenario("adaptToBandwidth", host, film_id)
 

@@ -16,6 +16,8 @@ function skipPassedSegments<Base extends ControllerClass>(
   return class extends base {
     protected override loadFragment(fragment: MediaFragment, level: Level, targetBufferTime: number): void {
       const index = Math.max(fragment.sn, findFirstIndex(targetBufferTime));
+      // When the init segment of another rendition arrives, hls.js 1.7 aborts this request and does not repeat it.
+      this.initFragmentLoader.abort();
       super.loadFragment(level.details?.fragments.at(index) ?? fragment, level, targetBufferTime);
     }
   };

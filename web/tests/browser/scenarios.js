@@ -92,6 +92,33 @@ export async function actInBursts(driver, { viewer_token, film_id, duration_s, s
   }
 }
 
+/** The init segment of an abandoned rendition arrives while a segment of the current one is loading. */
+export async function ignoreLateInitSegment(driver, { duration_s }) {
+  const { page } = driver;
+  await driver.openFilm("480p");
+  const initDelivery = page
+    .waitForRequest((request) => request.url().includes("/480p/42.m4s"))
+    .then(() => sleepFor(1000));
+  await page.setRequestInterception(true);
+  const delayRequest = async (request) => {
+    if (/\/360p\/(init|\d+)\./.test(request.url())) {
+      await initDelivery;
+    } else if (request.url().includes("/480p/42.m4s")) {
+      await initDelivery;
+      await sleepFor(1000);
+    }
+    await request.continue();
+  };
+  page.on("request", (request) => void delayRequest(request));
+  const initRequest = page.waitForRequest((request) => request.url().includes("/360p/init.mp4"));
+  await driver.selectMenuItem("Quality", "360p");
+  await page.keyboard.press("5");
+  await initRequest;
+  await driver.selectMenuItem("Quality", "480p");
+  await page.keyboard.press("7");
+  await driver.waitForPlayback(0.7 * duration_s);
+}
+
 /** Kills the serving host and `killed_host_count` - 1 others. */
 export async function surviveHostFailure(driver, { host_pids, killed_host_count }) {
   await driver.openFilm("360p");
