@@ -103,3 +103,36 @@ and 3, and the cold p99 went from 2.47 s (3,494) to 3.25 s (890) in the period f
 | About 1,000 false suspicions between 30 and 60 s, and the runs that moved for them | All viewers fill their buffers then, and the machines were saturated. The virtual machine's own tunnel and agent took 1.2 of the 5 cores. | More cores per machine |
 | Slow recovery | Every host repaired at once: 25 copies per host and second instead of 3, on the same saturated machines | Repair starts at a different time on each host, within 0.4 s per departed host. We first capped it at 40 segments a second, before seeing that it never ran faster than that on average. |
 | Waits of up to 59 s on five popular films | Spans that had lost both homes. Their swarms had to supply every viewer's position at once. | [Overdue playback no longer precedes a wait](partitions.md); the swarm's rate remains the limit |
+
+## The second runs on 3,000 hosts
+
+Seed 302, with those fixes and seven cores for 25 hosts. We changed the code and the machines together, so the gains cannot be
+told apart.
+
+| | First runs | Second runs |
+|---|---|---|
+| `evening-peak`: cold p99; warm p99 | 2.77 s; 400 ms | 2.15 s; 69 ms |
+| Its false suspicions; `hold_exceeded` | about 1,000; 130 | 0; 0 |
+| Cold p99 from 15 to 30 s after the failure, over that before it | 1.32 | 0.98 |
+| Cold p99 in the 15 s after the hosts' return | 5.35 s | 2.36 s |
+| Longest wait for a lost segment | 59 s | 25 s |
+| `placement_changed` in the two runs | 359 and 3 | 44 and 8 |
+
+**Our own fix caused the remaining violations.** A job beyond the run-ahead counted as cancelled even if its run still
+existed. After a skip of 30 s back, a job that other viewers kept paused was discarded, and 20 s later its run went back to
+that segment. With those discarded jobs taken out of the two histories, the checker finds no violation, so there is no second
+kind among them. Now only a job of a run that no longer exists is discarded. An encoder began the same segment of a run
+again, or an earlier one, 175 times on 3,000 hosts before, and never on 1,000 hosts after. We had no machine time for a third
+pair of runs on 3,000 hosts, which takes about 220 core-hours. A run on 300 hosts, for 11 core-hours, would probably have
+shown the regression; our smoke test of 25 s was too short.
+
+A second mistake was in all the runs of seed 302: nothing passed the film's bitrate to the swarm, so speculation used the
+fastest 40% of every swarm. In `evening-peak`, whose swarms have 8 to 24 times the bitrate, that is about what was intended.
+
+## Still growing
+
+- The warm wait: p50 9, 13, 12 and 15 ms from 100 to 3,000 hosts. In a larger fleet fewer calls find an open connection,
+  and a new one costs three round trips. That is a guess; the tunnels may matter as much.
+- Memory: 20 MB more on 3,000 hosts, where each host holds 25 times as many films and 30 times as many hosts.
+- Indexing while all films are added at once: the slowest took 11, 8, 11 and 22 s. etcd's machine was nearly saturated.
+- `merge` takes about ten minutes for the 2 GB history of 3,000 hosts on a busy machine, mostly in map lookups on one thread.
