@@ -34,6 +34,8 @@ off for 25 s, twice. One run per row. With 24 hosts the four cores were saturate
 
 The six hosts that were cut off in seed 1 noticed it after 2.0 to 3.5 s. The 18.4 s in seed 2 belongs to a player that
 reopened on the small side again and waited until the partition healed. The rule makes such viewers rarer, no more.
+Twelve witnesses are a small sample: with a third of 100 hosts cut off, 9 of those 33 missed it, and 3 of the other 67
+counted themselves on the small side.
 
 ## A much watched film loses both homes of some spans
 

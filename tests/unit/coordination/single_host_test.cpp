@@ -194,6 +194,7 @@ TEST_F(SingleHostTest, OverloadRefusesTheNewViewerAndRecovers) {
 
 TEST_F(SingleHostTest, JobThatASeekLeavesBehindIsCancelledBeforePlaybackIsSteady) {
   start_hosts(1);
+  save_segments(make_segment_range(500, 505));
   is_swarm_dead[FilmId("film")] = true;
   ModelViewer& viewer = open_viewing(0, 3000);
   advance_time(1s);

@@ -165,6 +165,20 @@ RC_GTEST_PROP(SlotSchedulerProperty, NoAdmittedRunStarvesBesideAViewerWhoAlwaysW
   }
 }
 
+TEST(SlotSchedulerTest, SteadyPlaybackDiscardsAStalledJobOnlyForARunThatIsAboutToStall) {
+  const auto takes_slot = [](bool is_steady, Duration lead) {
+    HostSnapshot host = make_busy_host({{Urgency::playback, 30s}});
+    host.is_steady = is_steady;
+    host.slots[0].job->is_waiting_for_source = true;
+    host.slots[0].job->is_stalled = true;
+    host.runs.push_back({RunId("new"), make_work("new", Urgency::playback, lead)});
+    return !assign_slots(host).empty();
+  };
+  EXPECT_TRUE(takes_slot(false, 10s));
+  EXPECT_FALSE(takes_slot(true, 10s));
+  EXPECT_TRUE(takes_slot(true, 1s));
+}
+
 TEST(SlotSchedulerTest, WaitingViewerTakesTheSlotWithTheMostSlack) {
   HostSnapshot host = make_busy_host({{Urgency::playback, 8s}, {Urgency::playback, 30s}, {Urgency::playback, 20s}});
   host.runs.push_back({RunId("new"), make_work("new", Urgency::waiting, {})});
