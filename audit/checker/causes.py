@@ -2,7 +2,9 @@
 
 from collections import defaultdict
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
+from audit.checker.durability import DISK_REPLACEMENTS
 from audit.checker.history import CLOCK_TOLERANCE_S, History
 from audit.records import Json
 
@@ -14,6 +16,9 @@ VIEWING_EXPIRY_S = 60
 PLAYHEAD_LEASE_S = 15
 # A heartbeat that is delayed by more than this may arrive over 1 s from the clocked position.
 MAX_HEARTBEAT_DELAY_S = 0.5
+# A replica that missed a close asks the others after 11 s without a statement, which it checks every 3 s.
+CLOSE_PROPAGATION_S = 14
+RESTARTS = ("kill", "terminate", "power_loss", *DISK_REPLACEMENTS)
 
 
 class Cause(NamedTuple):
@@ -61,7 +66,7 @@ class Causes:
             statements = candidates + [request] if request["body"] else candidates
             if not candidates or not all(is_heartbeat(request, previous) for previous in candidates):
                 add_cause(request, {statement["body"]["rendition"] for statement in statements})
-            if request["status"] == 200:
+            if request["status"] == 200 and not self._is_lost_close(request, requests[0]):
                 for previous in candidates:
                     if request["time"] > previous["start"] + VIEWING_EXPIRY_S:
                         add_cause(previous, {previous["body"]["rendition"]}, VIEWING_EXPIRY_S)
@@ -69,6 +74,18 @@ class Causes:
             candidates = statements
         for previous in candidates:
             add_cause(previous, {previous["body"]["rendition"]}, VIEWING_EXPIRY_S)
+
+    def _is_lost_close(self, request: Json, opening: Json) -> bool:
+        """Return whether request is a close whose quorum restarted at once, after which the viewing can only expire."""
+        if request["kind"] != "close":
+            return False
+        hosts = {urlsplit(url).netloc for url in opening["reply"]["base_urls"]}
+        restarted_hosts = hosts & {
+            fault.get("host")
+            for fault in self._history.list_faults(request["time"], request["time"] + CLOSE_PROPAGATION_S)
+            if fault["kind"] in RESTARTS
+        }
+        return request["host"] in restarted_hosts and len(restarted_hosts) > len(hosts) / 2
 
 
 def is_heartbeat(request: Json, previous: Json) -> bool:

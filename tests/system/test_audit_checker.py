@@ -16,6 +16,7 @@ REFUSAL = {
     "headers": {"Retry-After": "1", "Cache-Control": "no-store"},
     "reply": {"error": "stale_generation", "retryable": True, "message": ""},
 }
+OPEN_REPLY = {"viewer_key": "v", "generation": 1, "base_urls": [f"http://{host}/v" for host in "abc"]}
 PARTIAL_REPLY = {"status": 206, "range": "bytes=0-99", "headers": {"Content-Range": "bytes 0-99/200"}}
 
 
@@ -46,7 +47,7 @@ def make_clean_records():
         make_record("client", 0, phases=[["quiet", 10, 60]]),
         make_record("host", 0, encoder_budget=3),
         make_record("sample", 1, workers=[1, 2, 3]),
-        make_request(1, kind="open", body={"rendition": "360p"}, reply={"viewer_key": "v", "generation": 1}),
+        make_request(1, kind="open", body={"rendition": "360p"}, reply=OPEN_REPLY),
         make_statement(2),
         make_change(2.1, run_id="run-0"),
         make_change(2.1),
@@ -68,6 +69,12 @@ def list_failed_checks(planted_records):
     for record in make_clean_records() + planted_records:
         history.add_record(record)
     return sorted({violation.check for violation in find_violations(history, {KEY: describe_content(CONTENT)})})
+
+
+def make_expiry_after_close(faulty_hosts, fault_kind="kill", fault_start=32, expiry_time=100):
+    """Host a acknowledges the close at 31 s, one second after the last statement."""
+    faults = [make_record("fault", 50, kind=fault_kind, start=fault_start, host=host) for host in faulty_hosts]
+    return [make_request(31, kind="close", body=None), *faults, make_change(expiry_time, cause="expiry")]
 
 
 def make_alternation(interval_s):
@@ -96,6 +103,13 @@ def make_alternation(interval_s):
         ("change_without_cause", [make_change(100, cause="expiry")]),
         ("change_without_cause", [make_change(2.1, rendition="720p")]),
         ("change_without_cause", [make_change(2.1, viewer="other")]),
+        ("change_without_cause", make_expiry_after_close([])),
+        ("change_without_cause", make_expiry_after_close(["a", "other"])),
+        ("change_without_cause", make_expiry_after_close(["b", "c"])),
+        ("change_without_cause", make_expiry_after_close(["a", "b"], fault_kind="pause")),
+        ("change_without_cause", make_expiry_after_close(["a", "b"], fault_start=46)),
+        ("change_without_cause", make_expiry_after_close(["a", "b"], expiry_time=80)),
+        ("change_without_cause", make_expiry_after_close(["a", "b"], expiry_time=110)),
         ("unstated_rendition_encoded", [make_begin(6, rendition="720p")]),
         ("run_not_logged", [make_begin(6, run_id="other")]),
         ("run_repositioned", [make_begin(6, index=4)]),
@@ -125,6 +139,7 @@ def test_planted_violation_is_found(check, planted_records):
         [make_change(100, cause="expiry"), make_record("fault", 8, kind="kill", start=7)],
         [make_request(6, 19), make_record("fault", 12, kind="pause", start=7)],
         [make_record("fault_start", 99, kind="empty_disk"), make_record("inventory", 100, segments=[])],
+        make_expiry_after_close(["a", "b"]),
         make_alternation(interval_s=10),
     ],
 )
