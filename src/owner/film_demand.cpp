@@ -60,9 +60,9 @@ void FilmDemand::expire_leases() {
   });
 }
 
-void FilmDemand::record_loss(const std::vector<RenditionId>& renditions) {
+void FilmDemand::record_loss(const RenditionId& rendition) {
   playheads_.drop_passed_segments(film_.host.loop.now());
-  record_cause(renditions, {.name = "fault", .detail = "a saved segment was evicted or lost"});
+  record_cause({rendition}, {.name = "fault", .detail = "a saved segment was evicted or lost"});
 }
 
 std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {

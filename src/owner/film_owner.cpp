@@ -80,12 +80,7 @@ Task<std::vector<HostId>> FilmOwner::wait_for_segment(const SegmentKey& key) {
 
 Task<Bytes> FilmOwner::recover_segment(SegmentKey key) {
   check_profile(key);
-  const std::optional<Bytes> bytes = co_await saved_.recover_segment(key);
-  if (!bytes) {
-    demand_.record_loss(saved_.list_producing_renditions(key.track.rendition));
-    request_update();
-  }
-  co_return bytes.value_or(Bytes());
+  co_return (co_await saved_.recover_segment(key)).value_or(Bytes());
 }
 
 PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
@@ -187,6 +182,12 @@ void FilmOwner::check_profile(const SegmentKey& key) const {
     throw Error(ErrorCode::profile_mismatch,
                 fmt::format("the film has the profile {}, not {}", film_.record->profile, key.track.profile));
   }
+}
+
+void FilmOwner::handle_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes) {
+  demand_.record_loss(rendition);
+  placement_.record_loss(rendition, indexes);
+  request_update();
 }
 
 void FilmOwner::request_update() {

@@ -46,6 +46,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   };
 
   void check_profile(const SegmentKey& key) const;
+  void handle_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes);
   void request_update();
   void update_plan();
   void prepare_run(const PlacedRun& placed);
@@ -58,7 +59,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
 
   FilmContext film_;
   FilmDemand demand_{film_};
-  SavedSegments saved_{film_};
+  SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
   RunPlacement placement_{film_, saved_};
   FilmDownload download_{film_};
   std::map<SegmentKey, AwaitedSegment> awaited_segments_;

@@ -46,6 +46,10 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
   for (Run& run : plan_runs(previous_runs, demands, saved_.get_finished(rendition), film_.grid.end, make_run_id)) {
     if (auto kept = previous.extract(run.id); kept.empty()) {
       log_change("created", planned.emplace_back(rendition, std::move(run), cause), cause);
+    } else if (kept.mapped().has_lost_segments) {
+      log_change("cancelled", kept.mapped(), cause);
+      run.id = make_run_id();
+      log_change("created", planned.emplace_back(rendition, std::move(run), cause, kept.mapped().host), cause);
     } else if (PlacedRun& placed = planned.emplace_back(std::move(kept.mapped()));
                std::exchange(placed.run, run).range != run.range) {
       log_change("resized", placed, cause);
@@ -56,6 +60,14 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
   for (const auto& [id, placed] : previous) {
     if (placed.run.range.contains(find_cursor(placed))) {
       log_change("cancelled", placed, cause);
+    }
+  }
+}
+
+void RunPlacement::record_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes) {
+  for (const SegmentIndex index : indexes) {
+    if (PlacedRun* placed = find_run(runs_, rendition, index)) {
+      placed->has_lost_segments = true;
     }
   }
 }

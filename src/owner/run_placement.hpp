@@ -24,6 +24,7 @@ struct PlacedRun {
   /// Why the run makes no progress, for the viewers who wait for it.
   std::optional<Error> refusal;
   bool has_lost_host = false;
+  bool has_lost_segments = false;
   std::set<HostId> declining_hosts;
   TimePoint retry_at;
 };
@@ -38,6 +39,9 @@ class RunPlacement {
 
   void replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
                         const PlacementCause& cause);
+  /// Makes the next replan_rendition() replace the runs that contain one of `indexes`, because a run never goes back.
+  /// A successor keeps the host.
+  void record_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes);
   /// Sends each host its runs, and starts to find hosts for the runs that are due and have none.
   void dispatch_runs();
 

@@ -10,7 +10,7 @@ constexpr Duration replication_allowance = 10s;
 
 }  // namespace
 
-SavedSegments::SavedSegments(FilmContext& film) : film_(film) {
+SavedSegments::SavedSegments(FilmContext& film, LossHandler on_loss) : film_(film), on_loss_(std::move(on_loss)) {
   for (const Rendition& rendition : film.record->info.renditions) {
     if (rendition.kind == RenditionKind::video) {
       video_renditions_.push_back(rendition.id);
@@ -164,14 +164,19 @@ Task<> SavedSegments::erase_lost_segments(RenditionId rendition, SegmentIndex lo
   const SegmentRange block = list_blocks({lost_index, lost_index + 1}, listing_block_size).at(0);
   SegmentSet listed = co_await query_block(rendition, block);
   listed.erase(lost_index);
+  std::vector<SegmentIndex> lost;
   for (SegmentIndex index = block.begin; index < block.end; ++index) {
     const auto holder = track.holders.find(index);
     const bool is_new = holder != track.holders.end() &&
                         holder->second.saved_at > (index == lost_index ? lost_at : lost_at - replication_allowance);
-    if (!listed.contains(index) && !is_new && !track.damaged.contains(index)) {
+    if (track.finished.contains(index) && !listed.contains(index) && !is_new && !track.damaged.contains(index)) {
       track.finished.erase(index);
       track.holders.erase(index);
+      lost.push_back(index);
     }
+  }
+  if (!lost.empty()) {
+    on_loss_(rendition, lost);
   }
 }
 

@@ -10,7 +10,10 @@ namespace playhead {
 /// segments that are needed. A video segment counts as saved only together with its companions.
 class SavedSegments {
  public:
-  explicit SavedSegments(FilmContext& film);
+  /// Called with a video rendition and its segments at the moment they stop counting as saved.
+  using LossHandler = std::function<void(const RenditionId&, const std::vector<SegmentIndex>&)>;
+
+  SavedSegments(FilmContext& film, LossHandler on_loss);
 
   const std::vector<RenditionId>& get_video_renditions() const { return video_renditions_; }
   /// Returns the video renditions whose runs make `rendition`: itself, or all of them for a companion.
@@ -62,6 +65,7 @@ class SavedSegments {
   Task<> erase_lost_segments(RenditionId rendition, SegmentIndex lost_index, TimePoint lost_at);
 
   FilmContext& film_;
+  LossHandler on_loss_;
   std::vector<RenditionId> video_renditions_;
   std::map<RenditionId, Track> tracks_;
 };

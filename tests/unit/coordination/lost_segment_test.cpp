@@ -1,0 +1,66 @@
+#include "coordination_test.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Field;
+
+/// One host, which finds a segment of the given rendition damaged when its viewer requests it.
+class LostSegmentTest : public CoordinationTest, public testing::WithParamInterface<const char*> {
+ protected:
+  LostSegmentTest() {
+    cluster.cluster_options.cache_bytes = 0;
+    start_hosts(1);
+  }
+
+  void damage_segment(int index) {
+    flip_file_byte(cluster.get_data_directory(0) / fmt::format("segments/film/profile/{}/{}.seg", GetParam(), index),
+                   100);
+  }
+
+  void expect_runs_to_go_forward() const {
+    std::map<std::string, SegmentIndex> last_indexes;
+    for (const auto& begun : encoders.begun_segments) {
+      EXPECT_LE(std::exchange(last_indexes[begun.run_id], begun.key.index).value, begun.key.index.value);
+    }
+  }
+};
+
+TEST_P(LostSegmentTest, SegmentOfASavedFilmIsEncodedAgain) {
+  save_segments(make_segment_range(0, 100));
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(1s);
+  damage_segment(30);
+  advance_time(70s);
+  EXPECT_THAT(viewer, is_playing_without_stalls());
+  EXPECT_THAT(encoders.begun_segments, ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
+}
+
+TEST_P(LostSegmentTest, RunThatPassedOverTheSegmentIsReplaced) {
+  save_segments(make_segment_range(28, 32));
+  const ModelViewer& viewer = open_viewing(0, 0);
+  damage_segment(30);
+  advance_time(70s);
+  EXPECT_THAT(viewer, is_playing_without_stalls());
+  EXPECT_THAT(encoders.begun_segments, Contains(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
+  EXPECT_EQ(encoders.count_duplicates(), 0);
+  EXPECT_THAT(encoders.cancellation_times, testing::IsEmpty());
+  expect_runs_to_go_forward();
+}
+
+TEST_P(LostSegmentTest, RunThatHasEndedIsNotResumed) {
+  open_viewing(0, 7100);
+  advance_time(61s);
+  ASSERT_EQ(encoders.encode_counts[make_test_key(3599)], 1);
+  damage_segment(3598);
+  advance_time(30s);
+  EXPECT_EQ(encoders.encode_counts[make_test_key(3598)], 2);
+  expect_runs_to_go_forward();
+}
+
+INSTANTIATE_TEST_SUITE_P(Renditions, LostSegmentTest, testing::Values("720p", "audio-0"));
+
+}  // namespace
+}  // namespace playhead
