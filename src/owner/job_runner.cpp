@@ -21,7 +21,7 @@ constexpr Duration disk_full_retry_delay = 2s;
 /// The priority of a job whose run has been cancelled. It is finished with spare capacity, or cancelled after
 /// `orphan_timeout`.
 constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 8)};
-constexpr Duration orphan_timeout = 4s;
+constexpr Duration orphan_timeout = 2s;
 static_assert(orphan_timeout < settling_time, "P4 allows no discarded work in steady playback");
 static_assert(stall_timeout < settling_time, "a new wait must be able to displace a job that was already blocked");
 
@@ -231,8 +231,10 @@ void JobRunner::cancel_job(std::size_t slot) {
     return;
   }
   const SegmentKey& key = *slots_[slot].state.last_key;
-  if (HostedRun* run = jobs_.at(key).film->find_run(key); run != nullptr && describe_job(slot).is_stalled) {
-    run->has_stalled = true;
+  const ActiveJob& active = jobs_.at(key);
+  const auto run = active.film->runs.find(RunId(active.job.run_id));
+  if (run != active.film->runs.end() && describe_job(slot).is_stalled) {
+    run->second.has_stalled = true;
     log_info("job_stalled", describe_segment(key));
   }
   host_.producer.cancel_job(slot);
@@ -247,7 +249,6 @@ Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started
     if (HostedRun* run = film->find_run(key)) {
       run->has_stalled = false;
     }
-
   } catch (const std::exception& exception) {
     failure = handle_failure(*film, key, Error::from_exception(exception));
     is_finished = failure && failure->get_code() == ErrorCode::source_damaged;

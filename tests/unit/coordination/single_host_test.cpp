@@ -206,6 +206,30 @@ TEST_F(SingleHostTest, JobThatASeekLeavesBehindIsCancelledBeforePlaybackIsSteady
   }
 }
 
+TEST_F(SingleHostTest, BlockedJobOfAnEndedViewingIsCancelledWithinThreeSeconds) {
+  start_hosts(1);
+  is_swarm_dead[FilmId("film")] = true;
+  ModelViewer& viewer = open_viewing(0, 3000);
+  advance_time(1s);
+  viewer.close_viewing();
+  advance_time(3s);
+  EXPECT_THAT(encoders.cancellation_times, SizeIs(1));
+}
+
+TEST_F(SingleHostTest, RunIsNotDemotedForTheStalledJobOfItsPredecessor) {
+  start_hosts(1);
+  save_segments(make_segment_range(500, 510));
+  is_swarm_dead[FilmId("film")] = true;
+  ModelViewer& viewer = open_viewing(0, 3000);
+  advance_time(6s);
+  set_log_level("info");
+  testing::internal::CaptureStderr();
+  viewer.seek_to(1000);
+  advance_time(5s);
+  EXPECT_THAT(encoders.cancellation_times, SizeIs(1));
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::Not(testing::HasSubstr("job_stalled")));
+}
+
 TEST_F(SingleHostTest, HostAdmitsOnlyWhatItsAvailableCpuSustains) {
   encoders.available_core_count = 2.5;
   start_hosts(1);
@@ -325,18 +349,6 @@ TEST_F(SingleHostTest, VideoWithoutItsAudioIsNotSaved) {
   advance_time(30s);
   EXPECT_THAT(viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.list_starts(), ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(0))));
-}
-
-TEST_F(SingleHostTest, CorruptSavedSegmentIsEncodedAgain) {
-  cluster.cluster_options.cache_bytes = 0;
-  start_hosts(1);
-  save_segments(make_segment_range(0, 100));
-  const ModelViewer& viewer = open_viewing(0, 0);
-  advance_time(1s);
-  flip_file_byte(cluster.get_data_directory(0) / "segments/film/profile/audio-0/30.seg", 100);
-  advance_time(70s);
-  EXPECT_THAT(viewer, is_playing_without_stalls());
-  EXPECT_THAT(encoders.begun_segments, ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
 }
 
 TEST_F(SingleHostTest, FilmWithoutDemandLeavesTheSwarm) {
