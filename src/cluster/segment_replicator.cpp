@@ -81,8 +81,8 @@ Task<> SegmentReplicator::offer_changed_spans() {
   }
 }
 
-/// After a mass failure, the viewers' recovery needs the CPU and the network more urgently than repair does. Hosts that
-/// join end the delay, because they cannot find their segments before the offers.
+/// After a mass failure, the viewers' recovery needs the CPU and the network more urgently than repair does. Each host
+/// that joins shortens the delay, because it cannot find its segments before the offers.
 Task<> SegmentReplicator::stagger_repair(std::int64_t previous_host_count) {
   const TimePoint start_time = loop_.now();
   const auto percent = static_cast<std::int64_t>(compute_checksum(hosts_.get_local_host().id.value) % 100);
