@@ -1,10 +1,10 @@
-"""The causes that may change placement, derived from the client's record and the faults, not from the hosts' logs."""
+"""The causes that may change placement, derived from the client's record and the faults, not from logged causes."""
 
 from collections import defaultdict
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from audit.checker.durability import DISK_REPLACEMENTS
+from audit.checker.durability import DISK_REPLACEMENTS, list_requests_for_lost_segments
 from audit.checker.history import CLOCK_TOLERANCE_S, History
 from audit.records import Json
 
@@ -31,6 +31,7 @@ class Cause(NamedTuple):
 class Causes:
     def __init__(self, history: History) -> None:
         self._history = history
+        self._requests_for_lost_segments = list_requests_for_lost_segments(history)
         self._causes_by_film: dict[str, list[Cause]] = defaultdict(list)
         requests_by_viewer: dict[str, list[Json]] = defaultdict(list)
         for request in history.list_requests("open", "statement", "close"):
@@ -49,6 +50,15 @@ class Causes:
 
     def has_recent_fault(self, time: float) -> bool:
         return bool(self._history.list_faults(time - FAULT_EFFECT_S, time))
+
+    def has_revealed_loss(self, time: float, film: str, rendition: str) -> bool:
+        """Return whether a lost segment of rendition, or of the audio that its runs encode, was just requested."""
+        return any(
+            request["film"] == film
+            and (request["rendition"] == rendition or request["rendition"].startswith("audio-"))
+            and request["start"] - CLOCK_TOLERANCE_S <= time <= request["time"] + STATEMENT_EFFECT_S
+            for request in self._requests_for_lost_segments
+        )
 
     def was_stated(self, film: str, rendition: str) -> bool:
         return any(rendition in cause.renditions for cause in self._causes_by_film[film])

@@ -66,6 +66,33 @@ def check_saved_segments(history: History) -> Iterator[Violation]:
                     yield Violation("intact_segment_removed", record)
 
 
+def list_requests_for_lost_segments(history: History) -> list[Json]:
+    """Return the requests during which their segment, although saved earlier, had no copy on any host."""
+    saved: dict[str, set[SegmentKey]] = defaultdict(set)
+    loss_periods: dict[SegmentKey, list[list[float]]] = defaultdict(list)
+    for record in history.list_records("segment_saved", "segment_removed", "inventory"):
+        host, removed_keys = record["host"], set()
+        match record["type"]:
+            case "segment_saved":
+                saved[host].add(get_segment_key(record))
+                for period in loss_periods[get_segment_key(record)]:
+                    period[1] = min(period[1], record["time"] + CLOCK_TOLERANCE_S)
+            case "segment_removed":
+                removed_keys = {get_segment_key(record)}
+                saved[host] -= removed_keys
+            case "inventory":
+                removed_keys, saved[host] = saved[host] - list_inventory_keys(record), list_inventory_keys(record)
+        for key in removed_keys:
+            if not any(key in keys for keys in saved.values()):
+                loss_periods[key].append([record["time"] - CLOCK_TOLERANCE_S, float("inf")])
+    return [
+        request
+        for request in history.list_requests("segment")
+        for start, end in loss_periods[get_segment_key(request)]
+        if start <= request["time"] and request["start"] <= end
+    ]
+
+
 def check_served_after_save(history: History) -> Iterator[Violation]:
     save_times = find_first_save_times(history)
     for request in history.list_requests("segment"):

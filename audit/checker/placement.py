@@ -4,7 +4,6 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.checker.causes import Causes
-from audit.checker.durability import DISK_REPLACEMENTS
 from audit.checker.history import History, Violation
 from audit.records import Json
 
@@ -23,15 +22,14 @@ def check_placement(history: History) -> Iterator[Violation]:
 
 def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation]:
     for change in history.list_records("placement_changed"):
-        if not causes.has_recent_fault(change["time"]) and not has_logged_cause(history, causes, change):
+        if not causes.has_recent_fault(change["time"]) and not has_logged_cause(causes, change):
             yield Violation("change_without_cause", change)
 
 
-def has_logged_cause(history: History, causes: Causes, change: Json) -> bool:
+def has_logged_cause(causes: Causes, change: Json) -> bool:
     if change["cause"] == "fault":
         # A destroyed segment may go unnoticed until it is requested.
-        faults = history.list_faults(0, change["time"])
-        return any(fault["kind"] in (*DISK_REPLACEMENTS, "damage_files") for fault in faults)
+        return causes.has_revealed_loss(change["time"], change["film"], change["rendition"])
     return change["cause"] in VIEWER_CAUSES and any(
         change["rendition"] in cause.renditions and cause.viewer in (None, change.get("viewer", cause.viewer))
         for cause in causes.list_statement_causes(change["time"], change["film"])

@@ -77,6 +77,18 @@ def make_expiry_after_close(faulty_hosts, fault_kind="kill", fault_start=32, exp
     return [make_request(31, kind="close", body=None), *faults, make_change(expiry_time, cause="expiry")]
 
 
+def make_change_after_loss(request_time, change_time, **fields):
+    """The segment's only copy is destroyed at 100 s, and it is saved again at 140 s."""
+    return [
+        make_record("fault_start", 99, kind="empty_disk"),
+        make_record("inventory", 100, segments=[]),
+        make_record("fault", 101, kind="empty_disk", start=99),
+        make_request(request_time, **REFUSAL),
+        make_change(change_time, cause="fault", **fields),
+        make_record("segment_saved", 140),
+    ]
+
+
 def make_alternation(interval_s):
     return [make_begin(16 + step * interval_s, run_id=f"run-{step % 2}", index=6 + step) for step in range(10)]
 
@@ -110,6 +122,10 @@ def make_alternation(interval_s):
         ("change_without_cause", make_expiry_after_close(["a", "b"], fault_start=46)),
         ("change_without_cause", make_expiry_after_close(["a", "b"], expiry_time=80)),
         ("change_without_cause", make_expiry_after_close(["a", "b"], expiry_time=110)),
+        ("change_without_cause", make_change_after_loss(130, 135)),
+        ("change_without_cause", make_change_after_loss(130, 130.1, rendition="720p")),
+        ("change_without_cause", make_change_after_loss(150, 150.1)),
+        ("change_without_cause", [*make_change_after_loss(130, 130.1), make_record("segment_saved", 4, host="b")]),
         ("unstated_rendition_encoded", [make_begin(6, rendition="720p")]),
         ("run_not_logged", [make_begin(6, run_id="other")]),
         ("run_repositioned", [make_begin(6, index=4)]),
@@ -140,6 +156,7 @@ def test_planted_violation_is_found(check, planted_records):
         [make_request(6, 19), make_record("fault", 12, kind="pause", start=7)],
         [make_record("fault_start", 99, kind="empty_disk"), make_record("inventory", 100, segments=[])],
         make_expiry_after_close(["a", "b"]),
+        make_change_after_loss(130, 130.1),
         make_alternation(interval_s=10),
     ],
 )
