@@ -37,7 +37,8 @@ audit also ran once against each of these deliberately broken proxies:
 ## Runs
 
 Each has a new seed, eight hosts on separate machines, and the same phases. The waits are those of an overloaded fleet with
-corrupt peers, so they say nothing about P6.
+corrupt peers, so they say nothing about P6. From `5615224` on, the films, swarms and schedule of external faults are new,
+because the earlier scripts were lost. Waits before and after that are not comparable.
 
 | Commit | Requests | Faults | Findings | Wait without faults, p50 / p99 (count) | With faults |
 |---|---|---|---|---|---|
@@ -45,6 +46,10 @@ corrupt peers, so they say nothing about P6.
 | `abc5899` | 238,212 | 139 | none | 0.75 / 4.2 s (439) | 0.31 / 19.1 s (1,421) |
 | `282758b` | 242,149 | 147 | 7 | 0.54 / 4.1 s (474) | 0.42 / 15.8 s (1,413) |
 | `b64a1da` | 234,237 | 146 | 8 | 0.71 / 3.8 s (447) | 0.35 / 30.1 s (1,402) |
+| `71713c1`, seed 151 | | | The result is not on record. | | |
+| Near `70e787b` | | | [Three violations of unknown kinds](#the-lost-run) | | |
+| `5615224`, seed 211 | 252,839 | 142 | none | 0.37 / 2.1 s (474) | 0.22 / 19.3 s (1,419) |
+| `5615224`, seed 223, crowd of 700 | 380,391 | 145 | 23, 24 | 0.59 / 2.6 s (413) | 0.22 / 18.3 s (1,630) |
 
 Two local variants also passed, once each: a single host without etcd and with a budget of 1, and three hosts with a quota
 of 60 MB (271 evictions).
@@ -61,7 +66,7 @@ of 60 MB (271 evictions).
 | 6 | docs/api.md did not cover three codes that viewers received. | `catalogue_unavailable`, `timeout`, `host_unreachable` | The table has a row for any other 503. |
 | 7 | A remainder of finding 5: until the scheduler's 9 s of settling time have passed, slots still change run at nearly every segment. | One slot alternated 7.6, 8.3, 9.6, 11.0, 12.2, 12.9 and 35.7 s after the last seek that gave its host a run. | The limit applies from 4.25 s, and turns lengthen while buffers fill. The audit's 5 s were not relaxed, and the next run had no violation. |
 | 8 | A replica behind a one-way partition missed a close, and nothing repeated it. It renewed the playhead until its own expiry, and an owner's record of the close is not handed over. | Three successive owners created a run for the closed viewing. It was cancelled 59 s after the close: 2 `change_without_cause`. | `5b5cd34` |
-| 9 | While a cancelled job was still ending, its run began the next segment on another slot, abandoned that, and went back. The model producer cancels at once, which hid it. | 4 `run_repositioned` after 840 simultaneous opens | Open |
+| 9 | While a cancelled job was still ending, its run began the next segment on another slot, abandoned that, and went back. The model producer cancels at once, which hid it. | 4 `run_repositioned` after 840 simultaneous opens | `9d7e496` |
 
 ## The audit's own mistakes
 
@@ -100,17 +105,52 @@ The figures come from reproductions in virtual time, one run each.
 | | Finding | Evidence | Fix |
 |---|---|---|---|
 | 10 | Edges never left a relay that answered pings but failed its calls. | A relay returned with an empty disk while etcd was down. The healthy owner lost all 1,001 playheads. | `9119ec0` |
-| 11 | The estimate of a host's cores counted a pause as encoding without progress. The host then admitted too few runs to measure again. | After pauses of 8 and 12 s, seeks took 39 and 60 s instead of 0.9 s. | The estimate was removed. |
+| 11 | The estimate of a host's cores counted a pause as encoding without progress. The host then admitted too few runs to measure again. | After pauses of 8 and 12 s, seeks took 39 and 60 s instead of 0.9 s. | Removed in `1359b72`. `756459c` restored it: it ignores pauses and takes off at most a quarter of the cores. |
 | 12 | The limit of six turns kept runs off idle slots. | With every tenth segment unsaved, 14 viewers at 360p had 2 stalls, and none with idle slots exempt. | `a236eb7` |
-| 13 | Admission charges a run its full rate even if nearly all of its segments are saved. | The same film at 720p: 12 viewers had 523 refusals and a stall on one host. | Open |
-| 14 | The minority state outlasts a partition, because witnesses share one ping rate with all suspected hosts. | Of 16 hosts cut off from 84, 12 still refused their viewings 6 s after the partition, and 3 after 12 s. | Open |
+| 13 | Admission charges a run its full rate even if nearly all of its segments are saved. | The same film at 720p: 12 viewers had 523 refusals and a stall on one host. | Not fixed. docs/planner.md states the limit. |
+| 14 | The minority state outlasts a partition, because witnesses share one ping rate with all suspected hosts. | Of 16 hosts cut off from 84, 12 still refused their viewings 6 s after the partition, and 3 after 12 s. | `5222210` |
 | 15 | The format of playhead batches changed, and the protocol version did not. | Read in the code | `9119ec0` |
-| 16 | A relay does not add its queueing time to the ages of playheads. | Read in the code | Open |
-| 17 | No test covers the second confirmation after a slow fetch of a saved segment. | All 68 edge tests pass with 50 s in place of 50 ms. | Open |
-| 18 | A test of host assignment was loosened by spacing its opens. | With the earlier timing, 80 viewers use 21 hosts, and the limit is 16. | Open |
+| 16 | A relay does not add its queueing time to the ages of playheads. | Read in the code | Not fixed. The error is at most the relay's previous call and its batch delay. |
+| 17 | No test covers the second confirmation after a slow fetch of a saved segment. | All 68 edge tests pass with 50 s in place of 50 ms. | `5b5cd34` has the test. |
+| 18 | A test of host assignment was loosened by spacing its opens. | With the earlier timing, 80 viewers use 21 hosts, and the limit is 16. | Not fixed. The test still spaces its opens by 100 ms. |
 
 Three changes keep their promises. A read that asks one peer first still needs the same votes. Skipping the second
 confirmation within 50 ms affects only requests sent before the acknowledgement. A follower's statement changes no demand.
+
+## Reading the changes from `b64a1da` to `5615224`
+
+The notes on findings 19 to 22 were lost, so those rows come from the commits. Numbers 23 and 24 are in the next section.
+
+| | Finding | Fix |
+|---|---|---|
+| 19 | Nothing passed the film's bitrate with its demands, so speculation left out slow peers in every swarm. | `cfb3f2d` |
+| 20 | No test covered the limits on discarding jobs. | `5615224` |
+| 21 | Reporting a failed call, stopping a call to an unreachable host and building a film's grid were each written more than once. | `6a47bd9` |
+| 22 | A job without source bytes for 4 s may be discarded in steady playback, although P4 allows no discarded work. | Kept as an exception in docs/planner.md, and logged as `job_stalled`. The audit still reports it as `work_discarded`. |
+| 25 | When the stalled job of an ended run was cancelled, any new run that contained its segment was marked as stalled and lost its priority. | `d5c94cc` |
+| 26 | An edge changes its relay after every failed batch, even if the owner failed, and never returns. The owner may then have four times the callers that it paces. | Not fixed. docs/planner.md states the limit. |
+| 27 | The procedure for retiring hosts waited for an empty repair backlog, which is also empty before the repair starts. | `c6166ac` |
+
+## The lost run
+
+One run near `70e787b` reported three violations. Its machine was shut down before they were diagnosed, and the records,
+the scripts and the names of the failed checks were lost. **Nobody knows what the three were.**
+
+`5615224` has the same proxy code. It ran twice on virtual machines, and six times on one machine with eight hosts in
+network namespaces, sleeping encoders, partitions and etcd pauses (seeds 11 to 16: 1,098,471 requests and 559 faults). Six of
+those eight runs had violations:
+
+| | Finding | On virtual machines | On one machine | Fix |
+|---|---|---|---|---|
+| 23 | A run passed over segments whose copies had all been destroyed. When a request revealed the loss, the run went back with no logged change. | 1 `run_repositioned` | 5 | `db15b1b` replaces the run, with the cause `fault`. |
+| 24 | An expiry in a quiet phase cancelled a run, and its unfinished job was discarded 4 s later. The audit allows 3 s for the effects of a cause. | 1 `work_discarded` | 1 | `d5c94cc` discards it after 2 s. |
+| | The audit's mistake: both hosts that knew of a close stopped within seconds of it, while the third was cut off. That one could only let the viewing expire. | | 2 `change_without_cause` | `12d5a81` accepts the expiry if the acknowledging host and a majority restart within 14 s of the close. |
+
+All three kinds concern P4, and at these rates they could account for three violations in one run. That is an inference. None
+of the eight runs violated another promise.
+
+The fix of finding 23 would have passed unchecked, because the audit accepted every change logged as `fault` once any disk had been
+replaced. Since `92b5f5f` it requires a request, within 3 s, for a segment of that rendition or its audio that has no copy on any disk.
 
 ## x264 on other processors
 
@@ -135,4 +175,5 @@ was not kept. A fix has to make the turns longer while buffers fill, not only co
 
 On two cores, the short audit once reported a job that was discarded with no recent cause. The job had been paused, and
 the scheduler gave the job of a cancelled run 6 s to finish, while the audit allows 5 s for a statement's effects. That
-timeout is now 4 s. The window in which a new wait may displace a stalled job had the same length, and is now 5 s.
+timeout became 4 s. The window in which a new wait may displace a stalled job had the same length, and is now 5 s. The
+reasoning was incomplete: the 5 s apply only at the start of a quiet phase, and any later cause gets 3 s (finding 24).
