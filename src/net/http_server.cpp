@@ -22,15 +22,21 @@ struct IoThread {
   std::jthread thread{[this] { io_context.run(); }};
 };
 
-asio::ip::tcp::acceptor open_acceptor(asio::io_context& io_context, const HostPort& address) {
+Error make_listen_error(const HostPort& address, const boost::system::error_code& error) {
+  return {ErrorCode::conflict, fmt::format("cannot listen on {}: {}", address.to_string(), error.message())};
+}
+
+asio::ip::tcp::acceptor bind_acceptor(asio::io_context& io_context, const HostPort& address) {
   try {
     const auto endpoints = asio::ip::tcp::resolver(io_context).resolve(address.host, std::to_string(address.port));
-    asio::ip::tcp::acceptor acceptor(io_context, endpoints.begin()->endpoint());
+    const asio::ip::tcp::endpoint endpoint = endpoints.begin()->endpoint();
+    asio::ip::tcp::acceptor acceptor(io_context, endpoint.protocol());
+    acceptor.set_option(asio::socket_base::reuse_address(true));
+    acceptor.bind(endpoint);
     acceptor.non_blocking(true);
     return acceptor;
   } catch (const boost::system::system_error& error) {
-    throw Error(ErrorCode::conflict,
-                fmt::format("cannot listen on {}: {}", address.to_string(), error.code().message()));
+    throw make_listen_error(address, error.code());
   }
 }
 
@@ -61,7 +67,7 @@ class HttpServer::Listener {
  public:
   Listener(EventLoop& loop, const HostPort& address, const HttpServerOptions& options)
       : state(std::make_shared<HttpServerState>(loop, options)),
-        acceptor(open_acceptor(loop.get_io_context(), address)),
+        acceptor(bind_acceptor(loop.get_io_context(), address)),
         bound_address{address.host, acceptor.local_endpoint().port()},
         threads(options.thread_count) {}
 
@@ -99,6 +105,11 @@ HttpServer::~HttpServer() = default;
 HostPort HttpServer::get_address() const { return listener_->bound_address; }
 
 void HttpServer::start(HttpHandlers handlers) {
+  boost::system::error_code error;
+  listener_->acceptor.listen(asio::socket_base::max_listen_connections, error);
+  if (error) {
+    throw make_listen_error(get_address(), error);
+  }
   listener_->state->handlers = std::move(handlers);
   listener_->state->loop.spawn(Listener::accept_connections(listener_));
 }

@@ -38,7 +38,7 @@ struct HttpHandlers {
 /// replaces the one that has waited longest for its client.
 class HttpServer {
  public:
-  /// Binds `address`; port 0 selects a free port.
+  /// Binds `address`; port 0 selects a free port. Connections are refused until start(), so none waits for start-up.
   HttpServer(EventLoop& loop, const HostPort& address, const HttpServerOptions& options);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;

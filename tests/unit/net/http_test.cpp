@@ -1,3 +1,6 @@
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "net/http_client.hpp"
@@ -48,6 +51,31 @@ class HttpTest : public testing::TestWithParam<int> {
   Future<> hold_ended{loop};
   Bytes large_body;
 };
+
+TEST_P(HttpTest, RefusesConnectionsUntilItIsStarted) {
+  HttpServer other(loop, {"127.0.0.1", 0}, {});
+  const auto try_connect = [&] {
+    boost::asio::ip::tcp::socket socket(loop.get_io_context());
+    boost::system::error_code error;
+    socket.connect({boost::asio::ip::address_v4::loopback(), other.get_address().port}, error);
+    return error;
+  };
+  EXPECT_EQ(try_connect(), boost::asio::error::connection_refused);
+  other.start({});
+  EXPECT_FALSE(try_connect());
+  other.stop();
+}
+
+TEST_P(HttpTest, ReportsAnAddressThatIsTakenBeforeOrDuringStartUp) {
+  const auto throws_conflict = testing::ThrowsMessage<Error>(testing::HasSubstr("cannot listen on 127.0.0.1:"));
+  EXPECT_THAT([&] { const HttpServer other(loop, server.get_address(), {}); }, throws_conflict);
+  HttpServer first(loop, {"127.0.0.1", 0}, {});
+  HttpServer second(loop, first.get_address(), {});
+  first.start({});
+  EXPECT_THAT([&] { second.start({}); }, throws_conflict);
+  first.stop();
+  second.stop();
+}
 
 TEST_P(HttpTest, LimitsBodiesAndUploads) {
   EXPECT_EQ(run_until_complete(loop, post("/", 2000)).body.size(), 2000);
