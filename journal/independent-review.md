@@ -50,6 +50,8 @@ because the earlier scripts were lost. Waits before and after that are not compa
 | Near `70e787b` | | | [Three violations of unknown kinds](#the-lost-run) | | |
 | `5615224`, seed 211 | 252,839 | 142 | none | 0.37 / 2.1 s (474) | 0.22 / 19.3 s (1,419) |
 | `5615224`, seed 223, crowd of 700 | 380,391 | 145 | 23, 24 | 0.59 / 2.6 s (413) | 0.22 / 18.3 s (1,630) |
+| `5a888da`, seed 227, crowd of 700 | 378,762 | 144 | 28 | 0.57 / 2.5 s (499) | 0.31 / 17.3 s (1,343) |
+| `bb1081f`, seed 229, crowd of 700 | 383,457 | 140 | none | 0.53 / 3.0 s (525) | 0.17 / 17.6 s (1,566) |
 
 Two local variants also passed, once each: a single host without etcd and with a budget of 1, and three hosts with a quota
 of 60 MB (271 evictions).
@@ -147,10 +149,28 @@ those eight runs had violations:
 | | The audit's mistake: both hosts that knew of a close stopped within seconds of it, while the third was cut off. That one could only let the viewing expire. | | 2 `change_without_cause` | `12d5a81` accepts the expiry if the acknowledging host and a majority restart within 14 s of the close. |
 
 All three kinds concern P4, and at these rates they could account for three violations in one run. That is an inference. None
-of the eight runs violated another promise.
+of the eight runs violated another promise, but the next one did (finding 28), so the three may have been something else.
 
 The fix of finding 23 would have passed unchecked, because the audit accepted every change logged as `fault` once any disk had been
 replaced. Since `92b5f5f` it requires a request, within 3 s, for a segment of that rendition or its audio that has no copy on any disk.
+
+After the fixes, 17 more runs on one machine (seeds 21 to 25, 31 to 37 and 41 to 45, with varied phases) had 2,461,476 requests,
+837 faults and no violation of P4. Seed 41 had one `connection_failed`: its restart phase of 20 s ended, and so stopped the hosts,
+while a request was still held.
+
+One risk remains from reading the fix. A replaced run's job in progress belongs to no run, and is discarded after 2 s if it is
+over 40 s ahead. The loss is a cause under P4, but in a quiet phase the audit would report `work_discarded`. No run has shown it.
+
+## A slow start
+
+| | Finding | Evidence | Fix |
+|---|---|---|---|
+| 28 | A host's socket listened from its construction, before the blocking part of start-up. Connections waited in the kernel's backlog, where the 2 s limit for a starting host did not apply. | At `5a888da`, a host restarted on a disk limited to 60 operations a second. It accepted connections 21 s before it could answer: 78 `hold_exceeded`, the longest 21.4 s. | `bb1081f` listens only once the host can answer. |
+
+It took a restart during a slow disk, so the run of `bb1081f` added one to each of its three slow-disk periods. **They did not
+reproduce the slow start**: the time went to the audit's own inventory of the disk, and each host then started within a second.
+The evidence for the fix is therefore its unit test and a direct experiment. With a worker whose `profile` command takes 18 s,
+`5a888da` held a request for 17.6 s, and `bb1081f` refused the connection at once.
 
 ## x264 on other processors
 
