@@ -19,13 +19,6 @@ class LostSegmentTest : public CoordinationTest, public testing::WithParamInterf
     flip_file_byte(cluster.get_data_directory(0) / fmt::format("segments/film/profile/{}/{}.seg", GetParam(), index),
                    100);
   }
-
-  void expect_runs_to_go_forward() const {
-    std::map<std::string, SegmentIndex> last_indexes;
-    for (const auto& begun : encoders.begun_segments) {
-      EXPECT_LE(std::exchange(last_indexes[begun.run_id], begun.key.index).value, begun.key.index.value);
-    }
-  }
 };
 
 TEST_P(LostSegmentTest, SegmentOfASavedFilmIsEncodedAgain) {
@@ -47,7 +40,7 @@ TEST_P(LostSegmentTest, RunThatPassedOverTheSegmentIsReplaced) {
   EXPECT_THAT(encoders.begun_segments, Contains(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
   EXPECT_EQ(encoders.count_duplicates(), 0);
   EXPECT_THAT(encoders.cancellation_times, testing::IsEmpty());
-  expect_runs_to_go_forward();
+  EXPECT_EQ(encoders.count_reversals(), 0);
 }
 
 TEST_P(LostSegmentTest, RunThatHasEndedIsNotResumed) {
@@ -57,7 +50,7 @@ TEST_P(LostSegmentTest, RunThatHasEndedIsNotResumed) {
   damage_segment(3598);
   advance_time(30s);
   EXPECT_EQ(encoders.encode_counts[make_test_key(3598)], 2);
-  expect_runs_to_go_forward();
+  EXPECT_EQ(encoders.count_reversals(), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Renditions, LostSegmentTest, testing::Values("720p", "audio-0"));

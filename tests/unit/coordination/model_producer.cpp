@@ -27,6 +27,13 @@ std::int64_t EncoderWorld::count_duplicates() const {
   return std::ranges::count_if(encode_counts, [](const auto& entry) { return entry.second > 1; });
 }
 
+std::int64_t EncoderWorld::count_reversals() const {
+  std::map<std::string, SegmentIndex> index_by_run;
+  return std::ranges::count_if(begun_segments, [&](const BegunSegment& begun) {
+    return std::exchange(index_by_run[begun.run_id], begun.key.index) > begun.key.index;
+  });
+}
+
 double ModelProducer::estimate_cost(const Rendition& rendition) const {
   return get_rendition_cost(rendition.id).cpu_s_per_film_s;
 }

@@ -33,6 +33,8 @@ struct EncoderWorld {
 
   std::vector<BegunSegment> list_starts(TimePoint since = {}) const;
   std::int64_t count_duplicates() const;
+  /// Returns how often a run began an earlier segment than its previous one.
+  std::int64_t count_reversals() const;
 };
 
 /// Four cores in virtual time, which the unpaused jobs share at the costs of the simulated encoder.

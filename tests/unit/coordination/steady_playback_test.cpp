@@ -57,14 +57,6 @@ class PlaybackScenario : public CoordinatedFleet {
     return std::ranges::count_if(encoders.cancellation_times, [this](TimePoint time) { return is_steady(time); });
   }
 
-  /// Returns how often a run began an earlier segment than its previous one.
-  std::int64_t count_reversals() const {
-    std::map<std::string, SegmentIndex> index_by_run;
-    return std::ranges::count_if(encoders.begun_segments, [&](const EncoderWorld::BegunSegment& begun) {
-      return std::exchange(index_by_run[begun.run_id], begun.key.index) > begun.key.index;
-    });
-  }
-
  private:
   int draw_below(int limit) { return static_cast<int>(random_() % limit); }
   double draw_position_s() { return draw_below(6600); }
@@ -94,7 +86,7 @@ TEST_P(SteadyPlaybackTest, RunsGoForwardAlternateAtMostSixTimesPerMinuteAndDisca
   scenario.play_random_arrivals();
   EXPECT_LE(scenario.count_peak_alternations(), 6);
   EXPECT_EQ(scenario.count_steady_cancellations(), 0);
-  EXPECT_EQ(scenario.count_reversals(), 0);
+  EXPECT_EQ(scenario.encoders.count_reversals(), 0);
   EXPECT_GE(std::ranges::count_if(scenario.viewers, &ModelViewer::is_playing), 1);
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyPlaybackTest, testing::Combine(testing::Range(0, 40), testing::Values(4.0, 3.0)));
@@ -120,7 +112,7 @@ TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
   closing_viewer.close_viewing();
   scenario.advance_time(40s);
   ASSERT_THAT(scenario.encoders.cancellation_times, testing::Not(testing::IsEmpty()));
-  EXPECT_EQ(scenario.count_reversals(), 0);
+  EXPECT_EQ(scenario.encoders.count_reversals(), 0);
 }
 
 TEST(SurvivingRunTest, FinishesItsJobAfterTheViewerSkipsBack) {
