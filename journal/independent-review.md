@@ -195,5 +195,5 @@ was not kept. A fix has to make the turns longer while buffers fill, not only co
 
 On two cores, the short audit once reported a job that was discarded with no recent cause. The job had been paused, and
 the scheduler gave the job of a cancelled run 6 s to finish, while the audit allows 5 s for a statement's effects. That
-timeout became 4 s. The window in which a new wait may displace a stalled job had the same length, and is now 5 s. The
+timeout became 4 s. The window in which a new wait may displace a stalled job had the same length, and is now 4.25 s. The
 reasoning was incomplete: the 5 s apply only at the start of a quiet phase, and any later cause gets 3 s (finding 24).
