@@ -8,6 +8,7 @@
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
+#include "core/scope_exit.hpp"
 #include "sim/swarm/swarm_network.hpp"
 #include "store/storage.hpp"
 #include "swarm/libtorrent_swarm.hpp"
@@ -84,8 +85,8 @@ class SeekingClient {
         encoded_s = std::max(encoded_s, to_seconds(loop_.now() - start)) +
                     encoding_s * static_cast<double>(bytes.size()) / static_cast<double>(range.size());
       }
-      const std::vector receipts{ReadReceipt{range, compute_checksum(content)}};
-      is_verified = co_await source.verify(receipts, Urgency::waiting, start, {});
+      const std::vector read_checksums{ReadChecksum{range, compute_checksum(content)}};
+      is_verified = co_await source.verify(read_checksums, Urgency::waiting, start, {});
     }
     const double verified_s = to_seconds(loop_.now() - start);
     check_content(range, content);
@@ -137,7 +138,7 @@ void run_benchmark(const BenchmarkOptions& options) {
   EventLoop loop;
   Samples samples;
   std::list<SeekingClient> clients;
-  const Subscription on_exit([&loop] { loop.shut_down(); });
+  const ScopeExit on_exit([&loop] { loop.shut_down(); });
   for (const auto& path : options.workloads) {
     for (const sim::FilmSpec& spec : sim::load_workload(path).films) {
       clients.emplace_back(loop, network, spec, options);

@@ -4,6 +4,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "core/future.hpp"
+#include "core/scope_exit.hpp"
 #include "sim/bench/benchmark.hpp"
 #include "sim/report/output_directory.hpp"
 
@@ -130,7 +131,7 @@ void add_pool_command(CLI::App& app) {
 void run_cluster(const FleetOptions& options) {
   InterruptibleLoop runner;
   Fleet fleet(runner.loop, options);
-  const Subscription on_exit([&runner] { runner.loop.shut_down(); });
+  const ScopeExit on_exit([&runner] { runner.loop.shut_down(); });
   run_until_complete(runner.loop, fleet.start());
   Json description = {{"directory", fleet.get_directory()}, {"secret_file", fleet.get_secret_path()}};
   for (const FleetHost& host : fleet.get_hosts()) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/http_client.hpp"
+#include "net/http/http_client.hpp"
 
 namespace playhead::sim {
 

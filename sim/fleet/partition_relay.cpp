@@ -12,7 +12,7 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/http/parser.hpp>
 
-#include "net/rpc_handshake.hpp"
+#include "net/rpc/rpc_handshake.hpp"
 #include "net/socket_io.hpp"
 
 namespace playhead::sim {

@@ -8,7 +8,7 @@ extern "C" {
 }
 
 #include "core/log.hpp"
-#include "core/subscription.hpp"
+#include "core/scope_exit.hpp"
 #include "media/file_source_reader.hpp"
 #include "sim/film/film_command.hpp"
 #include "sim/swarm/swarm_network.hpp"
@@ -29,7 +29,7 @@ struct SwarmArguments {
 double probe_duration_s(const std::filesystem::path& path) {
   av_log_set_level(AV_LOG_QUIET);
   AVFormatContext* context = nullptr;
-  const Subscription cleanup([&context] { avformat_close_input(&context); });
+  const ScopeExit cleanup([&context] { avformat_close_input(&context); });
   if (avformat_open_input(&context, ("file:" + path.string()).c_str(), nullptr, nullptr) < 0 ||
       avformat_find_stream_info(context, nullptr) < 0 || context->duration <= 0) {
     throw Error(ErrorCode::unsupported_media, fmt::format("{} has no duration; pass --duration-s", path.string()));

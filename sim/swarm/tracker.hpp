@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "net/http_server.hpp"
+#include "net/http/http_server.hpp"
 #include "sim/swarm/simulated_swarm.hpp"
 
 namespace playhead::sim {

@@ -2,7 +2,7 @@
 
 #include "core/interval_set.hpp"
 #include "media/film_info.hpp"
-#include "net/http_client.hpp"
+#include "net/http/http_client.hpp"
 #include "sim/history/history.hpp"
 
 namespace playhead::sim {

@@ -1,7 +1,8 @@
 #include "cli/api_command.hpp"
 
 #include "core/future.hpp"
-#include "net/http_client.hpp"
+#include "core/scope_exit.hpp"
+#include "net/http/http_client.hpp"
 #include "net/url.hpp"
 
 namespace playhead {
@@ -29,7 +30,7 @@ Json ApiCommand::call_api(HttpRequest request) const {
 
   EventLoop loop(0);
   HttpClient http(loop);
-  const Subscription on_exit([&loop] { loop.shut_down(); });
+  const ScopeExit on_exit([&loop] { loop.shut_down(); });
   const HttpResponse response = run_until_complete(loop, http.send(std::move(request), 30s));
   Json body = Json::parse(response.body.empty() ? "{}" : response.body.view(), nullptr, false);
   if (!body.is_object()) {

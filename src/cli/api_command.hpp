@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 
 namespace playhead {
 

@@ -3,7 +3,7 @@
 #include "cluster/cluster.hpp"
 #include "edge/edge.hpp"
 #include "encoder/encoder_options.hpp"
-#include "net/http_server.hpp"
+#include "net/http/http_server.hpp"
 #include "owner/coordination.hpp"
 #include "store/storage.hpp"
 #include "swarm/swarm_options.hpp"

@@ -13,7 +13,7 @@
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
-#include "net/socket_rpc.hpp"
+#include "net/rpc/socket_rpc.hpp"
 #include "owner/production.hpp"
 #include "swarm/libtorrent_swarm.hpp"
 

@@ -66,7 +66,7 @@ Task<ChangeBatch> ChangeFollower::poll_relay(HostId relay, ChangeCursor cursor) 
   const std::stop_source stop;
   const Subscription on_suspicion = hosts_.stop_when_unreachable(relay, stop);
   const RpcMessage reply =
-      co_await rpc_.call(relay, topic_.get_method(), {cursor}, {poll_timeout, stop.get_token(), true});
+      co_await rpc_.call_untyped(relay, topic_.get_method(), {cursor}, {poll_timeout, stop.get_token(), true});
   co_return decode_change_batch(reply);
 }
 

@@ -32,7 +32,7 @@ ChangeBatch decode_change_batch(const RpcMessage& reply) {
 
 ChangeRelay::ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic)
     : loop_(loop), etcd_(etcd), topic_(topic), changed_(loop) {
-  rpc.register_method(topic.get_method(), [this](const RpcMessage& request, const RpcContext& context) {
+  rpc.register_untyped_method(topic.get_method(), [this](const RpcMessage& request, const RpcContext& context) {
     return answer_poll(request.body, context.stop);
   });
 }

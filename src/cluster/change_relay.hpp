@@ -2,7 +2,7 @@
 
 #include "cluster/etcd.hpp"
 #include "core/future.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 
 namespace playhead {
 

@@ -4,7 +4,7 @@
 #include "cluster/etcd.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "store/storage.hpp"
 
 namespace playhead {

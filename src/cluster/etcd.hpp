@@ -4,7 +4,7 @@
 
 #include "core/event_loop.hpp"
 #include "core/log.hpp"
-#include "net/http_client.hpp"
+#include "net/http/http_client.hpp"
 
 namespace playhead {
 

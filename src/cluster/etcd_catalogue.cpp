@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "core/scope_exit.hpp"
+
 namespace playhead {
 namespace {
 
@@ -73,7 +75,7 @@ Task<bool> EtcdCatalogue::modify_entry(FilmId film, std::optional<EncodedTorrent
 
 Task<EtcdEntry> EtcdCatalogue::refresh_entry(FilmId film) {
   ++refresh_count_;
-  const Subscription on_exit([this] { --refresh_count_; });
+  const ScopeExit on_exit([this] { --refresh_count_; });
   const OptionalEntry known = snapshot_.find_entry(film);
   const EtcdEntry stored = co_await etcd_.read_key(film_topic.get_key(film.value));
   // Reads are linearizable, so a lower revision belongs to a new epoch that the relay has not reported yet.

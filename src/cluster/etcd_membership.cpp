@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/log.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -101,7 +102,7 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
 }
 
 Task<> EtcdMembership::save_snapshot() {
-  const Subscription on_exit([this] { is_saving_ = false; });
+  const ScopeExit on_exit([this] { is_saving_ = false; });
   for (std::int64_t saved_version = 0; saved_version != hosts_.get_version();) {
     const std::int64_t version = hosts_.get_version();
     const auto infos = std::views::values(hosts_.get_hosts());

@@ -24,7 +24,8 @@ FailureDetector::FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(c
       is_registered_(std::move(is_registered)),
       list_witnesses_(std::move(list_witnesses)),
       on_change_(std::move(on_change)) {
-  rpc.register_method(ping_method, [](RpcMessage request, RpcContext) -> Task<RpcMessage> { co_return request; });
+  rpc.register_untyped_method(ping_method,
+                              [](RpcMessage request, RpcContext) -> Task<RpcMessage> { co_return request; });
 }
 
 Subscription FailureDetector::monitor_host(const HostId& host) {
@@ -64,7 +65,7 @@ Task<> FailureDetector::probe_host(HostId host) {
 Task<std::optional<bool>> FailureDetector::ping_host(HostId host, Duration timeout) {
   const TimePoint deadline = loop_.now() + timeout;
   try {
-    co_await rpc_.call(std::move(host), ping_method, {}, {timeout});
+    co_await rpc_.call_untyped(std::move(host), ping_method, {}, {timeout});
     co_return true;
   } catch (const Error&) {
     co_return loop_.now() > deadline + max_timer_delay ? std::nullopt : std::optional(false);

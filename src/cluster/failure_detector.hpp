@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/future.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 
 namespace playhead {
 

@@ -19,8 +19,8 @@ FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Lo
       replicator_(loop, hosts, local.get_store()),
       fetcher_(loop, rpc, hosts, local, home_),
       protection_(loop, rpc, hosts, local.get_store()) {
-  rpc.register_method(list_method,
-                      [this](const RpcMessage& request, const RpcContext&) { return serve_listing(request.body); });
+  rpc.register_untyped_method(
+      list_method, [this](const RpcMessage& request, const RpcContext&) { return serve_listing(request.body); });
 }
 
 Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/future.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 
@@ -19,7 +20,7 @@ Task<std::optional<T>> search_with_hedging(EventLoop& loop, std::vector<SearchAt
     std::optional<T> result;
   };
   const auto run_attempt = [](std::shared_ptr<Search> search, Task<std::optional<T>> attempt) -> Task<> {
-    const Subscription on_exit([&search] {
+    const ScopeExit on_exit([&search] {
       --search->running_count;
       search->attempt_ended.notify_all();
     });

@@ -100,7 +100,7 @@ Task<std::optional<RpcMessage>> HostDirectory::try_call(HostId host, std::string
     on_suspicion = stop_when_unreachable(host, call_stop);
   });
   try {
-    co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
+    co_return co_await rpc_.call_untyped(host, method, std::move(request), std::move(options));
   } catch (const Error& error) {
     report_call_error(host, error);
     log_debug("call_failed", {{"host", host}, {"method", method}, {"reason", error.what()}});

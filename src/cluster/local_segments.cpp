@@ -1,5 +1,7 @@
 #include "cluster/local_segments.hpp"
 
+#include "core/scope_exit.hpp"
+
 namespace playhead {
 namespace {
 
@@ -53,7 +55,7 @@ Task<> LocalSegments::purge_removed_films() {
 }
 
 Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
-  const Subscription on_exit([&] { loads_.erase(key); });
+  const ScopeExit on_exit([&] { loads_.erase(key); });
   auto segment = co_await store_.read_segment(key);
   if (segment) {
     cache_segment(key, *segment);

@@ -29,7 +29,7 @@ SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
       home_(home),
       hot_films_(loop, hot_film_lifetime),
       recent_misses_(loop, miss_lifetime) {
-  rpc.register_method(fetch_method, [this](const RpcMessage& request, const RpcContext& context) {
+  rpc.register_untyped_method(fetch_method, [this](const RpcMessage& request, const RpcContext& context) {
     return serve_request(request.body, context);
   });
 }

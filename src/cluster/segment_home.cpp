@@ -1,6 +1,7 @@
 #include "cluster/segment_home.hpp"
 
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -21,10 +22,10 @@ SegmentHome::SegmentHome(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalS
       repair_bytes_per_second_(static_cast<double>(repair_bytes_per_second)),
       backlog_grown_(loop),
       sender_mutex_(loop, 1) {
-  rpc.register_method(offer_method, [this](const RpcMessage& request, const RpcContext& context) {
+  rpc.register_untyped_method(offer_method, [this](const RpcMessage& request, const RpcContext& context) {
     return answer_offer(request.body.at("spans"), request.body.at("is_urgent"), context);
   });
-  rpc.register_method(copy_method, [this](const RpcMessage& request, const RpcContext& context) {
+  rpc.register_untyped_method(copy_method, [this](const RpcMessage& request, const RpcContext& context) {
     return serve_copy(request.body.at("key"), request.body.at("is_urgent"), context.stop);
   });
   damage_subscription_ = local.get_store().subscribe([this](const SegmentKey& key) {
@@ -131,7 +132,7 @@ Task<bool> SegmentHome::copy_segment(HostId holder, SegmentKey key, bool is_urge
   if (!is_urgent && running_copies_.contains(key)) {
     co_return false;
   }
-  const Subscription on_exit([this, entry = running_copies_.insert(key)] { running_copies_.erase(entry); });
+  const ScopeExit on_exit([this, entry = running_copies_.insert(key)] { running_copies_.erase(entry); });
   const auto is_needed = [&] { return accepts_copies(Span(key)) && !local_.get_store().get_table().contains(key); };
   if (is_needed() && hosts_.get_hosts().contains(holder)) {
     const Json request = {{"key", key}, {"is_urgent", is_urgent}};

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/interval_set.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "store/segment_files.hpp"
 
 namespace playhead {

@@ -12,7 +12,7 @@ constexpr Duration lease_duration = 50s;
 
 SegmentProtection::SegmentProtection(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, SegmentStore& store)
     : loop_(loop), hosts_(hosts), store_(store) {
-  rpc.register_method(protect_method, [this](const RpcMessage& request, const RpcContext& context) {
+  rpc.register_untyped_method(protect_method, [this](const RpcMessage& request, const RpcContext& context) {
     return accept_ranges(context.caller, request.body);
   });
 }

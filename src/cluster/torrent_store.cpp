@@ -41,8 +41,8 @@ TorrentDescription EncodedTorrent::decode() const {
 
 TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files)
     : loop_(loop), hosts_(hosts), etcd_(etcd), files_(std::move(files)), disk_mutex_(loop, 1) {
-  rpc.register_method(read_method,
-                      [this](const RpcMessage& request, const RpcContext&) { return serve_torrent(request.body); });
+  rpc.register_untyped_method(
+      read_method, [this](const RpcMessage& request, const RpcContext&) { return serve_torrent(request.body); });
 }
 
 Task<> TorrentStore::save_torrent(EncodedTorrent torrent) {

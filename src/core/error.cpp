@@ -11,44 +11,46 @@ struct ErrorDescription {
   ErrorCode code;
   std::string_view name;
   int http_status;
+  FailureOrigin origin;
 };
 
 // hls.js retries no other status.
 constexpr int retryable_status = 503;
 
 constexpr auto descriptions = std::to_array<ErrorDescription>({
-    {ErrorCode::stale_generation, "stale_generation", retryable_status},
-    {ErrorCode::hold_timeout, "hold_timeout", retryable_status},
-    {ErrorCode::not_planned, "not_planned", retryable_status},
-    {ErrorCode::over_capacity, "over_capacity", retryable_status},
-    {ErrorCode::no_quorum, "no_quorum", retryable_status},
-    {ErrorCode::restate_required, "restate_required", retryable_status},
-    {ErrorCode::disk_full, "disk_full", retryable_status},
-    {ErrorCode::swarm_unavailable, "swarm_unavailable", retryable_status},
-    {ErrorCode::host_unreachable, "host_unreachable", retryable_status},
-    {ErrorCode::catalogue_unavailable, "catalogue_unavailable", retryable_status},
-    {ErrorCode::not_owner, "not_owner", retryable_status},
-    {ErrorCode::draining, "draining", retryable_status},
-    {ErrorCode::encoder_failed, "encoder_failed", retryable_status},
-    {ErrorCode::timeout, "timeout", retryable_status},
-    {ErrorCode::cancelled, "cancelled", retryable_status},
-    {ErrorCode::internal, "internal", retryable_status},
-    {ErrorCode::bad_request, "bad_request", 400},
-    {ErrorCode::unauthorized, "unauthorized", 401},
-    {ErrorCode::forbidden, "forbidden", 403},
-    {ErrorCode::not_found, "not_found", 404},
-    {ErrorCode::method_not_allowed, "method_not_allowed", 405},
-    {ErrorCode::conflict, "conflict", 409},
-    {ErrorCode::profile_mismatch, "profile_mismatch", 409},
-    {ErrorCode::protocol_mismatch, "protocol_mismatch", 409},
-    {ErrorCode::viewing_closed, "viewing_closed", 410},
-    {ErrorCode::payload_too_large, "payload_too_large", 413},
-    {ErrorCode::range_not_satisfiable, "range_not_satisfiable", 416},
-    {ErrorCode::invalid_torrent, "invalid_torrent", 422},
-    {ErrorCode::unsupported_media, "unsupported_media", 422},
-    {ErrorCode::source_damaged, "source_damaged", 422},
-    {ErrorCode::limit_exceeded, "limit_exceeded", 429},
-    {ErrorCode::headers_too_large, "headers_too_large", 431},
+    {ErrorCode::stale_generation, "stale_generation", retryable_status, FailureOrigin::request},
+    {ErrorCode::hold_timeout, "hold_timeout", retryable_status, FailureOrigin::transient},
+    {ErrorCode::not_planned, "not_planned", retryable_status, FailureOrigin::transient},
+    {ErrorCode::over_capacity, "over_capacity", retryable_status, FailureOrigin::transient},
+    {ErrorCode::no_quorum, "no_quorum", retryable_status, FailureOrigin::transient},
+    {ErrorCode::restate_required, "restate_required", retryable_status, FailureOrigin::transient},
+    {ErrorCode::disk_full, "disk_full", retryable_status, FailureOrigin::host},
+    {ErrorCode::swarm_unavailable, "swarm_unavailable", retryable_status, FailureOrigin::transient},
+    {ErrorCode::host_unreachable, "host_unreachable", retryable_status, FailureOrigin::transient},
+    {ErrorCode::catalogue_unavailable, "catalogue_unavailable", retryable_status, FailureOrigin::transient},
+    {ErrorCode::not_owner, "not_owner", retryable_status, FailureOrigin::transient},
+    {ErrorCode::draining, "draining", retryable_status, FailureOrigin::host},
+    {ErrorCode::encoder_failed, "encoder_failed", retryable_status, FailureOrigin::host},
+    {ErrorCode::timeout, "timeout", retryable_status, FailureOrigin::transient},
+    {ErrorCode::cancelled, "cancelled", retryable_status, FailureOrigin::transient},
+    {ErrorCode::internal, "internal", retryable_status, FailureOrigin::host},
+    {ErrorCode::malformed_message, "malformed_message", retryable_status, FailureOrigin::transient},
+    {ErrorCode::bad_request, "bad_request", 400, FailureOrigin::request},
+    {ErrorCode::unauthorized, "unauthorized", 401, FailureOrigin::request},
+    {ErrorCode::forbidden, "forbidden", 403, FailureOrigin::request},
+    {ErrorCode::not_found, "not_found", 404, FailureOrigin::request},
+    {ErrorCode::method_not_allowed, "method_not_allowed", 405, FailureOrigin::request},
+    {ErrorCode::conflict, "conflict", 409, FailureOrigin::request},
+    {ErrorCode::profile_mismatch, "profile_mismatch", 409, FailureOrigin::host},
+    {ErrorCode::protocol_mismatch, "protocol_mismatch", 409, FailureOrigin::host},
+    {ErrorCode::viewing_closed, "viewing_closed", 410, FailureOrigin::request},
+    {ErrorCode::payload_too_large, "payload_too_large", 413, FailureOrigin::request},
+    {ErrorCode::range_not_satisfiable, "range_not_satisfiable", 416, FailureOrigin::request},
+    {ErrorCode::invalid_torrent, "invalid_torrent", 422, FailureOrigin::source},
+    {ErrorCode::unsupported_media, "unsupported_media", 422, FailureOrigin::source},
+    {ErrorCode::source_damaged, "source_damaged", 422, FailureOrigin::source},
+    {ErrorCode::limit_exceeded, "limit_exceeded", 429, FailureOrigin::request},
+    {ErrorCode::headers_too_large, "headers_too_large", 431, FailureOrigin::request},
 });
 
 const ErrorDescription& get_description(ErrorCode code) {
@@ -56,6 +58,10 @@ const ErrorDescription& get_description(ErrorCode code) {
 }
 
 }  // namespace
+
+std::string_view get_origin_name(FailureOrigin origin) {
+  return std::array{"request", "source", "host", "transient"}.at(static_cast<std::size_t>(origin));
+}
 
 std::string_view get_error_name(ErrorCode code) { return get_description(code).name; }
 
@@ -79,6 +85,8 @@ Error Error::from_json(const Json& body) {
   }
   return {found == descriptions.end() ? ErrorCode::internal : found->code, body.value("message", ""), details};
 }
+
+FailureOrigin Error::get_origin() const { return get_description(code_).origin; }
 
 Json Error::to_json() const {
   Json body = details_;

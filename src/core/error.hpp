@@ -26,6 +26,7 @@ enum class ErrorCode {
   timeout,
   cancelled,
   internal,
+  malformed_message,
   // Not retryable.
   bad_request,
   unauthorized,
@@ -45,6 +46,19 @@ enum class ErrorCode {
   headers_too_large,
 };
 
+/// Whose failure an error is, which decides what can help.
+enum class FailureOrigin {
+  /// The caller's: only another request can succeed.
+  request,
+  /// The film's source's: every host fails alike.
+  source,
+  /// That of the host on which it arose: another host can succeed.
+  host,
+  /// Nobody's for long: the same host can succeed later.
+  transient,
+};
+
+std::string_view get_origin_name(FailureOrigin origin);
 std::string_view get_error_name(ErrorCode code);
 int get_http_status(ErrorCode code);
 bool is_retryable(ErrorCode code);
@@ -60,6 +74,7 @@ class Error : public std::runtime_error {
   static Error from_json(const Json& body);
 
   ErrorCode get_code() const { return code_; }
+  FailureOrigin get_origin() const;
   const Json& get_details() const { return details_; }
   /// Returns {"error", "retryable", "message"} and the details.
   Json to_json() const;

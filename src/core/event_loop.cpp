@@ -1,7 +1,7 @@
 #include "core/event_loop.hpp"
 
 #include <map>
-#include <optional>
+#include <random>
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/executor_work_guard.hpp>
@@ -13,11 +13,18 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "core/error.hpp"
-#include "core/log.hpp"
+#include "core/exponential_backoff.hpp"
+#include "core/failure_policy.hpp"
+#include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace asio = boost::asio;
 namespace {
+
+constexpr Duration initial_restart_delay = 50ms;
+/// A task that has run for this long restarts after the initial delay again.
+constexpr Duration maximum_restart_delay = 10s;
 
 /// A suspended task. It waits on a timer that never expires, and cancelling that timer resumes it.
 struct Suspension {
@@ -42,8 +49,8 @@ void log_task_failure(const std::exception_ptr& failure) {
   } catch (const LoopShutdown&) {
     return;
   } catch (const std::exception& exception) {
-    if (const Error error = Error::from_exception(exception); error.get_code() != ErrorCode::cancelled) {
-      log_error("task_failed", error.to_json());
+    if (Error::from_exception(exception).get_code() != ErrorCode::cancelled) {
+      report_failure("task_failed", exception);
     }
   }
 }
@@ -62,6 +69,10 @@ struct EventLoop::State {
   }
 
   Clock clock;
+  std::mt19937_64 random;
+  Failpoint failpoint;
+  /// The name of the supervised task that is running, or null.
+  const std::string* running_task = nullptr;
   asio::io_context io_context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
   std::shared_ptr<Timers> timers = std::make_shared<Timers>();
@@ -71,8 +82,12 @@ struct EventLoop::State {
   std::optional<asio::thread_pool> blocking_pool;
 };
 
-EventLoop::EventLoop(std::size_t blocking_thread_count, Clock clock) : state_(std::make_unique<State>()) {
+EventLoop::EventLoop(std::size_t blocking_thread_count, Clock clock, std::optional<std::uint64_t> seed,
+                     Failpoint failpoint)
+    : state_(std::make_unique<State>()) {
   state_->clock = std::move(clock);
+  state_->random.seed(seed ? *seed : std::random_device()());
+  state_->failpoint = std::move(failpoint);
   if (blocking_thread_count > 0) {
     state_->blocking_pool.emplace(blocking_thread_count);
   }
@@ -81,6 +96,8 @@ EventLoop::EventLoop(std::size_t blocking_thread_count, Clock clock) : state_(st
 EventLoop::~EventLoop() = default;
 
 TimePoint EventLoop::now() const { return state_->clock(); }
+
+double EventLoop::draw_uniform() { return std::uniform_real_distribution()(state_->random); }
 
 void EventLoop::post(std::function<void()> callback) { asio::post(state_->io_context, std::move(callback)); }
 
@@ -105,6 +122,31 @@ Subscription EventLoop::schedule(TimePoint time, std::function<void()> callback)
 
 void EventLoop::spawn(Task<> task) { asio::co_spawn(state_->io_context, std::move(task), &log_task_failure); }
 
+void EventLoop::supervise(std::string name, std::function<Task<>()> make_task, std::stop_token stop) {
+  spawn(run_supervised(std::move(name), std::move(make_task), std::move(stop)));
+}
+
+Task<> EventLoop::run_supervised(std::string name, std::function<Task<>()> make_task, std::stop_token stop) {
+  for (ExponentialBackoff backoff(initial_restart_delay, maximum_restart_delay);; co_await backoff.wait(*this, stop)) {
+    const TimePoint started_at = now();
+    try {
+      state_->running_task = &name;
+      const ScopeExit on_exit([this] { state_->running_task = nullptr; });
+      co_return co_await make_task();
+    } catch (const std::exception& exception) {
+      if (stop.stop_requested()) {
+        throw;
+      }
+      report_failure("task_restarted", exception, {{"task", name}});
+    }
+    get_counter("playhead_task_restarts_total", "Restarts of long-lived tasks after a failure.", {{"task", name}})
+        .Increment();
+    if (now() - started_at > maximum_restart_delay) {
+      backoff.reset();
+    }
+  }
+}
+
 Task<bool> EventLoop::suspend(std::function<void(Waker)> register_waker, TimePoint deadline, std::stop_token stop) {
   const auto suspension = std::make_shared<Suspension>(state_->io_context);
   const auto resume = [weak_suspension = std::weak_ptr(suspension)](bool by_waker) {
@@ -119,7 +161,9 @@ Task<bool> EventLoop::suspend(std::function<void(Waker)> register_waker, TimePoi
     const std::stop_callback on_stop(stop, [this, interrupt] { post(interrupt); });
     const auto entry = state_->suspensions.emplace(state_->next_id++, suspension.get()).first;
     boost::system::error_code cancellation;
+    const std::string* task = std::exchange(state_->running_task, nullptr);
     co_await suspension->gate.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+    state_->running_task = task;
     state_->suspensions.erase(entry);
   }
   if (state_->is_shutting_down) {
@@ -127,6 +171,9 @@ Task<bool> EventLoop::suspend(std::function<void(Waker)> register_waker, TimePoi
   }
   if (stop.stop_requested()) {
     throw Error(ErrorCode::cancelled, "the operation was cancelled");
+  }
+  if (state_->failpoint && state_->running_task) {
+    state_->failpoint(*state_->running_task);
   }
   co_return *suspension->is_woken;
 }

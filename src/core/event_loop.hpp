@@ -2,7 +2,9 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
+#include <string>
 
 #include <boost/asio/awaitable.hpp>
 
@@ -32,21 +34,32 @@ class EventLoop {
   /// Resumes a suspended task. Calls after the first, or after the task's deadline, do nothing.
   using Waker = std::function<void()>;
 
+  /// Called with the name of a supervised task each time that it resumes. The task throws what this throws.
+  using Failpoint = std::function<void(const std::string&)>;
+
   /// With a `blocking_thread_count` of 0, blocking work runs on the loop, which keeps virtual-time tests deterministic.
-  explicit EventLoop(std::size_t blocking_thread_count = 4, Clock clock = std::chrono::steady_clock::now);
+  /// So does a `seed`.
+  explicit EventLoop(std::size_t blocking_thread_count = 4, Clock clock = std::chrono::steady_clock::now,
+                     std::optional<std::uint64_t> seed = {}, Failpoint failpoint = {});
   EventLoop(const EventLoop&) = delete;
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
   TimePoint now() const;
+  /// Returns a random number in [0, 1), for jitter and sampling.
+  double draw_uniform();
 
   void post(std::function<void()> callback);
   /// Runs `work` on a thread that may block. See run_blocking() in core/future.hpp for the awaitable form.
   void post_blocking(std::function<void()> work);
   /// Calls `callback` at `time`, unless the result is destroyed first.
   Subscription schedule(TimePoint time, std::function<void()> callback);
-  /// Starts `task` in a later iteration of the loop. An exception that escapes it is logged.
+  /// Starts `task` in a later iteration of the loop. An exception that escapes it goes to report_failure().
   void spawn(Task<> task);
+  /// Spawns a long-lived task. If an exception escapes it, that is reported, and `make_task` is called again after an
+  /// ExponentialBackoff, so the task must keep what it has not finished outside its frame. It ends when it returns, or
+  /// fails after `stop` is requested. `name` is a metric label: "<role>.<verb>_<noun>".
+  void supervise(std::string name, std::function<Task<>()> make_task, std::stop_token stop = {});
 
   /// Passes a Waker to `register_waker` and suspends. Returns true if woken and false at `deadline`; throws
   /// ErrorCode::cancelled once `stop` is requested.
@@ -69,6 +82,9 @@ class EventLoop {
 
  private:
   struct State;
+
+  Task<> run_supervised(std::string name, std::function<Task<>()> make_task, std::stop_token stop);
+
   std::unique_ptr<State> state_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 
@@ -25,7 +26,7 @@ class Condition {
   /// Returns true after the next notify_all() and false at `deadline`; throws ErrorCode::cancelled on `stop`.
   Task<bool> wait(TimePoint deadline = no_deadline, std::stop_token stop = {}) const {
     const auto entry = wakers_->emplace(wakers_->end());
-    const Subscription registration([wakers = wakers_, entry] { wakers->erase(entry); });
+    const ScopeExit registration([wakers = wakers_, entry] { wakers->erase(entry); });
     co_return co_await loop_->suspend([entry](EventLoop::Waker waker) { *entry = std::move(waker); }, deadline,
                                       std::move(stop));
   }
@@ -137,7 +138,7 @@ Task<std::invoke_result_t<Work>> run_blocking(EventLoop& loop, Work work) {
 template <typename T>
 T run_until_complete(EventLoop& loop, Task<T> task) {
   const auto future = start_task(loop, [](EventLoop& running_loop, Task<T> work) -> Task<T> {
-    const Subscription on_exit([&running_loop] { running_loop.stop(); });
+    const ScopeExit on_exit([&running_loop] { running_loop.stop(); });
     co_return co_await std::move(work);
   }(loop, std::move(task)));
   loop.run();

@@ -7,7 +7,7 @@
 
 namespace playhead {
 
-/// Runs a clean-up function when it is destroyed or assigned to: it cancels a timer, a callback or a reservation.
+/// A movable handle that cancels a timer, a callback or a reservation when it is destroyed or assigned to.
 class [[nodiscard]] Subscription {
  public:
   Subscription() = default;

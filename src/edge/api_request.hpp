@@ -1,7 +1,7 @@
 #pragma once
 
 #include "edge/tokens.hpp"
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 #include "net/url.hpp"
 
 namespace playhead {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "edge/edge_context.hpp"
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 
 namespace playhead {
 

@@ -5,7 +5,7 @@
 #include "cluster/segment_service.hpp"
 #include "core/hash.hpp"
 #include "edge/edge_options.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "net/secrets.hpp"
 #include "owner/film_indexes.hpp"
 #include "owner/owner_client.hpp"

@@ -53,7 +53,7 @@ struct GenerationRegister::Value {
 
 GenerationRegister::GenerationRegister(EdgeContext& context, ViewingTable& viewings)
     : context_(context), viewings_(viewings) {
-  context.rpc.register_method(exchange_method, std::bind_front(&GenerationRegister::handle_exchange, this));
+  context.rpc.register_untyped_method(exchange_method, std::bind_front(&GenerationRegister::handle_exchange, this));
   context.loop.spawn(refresh_silent_viewings());
 }
 

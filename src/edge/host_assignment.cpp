@@ -42,7 +42,7 @@ HostAssigner::HostAssigner(EdgeContext& context, ViewingTable& viewings)
       viewings_(viewings),
       random_(compute_checksum(context.generate_bytes(8))),
       full_hosts_(context.loop, full_host_lifetime) {
-  context.rpc.register_method(probe_method, std::bind_front(&HostAssigner::handle_probe, this));
+  context.rpc.register_untyped_method(probe_method, std::bind_front(&HostAssigner::handle_probe, this));
 }
 
 Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {

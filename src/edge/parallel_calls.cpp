@@ -46,7 +46,8 @@ Error ParallelCalls::get_failure(const HostId& host) const {
 Task<> ParallelCalls::call_host(EdgeContext& context, std::shared_ptr<State> state, HostId host, std::string method,
                                 Json request) {
   try {
-    RpcMessage reply = co_await context.rpc.call(host, std::move(method), {.body = std::move(request)}, {timeout});
+    RpcMessage reply =
+        co_await context.rpc.call_untyped(host, std::move(method), {.body = std::move(request)}, {timeout});
     state->replies.emplace(host, std::move(reply.body));
   } catch (const Error& error) {
     context.membership.report_call_error(host, error);

@@ -13,7 +13,7 @@ constexpr std::int64_t max_page_size = 200;
 }  // namespace
 
 StatusApi::StatusApi(EdgeContext& context, ViewingTable& viewings) : context_(context), viewings_(viewings) {
-  context.rpc.register_method(describe_host_method, std::bind_front(&StatusApi::describe_host, this));
+  context.rpc.register_untyped_method(describe_host_method, std::bind_front(&StatusApi::describe_host, this));
 }
 
 Task<HttpResponse> StatusApi::get_health(const ApiRequest& /*request*/) {

@@ -7,6 +7,7 @@
 
 #include "core/descriptor_wait.hpp"
 #include "core/linked_stop_source.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -74,7 +75,7 @@ WorkerProcess::WorkerProcess(EventLoop& loop, const EncoderOptions& options, Chi
       child_(attach_channel(std::move(command), sockets[1])) {}
 
 Task<WorkerResult> WorkerProcess::run_job(WorkerJob job, std::stop_token stop) {
-  const Subscription reset_job_state([this] {
+  const ScopeExit reset_job_state([this] {
     set_paused(false);
     is_abandoning_ = false;
     progress_ = 0;

@@ -11,7 +11,7 @@
 #include <boost/beast/http/string_body.hpp>
 
 #include "core/event_loop.hpp"
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 #include "net/url.hpp"
 
 namespace playhead {

@@ -7,7 +7,7 @@
 #include <uriparser/Uri.h>
 
 #include "core/error.hpp"
-#include "core/subscription.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -31,7 +31,7 @@ std::optional<Url> try_parse_url(std::string_view text, bool requires_port) {
   if (uriParseSingleUriExA(&uri, text.begin(), text.end(), nullptr) != URI_SUCCESS) {
     return std::nullopt;
   }
-  const Subscription cleanup([&uri] { uriFreeUriMembersA(&uri); });
+  const ScopeExit cleanup([&uri] { uriFreeUriMembersA(&uri); });
   const std::string scheme = to_string(uri.scheme);
   Url url{.uses_tls = scheme == "https", .authority = {.host = to_string(uri.hostText)}};
   std::string port = to_string(uri.portText);

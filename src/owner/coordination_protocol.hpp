@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/segment_key.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "planner/playhead.hpp"
 #include "planner/run_plan.hpp"
 

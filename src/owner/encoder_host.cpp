@@ -37,8 +37,9 @@ void update_gauges(const HostLoad& load) {
 }  // namespace
 
 EncoderHost::EncoderHost(HostContext& host) : host_(host) {
-  host.rpc.register_method(get_load_method, [this](const RpcMessage&, const RpcContext&) { return handle_get_load(); });
-  host.rpc.register_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
+  host.rpc.register_untyped_method(get_load_method,
+                                   [this](const RpcMessage&, const RpcContext&) { return handle_get_load(); });
+  host.rpc.register_untyped_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
   update_gauges({});
 }
 

@@ -1,6 +1,7 @@
 #include "owner/film_download.hpp"
 
 #include "core/log.hpp"
+#include "core/scope_exit.hpp"
 #include "planner/byte_demands.hpp"
 
 namespace playhead {
@@ -107,7 +108,7 @@ bool FilmDownload::is_fetched(SegmentIndex index) const {
 Task<> FilmDownload::load_source() {
   HostContext& host = film_.host;
   const FilmId& film = film_.record->id;
-  const Subscription on_exit([this] { is_opening_ = false; });
+  const ScopeExit on_exit([this] { is_opening_ = false; });
   try {
     const auto loading_index = start_task(host.loop, host.indexes.load_media_index(film, film_.stop.get_token()));
     source_ = host.swarm.open_source(film, co_await host.catalogue.load_torrent(film));

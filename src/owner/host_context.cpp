@@ -6,7 +6,7 @@ namespace playhead {
 
 Task<RpcMessage> HostContext::call_host(HostId host, std::string method, Json body, RpcCallOptions call_options) const {
   try {
-    co_return co_await rpc.call(host, std::move(method), {.body = std::move(body)}, std::move(call_options));
+    co_return co_await rpc.call_untyped(host, std::move(method), {.body = std::move(body)}, std::move(call_options));
   } catch (const Error& error) {
     membership.report_call_error(host, error);
     throw;

@@ -5,7 +5,7 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "owner/coordination_options.hpp"
 #include "owner/film_indexes.hpp"
 #include "owner/segment_producer.hpp"

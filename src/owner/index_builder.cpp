@@ -1,6 +1,7 @@
 #include "owner/index_builder.hpp"
 
 #include "core/linked_stop_source.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -64,7 +65,7 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
   };
   const auto source = std::make_shared<SourceStream>(loop_, sources_, std::move(parameters),
                                                      SourceRoute{local_host_, Urgency::waiting, loop_.now()});
-  const Subscription closure([&source] { source->close(); });
+  const ScopeExit closure([&source] { source->close(); });
 
   std::optional<WorkerResult> result;
   while (!result) {

@@ -2,6 +2,7 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 #include "store/segment_store.hpp"
 
 namespace playhead {
@@ -269,7 +270,7 @@ Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started
 
 Task<bool> JobRunner::wait_until_saved(std::size_t slot, SegmentProducer::StartedJob started) {
   {
-    const Subscription release_slot([this, slot] {
+    const ScopeExit release_slot([this, slot] {
       slots_[slot] = {slots_[slot].state};
       request_scheduling();
     });

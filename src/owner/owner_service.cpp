@@ -2,6 +2,7 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 #include "owner/ownership.hpp"
 
 namespace playhead {
@@ -68,7 +69,7 @@ OwnerService::OwnerService(HostContext& host)
                                                     {adopt_runs_method, handle_adopt_runs},
                                                     {explain_wait_method, handle_explain_wait}};
   for (const auto& [method, handler] : handlers) {
-    host.rpc.register_method(method, std::bind_front(&OwnerService::route_request, this, method, handler));
+    host.rpc.register_untyped_method(method, std::bind_front(&OwnerService::route_request, this, method, handler));
   }
   update_gauges();
 }
@@ -147,7 +148,7 @@ void OwnerService::remove_owner(const FilmId& film, const PlacementCause& cause)
 
 /// This host remains the owner unless `successor` confirms.
 Task<> OwnerService::hand_over_film(std::shared_ptr<FilmOwner> owner, HostId successor) {
-  const Subscription on_exit([this] { --handover_count_; });
+  const ScopeExit on_exit([this] { --handover_count_; });
   const RunHandover handover = owner->make_handover();
   try {
     Json request = handover;

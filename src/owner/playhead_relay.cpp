@@ -1,10 +1,12 @@
 #include "owner/playhead_relay.hpp"
 
+#include "core/scope_exit.hpp"
+
 namespace playhead {
 
 PlayheadRelay::PlayheadRelay(EventLoop& loop, Rpc& rpc, OwnerCall call_owner)
     : loop_(loop), call_owner_(std::move(call_owner)) {
-  rpc.register_method(relay_playheads_method, [this](RpcMessage request, const RpcContext&) {
+  rpc.register_untyped_method(relay_playheads_method, [this](RpcMessage request, const RpcContext&) {
     return enqueue_batches(std::move(request.body));
   });
 }
@@ -19,7 +21,7 @@ Task<RpcMessage> PlayheadRelay::enqueue_batches(Json request) {
 }
 
 Task<> PlayheadRelay::forward_batches(FilmId film) {
-  const Subscription on_exit([&] { next_calls_.erase(film); });
+  const ScopeExit on_exit([&] { next_calls_.erase(film); });
   while (!next_calls_.at(film).batches.empty()) {
     MergedCall call = std::exchange(next_calls_.at(film), {Future<RpcMessage>(loop_)});
     try {

@@ -4,7 +4,7 @@
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
 #include "encoder/encoder_options.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "owner/film_indexes.hpp"
 #include "owner/segment_producer.hpp"
 #include "swarm/swarm.hpp"

@@ -2,6 +2,7 @@
 
 #include "cluster/relay_selection.hpp"
 #include "core/log.hpp"
+#include "core/scope_exit.hpp"
 #include "owner/ownership.hpp"
 
 namespace playhead {
@@ -28,7 +29,7 @@ RpcOwnerClient::RpcOwnerClient(HostContext& host)
     : host_(host), playhead_relay_(host.loop, host.rpc, [this](const FilmId& film, Json request) {
         return call_owner(film, update_playheads_method, std::move(request));
       }) {
-  host.rpc.register_method(relay_poll_method, [this](const RpcMessage& request, const RpcContext& context) {
+  host.rpc.register_untyped_method(relay_poll_method, [this](const RpcMessage& request, const RpcContext& context) {
     return make_poll_reply(wait_for_holders(request.body.at("key").get<SegmentKey>(), PollRoute::direct,
                                             host_.loop.now() + poll_duration, context.stop));
   });
@@ -197,7 +198,7 @@ Task<std::vector<HostId>> RpcOwnerClient::wait_for_holders(SegmentKey key, PollR
 }
 
 Task<> RpcOwnerClient::poll_segment(SegmentKey key, PollRoute route, std::shared_ptr<Poll> poll) {
-  const Subscription on_exit([&] { polls_.erase({key, route}); });
+  const ScopeExit on_exit([&] { polls_.erase({key, route}); });
   while (poll.use_count() > 1 && !poll->is_ready()) {
     try {
       if (const RpcMessage reply = co_await send_poll(key, route); !reply.body.at("holders").is_null()) {

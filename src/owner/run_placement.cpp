@@ -4,6 +4,7 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -193,7 +194,7 @@ void RunPlacement::send_assignments() {
 }
 
 Task<> RunPlacement::place_runs(std::vector<SegmentKey> cursors) {
-  const Subscription on_exit([this] { is_placing_ = false; });
+  const ScopeExit on_exit([this] { is_placing_ = false; });
   HostSelector selector(film_.host, film_.record->profile);
   for (const auto& [track, index] : cursors) {
     // The plan may change while other hosts are asked for their load.

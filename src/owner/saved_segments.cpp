@@ -1,5 +1,7 @@
 #include "owner/saved_segments.hpp"
 
+#include "core/scope_exit.hpp"
+
 namespace playhead {
 namespace {
 
@@ -151,7 +153,7 @@ Task<SegmentSet> SavedSegments::query_block(RenditionId rendition, SegmentRange 
 
 Task<> SavedSegments::list_block(RenditionId rendition, SegmentRange block) {
   Track& track = tracks_.at(rendition);
-  const Subscription on_exit([&] { track.blocks_being_listed.erase(block); });
+  const ScopeExit on_exit([&] { track.blocks_being_listed.erase(block); });
   for (const SegmentRange saved : co_await query_block(rendition, block)) {
     track.finished.insert(saved);
   }

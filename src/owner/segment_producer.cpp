@@ -1,5 +1,6 @@
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 #include "encoder/cost_model.hpp"
 #include "encoder/worker_pool.hpp"
 #include "owner/publication.hpp"
@@ -158,7 +159,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
   };
 
   Task<> run_job(std::list<Job>::iterator job) {
-    const Subscription removal([this, job] {
+    const ScopeExit removal([this, job] {
       release_slot(*job);
       jobs_.erase(job);
     });

@@ -14,8 +14,8 @@ constexpr Duration maximum_deadline_distance = std::chrono::years(10);
 }  // namespace
 
 SourceService::SourceService(EventLoop& loop, Rpc& rpc, Swarm& swarm) : loop_(loop), rpc_(rpc), swarm_(swarm) {
-  rpc.register_method(read_method, std::bind_front(&SourceService::handle_read, this));
-  rpc.register_method(verify_method, std::bind_front(&SourceService::handle_verify, this));
+  rpc.register_untyped_method(read_method, std::bind_front(&SourceService::handle_read, this));
+  rpc.register_untyped_method(verify_method, std::bind_front(&SourceService::handle_verify, this));
 }
 
 Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,
@@ -25,9 +25,9 @@ Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, Byte
   co_return SourceChunk{reply.payload, reply.body.at("is_verified")};
 }
 
-Task<bool> SourceService::verify_receipts(FilmId film, SourceRoute route, std::vector<ReadReceipt> receipts,
-                                          std::stop_token stop) {
-  const RpcMessage reply = co_await call_source(verify_method, film, route, {{"receipts", receipts}}, stop);
+Task<bool> SourceService::verify_reads(FilmId film, SourceRoute route, std::vector<ReadChecksum> read_checksums,
+                                       std::stop_token stop) {
+  const RpcMessage reply = co_await call_source(verify_method, film, route, {{"read_checksums", read_checksums}}, stop);
   co_return reply.body.at("is_verified").get<bool>();
 }
 
@@ -37,8 +37,8 @@ Task<RpcMessage> SourceService::call_source(std::string method, const FilmId& fi
   body["film"] = film;
   body["urgency"] = route.urgency;
   body["due_in_s"] = std::clamp(route.deadline, now - maximum_deadline_distance, now + maximum_deadline_distance) - now;
-  return rpc_.call(route.host, std::move(method), {.body = std::move(body)},
-                   {.timeout = call_timeout, .stop = std::move(stop), .is_bulk = true});
+  return rpc_.call_untyped(route.host, std::move(method), {.body = std::move(body)},
+                           {.timeout = call_timeout, .stop = std::move(stop), .is_bulk = true});
 }
 
 Task<RpcMessage> SourceService::handle_read(RpcMessage request, RpcContext context) {
@@ -53,7 +53,7 @@ Task<RpcMessage> SourceService::handle_verify(RpcMessage request, RpcContext con
   const auto source = get_source(request.body);
   const ByteDemand demand = parse_precedence(request.body);
   const bool is_verified =
-      co_await source->verify(request.body.at("receipts"), demand.urgency, demand.deadline, context.stop);
+      co_await source->verify(request.body.at("read_checksums"), demand.urgency, demand.deadline, context.stop);
   co_return RpcMessage{.body = {{"is_verified", is_verified}}};
 }
 

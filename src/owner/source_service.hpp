@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 #include "swarm/swarm.hpp"
 
 namespace playhead {
@@ -26,7 +26,8 @@ class SourceService {
   Task<SourceChunk> read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,
                                std::stop_token stop);
   /// See FilmSource::verify().
-  Task<bool> verify_receipts(FilmId film, SourceRoute route, std::vector<ReadReceipt> receipts, std::stop_token stop);
+  Task<bool> verify_reads(FilmId film, SourceRoute route, std::vector<ReadChecksum> read_checksums,
+                          std::stop_token stop);
 
  private:
   Task<RpcMessage> call_source(std::string method, const FilmId& film, const SourceRoute& route, Json body,

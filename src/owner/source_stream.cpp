@@ -4,6 +4,7 @@
 
 #include "core/hash.hpp"
 #include "core/linked_stop_source.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -54,7 +55,7 @@ Task<Bytes> SourceStream::read(ByteRange range, std::stop_token stop) {
   }
   const auto [bytes, is_verified] = get_buffered_prefix(range);
   if (!is_verified) {
-    receipts_.push_back({{range.begin, range.begin + std::ssize(bytes)}, compute_checksum(bytes.view())});
+    read_checksums_.push_back({{range.begin, range.begin + std::ssize(bytes)}, compute_checksum(bytes.view())});
   }
   co_return bytes;
 }
@@ -78,18 +79,18 @@ void SourceStream::set_route(const SourceRoute& route) {
 }
 
 Task<bool> SourceStream::verify(std::stop_token stop) {
-  std::vector<ReadReceipt> receipts;
+  std::vector<ReadChecksum> read_checksums;
   for (const SourceStream* stream = this; stream; stream = stream->predecessor_.get()) {
-    receipts.insert(receipts.end(), stream->receipts_.begin(), stream->receipts_.end());
+    read_checksums.insert(read_checksums.end(), stream->read_checksums_.begin(), stream->read_checksums_.end());
   }
   const auto call = [&](std::stop_token call_stop) {
-    return service_.verify_receipts(parameters_.film, route_, receipts, std::move(call_stop));
+    return service_.verify_reads(parameters_.film, route_, read_checksums, std::move(call_stop));
   };
-  if (!receipts.empty() && !co_await retry_call<bool>(call, loop_.now() + verification_timeout, stop)) {
+  if (!read_checksums.empty() && !co_await retry_call<bool>(call, loop_.now() + verification_timeout, stop)) {
     is_corrupt_ = true;
     co_return false;
   }
-  receipts_.clear();
+  read_checksums_.clear();
   predecessor_.reset();
   co_return true;
 }
@@ -124,7 +125,7 @@ Task<> SourceStream::fetch_range(std::shared_ptr<SourceStream> self, ByteRange r
 
 Task<> SourceStream::wait_for_byte(std::int64_t offset, std::stop_token stop) {
   set_waiting(true);
-  const Subscription end_of_wait([this] { set_waiting(false); });
+  const ScopeExit end_of_wait([this] { set_waiting(false); });
   while (!buffered_.contains(offset)) {
     if (fetch_failure_) {
       std::rethrow_exception(fetch_failure_);

@@ -37,7 +37,7 @@ class SourceStream final : public SourceFeed, public std::enable_shared_from_thi
   /// Makes the functions below also cover the reads of `predecessor`, whose decoder state this job continues from.
   void inherit_reads(std::shared_ptr<const SourceStream> predecessor) { predecessor_ = std::move(predecessor); }
   bool has_unverified_reads() const {
-    return !receipts_.empty() || (predecessor_ && predecessor_->has_unverified_reads());
+    return !read_checksums_.empty() || (predecessor_ && predecessor_->has_unverified_reads());
   }
   bool has_corrupt_reads() const { return is_corrupt_ || (predecessor_ && predecessor_->has_corrupt_reads()); }
   /// Returns whether every byte that read() returned is that of the torrent. Throws ErrorCode::swarm_unavailable if
@@ -72,7 +72,7 @@ class SourceStream final : public SourceFeed, public std::enable_shared_from_thi
   Condition fetch_progress_;
 
   /// Both are cleared once they are verified.
-  std::vector<ReadReceipt> receipts_;
+  std::vector<ReadChecksum> read_checksums_;
   std::shared_ptr<const SourceStream> predecessor_;
   bool is_corrupt_ = false;
 

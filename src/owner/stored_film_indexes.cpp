@@ -13,7 +13,7 @@ constexpr Duration rebuild_timeout = 5s;
 StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
                                      SegmentService& segments, FilmIndexer& indexer)
     : loop_(loop), rpc_(rpc), membership_(membership), catalogue_(catalogue), segments_(segments), indexer_(indexer) {
-  rpc.register_method(rebuild_method, std::bind_front(&StoredFilmIndexes::handle_rebuild, this));
+  rpc.register_untyped_method(rebuild_method, std::bind_front(&StoredFilmIndexes::handle_rebuild, this));
 }
 
 Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::load_media_index(FilmId film, std::stop_token stop) {
@@ -50,7 +50,7 @@ Task<Bytes> StoredFilmIndexes::fetch_object(SegmentKey key, std::stop_token stop
     throw make_no_owner_error(key.track.profile);
   }
   const RpcCallOptions options{.timeout = rebuild_timeout, .stop = std::move(stop), .is_bulk = true};
-  co_return (co_await rpc_.call(*owner, rebuild_method, {.body = key}, options)).payload;
+  co_return (co_await rpc_.call_untyped(*owner, rebuild_method, {.body = key}, options)).payload;
 }
 
 Task<RpcMessage> StoredFilmIndexes::handle_rebuild(RpcMessage request, RpcContext context) {

@@ -2,6 +2,7 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -109,7 +110,7 @@ Task<std::int64_t> SegmentStore::evict(std::int64_t size) {
 
 Task<> SegmentStore::load_table() {
   const TimePoint start_time = loop_.now();
-  const Subscription on_exit([this] { loaded_.set_value(); });
+  const ScopeExit on_exit([this] { loaded_.set_value(); });
   for (const FilmId& film : co_await run_blocking(loop_, [this] { return files_.list_films(); })) {
     try {
       co_await load_film(film);

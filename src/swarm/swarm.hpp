@@ -21,12 +21,12 @@ struct SourceChunk {
 };
 
 /// Records which unverified bytes a reader used.
-struct ReadReceipt {
+struct ReadChecksum {
   ByteRange range;
   /// compute_checksum() of those bytes.
   std::uint64_t checksum = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadReceipt, range, checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadChecksum, range, checksum)
 
 struct SwarmStatus {
   std::int64_t peer_count = 0;
@@ -54,9 +54,9 @@ class FilmSource {
   /// Waits for the first byte of `demand.range` and returns the longest available prefix of the range. While it waits,
   /// `demand` counts as one more demand. Pieces that come from disk are verified again.
   virtual Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) = 0;
-  /// Waits until the ranges of `receipts` are verified, demanding them with `urgency` and `deadline`, and returns
+  /// Waits until the ranges of `read_checksums` are verified, demanding them with `urgency` and `deadline`, and returns
   /// whether the verified bytes have the recorded checksums.
-  virtual Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+  virtual Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                             std::stop_token stop) = 0;
   virtual SwarmStatus get_status() const = 0;
 };

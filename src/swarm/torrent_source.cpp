@@ -3,6 +3,7 @@
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -120,7 +121,7 @@ Task<SourceChunk> TorrentSource::read_from_download(ByteDemand demand, bool allo
   const ReadId id = ++last_read_id_;
   const Future<SourceChunk> result(loop_);
   reads_.emplace(id, PendingRead{demand.range, result});
-  const Subscription on_exit([this, id] {
+  const ScopeExit on_exit([this, id] {
     if (reads_.erase(id) > 0) {
       download_->post(&Download::cancel_read, id);
     }
@@ -129,19 +130,19 @@ Task<SourceChunk> TorrentSource::read_from_download(ByteDemand demand, bool allo
   co_return co_await result.get(no_deadline, std::move(stop));
 }
 
-Task<bool> TorrentSource::verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+Task<bool> TorrentSource::verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                                  std::stop_token stop) {
   const auto self = shared_from_this();
   ByteSet ranges;
-  for (const ReadReceipt& receipt : receipts) {
-    ranges.insert(receipt.range);
+  for (const ReadChecksum& read : read_checksums) {
+    ranges.insert(read.range);
   }
   const auto demands = demand_sets_.emplace(demand_sets_.end());
   for (const ByteRange range : ranges) {
     demands->push_back({range, urgency, deadline});
   }
   forward_demands();
-  const Subscription on_exit([this, demands] {
+  const ScopeExit on_exit([this, demands] {
     demand_sets_.erase(demands);
     forward_demands();
   });
@@ -156,7 +157,7 @@ Task<bool> TorrentSource::verify(std::vector<ReadReceipt> receipts, Urgency urge
       }
       content += chunk.bytes.view();
     }
-    for (const auto& [part, checksum] : receipts) {
+    for (const auto& [part, checksum] : read_checksums) {
       if (range.contains(part.begin) &&
           compute_checksum(std::string_view(content).substr(part.begin - range.begin, part.size())) != checksum) {
         co_return false;
@@ -225,7 +226,7 @@ void TorrentSource::on_upload_requested(ByteRange range) { loop_.spawn(upload_bl
 Task<> TorrentSource::upload_block(std::shared_ptr<TorrentSource> self, ByteRange range) {
   SourceChunk chunk;
   // The uploader waits for a reply, also if the read throws.
-  const Subscription reply([&] { self->download_->post(&Download::upload_block, chunk.bytes); });
+  const ScopeExit reply([&] { self->download_->post(&Download::upload_block, chunk.bytes); });
   chunk = co_await self->read_from_store(range);
 }
 

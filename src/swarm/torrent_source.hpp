@@ -22,7 +22,7 @@ class TorrentSource final : public FilmSource,
   Task<SourceMetadata> wait_for_metadata(std::stop_token stop) override;
   void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) override;
   Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override;
-  Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+  Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                     std::stop_token stop) override;
   SwarmStatus get_status() const override;
 

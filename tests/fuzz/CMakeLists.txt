@@ -11,7 +11,7 @@ endfunction()
 playhead_add_fuzzer(swarm_wire SOURCES swarm/wire.cpp LIBRARIES playhead_swarm_verification)
 playhead_add_fuzzer(credential SOURCES core/base64.cpp edge/tokens.cpp edge/viewing_id.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(media_index SOURCES media/media_index.cpp LIBRARIES playhead_media)
-playhead_add_fuzzer(rpc_frame SOURCES net/rpc_frame.cpp LIBRARIES playhead_net)
+playhead_add_fuzzer(rpc_frame SOURCES net/rpc/rpc_frame.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(url SOURCES net/url.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(worker_message SOURCES encoder/worker_protocol.cpp LIBRARIES playhead_encoder)
 playhead_add_fuzzer(film SOURCES media/container/container_scan.cpp media/container/backward_seek.cpp

@@ -1,5 +1,5 @@
 #include "fuzzer.hpp"
-#include "net/rpc_frame.hpp"
+#include "net/rpc/rpc_frame.hpp"
 
 void playhead::fuzz_input(const std::string& input) {
   const RpcFrame frame = parse_frame(Bytes(input));

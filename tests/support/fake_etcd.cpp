@@ -1,6 +1,7 @@
 #include "support/fake_etcd.hpp"
 
 #include "core/future.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -53,7 +54,7 @@ class FakeEtcd::Client : public Etcd {
     const Condition changed(loop_);
     const Subscription registration = server_.watchers_.subscribe([&changed] { changed.notify_all(); });
     ++server_.watch_count_;
-    const Subscription on_exit([this] { --server_.watch_count_; });
+    const ScopeExit on_exit([this] { --server_.watch_count_; });
     while (true) {
       check_request(server_.outage_count_ == outage_count, "the watch ended");
       std::vector<EtcdEntry> changes;

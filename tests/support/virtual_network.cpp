@@ -1,7 +1,8 @@
 #include "support/virtual_network.hpp"
 
 #include "core/future.hpp"
-#include "net/rpc_dispatcher.hpp"
+#include "core/scope_exit.hpp"
+#include "net/rpc/rpc_dispatcher.hpp"
 
 namespace playhead {
 
@@ -24,7 +25,7 @@ class VirtualNetwork::Endpoint : public RpcDispatcher {
     }
     const Call call{get_local_host(), std::move(method), std::move(request), Future<RpcMessage>(get_loop())};
     send(host, [call](Endpoint& receiver) { receiver.get_loop().spawn(receiver.serve_call(call)); });
-    const Subscription on_exit([&] {
+    const ScopeExit on_exit([&] {
       if (!call.reply.is_ready()) {
         send(host, [stop = call.handler_stop](Endpoint&) { stop.request_stop(); });
       }

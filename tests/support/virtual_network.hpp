@@ -4,7 +4,7 @@
 #include <random>
 #include <set>
 
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 
 namespace playhead {
 

@@ -3,7 +3,16 @@
 namespace playhead {
 
 EventLoop& VirtualTime::add_loop() {
-  return loops_.emplace_back(0, [this] { return now_; });
+  return loops_.emplace_back(
+      0, [this] { return now_; }, loops_.size(), std::bind_front(&VirtualTime::resume_task, this));
+}
+
+void VirtualTime::resume_task(const std::string& name) {
+  resumed_tasks_.insert(name);
+  if (pending_failures_.erase(name) > 0) {
+    // The component's own handlers catch only Error, so this reaches the supervisor.
+    throw std::runtime_error("injected failure");
+  }
 }
 
 void VirtualTime::set_paused(const EventLoop& loop, bool is_paused) {

@@ -15,6 +15,12 @@ class VirtualTime {
   /// A paused loop runs nothing while the clock advances, like a process after SIGSTOP.
   void set_paused(const EventLoop& loop, bool is_paused);
 
+  /// Makes the supervised task `name` throw once, when it next resumes on any loop.
+  void inject_task_failure(const std::string& name) { pending_failures_.insert(name); }
+  bool has_pending_task_failures() const { return !pending_failures_.empty(); }
+  /// Returns the names of the supervised tasks that have resumed so far.
+  const std::set<std::string>& get_resumed_tasks() const { return resumed_tasks_; }
+
   TimePoint now() const { return now_; }
   void advance(Duration duration);
   /// Advances until `predicate` holds or `timeout` has passed, and returns whether it holds.
@@ -29,12 +35,15 @@ class VirtualTime {
   }
 
  private:
+  void resume_task(const std::string& name);
   /// Runs everything that is ready, and returns the time of the earliest timer.
   TimePoint run_ready_work();
 
   TimePoint now_ = TimePoint() + 1000h;
   std::list<EventLoop> loops_;
   std::set<const EventLoop*> paused_loops_;
+  std::set<std::string> resumed_tasks_;
+  std::set<std::string> pending_failures_;
 };
 
 }  // namespace playhead

@@ -11,13 +11,14 @@ class ReplyCountingRpc : public Rpc {
       : rpc_(std::move(rpc)), payload_count_(payload_count), reply_count_(reply_count) {}
 
   const HostId& get_local_host() const override { return rpc_->get_local_host(); }
-  void register_method(const std::string& method, Handler handler) override {
-    rpc_->register_method(method, [this, handler](RpcMessage request, RpcContext context) {
+  EventLoop& get_loop() const override { return rpc_->get_loop(); }
+  void register_untyped_method(const std::string& method, Handler handler) override {
+    rpc_->register_untyped_method(method, [this, handler](RpcMessage request, RpcContext context) {
       return count_reply(handler(std::move(request), std::move(context)));
     });
   }
-  Task<RpcMessage> call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
-    return rpc_->call(std::move(host), std::move(method), std::move(request), std::move(options));
+  Task<RpcMessage> call_untyped(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
+    return rpc_->call_untyped(std::move(host), std::move(method), std::move(request), std::move(options));
   }
 
  private:

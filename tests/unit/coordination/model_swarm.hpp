@@ -23,7 +23,7 @@ class ModelSource final : public FilmSource {
   Task<SourceChunk> read(ByteDemand /*demand*/, bool /*allow_unverified*/, std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
-  Task<bool> verify(std::vector<ReadReceipt> /*receipts*/, Urgency /*urgency*/, TimePoint /*deadline*/,
+  Task<bool> verify(std::vector<ReadChecksum> /*read_checksums*/, Urgency /*urgency*/, TimePoint /*deadline*/,
                     std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "core/future.hpp"
+#include "core/scope_exit.hpp"
 #include "support/error_matchers.hpp"
 #include "support/virtual_time.hpp"
 
@@ -16,7 +17,7 @@ class EventLoopTest : public testing::Test {
 };
 
 Task<> retry_forever(EventLoop& loop, bool& is_unwound) {
-  const Subscription on_exit([&is_unwound] { is_unwound = true; });
+  const ScopeExit on_exit([&is_unwound] { is_unwound = true; });
   while (true) {
     try {
       co_await Future<>(loop).get(loop.now() + 1s);

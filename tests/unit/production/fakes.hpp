@@ -44,10 +44,10 @@ class FakeFilmSource final : public FilmSource {
     const ByteRange range = demand.range.intersect({0, available.find_first_missing(demand.range.begin)});
     co_return SourceChunk{Bytes(received_content_.substr(range.begin, range.size())), verified_.contains(range)};
   }
-  Task<bool> verify(std::vector<ReadReceipt> receipts, Urgency urgency, TimePoint deadline,
+  Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                     std::stop_token stop) override {
     demands.push_back({{}, urgency, deadline});
-    for (const auto& [range, checksum] : receipts) {
+    for (const auto& [range, checksum] : read_checksums) {
       while (!verified_.contains(range)) {
         co_await change_.wait(no_deadline, stop);
       }

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "core/future.hpp"
-#include "net/http_client.hpp"
+#include "net/http/http_client.hpp"
 #include "sim/swarm/tracker.hpp"
 #include "sim/swarm/wire.hpp"
 #include "unit/sim_swarm/test_torrent.hpp"

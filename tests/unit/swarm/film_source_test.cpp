@@ -78,13 +78,14 @@ TEST_P(FilmSourceTest, VerifiesReceiptsAgainstTheTrueBytes) {
   SwarmHost host(data.get_path(), options);
   const auto source = host.open_source(magnet);
   const auto make_receipt = [this](ByteRange range) {
-    return ReadReceipt{range, compute_checksum(film.substr(range.begin, range.size()))};
+    return ReadChecksum{range, compute_checksum(film.substr(range.begin, range.size()))};
   };
-  std::vector receipts{make_receipt({10, 200'000}), make_receipt({150'000, 300'000}), make_receipt({900'000, 900'001})};
+  std::vector read_checksums{make_receipt({10, 200'000}), make_receipt({150'000, 300'000}),
+                             make_receipt({900'000, 900'001})};
 
-  EXPECT_TRUE(host.verify(*source, receipts));
-  ++receipts[1].checksum;
-  EXPECT_FALSE(host.verify(*source, receipts));
+  EXPECT_TRUE(host.verify(*source, read_checksums));
+  ++read_checksums[1].checksum;
+  EXPECT_FALSE(host.verify(*source, read_checksums));
 }
 
 TEST_P(FilmSourceTest, ServesStoredPiecesAfterARestartWithoutPeers) {

@@ -43,9 +43,9 @@ class SwarmHost {
     return content;
   }
 
-  bool verify(FilmSource& source, std::vector<ReadReceipt> receipts) {
-    return run_until_complete(loop_,
-                              source.verify(std::move(receipts), Urgency::waiting, loop_.now(), timeout_.get_token()));
+  bool verify(FilmSource& source, std::vector<ReadChecksum> read_checksums) {
+    return run_until_complete(
+        loop_, source.verify(std::move(read_checksums), Urgency::waiting, loop_.now(), timeout_.get_token()));
   }
 
   void wait_until(const std::function<bool()>& predicate) {

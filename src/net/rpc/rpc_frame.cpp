@@ -1,4 +1,4 @@
-#include "net/rpc_frame.hpp"
+#include "net/rpc/rpc_frame.hpp"
 
 #include <boost/endian/conversion.hpp>
 

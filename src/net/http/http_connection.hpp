@@ -2,8 +2,8 @@
 
 #include <boost/asio/ip/tcp.hpp>
 
-#include "net/connection_table.hpp"
-#include "net/http_server.hpp"
+#include "net/http/connection_table.hpp"
+#include "net/http/http_server.hpp"
 
 namespace playhead {
 

@@ -1,7 +1,8 @@
-#include "net/socket_rpc.hpp"
+#include "net/rpc/socket_rpc.hpp"
 
 #include "core/hash.hpp"
-#include "net/http_server.hpp"
+#include "core/scope_exit.hpp"
+#include "net/http/http_server.hpp"
 #include "support/error_matchers.hpp"
 #include "support/virtual_time.hpp"
 
@@ -13,8 +14,8 @@ class SocketRpcTest : public testing::Test {
   SocketRpcTest() {
     server.start({.handle_request = std::bind_front(&SocketRpcTest::handle_request, this),
                   .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &callee)});
-    callee.register_method("test.echo", &echo_payload);
-    callee.register_method("test.hold", std::bind_front(&SocketRpcTest::hold_call, this));
+    callee.register_untyped_method("test.echo", &echo_payload);
+    callee.register_untyped_method("test.hold", std::bind_front(&SocketRpcTest::hold_call, this));
   }
 
   ~SocketRpcTest() override {
@@ -31,15 +32,15 @@ class SocketRpcTest : public testing::Test {
   }
 
   Task<RpcMessage> hold_call(RpcMessage request, RpcContext context) {
-    const Subscription on_exit([this] { hold_ended.set_value(); });
+    const ScopeExit on_exit([this] { hold_ended.set_value(); });
     caller_stop.request_stop();
     co_await loop.sleep_for(1h, context.stop);
     co_return request;
   }
 
   RpcMessage call(const std::string& method, const Bytes& payload = {}) {
-    return run_until_complete(loop, caller.call(callee.get_local_host(), method, {nullptr, payload},
-                                                {.timeout = 1min, .stop = caller_stop.get_token()}));
+    return run_until_complete(loop, caller.call_untyped(callee.get_local_host(), method, {nullptr, payload},
+                                                        {.timeout = 1min, .stop = caller_stop.get_token()}));
   }
 
   EventLoop loop;
@@ -110,7 +111,7 @@ TEST_F(RpcHandshakeTest, NamesAProtocolMismatch) {
   HttpHeaders request = make_signed_request();
   request["playhead-protocol"] = "99";
   EXPECT_THAT([&] { handshake.accept_request(request); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("version 2, but the caller speaks version 99")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("version 3, but the caller speaks version 99")));
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/metrics.hpp"
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 
 namespace playhead {
 
@@ -13,15 +13,14 @@ class RpcDispatcher : public Rpc {
   RpcDispatcher(EventLoop& loop, HostId local_host) : loop_(loop), local_host_(std::move(local_host)) {}
 
   const HostId& get_local_host() const final { return local_host_; }
-  void register_method(const std::string& method, Handler handler) final;
-  Task<RpcMessage> call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) final;
+  EventLoop& get_loop() const final { return loop_; }
+  void register_untyped_method(const std::string& method, Handler handler) final;
+  Task<RpcMessage> call_untyped(HostId host, std::string method, RpcMessage request, RpcCallOptions options) final;
 
   /// Runs the handler of `method`. Every failure becomes an Error, as it would on the way to a remote caller.
   Task<RpcMessage> dispatch(std::string method, RpcMessage request, RpcContext context);
 
  protected:
-  EventLoop& get_loop() const { return loop_; }
-
   virtual Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) = 0;
 
  private:

@@ -1,4 +1,4 @@
-#include "net/http_server.hpp"
+#include "net/http/http_server.hpp"
 
 #include <deque>
 #include <thread>
@@ -8,7 +8,7 @@
 #include <boost/asio/redirect_error.hpp>
 
 #include "core/log.hpp"
-#include "net/http_connection.hpp"
+#include "net/http/http_connection.hpp"
 #include "net/socket_io.hpp"
 
 namespace playhead {

@@ -1,13 +1,13 @@
 #pragma once
 
 #include "core/event_loop.hpp"
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 #include "net/secrets.hpp"
 
 namespace playhead {
 
 inline constexpr std::string_view rpc_path = "/internal/rpc";
-inline constexpr std::string_view rpc_protocol_version = "2";
+inline constexpr std::string_view rpc_protocol_version = "3";
 
 /// Authenticates both ends of a host-to-host connection with the cluster secret.
 ///

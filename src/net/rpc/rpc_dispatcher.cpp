@@ -1,15 +1,18 @@
-#include "net/rpc_dispatcher.hpp"
+#include "net/rpc/rpc_dispatcher.hpp"
 
+#include "core/failure_policy.hpp"
 #include "core/future.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 
-void RpcDispatcher::register_method(const std::string& method, Handler handler) {
+void RpcDispatcher::register_untyped_method(const std::string& method, Handler handler) {
   methods_[method] = {std::move(handler), &get_counter("playhead_rpc_calls_total", "Calls that this host has served.",
                                                        {{"method", method}})};
 }
 
-Task<RpcMessage> RpcDispatcher::call(HostId host, std::string method, RpcMessage request, RpcCallOptions options) {
+Task<RpcMessage> RpcDispatcher::call_untyped(HostId host, std::string method, RpcMessage request,
+                                             RpcCallOptions options) {
   return host == local_host_ ? call_local(std::move(method), std::move(request), std::move(options))
                              : call_remote(std::move(host), std::move(method), std::move(request), std::move(options));
 }
@@ -23,6 +26,9 @@ Task<RpcMessage> RpcDispatcher::dispatch(std::string method, RpcMessage request,
   try {
     co_return co_await found->second.handler(std::move(request), std::move(context));
   } catch (const std::exception& exception) {
+    if (is_defect(exception)) {
+      report_defect(exception.what(), {{"method", method}});
+    }
     throw Error::from_exception(exception);
   }
 }
@@ -31,7 +37,7 @@ Task<RpcMessage> RpcDispatcher::call_local(std::string method, RpcMessage reques
   const std::stop_source handler_stop;
   const auto reply =
       start_task(loop_, dispatch(std::move(method), std::move(request), {local_host_, handler_stop.get_token()}));
-  const Subscription on_exit([&] {
+  const ScopeExit on_exit([&] {
     if (!reply.is_ready()) {
       handler_stop.request_stop();
     }

@@ -3,8 +3,9 @@
 
 #include "core/future.hpp"
 #include "core/hash.hpp"
-#include "net/http_client.hpp"
-#include "net/http_server.hpp"
+#include "core/scope_exit.hpp"
+#include "net/http/http_client.hpp"
+#include "net/http/http_server.hpp"
 #include "support/error_matchers.hpp"
 
 namespace playhead {
@@ -25,7 +26,7 @@ class HttpTest : public testing::TestWithParam<int> {
 
   Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected) {
     if (request.target == "/hold") {
-      const Subscription on_exit([this] { hold_ended.set_value(); });
+      const ScopeExit on_exit([this] { hold_ended.set_value(); });
       hold_began.set_value();
       co_await loop.sleep_for(1h, disconnected);
     }

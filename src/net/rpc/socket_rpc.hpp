@@ -3,8 +3,8 @@
 #include <list>
 
 #include "core/file.hpp"
-#include "net/rpc_dispatcher.hpp"
-#include "net/rpc_handshake.hpp"
+#include "net/rpc/rpc_dispatcher.hpp"
+#include "net/rpc/rpc_handshake.hpp"
 
 namespace playhead {
 

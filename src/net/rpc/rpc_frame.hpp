@@ -1,6 +1,6 @@
 #pragma once
 
-#include "net/rpc.hpp"
+#include "net/rpc/rpc.hpp"
 
 namespace playhead {
 

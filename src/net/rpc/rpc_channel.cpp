@@ -1,4 +1,4 @@
-#include "net/rpc_channel.hpp"
+#include "net/rpc/rpc_channel.hpp"
 
 #include <deque>
 

@@ -5,7 +5,7 @@
 #include "core/event_loop.hpp"
 #include "core/file.hpp"
 #include "core/settings.hpp"
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 #include "net/url.hpp"
 
 namespace playhead {

@@ -1,9 +1,10 @@
-#include "net/socket_rpc.hpp"
+#include "net/rpc/socket_rpc.hpp"
 
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "net/rpc_channel.hpp"
+#include "core/scope_exit.hpp"
+#include "net/rpc/rpc_channel.hpp"
 
 namespace playhead {
 namespace {
@@ -40,7 +41,7 @@ class SocketRpc::OutgoingConnection {
     silent_since_ = std::min(silent_since_, last_call_time_);
     const TimePoint deadline = last_call_time_ + options.timeout;
     const Future<RpcMessage> reply = pending_calls_.emplace(call_id, loop_).first->second;
-    const Subscription on_exit([&] {
+    const ScopeExit on_exit([&] {
       pending_calls_.erase(call_id);
       if (!reply.is_ready()) {
         channel_.send({RpcFrame::Type::cancel, call_id});

@@ -1,4 +1,4 @@
-#include "net/http_client.hpp"
+#include "net/http/http_client.hpp"
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ssl/host_name_verification.hpp>
@@ -8,6 +8,7 @@
 #include <boost/beast/http/write.hpp>
 
 #include "core/future.hpp"
+#include "core/scope_exit.hpp"
 #include "net/socket_io.hpp"
 
 namespace playhead {
@@ -166,7 +167,7 @@ Task<HttpResponse> HttpClient::stream(HttpRequest request, std::function<void(st
   request.headers["Host"] = url.authority.to_string();
   const auto exchange = std::make_shared<Exchange>(std::move(url), make_beast_request(std::move(request)),
                                                    std::move(on_data), Future<>(loop), Future<HttpResponse>(loop));
-  const Subscription on_exit([exchange] {
+  const ScopeExit on_exit([exchange] {
     exchange->is_abandoned = true;
     if (exchange->connection) {
       close_socket(exchange->connection->socket);

@@ -1,4 +1,4 @@
-#include "net/http_connection.hpp"
+#include "net/http/http_connection.hpp"
 
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -10,6 +10,7 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
 
+#include "core/scope_exit.hpp"
 #include "net/socket_io.hpp"
 
 namespace playhead {
@@ -59,7 +60,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       co_return;
     }
     self->handle_ = *handle;
-    const Subscription on_exit([&] { table.remove_connection(*handle); });
+    const ScopeExit on_exit([&] { table.remove_connection(*handle); });
     self->socket_.set_option(asio::ip::tcp::no_delay(true));
     std::optional<Error> refusal;
     try {

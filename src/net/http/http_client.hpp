@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "core/event_loop.hpp"
-#include "net/http.hpp"
+#include "net/http/http.hpp"
 
 namespace playhead {
 

@@ -1,4 +1,4 @@
-#include "net/rpc_handshake.hpp"
+#include "net/rpc/rpc_handshake.hpp"
 
 #include "core/hash.hpp"
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/file.hpp"
-#include "net/rpc_frame.hpp"
-#include "net/rpc_handshake.hpp"
+#include "net/rpc/rpc_frame.hpp"
+#include "net/rpc/rpc_handshake.hpp"
 
 namespace playhead {
 
