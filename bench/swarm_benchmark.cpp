@@ -162,7 +162,6 @@ int main(int argc, char** argv) {
   std::string log_level = "error";
   CLI::App app("Times seeks in the simulated swarms of the workloads' films, all at once.");
   app.add_option("workloads", options.workloads, "Workload files")->required();
-  app.add_option("--scheduler", options.swarm.scheduler)->check(CLI::IsMember({"earliest-finish", "piece-deadlines"}));
   app.add_option("--duration", options.duration_s, "Seconds after which no seek starts");
   app.add_option("--playback", options.playback_s, "Seconds of read-ahead between a wait and the next seek");
   app.add_option("--log-level", log_level, "debug logs each wait");

@@ -2,9 +2,6 @@
 
 #include <ranges>
 
-#include "core/log.hpp"
-#include "core/metrics.hpp"
-
 namespace playhead {
 namespace {
 
@@ -19,32 +16,17 @@ constexpr Duration idle_interval = 500ms;
 }  // namespace
 
 BlockDownload::BlockDownload(Session& session, DownloadSetup setup)
-    : Download(session, std::move(setup)), planning_timer_(session.get_context(), [this] { schedule_requests(); }) {}
+    : Download(session, std::move(setup)), planning_timer_(get_context(), [this] { schedule_requests(); }) {}
 
-std::shared_ptr<lt::peer_plugin> BlockDownload::new_connection(const lt::peer_connection_handle& connection) {
+void BlockDownload::on_peer_connected(std::shared_ptr<PeerConnection> connection) {
   std::erase_if(links_, std::mem_fn(&PeerLink::is_closed));
-  return links_.emplace_back(std::make_shared<PeerLink>(connection, static_cast<PeerLink::Listener&>(*this)));
-}
-
-void BlockDownload::configure_torrent(lt::add_torrent_params& params) {
-  params.save_path = "/";
-  // libtorrent's picker would fetch the whole torrent from a web seed.
-  params.url_seeds.clear();
-  params.http_seeds.clear();
-}
-
-void BlockDownload::on_metadata(const lt::add_torrent_params& params, lt::file_index_t file) {
-  assembler_.emplace(get_layout(), TorrentHashes(params, file, get_layout()),
-                     static_cast<PieceAssembler::Listener&>(*this));
+  const double assumed_rate = assumed_swarm_rate / static_cast<double>(count_peers());
+  links_.push_back(
+      std::make_shared<PeerLink>(std::move(connection), assumed_rate, static_cast<PeerLink::Listener&>(*this)));
 }
 
 void BlockDownload::on_demands_changed() {
   planning_timer_.schedule(now_ + minimum_interval - TimePoint::clock::now());
-}
-
-SourceChunk BlockDownload::read_partial_pieces(ByteRange range, bool allow_unverified) const {
-  const Bytes bytes(assembler_->read_prefix(range, allow_unverified));
-  return {bytes, assembler_->get_verified().contains({range.begin, range.begin + std::ssize(bytes)})};
 }
 
 double BlockDownload::estimate_capacity() const {
@@ -55,28 +37,13 @@ double BlockDownload::estimate_capacity() const {
   return rate;
 }
 
-double BlockDownload::get_assumed_peer_rate() const { return assumed_swarm_rate / static_cast<double>(links_.size()); }
-
 void BlockDownload::on_fragment(PeerLink& link, std::int64_t offset, std::string_view content) {
-  count_received_bytes(link.get_endpoint(), std::ssize(content));
-  if (!get_stored_pieces().contains(get_layout().find_piece(offset))) {
-    assembler_->add_fragment(link.get_id(), offset, content, TimePoint::clock::now());
-  }
+  add_fragment(link.get_id(), offset, content);
 }
 
 bool BlockDownload::on_hashes(const HashesMessage& message) {
-  return leaf_fetcher_.is_requested(message.request) &&
-         assembler_->add_leaves(message.request, message.hashes, TimePoint::clock::now());
-}
-
-void BlockDownload::on_piece_assembled(PieceIndex piece, Bytes bytes) { store_piece(piece, std::move(bytes)); }
-
-void BlockDownload::on_peer_banned(PeerId peer) {
-  get_counter("playhead_swarm_banned_peers_total", "Peers that were proven to send corrupt bytes.").Increment();
-  if (const auto link = std::ranges::find(links_, peer, &PeerLink::get_id); link != links_.end()) {
-    const lt::tcp::endpoint& endpoint = (*link)->get_endpoint();
-    log_warning("peer_banned", {{"address", endpoint.address().to_string()}, {"port", endpoint.port()}});
-  }
+  const std::optional<std::int64_t> group_offset = leaf_fetcher_.find_requested_group(message.request);
+  return group_offset && add_leaves(*group_offset, message.hashes);
 }
 
 std::vector<ByteRange> BlockDownload::list_missing(ByteRange range, std::int64_t size_limit) const {
@@ -86,7 +53,8 @@ std::vector<ByteRange> BlockDownload::list_missing(ByteRange range, std::int64_t
       if (std::ranges::none_of(suppliers_, [piece](const Supplier* supplier) { return supplier->has_piece(piece); })) {
         continue;
       }
-      for (const ByteRange gap : assembler_->get_received().find_gaps(range.intersect(get_layout().get_range(piece)))) {
+      for (const ByteRange gap :
+           get_assembler().get_received().find_gaps(range.intersect(get_layout().get_range(piece)))) {
         missing.push_back(gap);
         size_limit -= gap.size();
       }
@@ -97,7 +65,7 @@ std::vector<ByteRange> BlockDownload::list_missing(ByteRange range, std::int64_t
 
 ByteRange BlockDownload::align_to_verification_units(ByteRange range) const {
   const auto find_unit = [this](std::int64_t offset) {
-    const TorrentHashes& hashes = assembler_->get_hashes();
+    const TorrentHashes& hashes = get_assembler().get_hashes();
     const PieceIndex piece = get_layout().find_piece(offset);
     const auto serves_hashes = [&](const auto& link) { return link->serves_hashes(piece, now_); };
     const bool is_block = hashes.has_hash_tree() &&
@@ -108,7 +76,7 @@ ByteRange BlockDownload::align_to_verification_units(ByteRange range) const {
 }
 
 const PeerSet* BlockDownload::find_allowed_peers(std::int64_t offset) const {
-  return assembler_->find_allowed_peers(offset, now_);
+  return get_assembler().find_allowed_peers(offset, now_);
 }
 
 void BlockDownload::schedule_requests() {
@@ -122,14 +90,16 @@ void BlockDownload::schedule_requests() {
         plan_requests(suppliers_, fetches, *this, get_layout(), get_playback_bytes_per_second(), now_);
     planning_timer_.schedule(plan.interval);
     for (const auto& [index, range] : plan.requests) {
-      supplier_links_[index]->request_range(range, get_layout(), now_);
+      supplier_links_[index]->request_range(range, now_);
     }
   }
   // Hashes are needed later than the first bytes, so they queue behind them.
-  if (assembler_->get_hashes().has_hash_tree()) {
+  if (get_assembler().get_hashes().has_hash_tree()) {
     request_hashes(fetches);
   }
-  std::ranges::for_each(supplier_links_, &PeerLink::flush);
+  for (const auto& link : supplier_links_) {
+    link->get_connection().flush();
+  }
   // Last, so that their readers have a whole interval to state the next read.
   complete_reads();
 }
@@ -142,10 +112,8 @@ void BlockDownload::collect_suppliers() {
     if (!supplier) {
       continue;
     }
-    if (assembler_->is_banned(supplier->id)) {
-      link->ban();
-    } else if (supplier->queue.make_forecast(now_).overdue_s > silence_timeout_s) {
-      link->close(lt::errors::timed_out_inactivity);
+    if (supplier->queue.make_forecast(now_).overdue_s > silence_timeout_s) {
+      link->get_connection().close();
     } else {
       suppliers_.push_back(supplier);
       supplier_links_.push_back(link);
@@ -160,7 +128,7 @@ std::vector<FetchRange> BlockDownload::list_fetches() const {
   std::vector<ByteDemand> demands = list_demands();
   // Only whole pieces can be stored, so completing them is the first use of spare time.
   auto position = std::ranges::find(demands, Urgency::speculative, &ByteDemand::urgency);
-  for (const PieceIndex piece : assembler_->get_partial_pieces()) {
+  for (const PieceIndex piece : get_assembler().get_partial_pieces()) {
     position = demands.insert(position, {get_layout().get_range(piece), Urgency::speculative});
   }
   const double capacity = estimate_capacity();
@@ -168,11 +136,11 @@ std::vector<FetchRange> BlockDownload::list_fetches() const {
 }
 
 void BlockDownload::request_hashes(std::span<const FetchRange> fetches) {
-  ByteSet ranges = assembler_->get_received();
+  ByteSet ranges = get_assembler().get_received();
   for (const FetchRange& fetch : fetches | std::views::filter(&FetchRange::is_urgent)) {
     ranges.insert(fetch.range);
   }
-  leaf_fetcher_.request_leaves(ranges, assembler_->get_hashes(), get_layout(), supplier_links_, now_);
+  leaf_fetcher_.request_leaves(ranges, get_assembler().get_hashes(), get_layout(), supplier_links_, now_);
 }
 
 }  // namespace playhead

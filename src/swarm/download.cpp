@@ -4,8 +4,9 @@
 #include <libtorrent/torrent_status.hpp>
 #include <libtorrent/write_resume_data.hpp>
 
+#include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "swarm/metainfo.hpp"
+#include "swarm/libtorrent/metainfo.hpp"
 
 namespace playhead {
 namespace {
@@ -29,7 +30,10 @@ void Download::start() {
   params.file_priorities.clear();
   params.peers.clear();
   params.max_connections = maximum_peer_count;
-  configure_torrent(params);
+  params.save_path = "/";
+  // libtorrent's picker would fetch the whole torrent from a web seed.
+  params.url_seeds.clear();
+  params.http_seeds.clear();
   lt::error_code error;
   torrent_ = session_.get_handle().add_torrent(std::move(params), error);
   if (error) {
@@ -68,9 +72,27 @@ void Download::on_files_checked() {
     if (!layout_) {
       publish_metadata();
     }
+    adopt_connections();
     on_demands_changed();
   } catch (const std::exception& exception) {
     setup_.listener.post(&DownloadListener::on_failure, Error::from_exception(exception));
+  }
+}
+
+std::shared_ptr<lt::peer_plugin> Download::new_connection(const lt::peer_connection_handle& connection) {
+  return new_connections_.emplace_back(
+      std::make_shared<PluginConnection>(connection, layout_, [this] { adopt_connections(); }));
+}
+
+void Download::adopt_connections() {
+  std::erase_if(connections_, [](const auto& entry) { return entry.second->is_closed(); });
+  std::erase_if(new_connections_, std::mem_fn(&PeerConnection::is_closed));
+  for (const auto& connection : std::vector(new_connections_)) {
+    if (layout_ && connection->has_handshake()) {
+      on_peer_connected(connection);
+      connections_[connection->get_info().id] = connection;
+      std::erase(new_connections_, connection);
+    }
   }
 }
 
@@ -81,11 +103,12 @@ void Download::publish_metadata() {
     const auto file = lt::write_torrent_file_buf(setup_.params, lt::write_flags::allow_missing_piece_layer);
     metainfo = Bytes({file.begin(), file.end()});
   }
-  const lt::file_index_t file = select_file(*setup_.params.ti, setup_.torrent.file_index);
-  layout_ = make_layout(*setup_.params.ti, file);
+  const lt::torrent_info& info = *setup_.params.ti;
+  const TorrentLayout file_layout = make_layout(info, select_file(info, setup_.torrent.file_index));
+  layout_ = make_torrent_layout(info);
   uploader_.set_layout(*layout_);
-  on_metadata(setup_.params, file);
-  setup_.listener.post(&DownloadListener::on_metadata, *layout_, metainfo);
+  assembler_.emplace(*layout_, TorrentHashes(setup_.params), static_cast<PieceAssembler::Listener&>(*this));
+  setup_.listener.post(&DownloadListener::on_metadata, file_layout, metainfo);
 }
 
 void Download::set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
@@ -114,7 +137,7 @@ void Download::forget_pieces(const PieceSet& pieces) {
 bool Download::needs_bytes() const {
   return std::ranges::any_of(list_demands(), [this](const ByteDemand& demand) {
     const auto is_verified = [&](PieceRange pieces) {
-      return has_verified_blocks(demand.range.intersect(layout_->get_range(pieces)));
+      return assembler_->get_verified().contains(demand.range.intersect(layout_->get_range(pieces)));
     };
     return demand.urgency != Urgency::speculative &&
            !std::ranges::all_of(setup_.stored_pieces.find_gaps(layout_->find_pieces(demand.range)), is_verified);
@@ -131,7 +154,30 @@ std::vector<ByteDemand> Download::list_demands() const {
   return demands;
 }
 
-void Download::store_piece(PieceIndex piece, Bytes bytes) {
+void Download::add_fragment(PeerId peer, std::int64_t offset, std::string_view content) {
+  unreported_size_ += std::ssize(content);
+  if (const auto connection = connections_.find(peer); connection != connections_.end()) {
+    uploader_.credit_peer(connection->second->get_endpoint(), std::ssize(content));
+  }
+  if (!setup_.stored_pieces.contains(layout_->find_piece(offset))) {
+    assembler_->add_fragment(peer, offset, content, TimePoint::clock::now());
+  }
+}
+
+bool Download::add_leaves(std::int64_t group_offset, std::string_view hashes) {
+  return assembler_->add_leaves(group_offset, hashes, TimePoint::clock::now());
+}
+
+void Download::on_peer_banned(PeerId peer) {
+  get_counter("playhead_swarm_banned_peers_total", "Peers that were proven to send corrupt bytes.").Increment();
+  if (const auto connection = connections_.find(peer); connection != connections_.end()) {
+    const lt::tcp::endpoint& endpoint = connection->second->get_endpoint();
+    log_warning("peer_banned", {{"address", endpoint.address().to_string()}, {"port", endpoint.port()}});
+    connection->second->ban();
+  }
+}
+
+void Download::on_piece_assembled(PieceIndex piece, Bytes bytes) {
   setup_.stored_pieces.insert(piece);
   setup_.listener.post(&DownloadListener::on_piece_verified, piece, std::move(bytes));
   uploader_.announce_piece(piece);
@@ -141,18 +187,15 @@ void Download::store_piece(PieceIndex piece, Bytes bytes) {
 void Download::complete_reads() {
   std::erase_if(reads_, [this](const auto& entry) {
     const auto& [demand, allow_unverified] = entry.second;
-    const SourceChunk chunk = read_partial_pieces(demand.range, allow_unverified);
+    const Bytes bytes(assembler_->read_prefix(demand.range, allow_unverified));
+    const ByteRange range{demand.range.begin, demand.range.begin + std::ssize(bytes)};
+    const SourceChunk chunk{bytes, assembler_->get_verified().contains(range)};
     if (chunk.bytes.empty() && !setup_.stored_pieces.contains(layout_->find_piece(demand.range.begin))) {
       return false;
     }
     setup_.listener.post(&DownloadListener::on_read_completed, entry.first, chunk);
     return true;
   });
-}
-
-void Download::count_received_bytes(const lt::tcp::endpoint& peer, std::int64_t size) {
-  unreported_size_ += size;
-  uploader_.credit_peer(peer, size);
 }
 
 void Download::publish_status() {

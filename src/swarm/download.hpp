@@ -5,12 +5,14 @@
 #include <libtorrent/extensions.hpp>
 
 #include "core/error.hpp"
+#include "swarm/libtorrent/peer_finder.hpp"
+#include "swarm/libtorrent/plugin_connection.hpp"
+#include "swarm/libtorrent/session.hpp"
 #include "swarm/network_timer.hpp"
-#include "swarm/peer_finder.hpp"
-#include "swarm/session.hpp"
 #include "swarm/swarm.hpp"
 #include "swarm/thread_bound.hpp"
 #include "swarm/uploader.hpp"
+#include "swarm/verification/piece_assembler.hpp"
 
 namespace playhead {
 
@@ -40,7 +42,7 @@ struct DownloadSetup {
 
 /// One film's membership in its swarm, on libtorrent's thread. It holds pieces only until they are verified, and then
 /// hands them to its listener. A subclass chooses the requests. Offsets are those of TorrentLayout.
-class Download : public lt::torrent_plugin, public std::enable_shared_from_this<Download> {
+class Download : public lt::torrent_plugin, PieceAssembler::Listener, public std::enable_shared_from_this<Download> {
  public:
   Download(Session& session, DownloadSetup setup);
 
@@ -58,21 +60,20 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
   void upload_block(const Bytes& bytes) { uploader_.send_block(bytes); }
 
   void on_files_checked() override;
+  std::shared_ptr<lt::peer_plugin> new_connection(const lt::peer_connection_handle& connection) override;
 
  protected:
-  /// Adjusts the parameters with which the torrent is added.
-  virtual void configure_torrent(lt::add_torrent_params& params) = 0;
-  virtual void on_metadata(const lt::add_torrent_params& /*params*/, lt::file_index_t /*file*/) {}
+  // The subclass is called only once the metadata is known, and may use the functions below from then on.
+  virtual void on_peer_connected(std::shared_ptr<PeerConnection> connection) = 0;
   virtual void on_demands_changed() = 0;
-  /// Returns the longest prefix of `range` that is readable before its pieces are complete.
-  virtual SourceChunk read_partial_pieces(ByteRange /*range*/, bool /*allow_unverified*/) const { return {}; }
-  /// Returns whether `range` is verified although its pieces are incomplete.
-  virtual bool has_verified_blocks(ByteRange /*range*/) const { return false; }
-  virtual double estimate_capacity() const { return 0; }
+  virtual double estimate_capacity() const = 0;
 
-  Session& get_session() { return session_; }
-  const lt::torrent_handle& get_torrent() const { return torrent_; }
+  boost::asio::io_context& get_context() { return session_.get_context(); }
+  /// Returns the layout of the whole torrent.
   const TorrentLayout& get_layout() const { return *layout_; }
+  const PieceAssembler& get_assembler() const { return *assembler_; }
+  /// Counts the connections, including those that are still being made.
+  std::int64_t count_peers() const { return std::ssize(new_connections_) + std::ssize(connections_); }
   double get_playback_bytes_per_second() const { return playback_bytes_per_second_; }
   const PieceSet& get_stored_pieces() const { return setup_.stored_pieces; }
   /// Returns whether a demand or read other than speculation lacks verified bytes.
@@ -80,8 +81,10 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
   /// Returns the demands and reads, by urgency and then by deadline.
   std::vector<ByteDemand> list_demands() const;
 
-  void count_received_bytes(const lt::tcp::endpoint& peer, std::int64_t size);
-  void store_piece(PieceIndex piece, Bytes bytes);
+  /// Takes the answer to a request. It may close connections, but calls no function of the subclass.
+  void add_fragment(PeerId peer, std::int64_t offset, std::string_view content);
+  /// See TorrentHashes::add_leaves().
+  bool add_leaves(std::int64_t group_offset, std::string_view hashes);
   /// Completes the reads whose first byte has arrived.
   void complete_reads();
 
@@ -91,6 +94,10 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
     bool allow_unverified = false;
   };
 
+  void on_piece_assembled(PieceIndex piece, Bytes bytes) override;
+  void on_peer_banned(PeerId peer) override;
+
+  void adopt_connections();
   void add_plugin(lt::torrent_plugin& plugin);
   void publish_metadata();
   void publish_status();
@@ -99,6 +106,10 @@ class Download : public lt::torrent_plugin, public std::enable_shared_from_this<
   DownloadSetup setup_;
   lt::torrent_handle torrent_;
   std::optional<TorrentLayout> layout_;
+  std::optional<PieceAssembler> assembler_;
+  /// The connections that the subclass does not know yet.
+  std::vector<std::shared_ptr<PluginConnection>> new_connections_;
+  std::map<PeerId, std::shared_ptr<PluginConnection>> connections_;
   std::vector<ByteDemand> demands_;
   double playback_bytes_per_second_ = 0;
   std::map<ReadId, Read> reads_;

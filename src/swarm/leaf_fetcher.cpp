@@ -17,19 +17,24 @@ void LeafFetcher::request_leaves(const ByteSet& ranges, const TorrentHashes& has
   std::int64_t offset = 0;
   for (const ByteRange range : ranges) {
     for (offset = std::max(offset, range.begin); offset < range.end;) {
-      const LeafRequest request = hashes.make_leaf_request(offset);
+      const ByteRange group = hashes.find_leaf_group(offset);
       if (!hashes.has_block_hash(offset)) {
-        needed_groups.insert(request.first_leaf);
-        request_group(request, layout.find_piece(offset), links, now);
+        needed_groups.insert(group.begin);
+        Attempt& attempt = attempts_.try_emplace(group.begin, hashes.make_leaf_request(offset)).first->second;
+        request_group(attempt, layout.find_piece(offset), links, now);
       }
-      offset = hashes.get_range(request).end;
+      offset = group.end;
     }
   }
   std::erase_if(attempts_, [&needed_groups](const auto& entry) { return !needed_groups.contains(entry.first); });
 }
 
-void LeafFetcher::request_group(const LeafRequest& request, PieceIndex piece, Links links, TimePoint now) {
-  Attempt& attempt = attempts_[request.first_leaf];
+std::optional<std::int64_t> LeafFetcher::find_requested_group(const LeafRequest& request) const {
+  const auto found = std::ranges::find(attempts_, request, [](const auto& entry) { return entry.second.request; });
+  return found == attempts_.end() ? std::nullopt : std::optional(found->first);
+}
+
+void LeafFetcher::request_group(Attempt& attempt, PieceIndex piece, Links links, TimePoint now) {
   if (now < attempt.retry_time) {
     return;
   }
@@ -45,7 +50,7 @@ void LeafFetcher::request_group(const LeafRequest& request, PieceIndex piece, Li
   });
   attempt.retry_time = now + std::min(2 * estimate_delay(*attempt.link, now) + timeout_margin, maximum_timeout);
   attempt.asked_peers.insert(attempt.link->get_id());
-  attempt.link->request_leaves(request);
+  attempt.link->get_connection().send_hash_request(attempt.request);
 }
 
 Duration LeafFetcher::estimate_delay(const PeerLink& link, TimePoint now) const {

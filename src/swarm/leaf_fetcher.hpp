@@ -13,19 +13,21 @@ class LeafFetcher {
   /// Requests what `hashes` lacks for `ranges`, and abandons all other requests. `links` must accept requests.
   void request_leaves(const ByteSet& ranges, const TorrentHashes& hashes, const TorrentLayout& layout, Links links,
                       TimePoint now);
-  bool is_requested(const LeafRequest& request) const { return attempts_.contains(request.first_leaf); }
+  /// Returns the offset of the group that `request` is pending for.
+  std::optional<std::int64_t> find_requested_group(const LeafRequest& request) const;
 
  private:
   struct Attempt {
+    LeafRequest request;
     std::shared_ptr<PeerLink> link;
     TimePoint retry_time;
     PeerSet asked_peers;
   };
 
-  void request_group(const LeafRequest& request, PieceIndex piece, Links links, TimePoint now);
+  void request_group(Attempt& attempt, PieceIndex piece, Links links, TimePoint now);
   Duration estimate_delay(const PeerLink& link, TimePoint now) const;
 
-  /// By first leaf.
+  /// By the offset of the group.
   std::map<std::int64_t, Attempt> attempts_;
 };
 

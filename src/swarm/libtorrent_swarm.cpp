@@ -3,8 +3,7 @@
 #include <set>
 
 #include "swarm/block_download.hpp"
-#include "swarm/deadline_download.hpp"
-#include "swarm/metainfo.hpp"
+#include "swarm/libtorrent/metainfo.hpp"
 #include "swarm/torrent_source.hpp"
 
 namespace playhead {
@@ -67,20 +66,13 @@ class LibtorrentSwarm final : public Swarm {
     const lt::sha1_hash info_hash = hashes.has_v1() ? hashes.v1 : hashes.get_best();
     SessionEntry& entry = find_session_without(info_hash);
     entry.torrents.insert(info_hash);
-    std::shared_ptr<Download> download = make_download(entry.session, std::move(setup));
+    std::shared_ptr<Download> download = std::make_shared<BlockDownload>(entry.session, std::move(setup));
     const ThreadBound<Download> reference(entry.session.get_context(), download);
     lt::post(entry.session.get_context(), [download = std::move(download)] { download->start(); });
     source.attach_download(reference, Subscription([&entry, info_hash, reference] {
                              reference.post(&Download::stop);
                              entry.torrents.erase(info_hash);
                            }));
-  }
-
-  std::shared_ptr<Download> make_download(Session& session, DownloadSetup setup) const {
-    if (options_.uses_piece_deadlines()) {
-      return std::make_shared<DeadlineDownload>(session, std::move(setup));
-    }
-    return std::make_shared<BlockDownload>(session, std::move(setup));
   }
 
   /// A session holds each torrent once, so a second session starts only for two open films of one torrent.

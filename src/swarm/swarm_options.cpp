@@ -8,9 +8,7 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
                       "discovery and port mapping."});
   settings.push_back({.key = "swarm.scheduler",
                       .target = &options.scheduler,
-                      .description =
-                          "Chooses which bytes to request from which peer. piece-deadlines is libtorrent's own, slower "
-                          "picker, which can also fetch from web seeds.",
+                      .description = "Has no effect: there is one scheduler, and it also fetches from web seeds.",
                       .choices = {"earliest-finish", "piece-deadlines"}});
   settings.push_back({"swarm.listen_port", &options.listen_port,
                       "The TCP and UDP port for incoming peers and the DHT; 0 takes a free one.", 0, 65535});

@@ -6,9 +6,7 @@ namespace playhead {
 
 struct SwarmOptions {
   bool loopback_only = false;
-  /// "piece-deadlines" leaves the requests to libtorrent's own picker. It can fetch from web seeds and sends only whole
-  /// blocks, but seeks take two to three times as long, so it is off. Turn it on for films that only a web seed offers,
-  /// or if a swarm's clients refuse short requests. See journal/swarm-scheduler.md.
+  /// Has no effect. Configuration files may still name it.
   std::string scheduler = "earliest-finish";
   std::int64_t listen_port = 0;
   /// Hides the protocol from the network. It is off because it excludes peers without encryption and adds two round
@@ -18,8 +16,6 @@ struct SwarmOptions {
   std::vector<std::string> dht_bootstrap_nodes{"dht.libtorrent.org:25401", "dht.transmissionbt.com:6881"};
   bool local_discovery = true;
   bool port_mapping = true;
-
-  bool uses_piece_deadlines() const { return scheduler == "piece-deadlines"; }
 };
 
 void declare_settings(SwarmOptions& options, Settings& settings);

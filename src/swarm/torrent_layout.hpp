@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "core/interval_set.hpp"
 
 namespace playhead {
@@ -11,12 +13,14 @@ using PieceSet = IntervalSet<PieceIndex>;
 /// The largest request that peers serve, and the size of a leaf of a v2 hash tree.
 inline constexpr std::int64_t block_size = 16 * 1024;
 
-/// The position of a film in its torrent. Offsets count from the start of the torrent's first file.
+/// The position of a file in its torrent, or of all files together. Offsets count from the start of the first file.
 struct TorrentLayout {
   std::int64_t piece_size = 0;
   ByteRange file;
   /// The end of the file's last piece, which in a v1 torrent includes the start of the next file.
   std::int64_t data_end = 0;
+  /// The padding between the files of a v2 or hybrid torrent, which is no part of any piece. May be null.
+  std::shared_ptr<const ByteSet> padding;
 
   PieceIndex find_piece(std::int64_t offset) const { return PieceIndex(offset / piece_size); }
 
@@ -28,7 +32,10 @@ struct TorrentLayout {
   ByteRange get_range(PieceRange pieces) const {
     return {pieces.begin.value * piece_size, std::min(pieces.end.value * piece_size, data_end)};
   }
-  ByteRange get_range(PieceIndex piece) const { return get_range({piece, piece + 1}); }
+  ByteRange get_range(PieceIndex piece) const {
+    const ByteRange range = get_range({piece, piece + 1});
+    return padding && padding->contains(range.end - 1) ? padding->find_gaps(range).at(0) : range;
+  }
 
   /// Returns the block that contains `offset`. Blocks count from the start of their piece.
   ByteRange find_block(std::int64_t offset) const {

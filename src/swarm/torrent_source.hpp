@@ -1,7 +1,7 @@
 #pragma once
 
 #include "swarm/download.hpp"
-#include "swarm/piece_store.hpp"
+#include "swarm/storage/piece_store.hpp"
 
 namespace playhead {
 

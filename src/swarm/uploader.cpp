@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "core/metrics.hpp"
-#include "swarm/libtorrent_internals.hpp"
-#include "swarm/wire.hpp"
+#include "swarm/libtorrent/libtorrent_internals.hpp"
+#include "swarm/peer/wire.hpp"
 
 namespace playhead {
 namespace {

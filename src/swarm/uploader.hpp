@@ -5,9 +5,9 @@
 #include <libtorrent/extensions.hpp>
 
 #include "core/bytes.hpp"
+#include "swarm/libtorrent/session.hpp"
 #include "swarm/network_timer.hpp"
 #include "swarm/scheduling/unchoke_policy.hpp"
-#include "swarm/session.hpp"
 
 namespace playhead {
 

@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "swarm/wire.hpp"
+#include "swarm/peer/wire.hpp"
 
 /// The first byte tells where the stream is split; renaming must not depend on that.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

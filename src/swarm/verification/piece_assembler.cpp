@@ -13,8 +13,8 @@ constexpr std::int64_t maximum_buffered_piece_count = 8;
 
 }  // namespace
 
-PieceAssembler::PieceAssembler(const TorrentLayout& layout, TorrentHashes hashes, Listener& listener)
-    : layout_(layout), hashes_(std::move(hashes)), listener_(listener) {}
+PieceAssembler::PieceAssembler(TorrentLayout layout, TorrentHashes hashes, Listener& listener)
+    : layout_(std::move(layout)), hashes_(std::move(hashes)), listener_(listener) {}
 
 /// Returns the fragments that overlap `range`.
 auto PieceAssembler::find_fragments(ByteRange range) const {
@@ -47,11 +47,11 @@ void PieceAssembler::add_fragment(PeerId peer, std::int64_t offset, std::string_
   }
 }
 
-bool PieceAssembler::add_leaves(const LeafRequest& request, std::string_view hashes, TimePoint now) {
-  if (!hashes_.add_leaves(request, hashes)) {
+bool PieceAssembler::add_leaves(std::int64_t group_offset, std::string_view hashes, TimePoint now) {
+  if (!hashes_.add_leaves(group_offset, hashes)) {
     return false;
   }
-  const ByteRange range = hashes_.get_range(request);
+  const ByteRange range = hashes_.find_leaf_group(group_offset);
   for (std::int64_t offset = range.begin; offset < range.end; offset += block_size) {
     verify_block(layout_.find_block(offset), now);
   }
@@ -121,7 +121,7 @@ void PieceAssembler::verify_block(ByteRange block, TimePoint now) {
 
 void PieceAssembler::verify_piece(PieceIndex piece, TimePoint now) {
   const ByteRange range = layout_.get_range(piece);
-  if (!received_.contains(range) || !(verified_.contains(range) || hashes_.has_piece_hashes())) {
+  if (!received_.contains(range) || !(verified_.contains(range) || hashes_.has_piece_hash(piece))) {
     return;
   }
   if (std::string content = join_fragments(range); verified_.contains(range) || hashes_.check_piece(piece, content)) {

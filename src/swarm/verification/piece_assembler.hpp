@@ -22,12 +22,12 @@ class PieceAssembler {
     virtual void on_peer_banned(PeerId peer) = 0;
   };
 
-  PieceAssembler(const TorrentLayout& layout, TorrentHashes hashes, Listener& listener);
+  PieceAssembler(TorrentLayout layout, TorrentHashes hashes, Listener& listener);
 
   /// `content` must lie within one block. Parts that are already there are ignored.
   void add_fragment(PeerId peer, std::int64_t offset, std::string_view content, TimePoint now);
   /// See TorrentHashes::add_leaves().
-  bool add_leaves(const LeafRequest& request, std::string_view hashes, TimePoint now);
+  bool add_leaves(std::int64_t group_offset, std::string_view hashes, TimePoint now);
 
   const TorrentHashes& get_hashes() const { return hashes_; }
   const ByteSet& get_received() const { return received_; }

@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include <libtorrent/add_torrent_params.hpp>
 #include <libtorrent/hasher.hpp>
 #include <libtorrent/torrent_info.hpp>
 
@@ -27,36 +28,47 @@ std::string compute_merkle_root(std::string_view layer) {
 
 }  // namespace
 
-TorrentHashes::TorrentHashes(const lt::add_torrent_params& params, lt::file_index_t file, const TorrentLayout& layout)
-    : info_(params.ti),
-      layout_(layout),
-      tree_leaf_count_(std::bit_ceil(static_cast<std::uint32_t>(get_leaf_index(layout.file.end - 1) + 1))),
-      group_leaf_count_(std::min(
-          tree_leaf_count_, std::clamp<std::int64_t>(layout.piece_size / block_size, 2, maximum_group_leaf_count))) {
-  if (!info_->v2()) {
-    return;
-  }
-  root_ = info_->files().root(file).to_string();
-  if (layout.file.size() <= layout.piece_size) {
-    piece_layer_ = {info_->files().root(file)};
-  } else if (file < params.merkle_trees.end_index()) {
-    piece_layer_ = params.merkle_trees[file];
-  }
-  if (tree_leaf_count_ == 1) {
-    leaf_groups_[0] = root_;
+TorrentHashes::TorrentHashes(const lt::add_torrent_params& params)
+    : info_(params.ti), piece_size_(info_->piece_length()) {
+  const lt::file_storage& files = info_->files();
+  for (const lt::file_index_t file : files.file_range()) {
+    const std::int64_t size = files.file_size(file);
+    if (!info_->v2() || files.pad_file_at(file) || size == 0) {
+      continue;
+    }
+    Tree& tree = trees_.emplace_back(ByteRange{files.file_offset(file), files.file_offset(file) + size},
+                                     files.root(file).to_string());
+    tree.leaf_count = std::bit_ceil(static_cast<std::uint32_t>((size - 1) / block_size + 1));
+    tree.group_leaf_count =
+        std::min(tree.leaf_count, std::clamp<std::int64_t>(piece_size_ / block_size, 2, maximum_group_leaf_count));
+    if (size <= piece_size_) {
+      tree.piece_layer = tree.root;
+    } else if (file < params.merkle_trees.end_index()) {
+      for (const lt::sha256_hash& hash : params.merkle_trees[file]) {
+        tree.piece_layer += hash.to_string();
+      }
+    }
   }
 }
 
-bool TorrentHashes::has_piece_hashes() const { return !piece_layer_.empty() || info_->v1(); }
+const TorrentHashes::Tree* TorrentHashes::find_tree(std::int64_t offset) const {
+  const auto tree = std::ranges::upper_bound(trees_, offset, {}, [](const Tree& other) { return other.file.end; });
+  return tree == trees_.end() ? nullptr : &*tree;
+}
+
+bool TorrentHashes::has_piece_hash(PieceIndex piece) const {
+  return info_->v1() || !find_tree(piece.value * piece_size_)->piece_layer.empty();
+}
 
 bool TorrentHashes::check_piece(PieceIndex piece, std::string_view content) const {
-  if (!piece_layer_.empty()) {
+  if (const Tree* tree = find_tree(piece.value * piece_size_); tree && !tree->piece_layer.empty()) {
     std::string leaves;
     for (std::size_t offset = 0; offset < content.size(); offset += block_size) {
       leaves += compute_sha256(content.substr(offset, block_size));
     }
-    leaves.resize(std::min(tree_leaf_count_, layout_.piece_size / block_size) * hash_size);
-    return compute_merkle_root(leaves) == piece_layer_.at(piece - layout_.find_piece(layout_.file.begin)).to_string();
+    leaves.resize(std::min(tree->leaf_count, piece_size_ / block_size) * hash_size);
+    const std::int64_t index_in_file = piece.value - tree->file.begin / piece_size_;
+    return compute_merkle_root(leaves) == tree->piece_layer.substr(index_in_file * hash_size, hash_size);
   }
   const lt::piece_index_t index(static_cast<int>(piece.value));
   lt::hasher hasher(content);
@@ -71,45 +83,51 @@ bool TorrentHashes::check_block(std::int64_t offset, std::string_view content) c
 }
 
 std::string_view TorrentHashes::find_leaf(std::int64_t offset) const {
-  const std::int64_t index_in_group = get_leaf_index(offset) % group_leaf_count_;
-  const auto group = leaf_groups_.find(get_leaf_index(offset) - index_in_group);
-  return group == leaf_groups_.end() ? std::string_view()
-                                     : std::string_view(group->second).substr(index_in_group * hash_size, hash_size);
+  const Tree* tree = find_tree(offset);
+  if (!tree || tree->leaf_count == 1) {
+    return tree ? tree->root : std::string_view();
+  }
+  const auto group = leaf_groups_.find(find_leaf_group(offset).begin);
+  return group == leaf_groups_.end()
+             ? std::string_view()
+             : std::string_view(group->second).substr((offset - group->first) / block_size * hash_size, hash_size);
+}
+
+ByteRange TorrentHashes::find_leaf_group(std::int64_t offset) const {
+  const Tree& tree = *find_tree(offset);
+  const std::int64_t size = tree.group_leaf_count * block_size;
+  const std::int64_t begin = tree.file.begin + (offset - tree.file.begin) / size * size;
+  return tree.file.intersect({begin, begin + size});
 }
 
 LeafRequest TorrentHashes::make_leaf_request(std::int64_t offset) const {
-  return {root_, get_leaf_index(offset) / group_leaf_count_ * group_leaf_count_, group_leaf_count_,
-          compute_log2(tree_leaf_count_) - 1};
+  const Tree& tree = *find_tree(offset);
+  return {tree.root, (find_leaf_group(offset).begin - tree.file.begin) / block_size, tree.group_leaf_count,
+          compute_log2(tree.leaf_count) - 1};
 }
 
-ByteRange TorrentHashes::get_range(const LeafRequest& request) const {
-  return layout_.to_torrent_range(
-      {request.first_leaf * block_size, (request.first_leaf + request.leaf_count) * block_size});
-}
-
-bool TorrentHashes::add_leaves(const LeafRequest& request, std::string_view hashes) {
-  const std::size_t leaves_size = group_leaf_count_ * hash_size;
-  const std::size_t proof_size = compute_log2(tree_leaf_count_ / group_leaf_count_) * hash_size;
-  const ByteRange range = get_range(request);
-  if (range.empty() || request != make_leaf_request(range.begin) || hashes.size() != leaves_size + proof_size) {
+bool TorrentHashes::add_leaves(std::int64_t offset, std::string_view hashes) {
+  const Tree& tree = *find_tree(offset);
+  const std::size_t leaves_size = tree.group_leaf_count * hash_size;
+  if (hashes.size() != leaves_size + compute_log2(tree.leaf_count / tree.group_leaf_count) * hash_size) {
     return false;
   }
   std::string node = compute_merkle_root(hashes.substr(0, leaves_size));
-  std::int64_t index = request.first_leaf / group_leaf_count_;
-  for (std::size_t offset = leaves_size; offset < hashes.size(); offset += hash_size, index /= 2) {
-    node = compute_sha256(node.insert(index % 2 == 0 ? hash_size : 0, hashes.substr(offset, hash_size)));
+  std::int64_t index = make_leaf_request(offset).first_leaf / tree.group_leaf_count;
+  for (std::size_t position = leaves_size; position < hashes.size(); position += hash_size, index /= 2) {
+    node = compute_sha256(node.insert(index % 2 == 0 ? hash_size : 0, hashes.substr(position, hash_size)));
   }
-  if (node == root_) {
-    leaf_groups_[request.first_leaf] = hashes.substr(0, leaves_size);
+  if (node == tree.root) {
+    leaf_groups_[find_leaf_group(offset).begin] = hashes.substr(0, leaves_size);
   }
-  return node == root_;
+  return node == tree.root;
 }
 
 void TorrentHashes::forget_leaves(ByteRange range) {
-  // Only the groups that lie wholly within `range`.
-  const std::int64_t first_leaf = get_leaf_index(range.begin);
-  const std::int64_t end_leaf = std::max(first_leaf, get_leaf_index(range.end) - group_leaf_count_ + 1);
-  leaf_groups_.erase(leaf_groups_.lower_bound(first_leaf), leaf_groups_.lower_bound(end_leaf));
+  auto group = leaf_groups_.lower_bound(range.begin);
+  while (group != leaf_groups_.end() && find_leaf_group(group->first).end <= range.end) {
+    group = leaf_groups_.erase(group);
+  }
 }
 
 }  // namespace playhead

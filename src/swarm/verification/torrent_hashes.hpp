@@ -3,7 +3,7 @@
 #include <map>
 #include <memory>
 
-#include <libtorrent/add_torrent_params.hpp>
+#include <libtorrent/fwd.hpp>
 
 #include "swarm/torrent_layout.hpp"
 
@@ -19,40 +19,50 @@ struct LeafRequest {
   bool operator==(const LeafRequest&) const = default;
 };
 
-/// The hashes of one file of a torrent: those of its pieces, and for v2 and hybrid torrents those of the blocks for
-/// which a peer has supplied a valid proof.
+/// The hashes of a torrent: those of its pieces, and for v2 and hybrid torrents those of the blocks for which a peer
+/// has supplied a valid proof. An offset must lie within a file; the functions on leaves require has_hash_tree().
 class TorrentHashes {
  public:
   /// `params.ti` must be set.
-  TorrentHashes(const lt::add_torrent_params& params, lt::file_index_t file, const TorrentLayout& layout);
+  explicit TorrentHashes(const lt::add_torrent_params& params);
 
-  /// False for a v2 torrent that came from a magnet link.
-  bool has_piece_hashes() const;
-  /// Requires has_piece_hashes().
+  /// False in a v2 torrent that came from a magnet link.
+  bool has_piece_hash(PieceIndex piece) const;
+  /// Requires has_piece_hash().
   bool check_piece(PieceIndex piece, std::string_view content) const;
   bool check_block(std::int64_t offset, std::string_view content) const;
 
-  bool has_hash_tree() const { return !root_.empty(); }
+  bool has_hash_tree() const { return !trees_.empty(); }
   bool has_block_hash(std::int64_t offset) const { return !find_leaf(offset).empty(); }
-  /// Returns the request for the group of leaves around `offset`.
+  /// Returns the blocks around `offset` whose leaves are requested together.
+  ByteRange find_leaf_group(std::int64_t offset) const;
   LeafRequest make_leaf_request(std::int64_t offset) const;
-  ByteRange get_range(const LeafRequest& request) const;
-  /// Returns false unless `request` is one of make_leaf_request() and `hashes` are its leaves and their proof.
-  bool add_leaves(const LeafRequest& request, std::string_view hashes);
+  /// Returns false unless `hashes` are the leaves and the proof that make_leaf_request(offset) asks for.
+  bool add_leaves(std::int64_t offset, std::string_view hashes);
+  /// Forgets the groups that lie wholly within `range`, unless they are their file's only leaf.
   void forget_leaves(ByteRange range);
 
  private:
-  std::int64_t get_leaf_index(std::int64_t offset) const { return (offset - layout_.file.begin) / block_size; }
+  /// The Merkle tree of one file.
+  struct Tree {
+    ByteRange file;
+    std::string root;
+    /// Concatenated hashes; empty if unknown.
+    std::string piece_layer;
+    /// Powers of two.
+    std::int64_t leaf_count = 0;
+    std::int64_t group_leaf_count = 0;
+  };
+
+  /// Returns null for a v1 torrent.
+  const Tree* find_tree(std::int64_t offset) const;
   std::string_view find_leaf(std::int64_t offset) const;
 
   std::shared_ptr<const lt::torrent_info> info_;
-  TorrentLayout layout_;
-  std::string root_;
-  std::vector<lt::sha256_hash> piece_layer_;
-  /// Powers of two.
-  std::int64_t tree_leaf_count_;
-  std::int64_t group_leaf_count_;
-  /// The concatenated hashes of each group, by its first leaf.
+  std::int64_t piece_size_;
+  /// In the order of their files.
+  std::vector<Tree> trees_;
+  /// The concatenated leaves of each group, by its first offset.
   std::map<std::int64_t, std::string> leaf_groups_;
 };
 

@@ -14,8 +14,8 @@ namespace fs = std::filesystem;
 constexpr int piece_size = 128 * 1024;
 constexpr ByteRange whole_film{0, 3'000'017};
 
-/// The parameters are the scheduler and the torrent version. The film lies between two other files.
-class FilmSourceTest : public testing::TestWithParam<std::tuple<std::string, std::string>> {
+/// The parameter is the torrent version. The film lies between two other files.
+class FilmSourceTest : public testing::TestWithParam<std::string> {
  protected:
   fs::path get_film_directory() const { return data.get_path() / "source" / identify_torrent(magnet).film.value; }
 
@@ -30,12 +30,11 @@ class FilmSourceTest : public testing::TestWithParam<std::tuple<std::string, std
     host.wait_until([this] { return count_piece_files() == 23; });
   }
 
-  const SwarmOptions options{.scheduler = std::get<0>(GetParam())};
+  const SwarmOptions options{};
   const std::string film = generate_content(whole_film.end);
   const std::string notes = generate_content(5'001);
   const std::string extras = generate_content(3'500'000);
-  const TestTorrent torrent{
-      {{"a.txt", notes}, {"film.mkv", film}, {"z.zip", extras}}, std::get<1>(GetParam()), piece_size};
+  const TestTorrent torrent{{{"a.txt", notes}, {"film.mkv", film}, {"z.zip", extras}}, GetParam(), piece_size};
   LibtorrentPeer seeder{torrent, torrent.get_directory()};
   const TorrentDescription magnet{.magnet = seeder.get_magnet()};
   const TemporaryDirectory data;
@@ -144,9 +143,7 @@ TEST_P(FilmSourceTest, RemovingAFilmDeletesItsPiecesAndFailsItsReads) {
   EXPECT_TRUE(host.read_range(*host.open_source(magnet), whole_film) == film);
 }
 
-INSTANTIATE_TEST_SUITE_P(Schedulers, FilmSourceTest,
-                         testing::Combine(testing::Values("earliest-finish", "piece-deadlines"),
-                                          testing::Values("v1", "v2", "hybrid")));
+INSTANTIATE_TEST_SUITE_P(Versions, FilmSourceTest, testing::Values("v1", "v2", "hybrid"));
 
 }  // namespace
 }  // namespace playhead

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "swarm/verification/torrent_hashes.hpp"
@@ -10,9 +11,12 @@ namespace playhead {
 enum class MessageId : std::uint8_t {
   choke = 0,
   unchoke = 1,
+  interested = 2,
+  not_interested = 3,
   have = 4,
   request = 6,
   piece = 7,
+  cancel = 8,
   reject = 16,
   hash_request = 21,
   hashes = 22,

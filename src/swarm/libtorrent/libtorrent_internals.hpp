@@ -5,6 +5,8 @@
 
 #include <libtorrent/peer_connection_handle.hpp>
 
+#include "swarm/peer/peer_connection.hpp"
+
 // Every use of libtorrent beyond its plugin interface. These functions depend on the layout of its classes, so the
 // library must have the version of the headers. Call them only on its thread.
 namespace playhead {
@@ -17,8 +19,6 @@ bool uses_protocol_v2(const lt::peer_connection_handle& connection);
 /// Keeps libtorrent from connecting to the peer again.
 void mark_banned(const lt::peer_connection_handle& connection);
 int get_unsent_size(const lt::peer_connection_handle& connection);
-
-enum class Transport { tcp, utp };
 
 Transport get_transport(const lt::peer_connection_handle& connection);
 /// Chooses the transport of the next connection to a known peer. libtorrent itself falls back from uTP to TCP.

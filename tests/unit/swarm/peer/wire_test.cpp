@@ -1,4 +1,4 @@
-#include "swarm/wire.hpp"
+#include "swarm/peer/wire.hpp"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -1,6 +1,6 @@
-#include "swarm/peer_finder.hpp"
+#include "swarm/libtorrent/peer_finder.hpp"
 
-#include "swarm/libtorrent_internals.hpp"
+#include "swarm/libtorrent/libtorrent_internals.hpp"
 
 namespace playhead {
 namespace {

@@ -1,4 +1,4 @@
-#include "swarm/session.hpp"
+#include "swarm/libtorrent/session.hpp"
 
 #include <libtorrent/ip_filter.hpp>
 #include <libtorrent/session_params.hpp>
@@ -6,7 +6,7 @@
 
 #include "core/error.hpp"
 #include "core/hash.hpp"
-#include "swarm/metainfo.hpp"
+#include "swarm/libtorrent/metainfo.hpp"
 
 namespace playhead {
 namespace {
@@ -30,19 +30,6 @@ void configure_connections(Pack& pack) {
   pack.set_bool(Pack::allow_multiple_connections_per_ip, true);
   pack.set_int(Pack::max_failcount, 20);
   pack.set_int(Pack::stop_tracker_timeout, 1);
-}
-
-/// Keeps the queues of libtorrent's own picker short, so that it follows a seek.
-void configure_picker(Pack& pack) {
-  pack.set_int(Pack::tick_interval, 100);
-  pack.set_bool(Pack::strict_end_game_mode, false);
-  pack.set_int(Pack::request_queue_time, 1);
-  pack.set_int(Pack::max_out_request_queue, 8);
-  pack.set_int(Pack::piece_timeout, 1);
-  pack.set_int(Pack::request_timeout, 1);
-  pack.set_int(Pack::whole_pieces_threshold, 0);
-  // After a connect while no piece is demanded, libtorrent would not reconnect to seeds when pieces are demanded again.
-  pack.set_bool(Pack::seeding_outgoing_connections, false);
 }
 
 void configure_addresses(Pack& pack, const SwarmOptions& options) {
@@ -95,9 +82,6 @@ lt::session_params make_session_params(const SwarmOptions& options, PieceBuffers
   lt::session_params params;
   params.settings.set_int(Pack::alert_mask, 0);
   configure_connections(params.settings);
-  if (options.uses_piece_deadlines()) {
-    configure_picker(params.settings);
-  }
   apply_options(params.settings, options);
   // Uploader decides whom to serve.
   params.settings.set_int(Pack::unchoke_slots_limit, 0);

@@ -1,4 +1,4 @@
-#include "swarm/memory_disk.hpp"
+#include "swarm/libtorrent/memory_disk.hpp"
 
 #include <libtorrent/disk_buffer_holder.hpp>
 #include <libtorrent/file_storage.hpp>

@@ -1,4 +1,4 @@
-#include "swarm/wire.hpp"
+#include "swarm/peer/wire.hpp"
 
 #include <boost/endian/buffers.hpp>
 #include <boost/endian/conversion.hpp>

@@ -15,6 +15,8 @@ lt::add_torrent_params parse_torrent(const TorrentDescription& torrent);
 /// Returns the file with `file_index`, or else the largest file with a video extension, or else the largest file.
 lt::file_index_t select_file(const lt::torrent_info& info, std::optional<int> file_index);
 TorrentLayout make_layout(const lt::torrent_info& info, lt::file_index_t file);
+/// Returns the layout whose `file` spans all files.
+TorrentLayout make_torrent_layout(const lt::torrent_info& info);
 
 /// Removes the trackers, web seeds and DHT nodes outside loopback, so that not even their names are resolved.
 void confine_to_loopback(lt::add_torrent_params& params);

@@ -19,7 +19,7 @@
 #include <libtorrent/torrent.hpp>
 
 #include "core/log.hpp"
-#include "swarm/libtorrent_internals.hpp"
+#include "swarm/libtorrent/libtorrent_internals.hpp"
 
 namespace playhead {
 namespace {

@@ -1,9 +1,9 @@
-#include "swarm/metainfo.hpp"
+#include "swarm/libtorrent/metainfo.hpp"
 
 #include <libtorrent/magnet_uri.hpp>
 
-#include "seeder.hpp"
 #include "support/error_matchers.hpp"
+#include "unit/swarm/seeder.hpp"
 
 namespace playhead {
 namespace {

@@ -5,9 +5,9 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "seeder.hpp"
 #include "sim/swarm/merkle_tree.hpp"
-#include "swarm/metainfo.hpp"
+#include "swarm/libtorrent/metainfo.hpp"
+#include "unit/swarm/seeder.hpp"
 
 namespace playhead {
 namespace {
@@ -43,7 +43,7 @@ struct Assembly : PieceAssembler::Listener {
     std::string hashes = *sim::MerkleTree(leaves).answer_request(
         sim::HashRequest(0, request.first_leaf, request.leaf_count, request.proof_layer_count));
     hashes.front() = static_cast<char>(hashes.front() ^ (is_corrupt ? 1 : 0));
-    return assembler.add_leaves(request, hashes, now);
+    return assembler.add_leaves(offset, hashes, now);
   }
 
   /// Has random peers fill the gaps of the first piece until it passes.
@@ -59,8 +59,8 @@ struct Assembly : PieceAssembler::Listener {
   }
 
   lt::add_torrent_params params;
-  TorrentLayout layout = make_layout(*params.ti, 0);
-  PieceAssembler assembler{layout, TorrentHashes(params, 0, layout), *this};
+  TorrentLayout layout = make_torrent_layout(*params.ti);
+  PieceAssembler assembler{layout, TorrentHashes(params), *this};
   TimePoint now = TimePoint() + 1h;
   std::map<PieceIndex, std::string> pieces;
   PeerSet banned_peers;

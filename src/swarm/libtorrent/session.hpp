@@ -5,7 +5,7 @@
 #include <libtorrent/session.hpp>
 
 #include "core/lru_cache.hpp"
-#include "swarm/memory_disk.hpp"
+#include "swarm/libtorrent/memory_disk.hpp"
 #include "swarm/swarm_options.hpp"
 
 namespace playhead {

@@ -1,4 +1,4 @@
-#include "swarm/piece_store.hpp"
+#include "swarm/storage/piece_store.hpp"
 
 #include <charconv>
 

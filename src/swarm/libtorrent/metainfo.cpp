@@ -1,4 +1,4 @@
-#include "swarm/metainfo.hpp"
+#include "swarm/libtorrent/metainfo.hpp"
 
 #include <array>
 #include <regex>
@@ -79,6 +79,17 @@ TorrentLayout make_layout(const lt::torrent_info& info, lt::file_index_t file) {
   TorrentLayout layout{info.piece_length(), {offset, offset + info.files().file_size(file)}, info.total_size()};
   layout.data_end = info.v2() ? layout.file.end : layout.get_range(layout.find_pieces(layout.file)).end;
   return layout;
+}
+
+TorrentLayout make_torrent_layout(const lt::torrent_info& info) {
+  const lt::file_storage& files = info.files();
+  const auto padding = std::make_shared<ByteSet>();
+  for (const lt::file_index_t file : files.file_range()) {
+    if (info.v2() && files.pad_file_at(file)) {
+      padding->insert({files.file_offset(file), files.file_offset(file) + files.file_size(file)});
+    }
+  }
+  return {info.piece_length(), {0, info.total_size()}, info.total_size(), padding};
 }
 
 void confine_to_loopback(lt::add_torrent_params& params) {

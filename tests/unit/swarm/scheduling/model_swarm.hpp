@@ -19,7 +19,7 @@ struct ModelPeer {
 /// Runs the scheduler in virtual time against peers that are first-in, first-out links.
 class ModelSwarm : public DownloadProgress {
  public:
-  static constexpr TorrentLayout layout{256 << 10, {0, 1L << 40}, 1L << 40};
+  static inline const TorrentLayout layout{256 << 10, {0, 1L << 40}, 1L << 40};
   static constexpr double playback_bytes_per_second = 3e9 / 7200;
 
   explicit ModelSwarm(std::vector<ModelPeer> peers = {});
