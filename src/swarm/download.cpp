@@ -209,6 +209,8 @@ void Download::publish_status() {
   status_.download_bytes_per_second =
       std::lerp(status_.download_bytes_per_second, received_size / to_seconds(status_interval), 0.3);
   status_.is_unavailable = now - progress_time_ > unavailability_timeout;
+  const SwarmState starved_state = status_.peer_count == 0 ? SwarmState::no_peers : SwarmState::dead;
+  status_.state = status_.is_unavailable ? starved_state : SwarmState::healthy;
   status_.capacity_bytes_per_second = estimate_capacity();
   peer_finder_->announce_if_needed(status_.is_unavailable, now);
   setup_.listener.post(&DownloadListener::on_status, status_);

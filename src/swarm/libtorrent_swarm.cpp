@@ -25,6 +25,17 @@ class LibtorrentSwarm final : public Swarm {
     return source;
   }
 
+  std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
+                                        int file_index) override {
+    auto source = std::make_shared<TorrentSource>(loop_, film, store_.get_film(film));
+    loop_.spawn(join_swarm(source, film, {torrent.metainfo, torrent.magnet, file_index}));
+    return source;
+  }
+
+  // New trackers are used from the next time that the host joins the swarm.
+  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
+  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
+
   std::shared_ptr<FilmSource> find_source(const FilmId& film) override {
     const auto found = sources_.find(film);
     return found == sources_.end() ? nullptr : found->second.lock();

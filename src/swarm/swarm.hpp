@@ -28,17 +28,40 @@ struct ReadChecksum {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReadChecksum, range, checksum)
 
+/// Why a source does or does not receive the bytes that it needs.
+enum class SwarmState {
+  /// The source has just been opened, and has received nothing yet.
+  connecting,
+  /// Bytes arrive, or none are needed.
+  healthy,
+  no_peers,
+  /// Peers have the bytes, but give this host no upload slot at present.
+  choked,
+  /// Peers are connected, but none has the bytes or answers requests.
+  dead,
+};
+NLOHMANN_JSON_SERIALIZE_ENUM(SwarmState, {{SwarmState::connecting, "connecting"},
+                                          {SwarmState::healthy, "healthy"},
+                                          {SwarmState::no_peers, "no_peers"},
+                                          {SwarmState::choked, "choked"},
+                                          {SwarmState::dead, "dead"}})
+
 struct SwarmStatus {
+  SwarmState state = SwarmState::connecting;
+  /// For the operator: why peers may be missing, such as a tracker's failure or a refused address. Often empty.
+  std::string detail;
   std::int64_t peer_count = 0;
+  /// The peers that accept this host's requests.
+  std::int64_t unchoked_peer_count = 0;
   double download_bytes_per_second = 0;
   /// The estimated sum of the peers' upload rates; 0 while unknown.
   double capacity_bytes_per_second = 0;
-  /// Bytes are demanded and no peer has supplied any for several seconds.
+  /// Whether `state` is `no_peers` or `dead`.
   bool is_unavailable = false;
   ByteSet verified;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwarmStatus, peer_count, download_bytes_per_second, capacity_bytes_per_second,
-                                   is_unavailable, verified)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwarmStatus, state, detail, peer_count, unchoked_peer_count,
+                                   download_bytes_per_second, capacity_bytes_per_second, is_unavailable, verified)
 
 /// One film's source file, as its swarm and the pieces on disk supply it. Offsets are relative to the file.
 ///
@@ -69,6 +92,14 @@ class Swarm {
   /// Joins the film's swarm, or returns the source that is already open. The host leaves the swarm when the last
   /// reference is dropped; verified pieces stay on disk.
   virtual std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) = 0;
+  /// Like open_source(), for any file of the film's torrent. All open files of a torrent share its connections. The
+  /// file's pieces are stored with those of `film`.
+  virtual std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
+                                                int file_index) = 0;
+  /// Makes the film's open sources use the trackers and web seeds of `torrent` too.
+  virtual void update_torrent(const FilmId& film, const TorrentDescription& torrent) = 0;
+  /// Replaces the "host:port" addresses of etcd and of the fleet's hosts, which no torrent may make this host contact.
+  virtual void set_fleet_addresses(std::vector<std::string> addresses) = 0;
   /// Returns null unless the film's source is open.
   virtual std::shared_ptr<FilmSource> find_source(const FilmId& film) = 0;
   /// Deletes the film's stored pieces.

@@ -48,6 +48,12 @@ class ModelSwarm final : public Swarm {
     return source;
   }
   std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources[film].lock(); }
+  std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
+                                        int file_index) override {
+    return open_source(FilmId(fmt::format("{}/{}", film, file_index)), torrent);
+  }
+  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
+  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
   void remove_film(const FilmId& /*film*/) override {}
 
   std::map<FilmId, std::weak_ptr<ModelSource>> sources;

@@ -76,6 +76,12 @@ struct FakeSwarm final : Swarm {
     return sources.at(film);
   }
   std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources[film]; }
+  std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
+                                        int file_index) override {
+    return open_source(FilmId(fmt::format("{}/{}", film, file_index)), torrent);
+  }
+  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
+  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
   void remove_film(const FilmId& /*film*/) override {}
 
   std::map<FilmId, std::shared_ptr<FakeFilmSource>> sources;
