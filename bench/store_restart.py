@@ -14,7 +14,7 @@ SEGMENTS_PER_FILM = 64
 
 
 def fill_store(segment_directory: Path, segment_count: int) -> None:
-    """Write one span of each of many films, as in a large fleet. Start-up reads no content, so theirs is arbitrary."""
+    """Write one shard of each of many films, as in a large fleet. Start-up reads no content, so theirs is arbitrary."""
     for number in range(segment_count):
         film, index = divmod(number, SEGMENTS_PER_FILM)
         path = segment_directory / f"{film:040x}/profile/{RENDITION}/{index}.seg"

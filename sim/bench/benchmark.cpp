@@ -71,7 +71,7 @@ class Benchmark {
  private:
   void check_free_disk() const {
     const double local_share = static_cast<double>(local_hosts_.size()) / workload_.hosts.count;
-    // A presaved segment is stored here unless both of its homes are elsewhere.
+    // A presaved segment is stored here unless both of its replicas are elsewhere.
     const double needed = estimate_disk_bytes(workload_, scale_) * local_share * (2 - local_share);
     const auto available = static_cast<double>(std::filesystem::space(fleet_.get_directory()).available);
     if (needed > available) {

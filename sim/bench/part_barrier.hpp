@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/etcd.hpp"
+#include "cluster/etcd/etcd.hpp"
 #include "sim/fleet/split.hpp"
 
 namespace playhead::sim {

@@ -13,15 +13,15 @@ void record_segments(Recorder& recorder, std::string_view event, int host_index,
   }
 }
 
-void write_copies(const SegmentKey& key, const ReferenceFilm& reference, const std::vector<const FleetHost*>& homes) {
-  for (const FleetHost* home : homes) {
-    if (home == homes.front()) {
-      presave_segment(home->data_directory, key, reference.make_segment(key.track.rendition, key.index));
+void write_copies(const SegmentKey& key, const ReferenceFilm& reference, const std::vector<const FleetHost*>& replica_hosts) {
+  for (const FleetHost* replica_host : replica_hosts) {
+    if (replica_host == replica_hosts.front()) {
+      presave_segment(replica_host->data_directory, key, reference.make_segment(key.track.rendition, key.index));
       continue;
     }
-    const std::filesystem::path path = SegmentFiles(home->data_directory).get_path(key);
+    const std::filesystem::path path = SegmentFiles(replica_host->data_directory).get_path(key);
     std::filesystem::create_directories(path.parent_path());
-    std::filesystem::create_hard_link(SegmentFiles(homes.front()->data_directory).get_path(key), path);
+    std::filesystem::create_hard_link(SegmentFiles(replica_hosts.front()->data_directory).get_path(key), path);
   }
 }
 
@@ -38,19 +38,19 @@ Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Record
 
 void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const {
   std::map<int, SegmentKeySet> saved;
-  const auto presave_span = [&](const TrackKey& track, SegmentRange range) {
-    const std::vector<const FleetHost*> homes = list_local_homes({track, range.begin});
+  const auto presave_shard = [&](const TrackKey& track, SegmentRange range) {
+    const std::vector<const FleetHost*> replica_hosts = list_local_replica_hosts({track, range.begin});
     for (SegmentIndex index = range.begin; index < range.end; ++index) {
-      write_copies({track, index}, reference, homes);
+      write_copies({track, index}, reference, replica_hosts);
     }
-    for (const FleetHost* home : homes) {
-      saved[home->index].tracks[track].insert(range);
+    for (const FleetHost* replica_host : replica_hosts) {
+      saved[replica_host->index].tracks[track].insert(range);
     }
   };
   for (const auto& [rendition, segments] : film.presaved) {
     for (const SegmentRange range : segments) {
-      for (const Span& span : list_spans({film.id, reference.get_profile(), rendition}, range)) {
-        presave_span(span.track, span.get_range().intersect(range));
+      for (const SegmentShard& shard : list_shards({film.id, reference.get_profile(), rendition}, range)) {
+        presave_shard(shard.track, shard.get_range().intersect(range));
       }
     }
   }
@@ -63,14 +63,14 @@ const FleetHost& Presaver::find_owner(const FilmId& film) const {
   return *hosts_.at(rendezvous_.rank_hosts(film.value, 1).at(0));
 }
 
-std::vector<const FleetHost*> Presaver::list_local_homes(const SegmentKey& key) const {
-  std::vector<const FleetHost*> homes;
-  for (const HostId& id : is_isolated_ ? host_ids_ : find_segment_homes(rendezvous_, key)) {
+std::vector<const FleetHost*> Presaver::list_local_replica_hosts(const SegmentKey& key) const {
+  std::vector<const FleetHost*> replica_hosts;
+  for (const HostId& id : is_isolated_ ? host_ids_ : find_replica_hosts(rendezvous_, key)) {
     if (hosts_.at(id)->process) {
-      homes.push_back(hosts_.at(id));
+      replica_hosts.push_back(hosts_.at(id));
     }
   }
-  return homes;
+  return replica_hosts;
 }
 
 std::vector<SegmentKey> list_stored_segments(const SegmentFiles& files) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/rendezvous.hpp"
+#include "cluster/membership/rendezvous.hpp"
 #include "sim/check/reference_film.hpp"
 #include "sim/fleet/fleet.hpp"
 #include "sim/viewer/viewer_context.hpp"
@@ -13,13 +13,13 @@ class Presaver {
  public:
   Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder);
 
-  /// Writes the film's presaved segments to their local homes, or to every host if they are isolated, and records
+  /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and records
   /// `presaved`. The copies of a segment are hard links to one file.
   void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
   const FleetHost& find_owner(const FilmId& film) const;
 
  private:
-  std::vector<const FleetHost*> list_local_homes(const SegmentKey& key) const;
+  std::vector<const FleetHost*> list_local_replica_hosts(const SegmentKey& key) const;
 
   std::vector<HostId> host_ids_;
   std::map<HostId, const FleetHost*> hosts_;

@@ -1,8 +1,8 @@
 #include "cluster/cluster.hpp"
 
-#include "cluster/etcd_catalogue.hpp"
-#include "cluster/etcd_membership.hpp"
-#include "cluster/fleet_segments.hpp"
+#include "cluster/catalogue/etcd_catalogue.hpp"
+#include "cluster/membership/etcd_membership.hpp"
+#include "cluster/replication/fleet_segments.hpp"
 #include "core/hash.hpp"
 
 namespace playhead {
@@ -36,10 +36,10 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
       {"cluster.etcd_password_file", &etcd.password_file, "The file that holds the password of etcd_user."},
       {"cluster.etcd_key_prefix", &etcd.key_prefix, "The prefix of the fleet's keys in etcd."},
       {"cluster.lease_s", &options.lease_time_to_live,
-       "A host that has not reached etcd for this long leaves the fleet, and its segments get new homes.", 3, 3600},
+       "A host that has not reached etcd for this long leaves the fleet, and its segments get new replicas.", 3, 3600},
       {"cluster.cache_bytes", &options.cache_bytes, "The memory for recently served segments."},
       {"cluster.repair_bytes_per_second", &options.repair_bytes_per_second,
-       "The rate at which a host sends segments to homes that lack them after the fleet has changed.", 100'000},
+       "The rate at which a host sends segments to replicas that lack them after the fleet has changed.", 100'000},
   };
   std::ranges::copy(own_settings, std::back_inserter(settings));
 }
@@ -131,7 +131,7 @@ Json Cluster::describe_host() const {
   const SegmentTable& table = parts_->local_segments.get_store().get_table();
   Json description = {{"etcd", "none"},
                       {"store", {{"segment_count", table.get_segment_count()}, {"used_bytes", table.get_used_bytes()}}},
-                      {"repair_backlog", parts_->segments.get_home().get_backlog_span_count()}};
+                      {"repair_backlog", parts_->segments.get_replica().get_backlog_shard_count()}};
   if (parts_->etcd) {
     description["etcd"] = parts_->membership->get_registration().is_connected() ? "connected" : "unavailable";
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/catalogue.hpp"
-#include "cluster/etcd.hpp"
+#include "cluster/etcd/etcd.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
 #include "net/rpc/rpc.hpp"
@@ -33,7 +33,7 @@ class Cluster {
   Task<> start();
   /// Announces that the host is draining.
   Task<> begin_drain();
-  /// Hands over the segments that their homes lack, for a few seconds at most, and deregisters the host.
+  /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.
   Task<> leave();
 
   Membership& get_membership();

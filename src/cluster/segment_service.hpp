@@ -7,23 +7,23 @@
 
 namespace playhead {
 
-/// The fleet's saved segments, as one host reaches them: its own store, its cache and the segment homes.
+/// The fleet's saved segments, as one host reaches them: its own store, its cache and the segment replicas.
 class SegmentService {
  public:
   virtual ~SegmentService() = default;
 
-  /// Returns once `bytes` are durable on this host, and copies them to their homes in the background. Throws
+  /// Returns once `bytes` are durable on this host, and copies them to their replicas in the background. Throws
   /// ErrorCode::disk_full.
   virtual Task<> publish(SegmentKey key, Bytes bytes) = 0;
-  /// Returns the segment, its checksum verified, from this host, `holders` or its homes; nullopt if no reachable host
+  /// Returns the segment, its checksum verified, from this host, `providers` or its replicas; nullopt if no reachable host
   /// has it. Concurrent fetches of a key share one transfer.
-  virtual Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> holders) = 0;
+  virtual Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> providers) = 0;
   /// Makes a later fetch() of `key` fast. A local segment need not be read for that.
   virtual Task<> prefetch(SegmentKey key) { co_await fetch(std::move(key), {}); }
-  /// Returns the segments in `range` that this host or a reachable home has saved.
+  /// Returns the segments in `range` that this host or a reachable replica has saved.
   virtual Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) = 0;
 
-  /// Spares `range` from eviction, here and at its homes, while the result lives.
+  /// Spares `range` from eviction, here and at its replicas, while the result lives.
   virtual Subscription protect_range(TrackKey track, SegmentRange range) = 0;
 };
 

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "cluster/catalogue_maintenance.hpp"
+#include "cluster/catalogue/catalogue_maintenance.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 

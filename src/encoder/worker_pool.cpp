@@ -4,11 +4,12 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/exponential_backoff.hpp"
 
 namespace playhead {
 namespace {
 
-/// The minimum time between two starts in one slot. It doubles while workers fail within the maximum.
+/// The backoff between two starts in one slot. A worker that outlives the maximum resets it.
 constexpr Duration initial_start_interval = 50ms;
 constexpr Duration maximum_start_interval = 1s;
 
@@ -39,13 +40,13 @@ Task<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(std::size_t slot
 
 void WorkerPool::start_supervision(std::size_t slot) {
   if (!std::exchange(slots_.at(slot).is_supervised, true)) {
-    loop_.spawn(supervise_slot(slot));
+    loop_.supervise("encoder.supervise_slot", [this, slot] { return supervise_slot(slot); });
   }
 }
 
 Task<> WorkerPool::supervise_slot(std::size_t slot) {
   Slot& state = slots_[slot];
-  for (Duration interval = initial_start_interval;;) {
+  for (ExponentialBackoff backoff(initial_start_interval, maximum_start_interval);;) {
     const TimePoint start_time = loop_.now();
     try {
       state.worker = start_worker(slot, co_await run_blocking(loop_, [&] { return lock_slot(slot); }));
@@ -58,9 +59,10 @@ Task<> WorkerPool::supervise_slot(std::size_t slot) {
     log_warning("worker_failed", {{"slot", slot}, {"reason", state.last_failure}});
     get_counter("playhead_worker_failures_total", "Encoder processes that exited, hung or did not start.").Increment();
     const Duration lifetime = loop_.now() - start_time;
-    co_await loop_.sleep_for(interval - lifetime);
-    interval =
-        lifetime > maximum_start_interval ? initial_start_interval : std::min(2 * interval, maximum_start_interval);
+    if (lifetime > maximum_start_interval) {
+      backoff.reset();
+    }
+    co_await loop_.sleep_for(backoff.take_delay(loop_) - lifetime);
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
@@ -30,7 +29,7 @@ SegmentStore::SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota
       copy_writers_(loop, 1),
       quota_registration_(quota.add_consumer(DiskQuota::Content::segments, *this)) {
   update_gauges();
-  loop_.spawn(load_table());
+  loop_.supervise("store.load_table", [this] { return load_table(); });
 }
 
 Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Origin origin) {
@@ -110,7 +109,6 @@ Task<std::int64_t> SegmentStore::evict(std::int64_t size) {
 
 Task<> SegmentStore::load_table() {
   const TimePoint start_time = loop_.now();
-  const ScopeExit on_exit([this] { loaded_.set_value(); });
   for (const FilmId& film : co_await run_blocking(loop_, [this] { return files_.list_films(); })) {
     try {
       co_await load_film(film);
@@ -118,6 +116,7 @@ Task<> SegmentStore::load_table() {
       log_error("store_unreadable", {{"film", film}, {"message", error.what()}});
     }
   }
+  loaded_.set_value();
   loaded_films_.clear();
   log_info("store_loaded", {{"segment_count", table_.get_segment_count()}, {"duration_s", loop_.now() - start_time}});
 }

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/etcd.hpp"
+#include "cluster/etcd/etcd.hpp"
 
 namespace playhead {
 

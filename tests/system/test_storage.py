@@ -45,7 +45,7 @@ def test_segment_damaged_during_a_viewing_is_made_again(environment, swarm, synt
     assert host.list_events("segment_removed", reason="checksum", index=1)
 
 
-def test_damaged_copy_is_repaired_from_the_other_home(environment, swarm, synthetic_film):
+def test_damaged_copy_is_repaired_from_the_other_replica(environment, swarm, synthetic_film):
     cluster = environment.start_cluster(2, {"cluster.cache_bytes": 0})
     viewing = cluster.hosts[0].open_viewing(cluster.add_film(swarm.torrent_path))
     for host in cluster.hosts:

@@ -1,6 +1,6 @@
 #include "test_fleet.hpp"
 
-#include "cluster/rendezvous.hpp"
+#include "cluster/membership/rendezvous.hpp"
 
 namespace playhead {
 namespace {
@@ -24,7 +24,7 @@ class ReplyCountingRpc : public Rpc {
  private:
   Task<RpcMessage> count_reply(Task<RpcMessage> handling) {
     const RpcMessage reply = co_await std::move(handling);
-    payload_count_ += reply.body.contains("checksum") ? 1 : 0;
+    payload_count_ += reply.body.is_object() && !reply.body.value("checksum", Json()).is_null() ? 1 : 0;
     ++reply_count_;
     co_return reply;
   }
@@ -118,24 +118,24 @@ bool TestFleet::fetch_segment(int number, const SegmentKey& key) {
   return bytes.has_value();
 }
 
-std::vector<int> TestFleet::find_homes(const SegmentKey& key) const {
+std::vector<int> TestFleet::find_replica_hosts(const SegmentKey& key) const {
   std::map<HostId, int> numbers;
   std::vector<HostId> ids;
   for (const auto& [number, host] : hosts) {
     numbers[ids.emplace_back(get_host_id(number))] = number;
   }
-  std::vector<int> homes;
-  for (const HostId& home : find_segment_homes(RendezvousHash(ids), key)) {
-    homes.push_back(numbers.at(home));
+  std::vector<int> replicas;
+  for (const HostId& replica : playhead::find_replica_hosts(RendezvousHash(ids), key)) {
+    replicas.push_back(numbers.at(replica));
   }
-  return homes;
+  return replicas;
 }
 
-std::vector<int> TestFleet::find_non_homes(const SegmentKey& key) const {
-  const std::vector<int> homes = find_homes(key);
+std::vector<int> TestFleet::find_non_replicas(const SegmentKey& key) const {
+  const std::vector<int> replicas = find_replica_hosts(key);
   std::vector<int> others;
   for (const auto& [number, host] : hosts) {
-    if (std::ranges::count(homes, number) == 0) {
+    if (std::ranges::count(replicas, number) == 0) {
       others.push_back(number);
     }
   }
@@ -143,13 +143,13 @@ std::vector<int> TestFleet::find_non_homes(const SegmentKey& key) const {
 }
 
 std::vector<int> TestFleet::find_copies(const SegmentKey& key) const {
-  std::vector<int> holders;
+  std::vector<int> providers;
   for (const auto& [number, host] : hosts) {
     if (SegmentFiles(get_data_directory(number)).read_segment(key)) {
-      holders.push_back(number);
+      providers.push_back(number);
     }
   }
-  return holders;
+  return providers;
 }
 
 }  // namespace playhead

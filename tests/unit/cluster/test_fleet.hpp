@@ -57,9 +57,9 @@ class TestFleet {
   void publish_segment(int number, const SegmentKey& key);
   /// Returns whether the segment was found. Wrong bytes fail the test.
   bool fetch_segment(int number, const SegmentKey& key);
-  /// Returns the homes among the running hosts, in rendezvous order.
-  std::vector<int> find_homes(const SegmentKey& key) const;
-  std::vector<int> find_non_homes(const SegmentKey& key) const;
+  /// Returns the replicas among the running hosts, in rendezvous order.
+  std::vector<int> find_replica_hosts(const SegmentKey& key) const;
+  std::vector<int> find_non_replicas(const SegmentKey& key) const;
   /// Returns the running hosts that have an intact file of the segment.
   std::vector<int> find_copies(const SegmentKey& key) const;
 

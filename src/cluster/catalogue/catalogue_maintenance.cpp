@@ -1,0 +1,92 @@
+#include "cluster/catalogue/catalogue_maintenance.hpp"
+
+#include <ranges>
+#include <set>
+
+#include "core/base64.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr int export_version = 1;
+constexpr std::size_t max_page_entry_count = 100;
+constexpr std::size_t max_page_torrent_bytes = 1024 * 1024;
+
+struct ExportedFilm {
+  int version = export_version;
+  FilmId film;
+  /// Absent for a removed film.
+  std::optional<FilmRecord> record;
+  std::string metainfo_base64;
+  std::string magnet;
+  std::optional<int> file_index;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportedFilm, version, film, record, metainfo_base64, magnet, file_index)
+
+/// Returns the ids that follow `after`: all of them, or more than fit on a page.
+std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after) {
+  const std::vector<FilmId> removed_films = catalogue.list_removed_films();
+  std::set<FilmId> films(removed_films.begin(), removed_films.end());
+  films.erase(films.begin(), films.upper_bound(after));
+  const std::ranges::subrange following(catalogue.get_films().upper_bound(after), catalogue.get_films().end());
+  for (const auto& [film, record] : following | std::views::take(max_page_entry_count + 1)) {
+    films.insert(film);
+  }
+  return films;
+}
+
+ExportedFilm parse_exported_film(const Json& entry) {
+  try {
+    if (entry.at("version") != export_version) {
+      throw std::invalid_argument(fmt::format("its version is not {}", export_version));
+    }
+    auto exported = entry.get<ExportedFilm>();
+    if (exported.record && exported.record->id != exported.film) {
+      throw std::invalid_argument("record.id differs from film");
+    }
+    if (exported.record && exported.metainfo_base64.empty() && exported.magnet.empty()) {
+      throw std::invalid_argument("it has neither metainfo_base64 nor magnet");
+    }
+    return exported;
+  } catch (const std::exception& exception) {
+    throw Error(ErrorCode::bad_request, fmt::format("invalid catalogue entry: {}", exception.what()));
+  }
+}
+
+}  // namespace
+
+Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after) {
+  std::vector<ExportedFilm> entries;
+  std::size_t torrent_bytes = 0;
+  for (const FilmId& film : list_next_films(catalogue, after)) {
+    if (entries.size() == max_page_entry_count || torrent_bytes >= max_page_torrent_bytes) {
+      co_return Json{{"entries", entries}, {"next", entries.back().film}};
+    }
+    ExportedFilm& exported = entries.emplace_back(export_version, film);
+    if (const auto record = catalogue.find_film(film)) {
+      const auto [metainfo, magnet, file_index] = co_await catalogue.load_torrent(film);
+      exported = {export_version, film, *record, encode_base64(metainfo.view()), magnet, file_index};
+      torrent_bytes += metainfo.size();
+    }
+  }
+  co_return Json{{"entries", entries}, {"next", nullptr}};
+}
+
+Task<bool> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
+  const ExportedFilm exported = parse_exported_film(entry);
+  co_return co_await catalogue.restore_film(
+      exported.film, exported.record ? std::make_shared<FilmRecord>(*exported.record) : nullptr,
+      {Bytes(decode_base64(exported.metainfo_base64)), exported.magnet, exported.file_index});
+}
+
+Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile) {
+  const auto record = co_await catalogue.fetch_film(film);
+  if (!record) {
+    throw make_missing_film_error(film);
+  }
+  if (record->profile != profile) {
+    co_await catalogue.update_film({film, record->title, FilmState::indexing, profile}, std::nullopt);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "cluster/catalogue.hpp"
+#include "cluster/etcd/topic.hpp"
+#include "cluster/state_files.hpp"
+#include "core/future.hpp"
+
+namespace playhead {
+
+/// What the catalogue stores for one film id, on disk and in etcd.
+struct CatalogueEntry {
+  /// Null if the film has been removed. Only such an entry removes a film: a missing entry never does.
+  std::shared_ptr<const FilmRecord> record;
+  /// Names the film's torrent in the TorrentStore.
+  std::string torrent_digest;
+  /// A host without etcd wrote the entry, and publishes it when it joins a fleet.
+  bool is_local = false;
+  /// The entry's revision in etcd, if this process has seen it there. It is not stored.
+  std::int64_t revision = 0;
+};
+
+void to_json(Json& output, const CatalogueEntry& entry);
+void from_json(const Json& input, CatalogueEntry& entry);
+
+/// This host's copy of the catalogue, in memory and on disk. It is stored in shards, so that a change rewrites little.
+class CatalogueSnapshot {
+ public:
+  /// A damaged shard is an error unless `is_replica` says that etcd can supply its entries again.
+  CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica);
+
+  const Catalogue::Films& get_films() const { return films_; }
+  const Catalogue::FilmsByTitle& get_films_by_title() const { return films_by_title_; }
+  std::optional<CatalogueEntry> find_entry(const FilmId& film) const;
+  bool is_removed(const FilmId& film) const { return !films_.contains(film) && find_entry(film); }
+  std::vector<FilmId> list_removed_films() const;
+  Subscription subscribe(std::function<void(const FilmId&)> on_change) {
+    return callbacks_.subscribe(std::move(on_change));
+  }
+
+  /// Makes `entry` durable and only then visible. Calls must not overlap.
+  Task<> commit_entry(FilmId film, CatalogueEntry entry);
+
+  /// Makes an entry from etcd visible unless a later revision is, and returns whether it did. It reaches the disk
+  /// later.
+  bool replicate_entry(const FilmId& film, CatalogueEntry entry, std::int64_t revision);
+  /// Lets any revision of the film's entry replace the current one.
+  void forget_revision(const FilmId& film);
+  const ChangeCursor& get_cursor() const { return cursor_; }
+  /// The cursor reaches the disk after the entries that precede it.
+  void set_cursor(const ChangeCursor& cursor);
+  /// Saves what replication has changed, without the usual pauses.
+  Task<> flush();
+
+ private:
+  using Shard = std::map<FilmId, CatalogueEntry>;
+  static constexpr std::size_t shard_count = 64;
+
+  static std::size_t get_shard_index(const FilmId& film);
+  void set_entry(const FilmId& film, CatalogueEntry entry);
+  Task<> write_shard(std::size_t shard_index, Shard shard);
+  void request_save();
+  Task<> limit_save_rate(std::int64_t saved_entry_count);
+  Task<> save_changes();
+
+  EventLoop& loop_;
+  StateFiles files_;
+  std::array<Shard, shard_count> shards_;
+  Catalogue::Films films_;
+  Catalogue::FilmsByTitle films_by_title_;
+  CallbackList<const FilmId&> callbacks_;
+  ChangeCursor cursor_;
+  ChangeCursor saved_cursor_;
+  std::set<std::size_t> dirty_shards_;
+  std::optional<Future<>> saving_;
+  TimePoint next_save_time_ = TimePoint::min();
+  bool is_flushing_ = false;
+  Condition flush_requested_;
+};
+
+}  // namespace playhead

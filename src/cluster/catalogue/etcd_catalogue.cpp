@@ -1,0 +1,158 @@
+#include "cluster/catalogue/etcd_catalogue.hpp"
+
+#include <ranges>
+
+#include "core/scope_exit.hpp"
+#include "core/exponential_backoff.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration lookup_timeout = 1s;
+/// Limits what requests for unknown films can cost etcd.
+constexpr std::size_t max_refresh_count = 64;
+constexpr Duration initial_retry_delay = 1s;
+constexpr Duration maximum_retry_delay = 30s;
+constexpr std::int64_t checks_per_iteration = 100;
+/// A check of all films ranks the whole fleet for each, so it runs less often in a large fleet.
+constexpr Duration check_interval_per_host = 5ms;
+
+}  // namespace
+
+EtcdCatalogue::EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
+                             TorrentStore& torrents)
+    : StoredCatalogue(loop, snapshot, torrents),
+      etcd_(etcd),
+      hosts_(hosts),
+      relay_(loop, rpc, etcd, film_topic),
+      follower_(loop, rpc, hosts, film_topic, std::bind_front(&EtcdCatalogue::apply_batch, this)),
+      check_needed_(loop),
+      hosts_subscription_(hosts.subscribe([this] { check_needed_.notify_all(); })) {}
+
+Task<> EtcdCatalogue::start() {
+  co_await follower_.start(snapshot_.get_cursor());
+  loop_.supervise("catalogue.check_films", [this] { return check_films(); });
+}
+
+Task<std::shared_ptr<const FilmRecord>> EtcdCatalogue::fetch_film(FilmId film) {
+  if (find_film(film)) {
+    co_return find_film(film);
+  }
+  try {
+    if (refresh_count_ >= max_refresh_count) {
+      throw Error(ErrorCode::over_capacity, "too many lookups are in progress");
+    }
+    co_await start_task(loop_, refresh_entry(film)).get(loop_.now() + lookup_timeout);
+  } catch (const Error& error) {
+    // The snapshot may come from an old or empty disk, so its lack of an entry proves nothing.
+    if (!snapshot_.find_entry(film)) {
+      throw Error(ErrorCode::catalogue_unavailable, fmt::format("cannot look up film {:.100}: {}", film, error.what()));
+    }
+  }
+  co_return find_film(film);
+}
+
+Task<bool> EtcdCatalogue::modify_entry(FilmId film, std::optional<EncodedTorrent> torrent, Modification modify) {
+  while (true) {
+    const EtcdEntry stored = co_await refresh_entry(film);
+    const OptionalEntry current = parse_etcd_value<CatalogueEntry>(stored);
+    const OptionalEntry next = modify(current);
+    if (!next) {
+      co_return false;
+    }
+    // A concurrent removal that deletes these chunks also changes the entry's revision, so the write below fails.
+    if (torrent && torrent->digest == next->torrent_digest) {
+      co_await torrents_.save_torrent(*torrent);
+    }
+    Etcd::Write write{.key = stored.key, .value = dump_json(*next), .expected_revision = stored.revision};
+    if (const auto digest = find_obsolete_torrent(current, *next)) {
+      write.deleted_range = TorrentStore::get_etcd_range(*digest);
+    }
+    if (const auto revision = co_await etcd_.write_key(write)) {
+      apply_entry({write.key, write.value, *revision});
+      co_return true;
+    }
+  }
+}
+
+Task<EtcdEntry> EtcdCatalogue::refresh_entry(FilmId film) {
+  ++refresh_count_;
+  const ScopeExit on_exit([this] { --refresh_count_; });
+  const OptionalEntry known = snapshot_.find_entry(film);
+  const EtcdEntry stored = co_await etcd_.read_key(film_topic.get_key(film.value));
+  // Reads are linearizable, so a lower revision belongs to a new epoch that the relay has not reported yet.
+  if (known && stored.revision < known->revision) {
+    snapshot_.forget_revision(film);
+  }
+  apply_entry(stored);
+  co_return stored;
+}
+
+void EtcdCatalogue::apply_batch(const ChangeBatch& batch) {
+  snapshot_.set_cursor(batch.cursor);
+  for (const EtcdEntry& entry : batch.entries) {
+    apply_entry(entry);
+  }
+}
+
+void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
+  const FilmId film(stored.get_name());
+  const OptionalEntry previous = snapshot_.find_entry(film);
+  const OptionalEntry entry = parse_etcd_value<CatalogueEntry>(stored);
+  if (!entry || !snapshot_.replicate_entry(film, *entry, stored.revision)) {
+    return;
+  }
+  if (const auto digest = find_obsolete_torrent(previous, *entry)) {
+    loaded_digests_.erase(*digest);
+    loop_.spawn(torrents_.remove_file(*digest));
+  }
+  unchecked_films_.insert(film);
+  check_needed_.notify_all();
+}
+
+Task<> EtcdCatalogue::check_films() {
+  ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
+  for (std::int64_t hosts_version = 0;;) {
+    while (unchecked_films_.empty() && hosts_version == hosts_.get_version()) {
+      co_await check_needed_.wait();
+    }
+    std::set<FilmId> films = std::exchange(unchecked_films_, {});
+    if (std::exchange(hosts_version, hosts_.get_version()) != hosts_.get_version()) {
+      std::ranges::copy(std::views::keys(get_films()), std::inserter(films, films.end()));
+    }
+    std::set<FilmId> failed_films;
+    for (std::int64_t check_count = 0; const FilmId& film : films) {
+      try {
+        co_await check_film(film);
+      } catch (const std::exception& exception) {
+        log_debug("film_check_failed", {{"film", film}, {"reason", exception.what()}});
+        failed_films.insert(film);
+      }
+      if (++check_count % checks_per_iteration == 0) {
+        co_await loop_.sleep_for(1ms);
+      }
+    }
+    co_await loop_.sleep_for(check_interval_per_host * std::ssize(hosts_.get_hosts()));
+    if (failed_films.empty()) {
+      backoff.reset();
+    } else if (unchecked_films_.empty() && hosts_version == hosts_.get_version()) {
+      co_await check_needed_.wait(loop_.now() + backoff.take_delay(loop_));
+    }
+    unchecked_films_.merge(failed_films);
+  }
+}
+
+Task<> EtcdCatalogue::check_film(FilmId film) {
+  const CatalogueEntry entry = *snapshot_.find_entry(film);
+  if (!entry.record) {
+    co_return;
+  }
+  if (entry.is_local) {
+    co_await restore_film(film, entry.record, co_await load_torrent(film));
+  } else if (!loaded_digests_.contains(entry.torrent_digest) && torrents_.is_likely_owner(film)) {
+    co_await torrents_.load_torrent(film, entry.torrent_digest);
+    loaded_digests_.insert(entry.torrent_digest);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,128 @@
+#include "cluster/etcd/change_relay.hpp"
+
+#include "core/hash.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr auto epoch_key = "epoch";
+constexpr Duration idle_timeout = 3 * ChangeRelay::poll_duration;
+constexpr std::size_t page_entry_count = 250;
+
+}  // namespace
+
+ChangeRelay::ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic)
+    : loop_(loop), etcd_(etcd), topic_(topic), changed_(loop) {
+  rpc.register_method(topic.poll_method, [this](ChangeCursor cursor, const RpcContext& context) {
+    return answer_poll(std::move(cursor), context.stop);
+  });
+}
+
+Task<EncodedChangeBatch> ChangeRelay::answer_poll(ChangeCursor cursor, std::stop_token stop) {
+  idle_timer_ = loop_.schedule(loop_.now() + idle_timeout, [this] { idle_stop_.request_stop(); });
+  if (!std::exchange(is_following_, true)) {
+    idle_stop_ = {};
+    loop_.spawn(follow_etcd(idle_stop_.get_token()));
+  }
+  const TimePoint deadline = loop_.now() + poll_duration;
+  const auto has_news = [&] { return is_watching_ && (needs_reset(cursor) || cursor.revision < cursor_.revision); };
+  while (is_following_ && !has_news() && co_await changed_.wait(deadline, stop)) {
+  }
+  if (!is_watching_) {
+    throw Error(ErrorCode::catalogue_unavailable, is_following_ ? "the relay is still loading" : last_failure_);
+  }
+  co_return collect_changes(cursor);
+}
+
+bool ChangeRelay::needs_reset(const ChangeCursor& cursor) const {
+  return cursor.epoch != cursor_.epoch || (topic_.has_deletions && cursor.revision < load_revision_);
+}
+
+EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor) const {
+  ChangeBatch batch{.is_reset = needs_reset(cursor)};
+  batch.cursor = {cursor_.epoch, batch.is_reset ? 0 : cursor.revision};
+  std::string payload;
+  for (const auto& [revision, entry] :
+       std::ranges::subrange(entries_by_revision_.upper_bound(batch.cursor.revision), entries_by_revision_.end())) {
+    // A follower infers deletions from what a reset lacks, so a topic with deletions has no pages.
+    if (!topic_.has_deletions && batch.entries.size() >= page_entry_count && revision > batch.cursor.revision) {
+      batch.has_more = true;
+      return {batch, Bytes(std::move(payload))};
+    }
+    payload += entry;
+    batch.cursor.revision = revision;
+  }
+  batch.cursor.revision = std::max(batch.cursor.revision, cursor_.revision);
+  return {batch, Bytes(std::move(payload))};
+}
+
+/// After any failure, the next poll starts this task again.
+Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
+  try {
+    while (true) {
+      if (std::string epoch = co_await establish_epoch(); epoch != cursor_.epoch) {
+        co_await load_entries(std::move(epoch));
+      }
+      is_watching_ = true;
+      changed_.notify_all();
+      co_await etcd_.watch_range(topic_.get_range(), cursor_.revision,
+                                 std::bind_front(&ChangeRelay::apply_changes, this), stop);
+      is_watching_ = false;
+      clear_entries();
+    }
+  } catch (const std::exception& exception) {
+    last_failure_ = exception.what();
+  }
+  if (stop.stop_requested()) {
+    clear_entries();
+  }
+  is_following_ = is_watching_ = false;
+  changed_.notify_all();
+}
+
+Task<std::string> ChangeRelay::establish_epoch() {
+  while (true) {
+    const Etcd::Page page = co_await etcd_.read_range({epoch_key}, 1);
+    const EtcdEntry current = page.entries.empty() ? EtcdEntry() : page.entries.front();
+    const bool is_rolled_back = current.value == cursor_.epoch && page.revision < cursor_.revision;
+    if (!current.value.empty() && !is_rolled_back) {
+      co_return current.value;
+    }
+    co_await etcd_.write_key(
+        {.key = epoch_key, .value = encode_hex(generate_random_bytes(8)), .expected_revision = current.revision});
+  }
+}
+
+Task<> ChangeRelay::load_entries(std::string epoch) {
+  clear_entries();
+  std::optional<std::int64_t> first_revision;
+  for (Etcd::KeyRange range = topic_.get_range(); range.begin < range.end;) {
+    Etcd::Page page = co_await etcd_.read_range(range, page_entry_count);
+    first_revision = first_revision.value_or(page.revision);
+    range.begin = page.entries.size() < page_entry_count ? range.end : page.entries.back().key + '\0';
+    // The watch delivers what has changed since the first page.
+    std::erase_if(page.entries, [&](const EtcdEntry& entry) { return entry.revision > first_revision; });
+    apply_changes(page.entries);
+  }
+  load_revision_ = *first_revision;
+  cursor_ = {std::move(epoch), load_revision_};
+}
+
+void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
+  for (const EtcdEntry& entry : changes) {
+    if (const auto previous = entries_by_key_.find(entry.key); previous != entries_by_key_.end()) {
+      entries_by_revision_.erase(previous->second);
+    }
+    entries_by_key_[entry.key] = entries_by_revision_.emplace(entry.revision, encode_change(entry));
+    cursor_.revision = std::max(cursor_.revision, entry.revision);
+  }
+  changed_.notify_all();
+}
+
+void ChangeRelay::clear_entries() {
+  cursor_ = {};
+  entries_by_key_.clear();
+  entries_by_revision_.clear();
+}
+
+}  // namespace playhead

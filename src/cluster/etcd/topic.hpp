@@ -1,0 +1,49 @@
+#pragma once
+
+#include "cluster/etcd/etcd.hpp"
+#include "net/rpc/rpc_method.hpp"
+
+namespace playhead {
+
+/// How much of a topic a follower has seen.
+struct ChangeCursor {
+  /// Identifies etcd's history. An etcd that has lost its data gets a new epoch.
+  std::string epoch;
+  std::int64_t revision = 0;
+
+  bool operator==(const ChangeCursor&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeCursor, epoch, revision)
+
+struct ChangeBatch {
+  /// The latest state of each key that has changed.
+  std::vector<EtcdEntry> entries;
+  ChangeCursor cursor;
+  /// The follower's cursor was unusable, so `entries` starts from an empty topic.
+  bool is_reset = false;
+  bool has_more = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeBatch, cursor, is_reset, has_more)
+
+/// The payload holds the entries, each as encode_change() returns it.
+using EncodedChangeBatch = WithPayload<ChangeBatch>;
+
+std::string encode_change(const EtcdEntry& entry);
+/// Throws ErrorCode::malformed_message.
+ChangeBatch decode_change_batch(EncodedChangeBatch encoded);
+
+/// The keys "<name>/..." in etcd, which every host follows.
+struct Topic {
+  std::string_view name;
+  /// If false, the deletion of a key means nothing to followers, and they can resume from any revision.
+  bool has_deletions;
+  RpcMethod<ChangeCursor, EncodedChangeBatch> poll_method;
+
+  std::string get_key(std::string_view suffix) const { return fmt::format("{}/{}", name, suffix); }
+  Etcd::KeyRange get_range() const { return Etcd::KeyRange::from_prefix(get_key("")); }
+};
+
+inline constexpr Topic host_topic{"hosts", true, {"cluster.poll_hosts"}};
+inline constexpr Topic film_topic{"films", false, {"cluster.poll_films"}};
+
+}  // namespace playhead

@@ -1,0 +1,95 @@
+#include "cluster/membership/change_follower.hpp"
+
+#include <ranges>
+
+#include "core/hash.hpp"
+#include "core/log.hpp"
+#include "core/exponential_backoff.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration poll_timeout = ChangeRelay::poll_duration + 3s;
+constexpr Duration initial_retry_delay = 100ms;
+constexpr Duration maximum_retry_delay = 1s;
+
+std::uint64_t get_relay_rank(const HostId& host) { return compute_checksum(host.value); }
+
+}  // namespace
+
+std::string get_host_key(const HostId& host) {
+  return host_topic.get_key(fmt::format("{:016x}/{}", get_relay_rank(host), host));
+}
+
+Duration get_batch_interval(const Membership& membership) { return std::ssize(membership.get_hosts()) * 200us; }
+
+ChangeFollower::ChangeFollower(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Topic topic,
+                               std::function<void(const ChangeBatch&)> on_batch)
+    : loop_(loop), rpc_(rpc), hosts_(hosts), topic_(topic), on_batch_(std::move(on_batch)), started_(loop) {}
+
+Task<> ChangeFollower::start(ChangeCursor cursor) {
+  // One revision back, so that a relay with no news answers at once.
+  cursor_ = {std::move(cursor.epoch), cursor.revision - 1};
+  loop_.supervise(fmt::format("cluster.follow_{}", topic_.name), [this] { return poll_relays(); });
+  co_await started_.get();
+}
+
+Task<> ChangeFollower::poll_relays() {
+  ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
+  HostId relay;
+  for (std::pair<std::int64_t, std::int64_t> selected_for;;) {
+    if (const std::pair inputs(hosts_.get_version(), failure_count_); std::exchange(selected_for, inputs) != inputs) {
+      relay = select_relay();
+    }
+    Duration delay{};
+    try {
+      const ChangeBatch batch = co_await poll_relay(relay);
+      on_batch_(batch);
+      cursor_ = batch.cursor;
+      backoff.reset();
+      if (!batch.has_more) {
+        started_.set_value();
+        delay = get_batch_interval(hosts_);
+      }
+    } catch (const Error& error) {
+      log_debug("relay_failed", {{"topic", topic_.name}, {"host", relay}, {"reason", error.what()}});
+      ++failure_count_;
+      if (error.get_code() != ErrorCode::catalogue_unavailable) {
+        hosts_.report_failure(relay);
+      }
+      delay = backoff.take_delay(loop_);
+    }
+    co_await loop_.sleep_for(delay);
+  }
+}
+
+Task<ChangeBatch> ChangeFollower::poll_relay(HostId relay) {
+  const std::stop_source stop;
+  const Subscription on_suspicion = hosts_.stop_when_unreachable(relay, stop);
+  co_return decode_change_batch(co_await rpc_.call(relay, topic_.poll_method, cursor_, {poll_timeout, stop.get_token(), true}));
+}
+
+HostId ChangeFollower::select_relay() const {
+  const HostId& local_host = rpc_.get_local_host();
+  if (hosts_.get_hosts().size() <= relay_count) {
+    return local_host;
+  }
+  std::vector<std::pair<std::uint64_t, const HostId*>> candidates;
+  for (const auto& [host, info] : hosts_.get_hosts()) {
+    candidates.emplace_back(get_relay_rank(host), &host);
+  }
+  // Further hosts become relays only when a whole group is suspected, so an overload sends few of them to etcd. The
+  // loop ends at the latest with the group of this host.
+  for (auto group = candidates.begin();; group += relay_count) {
+    const auto group_end = std::ranges::next(group, relay_count, candidates.end());
+    std::ranges::nth_element(group, group_end, candidates.end());
+    std::vector<HostId> relays;
+    std::transform(group, group_end, std::back_inserter(relays), [](const auto& entry) { return *entry.second; });
+    std::erase_if(relays, std::bind_front(&HostDirectory::is_suspected, &hosts_));
+    if (!relays.empty()) {
+      return RendezvousHash(relays).rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1).front();
+    }
+  }
+}
+
+}  // namespace playhead

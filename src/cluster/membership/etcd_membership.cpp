@@ -1,0 +1,128 @@
+#include "cluster/membership/etcd_membership.hpp"
+
+#include <ranges>
+
+#include "core/log.hpp"
+#include "core/exponential_backoff.hpp"
+#include "core/failure_policy.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr auto snapshot_name = "hosts";
+constexpr Duration initial_retry_delay = 500ms;
+constexpr Duration maximum_retry_delay = 2s;
+constexpr Duration departure_check_interval = 1s;
+/// A large fleet changes often and has a large snapshot, so it is saved less often.
+constexpr Duration save_interval_per_host = 10ms;
+constexpr Duration maximum_save_retry_delay = 5s;
+
+}  // namespace
+
+EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, StateFiles files,
+                               Duration time_to_live)
+    : loop_(loop),
+      etcd_(etcd),
+      hosts_(hosts),
+      files_(std::move(files)),
+      registration_(loop, etcd, hosts, time_to_live),
+      relay_(loop, rpc, etcd, host_topic),
+      follower_(loop, rpc, hosts, host_topic, std::bind_front(&EtcdMembership::apply_batch, this)) {
+  if (const auto snapshot = files_.read_json(snapshot_name)) {
+    epoch_ = snapshot->at("epoch");
+    std::vector<HostDirectory::Registration> registrations;
+    for (const Json& host : snapshot->at("hosts")) {
+      registrations.emplace_back(host);
+    }
+    hosts_.update_hosts(registrations, {});
+  }
+}
+
+Task<> EtcdMembership::follow_hosts() {
+  // Without the list of relays, each host of a cold start would read all registrations from etcd.
+  ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
+  while (!registration_.is_connected() || !co_await discover_relays()) {
+    is_starting_ = false;
+    co_await backoff.wait(loop_);
+  }
+  co_await follower_.start({});
+  is_starting_ = false;
+}
+
+Task<bool> EtcdMembership::discover_relays() {
+  try {
+    const Etcd::Page page = co_await etcd_.read_range(host_topic.get_range(), relay_count);
+    hosts_.update_hosts(read_entries(page.entries), {});
+    co_return true;
+  } catch (const Error&) {
+    co_return false;
+  }
+}
+
+void EtcdMembership::apply_batch(const ChangeBatch& batch) {
+  if (batch.is_reset) {
+    const auto known_hosts = std::views::keys(hosts_.get_hosts());
+    departed_hosts_.insert(known_hosts.begin(), known_hosts.end());
+  }
+  const auto registrations = read_entries(batch.entries);
+  if (departed_hosts_.erase(hosts_.get_local_host().id) > 0) {
+    loop_.spawn(registration_.write_state());
+  }
+  const bool is_same_epoch = std::exchange(epoch_, batch.cursor.epoch) == batch.cursor.epoch;
+  if (batch.is_reset || !batch.entries.empty()) {
+    // The snapshot on disk may be of any age, so at the start etcd's list replaces it.
+    update_directory(registrations, is_same_epoch && (is_starting_ || registration_.is_stable()));
+  }
+}
+
+std::vector<HostDirectory::Registration> EtcdMembership::read_entries(const std::vector<EtcdEntry>& entries) {
+  std::vector<HostDirectory::Registration> registrations;
+  for (const EtcdEntry& entry : entries) {
+    const HostId host(entry.get_name());
+    if (const auto info = parse_etcd_value<HostInfo>(entry)) {
+      registrations.emplace_back(*info, entry.revision);
+      departed_hosts_.erase(host);
+    } else if (hosts_.get_hosts().contains(host)) {
+      departed_hosts_.insert(host);
+    }
+  }
+  return registrations;
+}
+
+void EtcdMembership::update_directory(const std::vector<HostDirectory::Registration>& registrations,
+                                      bool is_absence_certain) {
+  std::set<HostId> removed_hosts;
+  for (const HostId& host : std::exchange(departed_hosts_, {})) {
+    (is_absence_certain || hosts_.get_hosts().at(host).is_draining ? removed_hosts : departed_hosts_).insert(host);
+  }
+  hosts_.update_hosts(registrations, removed_hosts);
+  if (!departed_hosts_.empty()) {
+    departure_timer_ =
+        loop_.schedule(loop_.now() + departure_check_interval, [this] { update_directory({}, registration_.is_stable()); });
+  }
+  if ((!registrations.empty() || !removed_hosts.empty()) && !std::exchange(is_saving_, true)) {
+    loop_.supervise("cluster.save_hosts", [this] { return save_snapshot(); });
+  }
+}
+
+Task<> EtcdMembership::save_snapshot() {
+  ExponentialBackoff backoff(initial_retry_delay, maximum_save_retry_delay);
+  for (std::int64_t saved_version = 0; saved_version != hosts_.get_version();) {
+    const std::int64_t version = hosts_.get_version();
+    const auto infos = std::views::values(hosts_.get_hosts());
+    Duration delay = save_interval_per_host * std::ssize(infos);
+    try {
+      co_await run_blocking(loop_, [this, epoch = epoch_, hosts = std::vector(infos.begin(), infos.end())] {
+        files_.write_json(snapshot_name, {{"epoch", epoch}, {"hosts", hosts}});
+      });
+      saved_version = version;
+    } catch (const std::exception& exception) {
+      report_failure("hosts_snapshot_failed", exception);
+      delay += backoff.take_delay(loop_);
+    }
+    co_await loop_.sleep_for(delay);
+  }
+  is_saving_ = false;
+}
+
+}  // namespace playhead

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "cluster/membership/change_follower.hpp"
+#include "cluster/membership/host_registration.hpp"
+#include "cluster/state_files.hpp"
+
+namespace playhead {
+
+/// Keeps a HostDirectory equal to the registrations in etcd, and on disk for a restart while etcd is down.
+///
+/// A missing registration counts only after etcd has been working for a whole lease, so an etcd that returns from an
+/// outage, with or without its data, removes no live host.
+class EtcdMembership {
+ public:
+  EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, StateFiles files, Duration time_to_live);
+
+  /// Waits for the registration, and returns once the directory is current. It stays current from then on.
+  Task<> follow_hosts();
+  HostRegistration& get_registration() { return registration_; }
+
+ private:
+  Task<bool> discover_relays();
+  void apply_batch(const ChangeBatch& batch);
+  /// Returns the registrations among `entries`, and updates `departed_hosts_`.
+  std::vector<HostDirectory::Registration> read_entries(const std::vector<EtcdEntry>& entries);
+  void update_directory(const std::vector<HostDirectory::Registration>& registrations, bool is_absence_certain);
+  Task<> save_snapshot();
+
+  EventLoop& loop_;
+  Etcd& etcd_;
+  HostDirectory& hosts_;
+  StateFiles files_;
+  HostRegistration registration_;
+  ChangeRelay relay_;
+  ChangeFollower follower_;
+  std::string epoch_;
+  bool is_starting_ = true;
+  /// Hosts in the directory that have no registration.
+  std::set<HostId> departed_hosts_;
+  Subscription departure_timer_;
+  bool is_saving_ = false;
+};
+
+}  // namespace playhead

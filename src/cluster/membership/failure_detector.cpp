@@ -1,0 +1,105 @@
+#include "cluster/membership/failure_detector.hpp"
+
+#include "core/error.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr RpcMethod<NoMessage, NoMessage> ping_method{"cluster.ping_host"};
+constexpr Duration ping_interval = 250ms;
+constexpr Duration first_timeout = 700ms;
+constexpr Duration second_timeout = 300ms;
+/// Long enough for a new connection to a slow host.
+constexpr Duration recovery_timeout = 2s;
+constexpr Duration max_timer_delay = 100ms;
+
+}  // namespace
+
+FailureDetector::FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(const HostId&)> is_registered,
+                                 std::function<std::vector<HostId>()> list_witnesses, std::function<void()> on_change)
+    : loop_(loop),
+      rpc_(rpc),
+      is_registered_(std::move(is_registered)),
+      list_witnesses_(std::move(list_witnesses)),
+      on_change_(std::move(on_change)) {
+  rpc.register_method(ping_method, [](NoMessage, const RpcContext&) { return NoMessage(); });
+}
+
+Subscription FailureDetector::monitor_host(const HostId& host) {
+  if (host == rpc_.get_local_host()) {
+    return {};
+  }
+  auto& probe = probes_[host];
+  if (!probe) {
+    probe = std::make_shared<Probe>();
+    loop_.supervise("cluster.probe_host", [this, host] { return probe_host(host); });
+  }
+  ++probe->monitor_count;
+  probe->is_requested = true;
+  return Subscription([probe] { --probe->monitor_count; });
+}
+
+Task<> FailureDetector::probe_host(HostId host) {
+  Probe& probe = *probes_.at(host);
+  probe.is_requested = true;
+  while (std::exchange(probe.is_requested, false) || probe.monitor_count > 0 || is_suspected(host)) {
+    const TimePoint start_time = loop_.now();
+    if (!is_registered_(host) ||
+        co_await ping_host(host, is_suspected(host) ? recovery_timeout : first_timeout) == true) {
+      set_suspected(host, false);
+    } else if (!is_suspected(host) && co_await ping_host(host, second_timeout) == false) {
+      set_suspected(host, true);
+    }
+    // All suspected hosts together get one ping per interval, however many have failed.
+    const auto interval_count = is_suspected(host) ? std::ssize(suspected_hosts_) : 1;
+    co_await loop_.sleep_for(start_time + ping_interval - loop_.now());
+    if (interval_count > 1 && last_recovery_time_ < start_time) {
+      co_await recovery_.wait(start_time + ping_interval * interval_count);
+    }
+  }
+  probes_.erase(host);
+}
+
+Task<std::optional<bool>> FailureDetector::ping_host(HostId host, Duration timeout) {
+  const TimePoint deadline = loop_.now() + timeout;
+  try {
+    co_await rpc_.call(std::move(host), ping_method, {}, {timeout});
+    co_return true;
+  } catch (const Error&) {
+    co_return loop_.now() > deadline + max_timer_delay ? std::nullopt : std::optional(false);
+  }
+}
+
+void FailureDetector::set_suspected(const HostId& host, bool is_suspected) {
+  if (is_suspected ? suspected_hosts_.insert(host).second : suspected_hosts_.erase(host) > 0) {
+    log_info("host_suspicion_changed", {{"host", host}, {"is_suspected", is_suspected}});
+    get_gauge("playhead_cluster_suspected_hosts", "Registered hosts that do not answer this host.")
+        .Set(static_cast<double>(suspected_hosts_.size()));
+    if (!is_suspected) {
+      last_recovery_time_ = loop_.now();
+      recovery_.notify_all();
+    }
+    check_witnesses(is_suspected);
+    on_change_();
+  }
+}
+
+void FailureDetector::check_witnesses(bool has_new_suspicion) {
+  std::size_t suspected_count = 0;
+  for (const HostId& witness : list_witnesses_()) {
+    if (is_suspected(witness)) {
+      ++suspected_count;
+    } else if (has_new_suspicion && suspected_hosts_.size() > 1) {
+      std::ignore = monitor_host(witness);
+    }
+  }
+  const bool is_in_minority = suspected_count > witness_count / 2;
+  if (is_in_minority != minority_start_time_.has_value()) {
+    log_warning("minority_changed", {{"is_in_minority", is_in_minority}});
+    minority_start_time_ = is_in_minority ? std::optional(loop_.now()) : std::nullopt;
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,110 @@
+#include "cluster/membership/host_directory.hpp"
+
+#include "core/error.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// A call that takes longer than this has its host monitored. With less, the hosts that wait for a hot segment
+/// overload its replicas with pings (journal/segment-homes.md).
+Duration get_slow_call_threshold(std::int64_t host_count) { return 1s + host_count * 1ms; }
+
+}  // namespace
+
+HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host)
+    : loop_(loop),
+      rpc_(rpc),
+      hosts_{{local_host.id, local_host}},
+      incarnations_{{local_host.id, 0}},
+      detector_(
+          loop, rpc, [this](const HostId& host) { return hosts_.contains(host); },
+          [this] { return rank_storage_hosts(rpc_.get_local_host().value, FailureDetector::witness_count); },
+          [this] { callbacks_.notify(); }) {
+  publish_version();
+}
+
+std::vector<HostId> HostDirectory::rank_hosts(std::string_view key, std::size_t count) const {
+  const auto is_eligible = [this](const HostId& host) { return !is_suspected(host); };
+  std::vector<HostId> ranking = active_hosts_.rank_hosts(key, count, is_eligible);
+  return ranking.empty() ? draining_hosts_.rank_hosts(key, count, is_eligible) : std::move(ranking);
+}
+
+void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
+                                 const std::set<HostId>& removed_hosts) {
+  std::vector<HostId> restarted_hosts;
+  for (const auto& [info, incarnation] : registrations) {
+    if (!is_local(info.id)) {
+      hosts_[info.id] = info;
+      if (std::exchange(incarnations_[info.id], incarnation) != incarnation && is_suspected(info.id)) {
+        restarted_hosts.push_back(info.id);
+      }
+    }
+  }
+  for (const HostId& host : removed_hosts) {
+    if (!is_local(host)) {
+      hosts_.erase(host);
+      incarnations_.erase(host);
+    }
+  }
+  if (!registrations.empty() || !removed_hosts.empty()) {
+    log_info("hosts_changed", {{"host_count", hosts_.size()},
+                               {"registered_count", registrations.size()},
+                               {"removed_count", removed_hosts.size()}});
+    publish_version();
+  }
+  // The suspicion concerned an earlier process. The probe that follows judges the new one.
+  for (const HostId& host : restarted_hosts) {
+    detector_.set_suspected(host, false);
+    report_failure(host);
+  }
+}
+
+void HostDirectory::mark_draining() {
+  hosts_.at(rpc_.get_local_host()).is_draining = true;
+  publish_version();
+}
+
+std::vector<HostId> HostDirectory::rank_storage_hosts(std::string_view key, std::size_t count) const {
+  std::vector<HostId> ranking = active_hosts_.rank_hosts(key, count);
+  return ranking.empty() ? draining_hosts_.rank_hosts(key, count) : std::move(ranking);
+}
+
+std::vector<HostId> HostDirectory::find_replica_hosts(const SegmentShard& shard) const {
+  return rank_storage_hosts(shard.get_rendezvous_key(), replica_count);
+}
+
+std::vector<HostId> HostDirectory::find_remote_replica_hosts(const SegmentShard& shard) const {
+  std::vector<HostId> replicas = find_replica_hosts(shard);
+  std::erase(replicas, rpc_.get_local_host());
+  return replicas;
+}
+
+bool HostDirectory::is_replica_host(const SegmentShard& shard) const {
+  return std::ranges::count(find_replica_hosts(shard), rpc_.get_local_host()) > 0;
+}
+
+Subscription HostDirectory::monitor_slow_call(const HostId& host, const std::stop_source& stop) {
+  const auto monitoring = std::make_shared<std::pair<Subscription, Subscription>>();
+  const auto timer = std::make_shared<Subscription>(
+      loop_.schedule(loop_.now() + get_slow_call_threshold(std::ssize(hosts_)), [this, host, stop, monitoring] {
+        *monitoring = {monitor_host(host), stop_when_unreachable(host, stop)};
+      }));
+  return Subscription([monitoring, timer] {});
+}
+
+void HostDirectory::publish_version() {
+  std::vector<HostId> active_hosts;
+  std::vector<HostId> draining_hosts;
+  for (const auto& [id, info] : hosts_) {
+    (info.is_draining ? draining_hosts : active_hosts).push_back(id);
+  }
+  active_hosts_ = RendezvousHash(std::move(active_hosts));
+  draining_hosts_ = RendezvousHash(std::move(draining_hosts));
+  ++version_;
+  get_gauge("playhead_cluster_hosts", "Registered hosts in this host's view.").Set(static_cast<double>(hosts_.size()));
+  callbacks_.notify();
+}
+
+}  // namespace playhead

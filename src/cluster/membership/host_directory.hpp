@@ -1,0 +1,84 @@
+#pragma once
+
+#include "cluster/membership/failure_detector.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/membership/rendezvous.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+
+/// The hosts that this host knows, in memory. It contains only this host until update_hosts() adds others.
+class HostDirectory : public Membership {
+ public:
+  struct Registration {
+    HostInfo info;
+    /// Changes whenever the host registers again, and so whenever its disk may have changed.
+    std::int64_t incarnation = 0;
+  };
+
+  HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host);
+
+  const std::map<HostId, HostInfo>& get_hosts() const override { return hosts_; }
+  std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const override;
+  bool is_reachable(const HostId& host) const override { return hosts_.contains(host) && !is_suspected(host); }
+  Subscription monitor_host(const HostId& host) override { return detector_.monitor_host(host); }
+  void report_failure(const HostId& host) override { std::ignore = monitor_host(host); }
+  std::optional<TimePoint> get_minority_start_time() const override { return detector_.get_minority_start_time(); }
+  Subscription subscribe(std::function<void()> on_change) override {
+    return callbacks_.subscribe(std::move(on_change));
+  }
+
+  /// Ignores the local host, which knows its own state best.
+  void update_hosts(const std::vector<Registration>& registrations, const std::set<HostId>& removed_hosts);
+  void mark_draining();
+
+  const HostInfo& get_local_host() const { return hosts_.at(rpc_.get_local_host()); }
+  bool is_local(const HostId& host) const { return host == rpc_.get_local_host(); }
+  bool is_suspected(const HostId& host) const { return detector_.is_suspected(host); }
+  std::int64_t get_incarnation(const HostId& host) const { return incarnations_.at(host); }
+  /// Increases with each change other than one of reachability.
+  std::int64_t get_version() const { return version_; }
+
+  /// Like rank_hosts(), but with unreachable hosts: stored data does not move for a suspicion.
+  std::vector<HostId> rank_storage_hosts(std::string_view key, std::size_t count) const;
+  std::vector<HostId> find_replica_hosts(const SegmentShard& shard) const;
+  std::vector<HostId> find_remote_replica_hosts(const SegmentShard& shard) const;
+  bool is_replica_host(const SegmentShard& shard) const;
+
+  /// Like Rpc::call(), but returns nullopt for any failure, and as soon as the host is suspected. A slow call has
+  /// the host monitored, so only a host that answers pings gets all of `options.timeout`.
+  template <typename Request, typename Reply>
+  Task<std::optional<Reply>> try_call(HostId host, RpcMethod<Request, Reply> method, std::type_identity_t<Request> request, RpcCallOptions options) {
+    if (is_suspected(host) || options.stop.stop_requested()) {
+      co_return std::nullopt;
+    }
+    const std::stop_source call_stop;
+    const std::stop_callback on_stop(std::exchange(options.stop, call_stop.get_token()),
+                                     [&call_stop] { call_stop.request_stop(); });
+    const Subscription monitoring = monitor_slow_call(host, call_stop);
+    try {
+      co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
+    } catch (const Error& error) {
+      report_call_error(host, error);
+      log_debug("call_failed", {{"host", host}, {"method", method.name}, {"reason", error.what()}});
+    }
+    co_return std::nullopt;
+  }
+
+ private:
+  /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
+  Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);
+  void publish_version();
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  std::map<HostId, HostInfo> hosts_;
+  std::map<HostId, std::int64_t> incarnations_;
+  RendezvousHash active_hosts_;
+  RendezvousHash draining_hosts_;
+  std::int64_t version_ = 0;
+  CallbackList<> callbacks_;
+  FailureDetector detector_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,95 @@
+#include "cluster/membership/host_registration.hpp"
+
+#include "cluster/membership/change_follower.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+#include "core/exponential_backoff.hpp"
+
+namespace playhead {
+namespace {
+
+prometheus::Gauge& get_connection_gauge() {
+  return get_gauge("playhead_cluster_etcd_connected", "1 while this host's lease in etcd is being renewed.");
+}
+
+}  // namespace
+
+HostRegistration::HostRegistration(EventLoop& loop, Etcd& etcd, const HostDirectory& hosts, Duration time_to_live)
+    : loop_(loop), etcd_(etcd), hosts_(hosts), time_to_live_(time_to_live), mutex_(loop, 1) {}
+
+Task<> HostRegistration::start() {
+  co_await write_state();
+  loop_.supervise("cluster.renew_registration", [this] { return renew_periodically(); });
+}
+
+Task<> HostRegistration::write_state() {
+  const Subscription lock = co_await mutex_.acquire();
+  is_written_ = false;
+  co_await renew_registration();
+}
+
+Task<> HostRegistration::revoke() {
+  const Subscription lock = co_await mutex_.acquire();
+  is_revoked_ = true;
+  try {
+    if (is_connected()) {
+      co_await etcd_.revoke_lease(*lease_);
+    }
+  } catch (const Error& error) {
+    record_failure(error.what());
+  }
+}
+
+bool HostRegistration::is_stable() const {
+  return connected_since_ && loop_.now() - *connected_since_ >= time_to_live_ && !has_missed_renewal();
+}
+
+Task<> HostRegistration::renew_periodically() {
+  ExponentialBackoff backoff(time_to_live_ / 18, time_to_live_ / 9);
+  while (!is_revoked_) {
+    if (is_connected()) {
+      backoff.reset();
+    }
+    co_await loop_.sleep_for(is_connected() ? time_to_live_ / 3 : backoff.take_delay(loop_));
+    const Subscription lock = co_await mutex_.acquire();
+    co_await renew_registration();
+  }
+}
+
+Task<> HostRegistration::renew_registration() {
+  if (is_revoked_) {
+    co_return;
+  }
+  try {
+    if (!lease_ || !co_await etcd_.renew_lease(*lease_)) {
+      connected_since_.reset();
+      is_written_ = false;
+      lease_ = co_await etcd_.grant_lease(time_to_live_);
+    }
+    if (!is_written_) {
+      const HostInfo& host = hosts_.get_local_host();
+      co_await etcd_.write_key({get_host_key(host.id), dump_json(host), *lease_});
+      is_written_ = true;
+    }
+  } catch (const std::exception& exception) {
+    record_failure(exception.what());
+    co_return;
+  }
+  if (!connected_since_ || has_missed_renewal()) {
+    log_info("etcd_connected");
+    connected_since_ = loop_.now();
+    is_failure_logged_ = false;
+    get_connection_gauge().Set(1);
+  }
+  last_renewal_time_ = loop_.now();
+}
+
+void HostRegistration::record_failure(std::string_view reason) {
+  connected_since_.reset();
+  get_connection_gauge().Set(0);
+  if (!std::exchange(is_failure_logged_, true)) {
+    log_warning("etcd_unavailable", {{"reason", reason}});
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "cluster/etcd/etcd.hpp"
+#include "cluster/membership/host_directory.hpp"
+#include "core/semaphore.hpp"
+
+namespace playhead {
+
+/// Keeps this host's key in etcd under a lease, and writes it again whenever etcd has lost it.
+class HostRegistration {
+ public:
+  HostRegistration(EventLoop& loop, Etcd& etcd, const HostDirectory& hosts, Duration time_to_live);
+
+  /// Returns after the first attempt, and keeps renewing in the background.
+  Task<> start();
+  /// Makes one attempt to write the host's current state. After a failure, the next renewal writes it.
+  Task<> write_state();
+  Task<> revoke();
+
+  bool is_connected() const { return connected_since_.has_value(); }
+  /// Returns whether etcd has been working for a whole lease, so that every live host has had time to register.
+  bool is_stable() const;
+
+ private:
+  Task<> renew_periodically();
+  Task<> renew_registration();
+  bool has_missed_renewal() const { return loop_.now() - last_renewal_time_ > time_to_live_ * 2 / 3; }
+  void record_failure(std::string_view reason);
+
+  EventLoop& loop_;
+  Etcd& etcd_;
+  const HostDirectory& hosts_;
+  Duration time_to_live_;
+  Semaphore mutex_;
+  std::optional<Etcd::LeaseId> lease_;
+  bool is_written_ = false;
+  bool is_revoked_ = false;
+  bool is_failure_logged_ = false;
+  std::optional<TimePoint> connected_since_;
+  TimePoint last_renewal_time_;
+};
+
+}  // namespace playhead

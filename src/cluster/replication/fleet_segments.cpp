@@ -1,0 +1,81 @@
+#include "cluster/replication/fleet_segments.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr RpcMethod<TrackRange, SegmentSet> list_method{"segments.list_saved"};
+constexpr Duration list_timeout = 2s;
+/// After this time, one replica's answer is enough for a shard.
+constexpr Duration second_replica_timeout = 150ms;
+
+}  // namespace
+
+FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
+                             std::int64_t repair_bytes_per_second)
+    : loop_(loop),
+      hosts_(hosts),
+      local_(local),
+      replica_(loop, rpc, hosts, local, repair_bytes_per_second),
+      replicator_(loop, hosts, local.get_store()),
+      fetcher_(loop, rpc, hosts, local, replica_),
+      protection_(loop, rpc, hosts, local.get_store()) {
+  rpc.register_method(list_method, [this](const TrackRange& query, const RpcContext&) { return replica_.list_known_segments(query.track, query.range); });
+}
+
+Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
+  const ChecksummedBytes segment = co_await run_blocking(loop_, [&] { return attach_checksum(key, bytes); });
+  co_await local_.save_segment(key, segment, SegmentStore::Origin::encoded);
+  local_.cache_segment(key, segment);
+  replicator_.replicate_segment(key);
+}
+
+Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, std::vector<HostId> providers) {
+  const OptionalSegment segment = co_await fetcher_.fetch_segment(std::move(key), std::move(providers));
+  co_return segment ? std::optional(segment->bytes) : std::nullopt;
+}
+
+Task<> FleetSegments::prefetch(SegmentKey key) {
+  if (!local_.get_store().get_table().contains(key)) {
+    co_await fetch(std::move(key), {});
+  }
+}
+
+Task<SegmentSet> FleetSegments::list_saved(TrackKey track, SegmentRange range) {
+  // The local list comes first: a copy that moves from here to its replicas meanwhile is then in one of the lists.
+  const auto listing = std::make_shared<Listing>(TrackRange{track, range}, Condition(loop_),
+                                                 co_await replica_.list_known_segments(track, range));
+  std::set<std::vector<HostId>> replica_sets;
+  for (const SegmentShard& shard : list_shards(track, range)) {
+    for (const HostId& replica : *replica_sets.insert(hosts_.find_replica_hosts(shard)).first) {
+      if (hosts_.is_local(replica)) {
+        listing->answered_replicas.insert(replica);
+      } else if (listing->pending_replicas.insert(replica).second) {
+        loop_.spawn(query_replica(replica, listing));
+      }
+    }
+  }
+  const auto awaits_first_answer = [&listing](const std::vector<HostId>& replicas) {
+    return std::ranges::any_of(replicas, [&](const HostId& replica) { return listing->pending_replicas.contains(replica); }) &&
+           std::ranges::none_of(replicas, [&](const HostId& replica) { return listing->answered_replicas.contains(replica); });
+  };
+  const TimePoint deadline = loop_.now() + second_replica_timeout;
+  while (!listing->pending_replicas.empty() && co_await listing->progress.wait(deadline)) {
+  }
+  while (std::ranges::any_of(replica_sets, awaits_first_answer)) {
+    co_await listing->progress.wait();
+  }
+  co_return listing->segments;
+}
+
+Task<> FleetSegments::query_replica(HostId replica, std::shared_ptr<Listing> listing) {
+  if (const auto reply = co_await hosts_.try_call(replica, list_method, listing->query, {list_timeout})) {
+    for (const SegmentRange& range : *reply) {
+      listing->segments.insert(range);
+    }
+    listing->answered_replicas.insert(replica);
+  }
+  listing->pending_replicas.erase(replica);
+  listing->progress.notify_all();
+}
+
+}  // namespace playhead

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/replication/segment_fetcher.hpp"
+#include "cluster/replication/segment_protection.hpp"
+#include "cluster/replication/segment_replicator.hpp"
+#include "cluster/segment_service.hpp"
+
+namespace playhead {
+
+class FleetSegments : public SegmentService {
+ public:
+  FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
+                std::int64_t repair_bytes_per_second);
+
+  Task<> publish(SegmentKey key, Bytes bytes) override;
+  Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> providers) override;
+  Task<> prefetch(SegmentKey key) override;
+  Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) override;
+  Subscription protect_range(TrackKey track, SegmentRange range) override {
+    return protection_.protect_range({std::move(track), range});
+  }
+
+  const SegmentReplica& get_replica() const { return replica_; }
+  SegmentReplicator& get_replicator() { return replicator_; }
+
+ private:
+  /// One call of list_saved().
+  struct Listing {
+    TrackRange query;
+    Condition progress;
+    SegmentSet segments;
+    std::set<HostId> pending_replicas;
+    std::set<HostId> answered_replicas;
+  };
+
+  Task<> query_replica(HostId replica, std::shared_ptr<Listing> listing);
+
+  EventLoop& loop_;
+  HostDirectory& hosts_;
+  LocalSegments& local_;
+  SegmentReplica replica_;
+  SegmentReplicator replicator_;
+  SegmentFetcher fetcher_;
+  SegmentProtection protection_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,73 @@
+#include "cluster/replication/local_segments.hpp"
+
+#include "core/scope_exit.hpp"
+
+namespace playhead {
+namespace {
+
+/// The approximate memory of a cache entry beside its bytes.
+constexpr std::size_t cache_entry_overhead = 640;
+
+}  // namespace
+
+LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnapshot& catalogue,
+                             std::size_t cache_bytes)
+    : loop_(loop),
+      store_(store),
+      catalogue_(catalogue),
+      cache_(cache_bytes),
+      catalogue_subscription_(catalogue.subscribe(std::bind_front(&LocalSegments::purge_if_removed, this))) {}
+
+Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
+  if (auto segment = cache_.find(key)) {
+    store_.mark_used(key);
+    co_return segment;
+  }
+  if (!loads_.contains(key)) {
+    loads_.emplace(key, start_task(loop_, load_segment(key)));
+  }
+  co_return co_await loads_.at(key).get();
+}
+
+Task<> LocalSegments::save_segment(SegmentKey key, ChecksummedBytes segment, SegmentStore::Origin origin) {
+  if (!catalogue_.is_removed(key.track.film)) {
+    co_await store_.save_segment(key, std::move(segment), origin);
+    purge_if_removed(key.track.film);
+  }
+  if (catalogue_.is_removed(key.track.film)) {
+    throw make_missing_film_error(key.track.film);
+  }
+}
+
+void LocalSegments::cache_segment(const SegmentKey& key, const ChecksummedBytes& segment) {
+  if (!catalogue_.is_removed(key.track.film)) {
+    cache_.insert(key, segment, segment.bytes.size() + cache_entry_overhead);
+  }
+}
+
+Task<> LocalSegments::purge_removed_films() {
+  co_await store_.wait_until_loaded();
+  for (const FilmId& film : catalogue_.list_removed_films()) {
+    if (const auto key = store_.get_table().find_next({{film}}); key && key->track.film == film) {
+      purge_if_removed(film);
+    }
+  }
+}
+
+Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
+  const ScopeExit on_exit([&] { loads_.erase(key); });
+  auto segment = co_await store_.read_segment(key);
+  if (segment) {
+    cache_segment(key, *segment);
+  }
+  co_return segment;
+}
+
+void LocalSegments::purge_if_removed(const FilmId& film) {
+  if (catalogue_.is_removed(film)) {
+    cache_.erase_if([&film](const SegmentKey& key) { return key.track.film == film; });
+    loop_.spawn(store_.remove_film(film));
+  }
+}
+
+}  // namespace playhead

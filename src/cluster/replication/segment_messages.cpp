@@ -1,0 +1,48 @@
+#include "cluster/replication/segment_messages.hpp"
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+#include "store/segment_store.hpp"
+
+namespace playhead {
+namespace {
+
+void count_transfer(const std::string& direction, const Bytes& bytes) {
+  const prometheus::Labels labels{{"direction", direction}};
+  get_counter("playhead_segment_transfers_total", "Segments transferred between hosts.", labels).Increment();
+  get_counter("playhead_segment_transfer_bytes_total", "The size of the segments transferred between hosts.", labels)
+      .Increment(static_cast<double>(bytes.size()));
+}
+
+}  // namespace
+
+std::vector<SegmentKey> ShardSegments::list_keys() const {
+  std::vector<SegmentKey> keys;
+  for (const SegmentRange& range : segments) {
+    for (SegmentIndex index = range.begin; index < range.end; ++index) {
+      keys.emplace_back(track, index);
+    }
+  }
+  return keys;
+}
+
+SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment) {
+  log_debug("segment_sent", describe_segment(key));
+  count_transfer("sent", segment.bytes);
+  return {{.checksum = segment.checksum}, segment.bytes};
+}
+
+Task<OptionalSegment> receive_segment(EventLoop& loop, SegmentKey key, SegmentReply reply) {
+  if (!reply.body.checksum) {
+    co_return std::nullopt;
+  }
+  const ChecksummedBytes segment = co_await run_blocking(loop, [&] { return attach_checksum(key, reply.payload); });
+  if (segment.checksum != reply.body.checksum) {
+    log_warning("segment_transfer_damaged", describe_segment(key));
+    co_return std::nullopt;
+  }
+  count_transfer("received", segment.bytes);
+  co_return segment;
+}
+
+}  // namespace playhead

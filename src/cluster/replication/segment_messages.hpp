@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/interval_set.hpp"
+#include "net/rpc/rpc.hpp"
+#include "store/segment_files.hpp"
+
+namespace playhead {
+
+using OptionalSegment = std::optional<ChecksummedBytes>;
+
+/// Some segments of one shard.
+struct ShardSegments {
+  TrackKey track;
+  SegmentSet segments;
+
+  std::vector<SegmentKey> list_keys() const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ShardSegments, track, segments)
+
+struct TrackRange {
+  TrackKey track;
+  SegmentRange range;
+
+  auto operator<=>(const TrackRange&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrackRange, track, range)
+
+struct OfferRequest {
+  std::vector<ShardSegments> shards;
+  /// The callee answers after it has copied the segments, at full speed.
+  bool is_urgent = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OfferRequest, shards, is_urgent)
+
+/// For each offered shard, the segments that the callee has, or nullopt if it declines to be a replica host.
+using OfferReply = std::vector<std::optional<SegmentSet>>;
+
+inline constexpr RpcMethod<OfferRequest, OfferReply> offer_method{"segments.offer_copies"};
+
+/// Both members are absent if the callee has neither the segment nor a host to name.
+struct SegmentHeader {
+  /// Set if the payload is the segment.
+  std::optional<std::uint64_t> checksum;
+  /// The host that the caller should ask.
+  std::optional<HostId> redirect;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, checksum, redirect)
+
+using SegmentReply = WithPayload<SegmentHeader>;
+
+/// Returns a reply that carries `segment` to another host, and counts the transfer.
+SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment);
+/// Returns the segment in `reply`, or nullopt if it has none or its checksum fails.
+Task<OptionalSegment> receive_segment(EventLoop& loop, SegmentKey key, SegmentReply reply);
+
+}  // namespace playhead

@@ -1,0 +1,185 @@
+#include "cluster/replication/segment_replica.hpp"
+
+#include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
+#include "core/exponential_backoff.hpp"
+
+namespace playhead {
+namespace {
+
+struct CopyRequest {
+  SegmentKey key;
+  bool is_urgent = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyRequest, key, is_urgent)
+
+constexpr RpcMethod<CopyRequest, SegmentReply> copy_method{"segments.read_copy"};
+constexpr Duration copy_timeout = 30s;
+constexpr Duration initial_retry_delay = 100ms;
+constexpr Duration maximum_retry_delay = 1s;
+/// Small segments count as this size against the repair rate, because each costs its receiver two fsyncs.
+constexpr std::size_t min_paced_size = 512 * 1024;
+
+}  // namespace
+
+SegmentReplica::SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
+                         std::int64_t repair_bytes_per_second)
+    : loop_(loop),
+      hosts_(hosts),
+      local_(local),
+      repair_bytes_per_second_(static_cast<double>(repair_bytes_per_second)),
+      backlog_grown_(loop),
+      sender_mutex_(loop, 1) {
+  rpc.register_method(offer_method, std::bind_front(&SegmentReplica::answer_offer, this));
+  rpc.register_method(copy_method, [this](const CopyRequest& request, const RpcContext& context) {
+    return serve_copy(request.key, request.is_urgent, context.stop);
+  });
+  damage_subscription_ = local.get_store().subscribe([this](const SegmentKey& key) {
+    for (const HostId& replica : hosts_.find_remote_replica_hosts(SegmentShard(key))) {
+      add_to_backlog(replica, key);
+    }
+  });
+  loop.supervise("segments.repair_backlog", [this] { return repair_backlog(); });
+}
+
+std::vector<HostId> SegmentReplica::find_providers(const SegmentKey& key) const {
+  std::vector<HostId> providers;
+  if (const auto offers = backlog_.find(SegmentShard(key)); offers != backlog_.end()) {
+    for (const auto& [provider, segments] : offers->second) {
+      if (segments.contains(key.index) && hosts_.is_reachable(provider)) {
+        providers.push_back(provider);
+      }
+    }
+  }
+  return providers;
+}
+
+Task<SegmentSet> SegmentReplica::list_known_segments(TrackKey track, SegmentRange range) {
+  SegmentSet segments = co_await local_.get_store().list_segments(track, range);
+  const auto last = backlog_.upper_bound(SegmentShard({track, std::max(range.begin, range.end)}));
+  for (auto entry = backlog_.lower_bound(SegmentShard({track, range.begin})); entry != last; ++entry) {
+    const SegmentRange overlap = entry->first.get_range().intersect(range);
+    for (SegmentIndex index = overlap.begin; index < overlap.end; ++index) {
+      if (!find_providers({track, index}).empty()) {
+        segments.insert(index);
+      }
+    }
+  }
+  co_return segments;
+}
+
+Task<OfferReply> SegmentReplica::answer_offer(OfferRequest request, RpcContext context) {
+  OfferReply answers;
+  answers.reserve(request.shards.size());
+  for (ShardSegments& offer : request.shards) {
+    answers.push_back(co_await accept_shard(std::move(offer), request.is_urgent, context));
+  }
+  co_return answers;
+}
+
+Task<std::optional<SegmentSet>> SegmentReplica::accept_shard(ShardSegments offer, bool is_urgent, RpcContext context) {
+  const std::vector<SegmentKey> keys = offer.list_keys();
+  const SegmentShard shard(keys.at(0));
+  SegmentStore& store = local_.get_store();
+  const SegmentSet stored = co_await store.list_segments(shard.track, shard.get_range());
+  // A provider that this host does not know yet offers again.
+  bool is_accepted = accepts_copies(shard) && hosts_.get_hosts().contains(context.caller);
+  for (const SegmentKey& key : keys) {
+    if (is_accepted && !stored.contains(key.index)) {
+      add_to_backlog(context.caller, key);
+      is_accepted = !is_urgent || (co_await copy_segment(context.caller, key, true) && !context.stop.stop_requested());
+    }
+  }
+  // The provider may delete what this host confirms, which is safe only while this host counts itself as a replica.
+  co_return is_accepted&& accepts_copies(shard)
+      ? std::optional(store.get_table().list_segments(shard.track, shard.get_range()))
+      : std::nullopt;
+}
+
+bool SegmentReplica::accepts_copies(const SegmentShard& shard) const {
+  return !hosts_.get_local_host().is_draining && hosts_.is_replica_host(shard);
+}
+
+void SegmentReplica::add_to_backlog(const HostId& provider, const SegmentKey& key) {
+  backlog_[SegmentShard(key)][provider].insert(key.index);
+  backlog_grown_.notify_all();
+}
+
+void SegmentReplica::remove_from_backlog(const HostId& provider, const SegmentKey& key) {
+  auto& offers = backlog_[SegmentShard(key)];
+  offers[provider].erase(key.index);
+  std::erase_if(offers, [](const auto& offer) { return offer.second.empty(); });
+  if (offers.empty()) {
+    backlog_.erase(SegmentShard(key));
+  }
+}
+
+Task<> SegmentReplica::repair_backlog() {
+  auto& gauge = get_gauge("playhead_repair_backlog_spans", "Shards with segments that this host has yet to copy.");
+  ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
+  // Each failure moves on to another shard and, after a round of all shards, to another provider.
+  for (std::int64_t failure_count = 0;;) {
+    gauge.Set(static_cast<double>(backlog_.size()));
+    if (backlog_.empty()) {
+      co_await backlog_grown_.wait();
+      continue;
+    }
+    const auto [round, position] = std::div(failure_count, std::ssize(backlog_));
+    const auto& [shard, offers] = *std::next(backlog_.begin(), position);
+    const auto& [provider, segments] = *std::next(offers.begin(), round % std::ssize(offers));
+    if (co_await copy_segment(provider, {shard.track, segments.begin()->begin}, false)) {
+backoff.reset();
+} else {
+      ++failure_count;
+      co_await backoff.wait(loop_);
+    }
+    co_await loop_.sleep_for({});
+  }
+}
+
+Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is_urgent) {
+  if (!is_urgent && running_copies_.contains(key)) {
+    co_return false;
+  }
+  const ScopeExit on_exit([this, entry = running_copies_.insert(key)] { running_copies_.erase(entry); });
+  const auto is_needed = [&] { return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key); };
+  if (is_needed() && hosts_.get_hosts().contains(provider)) {
+    const auto reply = co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, true});
+    // A reply without a checksum says that the provider has lost the segment.
+    if (!reply || (reply->body.checksum && is_needed() && !co_await save_copy(key, *reply, is_urgent))) {
+      co_return false;
+    }
+  }
+  remove_from_backlog(provider, key);
+  co_return true;
+}
+
+Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is_urgent) {
+  const OptionalSegment segment = co_await receive_segment(loop_, key, std::move(reply));
+  if (!segment) {
+    co_return false;
+  }
+  try {
+    co_await local_.save_segment(key, *segment, SegmentStore::Origin::copy);
+  } catch (const std::exception& exception) {
+    log_debug("segment_copy_failed", describe_segment(key, {{"reason", exception.what()}}));
+    co_return Error::from_exception(exception).get_code() == ErrorCode::not_found;
+  }
+  get_counter("playhead_segment_copies_total", "Segments that this host has copied as their replica.",
+              {{"cause", is_urgent ? "handover" : "repair"}})
+      .Increment();
+  co_return true;
+}
+
+Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, std::stop_token stop) {
+  const Subscription lock = is_urgent ? Subscription() : co_await sender_mutex_.acquire();
+  // Reading the store keeps repair out of the cache.
+  const OptionalSegment segment = stop.stop_requested() ? std::nullopt : co_await local_.get_store().read_segment(key);
+  if (segment && !is_urgent) {
+    const auto size = static_cast<double>(std::max(segment->bytes.size(), min_paced_size));
+    co_await loop_.sleep_for(from_seconds(size / repair_bytes_per_second_), stop);
+  }
+  co_return segment ? send_segment(key, *segment) : SegmentReply();
+}
+
+}  // namespace playhead

@@ -1,0 +1,201 @@
+#include "cluster/membership/change_follower.hpp"
+#include "support/power_loss_disk.hpp"
+#include "unit/cluster/test_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+struct MembershipTest : testing::Test, TestFleet {
+  bool wait_for_reachability(int observer, int target, bool is_reachable, Duration timeout) {
+    return time.advance_until(
+        [&] { return get_host(observer).membership.is_reachable(get_host_id(target)) == is_reachable; }, timeout);
+  }
+
+  bool is_any_host_dropped(Duration duration) {
+    const auto has_dropped = [this](const auto& entry) {
+      return entry.second.membership.get_hosts().size() < hosts.size();
+    };
+    return time.advance_until([&] { return std::ranges::any_of(hosts, has_dropped); }, duration);
+  }
+};
+
+TEST(RendezvousHashTest, SpreadsKeysEvenlyAndMovesOnlyThoseOfARemovedHost) {
+  std::vector<HostId> ids;
+  for (int port = 8000; port < 8020; ++port) {
+    ids.emplace_back(fmt::format("10.0.0.1:{}", port));
+  }
+  const RendezvousHash all_hosts(ids);
+  const RendezvousHash without_first({ids.rbegin(), std::prev(ids.rend())});
+  std::map<HostId, int> key_counts;
+  for (int key = 0; key < 20'000; ++key) {
+    std::vector<HostId> ranking = all_hosts.rank_hosts(std::to_string(key), 3);
+    ++key_counts[ranking.front()];
+    std::erase(ranking, ids.front());
+    ASSERT_EQ(without_first.rank_hosts(std::to_string(key), ranking.size()), ranking);
+  }
+  for (const HostId& id : ids) {
+    EXPECT_NEAR(key_counts[id], 1000, 120);
+  }
+}
+
+TEST_F(MembershipTest, SingleHostRanksItselfEvenWhileDraining) {
+  Host& host = start_single_host(0, get_system_disk());
+  run_task(0, host.cluster.begin_drain());
+  EXPECT_THAT(host.membership.rank_hosts("key", 3), ElementsAre(get_host_id(0)));
+}
+
+TEST_F(MembershipTest, KilledHostLeavesWhenItsLeaseExpires) {
+  start_hosts(4);
+  time.advance(20s);
+  kill_host(3);
+  EXPECT_TRUE(wait_for_host_count(3, 10s));
+  EXPECT_EQ(start_host(3).membership.get_hosts().size(), 4);
+  EXPECT_TRUE(wait_for_host_count(4, 100ms));
+}
+
+TEST_F(MembershipTest, DrainingHostIsNotRankedAndLeavesAtOnce) {
+  start_hosts(3);
+  run_task(2, get_host(2).cluster.begin_drain());
+  time.advance(10ms);
+  EXPECT_THAT(get_host(0).membership.rank_hosts("key", 3), Not(Contains(get_host_id(2))));
+  EXPECT_TRUE(get_host(0).membership.is_reachable(get_host_id(2)));
+  run_task(2, get_host(2).cluster.leave());
+  kill_host(2);
+  EXPECT_TRUE(wait_for_host_count(2, 100ms));
+}
+
+TEST_F(MembershipTest, DetectsAPausedHostInAboutASecondAndItsReturn) {
+  start_hosts(3);
+  const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
+  time.advance(1010ms);
+  time.set_paused(get_host(1).loop, true);
+  EXPECT_TRUE(wait_for_reachability(0, 1, false, 1300ms));
+  EXPECT_THAT(get_host(0).membership.rank_hosts("key", 3), Not(Contains(get_host_id(1))));
+  time.set_paused(get_host(1).loop, false);
+  EXPECT_TRUE(wait_for_reachability(0, 1, true, 500ms));
+}
+
+TEST_F(MembershipTest, ReportedHostIsSuspectedOnlyIfItDoesNotAnswer) {
+  start_hosts(3);
+  set_isolated(2, true);
+  get_host(0).membership.report_failure(get_host_id(1));
+  get_host(0).membership.report_failure(get_host_id(2));
+  EXPECT_FALSE(wait_for_reachability(0, 1, false, 2s));
+  EXPECT_FALSE(get_host(0).membership.is_reachable(get_host_id(2)));
+  set_isolated(2, false);
+  EXPECT_TRUE(wait_for_reachability(0, 2, true, 3s));
+  time.advance(1s);
+  const std::int64_t message_count = network.get_message_count();
+  time.advance(1min);
+  EXPECT_EQ(network.get_message_count(), message_count);
+}
+
+TEST_F(MembershipTest, AllSuspicionsEndSoonAfterAPartitionHeals) {
+  constexpr int host_count = 100;
+  start_hosts(host_count);
+  Membership& membership = get_host(0).membership;
+  set_isolated(0, true);
+  for (int number = 1; number < host_count; ++number) {
+    membership.report_failure(get_host_id(number));
+    time.advance(250ms);
+  }
+  time.advance(5s);
+  ASSERT_TRUE(membership.get_minority_start_time());
+  set_isolated(0, false);
+  time.advance(3s);
+  EXPECT_FALSE(membership.get_minority_start_time());
+  EXPECT_EQ(membership.rank_hosts("key", host_count).size(), host_count);
+}
+
+TEST_F(MembershipTest, RestartedHostIsReachableAsSoonAsItIsReady) {
+  start_hosts(2);
+  kill_host(1);
+  get_host(0).membership.report_failure(get_host_id(1));
+  EXPECT_TRUE(wait_for_reachability(0, 1, false, 10ms));
+  start_host(1);
+  EXPECT_FALSE(wait_for_reachability(0, 1, false, 2s));
+}
+
+TEST_F(MembershipTest, HostThatWasPausedSuspectsNobody) {
+  network.set_conditions({.minimum_delay = 100ms, .maximum_delay = 200ms});
+  start_hosts(2);
+  const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
+  for (Duration running_time = 10ms; running_time < 900ms; running_time += 70ms) {
+    time.set_paused(get_host(0).loop, true);
+    time.advance(2s);
+    time.set_paused(get_host(0).loop, false);
+    ASSERT_FALSE(wait_for_reachability(0, 1, false, running_time));
+  }
+}
+
+TEST_F(MembershipTest, NobodyIsDroppedWhenEtcdReturnsWithExpiredLeases) {
+  start_hosts(5);
+  time.advance(20s);
+  for (Duration outage = 1s; outage < 20s; outage += 1300ms) {
+    etcd.set_available(false);
+    EXPECT_FALSE(is_any_host_dropped(outage));
+    etcd.set_available(true);
+    EXPECT_FALSE(is_any_host_dropped(20s));
+  }
+}
+
+TEST_F(MembershipTest, OnlyDeadHostsAreDroppedWhenEtcdReturnsEmpty) {
+  start_hosts(5);
+  time.advance(20s);
+  kill_host(4);
+  etcd.erase_data();
+  EXPECT_FALSE(is_any_host_dropped(30s));
+  EXPECT_TRUE(wait_for_host_count(4, 0s));
+  EXPECT_EQ(etcd.count_keys("hosts/"), 4);
+}
+
+TEST_F(MembershipTest, RestartsFromItsSnapshotWhileEtcdIsDown) {
+  start_hosts(4);
+  time.advance(1s);
+  etcd.set_available(false);
+  kill_host(0);
+  const TimePoint start_time = time.now();
+  EXPECT_EQ(start_host(0).membership.get_hosts().size(), 4);
+  EXPECT_LT(time.now() - start_time, 100ms);
+  EXPECT_EQ(get_host(0).cluster.describe_host().at("etcd"), "unavailable");
+}
+
+TEST_F(MembershipTest, LargeFleetFollowsEtcdThroughRelaysAndSurvivesTheLossOfATenth) {
+  constexpr int host_count = 150;
+  network.set_conditions({.minimum_delay = 1ms, .maximum_delay = 1ms});
+  start_hosts(host_count);
+  time.advance(45s);
+  EXPECT_LE(etcd.get_watch_count(), 2 * relay_count);
+
+  const std::size_t sent_entry_count = etcd.get_sent_entry_count();
+  for (int number = 0; number < host_count; number += 10) {
+    kill_host(number);
+  }
+  EXPECT_TRUE(wait_for_host_count(hosts.size(), 11s));
+  EXPECT_LT(etcd.get_sent_entry_count() - sent_entry_count, hosts.size() * host_count / 10);
+  add_film(1, "film");
+  time.advance(1s);
+  for (const auto& [number, host] : hosts) {
+    EXPECT_THAT(list_films(number), ElementsAre("film"));
+  }
+}
+
+TEST_F(MembershipTest, SnapshotIsSavedOnceAFullDiskHasSpace) {
+  FillableDisk disk;
+  disk.set_full(true);
+  run_task(0, hosts.try_emplace(0, *this, 0, disk, true).first->second.cluster.start());
+  start_hosts(3);
+  time.advance(10s);
+  disk.set_full(false);
+  time.advance(10s);
+  etcd.set_available(false);
+  kill_host(0);
+  EXPECT_EQ(start_host(0).membership.get_hosts().size(), 3);
+}
+
+}  // namespace
+}  // namespace playhead
