@@ -13,7 +13,8 @@ void record_segments(Recorder& recorder, std::string_view event, int host_index,
   }
 }
 
-void write_copies(const SegmentKey& key, const ReferenceFilm& reference, const std::vector<const FleetHost*>& replica_hosts) {
+void write_copies(const SegmentKey& key, const ReferenceFilm& reference,
+                  const std::vector<const FleetHost*>& replica_hosts) {
   for (const FleetHost* replica_host : replica_hosts) {
     if (replica_host == replica_hosts.front()) {
       presave_segment(replica_host->data_directory, key, reference.make_segment(key.track.rendition, key.index));

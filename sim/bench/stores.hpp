@@ -13,8 +13,8 @@ class Presaver {
  public:
   Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder);
 
-  /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and records
-  /// `presaved`. The copies of a segment are hard links to one file.
+  /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and
+  /// records `presaved`. The copies of a segment are hard links to one file.
   void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
   const FleetHost& find_owner(const FilmId& film) const;
 

@@ -145,10 +145,13 @@ void add_verify_command(CLI::App& app) {
     for (const SegmentKey& key : result.damaged) {
       report += fmt::format("damaged: {}\n", files.get_path(key).string());
     }
+    for (const std::string& message : result.unknown_version) {
+      report += fmt::format("not checked: {}\n", message);
+    }
     report += fmt::format("{} segments, {} bytes, {} damaged", result.segment_count, result.size_bytes,
                           result.damaged.size());
     fmt::print("{}\n", command.count("--json") > 0 ? dump_json(result) : report);
-    if (!result.damaged.empty()) {
+    if (!result.damaged.empty() || !result.unknown_version.empty()) {
       throw CLI::RuntimeError(exit_failure);
     }
   });

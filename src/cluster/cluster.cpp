@@ -45,9 +45,10 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
 }
 
 struct Cluster::Parts {
-  Parts(EventLoop& event_loop, Rpc& rpc, Storage& storage, const HostInfo& local_host, const StateFiles& files,
+  Parts(EventLoop& event_loop, Rpc& rpc, Storage& host_storage, const HostInfo& local_host, const StateFiles& files,
         const ClusterOptions& options, std::unique_ptr<Etcd> etcd_client)
       : loop(event_loop),
+        storage(host_storage),
         etcd(std::move(etcd_client)),
         hosts(loop, rpc, local_host),
         snapshot(loop, files, etcd != nullptr),
@@ -70,6 +71,7 @@ struct Cluster::Parts {
   }
 
   EventLoop& loop;
+  Storage& storage;
   std::unique_ptr<Etcd> etcd;
   HostDirectory hosts;
   CatalogueSnapshot snapshot;
@@ -128,9 +130,8 @@ Catalogue& Cluster::get_catalogue() {
 SegmentService& Cluster::get_segments() { return parts_->segments; }
 
 Json Cluster::describe_host() const {
-  const SegmentTable& table = parts_->local_segments.get_store().get_table();
   Json description = {{"etcd", "none"},
-                      {"store", {{"segment_count", table.get_segment_count()}, {"used_bytes", table.get_used_bytes()}}},
+                      {"store", parts_->storage.describe_store()},
                       {"repair_backlog", parts_->segments.get_replica().get_backlog_shard_count()}};
   if (parts_->etcd) {
     description["etcd"] = parts_->membership->get_registration().is_connected() ? "connected" : "unavailable";

@@ -39,7 +39,7 @@ class Cluster {
   Membership& get_membership();
   Catalogue& get_catalogue();
   SegmentService& get_segments();
-  /// Returns {"etcd": "none", "connected" or "unavailable", "store": {"segment_count", "used_bytes"},
+  /// Returns {"etcd": "none", "connected" or "unavailable", "store": Storage::describe_store(),
   /// "repair_backlog"}.
   Json describe_host() const;
 

@@ -15,8 +15,8 @@ class SegmentService {
   /// Returns once `bytes` are durable on this host, and copies them to their replicas in the background. Throws
   /// ErrorCode::disk_full.
   virtual Task<> publish(SegmentKey key, Bytes bytes) = 0;
-  /// Returns the segment, its checksum verified, from this host, `providers` or its replicas; nullopt if no reachable host
-  /// has it. Concurrent fetches of a key share one transfer.
+  /// Returns the segment, its checksum verified, from this host, `providers` or its replicas; nullopt if no reachable
+  /// host has it. Concurrent fetches of a key share one transfer.
   virtual Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> providers) = 0;
   /// Makes a later fetch() of `key` fast. A local segment need not be read for that.
   virtual Task<> prefetch(SegmentKey key) { co_await fetch(std::move(key), {}); }

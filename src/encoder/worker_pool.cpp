@@ -2,9 +2,9 @@
 
 #include <sys/file.h>
 
+#include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "core/exponential_backoff.hpp"
 
 namespace playhead {
 namespace {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/bytes.hpp"
+#include "core/error.hpp"
 #include "store/disk.hpp"
 
 namespace playhead {
@@ -15,14 +16,23 @@ struct ChecksummedBytes {
 
 ChecksummedBytes attach_checksum(std::string_view name, Bytes bytes);
 
+/// A later release wrote the file. The functions below throw this instead of reading or replacing it.
+class UnknownVersionError : public Error {
+ public:
+  UnknownVersionError(const std::filesystem::path& path, std::uint32_t version);
+};
+
 /// Writes a versioned header and `content` with write_file_durably().
 void write_checksummed_file(Disk& disk, const std::filesystem::path& durable_directory,
                             const std::filesystem::path& path, const ChecksummedBytes& content);
 
 /// Returns a verified private copy, which later damage to the file cannot change. Returns nullopt if the file is
-/// missing, unreadable, damaged, of another version or written under another `name`. Throws std::system_error for
+/// missing, unreadable, damaged or written under another `name`. Throws std::system_error for
 /// failures that say nothing about the file, such as a lack of descriptors.
 std::optional<ChecksummedBytes> read_checksummed_file(const std::filesystem::path& path, std::string_view name);
+
+/// Reads only the header, if there is one. Call it before removing a file that has not been read.
+void require_known_version(const std::filesystem::path& path);
 
 /// Returns the size of the file that holds `content`.
 std::int64_t get_file_size(const ChecksummedBytes& content);

@@ -27,6 +27,10 @@ void Disk::rename(const fs::path& source, const fs::path& target) { fs::rename(s
 
 void Disk::remove(const fs::path& path) { fs::remove_all(path); }
 
+std::int64_t Disk::get_available_bytes(const fs::path& directory) {
+  return static_cast<std::int64_t>(fs::space(directory).available);
+}
+
 Disk& get_system_disk() {
   static Disk disk;
   return disk;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <initializer_list>
 #include <string_view>
@@ -22,6 +23,8 @@ class Disk {
   virtual void rename(const std::filesystem::path& source, const std::filesystem::path& target);
   /// Removes `path` recursively, if it exists.
   virtual void remove(const std::filesystem::path& path);
+  /// Returns the space that this process may still use on the file system of `directory`.
+  virtual std::int64_t get_available_bytes(const std::filesystem::path& directory);
 };
 
 /// For data that need not survive a power loss.

@@ -1,15 +1,20 @@
 #include "store/evicting_quota.hpp"
 
-#include "core/metrics.hpp"
-
 namespace playhead {
+namespace {
 
-EvictingQuota::EvictingQuota(EventLoop& loop, std::int64_t quota_bytes)
-    : quota_bytes_(quota_bytes == 0 ? std::numeric_limits<std::int64_t>::max() : quota_bytes),
-      eviction_mutex_(loop, 1) {
-  get_gauge("playhead_store_quota_bytes", "The disk quota for segments and source pieces; 0 if unlimited.")
-      .Set(static_cast<double>(quota_bytes));
-}
+/// The reserve, for the catalogue, logs and other programs, is this fraction of the space, up to the maximum.
+constexpr std::int64_t reserve_divisor = 20;
+constexpr std::int64_t maximum_reserve_bytes = 1'000'000'000;
+constexpr Duration measurement_interval = 1s;
+
+}  // namespace
+
+EvictingQuota::EvictingQuota(EventLoop& loop, std::int64_t quota_bytes, SpaceQuery query_space)
+    : loop_(loop),
+      quota_bytes_(quota_bytes == 0 ? std::numeric_limits<std::int64_t>::max() : quota_bytes),
+      query_space_(std::move(query_space)),
+      eviction_mutex_(loop, 1) {}
 
 Subscription EvictingQuota::add_consumer(Content content, QuotaConsumer& consumer) {
   consumers_[content] = &consumer;
@@ -17,7 +22,7 @@ Subscription EvictingQuota::add_consumer(Content content, QuotaConsumer& consume
 }
 
 Task<Subscription> EvictingQuota::reserve(std::int64_t size) {
-  if (size > get_free_bytes()) {
+  if (size > get_free_bytes() || loop_.now() >= next_measurement_time_) {
     co_await make_room(size);
   }
   reserved_bytes_ += size;
@@ -28,24 +33,43 @@ std::int64_t EvictingQuota::get_used_bytes(Content content) const {
   return consumers_.contains(content) ? consumers_.at(content)->get_used_bytes() : 0;
 }
 
-std::int64_t EvictingQuota::get_free_bytes() const {
-  return quota_bytes_ - reserved_bytes_ - get_used_bytes(Content::source_pieces) - get_used_bytes(Content::segments);
+std::int64_t EvictingQuota::get_used_bytes() const {
+  return get_used_bytes(Content::source_pieces) + get_used_bytes(Content::segments);
+}
+
+Task<> EvictingQuota::update_limit() {
+  if (query_space_) {
+    const std::int64_t previously_used_bytes = get_used_bytes();
+    const std::int64_t available_bytes = co_await run_blocking(loop_, query_space_);
+    // A file that was written or deleted meanwhile must not count as both used and available.
+    const std::int64_t space = available_bytes + std::min(previously_used_bytes, get_used_bytes());
+    file_system_limit_bytes_ = space - std::min(space / reserve_divisor, maximum_reserve_bytes);
+  }
+  next_measurement_time_ = loop_.now() + measurement_interval;
 }
 
 Task<> EvictingQuota::make_room(std::int64_t size) {
   const Subscription lock = co_await eviction_mutex_.acquire();
-  for (bool can_evict = size <= quota_bytes_; can_evict && size > get_free_bytes();) {
-    const auto [first, second] = get_used_bytes(Content::source_pieces) > quota_bytes_ / 5
+  co_await update_limit();
+  for (bool can_evict = size <= get_limit_bytes(); can_evict && size > get_free_bytes();) {
+    const auto [first, second] = get_used_bytes(Content::source_pieces) > get_limit_bytes() / 5
                                      ? std::pair(Content::source_pieces, Content::segments)
                                      : std::pair(Content::segments, Content::source_pieces);
     const std::int64_t missing_bytes = size - get_free_bytes();
     can_evict = co_await evict_content(first, missing_bytes) || co_await evict_content(second, missing_bytes);
   }
   if (size > get_free_bytes()) {
-    throw Error(ErrorCode::disk_full,
-                fmt::format("store.quota_bytes = {} has no room for {} more bytes beside the data that playheads need",
-                            quota_bytes_, size));
+    throw Error(
+        ErrorCode::disk_full,
+        fmt::format("{} has no room for {} more bytes beside the data that playheads need", describe_limit(), size));
   }
+}
+
+std::string EvictingQuota::describe_limit() const {
+  return quota_bytes_ <= file_system_limit_bytes_
+             ? fmt::format("store.quota_bytes = {}", quota_bytes_)
+             : fmt::format("the quota of {} bytes that the data directory's file system leaves",
+                           file_system_limit_bytes_);
 }
 
 Task<bool> EvictingQuota::evict_content(Content content, std::int64_t size) {

@@ -96,8 +96,12 @@ StoreVerification SegmentFiles::verify_segments() const {
         const SegmentKey key{track, file.index};
         ++result.segment_count;
         result.size_bytes += file.size;
-        if (!read_segment(key) && fs::exists(get_path(key))) {
-          result.damaged.push_back(key);
+        try {
+          if (!read_segment(key) && fs::exists(get_path(key))) {
+            result.damaged.push_back(key);
+          }
+        } catch (const UnknownVersionError& error) {
+          result.unknown_version.emplace_back(error.what());
         }
       }
     }

@@ -14,11 +14,14 @@ struct StoreVerification {
   std::int64_t segment_count = 0;
   std::int64_t size_bytes = 0;
   std::vector<SegmentKey> damaged;
+  /// One message for each file of a later format version.
+  std::vector<std::string> unknown_version;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreVerification, segment_count, size_bytes, damaged)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreVerification, segment_count, size_bytes, damaged, unknown_version)
 
 /// The files segments/<film>/<profile>/<rendition>/<index>.seg of a data directory. Every function blocks and needs no
-/// loop. A key whose names are not plain file names is refused with ErrorCode::bad_request.
+/// loop. A key whose names are not plain file names is refused with ErrorCode::bad_request, and a file of a later
+/// format version with UnknownVersionError.
 class SegmentFiles {
  public:
   struct FileStatus {

@@ -1,5 +1,6 @@
 #include "store/segment_store.hpp"
 
+#include "core/failure_policy.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
@@ -10,6 +11,10 @@ void log_removal(const SegmentKey& key, const std::string& reason) {
   log_info("segment_removed", describe_segment(key, {{"reason", reason}}));
   get_counter("playhead_store_removed_segments_total", "Segments removed from this host's disk.", {{"reason", reason}})
       .Increment();
+}
+
+void log_unknown_version(const UnknownVersionError& error) {
+  log_error("file_version_unknown", {{"message", error.what()}});
 }
 
 }  // namespace
@@ -52,8 +57,11 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key)
     co_return std::nullopt;
   }
   table_.mark_used(key);
-  if (auto segment = co_await run_blocking(loop_, [&] { return files_.read_segment(key); })) {
-    co_return segment;
+  try {
+    if (auto segment = co_await run_blocking(loop_, [&] { return files_.read_segment(key); })) {
+      co_return segment;
+    }
+  } catch (const UnknownVersionError&) {  // NOLINT(bugprone-empty-catch): verify_segment() handles it under the lock.
   }
   const Subscription lock = co_await lock_key(key);
   co_return co_await verify_segment(key);
@@ -171,19 +179,38 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::verify_segment(SegmentKey ke
   if (!table_.contains(key)) {
     co_return std::nullopt;
   }
-  auto segment = co_await run_blocking(loop_, [&] { return files_.read_segment(key); });
-  if (!segment) {
-    co_await remove_segment(key, "checksum");
-    damage_callbacks_.notify(key);
+  try {
+    if (auto segment = co_await run_blocking(loop_, [&] { return files_.read_segment(key); })) {
+      co_return segment;
+    }
+  } catch (const UnknownVersionError& error) {
+    unlist_segment(key);
+    log_unknown_version(error);
+    co_return std::nullopt;
   }
-  co_return segment;
+  co_await remove_segment(key, "checksum");
+  damage_callbacks_.notify(key);
+  co_return std::nullopt;
 }
 
 Task<> SegmentStore::remove_segment(SegmentKey key, std::string reason) {
+  unlist_segment(key);
+  try {
+    co_await run_blocking(loop_, [&] {
+      require_known_version(files_.get_path(key));
+      log_removal(key, reason);
+      files_.remove_segment(key);
+    });
+  } catch (const UnknownVersionError& error) {
+    log_unknown_version(error);
+  } catch (const std::system_error& error) {
+    report_failure("segment_not_removed", error, describe_segment(key));
+  }
+}
+
+void SegmentStore::unlist_segment(const SegmentKey& key) {
   table_.remove_segment(key);
   update_gauges();
-  log_removal(key, reason);
-  co_await run_blocking(loop_, [&] { files_.remove_segment(key); });
 }
 
 void SegmentStore::update_gauges() const {

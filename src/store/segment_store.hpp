@@ -22,9 +22,10 @@ class SegmentStore : public QuotaConsumer {
 
   SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota);
 
-  /// Returns once the segment is durable. Throws ErrorCode::disk_full.
+  /// Returns once the segment is durable. Throws ErrorCode::disk_full, UnknownVersionError or std::system_error.
   Task<> save_segment(SegmentKey key, ChecksummedBytes segment, Origin origin);
-  /// Returns nullopt if the segment is missing or damaged, and removes a damaged one.
+  /// Returns nullopt if the segment is missing or damaged, and removes a damaged one. A file of a later format version
+  /// counts as missing, and stays on disk.
   Task<std::optional<ChecksummedBytes>> read_segment(SegmentKey key);
   Task<SegmentSet> list_segments(TrackKey track, SegmentRange range);
   /// Removes a copy that other hosts have taken over. `is_surplus` is evaluated at the moment of the removal.
@@ -58,6 +59,7 @@ class SegmentStore : public QuotaConsumer {
   Task<std::optional<ChecksummedBytes>> verify_segment(SegmentKey key);
   Task<> remove_segment(SegmentKey key, std::string reason);
 
+  void unlist_segment(const SegmentKey& key);
   void update_gauges() const;
 
   EventLoop& loop_;

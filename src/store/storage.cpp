@@ -1,21 +1,87 @@
 #include "store/storage.hpp"
 
+#include "core/metrics.hpp"
 #include "store/evicting_quota.hpp"
 #include "store/segment_store.hpp"
 
 namespace playhead {
+namespace {
+
+constexpr auto check_file_name = "disk-check";
+constexpr std::size_t check_file_size = 1 << 20;
+constexpr Duration measurement_interval = 10s;
+
+}  // namespace
 
 void declare_settings(StoreOptions& options, Settings& settings) {
   settings.push_back({"store.quota_bytes", &options.quota_bytes,
-                      "The disk space for segments and source pieces together; 0 is unlimited. Beyond it, the least "
-                      "recently used data that no playhead needs is evicted."});
+                      "The disk space for segments and source pieces together; 0 is unlimited. The file system's free "
+                      "space, less a reserve, limits it too. Beyond it, the least recently used data that no playhead "
+                      "needs is evicted."});
 }
 
 Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, const StoreOptions& options, Disk& disk)
-    : disk_(&disk),
-      quota_(std::make_unique<EvictingQuota>(loop, options.quota_bytes)),
-      segment_store_(std::make_unique<SegmentStore>(loop, SegmentFiles(data_directory, disk), *quota_)) {}
+    : loop_(loop),
+      data_directory_(data_directory),
+      disk_(&disk),
+      quota_(std::make_unique<EvictingQuota>(loop, options.quota_bytes,
+                                             [this] { return disk_->get_available_bytes(data_directory_); })),
+      segment_store_(std::make_unique<SegmentStore>(loop, SegmentFiles(data_directory, disk), *quota_)) {
+  set_state("ok");
+  loop.supervise("store.measure_space", [this] { return measure_periodically(); });
+}
 
 Storage::~Storage() = default;
+
+DiskQuota& Storage::get_quota() { return *quota_; }
+
+Task<> Storage::check_disk() {
+  try {
+    const Subscription reservation = co_await quota_->reserve(check_file_size);
+    co_await run_blocking(loop_, [this] {
+      const std::filesystem::path path = data_directory_ / check_file_name;
+      const Bytes content(std::string(check_file_size, 'x'));
+      write_checksummed_file(*disk_, data_directory_, path, attach_checksum(check_file_name, content));
+      const bool is_intact = read_checksummed_file(path, check_file_name).has_value();
+      disk_->remove(path);
+      if (!is_intact) {
+        throw std::system_error(std::make_error_code(std::errc::io_error), "cannot read back " + path.string());
+      }
+    });
+  } catch (const std::exception& exception) {
+    set_state(Error::from_exception(exception).get_code() == ErrorCode::disk_full ? "full" : "failing");
+    throw;
+  }
+  set_state("ok");
+}
+
+Json Storage::describe_store() const {
+  return {{"segment_count", segment_store_->get_table().get_segment_count()},
+          {"used_bytes", segment_store_->get_used_bytes()},
+          {"quota_bytes", quota_->get_limit_bytes()},
+          {"free_bytes", std::max<std::int64_t>(quota_->get_free_bytes(), 0)},
+          {"state", state_}};
+}
+
+std::string Storage::describe_limit() const { return quota_->describe_limit(); }
+
+void Storage::set_state(const std::string& state) {
+  state_ = state;
+  get_gauge("playhead_store_full", "1 while the store has no room for a segment, even by eviction.")
+      .Set(state == "full" ? 1 : 0);
+  get_gauge("playhead_store_failing", "1 while the disk returns errors.").Set(state == "failing" ? 1 : 0);
+}
+
+Task<> Storage::measure_periodically() {
+  co_await segment_store_->wait_until_loaded();
+  while (true) {
+    co_await quota_->update_limit();
+    get_gauge(
+        "playhead_store_quota_bytes",
+        "The space for segments and source pieces: the lower of the configured quota and what the file system leaves.")
+        .Set(static_cast<double>(quota_->get_limit_bytes()));
+    co_await loop_.sleep_for(measurement_interval);
+  }
+}
 
 }  // namespace playhead

@@ -1,11 +1,13 @@
 #pragma once
 
+#include "core/json.hpp"
 #include "core/settings.hpp"
 #include "store/disk.hpp"
 #include "store/disk_quota.hpp"
 
 namespace playhead {
 
+class EvictingQuota;
 class SegmentStore;
 
 struct StoreOptions {
@@ -23,12 +25,26 @@ class Storage {
   ~Storage();
 
   Disk& get_disk() { return *disk_; }
-  DiskQuota& get_quota() { return *quota_; }
+  DiskQuota& get_quota();
   SegmentStore& get_segment_store() { return *segment_store_; }
 
+  /// Writes, syncs, reads and removes a file of a segment's size, and updates the state. Throws ErrorCode::disk_full
+  /// or std::system_error. Calls must not overlap.
+  Task<> check_disk();
+  /// Returns {"segment_count", "used_bytes", "quota_bytes", "free_bytes", "state": "ok", "full" or "failing"}.
+  Json describe_store() const;
+  /// Names what limits the store's size, for the operator.
+  std::string describe_limit() const;
+
  private:
+  void set_state(const std::string& state);
+  Task<> measure_periodically();
+
+  EventLoop& loop_;
+  std::filesystem::path data_directory_;
   Disk* disk_;
-  std::unique_ptr<DiskQuota> quota_;
+  std::string state_;
+  std::unique_ptr<EvictingQuota> quota_;
   std::unique_ptr<SegmentStore> segment_store_;
 };
 

@@ -24,4 +24,10 @@ inline void flip_file_byte(const std::filesystem::path& path, std::size_t offset
   write_file(path, content);
 }
 
+inline void set_file_version(const std::filesystem::path& path, char version) {
+  std::string content = read_file(path);
+  content.at(4) = version;
+  write_file(path, content);
+}
+
 }  // namespace playhead

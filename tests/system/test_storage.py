@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Host, get_error_code, wait_until
+from harness import Host, get_error_code, make_synthetic_film, wait_until
 
 RENDITION = "360p"
 
@@ -79,26 +79,58 @@ def test_quota_evicts_what_no_playhead_needs(environment, swarm, synthetic_film)
     assert sum(path.stat().st_size for path in files) <= quota_bytes * 1.01
 
 
-def test_full_disk_gives_retryable_refusals_and_loses_nothing(environment, swarm, synthetic_film):
+def start_host_on_small_file_system(environment, size, config):
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "mount", "-t", "tmpfs", "tmpfs", environment.directory]).returncode != 0:
         pytest.skip("mounting a small file system requires user namespaces")
-    host = Host(environment.directory, "host", {})
+    host = Host(environment.directory, "host", config)
     host.data_directory.mkdir()
-    mount_and_run = 'mount -t tmpfs -o size=64m tmpfs "$0" && exec "$@"'
+    mount_and_run = f'mount -t tmpfs -o size={size} tmpfs "$0" && exec "$@"'
     host.command = [*unshare, "sh", "-c", mount_and_run, host.data_directory, *host.command]
-    environment.start_process(host)
-    viewing = host.open_viewing(host.add_film(swarm.torrent_path))
-    first_segment = viewing.fetch_segment(0)
+    return environment.start_process(host)
 
+
+def test_full_disk_gives_retryable_refusals_and_loses_nothing_in_use(environment, swarm, synthetic_film):
+    host = start_host_on_small_file_system(environment, "64m", {"owner.prefetch_whole_film": False})
+    film_id = host.add_film(swarm.torrent_path)
+    paused_viewing = host.open_viewing(film_id)
+    first_segment = paused_viewing.fetch_segment(0)
+    viewing = host.open_viewing(film_id)
     filler_path = Path(f"/proc/{host.pid}/root{host.data_directory}/filler")
-    with pytest.raises(OSError, match="No space left"):
-        filler_path.write_bytes(bytes(64 * 2**20))
-    viewing.seek(400)
-    wait_until(lambda: get_error_code(viewing.request_segment(200)) == "disk_full", "a disk_full refusal", 40)
-    assert viewing.request_segment(200).status_code == 503
-    assert viewing.request_segment(0).content == first_segment
+
+    def is_refused_on_full_disk():
+        # The filler also takes the space that eviction frees.
+        with pytest.raises(OSError, match="No space left"), filler_path.open("ab", buffering=0) as filler:
+            while True:
+                filler.write(bytes(2**20))
+        paused_viewing.send_statement(state="paused")
+        viewing.seek(viewing.statement["position_s"] + 20)
+        response = viewing.request_segment(viewing.statement["position_s"] // 2)
+        assert response.status_code in (200, 503)
+        return get_error_code(response) == "disk_full"
+
+    viewing.seek(200)
+    wait_until(is_refused_on_full_disk, "a disk_full refusal")
+    assert paused_viewing.request_segment(0).content == first_segment
 
     filler_path.unlink()
-    assert viewing.fetch_segment(200) == synthetic_film.compute_reference(RENDITION, 200)
-    assert not host.list_events("segment_removed")
+    viewing.seek(120)
+    assert viewing.fetch_segment(60) == synthetic_film.compute_reference(RENDITION, 60)
+    assert not host.list_events("segment_removed", index=0)
+
+
+def test_prefetch_on_a_small_file_system_causes_no_refusal(environment, synthetic_film, tmp_path):
+    large_film = make_synthetic_film(tmp_path / "large.mkv", duration_s=1800, size_bytes=90_000_000)
+    host = start_host_on_small_file_system(environment, "60m", {"encoder.simulated_cost": "skip"})
+    swarms = [environment.start_swarm(film.path, throughput_ratio=400) for film in (large_film, synthetic_film)]
+    viewing = host.open_viewing(host.add_film(swarms[0].torrent_path))
+    viewing.fetch_segment(0)
+    host.wait_for_event("source_pieces_evicted")
+    viewing.close()
+
+    viewing = host.open_viewing(host.add_film(swarms[1].torrent_path))
+    for index in range(0, 200, 20):
+        viewing.seek(2 * index)
+        assert viewing.fetch_segment(index) == synthetic_film.compute_reference(RENDITION, index)
+    assert not host.list_events("job_failed")
+    assert host.call_api("GET", "/v1/hosts")["hosts"][0]["store"]["quota_bytes"] < 60 * 2**20 * 0.96

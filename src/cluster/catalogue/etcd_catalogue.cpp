@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "core/scope_exit.hpp"
 #include "core/exponential_backoff.hpp"
+#include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {

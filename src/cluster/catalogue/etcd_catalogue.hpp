@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/membership/change_follower.hpp"
 #include "cluster/catalogue/stored_catalogue.hpp"
+#include "cluster/membership/change_follower.hpp"
 
 namespace playhead {
 

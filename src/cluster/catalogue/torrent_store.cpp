@@ -42,7 +42,8 @@ TorrentDescription EncodedTorrent::decode() const {
 
 TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files)
     : loop_(loop), hosts_(hosts), etcd_(etcd), files_(std::move(files)), disk_mutex_(loop, 1) {
-  rpc.register_method(read_method, [this](std::string digest, const RpcContext&) { return serve_torrent(std::move(digest)); });
+  rpc.register_method(read_method,
+                      [this](std::string digest, const RpcContext&) { return serve_torrent(std::move(digest)); });
 }
 
 Task<> TorrentStore::save_torrent(EncodedTorrent torrent) {

@@ -2,9 +2,9 @@
 
 #include <ranges>
 
+#include "core/exponential_backoff.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
-#include "core/exponential_backoff.hpp"
 
 namespace playhead {
 namespace {
@@ -66,7 +66,8 @@ Task<> ChangeFollower::poll_relays() {
 Task<ChangeBatch> ChangeFollower::poll_relay(HostId relay) {
   const std::stop_source stop;
   const Subscription on_suspicion = hosts_.stop_when_unreachable(relay, stop);
-  co_return decode_change_batch(co_await rpc_.call(relay, topic_.poll_method, cursor_, {poll_timeout, stop.get_token(), true}));
+  co_return decode_change_batch(
+      co_await rpc_.call(relay, topic_.poll_method, cursor_, {poll_timeout, stop.get_token(), true}));
 }
 
 HostId ChangeFollower::select_relay() const {

@@ -2,9 +2,9 @@
 
 #include <ranges>
 
-#include "core/log.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/failure_policy.hpp"
+#include "core/log.hpp"
 
 namespace playhead {
 namespace {
@@ -97,8 +97,8 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
   }
   hosts_.update_hosts(registrations, removed_hosts);
   if (!departed_hosts_.empty()) {
-    departure_timer_ =
-        loop_.schedule(loop_.now() + departure_check_interval, [this] { update_directory({}, registration_.is_stable()); });
+    departure_timer_ = loop_.schedule(loop_.now() + departure_check_interval,
+                                      [this] { update_directory({}, registration_.is_stable()); });
   }
   if ((!registrations.empty() || !removed_hosts.empty()) && !std::exchange(is_saving_, true)) {
     loop_.supervise("cluster.save_hosts", [this] { return save_snapshot(); });

@@ -87,10 +87,9 @@ bool HostDirectory::is_replica_host(const SegmentShard& shard) const {
 
 Subscription HostDirectory::monitor_slow_call(const HostId& host, const std::stop_source& stop) {
   const auto monitoring = std::make_shared<std::pair<Subscription, Subscription>>();
-  const auto timer = std::make_shared<Subscription>(
-      loop_.schedule(loop_.now() + get_slow_call_threshold(std::ssize(hosts_)), [this, host, stop, monitoring] {
-        *monitoring = {monitor_host(host), stop_when_unreachable(host, stop)};
-      }));
+  const auto timer = std::make_shared<Subscription>(loop_.schedule(
+      loop_.now() + get_slow_call_threshold(std::ssize(hosts_)),
+      [this, host, stop, monitoring] { *monitoring = {monitor_host(host), stop_when_unreachable(host, stop)}; }));
   return Subscription([monitoring, timer] {});
 }
 

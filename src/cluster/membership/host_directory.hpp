@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/membership/failure_detector.hpp"
 #include "cluster/membership.hpp"
+#include "cluster/membership/failure_detector.hpp"
 #include "cluster/membership/rendezvous.hpp"
 #include "core/log.hpp"
 
@@ -48,7 +48,8 @@ class HostDirectory : public Membership {
   /// Like Rpc::call(), but returns nullopt for any failure, and as soon as the host is suspected. A slow call has
   /// the host monitored, so only a host that answers pings gets all of `options.timeout`.
   template <typename Request, typename Reply>
-  Task<std::optional<Reply>> try_call(HostId host, RpcMethod<Request, Reply> method, std::type_identity_t<Request> request, RpcCallOptions options) {
+  Task<std::optional<Reply>> try_call(HostId host, RpcMethod<Request, Reply> method,
+                                      std::type_identity_t<Request> request, RpcCallOptions options) {
     if (is_suspected(host) || options.stop.stop_requested()) {
       co_return std::nullopt;
     }

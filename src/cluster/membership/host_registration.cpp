@@ -1,9 +1,9 @@
 #include "cluster/membership/host_registration.hpp"
 
 #include "cluster/membership/change_follower.hpp"
+#include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "core/exponential_backoff.hpp"
 
 namespace playhead {
 namespace {

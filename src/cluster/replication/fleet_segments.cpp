@@ -19,7 +19,9 @@ FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Lo
       replicator_(loop, hosts, local.get_store()),
       fetcher_(loop, rpc, hosts, local, replica_),
       protection_(loop, rpc, hosts, local.get_store()) {
-  rpc.register_method(list_method, [this](const TrackRange& query, const RpcContext&) { return replica_.list_known_segments(query.track, query.range); });
+  rpc.register_method(list_method, [this](const TrackRange& query, const RpcContext&) {
+    return replica_.list_known_segments(query.track, query.range);
+  });
 }
 
 Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
@@ -55,8 +57,10 @@ Task<SegmentSet> FleetSegments::list_saved(TrackKey track, SegmentRange range) {
     }
   }
   const auto awaits_first_answer = [&listing](const std::vector<HostId>& replicas) {
-    return std::ranges::any_of(replicas, [&](const HostId& replica) { return listing->pending_replicas.contains(replica); }) &&
-           std::ranges::none_of(replicas, [&](const HostId& replica) { return listing->answered_replicas.contains(replica); });
+    return std::ranges::any_of(replicas,
+                               [&](const HostId& replica) { return listing->pending_replicas.contains(replica); }) &&
+           std::ranges::none_of(replicas,
+                                [&](const HostId& replica) { return listing->answered_replicas.contains(replica); });
   };
   const TimePoint deadline = loop_.now() + second_replica_timeout;
   while (!listing->pending_replicas.empty() && co_await listing->progress.wait(deadline)) {

@@ -22,7 +22,8 @@ constexpr Duration miss_lifetime = 500ms;
 
 }  // namespace
 
-SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentReplica& replica)
+SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
+                               SegmentReplica& replica)
     : loop_(loop),
       hosts_(hosts),
       local_(local),
@@ -136,7 +137,7 @@ void SegmentFetcher::start_miss_timer(const TransferKey& transfer_key) {
 
 Task<SegmentReply> SegmentFetcher::serve_request(Request request, RpcContext context) {
   const OptionalSegment segment = co_await (request.providers ? fetch_for_group(request.key, *request.providers)
-                                                            : find_for_request(request, context.stop));
+                                                              : find_for_request(request, context.stop));
   if (segment) {
     const auto recipient = assign_recipient(request, context.caller);
     co_return recipient ? SegmentReply{{.redirect = recipient}} : send_segment(request.key, *segment);

@@ -6,8 +6,8 @@
 
 namespace playhead {
 
-/// Spares ranges from eviction here and at their replicas. Each replica gets one batched message per change or renewal, and
-/// forgets the ranges of a host that stops renewing them.
+/// Spares ranges from eviction here and at their replicas. Each replica gets one batched message per change or renewal,
+/// and forgets the ranges of a host that stops renewing them.
 class SegmentProtection {
  public:
   SegmentProtection(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, SegmentStore& store);

@@ -1,8 +1,8 @@
 #include "cluster/replication/segment_replica.hpp"
 
+#include "core/exponential_backoff.hpp"
 #include "core/metrics.hpp"
 #include "core/scope_exit.hpp"
-#include "core/exponential_backoff.hpp"
 
 namespace playhead {
 namespace {
@@ -23,7 +23,7 @@ constexpr std::size_t min_paced_size = 512 * 1024;
 }  // namespace
 
 SegmentReplica::SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
-                         std::int64_t repair_bytes_per_second)
+                               std::int64_t repair_bytes_per_second)
     : loop_(loop),
       hosts_(hosts),
       local_(local),
@@ -128,8 +128,8 @@ Task<> SegmentReplica::repair_backlog() {
     const auto& [shard, offers] = *std::next(backlog_.begin(), position);
     const auto& [provider, segments] = *std::next(offers.begin(), round % std::ssize(offers));
     if (co_await copy_segment(provider, {shard.track, segments.begin()->begin}, false)) {
-backoff.reset();
-} else {
+      backoff.reset();
+    } else {
       ++failure_count;
       co_await backoff.wait(loop_);
     }
@@ -142,7 +142,9 @@ Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is
     co_return false;
   }
   const ScopeExit on_exit([this, entry = running_copies_.insert(key)] { running_copies_.erase(entry); });
-  const auto is_needed = [&] { return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key); };
+  const auto is_needed = [&] {
+    return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key);
+  };
   if (is_needed() && hosts_.get_hosts().contains(provider)) {
     const auto reply = co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, true});
     // A reply without a checksum says that the provider has lost the segment.
@@ -161,6 +163,8 @@ Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is
   }
   try {
     co_await local_.save_segment(key, *segment, SegmentStore::Origin::copy);
+  } catch (const UnknownVersionError&) {
+    co_return true;
   } catch (const std::exception& exception) {
     log_debug("segment_copy_failed", describe_segment(key, {{"reason", exception.what()}}));
     co_return Error::from_exception(exception).get_code() == ErrorCode::not_found;

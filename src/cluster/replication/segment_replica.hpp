@@ -11,7 +11,7 @@ namespace playhead {
 class SegmentReplica {
  public:
   SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
-              std::int64_t repair_bytes_per_second);
+                 std::int64_t repair_bytes_per_second);
 
   /// Returns the reachable hosts that have offered `key`, unless this host has copied it.
   std::vector<HostId> find_providers(const SegmentKey& key) const;

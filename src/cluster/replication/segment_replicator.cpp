@@ -1,7 +1,7 @@
 #include "cluster/replication/segment_replicator.hpp"
 
-#include "core/hash.hpp"
 #include "core/exponential_backoff.hpp"
+#include "core/hash.hpp"
 
 namespace playhead {
 namespace {
@@ -32,7 +32,9 @@ SegmentReplicator::SegmentReplicator(EventLoop& loop, HostDirectory& hosts, Segm
       background_calls_(loop, max_background_call_count),
       hosts_subscription_(hosts.subscribe([this] { changed_.notify_all(); })) {}
 
-void SegmentReplicator::start() { loop_.supervise("segments.offer_shards", [this] { return offer_changed_shards(); }); }
+void SegmentReplicator::start() {
+  loop_.supervise("segments.offer_shards", [this] { return offer_changed_shards(); });
+}
 
 void SegmentReplicator::replicate_segment(const SegmentKey& key) {
   Offer offer{{key.track}};
@@ -99,7 +101,8 @@ Task<> SegmentReplicator::stagger_repair(std::int64_t previous_host_count) {
   }
 }
 
-Task<SegmentReplicator::Offers> SegmentReplicator::collect_offers(std::function<bool(const SegmentShard&)> is_selected) {
+Task<SegmentReplicator::Offers> SegmentReplicator::collect_offers(
+    std::function<bool(const SegmentShard&)> is_selected) {
   co_await store_.wait_until_loaded();
   const SegmentTable& table = store_.get_table();
   Offers offers;

@@ -5,8 +5,8 @@
 
 namespace playhead {
 
-/// The sending side of replication. It offers each new segment to its replicas at once, and a whole shard whenever one of
-/// its replicas has changed or restarted.
+/// The sending side of replication. It offers each new segment to its replicas at once, and a whole shard whenever one
+/// of its replicas has changed or restarted.
 ///
 /// It deletes a copy only after two hosts that count themselves as replicas have confirmed theirs, and only if its own
 /// view has not changed since it asked. So hosts with different views never delete all copies between them.

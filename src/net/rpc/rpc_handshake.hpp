@@ -7,7 +7,7 @@
 namespace playhead {
 
 inline constexpr std::string_view rpc_path = "/internal/rpc";
-inline constexpr std::string_view rpc_protocol_version = "3";
+inline constexpr std::string_view rpc_protocol_version = "4";
 
 /// Authenticates both ends of a host-to-host connection with the cluster secret.
 ///

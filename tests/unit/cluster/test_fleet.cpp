@@ -44,10 +44,15 @@ TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
     : loop(fleet.time.add_loop()),
       rpc(std::make_unique<ReplyCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
                                              fleet.payload_counts[number], fleet.reply_counts[number])),
-      storage(loop, fleet.get_data_directory(number), fleet.store_options, disk),
+      storage(loop, fleet.create_data_directory(number), fleet.store_options, disk),
       cluster(loop, *rpc, storage, {.id = rpc->get_local_host(), .profile = ProfileId("profile")},
               fleet.get_data_directory(number), fleet.cluster_options,
               uses_etcd ? fleet.etcd.connect_client(loop) : nullptr) {}
+
+std::filesystem::path TestFleet::create_data_directory(int number) const {
+  std::filesystem::create_directories(get_data_directory(number));
+  return get_data_directory(number);
+}
 
 TestFleet::TestFleet(std::uint64_t seed) : network(seed) { set_log_level("error"); }
 

@@ -64,6 +64,8 @@ class TestFleet {
   std::vector<int> find_copies(const SegmentKey& key) const;
 
  private:
+  std::filesystem::path create_data_directory(int number) const;
+
   TemporaryDirectory directory_;
   UnsyncedDisk unsynced_disk_;
 

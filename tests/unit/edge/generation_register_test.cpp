@@ -82,13 +82,13 @@ TEST_F(GenerationRegisterTest, HoldEndsWithAnotherConfirmation) {
 
 TEST_F(GenerationRegisterTest, SlowFetchOfASavedSegmentEndsWithAnotherConfirmation) {
   const SegmentKey key{{FilmId("film"), ProfileId("profile"), RenditionId("360p")}, SegmentIndex(70)};
-  const std::vector<int> homes = cluster.find_homes(key);
-  const int edge = cluster.find_non_homes(key).front();
-  cluster.publish_segment(homes[0], key);
+  const std::vector<int> replicas = cluster.find_replica_hosts(key);
+  const int edge = cluster.find_non_replicas(key).front();
+  cluster.publish_segment(replicas[0], key);
   cluster.time.advance(1s);
   cluster.network.set_conditions({.minimum_delay = 15ms, .maximum_delay = 15ms});
-  set_paused(homes[0], true);
-  // The generation is confirmed after 30 ms, and the second home's segment arrives after 60 ms.
+  set_paused(replicas[0], true);
+  // The generation is confirmed after 30 ms, and the second replica's segment arrives after 60 ms.
   const auto response = start_request(edge, viewing.make_segment_request(70));
   cluster.time.advance(61ms);
   cluster.set_isolated(edge, true);

@@ -198,6 +198,81 @@ TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToAFifthOfTheQuotaBeforeSegments)
   EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2, 3, 4));
 }
 
+TEST_F(SegmentStoreTest, FileOfALaterVersionIsNeitherReadNorReplacedNorEvicted) {
+  StoreProcess process(directory, 2 * file_size);
+  process.save_segments({0, 1});
+  const SegmentKey unread_key = make_test_key(1);
+  set_file_version(files.get_path(key), 2);
+  set_file_version(files.get_path(unread_key), 2);
+  const std::string content = read_file(files.get_path(key));
+
+  EXPECT_EQ(process.read_segment(key), std::nullopt);
+  EXPECT_THAT([&] { process.save_segment(key); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("0.seg has format version 2")));
+  process.save_segments({2, 3, 4});
+
+  EXPECT_EQ(read_file(files.get_path(key)), content);
+  EXPECT_TRUE(fs::exists(files.get_path(unread_key)));
+  EXPECT_THAT(process.list_indexes(), ElementsAre(3, 4));
+  const StoreVerification verification = files.verify_segments();
+  EXPECT_THAT(verification.damaged, IsEmpty());
+  EXPECT_EQ(verification.unknown_version.size(), 2);
+}
+
+/// A file system of `size` bytes that holds nothing but the files below its directory.
+struct SmallDisk : UnsyncedDisk {
+  std::int64_t get_available_bytes(const fs::path& directory) override {
+    std::int64_t available_bytes = size;
+    for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+      available_bytes -= entry.is_regular_file() ? static_cast<std::int64_t>(entry.file_size()) : 0;
+    }
+    return available_bytes;
+  }
+
+  std::int64_t size = 40 * file_size;
+};
+
+TEST_F(SegmentStoreTest, QuotaFollowsTheFileSystemAndLeavesAReserve) {
+  SmallDisk disk;
+  StoreProcess process(directory, StoreOptions().quota_bytes, disk);
+  const auto save_range = [&](std::int64_t begin, std::int64_t end) {
+    process.time.advance(2s);
+    for (std::int64_t index = begin; index < end; ++index) {
+      process.save_segment(make_test_key(index));
+    }
+  };
+  save_range(0, 50);
+  EXPECT_EQ(process.list_indexes().size(), 38);
+
+  disk.size = 20 * file_size;
+  save_range(50, 51);
+  EXPECT_EQ(process.list_indexes().size(), 19);
+
+  const Subscription protection = process.store.protect_range(key.track, make_segment_range(0, 99));
+  EXPECT_THAT([&] { save_range(51, 52); }, testing::ThrowsMessage<Error>(testing::HasSubstr("file system")));
+  disk.size = 80 * file_size;
+  save_range(51, 61);
+  EXPECT_EQ(process.list_indexes().size(), 29);
+}
+
+TEST_F(SegmentStoreTest, DiskCheckTellsAFullDiskFromAFailingOne) {
+  FillableDisk disk;
+  StoreProcess process(directory, 0, disk);
+  const auto check_disk = [&] { process.time.run_task(process.loop, process.storage.check_disk()); };
+  disk.set_full(true);
+  EXPECT_THAT(check_disk, throws_error(ErrorCode::disk_full));
+  EXPECT_EQ(process.storage.describe_store().at("state"), "full");
+  disk.set_full(false);
+  check_disk();
+  EXPECT_EQ(process.storage.describe_store().at("state"), "ok");
+  EXPECT_THAT(list_file_names(directory.get_path()), IsEmpty());
+
+  PowerLossDisk failing_disk(directory.get_path(), 0);
+  StoreProcess other(directory, 0, failing_disk);
+  EXPECT_THROW(other.time.run_task(other.loop, other.storage.check_disk()), std::system_error);
+  EXPECT_EQ(other.storage.describe_store().at("state"), "failing");
+}
+
 TEST_F(SegmentStoreTest, FullDiskRefusesAndLosesNothing) {
   FillableDisk disk;
   StoreProcess process(directory, 0, disk);

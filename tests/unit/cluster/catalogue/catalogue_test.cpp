@@ -110,6 +110,21 @@ TEST_F(CatalogueTest, SingleHostNamesDamagedFiles) {
               testing::ThrowsMessage<Error>(testing::HasSubstr("catalogue/films-")));
 }
 
+TEST_F(CatalogueTest, HostRefusesToStartOnAFileOfALaterVersionAndKeepsIt) {
+  start_hosts(1);
+  add_film(0, "a");
+  time.advance(5s);
+  kill_host(0);
+  const fs::path directory = get_data_directory(0) / "catalogue";
+  const fs::path path = directory / list_file_names(directory).back();
+  set_file_version(path, 2);
+  const std::string content = read_file(path);
+
+  EXPECT_THAT([&] { start_host(0); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr(path.string() + " has format version 2")));
+  EXPECT_EQ(read_file(path), content);
+}
+
 TEST_F(CatalogueTest, FleetHostReplacesDamagedFiles) {
   start_hosts(1);
   add_film(0, "a");

@@ -21,7 +21,8 @@ struct SegmentsTest : testing::TestWithParam<int>, TestFleet {
 
   void expect_copies_only_at_replicas() {
     for (const SegmentKey& saved_key : keys) {
-      EXPECT_THAT(find_copies(saved_key), UnorderedElementsAreArray(find_replica_hosts(saved_key))) << saved_key.index.value;
+      EXPECT_THAT(find_copies(saved_key), UnorderedElementsAreArray(find_replica_hosts(saved_key)))
+          << saved_key.index.value;
     }
   }
 

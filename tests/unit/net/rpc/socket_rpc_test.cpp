@@ -111,7 +111,7 @@ TEST_F(RpcHandshakeTest, NamesAProtocolMismatch) {
   HttpHeaders request = make_signed_request();
   request["playhead-protocol"] = "99";
   EXPECT_THAT([&] { handshake.accept_request(request); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr("version 3, but the caller speaks version 99")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr("version 4, but the caller speaks version 99")));
 }
 
 }  // namespace
