@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from audit.checker.history import CLOCK_TOLERANCE_S, History, Violation
 from audit.records import Json, SegmentKey, get_segment_key
@@ -25,9 +26,33 @@ def has_concurrent_save(removal: Json, saves: list[Json]) -> bool:
     return any(0 <= time - removal["time"] <= CLOCK_TOLERANCE_S for time in times)
 
 
-def check_saved_segments(history: History) -> Iterator[Violation]:
-    """Follow each host's saved set through its log, and compare it with the disk whenever the host is down."""
+class SavedSetChange(NamedTuple):
+    record: Json
+    # The segments that record removes from the saved set of its host.
+    removed_keys: set[SegmentKey]
+    # Those of removed_keys that no other host has saved.
+    lost_keys: set[SegmentKey]
+
+
+def replay_saved_sets(history: History) -> Iterator[SavedSetChange]:
+    """Follow each host's saved set through its log, and through the inventories taken while the host is down."""
     saved: dict[str, set[SegmentKey]] = defaultdict(set)
+    for record in history.list_records("segment_saved", "segment_removed", "damage", "fault_start", "inventory"):
+        host, removed_keys = record["host"], set()
+        match record["type"]:
+            case "segment_saved":
+                saved[host].add(get_segment_key(record))
+            case "segment_removed":
+                removed_keys = {get_segment_key(record)}
+                saved[host] -= removed_keys
+            case "inventory":
+                removed_keys, saved[host] = saved[host] - list_inventory_keys(record), list_inventory_keys(record)
+        lost_keys = {key for key in removed_keys if not any(key in keys for keys in saved.values())}
+        yield SavedSetChange(record, removed_keys, lost_keys)
+
+
+def check_saved_segments(history: History) -> Iterator[Violation]:
+    """A segment leaves a host only by eviction, damage, a disk replacement, or a move that leaves another copy."""
     # Damage persists across old_disk, because the snapshot has hard links.
     damaged: set[tuple[str, SegmentKey]] = set()
     destroyed_at: dict[SegmentKey, float] = {}
@@ -35,32 +60,27 @@ def check_saved_segments(history: History) -> Iterator[Violation]:
     saves = defaultdict(list)
     for save in history.list_records("segment_saved"):
         saves[get_segment_key(save)].append(save)
-    for record in history.list_records("segment_saved", "segment_removed", "damage", "fault_start", "inventory"):
+    for record, removed_keys, lost_keys in replay_saved_sets(history):
         host = record["host"]
         match record["type"]:
-            case "segment_saved":
-                saved[host].add(get_segment_key(record))
             case "damage":
                 damaged.add((host, SegmentKey(*record["key"])))
             case "fault_start" if record["kind"] in DISK_REPLACEMENTS:
                 replaced_hosts.add(host)
             case "inventory":
-                for key in sorted(saved[host] - list_inventory_keys(record)):
+                for key in sorted(removed_keys):
                     if host in replaced_hosts or (host, key) in damaged:
                         destroyed_at[key] = record["time"]
                     else:
                         yield Violation("saved_segment_lost", {"host": host, "key": key, "time": record["time"]})
-                saved[host] = list_inventory_keys(record)
                 replaced_hosts.discard(host)
             case "segment_removed":
                 key = get_segment_key(record)
-                saved[host].discard(key)
                 if record["reason"] == "checksum" and (host, key) in damaged:
                     destroyed_at[key] = record["time"]
                 elif record["reason"] == "moved":
                     was_just_destroyed = record["time"] < destroyed_at.get(key, 0) + CONFIRMATION_LIFETIME_S
-                    has_copy = any(key in keys for keys in saved.values()) or has_concurrent_save(record, saves[key])
-                    if not has_copy and not was_just_destroyed:
+                    if lost_keys and not has_concurrent_save(record, saves[key]) and not was_just_destroyed:
                         yield Violation("last_copy_dropped", record)
                 elif record["reason"] != "evicted":
                     yield Violation("intact_segment_removed", record)
@@ -68,23 +88,13 @@ def check_saved_segments(history: History) -> Iterator[Violation]:
 
 def list_requests_for_lost_segments(history: History) -> list[Json]:
     """Return the requests during which their segment, although saved earlier, had no copy on any host."""
-    saved: dict[str, set[SegmentKey]] = defaultdict(set)
     loss_periods: dict[SegmentKey, list[list[float]]] = defaultdict(list)
-    for record in history.list_records("segment_saved", "segment_removed", "inventory"):
-        host, removed_keys = record["host"], set()
-        match record["type"]:
-            case "segment_saved":
-                saved[host].add(get_segment_key(record))
-                for period in loss_periods[get_segment_key(record)]:
-                    period[1] = min(period[1], record["time"] + CLOCK_TOLERANCE_S)
-            case "segment_removed":
-                removed_keys = {get_segment_key(record)}
-                saved[host] -= removed_keys
-            case "inventory":
-                removed_keys, saved[host] = saved[host] - list_inventory_keys(record), list_inventory_keys(record)
-        for key in removed_keys:
-            if not any(key in keys for keys in saved.values()):
-                loss_periods[key].append([record["time"] - CLOCK_TOLERANCE_S, float("inf")])
+    for record, _, lost_keys in replay_saved_sets(history):
+        if record["type"] == "segment_saved":
+            for period in loss_periods[get_segment_key(record)]:
+                period[1] = min(period[1], record["time"] + CLOCK_TOLERANCE_S)
+        for key in lost_keys:
+            loss_periods[key].append([record["time"] - CLOCK_TOLERANCE_S, float("inf")])
     return [
         request
         for request in history.list_requests("segment")

@@ -13,8 +13,7 @@ MAX_ALTERNATIONS_PER_MINUTE = 6
 SETTLING_TIME_S = 5
 
 
-def check_placement(history: History) -> Iterator[Violation]:
-    causes = Causes(history)
+def check_placement(history: History, causes: Causes) -> Iterator[Violation]:
     yield from check_logged_changes(history, causes)
     yield from check_begun_segments(history, causes)
     yield from check_steady_playback(history, causes)

@@ -22,33 +22,38 @@ CHECKS = (
     check_served_after_save,
     check_restart,
     check_generations,
-    check_placement,
     check_budget,
     check_replies,
     check_processes,
 )
 
 
-def find_violations(history: History, references: dict[SegmentKey, Json]) -> Iterator[Violation]:
+def find_violations(history: History, causes: Causes, references: dict[SegmentKey, Json]) -> Iterator[Violation]:
     yield from check_content(history, references)
+    yield from check_placement(history, causes)
     for check in CHECKS:
         yield from check(history)
 
 
 def make_report(history: History, references: References) -> Json:
     evidence_by_check = defaultdict(list)
-    for check, evidence in find_violations(history, references.describe_segments(list_compared_keys(history))):
+    causes = Causes(history)
+    descriptions = references.describe_segments(list_compared_keys(history))
+    for check, evidence in find_violations(history, causes, descriptions):
         evidence_by_check[check].append(evidence)
     violations = {
         check: {"count": len(evidence), "examples": evidence[:EXAMPLE_COUNT]}
         for check, evidence in evidence_by_check.items()
     }
-    return {"coverage": measure_coverage(history), "waits": measure_waits(history), "violations": violations}
+    return {
+        "coverage": measure_coverage(history, causes),
+        "waits": measure_waits(history, causes),
+        "violations": violations,
+    }
 
 
-def measure_coverage(history: History) -> Json:
+def measure_coverage(history: History, causes: Causes) -> Json:
     requests, faults = history.list_records("request"), history.list_records("fault")
-    causes = Causes(history)
     processors = {record["host"]: record["processor"] for record in history.list_records("host")}
     return {
         "records": {name: len(records) for name, records in sorted(history.records.items())},
@@ -80,7 +85,7 @@ def measure_coverage(history: History) -> Json:
     }
 
 
-def measure_waits(history: History) -> Json:
+def measure_waits(history: History, causes: Causes) -> Json:
     """P6: the time from a seek or switch to its first segment. An interrupted wait counts once it exceeds 4 s."""
     starts = {
         (request["viewer"], request["body"]["generation"]): request["start"]
@@ -92,7 +97,6 @@ def measure_waits(history: History) -> Json:
         is_after_seek = request.get("purpose") == "playback" and request["generation"] > 1 and key in starts
         if is_after_seek and last_requests.get(key, {}).get("status") != 200:
             last_requests[key] = request
-    causes = Causes(history)
     waits = defaultdict(list)
     for key, request in last_requests.items():
         wait_s = request["time"] - starts[key]

@@ -3,12 +3,15 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from urllib.request import urlopen
 
 from audit.client.crowd import CrowdMember
-from audit.client.film import Film
+from audit.client.film import Film, list_stated_renditions
+from audit.client.transport import REQUEST_TIMEOUT_S
 from audit.client.viewer import HEARTBEAT_INTERVAL_S, Viewer
 from audit.client.viewing import RETRY_DELAY_S, Fleet, open_viewing
-from audit.records import FORMAT_VERSION, SegmentKey, get_segment_key, read_records
+from audit.records import FORMAT_VERSION, Json, SegmentKey, get_segment_key, read_records
 from audit.schedule import Phase
 
 # Every host has been killed by this time after the start of the restart phase.
@@ -43,9 +46,23 @@ def fetch_film(fleet: Fleet, film_id: str, popularity_rank: int) -> Film:
     for _ in range(round(INDEXING_TIMEOUT_S / RETRY_DELAY_S)):
         record = fleet.call_api("GET", f"{random.choice(fleet.host_urls)}/v1/films/{film_id}", kind="readiness")
         if record.get("reply", {}).get("state") == "ready":
-            return Film(record["reply"], popularity_rank)
+            rendition = list_stated_renditions(record["reply"], popularity_rank)[0]
+            if playlist := fetch_media_playlist(fleet, record["reply"], rendition):
+                return Film(record["reply"], playlist, popularity_rank)
         time.sleep(RETRY_DELAY_S)
     raise TimeoutError(f"film {film_id} is not ready after {INDEXING_TIMEOUT_S} s: {record}")
+
+
+def fetch_media_playlist(fleet: Fleet, description: Json, rendition: str) -> str | None:
+    """Read the playlist through a viewing at the end of the film. Return None if a request fails."""
+    host_url = random.choice(fleet.host_urls)
+    playlist = None
+    if viewing := open_viewing(fleet, host_url, description["film_id"], description["duration_s"], rendition):
+        url = f"{viewing.base_urls[0]}/{rendition}/index.m3u8"
+        with suppress(OSError), urlopen(url, timeout=REQUEST_TIMEOUT_S) as response:
+            playlist = response.read().decode()
+        viewing.close()
+    return playlist
 
 
 def run_restart_phase(fleet: Fleet, films: list[Film], phase: Phase) -> None:

@@ -2,9 +2,11 @@
 
 import pytest
 
+from audit.checker.causes import Causes
 from audit.checker.history import History, read_log_events
 from audit.checker.references import describe_content
 from audit.checker.report import find_violations
+from audit.client.film import Film
 from audit.records import SegmentKey, compute_digest
 
 CONTENT = bytes(range(200))
@@ -68,7 +70,8 @@ def list_failed_checks(planted_records):
     history = History()
     for record in make_clean_records() + planted_records:
         history.add_record(record)
-    return sorted({violation.check for violation in find_violations(history, {KEY: describe_content(CONTENT)})})
+    violations = find_violations(history, Causes(history), {KEY: describe_content(CONTENT)})
+    return sorted({violation.check for violation in violations})
 
 
 def make_expiry_after_close(faulty_hosts, fault_kind="kill", fault_start=32, expiry_time=100):
@@ -169,3 +172,10 @@ def test_log_times_are_corrected_for_a_clock_jump(tmp_path):
     log_path.write_text('{"event": "before", "time": 10.25}\n{"event": "after", "time": 3610.5}\n')
     samples = [{"time": 10, "log_size": 0, "clock_error_s": 0}, {"time": 11, "log_size": 99, "clock_error_s": 3600}]
     assert [event["time"] for event in read_log_events(log_path, samples)] == [10.25, 10.5]
+
+
+def test_segment_indexes_follow_the_media_playlist():
+    description = {"film_id": "film", "duration_s": 7, "renditions": [{"id": "360p"}], "tracks": []}
+    playlist = "#EXTM3U\n#EXTINF:1.500000,\n0.m4s\n#EXTINF:3.000000,\n1.m4s\n#EXTINF:2.500000,\n2.m4s\n#EXT-X-ENDLIST\n"
+    film = Film(description, playlist, popularity_rank=0)
+    assert [film.find_segment_index(position_s) for position_s in (0, 1.4, 1.5, 4.4, 4.5, 9)] == [0, 0, 1, 1, 2, 2]
