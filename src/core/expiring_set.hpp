@@ -17,6 +17,8 @@ class ExpiringSet {
   void insert(const T& value) {
     expiry_timers_[value] = loop_.schedule(loop_.now() + lifetime_, [this, value] { expiry_timers_.erase(value); });
   }
+  void erase(const T& value) { expiry_timers_.erase(value); }
+  std::size_t size() const { return expiry_timers_.size(); }
   bool contains(const T& value) const { return expiry_timers_.contains(value); }
 
  private:

@@ -13,8 +13,10 @@ namespace {
 
 constexpr int max_json_depth = 16;
 
-bool limit_json_depth(int depth, Json::parse_event_t /*event*/, const Json& /*value*/) {
-  if (depth > max_json_depth) {
+/// `depth` counts the containers that enclose the value.
+bool limit_json_depth(int depth, Json::parse_event_t event, const Json& /*value*/) {
+  const bool opens_level = event == Json::parse_event_t::object_start || event == Json::parse_event_t::array_start;
+  if (opens_level && depth >= max_json_depth) {
     throw Error(ErrorCode::bad_request, fmt::format("the body is nested deeper than {} levels", max_json_depth));
   }
   return true;

@@ -1,6 +1,8 @@
 #include "edge/edge.hpp"
 
+#include "cluster/monitored_rpc.hpp"
 #include "edge/film_api.hpp"
+#include "edge/local_host.hpp"
 #include "edge/media_api.hpp"
 #include "edge/router.hpp"
 #include "edge/status_api.hpp"
@@ -9,11 +11,11 @@
 namespace playhead {
 namespace {
 
-bool is_allowed_origin(const EdgeContext& context, const std::string& origin) {
+bool is_allowed_origin(const EdgeOptions& options, const Membership& membership, const std::string& origin) {
   const auto is_configured = [&](const std::string& allowed) { return allowed == "*" || allowed == origin; };
   const auto is_own = [&](const auto& entry) { return (entry.second.public_url + "/").starts_with(origin + "/"); };
-  return std::ranges::any_of(context.options.cors_origins, is_configured) ||
-         std::ranges::any_of(context.membership.get_hosts(), is_own);
+  return std::ranges::any_of(options.cors_origins, is_configured) ||
+         std::ranges::any_of(membership.get_hosts(), is_own);
 }
 
 }  // namespace
@@ -22,7 +24,8 @@ struct Edge::Parts {
   std::vector<Route> list_routes() {
     using enum Role;
     using std::bind_front;
-    const auto with_context = [this](auto handler) { return bind_front(handler, std::ref(context)); };
+    const auto with_context = [this](auto handler) { return bind_front(handler, std::ref(film_context)); };
+    const auto get_page = bind_front(&get_web_file, std::ref(host.loop), std::cref(host.options));
     const std::string viewing = "/v1/viewings/{viewing_id}";
     return {
         {"GET", viewing + "/master.m3u8", anonymous, bind_front(&MediaApi::get_master_playlist, &media_api)},
@@ -46,28 +49,34 @@ struct Edge::Parts {
         {"GET", "/v1/placement", admin, bind_front(&StatusApi::get_placement, &status_api)},
         {"GET", "/metrics", admin, bind_front(&StatusApi::get_metrics, &status_api)},
         {"GET", "/healthz", anonymous, bind_front(&StatusApi::get_health, &status_api)},
-        {"GET", "/", anonymous, with_context(&get_web_file)},
-        {"GET", "/{page}", anonymous, with_context(&get_web_file)},
-        {"GET", "/assets/{file}", anonymous, with_context(&get_web_file)},
+        {"GET", "/", anonymous, get_page},
+        {"GET", "/{page}", anonymous, get_page},
+        {"GET", "/assets/{file}", anonymous, get_page},
     };
   }
 
-  EdgeContext context;
-  ViewingTable viewings{context};
-  GenerationRegister generations{context, viewings};
-  ViewingApi viewing_api{context, viewings, generations};
-  MediaApi media_api{context, viewings, generations, viewing_api};
-  StatusApi status_api{context, viewings};
-  Router router{context.secrets, list_routes()};
+  EdgeDependencies host;
+  MonitoredRpc rpc{host.rpc, host.membership};
+  ViewingTable viewings{host.loop, host.owners, host.options, encode_hex(host.generate_bytes(8))};
+  GenerationRegister generations{rpc, host.membership, viewings};
+  SegmentDelivery delivery{host.loop, host.segments, host.owners, host.options, viewings, generations};
+  PlainLinkAdapter plain_links{host.loop, host.segments, viewings, delivery};
+  ViewingApi viewing_api{rpc,          host.membership,     host.catalogue, host.secrets,
+                         host.options, host.generate_bytes, viewings,       generations};
+  MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
+  FilmApiContext film_context{host.loop,   host.membership, host.catalogue,
+                              host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};
+  StatusApi status_api{rpc, host.membership, viewings, host.describe_placement, host.describe_roles};
+  Router router{host.secrets, list_routes()};
 };
 
-Edge::Edge(EdgeContext context) : parts_(std::make_unique<Parts>(std::move(context))) {}
+Edge::Edge(EdgeDependencies dependencies) : parts_(std::make_unique<Parts>(std::move(dependencies))) {}
 
 Edge::~Edge() = default;
 
 Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token disconnected) {
-  const EdgeContext& context = parts_->context;
-  const TimePoint received_at = context.loop.now();
+  const EdgeDependencies& host = parts_->host;
+  const TimePoint received_at = host.loop.now();
   const std::string origin(get_header(request.headers, "origin"));
   HttpResponse response;
   try {
@@ -75,11 +84,11 @@ Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token dis
   } catch (const std::exception& exception) {
     response = refuse_request(Error::from_exception(exception));
   }
-  const double hold_ms = 1000 * to_seconds(context.loop.now() - received_at);
+  const double hold_ms = 1000 * to_seconds(host.loop.now() - received_at);
   response.headers.insert({{"Server-Timing", fmt::format("hold;dur={:.1f}", hold_ms)},
                            {"X-Content-Type-Options", "nosniff"},
                            {"Vary", "Origin"}});
-  if (!origin.empty() && is_allowed_origin(context, origin)) {
+  if (!origin.empty() && is_allowed_origin(host.options, host.membership, origin)) {
     response.headers.insert({{"Access-Control-Allow-Origin", origin},
                              {"Access-Control-Expose-Headers", "Content-Range, Retry-After, Server-Timing"},
                              {"Timing-Allow-Origin", origin}});
@@ -89,7 +98,7 @@ Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token dis
 
 bool Edge::is_admin_request(const HttpRequest& request) const {
   try {
-    return verify_token(parts_->context.secrets, get_bearer_token(request)).role == Role::admin;
+    return verify_token(parts_->host.secrets, get_bearer_token(request)).role == Role::admin;
   } catch (const Error&) {
     return false;
   }

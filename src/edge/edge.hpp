@@ -1,15 +1,41 @@
 #pragma once
 
-#include "edge/edge_context.hpp"
+#include "cluster/catalogue.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/segment_service.hpp"
+#include "core/hash.hpp"
+#include "edge/edge_options.hpp"
 #include "net/http/http.hpp"
+#include "net/rpc/rpc.hpp"
+#include "net/secrets.hpp"
+#include "owner/film_indexes.hpp"
+#include "owner/owner_client.hpp"
 
 namespace playhead {
+
+/// What an Edge distributes among its parts. No part sees the whole.
+struct EdgeDependencies {
+  EventLoop& loop;
+  Rpc& rpc;
+  Membership& membership;
+  Catalogue& catalogue;
+  SegmentService& segments;
+  FilmIndexes& indexes;
+  OwnerClient& owners;
+  const Secrets& secrets;
+  EdgeOptions options;
+  /// See StatusApi.
+  std::function<Json()> describe_placement;
+  std::function<Json()> describe_roles;
+  /// See ViewingApi.
+  std::function<std::string(std::size_t)> generate_bytes = &generate_random_bytes;
+};
 
 /// One host's part in serving viewers: the HTTP API, viewings, the generation check and held requests. The constructor
 /// registers its RPC methods.
 class Edge {
  public:
-  explicit Edge(EdgeContext context);
+  explicit Edge(EdgeDependencies dependencies);
   Edge(const Edge&) = delete;
   Edge& operator=(const Edge&) = delete;
   ~Edge();

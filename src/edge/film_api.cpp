@@ -12,18 +12,18 @@ namespace {
 constexpr std::int64_t default_page_size = 100;
 constexpr std::int64_t max_page_size = 1000;
 
-Task<std::shared_ptr<const FilmRecord>> fetch_existing_film(EdgeContext& context, FilmId id) {
-  std::shared_ptr<const FilmRecord> film = co_await context.catalogue.fetch_film(id);
+Task<std::shared_ptr<const FilmRecord>> fetch_existing_film(Catalogue& catalogue, FilmId id) {
+  std::shared_ptr<const FilmRecord> film = co_await catalogue.fetch_film(id);
   if (!film) {
     throw make_missing_film_error(id);
   }
   co_return film;
 }
 
-Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(EdgeContext& context, const ApiRequest& request) {
+Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(FilmApiContext& context, const ApiRequest& request) {
   const FilmId id(request.path_parameters.at("film_id"));
   request.require_film_access(id);
-  return fetch_existing_film(context, id);
+  return fetch_existing_film(context.catalogue, id);
 }
 
 Json describe_film_record(const FilmRecord& film) {
@@ -64,16 +64,17 @@ TorrentDescription parse_torrent_description(const EdgeOptions& options, const A
 
 }  // namespace
 
-Task<std::shared_ptr<const FilmRecord>> wait_for_ready_film(EdgeContext& context, FilmId id, std::stop_token stop) {
-  const TimePoint deadline = context.loop.now() + context.options.hold_timeout;
+Task<std::shared_ptr<const FilmRecord>> wait_for_ready_film(EventLoop& loop, Catalogue& catalogue, FilmId id,
+                                                            Duration hold_timeout, std::stop_token stop) {
+  const TimePoint deadline = loop.now() + hold_timeout;
   while (true) {
-    const Future<> changed(context.loop);
-    const Subscription subscription = context.catalogue.subscribe([&](const FilmId& changed_id) {
+    const Future<> changed(loop);
+    const Subscription subscription = catalogue.subscribe([&](const FilmId& changed_id) {
       if (changed_id == id) {
         changed.set_value();
       }
     });
-    std::shared_ptr<const FilmRecord> film = co_await fetch_existing_film(context, id);
+    std::shared_ptr<const FilmRecord> film = co_await fetch_existing_film(catalogue, id);
     if (film->state == FilmState::ready) {
       co_return film;
     }
@@ -102,16 +103,16 @@ RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name)
   return RenditionId(name);
 }
 
-Task<HttpResponse> add_film(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) {
   const TorrentDescription torrent = parse_torrent_description(context.options, request);
   const TorrentIdentity identity = co_await run_blocking(context.loop, [&] { return identify_torrent(torrent); });
-  const FilmRecord record{.id = identity.film, .title = identity.title, .profile = context.get_local_host().profile};
+  const FilmRecord record{.id = identity.film, .title = identity.title, .profile = context.local_profile};
   co_await context.catalogue.add_film(record, torrent);
   log_info("film_added", {{"film", identity.film}});
   co_return make_json_response({{"film_id", identity.film}});
 }
 
-Task<HttpResponse> list_films(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
   PageSelector page(request, default_page_size, max_page_size);
   Json films = Json::array();
   for (const auto& film : context.catalogue.get_films_by_title()) {
@@ -122,26 +123,27 @@ Task<HttpResponse> list_films(EdgeContext& context, const ApiRequest& request) {
   co_return make_json_response({{"films", std::move(films)}, {"total_count", page.get_match_count()}});
 }
 
-Task<HttpResponse> get_film(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) {
   co_return make_json_response(describe_film_record(*co_await fetch_requested_film(context, request)));
 }
 
-Task<HttpResponse> remove_film(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
   co_await context.catalogue.remove_film(film->id);
   log_info("film_removed", {{"film", film->id}});
   co_return make_json_response({{"film_id", film->id}});
 }
 
-Task<HttpResponse> get_film_activity(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
   co_return make_json_response(co_await context.owners.describe_film(film->id));
 }
 
-Task<HttpResponse> prepare_film(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> prepare_film(FilmApiContext& context, const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const auto film =
-      co_await wait_for_ready_film(context, FilmId(request.path_parameters.at("film_id")), request.disconnected);
+      co_await wait_for_ready_film(context.loop, context.catalogue, FilmId(request.path_parameters.at("film_id")),
+                                   context.options.hold_timeout, request.disconnected);
   std::vector<RenditionId> renditions;
   if (body.contains("renditions")) {
     for (const std::string& name : body.get_strings("renditions")) {
@@ -151,11 +153,10 @@ Task<HttpResponse> prepare_film(EdgeContext& context, const ApiRequest& request)
   co_return make_json_response(co_await context.owners.prepare_film(film->id, renditions));
 }
 
-Task<HttpResponse> set_film_profile(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const auto film = co_await fetch_requested_film(context, request);
-  const ProfileId profile =
-      body.contains("profile") ? ProfileId(body.get_string("profile")) : context.get_local_host().profile;
+  const ProfileId profile = body.contains("profile") ? ProfileId(body.get_string("profile")) : context.local_profile;
   if (std::ranges::count(context.membership.get_hosts() | std::views::values, profile, &HostInfo::profile) == 0) {
     throw Error(ErrorCode::profile_mismatch, fmt::format("no host has the profile '{:.100}'", profile));
   }
@@ -163,11 +164,11 @@ Task<HttpResponse> set_film_profile(EdgeContext& context, const ApiRequest& requ
   co_return make_json_response({{"film_id", film->id}, {"profile", profile}});
 }
 
-Task<HttpResponse> export_catalogue(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> export_catalogue(FilmApiContext& context, const ApiRequest& request) {
   co_return make_json_response(co_await export_catalogue_page(context.catalogue, FilmId(request.get_query("after"))));
 }
 
-Task<HttpResponse> restore_catalogue(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> restore_catalogue(FilmApiContext& context, const ApiRequest& request) {
   const RequestBody body = co_await run_blocking(context.loop, [&] { return RequestBody(request.http.body); });
   const bool is_restored = co_await restore_catalogue_entry(context.catalogue, body.get_json());
   co_return make_json_response({{"restored", is_restored}});

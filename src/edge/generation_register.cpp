@@ -2,12 +2,17 @@
 
 #include <ranges>
 
-#include "edge/parallel_calls.hpp"
-
 namespace playhead {
 namespace {
 
-const std::string exchange_method = "edge.exchange_statement";
+struct ExchangeRequest {
+  /// ViewingId::text.
+  std::string id;
+  RegisterValue value;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExchangeRequest, id, value)
+
+constexpr RpcMethod<ExchangeRequest, RegisterValue> exchange_method{"edge.exchange_statement"};
 
 /// How long a read that no viewer waits for gives its first peer, before it also asks the second.
 constexpr Duration second_peer_delay = 100ms;
@@ -16,18 +21,19 @@ constexpr Duration second_peer_delay = 100ms;
 constexpr Duration silence_threshold = 11s;
 constexpr Duration silence_check_interval = 3s;
 
-bool is_vote(const Json& reply) { return reply.at("restate_token").get_ref<const std::string&>().empty(); }
+bool is_vote(const RegisterValue& reply) { return reply.restate_token.empty(); }
 
 /// Without these tokens, a restarted host that always replies last would never get its replica back.
-std::string join_late_tokens(const ParallelCalls& previous, const ParallelCalls& current) {
+std::string join_late_tokens(const ParallelCalls<RegisterValue>& previous,
+                             const ParallelCalls<RegisterValue>& current) {
   std::string tokens;
   for (const auto& [host, reply] : previous.get_replies()) {
-    tokens += current.get_replies().contains(host) ? "" : reply.value("restate_token", "");
+    tokens += current.get_replies().contains(host) ? "" : reply.restate_token;
   }
   return tokens;
 }
 
-Error make_quorum_error(const ParallelCalls& calls, const std::vector<HostId>& peers) {
+Error make_quorum_error(const ParallelCalls<RegisterValue>& calls, const std::vector<HostId>& peers) {
   const auto has_replied = [&](const HostId& host) { return calls.get_replies().contains(host); };
   const Error cause = calls.get_failure(*std::ranges::find_if_not(peers, has_replied));
   return cause.get_code() == ErrorCode::limit_exceeded
@@ -38,23 +44,12 @@ Error make_quorum_error(const ParallelCalls& calls, const std::vector<HostId>& p
 
 }  // namespace
 
-/// The body of a request or a reply.
-struct GenerationRegister::Value {
-  std::optional<Statement> statement;
-  Duration age_s{};
-  bool is_closed = false;
-  /// In a request, the token that the viewer echoed with `statement`. In a reply, set if the host has no replica.
-  std::string restate_token;
-  /// In the request of a write, the host that serves the viewer.
-  std::optional<HostId> attached_host;
-
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Value, statement, age_s, is_closed, restate_token, attached_host)
-};
-
-GenerationRegister::GenerationRegister(EdgeContext& context, ViewingTable& viewings)
-    : context_(context), viewings_(viewings) {
-  context.rpc.register_untyped_method(exchange_method, std::bind_front(&GenerationRegister::handle_exchange, this));
-  context.loop.spawn(refresh_silent_viewings());
+GenerationRegister::GenerationRegister(Rpc& rpc, Membership& membership, ViewingTable& viewings)
+    : loop_(rpc.get_loop()), rpc_(rpc), membership_(membership), viewings_(viewings) {
+  rpc.register_method(exchange_method, [this](const ExchangeRequest& request, const RpcContext& /*call*/) {
+    return answer_exchange(decode_viewing_id(request.id), request.value);
+  });
+  loop_.supervise("edge.refresh_silent_viewings", [this] { return refresh_silent_viewings(); });
 }
 
 Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string restate_token) {
@@ -63,8 +58,7 @@ Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string r
 
 Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, std::string restate_token) {
   std::string next_token = co_await exchange_values(
-      id,
-      {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), context_.rpc.get_local_host()});
+      id, {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), rpc_.get_local_host()});
   viewings_.require_open(id.key);
   co_return next_token;
 }
@@ -83,36 +77,35 @@ Task<> GenerationRegister::close(ViewingId id) { co_await exchange_values(id, {.
 /// A replica that was cut off when its viewing closed would otherwise renew the playhead until the expiry.
 Task<> GenerationRegister::refresh_silent_viewings() {
   while (true) {
-    co_await context_.loop.sleep_for(silence_check_interval);
+    co_await loop_.sleep_for(silence_check_interval);
     for (const auto& [key, viewing] : viewings_.get_viewings()) {
       if (viewing->is_forwarded && !viewing->is_closed &&
-          viewing->playhead.stated_at + silence_threshold < context_.loop.now()) {
-        start_task(context_.loop, read(viewing->id));
+          viewing->playhead.stated_at + silence_threshold < loop_.now()) {
+        start_task(loop_, read(viewing->id));
       }
     }
   }
 }
 
-GenerationRegister::Value GenerationRegister::get_local_value(const ViewingId& id) const {
-  Value value{.is_closed = viewings_.is_closed(id.key)};
+RegisterValue GenerationRegister::get_local_value(const ViewingId& id) const {
+  RegisterValue value{.is_closed = viewings_.is_closed(id.key)};
   if (const auto viewing = viewings_.find_viewing(id.key)) {
     value.statement = viewing->playhead.statement;
-    value.age_s = context_.loop.now() - viewing->playhead.stated_at;
+    value.age_s = loop_.now() - viewing->playhead.stated_at;
   }
   return value;
 }
 
-std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, const Value& value) {
+std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, const RegisterValue& value) {
   if (value.is_closed) {
     viewings_.close_viewing(id);
   }
   if (!value.statement || viewings_.is_closed(id.key)) {
     return nullptr;
   }
-  auto viewing =
-      viewings_.merge_statement(id, {*value.statement, context_.loop.now() - value.age_s}, value.restate_token);
+  auto viewing = viewings_.merge_statement(id, {*value.statement, loop_.now() - value.age_s}, value.restate_token);
   if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
-    viewing->is_attached = value.attached_host == context_.rpc.get_local_host();
+    viewing->is_attached = value.attached_host == rpc_.get_local_host();
     if (viewing->is_attached) {
       viewings_.forward_statements(*viewing);
     } else {
@@ -122,23 +115,26 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
   return viewing;
 }
 
-Task<ParallelCalls> GenerationRegister::call_peers(std::vector<HostId> peers, Json request, Fanout fanout) const {
-  if (fanout == Fanout::all ||
-      !std::ranges::all_of(peers, std::bind_front(&Membership::is_reachable, &context_.membership))) {
-    co_return ParallelCalls(context_, peers, exchange_method, request);
+Task<GenerationRegister::Calls> GenerationRegister::call_peers(std::vector<HostId> peers, std::string id_text,
+                                                               RegisterValue proposal, Fanout fanout) const {
+  const ExchangeRequest request{std::move(id_text), std::move(proposal)};
+  const Calls calls(rpc_, membership_);
+  if (fanout == Fanout::all || !std::ranges::all_of(peers, std::bind_front(&Membership::is_reachable, &membership_))) {
+    calls.start_calls(peers, exchange_method, request);
+    co_return calls;
   }
-  const ParallelCalls calls(context_, {peers.front()}, exchange_method, request);
+  calls.start_calls({peers.front()}, exchange_method, request);
   co_await calls.wait_for_hosts(peers, second_peer_delay);
   if (std::ranges::none_of(calls.get_replies() | std::views::values, is_vote)) {
-    calls.start_call(peers.back(), exchange_method, request);
+    calls.start_calls({peers.back()}, exchange_method, request);
   }
   co_return calls;
 }
 
 /// Returns the restate tokens of the hosts that replied without a replica.
-Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value proposal, Fanout fanout) {
+Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, RegisterValue proposal, Fanout fanout) {
   std::vector<HostId> peers = id.claims.hosts;
-  const bool is_member = std::erase(peers, context_.rpc.get_local_host()) > 0;
+  const bool is_member = std::erase(peers, rpc_.get_local_host()) > 0;
   const auto needed_count = std::ssize(id.claims.hosts) / 2 + (is_member ? 0 : 1);
   const auto is_lost_here = [&] {
     return is_member && !viewings_.find_viewing(id.key) && !viewings_.is_closed(id.key);
@@ -150,14 +146,14 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
     co_return "";
   }
 
-  const TimePoint deadline = context_.loop.now() + ParallelCalls::timeout;
-  const ParallelCalls calls = co_await call_peers(peers, {{"id", id.text}, {"value", proposal}}, fanout);
+  const TimePoint deadline = loop_.now() + parallel_call_timeout;
+  const Calls calls = co_await call_peers(peers, id.text, proposal, fanout);
   const auto replies = calls.get_replies() | std::views::values;
   const auto has_majority = [&] { return std::ranges::count_if(replies, is_vote) >= needed_count; };
   co_await calls.wait_until([&] { return is_lost_here() ? std::ssize(replies) >= needed_count : has_majority(); });
 
   std::string restate_token = is_lost_here() ? viewings_.issue_restate_token() : "";
-  for (const Value reply : replies) {
+  for (const RegisterValue& reply : replies) {
     restate_token += reply.restate_token;
     merge_value(id, reply);
   }
@@ -168,7 +164,7 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
   if (std::ssize(replies) < needed_count) {
     throw make_quorum_error(calls, peers);
   }
-  if (has_majority() && context_.loop.now() > deadline) {
+  if (has_majority() && loop_.now() > deadline) {
     throw Error(ErrorCode::no_quorum, "this host was paused, so the replies of the viewing's hosts are out of date");
   }
   if (is_lost_here() || !has_majority()) {
@@ -179,14 +175,13 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Value
   co_return restate_token;
 }
 
-Task<RpcMessage> GenerationRegister::handle_exchange(RpcMessage request, RpcContext /*call*/) {
-  const ViewingId id = decode_viewing_id(request.body.at("id"));
-  merge_value(id, request.body.at("value"));
-  Value reply = get_local_value(id);
+RegisterValue GenerationRegister::answer_exchange(const ViewingId& id, const RegisterValue& proposal) {
+  merge_value(id, proposal);
+  RegisterValue reply = get_local_value(id);
   if (!reply.statement && !reply.is_closed) {
     reply.restate_token = viewings_.issue_restate_token();
   }
-  co_return RpcMessage{.body = reply};
+  return reply;
 }
 
 }  // namespace playhead

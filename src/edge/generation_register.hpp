@@ -13,7 +13,7 @@ namespace playhead {
 /// throw ErrorCode::viewing_closed.
 class GenerationRegister {
  public:
-  GenerationRegister(EdgeContext& context, ViewingTable& viewings);
+  GenerationRegister(Rpc& rpc, Membership& membership, ViewingTable& viewings);
 
   /// Creates the replicas, on the hosts whose tokens are in `restate_token`. This host need not be one of them.
   Task<> open(ViewingId id, Statement statement, std::string restate_token);
@@ -24,18 +24,20 @@ class GenerationRegister {
   Task<> close(ViewingId id);
 
  private:
-  struct Value;
+  using Calls = ParallelCalls<RegisterValue>;
   /// Asking all peers gives the quickest majority. Asking one first halves the messages.
   enum class Fanout { all, majority_first };
 
   Task<> refresh_silent_viewings();
-  Value get_local_value(const ViewingId& id) const;
-  std::shared_ptr<Viewing> merge_value(const ViewingId& id, const Value& value);
-  Task<ParallelCalls> call_peers(std::vector<HostId> peers, Json request, Fanout fanout) const;
-  Task<std::string> exchange_values(const ViewingId& id, Value proposal, Fanout fanout = Fanout::all);
-  Task<RpcMessage> handle_exchange(RpcMessage request, RpcContext call);
+  RegisterValue get_local_value(const ViewingId& id) const;
+  std::shared_ptr<Viewing> merge_value(const ViewingId& id, const RegisterValue& value);
+  Task<Calls> call_peers(std::vector<HostId> peers, std::string id_text, RegisterValue proposal, Fanout fanout) const;
+  Task<std::string> exchange_values(const ViewingId& id, RegisterValue proposal, Fanout fanout = Fanout::all);
+  RegisterValue answer_exchange(const ViewingId& id, const RegisterValue& proposal);
 
-  EdgeContext& context_;
+  EventLoop& loop_;
+  Rpc& rpc_;
+  Membership& membership_;
   ViewingTable& viewings_;
 };
 

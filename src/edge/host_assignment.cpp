@@ -2,12 +2,15 @@
 
 #include <ranges>
 
-#include "edge/parallel_calls.hpp"
+#include "edge/local_host.hpp"
 
 namespace playhead {
 namespace {
 
-const std::string probe_method = "edge.probe_load";
+/// The request of both is the id of the open's reservation.
+constexpr RpcMethod<std::uint64_t, LoadProbeReply> probe_method{"edge.probe_load"};
+constexpr RpcMethod<std::uint64_t, NoMessage> release_method{"edge.release_reservation"};
+constexpr Duration reservation_lifetime = 1s;
 constexpr std::size_t replica_count = 3;
 /// Ranked candidate i is one of the film's first (host count ^ exponent i) hosts.
 constexpr std::array prefix_exponents{0.0, 1.0 / 3, 2.0 / 3};
@@ -37,30 +40,43 @@ void fill_replica_set(std::vector<HostId>& hosts, std::ranges::range auto&& choi
 
 }  // namespace
 
-HostAssigner::HostAssigner(EdgeContext& context, ViewingTable& viewings)
-    : context_(context),
+HostAssigner::HostAssigner(Rpc& rpc, Membership& membership, ViewingTable& viewings, std::int64_t target_viewing_count,
+                           std::uint64_t seed)
+    : rpc_(rpc),
+      membership_(membership),
       viewings_(viewings),
-      random_(compute_checksum(context.generate_bytes(8))),
-      full_hosts_(context.loop, full_host_lifetime) {
-  context.rpc.register_untyped_method(probe_method, std::bind_front(&HostAssigner::handle_probe, this));
+      target_viewing_count_(target_viewing_count),
+      random_(seed),
+      full_hosts_(rpc.get_loop(), full_host_lifetime),
+      reservations_(rpc.get_loop(), reservation_lifetime) {
+  rpc.register_method(probe_method, [this](std::uint64_t reservation, const RpcContext& /*call*/) {
+    return answer_probe(reservation);
+  });
+  rpc.register_method(release_method, [this](std::uint64_t reservation, const RpcContext& /*call*/) {
+    reservations_.erase(reservation);
+    return NoMessage();
+  });
 }
 
 Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
-  std::vector<HostId> candidates = draw_ranked_candidates(film);
-  const std::vector<HostId> sampled = sample_candidates(candidates);
+  const std::vector<HostId> ranked = draw_ranked_candidates(film);
+  const std::vector<HostId> sampled = sample_candidates(ranked);
+  std::vector<HostId> candidates = ranked;
   // This host answers even if it is cut off from all others. It precedes the sampled candidates, or else a host through
   // which every viewer enters would hold every replica.
-  if (std::ranges::count(sampled, context_.rpc.get_local_host()) == 0) {
-    append_unique(candidates, context_.rpc.get_local_host());
+  if (std::ranges::count(sampled, rpc_.get_local_host()) == 0) {
+    append_unique(candidates, rpc_.get_local_host());
   }
   std::ranges::copy(sampled, std::back_inserter(candidates));
-  const ParallelCalls probes(context_, candidates, probe_method, Json::object());
-  const std::map<HostId, Json>& replies = probes.get_replies();
+  const std::uint64_t reservation = random_();
+  const ParallelCalls<LoadProbeReply> probes(rpc_, membership_);
+  probes.start_calls(candidates, probe_method, reservation);
+  const std::map<HostId, LoadProbeReply>& replies = probes.get_replies();
   co_await probes.wait_until([&] { return replies.size() >= replica_count; });
   co_await probes.wait_for_hosts(sampled, sampled_candidate_timeout);
   co_await probes.wait_for_hosts(candidates, ranked_candidate_timeout);
   for (const HostId& host : candidates) {
-    if (!replies.contains(host) || replies.at(host).at("excess_count") > 0) {
+    if (!replies.contains(host) || replies.at(host).excess_count > 0) {
       full_hosts_.insert(host);
     }
   }
@@ -70,24 +86,30 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   }
 
   HostAssignment assignment{{std::ranges::min(candidates, {}, [&](const HostId& host) {
-    return std::pair<bool, std::int64_t>(replies.at(host).at("is_draining"), replies.at(host).at("excess_count"));
+    return std::pair(replies.at(host).is_draining, replies.at(host).excess_count);
   })}};
-  const auto& fleet = context_.membership.get_hosts();
+  // Every open of the film probes the ranked candidates, so unused reservations would make them appear full.
+  for (const HostId& host : ranked) {
+    if (host != assignment.hosts.front() && replies.contains(host) && replies.at(host).excess_count == 0) {
+      start_task(rpc_.get_loop(), rpc_.call(host, release_method, reservation));
+    }
+  }
+  const auto& fleet = membership_.get_hosts();
   if (candidates.size() > replica_count / 2 && fleet.size() >= replica_count) {
     // The sampled candidates come last, so the replicas of a popular film do not gather on its first hosts.
     fill_replica_set(assignment.hosts, candidates | std::views::reverse);
     fill_replica_set(assignment.hosts, fleet | std::views::keys);
   }
   for (const HostId& host : assignment.hosts) {
-    assignment.restate_token += replies.contains(host) ? replies.at(host).value("restate_token", "") : "";
+    assignment.restate_token += replies.contains(host) ? replies.at(host).restate_token : "";
   }
   co_return assignment;
 }
 
 std::vector<HostId> HostAssigner::draw_ranked_candidates(const FilmId& film) {
-  const std::size_t host_count = context_.membership.get_hosts().size();
+  const std::size_t host_count = membership_.get_hosts().size();
   std::vector<HostId> hosts =
-      context_.membership.rank_hosts(film.value, compute_prefix_size(host_count, prefix_exponents.size() - 1));
+      membership_.rank_hosts(film.value, compute_prefix_size(host_count, prefix_exponents.size() - 1));
   const std::size_t count = std::min(hosts.size(), prefix_exponents.size());
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t prefix_size = std::min(hosts.size(), compute_prefix_size(host_count, index));
@@ -101,20 +123,18 @@ std::vector<HostId> HostAssigner::draw_ranked_candidates(const FilmId& film) {
 }
 
 std::vector<HostId> HostAssigner::sample_candidates(const std::vector<HostId>& excluded) {
-  std::vector<HostId> hosts = context_.membership.rank_hosts(std::to_string(random_()), candidate_count);
+  std::vector<HostId> hosts = membership_.rank_hosts(std::to_string(random_()), candidate_count);
   std::erase_if(hosts, [&](const HostId& host) { return std::ranges::count(excluded, host) > 0; });
   hosts.resize(std::min({hosts.size(), candidate_count - excluded.size(), replica_count}));
   return hosts;
 }
 
-Task<RpcMessage> HostAssigner::handle_probe(RpcMessage /*request*/, RpcContext /*call*/) {
-  // Without the probe count, all viewers who open before the first of them have attached would be told there is room.
-  const std::int64_t expected_count =
-      std::max(viewings_.count_attached() + 1, probe_counter_.count_event(context_.loop.now()));
-  const std::int64_t excess_count = expected_count - context_.options.target_viewing_count;
-  co_return RpcMessage{.body = {{"is_draining", context_.get_local_host().is_draining},
-                                {"excess_count", std::max(excess_count, 0L)},
-                                {"restate_token", viewings_.issue_restate_token()}}};
+LoadProbeReply HostAssigner::answer_probe(std::uint64_t reservation) {
+  // Without reservations, all viewers who open before the first of them have attached would be told there is room.
+  reservations_.insert(reservation);
+  const std::int64_t expected_count = std::max(viewings_.count_attached() + 1, std::ssize(reservations_));
+  return {get_local_host_info(membership_, rpc_).is_draining, std::max(expected_count - target_viewing_count_, 0L),
+          viewings_.issue_restate_token()};
 }
 
 }  // namespace playhead

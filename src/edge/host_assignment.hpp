@@ -14,6 +14,14 @@ struct HostAssignment {
   std::string restate_token;
 };
 
+struct LoadProbeReply {
+  bool is_draining = false;
+  /// The number of viewers above the target if the probing open chooses the host.
+  std::int64_t excess_count = 0;
+  std::string restate_token;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadProbeReply, is_draining, excess_count, restate_token)
+
 /// Chooses the hosts of new viewings by probing a constant number of candidates, whatever the size of the fleet.
 ///
 /// The ranked candidates are drawn from ever larger prefixes of the film's rendezvous order, and the sampled ones from
@@ -21,7 +29,9 @@ struct HostAssignment {
 /// spreads over all of them.
 class HostAssigner {
  public:
-  HostAssigner(EdgeContext& context, ViewingTable& viewings);
+  /// A host has room while it expects at most `target_viewing_count` viewers.
+  HostAssigner(Rpc& rpc, Membership& membership, ViewingTable& viewings, std::int64_t target_viewing_count,
+               std::uint64_t seed);
 
   /// Returns three hosts, or one if the fleet has fewer or only one answers.
   Task<HostAssignment> assign_hosts(FilmId film);
@@ -29,14 +39,17 @@ class HostAssigner {
  private:
   std::vector<HostId> draw_ranked_candidates(const FilmId& film);
   std::vector<HostId> sample_candidates(const std::vector<HostId>& excluded);
-  Task<RpcMessage> handle_probe(RpcMessage request, RpcContext call);
+  LoadProbeReply answer_probe(std::uint64_t reservation);
 
-  EdgeContext& context_;
+  Rpc& rpc_;
+  Membership& membership_;
   ViewingTable& viewings_;
+  std::int64_t target_viewing_count_;
   std::mt19937_64 random_;
   /// The hosts that recently had no room or answered late.
   ExpiringSet<HostId> full_hosts_;
-  RateCounter probe_counter_;
+  /// The recent probes of this host, except those whose open is known to have chosen another.
+  ExpiringSet<std::uint64_t> reservations_;
 };
 
 }  // namespace playhead

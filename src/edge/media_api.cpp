@@ -113,14 +113,14 @@ Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
 }
 
 Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
-  const TimePoint deadline = context_.loop.now() + context_.options.hold_timeout;
+  const TimePoint deadline = loop_.now() + hold_timeout_;
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   if (rendition.kind == RenditionKind::subtitles) {
     throw Error(ErrorCode::not_found, "subtitles have no init segment");
   }
-  const auto loaded = start_task(
-      context_.loop, context_.indexes.load_init_segment({film->id, film->profile, rendition.id}, request.disconnected));
+  const auto loaded =
+      start_task(loop_, indexes_.load_init_segment({film->id, film->profile, rendition.id}, request.disconnected));
   try {
     co_return make_media_response(request, get_content_type(rendition.kind), co_await loaded.get(deadline));
   } catch (const Error& error) {
@@ -129,7 +129,7 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
 }
 
 Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
-  const TimePoint deadline = context_.loop.now() + context_.options.hold_timeout;
+  const TimePoint deadline = loop_.now() + hold_timeout_;
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const bool is_plain = id.claims.plain_rendition.has_value();
   const Generation generation = is_plain ? first_generation : parse_generation(request);

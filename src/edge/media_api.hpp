@@ -2,6 +2,7 @@
 
 #include "edge/plain_link_adapter.hpp"
 #include "edge/viewing_api.hpp"
+#include "owner/film_indexes.hpp"
 
 namespace playhead {
 
@@ -9,11 +10,14 @@ namespace playhead {
 /// conditional request bypasses the generation check.
 class MediaApi {
  public:
-  MediaApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations, ViewingApi& viewing_api)
-      : context_(context),
+  MediaApi(EventLoop& loop, FilmIndexes& indexes, Duration hold_timeout, ViewingApi& viewing_api,
+           SegmentDelivery& delivery, PlainLinkAdapter& plain_links)
+      : loop_(loop),
+        indexes_(indexes),
+        hold_timeout_(hold_timeout),
         viewing_api_(viewing_api),
-        delivery_(context, viewings, generations),
-        plain_links_(context, viewings, delivery_) {}
+        delivery_(delivery),
+        plain_links_(plain_links) {}
 
   Task<HttpResponse> get_master_playlist(const ApiRequest& request);
   Task<HttpResponse> get_media_playlist(const ApiRequest& request);
@@ -22,10 +26,12 @@ class MediaApi {
   Task<HttpResponse> explain_wait(const ApiRequest& request);
 
  private:
-  EdgeContext& context_;
+  EventLoop& loop_;
+  FilmIndexes& indexes_;
+  Duration hold_timeout_;
   ViewingApi& viewing_api_;
-  SegmentDelivery delivery_;
-  PlainLinkAdapter plain_links_;
+  SegmentDelivery& delivery_;
+  PlainLinkAdapter& plain_links_;
 };
 
 }  // namespace playhead

@@ -1,5 +1,7 @@
 #include "edge/plain_link_adapter.hpp"
 
+#include "core/exponential_backoff.hpp"
+
 namespace playhead {
 
 struct RequestHistory {
@@ -28,7 +30,6 @@ namespace {
 
 /// A player that reads further ahead than this drags the playhead along, so it is not limited to real time.
 constexpr double max_buffer_s = 20;
-constexpr Duration retry_delay = 250ms;
 
 bool is_within_buffer(double position_s, double segment_start_s) {
   return position_s <= segment_start_s && segment_start_s <= position_s + max_buffer_s;
@@ -37,34 +38,34 @@ bool is_within_buffer(double position_s, double segment_start_s) {
 }  // namespace
 
 Task<Bytes> PlainLinkAdapter::deliver_segment(const SegmentRequest& request) {
-  while (true) {
+  for (ExponentialBackoff backoff(100ms, 400ms);;) {
     try {
       co_return co_await steer_and_deliver(request);
     } catch (const Error& error) {
       if (!is_retryable(error.get_code())) {
         throw;
       }
-      if (context_.loop.now() >= request.deadline) {
+      if (loop_.now() >= request.deadline) {
         throw Error(ErrorCode::hold_timeout, error.what());
       }
     }
-    co_await context_.loop.sleep_for(retry_delay, request.disconnected);
+    co_await backoff.wait(loop_, request.disconnected);
   }
 }
 
 Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
-  const bool is_saved = (co_await context_.segments.fetch(request.key, {})).has_value();
+  const bool is_saved = (co_await segments_.fetch(request.key, {})).has_value();
   std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
   if (!viewing) {
     viewing = make_statement(request.id, start_s, PlaybackState::waiting);
   }
   if (!viewing->request_history) {
-    viewing->request_history = std::make_shared<RequestHistory>(Condition(context_.loop));
+    viewing->request_history = std::make_shared<RequestHistory>(Condition(loop_));
   }
   RequestHistory& history = *viewing->request_history;
   const bool is_sequential = history.record_request(request.key);
-  const auto get_position_s = [&] { return viewing->playhead.get_position_s(context_.loop.now()); };
+  const auto get_position_s = [&] { return viewing->playhead.get_position_s(loop_.now()); };
 
   while (!is_saved && history.pending_count > 0 && !is_within_buffer(get_position_s(), start_s)) {
     const Subscription hold = delivery_.reserve_hold(viewing);
@@ -94,7 +95,7 @@ std::shared_ptr<Viewing> PlainLinkAdapter::make_statement(const ViewingId& id, d
       .position_s = position_s,
       .state = state,
       .rendition = *id.claims.plain_rendition};
-  auto viewing = viewings_.merge_statement(id, {statement, context_.loop.now()}, viewings_.issue_restate_token());
+  auto viewing = viewings_.merge_statement(id, {statement, loop_.now()}, viewings_.issue_restate_token());
   viewing->is_attached = true;
   viewings_.forward_statements(*viewing);
   return viewing;

@@ -10,8 +10,8 @@ namespace playhead {
 /// request is still held, so concurrent requests cannot make an encoder restart without producing anything.
 class PlainLinkAdapter {
  public:
-  PlainLinkAdapter(EdgeContext& context, ViewingTable& viewings, SegmentDelivery& delivery)
-      : context_(context), viewings_(viewings), delivery_(delivery) {}
+  PlainLinkAdapter(EventLoop& loop, SegmentService& segments, ViewingTable& viewings, SegmentDelivery& delivery)
+      : loop_(loop), segments_(segments), viewings_(viewings), delivery_(delivery) {}
 
   /// Retries on the player's behalf, so the only retryable refusal is ErrorCode::hold_timeout.
   Task<Bytes> deliver_segment(const SegmentRequest& request);
@@ -20,7 +20,8 @@ class PlainLinkAdapter {
   Task<Bytes> steer_and_deliver(const SegmentRequest& request);
   std::shared_ptr<Viewing> make_statement(const ViewingId& id, double position_s, PlaybackState state);
 
-  EdgeContext& context_;
+  EventLoop& loop_;
+  SegmentService& segments_;
   ViewingTable& viewings_;
   SegmentDelivery& delivery_;
 };

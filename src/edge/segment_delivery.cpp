@@ -44,7 +44,7 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
   do {
     try {
       Bytes bytes = co_await obtain_segment(request);
-      context_.loop.spawn(prefetch_segments(request.key, request.film->info.timeline.get_segment_count()));
+      loop_.spawn(prefetch_segments(request.key, request.film->info.timeline.get_segment_count()));
       co_return bytes;
     } catch (const Error& error) {
       refuse_if_superseded(request);
@@ -56,48 +56,48 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
         throw;
       }
     }
-  } while (context_.loop.now() < request.deadline);
+  } while (loop_.now() < request.deadline);
   throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
                                                    request.key.index, request.key.track.rendition));
 }
 
 Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
   const Playhead playhead = (co_await generations_.read(id))->playhead;
-  const double position_s = playhead.get_awaited_position_s(context_.loop.now());
+  const double position_s = playhead.get_awaited_position_s(loop_.now());
   const TrackKey track{id.claims.film, id.claims.profile, playhead.statement.rendition};
-  co_return co_await context_.owners.explain_wait({track, make_grid(timeline).find_index(position_s)});
+  co_return co_await owners_.explain_wait({track, make_grid(timeline).find_index(position_s)});
 }
 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
 Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
-  const TimePoint started_at = context_.loop.now();
-  const auto fetched = start_task(context_.loop, context_.segments.fetch(request.key, {}));
+  const TimePoint started_at = loop_.now();
+  const auto fetched = start_task(loop_, segments_.fetch(request.key, {}));
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
   if (is_stated && fetched.is_ready() && fetched.get_result()) {
-    record_wait(request, *viewing, context_.loop.now(), "warm");
+    record_wait(request, *viewing, loop_.now(), "warm");
     co_return *fetched.get_result();
   }
 
   const LinkedStopSource stop(request.disconnected, viewing->generation_ended.get_token());
   if (!is_stated) {
     const Subscription hold = reserve_hold(viewing);
-    co_await context_.loop.sleep_for(request.deadline - context_.loop.now(), stop.get_token());
+    co_await loop_.sleep_for(request.deadline - loop_.now(), stop.get_token());
     throw Error(ErrorCode::hold_timeout, fmt::format("no statement of generation {} has arrived", request.generation));
   }
   std::optional<Bytes> bytes = co_await fetched.get(request.deadline, stop.get_token());
   const bool is_cold = !bytes;
   if (is_cold) {
-    require_planned(request, viewing->playhead, context_.loop.now());
+    require_planned(request, viewing->playhead, loop_.now());
     const Subscription hold = reserve_hold(viewing);
     // The host that received the statement may have failed since.
     viewings_.forward_statements(*viewing);
-    bytes = co_await context_.owners.wait_for_segment(request.key, request.deadline, stop.get_token());
+    bytes = co_await owners_.wait_for_segment(request.key, request.deadline, stop.get_token());
   }
-  if (is_cold || context_.loop.now() > started_at + quick_fetch_duration) {
+  if (is_cold || loop_.now() > started_at + quick_fetch_duration) {
     co_await confirm_generation(request);
   }
-  record_wait(request, *viewing, context_.loop.now(), is_cold ? "cold" : "warm");
+  record_wait(request, *viewing, loop_.now(), is_cold ? "cold" : "warm");
   co_return *std::move(bytes);
 }
 
@@ -117,7 +117,7 @@ void SegmentDelivery::refuse_if_superseded(const SegmentRequest& request) const 
 }
 
 Subscription SegmentDelivery::reserve_hold(const std::shared_ptr<Viewing>& viewing) const {
-  if (viewing->held_request_count >= context_.options.max_held_requests) {
+  if (viewing->held_request_count >= options_.max_held_requests) {
     throw Error(
         ErrorCode::limit_exceeded,
         fmt::format("the viewing already has {} held requests (edge.max_held_requests)", viewing->held_request_count));
@@ -127,10 +127,9 @@ Subscription SegmentDelivery::reserve_hold(const std::shared_ptr<Viewing>& viewi
 }
 
 Task<> SegmentDelivery::prefetch_segments(SegmentKey after, std::int64_t segment_count) const {
-  const SegmentIndex last =
-      std::min(after.index + context_.options.prefetch_segment_count, SegmentIndex(segment_count - 1));
+  const SegmentIndex last = std::min(after.index + options_.prefetch_segment_count, SegmentIndex(segment_count - 1));
   for (SegmentIndex index = after.index + 1; index <= last; ++index) {
-    co_await context_.segments.prefetch({after.track, index});
+    co_await segments_.prefetch({after.track, index});
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "cluster/catalogue.hpp"
+#include "cluster/segment_service.hpp"
 #include "edge/generation_register.hpp"
 
 namespace playhead {
@@ -20,8 +22,14 @@ struct SegmentRequest {
 /// request arrived and after a wait of over 50 ms or for an encoder.
 class SegmentDelivery {
  public:
-  SegmentDelivery(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations)
-      : context_(context), viewings_(viewings), generations_(generations) {}
+  SegmentDelivery(EventLoop& loop, SegmentService& segments, OwnerClient& owners, const EdgeOptions& options,
+                  ViewingTable& viewings, GenerationRegister& generations)
+      : loop_(loop),
+        segments_(segments),
+        owners_(owners),
+        options_(options),
+        viewings_(viewings),
+        generations_(generations) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
   /// Returns the owner's explanation for the video segment at the playhead.
@@ -35,7 +43,10 @@ class SegmentDelivery {
   void refuse_if_superseded(const SegmentRequest& request) const;
   Task<> prefetch_segments(SegmentKey after, std::int64_t segment_count) const;
 
-  EdgeContext& context_;
+  EventLoop& loop_;
+  SegmentService& segments_;
+  OwnerClient& owners_;
+  const EdgeOptions& options_;
   ViewingTable& viewings_;
   GenerationRegister& generations_;
 };

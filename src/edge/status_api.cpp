@@ -1,23 +1,31 @@
 #include "edge/status_api.hpp"
 
 #include "core/metrics.hpp"
-#include "edge/parallel_calls.hpp"
+#include "edge/local_host.hpp"
 
 namespace playhead {
 namespace {
 
-const std::string describe_host_method = "edge.describe_host";
+/// The reply is the host's entry in /v1/hosts.
+constexpr RpcMethod<NoMessage, Json> describe_host_method{"edge.describe_host"};
 constexpr std::int64_t default_page_size = 50;
 constexpr std::int64_t max_page_size = 200;
 
 }  // namespace
 
-StatusApi::StatusApi(EdgeContext& context, ViewingTable& viewings) : context_(context), viewings_(viewings) {
-  context.rpc.register_untyped_method(describe_host_method, std::bind_front(&StatusApi::describe_host, this));
+StatusApi::StatusApi(Rpc& rpc, Membership& membership, ViewingTable& viewings, std::function<Json()> describe_placement,
+                     std::function<Json()> describe_roles)
+    : rpc_(rpc),
+      membership_(membership),
+      viewings_(viewings),
+      describe_placement_(std::move(describe_placement)),
+      describe_roles_(std::move(describe_roles)) {
+  rpc.register_method(describe_host_method,
+                      [this](NoMessage /*request*/, const RpcContext& /*call*/) { return describe_host(); });
 }
 
 Task<HttpResponse> StatusApi::get_health(const ApiRequest& /*request*/) {
-  if (context_.get_local_host().is_draining) {
+  if (get_local_host_info(membership_, rpc_).is_draining) {
     throw Error(ErrorCode::draining, "this host is stopping");
   }
   co_return make_json_response({{"status", "ready"}});
@@ -33,18 +41,19 @@ Task<HttpResponse> StatusApi::get_metrics(const ApiRequest& /*request*/) {
 }
 
 Task<HttpResponse> StatusApi::get_placement(const ApiRequest& /*request*/) const {
-  co_return make_json_response(context_.describe_placement());
+  co_return make_json_response(describe_placement_());
 }
 
 Task<HttpResponse> StatusApi::list_hosts(const ApiRequest& request) {
   PageSelector page(request, default_page_size, max_page_size);
   std::vector<HostId> hosts;
-  for (const auto& [host, info] : context_.membership.get_hosts()) {
+  for (const auto& [host, info] : membership_.get_hosts()) {
     if (page.select_item(host.value)) {
       hosts.push_back(host);
     }
   }
-  const ParallelCalls calls(context_, hosts, describe_host_method, Json::object());
+  const ParallelCalls<Json> calls(rpc_, membership_);
+  calls.start_calls(hosts, describe_host_method, {});
   co_await calls.wait_for_hosts(hosts);
   Json descriptions = Json::array();
   for (const HostId& host : hosts) {
@@ -63,16 +72,16 @@ std::int64_t StatusApi::count_held_requests() const {
   return count;
 }
 
-Task<RpcMessage> StatusApi::describe_host(RpcMessage /*request*/, RpcContext /*call*/) {
-  const HostInfo& host = context_.get_local_host();
-  Json description = context_.describe_host();
+Json StatusApi::describe_host() const {
+  const HostInfo& host = get_local_host_info(membership_, rpc_);
+  Json description = describe_roles_();
   description.update({{"host", host.id},
                       {"public_url", host.public_url},
                       {"profile", host.profile},
                       {"is_draining", host.is_draining},
                       {"viewing_count", viewings_.count_attached()},
                       {"held_request_count", count_held_requests()}});
-  co_return RpcMessage{.body = std::move(description)};
+  return description;
 }
 
 }  // namespace playhead

@@ -8,7 +8,10 @@ namespace playhead {
 /// Reports the state of this host and of the fleet. A page of hosts costs one call per host on that page.
 class StatusApi {
  public:
-  StatusApi(EdgeContext& context, ViewingTable& viewings);
+  /// `describe_placement` returns the body of /v1/placement, and `describe_roles` an object with the other roles' part
+  /// of this host's entry in /v1/hosts.
+  StatusApi(Rpc& rpc, Membership& membership, ViewingTable& viewings, std::function<Json()> describe_placement,
+            std::function<Json()> describe_roles);
 
   Task<HttpResponse> get_health(const ApiRequest& request);
   Task<HttpResponse> get_metrics(const ApiRequest& request);
@@ -17,10 +20,13 @@ class StatusApi {
 
  private:
   std::int64_t count_held_requests() const;
-  Task<RpcMessage> describe_host(RpcMessage request, RpcContext call);
+  Json describe_host() const;
 
-  EdgeContext& context_;
+  Rpc& rpc_;
+  Membership& membership_;
   ViewingTable& viewings_;
+  std::function<Json()> describe_placement_;
+  std::function<Json()> describe_roles_;
 };
 
 }  // namespace playhead

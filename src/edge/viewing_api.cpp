@@ -1,7 +1,9 @@
 #include "edge/viewing_api.hpp"
 
+#include "core/hash.hpp"
 #include "core/log.hpp"
 #include "edge/film_api.hpp"
+#include "edge/local_host.hpp"
 
 namespace playhead {
 namespace {
@@ -60,16 +62,27 @@ void log_statement(const ViewingId& id, const Statement& statement) {
 
 }  // namespace
 
-ViewingApi::ViewingApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations)
-    : context_(context), viewings_(viewings), generations_(generations), assigner_(context, viewings) {}
+ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Secrets& secrets,
+                       const EdgeOptions& options, ByteGenerator generate_bytes, ViewingTable& viewings,
+                       GenerationRegister& generations)
+    : loop_(rpc.get_loop()),
+      rpc_(rpc),
+      membership_(membership),
+      catalogue_(catalogue),
+      secrets_(secrets),
+      options_(options),
+      generate_bytes_(std::move(generate_bytes)),
+      viewings_(viewings),
+      generations_(generations),
+      assigner_(rpc, membership, viewings, options.target_viewing_count, compute_checksum(generate_bytes_(8))) {}
 
 Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
   ViewingId id = authenticate_viewing(request);
   viewings_.require_open(id.key);
   refuse_if_in_minority(id);
-  std::shared_ptr<const FilmRecord> film = context_.catalogue.find_film(id.claims.film);
+  std::shared_ptr<const FilmRecord> film = catalogue_.find_film(id.claims.film);
   if (!film || film->state != FilmState::ready) {
-    film = co_await wait_for_ready_film(context_, id.claims.film, request.disconnected);
+    film = co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, options_.hold_timeout, request.disconnected);
   }
   if (film->profile != id.claims.profile) {
     throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing");
@@ -81,7 +94,8 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const FilmId film_id(body.get_string("film_id"));
   request.require_film_access(film_id);
-  const auto film = co_await wait_for_ready_film(context_, film_id, request.disconnected);
+  const auto film =
+      co_await wait_for_ready_film(loop_, catalogue_, film_id, options_.hold_timeout, request.disconnected);
   const Statement statement = parse_opening_statement(body, film->info);
   const bool is_plain = body.contains("plain") && body.get_boolean("plain");
 
@@ -90,13 +104,13 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
     assignment.hosts.resize(1);
   }
   const ViewingId id = sign_viewing_id(
-      context_.secrets, {.nonce = encode_base64url(context_.generate_bytes(12)),
-                         .film = film_id,
-                         .profile = film->profile,
-                         .hosts = assignment.hosts,
-                         .token_digest = encode_base64url(compute_sha256(get_bearer_token(request.http)).substr(0, 9)),
-                         .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
-                         .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
+      secrets_, {.nonce = encode_base64url(generate_bytes_(12)),
+                 .film = film_id,
+                 .profile = film->profile,
+                 .hosts = assignment.hosts,
+                 .token_digest = encode_base64url(compute_sha256(get_bearer_token(request.http)).substr(0, 9)),
+                 .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
+                 .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
   co_await generations_.open(id, statement, assignment.restate_token);
   log_statement(id, statement);
   const std::vector<std::string> base_urls = list_base_urls(id);
@@ -128,12 +142,12 @@ Task<HttpResponse> ViewingApi::close_viewing(const ApiRequest& request) {
 }
 
 Task<> ViewingApi::wait_for_viewers_to_move() const {
-  const TimePoint deadline = context_.loop.now() + context_.options.drain_timeout;
+  const TimePoint deadline = loop_.now() + options_.drain_timeout;
   const auto has_yet_to_move = [this](const auto& entry) {
     return entry.second->is_attached && should_move(entry.second->id);
   };
-  while (context_.loop.now() < deadline && std::ranges::any_of(viewings_.get_viewings(), has_yet_to_move)) {
-    co_await context_.loop.sleep_for(drain_poll_interval);
+  while (loop_.now() < deadline && std::ranges::any_of(viewings_.get_viewings(), has_yet_to_move)) {
+    co_await loop_.sleep_for(drain_poll_interval);
   }
 }
 
@@ -143,8 +157,8 @@ ViewingId ViewingApi::authenticate_viewing(const ApiRequest& request) const {
   if (const auto viewing = viewings_.find_viewing(compute_viewer_key(text))) {
     return viewing->id;
   }
-  ViewingId id = verify_viewing_id(context_.secrets, text);
-  if (std::ranges::count(id.claims.hosts, context_.rpc.get_local_host()) == 0) {
+  ViewingId id = verify_viewing_id(secrets_, text);
+  if (std::ranges::count(id.claims.hosts, rpc_.get_local_host()) == 0) {
     throw Error(ErrorCode::not_found, "the viewing belongs to other hosts; use one of its base_urls");
   }
   return id;
@@ -155,32 +169,31 @@ ViewingId ViewingApi::authenticate_viewing(const ApiRequest& request) const {
 /// journal/partitions.md.
 void ViewingApi::refuse_if_in_minority(const ViewingId& id) const {
   const auto viewing = viewings_.find_viewing(id.key);
-  if (viewing && !id.claims.plain_rendition && viewing->created_at < context_.membership.get_minority_start_time()) {
+  if (viewing && !id.claims.plain_rendition && viewing->created_at < membership_.get_minority_start_time()) {
     throw Error(ErrorCode::no_quorum, "this host cannot reach most of the fleet; open a new viewing");
   }
 }
 
 bool ViewingApi::should_move(const ViewingId& id) const {
-  const Membership& membership = context_.membership;
-  return context_.get_local_host().is_draining && std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
-           return membership.is_reachable(host) && !membership.get_hosts().at(host).is_draining;
+  return get_local_host_info(membership_, rpc_).is_draining &&
+         std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
+           return membership_.is_reachable(host) && !membership_.get_hosts().at(host).is_draining;
          });
 }
 
 void ViewingApi::limit_statement_rate(const ViewingId& id) const {
   const auto viewing = viewings_.find_viewing(id.key);
-  if (viewing &&
-      viewing->statement_counter.count_event(context_.loop.now()) > context_.options.max_statements_per_second) {
+  if (viewing && viewing->statement_counter.count_event(loop_.now()) > options_.max_statements_per_second) {
     throw Error(ErrorCode::limit_exceeded,
                 fmt::format("the viewing has made {} statements within a second (edge.max_statements_per_second)",
-                            context_.options.max_statements_per_second));
+                            options_.max_statements_per_second));
   }
 }
 
 std::vector<std::string> ViewingApi::list_base_urls(const ViewingId& id) const {
   std::vector<std::string> urls;
   for (const HostId& host : id.claims.hosts) {
-    if (const auto& hosts = context_.membership.get_hosts(); hosts.contains(host)) {
+    if (const auto& hosts = membership_.get_hosts(); hosts.contains(host)) {
       urls.push_back(fmt::format("{}/v1/viewings/{}", hosts.at(host).public_url, id.text));
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/catalogue.hpp"
 #include "edge/api_request.hpp"
 #include "edge/generation_register.hpp"
 #include "edge/host_assignment.hpp"
@@ -14,7 +15,11 @@ struct ViewedFilm {
 /// Opens and closes viewings and accepts their statements.
 class ViewingApi {
  public:
-  ViewingApi(EdgeContext& context, ViewingTable& viewings, GenerationRegister& generations);
+  /// Returns this many unpredictable bytes.
+  using ByteGenerator = std::function<std::string(std::size_t)>;
+
+  ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Secrets& secrets, const EdgeOptions& options,
+             ByteGenerator generate_bytes, ViewingTable& viewings, GenerationRegister& generations);
 
   /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
   /// another profile, whose segments a player must not mix with those that it has.
@@ -34,7 +39,13 @@ class ViewingApi {
   void limit_statement_rate(const ViewingId& id) const;
   std::vector<std::string> list_base_urls(const ViewingId& id) const;
 
-  EdgeContext& context_;
+  EventLoop& loop_;
+  Rpc& rpc_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  const Secrets& secrets_;
+  const EdgeOptions& options_;
+  ByteGenerator generate_bytes_;
   ViewingTable& viewings_;
   GenerationRegister& generations_;
   HostAssigner assigner_;

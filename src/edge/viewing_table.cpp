@@ -32,10 +32,12 @@ void record_playback(Viewing& viewing, const Playhead& next) {
 
 }  // namespace
 
-ViewingTable::ViewingTable(EdgeContext& context)
-    : context_(context),
-      incarnation_(encode_hex(context.generate_bytes(8))),
-      started_at_(context.loop.now()),
+ViewingTable::ViewingTable(EventLoop& loop, OwnerClient& owners, const EdgeOptions& options, std::string incarnation)
+    : loop_(loop),
+      owners_(owners),
+      options_(options),
+      incarnation_(std::move(incarnation)),
+      started_at_(loop.now()),
       closed_keys_(max_closed_key_count) {}
 
 std::shared_ptr<Viewing> ViewingTable::find_viewing(const ViewerKey& key) const {
@@ -59,7 +61,7 @@ std::int64_t ViewingTable::count_attached() const {
 }
 
 std::string ViewingTable::issue_restate_token() const {
-  return fmt::format("{}{}.", incarnation_, (context_.loop.now() - started_at_).count());
+  return fmt::format("{}{}.", incarnation_, (loop_.now() - started_at_).count());
 }
 
 bool ViewingTable::is_fresh(std::string_view restate_token) const {
@@ -70,7 +72,7 @@ bool ViewingTable::is_fresh(std::string_view restate_token) const {
   const std::string_view digits = restate_token.substr(offset + incarnation_.size());
   Duration::rep issued_after = 0;
   return std::from_chars(digits.begin(), digits.end(), issued_after).ec == std::errc() &&
-         Duration(issued_after) > context_.loop.now() - started_at_ - context_.options.viewing_expiry;
+         Duration(issued_after) > loop_.now() - started_at_ - options_.viewing_expiry;
 }
 
 std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, const Playhead& playhead,
@@ -103,7 +105,7 @@ void ViewingTable::close_viewing(const ViewingId& id) {
     viewing->is_closed = true;
     end_viewing(*viewing);
     if (viewing->is_forwarded) {
-      context_.owners.close_playhead(id.claims.film, id.key);
+      owners_.close_playhead(id.claims.film, id.key);
     }
   }
 }
@@ -115,25 +117,24 @@ void ViewingTable::forward_statements(Viewing& viewing) const {
 }
 
 void ViewingTable::send_to_owner(const Viewing& viewing) const {
-  context_.owners.set_playhead(viewing.id.claims.film, viewing.id.key, viewing.playhead.statement,
-                               viewing.playhead.stated_at);
+  owners_.set_playhead(viewing.id.claims.film, viewing.id.key, viewing.playhead.statement, viewing.playhead.stated_at);
 }
 
 std::shared_ptr<Viewing> ViewingTable::create_viewing(const ViewingId& id) {
   std::int64_t& open_count = open_counts_by_token_[id.claims.token_digest];
-  if (open_count >= context_.options.max_viewings_per_token) {
+  if (open_count >= options_.max_viewings_per_token) {
     throw Error(ErrorCode::limit_exceeded,
                 fmt::format("the token already has {} open viewings (edge.max_viewings_per_token)", open_count));
   }
   ++open_count;
-  const auto viewing = viewings_[id.key] = std::make_shared<Viewing>(id, context_.loop.now());
+  const auto viewing = viewings_[id.key] = std::make_shared<Viewing>(id, loop_.now());
   restart_expiry_timer(*viewing);
   return viewing;
 }
 
 void ViewingTable::restart_expiry_timer(Viewing& viewing) {
-  viewing.expiry_timer = context_.loop.schedule(context_.loop.now() + context_.options.viewing_expiry,
-                                                [this, key = viewing.id.key] { expire_viewing(key); });
+  viewing.expiry_timer =
+      loop_.schedule(loop_.now() + options_.viewing_expiry, [this, key = viewing.id.key] { expire_viewing(key); });
 }
 
 void ViewingTable::expire_viewing(const ViewerKey& key) {
@@ -141,7 +142,7 @@ void ViewingTable::expire_viewing(const ViewerKey& key) {
   if (!viewing->is_closed) {
     end_viewing(*viewing);
     if (viewing->is_forwarded) {
-      context_.owners.release_playhead(viewing->id.claims.film, key);
+      owners_.release_playhead(viewing->id.claims.film, key);
     }
   }
 }

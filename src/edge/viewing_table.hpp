@@ -2,8 +2,11 @@
 
 #include "core/lru_cache.hpp"
 #include "core/rate_counter.hpp"
+#include "edge/edge_options.hpp"
 #include "edge/parallel_calls.hpp"
+#include "edge/register_value.hpp"
 #include "edge/viewing_id.hpp"
+#include "owner/owner_client.hpp"
 #include "planner/playhead.hpp"
 
 namespace playhead {
@@ -23,7 +26,7 @@ struct Viewing {
   /// Requested, and then replaced, when the generation rises or the viewing closes or expires.
   std::stop_source generation_ended;
   /// The latest exchange with the other replicas, which still receives the replies that a majority did not need.
-  std::optional<ParallelCalls> last_exchange;
+  std::optional<ParallelCalls<RegisterValue>> last_exchange;
   /// Whether the viewer sends its statements to this host.
   bool is_attached = false;
   /// Whether this host passes the statements on to the film's owner.
@@ -46,7 +49,8 @@ struct Viewing {
 /// a replica lives, so nothing that this process acknowledged after issuing the token has been forgotten.
 class ViewingTable {
  public:
-  explicit ViewingTable(EdgeContext& context);
+  /// `incarnation` distinguishes this process from earlier ones at the same address.
+  ViewingTable(EventLoop& loop, OwnerClient& owners, const EdgeOptions& options, std::string incarnation);
 
   /// Returns null if this host has no replica.
   std::shared_ptr<Viewing> find_viewing(const ViewerKey& key) const;
@@ -75,8 +79,9 @@ class ViewingTable {
   void expire_viewing(const ViewerKey& key);
   void end_viewing(Viewing& viewing);
 
-  EdgeContext& context_;
-  /// Distinguishes this process from earlier ones at the same address.
+  EventLoop& loop_;
+  OwnerClient& owners_;
+  const EdgeOptions& options_;
   std::string incarnation_;
   TimePoint started_at_;
   std::map<ViewerKey, std::shared_ptr<Viewing>> viewings_;

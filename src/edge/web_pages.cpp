@@ -25,11 +25,10 @@ bool is_safe_name(const std::string& name) {
 
 }  // namespace
 
-Task<HttpResponse> get_web_file(EdgeContext& context, const ApiRequest& request) {
+Task<HttpResponse> get_web_file(EventLoop& loop, const EdgeOptions& options, const ApiRequest& request) {
   const std::vector<std::string>& names = request.target.path_segments;
-  std::filesystem::path path = context.options.web_directory.empty()
-                                   ? get_executable_directory() / "../share/playhead/web"
-                                   : context.options.web_directory;
+  std::filesystem::path path =
+      options.web_directory.empty() ? get_executable_directory() / "../share/playhead/web" : options.web_directory;
   path /= names.empty() ? "index" : fmt::to_string(fmt::join(names, "/"));
   if (!path.has_extension()) {
     path += ".html";
@@ -42,7 +41,7 @@ Task<HttpResponse> get_web_file(EdgeContext& context, const ApiRequest& request)
     }
     return Bytes(read_file(path));
   };
-  const Bytes content = co_await run_blocking(context.loop, read_content);
+  const Bytes content = co_await run_blocking(loop, read_content);
   co_return HttpResponse{200,
                          {{"Content-Type", content_types.at(path.extension())},
                           {"Cache-Control", "no-cache"},

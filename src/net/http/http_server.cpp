@@ -5,8 +5,9 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/redirect_error.hpp>
 
+#include "core/exponential_backoff.hpp"
+#include "core/future.hpp"
 #include "core/log.hpp"
 #include "net/http/http_connection.hpp"
 #include "net/socket_io.hpp"
@@ -73,20 +74,25 @@ class HttpServer::Listener {
 
   static Task<> accept_connections(std::shared_ptr<Listener> self) {
     EventLoop& loop = self->state->loop;
-    for (std::size_t index = 0; self->acceptor.is_open(); ++index) {
+    ExponentialBackoff backoff(10ms, 200ms);
+    for (std::size_t index = 0; self->acceptor.is_open();) {
       auto& threads = self->threads;
       Socket socket(threads.empty() ? loop.get_io_context() : threads[index % threads.size()].io_context);
       boost::system::error_code error;
-      // A suspension lasts a whole turn of the loop, so on a busy host one per connection would let the backlog grow.
+      // A suspension lasts a whole iteration of the loop, so on a busy host one per connection would let the backlog
+      // grow.
       self->acceptor.accept(socket, error);
       if (error == asio::error::would_block) {
-        co_await self->acceptor.async_accept(socket, asio::redirect_error(asio::use_awaitable, error));
-      }
-      if (!error) {
+        const Future<> readable(loop);
+        self->acceptor.async_wait(Socket::wait_read, [readable](boost::system::error_code) { readable.set_value(); });
+        co_await readable.get();
+      } else if (!error) {
+        backoff.reset();
         serve_http_connection(self->state, std::move(socket));
-      } else if (self->acceptor.is_open()) {
+        ++index;
+      } else {
         log_warning("accept_failed", {{"reason", error.message()}});
-        co_await loop.sleep_for(100ms);
+        co_await backoff.wait(loop);
       }
     }
   }
@@ -111,7 +117,8 @@ void HttpServer::start(HttpHandlers handlers) {
     throw make_listen_error(get_address(), error);
   }
   listener_->state->handlers = std::move(handlers);
-  listener_->state->loop.spawn(Listener::accept_connections(listener_));
+  listener_->state->loop.supervise("net.accept_connections",
+                                   [listener = listener_] { return Listener::accept_connections(listener); });
 }
 
 void HttpServer::stop() {

@@ -96,6 +96,11 @@ TEST_F(GenerationRegisterTest, SlowFetchOfASavedSegmentEndsWithAnotherConfirmati
 }
 
 TEST_F(GenerationRegisterTest, HostThatMissedTheCloseStopsRenewingThePlayhead) {
+  for (std::size_t count = 0; count < cluster.hosts.size(); ++count) {
+    cluster.time.inject_task_failure("edge.refresh_silent_viewings");
+    ASSERT_TRUE(cluster.time.advance_until([&] { return !cluster.time.has_pending_task_failures(); }, 4s));
+  }
+  cluster.time.advance(1s);
   ASSERT_EQ(send_statement(viewing, 2), "ok");
   cluster.set_isolated(2, true);
   ASSERT_EQ(send_request(0, {"DELETE", viewing.path}), "ok");

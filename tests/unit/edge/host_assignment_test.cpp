@@ -9,11 +9,10 @@ using testing::UnorderedElementsAre;
 
 class HostAssignmentTest : public EdgeTest {
  protected:
-  void open_viewings(int count, Duration interval = {}) {
+  void open_viewings(int count) {
     for (int index = 0; index < count; ++index) {
       const TestViewing viewing = open_viewing(index % static_cast<int>(cluster.hosts.size()));
       ++viewer_counts[viewing.hosts[0]];
-      cluster.time.advance(interval);
     }
   }
 
@@ -24,7 +23,7 @@ TEST_F(HostAssignmentTest, ViewersShareAHostUntilItIsFullAndThenSpreadOverTheFle
   start_hosts(100);
   open_viewings(20);
   EXPECT_EQ(viewer_counts.size(), 1);
-  open_viewings(60, 100ms);
+  open_viewings(60);
   EXPECT_LE(viewer_counts.size(), 16);
 
   const std::int64_t previous_message_count = cluster.network.get_message_count();

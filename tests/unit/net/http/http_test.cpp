@@ -42,7 +42,12 @@ class HttpTest : public testing::TestWithParam<int> {
     return run_until_complete(loop, post(path, body_size)).status;
   }
 
-  EventLoop loop;
+  bool is_task_failure_pending = false;
+  EventLoop loop{4, std::chrono::steady_clock::now, {}, [this](const std::string& /*task*/) {
+                   if (std::exchange(is_task_failure_pending, false)) {
+                     throw std::runtime_error("injected failure");
+                   }
+                 }};
   HttpServer server{
       loop,
       {"127.0.0.1", 0},
@@ -105,6 +110,13 @@ TEST_P(HttpTest, RefusesAConnectionWhileAllAreBusy) {
   run_until_complete(loop, hold_began.get());
   EXPECT_EQ(get_status("/", 0), 503);
   EXPECT_FALSE(hold_ended.is_ready());
+}
+
+TEST_P(HttpTest, AcceptsConnectionsAfterItsTaskHasFailed) {
+  loop.poll();
+  is_task_failure_pending = true;
+  EXPECT_EQ(get_status("/", 0), 200);
+  EXPECT_FALSE(is_task_failure_pending);
 }
 
 TEST_P(HttpTest, ClientReportsAClosedPort) {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "core/statement.hpp"
+
+namespace playhead {
+
+/// What the replicas of a viewing's register send each other.
+struct RegisterValue {
+  std::optional<Statement> statement;
+  Duration age_s{};
+  bool is_closed = false;
+  /// In a request, the token that the viewer echoed with `statement`. In a reply, set if the host has no replica.
+  std::string restate_token;
+  /// In the request of a write, the host that serves the viewer.
+  std::optional<HostId> attached_host;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RegisterValue, statement, age_s, is_closed, restate_token, attached_host)
+
+}  // namespace playhead
