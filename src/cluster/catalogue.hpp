@@ -27,8 +27,13 @@ struct FilmRecord {
   FilmInfo info;
   /// In state `failed`, the cause as Error::to_json().
   Json failure;
+  /// An operator has set `title`, so indexing keeps it.
+  bool has_custom_title = false;
+  /// Indexing has yet to choose the film among the torrent's files, and to store it as the torrent's `file_index`.
+  bool is_file_undecided = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmRecord, id, title, state, profile, info, failure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
+                                                is_file_undecided)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {

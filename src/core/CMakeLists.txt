@@ -1,5 +1,5 @@
-playhead_add_library(core Boost::headers OpenSSL::Crypto PkgConfig::prometheus PkgConfig::xxhash Threads::Threads
-                     fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus)
+playhead_add_library(core Boost::headers OpenSSL::Crypto PkgConfig::icu PkgConfig::prometheus PkgConfig::xxhash
+                     Threads::Threads fmt::fmt nlohmann_json::nlohmann_json spdlog::spdlog tomlplusplus::tomlplusplus)
 target_include_directories(playhead_core PUBLIC ${PROJECT_SOURCE_DIR}/src)
 
 # Asio 1.74 does not detect clang's coroutines and omits <utility>. libtorrent's definitions change the layout of Asio

@@ -1,2 +1,3 @@
 playhead_add_library(media playhead_core)
 add_subdirectory(container)
+add_subdirectory(subtitles)

@@ -54,9 +54,20 @@ struct Rendition {
   std::string language;
   std::string name;
   bool is_default = false;
+  bool is_forced = false;
+  bool is_hearing_impaired = false;
+  bool is_visual_impaired = false;
+  bool is_commentary = false;
+  /// The cues of these subtitles are images.
+  bool is_bitmap = false;
+
+  /// Whether playback can begin without this track. A video segment is saved with the default audio, but never waits
+  /// for an optional track.
+  bool is_optional() const { return kind == RenditionKind::subtitles || (kind == RenditionKind::audio && !is_default); }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Rendition, id, kind, bits_per_second, codecs, width, height, language, name,
-                                   is_default)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rendition, id, kind, bits_per_second, codecs, width, height, language,
+                                                name, is_default, is_forced, is_hearing_impaired, is_visual_impaired,
+                                                is_commentary, is_bitmap)
 
 struct Chapter {
   double start_s = 0;
@@ -70,12 +81,14 @@ struct FilmInfo {
   /// Video from the highest quality to the lowest, then audio, then subtitles.
   std::vector<Rendition> renditions;
   std::vector<Chapter> chapters;
+  /// The file's title tag; empty if it has none.
+  std::string title;
 
   const Rendition* find_rendition(const RenditionId& id) const {
     const auto found = std::ranges::find(renditions, id, &Rendition::id);
     return found == renditions.end() ? nullptr : &*found;
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmInfo, timeline, renditions, chapters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title)
 
 }  // namespace playhead

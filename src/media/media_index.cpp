@@ -69,6 +69,7 @@ void validate_index(const MediaIndex& index) {
   const Timeline& timeline = index.info.timeline;
   validate_timeline(timeline);
   validate_renditions(index.info.renditions);
+  require_between(index.info.title.size(), 0, maximum_label_size, "title");
   require_between(index.info.chapters.size(), 0, maximum_chapter_count, "chapter count");
   for (const Chapter& chapter : index.info.chapters) {
     require_between(chapter.start_s, 0, timeline.get_duration_s(), "chapter start");

@@ -2,54 +2,85 @@
 
 #include <set>
 
-#include <boost/property_tree/detail/xml_parser_utils.hpp>
+#include "media/ladder.hpp"
+#include "media/language.hpp"
+#include "media/track_labels.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr std::string_view playlist_header = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n";
 
-/// A quoted string has no escape sequences (RFC 8216, section 4.2), and "{$" would start a variable reference.
-std::string sanitize_attribute(std::string text) {
-  std::ranges::replace(text, '"', '\'');
-  std::ranges::replace(text, '{', '(');
-  std::ranges::replace(text, '}', ')');
-  std::ranges::replace_if(
-      text, [](unsigned char character) { return character < ' ' || character == '\x7f' || character == '\\'; }, ' ');
-  return text;
-}
+/// Apple's players give up on a segment after about one target duration, so it is not less than a typical cold wait.
+constexpr std::int64_t minimum_target_duration_s = 6;
+/// A segment of text cues, and one with two images, at their largest.
+constexpr std::int64_t text_peak_bits_per_second = 8'000;
+constexpr std::int64_t bitmap_peak_bits_per_second = 200'000;
 
 /// The alternative renditions of one kind.
 struct MediaGroup {
   std::string tags;
   std::string codecs;
-  std::int64_t max_bits_per_second = 0;
+  /// The maximums over the renditions.
+  std::int64_t mean_bits_per_second = 0;
+  std::int64_t peak_bits_per_second = 0;
 };
 
-MediaGroup build_media_group(const FilmInfo& info, RenditionKind kind, std::string_view type) {
+std::int64_t get_peak_bit_rate(const Rendition& rendition) {
+  if (rendition.kind == RenditionKind::subtitles) {
+    return rendition.is_bitmap ? bitmap_peak_bits_per_second : text_peak_bits_per_second;
+  }
+  return std::llround(static_cast<double>(rendition.bits_per_second) * peak_bit_rate_factor);
+}
+
+/// Returns the attributes by which a player chooses among tracks by itself, each with a leading comma.
+std::string format_selection_attributes(const Rendition& track) {
+  const bool is_subtitles = track.kind == RenditionKind::subtitles;
+  const std::string language = find_language_tag(track.language);
+  std::string attributes = language.empty() ? "" : fmt::format(R"(,LANGUAGE="{}")", language);
+  if (is_subtitles && track.is_forced) {
+    attributes += ",FORCED=YES";
+  }
+  if (is_subtitles && track.is_hearing_impaired) {
+    attributes += R"(,CHARACTERISTICS="public.accessibility.transcribes-spoken-dialog,)"
+                  R"(public.accessibility.describes-music-and-sound")";
+  } else if (!is_subtitles && track.is_visual_impaired) {
+    attributes += R"(,CHARACTERISTICS="public.accessibility.describes-video")";
+  }
+  return attributes;
+}
+
+MediaGroup build_media_group(const FilmInfo& info, RenditionKind kind, bool includes_bitmaps) {
+  const std::map<RenditionId, std::string> labels = make_track_labels(info);
+  std::vector<Rendition> tracks;
+  std::ranges::copy_if(info.renditions, std::back_inserter(tracks), [=](const Rendition& track) {
+    return track.kind == kind && (includes_bitmaps || !track.is_bitmap);
+  });
+  // The tracks with AUTOSELECT=YES must differ in these attributes, and include the default (RFC 8216, 4.3.4.1).
+  std::set<std::string> selectable;
+  if (const auto found = std::ranges::find_if(tracks, &Rendition::is_default); found != tracks.end()) {
+    selectable.insert(format_selection_attributes(*found));
+  }
   MediaGroup group;
-  std::set<std::string> names;
-  for (const Rendition& rendition : info.renditions) {
-    if (rendition.kind != kind) {
-      continue;
-    }
-    const std::string language = sanitize_attribute(rendition.language);
-    std::string name = rendition.name.empty() ? rendition.id.value : sanitize_attribute(rendition.name);
-    while (!names.insert(name).second) {
-      name += fmt::format(" ({})", rendition.id);
-    }
+  for (const Rendition& track : tracks) {
+    const std::string attributes = format_selection_attributes(track);
+    const bool is_selectable =
+        track.is_default || (!track.is_commentary && !track.is_bitmap && selectable.insert(attributes).second);
     group.tags += fmt::format(
-        R"(#EXT-X-MEDIA:TYPE={0},GROUP-ID="{0}",NAME="{1}",{2}DEFAULT={3},AUTOSELECT=YES,URI="{4}/index.m3u8")"
+        R"(#EXT-X-MEDIA:TYPE={0},GROUP-ID="{0}",NAME="{1}"{2},DEFAULT={3},AUTOSELECT={4}{5},URI="{6}/index.m3u8")"
         "\n",
-        type, name, language.empty() ? "" : fmt::format(R"(LANGUAGE="{}",)", language),
-        rendition.is_default ? "YES" : "NO", rendition.id);
-    group.codecs = rendition.codecs;
-    group.max_bits_per_second = std::max(group.max_bits_per_second, rendition.bits_per_second);
+        kind == RenditionKind::audio ? "AUDIO" : "SUBTITLES", labels.at(track.id), attributes,
+        track.is_default ? "YES" : "NO", is_selectable ? "YES" : "NO",
+        kind == RenditionKind::audio ? R"(,CHANNELS="2")" : "", track.id);
+    group.codecs = track.codecs;
+    group.mean_bits_per_second = std::max(group.mean_bits_per_second, track.bits_per_second);
+    group.peak_bits_per_second = std::max(group.peak_bits_per_second, get_peak_bit_rate(track));
   }
   return group;
 }
 
 std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition) {
+  const std::string language = find_language_tag(rendition.language);
   return fmt::format(
       R"(<AdaptationSet contentType="{0}" lang="{1}">
 <Representation id="{2}" mimeType="{0}/mp4" codecs="{3}" bandwidth="{4}">
@@ -59,11 +90,8 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
 </Representation>
 </AdaptationSet>
 )",
-      rendition.kind == RenditionKind::video ? "video" : "audio",
-      rendition.language.empty()
-          ? "und"
-          : boost::property_tree::xml_parser::encode_char_entities(sanitize_attribute(rendition.language)),
-      rendition.id, rendition.codecs, rendition.bits_per_second, timeline.frame_rate_numerator,
+      rendition.kind == RenditionKind::video ? "video" : "audio", language.empty() ? "und" : language, rendition.id,
+      rendition.codecs, get_peak_bit_rate(rendition), timeline.frame_rate_numerator,
       timeline.get_frames_per_segment() * timeline.frame_rate_denominator, timeline.get_segment_count() - 1);
 }
 
@@ -72,17 +100,19 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
 std::string_view get_segment_extension(RenditionKind kind) { return kind == RenditionKind::subtitles ? "vtt" : "m4s"; }
 
 std::string format_master_playlist(const FilmInfo& info, const std::optional<RenditionId>& only_video) {
-  const MediaGroup audio = build_media_group(info, RenditionKind::audio, "AUDIO");
-  const MediaGroup subtitles = build_media_group(info, RenditionKind::subtitles, "SUBTITLES");
+  const MediaGroup audio = build_media_group(info, RenditionKind::audio, false);
+  const MediaGroup subtitles = build_media_group(info, RenditionKind::subtitles, !only_video);
   std::string playlist = fmt::format("{}{}{}", playlist_header, audio.tags, subtitles.tags);
   for (const Rendition& video : info.renditions) {
     if (video.kind == RenditionKind::video && only_video.value_or(video.id) == video.id) {
       playlist += fmt::format(
-          "#EXT-X-STREAM-INF:BANDWIDTH={},CODECS=\"{}{}\",RESOLUTION={}x{},FRAME-RATE={:.3f}{}{}\n{}/index.m3u8\n",
-          video.bits_per_second + audio.max_bits_per_second, video.codecs, audio.tags.empty() ? "" : "," + audio.codecs,
-          video.width, video.height, 1 / info.timeline.get_frame_time_s(1),
-          audio.tags.empty() ? "" : R"(,AUDIO="AUDIO")", subtitles.tags.empty() ? "" : R"(,SUBTITLES="SUBTITLES")",
-          video.id);
+          "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS=\"{}{}\",RESOLUTION={}x{},FRAME-RATE={:.3f},"
+          "CLOSED-CAPTIONS=NONE{}{}\n{}/index.m3u8\n",
+          get_peak_bit_rate(video) + audio.peak_bits_per_second + subtitles.peak_bits_per_second,
+          video.bits_per_second + audio.mean_bits_per_second, video.codecs,
+          audio.tags.empty() ? "" : "," + audio.codecs, video.width, video.height,
+          1 / info.timeline.get_frame_time_s(1), audio.tags.empty() ? "" : R"(,AUDIO="AUDIO")",
+          subtitles.tags.empty() ? "" : R"(,SUBTITLES="SUBTITLES")", video.id);
     }
   }
   return playlist;
@@ -91,7 +121,7 @@ std::string format_master_playlist(const FilmInfo& info, const std::optional<Ren
 std::string format_media_playlist(const Timeline& timeline, RenditionKind kind) {
   std::string playlist =
       fmt::format("{}#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n{}", playlist_header,
-                  std::lround(timeline.get_segment_duration_s()),
+                  std::max(std::lround(timeline.get_segment_duration_s()), minimum_target_duration_s),
                   kind == RenditionKind::subtitles ? "" : "#EXT-X-MAP:URI=\"init.mp4\"\n");
   for (SegmentIndex index; index.value < timeline.get_segment_count(); ++index) {
     fmt::format_to(std::back_inserter(playlist), "#EXTINF:{:.6f},\n{}.{}\n",

@@ -6,11 +6,14 @@
 
 namespace playhead {
 
+/// A subtitle segment without cues. Cues follow it in any other.
+inline constexpr std::string_view empty_webvtt_segment = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
+
 /// Returns "m4s", or "vtt" for subtitles.
 std::string_view get_segment_extension(RenditionKind kind);
 
-/// Lists the renditions in their order in `info`: every audio and subtitle rendition, and every video rendition or just
-/// `only_video`. Track names and languages cannot alter the playlist's syntax.
+/// Lists the renditions in their order in `info`. With `only_video`, which is for players without the library, it omits
+/// the other video renditions and bitmap subtitles. Track names and languages cannot alter the playlist's syntax.
 std::string format_master_playlist(const FilmInfo& info, const std::optional<RenditionId>& only_video);
 
 /// Lists every segment of the film, whether it is saved or not.

@@ -3,6 +3,10 @@
 #include <cstdint>
 #include <span>
 
+#include "core/bytes.hpp"
+#include "core/error.hpp"
+#include "media/sidecar.hpp"
+
 namespace playhead {
 
 /// Blocking random access to a film's source file, for the processes that parse it.
@@ -16,6 +20,12 @@ class SourceReader {
   virtual std::size_t read(std::int64_t offset, std::span<char> buffer) = 0;
   /// Announces that `size` bytes at `offset` will be read, so that they download together. Does not block.
   virtual void prefetch(std::int64_t /*offset*/, std::int64_t /*size*/) {}
+
+  virtual std::vector<Sidecar> list_sidecars() { return {}; }
+  /// Blocks until the whole of a file beside the film has arrived.
+  virtual Bytes load_file(int file_index) {
+    throw Error(ErrorCode::not_found, fmt::format("the source has no file {}", file_index));
+  }
 };
 
 }  // namespace playhead

@@ -1,139 +1,145 @@
 #include "encoder/x264/subtitle_encoder.hpp"
 
-#include <boost/algorithm/string.hpp>
+#include <unicode/uvernum.h>
+#include <zlib.h>
 
 #include "encoder/x264/codec.hpp"
+#include "encoder/x264/cue_image.hpp"
+#include "media/playlist.hpp"
+#include "media/subtitles/cue_text.hpp"
+#include "media/subtitles/text_encoding.hpp"
 
 namespace playhead {
 namespace {
 
 /// The comma-separated fields that precede the text of a decoded ASS event.
 constexpr int ass_field_count = 8;
-/// For a cue whose container states no duration.
-constexpr double default_cue_duration_s = 4;
 
-/// Translates the text of an ASS event, into which FFmpeg decodes every text subtitle format, to a WebVTT payload.
-class CueTextWriter {
- public:
-  explicit CueTextWriter(std::string_view ass_text) {
-    while (!ass_text.empty()) {
-      ass_text.remove_prefix(translate_token(ass_text));
-    }
-    close_tags(0);
-    boost::trim_right(text_);
-  }
+struct Cue {
+  /// In film time, rounded to WebVTT's precision.
+  Interval<std::int64_t> time_ms;
+  std::string identifier;
+  CueText text;
 
-  const std::string& get_text() const { return text_; }
+  bool operator==(const Cue&) const = default;
+};
 
- private:
-  /// Returns the size of the token.
-  std::size_t translate_token(std::string_view input) {
-    static const std::map<std::string_view, std::string_view> replacements{
-        {"\\N", "\n"}, {"\\n", "\n"},  {"\r", "\n"},  {"\\h", "&nbsp;"}, {"\\{", "{"},
-        {"\\}", "}"},  {"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}};
-    if (const std::size_t end = input.starts_with("{\\") ? input.find('}') : std::string_view::npos;
-        end != std::string_view::npos) {
-      apply_overrides(input.substr(0, end));
-      return end + 1;
-    }
-    const auto found =
-        std::ranges::find_if(replacements, [=](const auto& entry) { return input.starts_with(entry.first); });
-    const std::string_view output = found == replacements.end() ? input.substr(0, 1) : found->second;
-    // An empty line would end the cue.
-    if (!is_drawing_ && (output != "\n" || (!text_.empty() && !text_.ends_with('\n')))) {
-      text_ += output;
-    }
-    return found == replacements.end() ? 1 : found->first.size();
-  }
+void free_subtitle(AVSubtitle** subtitle) {
+  avsubtitle_free(*subtitle);
+  delete *subtitle;
+}
 
-  void apply_overrides(std::string_view block) {
-    std::vector<std::string> overrides;
-    boost::split(overrides, block, [](char character) { return character == '\\'; });
-    for (const std::string& code : overrides) {
-      if (code == "r") {
-        close_tags(0);
-      } else if (code.size() == 2 && code[0] == 'p') {
-        is_drawing_ = code[1] != '0';
-      } else if (code == "i0" || code == "b0" || code == "u0") {
-        close_tags(open_tags_.find(code[0]));
-      } else if (code == "i1" || code == "b1" || code == "u1") {
-        open_tags_ += code[0];
-        text_ += fmt::format("<{}>", code[0]);
+using Subtitle = LibavPointer<AVSubtitle, free_subtitle>;
+
+std::int64_t to_milliseconds(double time_s) {
+  constexpr double limit_s = 1e9;
+  return std::llround(std::clamp(time_s, -limit_s, limit_s) * 1000);
+}
+
+/// Returns null if the packet is damaged or completes no subtitle.
+Subtitle decode_subtitle(AVCodecContext& decoder, const AVPacket& packet) {
+  Subtitle subtitle(new AVSubtitle{});
+  int has_subtitle = 0;
+  // The parameter is const only from FFmpeg 6 on.
+  avcodec_decode_subtitle2(&decoder, subtitle.get(), &has_subtitle, const_cast<AVPacket*>(&packet));
+  return has_subtitle != 0 ? std::move(subtitle) : nullptr;
+}
+
+std::vector<Cue> decode_text_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms) {
+  std::vector<Cue> cues;
+  for (const SharedPacket& packet : input.packets) {
+    const double begin_s = get_packet_time_s(*packet).value_or(-INFINITY) - input.start_s;
+    const double duration_s =
+        packet->duration > 0 ? to_source_time_s(packet->duration, *input.stream) : default_cue_duration_s;
+    const Interval time_ms{std::max(to_milliseconds(begin_s), 0L), to_milliseconds(begin_s + duration_s)};
+    const Subtitle subtitle = time_ms.intersect(visible_ms).empty() ? nullptr : decode_subtitle(decoder, *packet);
+    for (unsigned index = 0; subtitle && index < subtitle->num_rects; ++index) {
+      std::string_view event = subtitle->rects[index]->ass ? subtitle->rects[index]->ass : "";
+      for (int field = 0; field < ass_field_count; ++field) {
+        event.remove_prefix(event.find(',') + 1);
+      }
+      const Cue cue{time_ms, "", translate_ass_text(convert_to_utf8(event), decoder.codec_id == AV_CODEC_ID_ASS)};
+      // Typesetters draw a border or a glow by repeating a text on several layers.
+      if (!cue.text.payload.empty() && std::ranges::find(cues, cue) == cues.end()) {
+        cues.push_back(cue);
       }
     }
   }
-
-  void close_tags(std::size_t remaining_count) {
-    for (; open_tags_.size() > remaining_count; open_tags_.pop_back()) {
-      text_ += fmt::format("</{}>", open_tags_.back());
-    }
-  }
-
-  std::string text_;
-  std::string open_tags_;
-  /// Whether the text is the outline of a vector drawing.
-  bool is_drawing_ = false;
-};
-
-std::vector<std::string> decode_cue_texts(AVCodecContext& decoder, AVPacket& packet) {
-  AVSubtitle subtitle{};
-  const std::unique_ptr<AVSubtitle, decltype(&avsubtitle_free)> owner(&subtitle, avsubtitle_free);
-  int has_subtitle = 0;
-  // A damaged packet yields no rectangle.
-  avcodec_decode_subtitle2(&decoder, &subtitle, &has_subtitle, &packet);
-  std::vector<std::string> texts;
-  for (const AVSubtitleRect* rectangle : std::span(subtitle.rects, subtitle.num_rects)) {
-    std::string_view event = rectangle->ass ? rectangle->ass : "";
-    for (int field = 0; field < ass_field_count; ++field) {
-      event.remove_prefix(event.find(',') + 1);
-    }
-    if (const CueTextWriter writer(remove_invalid_utf8(event)); !writer.get_text().empty()) {
-      texts.push_back(writer.get_text());
-    }
-  }
-  return texts;
+  return cues;
 }
 
-std::string format_cue_time(double time_s) {
-  const std::int64_t time_ms = std::llround(std::max(time_s, 0.0) * 1000);
+/// A bitmap subtitle ends at its stated time or when the next one replaces it.
+std::vector<Cue> decode_bitmap_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms,
+                                    double picture_aspect_ratio) {
+  std::vector<std::pair<Interval<std::int64_t>, Subtitle>> subtitles;
+  for (const SharedPacket& packet : input.packets) {
+    if (Subtitle subtitle = decode_subtitle(decoder, *packet); subtitle && subtitle->pts != AV_NOPTS_VALUE) {
+      const std::int64_t base_ms = to_milliseconds(static_cast<double>(subtitle->pts) / AV_TIME_BASE - input.start_s);
+      const bool has_end = subtitle->end_display_time > subtitle->start_display_time;
+      const Interval time_ms{base_ms + subtitle->start_display_time,
+                             has_end ? base_ms + subtitle->end_display_time : visible_ms.end};
+      if (!subtitles.empty()) {
+        subtitles.back().first.end = std::min(subtitles.back().first.end, time_ms.begin);
+      }
+      subtitles.emplace_back(time_ms.intersect(visible_ms), std::move(subtitle));
+    }
+  }
+  std::vector<Cue> cues;
+  for (const auto& [time_ms, subtitle] : subtitles) {
+    for (const AVSubtitleRect* rectangle : std::span(subtitle->rects, time_ms.empty() ? 0 : subtitle->num_rects)) {
+      if (rectangle->w > 0 && rectangle->h > 0 && rectangle->data[0] && rectangle->data[1]) {
+        Json description = describe_cue_image(*rectangle, decoder, picture_aspect_ratio);
+        // Players drop a cue whose identifier they have seen.
+        description["start_s"] = static_cast<double>(time_ms.begin) / 1000;
+        cues.push_back({time_ms, dump_json(description)});
+      }
+    }
+  }
+  return cues;
+}
+
+std::string format_cue_time(std::int64_t time_ms) {
   return fmt::format("{:02}:{:02}:{:02}.{:03}", time_ms / 3'600'000, time_ms / 60'000 % 60, time_ms / 1000 % 60,
                      time_ms % 1000);
 }
 
-std::vector<Packet> read_cue_packets(const SegmentContext& segment, const AVStream& stream, TimeWindow visible) {
-  auto window = find_cue_window(segment.demuxer, stream, visible);
-  if (!window) {
-    return {};
-  }
-  if (!segment.demuxer.has_packet_index()) {
-    // One index entry stands for all the cues that share its start time.
-    window->end_s += av_q2d(stream.time_base);
-  }
-  return read_companion_packets(segment.demuxer, segment.layout, stream, window->begin_s, *window);
+std::string format_cue(const Cue& cue) {
+  const auto end_line = [](const std::string& text) { return text.empty() ? text : text + '\n'; };
+  return fmt::format("{}{} --> {}{}\n{}\n", end_line(cue.identifier), format_cue_time(cue.time_ms.begin),
+                     format_cue_time(cue.time_ms.end), cue.text.is_at_top ? " line:0" : "", end_line(cue.text.payload));
 }
 
 }  // namespace
 
-Bytes encode_subtitle_segment(const SegmentContext& segment, const Rendition& rendition) {
-  const SourceLayout& layout = segment.layout;
-  const AVStream& stream = segment.demuxer.get_stream(layout.tracks.at(rendition.id).stream_index);
-  const TimeWindow visible = layout.get_segment_window(segment.timeline, segment.index);
-  const CodecContext decoder = allocate_decoder(stream);
-  open_codec(*decoder, "sub_charenc_mode=ignore");
+SubtitleEncoder::SubtitleEncoder(const FilmInfo& info, const SourceLayout& layout, Demuxer& demuxer,
+                                 SourceReader& source)
+    : info_(info),
+      layout_(layout),
+      embedded_cues_(demuxer, layout, info.timeline),
+      sidecar_cues_(source, layout.frames_per_second) {}
 
-  std::string output = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
-  for (const Packet& packet : read_cue_packets(segment, stream, visible)) {
-    const double begin_s = get_packet_time_s(*packet).value_or(visible.end_s);
-    const double end_s =
-        begin_s + (packet->duration > 0 ? to_source_time_s(packet->duration, stream) : default_cue_duration_s);
-    if (begin_s < visible.end_s && end_s > visible.begin_s) {
-      for (const std::string& text : decode_cue_texts(*decoder, *packet)) {
-        output += fmt::format("{} --> {}\n{}\n\n", format_cue_time(begin_s - layout.start_s),
-                              format_cue_time(end_s - layout.start_s), text);
-      }
+Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& rendition) {
+  const SourceTrack& track = layout_.tracks.at(rendition);
+  const TimeWindow window{info_.timeline.get_segment_start_s(index), info_.timeline.get_segment_start_s(index + 1)};
+  const CuePackets input = track.file_index ? sidecar_cues_.read_packets(track, window)
+                                            : embedded_cues_.read_packets(track.stream_index, index);
+  std::string output(empty_webvtt_segment);
+  if (!input.packets.empty()) {
+    const CodecContext decoder = allocate_decoder(*input.stream);
+    open_codec(*decoder, "sub_charenc_mode=ignore");
+    const Interval visible_ms{to_milliseconds(window.begin_s), to_milliseconds(window.end_s)};
+    const Rendition& video = info_.renditions.front();
+    for (const Cue& cue : is_bitmap_stream(*input.stream)
+                              ? decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height)
+                              : decode_text_cues(*decoder, input, visible_ms)) {
+      output += format_cue(cue);
     }
   }
   return Bytes(std::move(output));
+}
+
+std::string describe_subtitle_libraries() {
+  return fmt::format("icu {} uchardet {} zlib {}", U_ICU_VERSION_MAJOR_NUM, UCHARDET_VERSION, zlibVersion());
 }
 
 }  // namespace playhead

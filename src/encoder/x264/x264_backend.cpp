@@ -25,7 +25,8 @@ class X264FilmEncoder final : public FilmEncoder {
       : media_(media),
         layout_(std::move(state.layout)),
         cache_(source, std::move(state.header_blocks)),
-        demuxer_(cache_) {}
+        demuxer_(cache_),
+        subtitles_(media.info, layout_, demuxer_, source) {}
 
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                 EncodeMonitor& monitor) override {
@@ -45,7 +46,7 @@ class X264FilmEncoder final : public FilmEncoder {
       outputs[rendition.id] = encode_audio_segment(segment, rendition);
     }
     for (const Rendition& rendition : select_renditions(renditions, RenditionKind::subtitles)) {
-      outputs[rendition.id] = encode_subtitle_segment(segment, rendition);
+      outputs[rendition.id] = subtitles_.encode_segment(index, rendition.id);
     }
     for (auto& [id, video] : pending_video) {
       outputs[id] = video.get();
@@ -81,6 +82,7 @@ class X264FilmEncoder final : public FilmEncoder {
   const SourceLayout layout_;
   BlockCache cache_;
   Demuxer demuxer_;
+  SubtitleEncoder subtitles_;
   /// The decoder that segment `next_index_` may continue.
   std::unique_ptr<VideoDecoder> decoder_;
   SegmentIndex next_index_;
@@ -105,11 +107,17 @@ class X264Backend final : public Backend {
     constexpr int relevant_cpu_flags = AV_CPU_FLAG_AVX | AV_CPU_FLAG_AVXSLOW | AV_CPU_FLAG_AVX2 | AV_CPU_FLAG_FMA3;
     utsname system{};
     check_system_call(::uname(&system), "uname");
-    const Json description = {x264_backend_revision, codec_thread_count,
-                              x264_options,          aac_options,
-                              loud_aac_options,      scaler_flags,
-                              muxer_options,         av_version_info(),
-                              system.machine,        av_get_cpu_flags() & relevant_cpu_flags};
+    const Json description = {x264_backend_revision,
+                              codec_thread_count,
+                              x264_options,
+                              aac_options,
+                              loud_aac_options,
+                              scaler_flags,
+                              muxer_options,
+                              av_version_info(),
+                              system.machine,
+                              av_get_cpu_flags() & relevant_cpu_flags,
+                              describe_subtitle_libraries()};
     return ProfileId(
         fmt::format("x264-{:016x}", compute_checksum(description.dump().append(encode_sample_segment().view()))));
   }

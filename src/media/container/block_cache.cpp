@@ -24,7 +24,7 @@ std::string_view BlockCache::read_block_suffix(std::int64_t offset) {
 void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   const std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());
-  if (begin < end) {
+  if (begin < end && !is_cached_only_) {
     prefetched_.insert({begin, end});
     source_.prefetch(begin, end - begin);
   }
@@ -48,6 +48,9 @@ const Bytes& BlockCache::load_block(std::int64_t block_offset) {
     if (const auto found = blocks->find(block_offset); found != blocks->end()) {
       return found->second;
     }
+  }
+  if (is_cached_only_) {
+    throw CacheMiss();
   }
   if (std::ssize(blocks_) * block_size >= capacity_bytes) {
     throw Error(ErrorCode::source_damaged, fmt::format("a header or segment spans more than {} MiB, up to offset {}",

@@ -7,11 +7,8 @@ namespace {
 
 /// How far apart in time a video packet and its neighbour in the file are assumed to be at most.
 constexpr double maximum_audio_skew_s = 1.5;
-constexpr double maximum_subtitle_skew_s = 0.25;
 /// This many video frames can be stored ahead of their time, by seconds if the frame rate is variable.
 constexpr int maximum_reorder_depth = 4;
-/// A cue that began earlier than this before a segment is not searched for.
-constexpr double maximum_cue_duration_s = 10;
 
 /// Returns the next packet of `stream`, or null at the end of the file or once the video is past `limit_s`.
 Packet read_stream_packet(Demuxer& demuxer, const AVStream& stream, double limit_s) {
@@ -50,28 +47,13 @@ double get_decoder_warmup_s(const AVStream& stream) {
   }
 }
 
-std::optional<TimeWindow> find_cue_window(const Demuxer& demuxer, const AVStream& stream, TimeWindow segment) {
-  const std::vector<SeekPoint>& cues = demuxer.get_seek_points(stream);
-  if (cues.empty()) {
-    return segment;
-  }
-  auto first = std::ranges::lower_bound(cues, segment.begin_s, {}, &SeekPoint::time_s);
-  if (first != cues.begin() && std::prev(first)->time_s > segment.begin_s - maximum_cue_duration_s) {
-    --first;
-  }
-  const auto end = std::ranges::lower_bound(first, cues.end(), segment.end_s, {}, &SeekPoint::time_s);
-  return first == end ? std::nullopt : std::optional(TimeWindow{first->time_s, std::prev(end)->time_s});
-}
-
 std::vector<Packet> read_companion_packets(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
                                            double seek_time_s, TimeWindow window) {
-  const double skew_s =
-      stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO ? maximum_audio_skew_s : maximum_subtitle_skew_s;
-  const double limit_s = window.end_s + skew_s;
+  const double limit_s = window.end_s + maximum_audio_skew_s;
   BackwardSeek seek(demuxer, layout, stream, seek_time_s);
   Packet packet = read_timestamped_packet(demuxer, stream, limit_s);
-  while ((!packet || get_packet_time_s(*packet) > window.begin_s) && seek.get_time_s() > window.begin_s - skew_s &&
-         seek.step_back()) {
+  while ((!packet || get_packet_time_s(*packet) > window.begin_s) &&
+         seek.get_time_s() > window.begin_s - maximum_audio_skew_s && seek.step_back()) {
     packet = read_timestamped_packet(demuxer, stream, limit_s);
   }
   std::vector<Packet> packets;

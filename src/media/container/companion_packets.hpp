@@ -15,11 +15,7 @@ inline constexpr int trailing_aac_frame_count = 2;
 /// exact one AAC frame later.
 double get_decoder_warmup_s(const AVStream& stream);
 
-/// Returns the start times of the first and last cues of the subtitle `stream` that can be visible during `segment`,
-/// or nothing if the index shows that there is no such cue.
-std::optional<TimeWindow> find_cue_window(const Demuxer& demuxer, const AVStream& stream, TimeWindow segment);
-
-/// Returns consecutive packets of an audio or subtitle `stream`, from one at or before the beginning of `window` to the
+/// Returns consecutive packets of an audio `stream`, from one at or before the beginning of `window` to the
 /// first at or after its end, as far as they exist. The search for the first begins at `seek_time_s`.
 std::vector<Packet> read_companion_packets(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
                                            double seek_time_s, TimeWindow window);

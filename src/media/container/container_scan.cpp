@@ -19,6 +19,7 @@ constexpr std::string_view attachments_id = "\x19\x41\xA4\x69";
 constexpr std::string_view void_id = "\xEC";
 /// The id of an EBML Void element, and a size field of 8 bytes.
 constexpr std::int64_t void_header_size = 9;
+constexpr std::int64_t long_size_marker = std::int64_t{1} << 56;
 
 /// Pads with zeros past the end of the file.
 std::string read_bytes(BlockCache& source, std::int64_t offset, std::size_t size) {
@@ -67,7 +68,7 @@ Overlay make_overlay(std::int64_t offset, std::string_view prefix, std::int64_t 
 }
 
 Overlay hide_elements(ByteRange elements) {
-  return make_overlay(elements.begin, void_id, (elements.size() - void_header_size) | std::int64_t{1} << 56);
+  return make_overlay(elements.begin, void_id, (elements.size() - void_header_size) | long_size_marker);
 }
 
 }  // namespace
@@ -136,6 +137,15 @@ Overlay hide_attachments(BlockCache& source) {
     offset = element.end;
   }
   return {};
+}
+
+Overlay make_cluster_header(ByteRange block) {
+  // A timestamp that exceeds any negative offset of a block.
+  constexpr std::string_view timestamp_element = "\xE7\x82\xFF\xFF";
+  Overlay header = make_overlay(0, cluster_id, (std::ssize(timestamp_element) + block.size()) | long_size_marker);
+  header.bytes += timestamp_element;
+  header.offset = block.begin - std::ssize(header.bytes);
+  return header;
 }
 
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size) {

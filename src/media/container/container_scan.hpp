@@ -33,6 +33,8 @@ struct Overlay {
 Overlay hide_mp4_boxes(ByteRange boxes);
 /// Hides the fonts and pictures that are attached to the header of a Matroska file.
 Overlay hide_attachments(BlockCache& source);
+/// Makes the Matroska element that occupies `block` the only block of a cluster.
+Overlay make_cluster_header(ByteRange block);
 /// Hides the blocks of the Matroska cluster that occupies `cluster`, except those in about its last `tail_size` bytes.
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size);
 

@@ -37,6 +37,16 @@ void adopt_new_extradata(const AVPacket& packet, AVCodecParameters& codec) {
   }
 }
 
+/// libavformat gives the samples of an MP4 fragment no duration. A subtitle sample lasts until the next one, or until
+/// the end of the fragments that have been read.
+void restore_subtitle_duration(AVPacket& packet, const AVStream& stream) {
+  if (stream.codecpar->codec_type == AVMEDIA_TYPE_SUBTITLE && packet.duration == 0) {
+    const auto entries = list_index_entries(stream);
+    const auto next = std::ranges::upper_bound(entries, packet.dts, {}, &AVIndexEntry::timestamp);
+    packet.duration = av_sat_sub64(next == entries.end() ? stream.duration : next->timestamp, packet.dts);
+  }
+}
+
 bool is_film_video(const AVStream* stream) {
   return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO && (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
 }
@@ -88,12 +98,8 @@ std::int64_t Demuxer::seek_to_offset(std::int64_t offset, Overlay overlay) {
   input_.set_overlay(std::move(overlay));
   offset = std::max(offset, start_.offset);
   if (container_ == Container::matroska) {
-    // This demuxer resets its parser only when it seeks to an index entry, then drops the packets that precede the
-    // entry's timestamp, and reads ahead if the entry is the last. Two entries before all others avoid both effects.
     offset = find_cluster(source_, offset);
-    av_add_index_entry(video_stream_, offset, cursor_timestamp, 0, 0, AVINDEX_KEYFRAME);
-    av_add_index_entry(video_stream_, offset, cursor_timestamp + 1, 0, 0, AVINDEX_KEYFRAME);
-    seek_frame(video_stream_->index, cursor_timestamp, AVSEEK_FLAG_BACKWARD);
+    seek_to_cluster(offset);
   } else if (container_ == Container::fragmented_mp4) {
     offset = offset < first_fragment_offset_ ? offset : find_fragment(source_, offset);
     fragment_input_.emplace(source_).set_overlay(hide_mp4_boxes({first_fragment_offset_, offset}));
@@ -102,6 +108,12 @@ std::int64_t Demuxer::seek_to_offset(std::int64_t offset, Overlay overlay) {
     seek_frame(-1, offset, AVSEEK_FLAG_BYTE);
   }
   return seek_offset_ = offset;
+}
+
+void Demuxer::seek_to_block(ByteRange block) {
+  const Overlay header = make_cluster_header(block);
+  input_.set_overlay(header);
+  seek_to_cluster(header.offset);
 }
 
 Packet Demuxer::read_packet() {
@@ -117,6 +129,9 @@ Packet Demuxer::read_packet() {
     return nullptr;
   }
   packet->time_base = get_stream(packet->stream_index).time_base;
+  if (fragment_input_) {
+    restore_subtitle_duration(*packet, *list_streams(*input.get_format())[packet->stream_index]);
+  }
   if (container_ == Container::mp4) {
     adopt_new_extradata(*packet, *get_stream(packet->stream_index).codecpar);
   }
@@ -132,6 +147,14 @@ Packet Demuxer::read_video_packet() {
     packet = read_packet();
   }
   return packet;
+}
+
+void Demuxer::seek_to_cluster(std::int64_t offset) {
+  // This demuxer resets its parser only when it seeks to an index entry, then drops the packets that precede the
+  // entry's timestamp, and reads ahead if the entry is the last. Two entries before all others avoid both effects.
+  av_add_index_entry(video_stream_, offset, cursor_timestamp, 0, 0, AVINDEX_KEYFRAME);
+  av_add_index_entry(video_stream_, offset, cursor_timestamp + 1, 0, 0, AVINDEX_KEYFRAME);
+  seek_frame(video_stream_->index, cursor_timestamp, AVSEEK_FLAG_BACKWARD);
 }
 
 void Demuxer::seek_frame(int stream_index, std::int64_t target, int flags) {

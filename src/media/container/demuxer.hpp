@@ -46,6 +46,8 @@ class Demuxer {
   /// For the other containers. Continues at the first cluster, fragment or transport packet at or after `offset`.
   /// Returns the offset that it skipped to. `overlay` applies until the next seek.
   std::int64_t seek_to_offset(std::int64_t offset, Overlay overlay = {});
+  /// For Matroska. The next packet is that of the element `block`, with a meaningless timestamp.
+  void seek_to_block(ByteRange block);
   /// Returns null at the end. AV_PKT_FLAG_CORRUPT marks a video packet that is damaged or follows skipped bytes.
   Packet read_packet();
   Packet read_video_packet();
@@ -56,6 +58,7 @@ class Demuxer {
   void select_video_stream();
   void collect_seek_points();
   void read_start_time();
+  void seek_to_cluster(std::int64_t offset);
   void seek_frame(int stream_index, std::int64_t target, int flags);
 
   BlockCache& source_;

@@ -2,6 +2,7 @@
 
 #include "media/container/container_scan.hpp"
 #include "media/container/segment_sources.hpp"
+#include "media/container/subtitle_tracks.hpp"
 #include "media/container/tracks.hpp"
 #include "media/container/video_timing.hpp"
 #include "media/media_limits.hpp"
@@ -78,9 +79,12 @@ MediaIndex build_media_index(SourceReader& source) {
   FilmInfo info{.renditions = list_video_renditions(demuxer)};
   info.timeline = measure_timeline(demuxer, state.layout);
   info.chapters = list_chapters(demuxer, info.timeline);
-  for (const auto& [rendition, track] : list_companion_tracks(demuxer)) {
-    info.renditions.push_back(rendition);
-    state.layout.tracks[rendition.id] = track;
+  info.title = get_title(demuxer);
+  for (const auto& tracks : {list_audio_tracks(demuxer), list_subtitle_tracks(demuxer, source)}) {
+    for (const auto& [rendition, track] : tracks) {
+      info.renditions.push_back(rendition);
+      state.layout.tracks[rendition.id] = track;
+    }
   }
   return {info, source.get_size(), locate_segment_sources(demuxer, state.layout, info.timeline),
           serialize_container_state(state)};

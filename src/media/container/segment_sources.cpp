@@ -98,8 +98,8 @@ std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const 
     const SeekPoint& keyframe = find_seek_point(keyframes, layout.get_latest_time_s(first_number));
     ByteRange range{keyframe.offset, offsets.get_end_offset(end_number)};
     for (const auto& [id, track] : layout.tracks) {
-      const AVStream& stream = demuxer.get_stream(track.stream_index);
-      if (stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+      const AVStream& stream = demuxer.get_stream(track.file_index ? 0 : track.stream_index);
+      if (!track.file_index && stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
         range = demuxer.get_container() == Container::mp4
                     ? include_audio(range, stream, layout.get_segment_window(timeline, index))
                     : ByteRange{range.begin, offsets.get_end_offset(end_number + lookahead_count)};

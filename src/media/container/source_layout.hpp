@@ -18,8 +18,12 @@ struct SourceTrack {
   int stream_index = 0;
   /// For audio whose timestamps are rounded to milliseconds, the source time of any one frame.
   std::optional<double> frame_grid_origin_s;
+  /// As in Sidecar, for subtitles beside the film. `stream_index` then counts the tracks of that file.
+  std::optional<int> file_index;
+  std::optional<int> data_file_index;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceTrack, stream_index, frame_grid_origin_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
+                                                data_file_index)
 
 /// What indexing measured that the container's header does not state.
 struct SourceLayout {

@@ -37,17 +37,13 @@ std::string get_codec_name(const Demuxer& demuxer, const AVCodecParameters& code
                           get_codec_name(demuxer, codec)));
 }
 
-bool is_decodable(const AVCodecParameters& codec) {
-  return avcodec_find_decoder(codec.codec_id) != nullptr &&
-         (codec.codec_type != AVMEDIA_TYPE_SUBTITLE ||
-          (avcodec_descriptor_get(codec.codec_id)->props & AV_CODEC_PROP_TEXT_SUB) != 0);
-}
+bool is_decodable(const AVCodecParameters& codec) { return avcodec_find_decoder(codec.codec_id) != nullptr; }
 
-std::vector<const AVStream*> list_decodable_streams(const Demuxer& demuxer, AVMediaType type) {
+std::vector<const AVStream*> list_audio_streams(const Demuxer& demuxer) {
   std::vector<const AVStream*> streams;
   const AVStream* unsupported_stream = nullptr;
   for (const AVStream* stream : list_streams(demuxer.get_format())) {
-    if (stream->codecpar->codec_type != type || streams.size() == maximum_tracks_per_kind) {
+    if (stream->codecpar->codec_type != AVMEDIA_TYPE_AUDIO || streams.size() == maximum_tracks_per_kind) {
       continue;
     }
     if (is_decodable(*stream->codecpar)) {
@@ -56,7 +52,7 @@ std::vector<const AVStream*> list_decodable_streams(const Demuxer& demuxer, AVMe
       unsupported_stream = stream;
     }
   }
-  if (type == AVMEDIA_TYPE_AUDIO && streams.empty() && unsupported_stream) {
+  if (streams.empty() && unsupported_stream) {
     throw_unsupported_codec(demuxer, *unsupported_stream->codecpar);
   }
   return streams;
@@ -82,18 +78,20 @@ std::optional<double> find_audio_frame_time_s(Demuxer& demuxer, const AVStream& 
 
 bool has_default_flag(const AVStream* stream) { return (stream->disposition & AV_DISPOSITION_DEFAULT) != 0; }
 
-Rendition describe_track(const AVStream& stream, RenditionKind kind, int number) {
-  const std::string language = get_label(stream.metadata, "language");
-  const bool is_audio = kind == RenditionKind::audio;
-  return {.id = RenditionId(fmt::format("{}-{}", is_audio ? "audio" : "subtitles", number)),
-          .kind = kind,
-          .bits_per_second = is_audio ? audio_bits_per_second : 0,
-          .codecs = is_audio ? "mp4a.40.2" : "",
-          .language = language == "und" ? "" : language,
-          .name = get_label(stream.metadata, "title")};
-}
-
 }  // namespace
+
+std::string get_title(const Demuxer& demuxer) { return get_label(demuxer.get_format().metadata, "title"); }
+
+Rendition describe_stream(const AVStream& stream) {
+  const std::string language = get_label(stream.metadata, "language");
+  const auto has_flag = [&stream](int flags) { return (stream.disposition & flags) != 0; };
+  return {.language = language == "und" ? "" : language,
+          .name = get_label(stream.metadata, "title"),
+          .is_forced = has_flag(AV_DISPOSITION_FORCED),
+          .is_hearing_impaired = has_flag(AV_DISPOSITION_HEARING_IMPAIRED | AV_DISPOSITION_CAPTIONS),
+          .is_visual_impaired = has_flag(AV_DISPOSITION_VISUAL_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS),
+          .is_commentary = has_flag(AV_DISPOSITION_COMMENT)};
+}
 
 std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
   const AVStream& stream = demuxer.get_video_stream();
@@ -120,20 +118,21 @@ std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
                                                  : build_video_ladder(codec.height, width);
 }
 
-std::vector<std::pair<Rendition, SourceTrack>> list_companion_tracks(Demuxer& demuxer) {
+std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxer) {
   std::vector<std::pair<Rendition, SourceTrack>> tracks;
-  for (const RenditionKind kind : {RenditionKind::audio, RenditionKind::subtitles}) {
-    const bool is_audio = kind == RenditionKind::audio;
-    const auto streams = list_decodable_streams(demuxer, is_audio ? AVMEDIA_TYPE_AUDIO : AVMEDIA_TYPE_SUBTITLE);
-    const auto flagged = std::ranges::find_if(streams, has_default_flag);
-    const auto default_number = is_audio && flagged == streams.end() ? 0 : flagged - streams.begin();
-    for (int number = 0; const AVStream* stream : streams) {
-      Rendition rendition = describe_track(*stream, kind, number);
-      rendition.is_default = number++ == default_number;
-      const bool needs_grid = is_audio && demuxer.get_container() == Container::matroska;
-      tracks.emplace_back(
-          rendition, SourceTrack{stream->index, needs_grid ? find_audio_frame_time_s(demuxer, *stream) : std::nullopt});
-    }
+  const auto streams = list_audio_streams(demuxer);
+  const auto flagged = std::ranges::find_if(streams, has_default_flag);
+  const auto default_number = flagged == streams.end() ? 0 : flagged - streams.begin();
+  for (int number = 0; const AVStream* stream : streams) {
+    Rendition rendition = describe_stream(*stream);
+    rendition.id = RenditionId(fmt::format("audio-{}", number));
+    rendition.kind = RenditionKind::audio;
+    rendition.bits_per_second = audio_bits_per_second;
+    rendition.codecs = "mp4a.40.2";
+    rendition.is_default = number++ == default_number;
+    const bool needs_grid = demuxer.get_container() == Container::matroska;
+    tracks.emplace_back(
+        rendition, SourceTrack{stream->index, needs_grid ? find_audio_frame_time_s(demuxer, *stream) : std::nullopt});
   }
   return tracks;
 }

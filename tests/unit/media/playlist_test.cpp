@@ -15,28 +15,53 @@ FilmInfo make_film_info(const std::string& track_text) {
            {RenditionId("subtitles-0"), RenditionKind::subtitles}}};
 }
 
-TEST(PlaylistTest, MasterGroupsTracksUnderUniqueNames) {
+TEST(PlaylistTest, MasterStatesPeakAndMeanRates) {
   EXPECT_THAT(format_master_playlist(make_film_info("fra"), std::nullopt),
-              AllOf(HasSubstr(R"(TYPE=AUDIO,GROUP-ID="AUDIO",NAME="fra",LANGUAGE="fra",DEFAULT=YES)"),
-                    HasSubstr(R"x(NAME="fra (audio-1)",DEFAULT=NO,AUTOSELECT=YES,URI="audio-1/index.m3u8")x"),
-                    HasSubstr(R"(TYPE=SUBTITLES,GROUP-ID="SUBTITLES",NAME="subtitles-0")"),
-                    HasSubstr(R"(BANDWIDTH=928000,CODECS="avc1.64001e,mp4a.40.2",RESOLUTION=640x360,FRAME-RATE=23.976,)"
-                              "AUDIO=\"AUDIO\",SUBTITLES=\"SUBTITLES\"\n360p/index.m3u8\n")));
+              HasSubstr(R"(:BANDWIDTH=1307200,AVERAGE-BANDWIDTH=928000,CODECS="avc1.64001e,mp4a.40.2",)"
+                        "RESOLUTION=640x360,FRAME-RATE=23.976,CLOSED-CAPTIONS=NONE,"
+                        "AUDIO=\"AUDIO\",SUBTITLES=\"SUBTITLES\"\n360p/index.m3u8\n"));
+}
+
+TEST(PlaylistTest, TracksHaveDistinctNamesLanguageTagsAndFlags) {
+  FilmInfo info = make_film_info("");
+  for (Rendition track : std::vector<Rendition>{{.language = "eng"},
+                                                {.language = "eng", .is_default = true},
+                                                {.language = "eng", .is_forced = true},
+                                                {.language = "ger", .name = "Deutsch", .is_hearing_impaired = true},
+                                                {.language = "fre", .name = "Signs"}}) {
+    track.kind = RenditionKind::subtitles;
+    track.id = RenditionId(fmt::format("track-{}", info.renditions.size()));
+    info.renditions.push_back(track);
+  }
+  EXPECT_THAT(
+      format_master_playlist(info, std::nullopt),
+      AllOf(HasSubstr(R"(NAME="Audio",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",URI="audio-0/index.m3u8")"),
+            HasSubstr(R"(NAME="Audio 2",DEFAULT=NO,AUTOSELECT=NO,)"), HasSubstr(R"(NAME="Subtitles",)"),
+            HasSubstr(R"(NAME="English",LANGUAGE="en",DEFAULT=NO,AUTOSELECT=NO,)"),
+            HasSubstr(R"(NAME="English 2",LANGUAGE="en",DEFAULT=YES,AUTOSELECT=YES,)"),
+            HasSubstr(R"x(NAME="English (Forced)",LANGUAGE="en",FORCED=YES,DEFAULT=NO,AUTOSELECT=YES,)x"),
+            HasSubstr(R"x(NAME="Deutsch (SDH)",LANGUAGE="de",CHARACTERISTICS="public.accessibility.transcribes)x"),
+            HasSubstr(R"x(NAME="French (Signs)",LANGUAGE="fr",)x")));
+}
+
+TEST(PlaylistTest, OnlyTheLibraryIsOfferedBitmapSubtitles) {
+  FilmInfo info = make_film_info("");
+  info.renditions.back().is_bitmap = true;
+  EXPECT_THAT(format_master_playlist(info, std::nullopt), HasSubstr("subtitles-0"));
+  EXPECT_THAT(format_master_playlist(info, RenditionId("360p")), Not(HasSubstr("SUBTITLES")));
 }
 
 TEST(PlaylistTest, MasterOfASilentFilmNamesNoGroup) {
   FilmInfo info = make_film_info("");
   info.renditions.resize(1);
   EXPECT_THAT(format_master_playlist(info, std::nullopt),
-              HasSubstr("CODECS=\"avc1.64001e\",RESOLUTION=640x360,FRAME-RATE=23.976\n"));
+              HasSubstr("CODECS=\"avc1.64001e\",RESOLUTION=640x360,FRAME-RATE=23.976,CLOSED-CAPTIONS=NONE\n"));
 }
 
 TEST(PlaylistTest, TrackTextStaysText) {
   const FilmInfo info = make_film_info("日本\",URI=\"<{$x}\r\n#EXT");
-  EXPECT_THAT(format_master_playlist(info, std::nullopt),
-              HasSubstr(R"(NAME="日本',URI='<($x)  #EXT",LANGUAGE="日本',URI='<($x)  #EXT",)"));
-  EXPECT_THAT(format_dash_manifest(info, RenditionId("360p")),
-              HasSubstr(R"(lang="日本&apos;,URI=&apos;&lt;($x)  #EXT">)"));
+  EXPECT_THAT(format_master_playlist(info, std::nullopt), HasSubstr(R"(NAME="日本',URI='<($x)  #EXT",DEFAULT=YES,)"));
+  EXPECT_THAT(format_dash_manifest(info, RenditionId("360p")), HasSubstr(R"(lang="und">)"));
 }
 
 TEST(PlaylistTest, MediaPlaylistListsExactDurations) {

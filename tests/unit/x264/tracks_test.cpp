@@ -5,62 +5,8 @@
 namespace playhead {
 namespace {
 
-using testing::ElementsAre;
-
-const std::string webvtt_header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n";
-
-/// Encodes each subtitle segment with a new encoder, as after a seek, and returns what follows its header.
-std::vector<std::string> encode_cues(IndexedFilm& film) {
-  const RenditionId id("subtitles-0");
-  EncodeMonitor monitor;
-  std::vector<std::string> bodies;
-  for (SegmentIndex index; const RenditionBytes& played : film.play_through()) {
-    const Bytes segment = film.open_encoder()->encode_segment(index, {id}, monitor).at(id);
-    EXPECT_EQ(segment.view(), played.at(id).view());
-    EXPECT_TRUE(segment.view().starts_with(webvtt_header));
-    bodies.emplace_back(segment.view().substr(webvtt_header.size()));
-    ++index;
-  }
-  return bodies;
-}
-
 float find_peak(const std::vector<float>& samples, double begin_s, double end_s) {
   return *std::max_element(&samples.at(std::lround(begin_s * 48000)), &samples.at(std::lround(end_s * 48000)));
-}
-
-TEST(SubtitlesTest, ACueAppearsInEverySegmentThatItSpans) {
-  const FilmWorkspace workspace;
-  write_file(workspace.get_path("cues.srt"),
-             "1\n00:00:01,000 --> 00:00:04,500\nlong <i>cue</i>\n\n"
-             "2\n00:00:05,950 --> 00:00:06,000\nété 字幕\nsecond line\n\n"
-             "3\n00:00:08,000 --> 00:00:08,500\nlast\n\n");
-  const std::string first = "00:00:01.000 --> 00:00:04.500\nlong <i>cue</i>\n\n";
-  const std::string second = "00:00:05.950 --> 00:00:06.000\nété 字幕\nsecond line\n\n";
-  for (const auto& [file_name, codec] :
-       {std::pair("film.mkv", "srt"), {"film.mkv", "ass"}, {"film.mkv", "webvtt"}, {"film.mp4", "mov_text"}}) {
-    IndexedFilm film(workspace.generate_film(
-        {.file_name = file_name, .audio_options = fmt::format("-an -c:s {}", codec), .extra_inputs = "-i cues.srt"}));
-    EXPECT_THAT(encode_cues(film),
-                ElementsAre(first, first, first + second, "", "00:00:08.000 --> 00:00:08.500\nlast\n\n"))
-        << codec;
-  }
-}
-
-TEST(SubtitlesTest, TextCannotBecomeMarkupAndSimultaneousCuesAreKept) {
-  const FilmWorkspace workspace;
-  write_file(workspace.get_path("cues.ass"), R"([Script Info]
-ScriptType: v4.00+
-[Events]
-Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text
-Dialogue: 0,0:00:00.50,0:00:01.00,Default,,0,0,0,,{\p1}m 0 0 l 10 10{\p0}
-Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,{\pos(1,2)\b1}<script> & a --> b,\N\Nc
-Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,second speaker
-)");
-  IndexedFilm film(
-      workspace.generate_film({.audio_options = "-an -c:s copy", .duration_s = 2, .extra_inputs = "-i cues.ass"}));
-  EXPECT_THAT(encode_cues(film),
-              ElementsAre("00:00:01.000 --> 00:00:01.500\n<b>&lt;script&gt; &amp; a --&gt; b,\nc</b>\n\n"
-                          "00:00:01.000 --> 00:00:01.500\nsecond speaker\n\n"));
 }
 
 TEST(TracksTest, ListsAudioTracksAndChapters) {

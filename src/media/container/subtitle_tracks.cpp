@@ -1,0 +1,63 @@
+#include "media/container/subtitle_tracks.hpp"
+
+#include "media/container/tracks.hpp"
+#include "media/container/vobsub_index.hpp"
+#include "media/media_limits.hpp"
+#include "media/track_labels.hpp"
+
+namespace playhead {
+namespace {
+
+using Tracks = std::vector<std::pair<Rendition, SourceTrack>>;
+
+Tracks list_embedded_tracks(const Demuxer& demuxer) {
+  Tracks tracks;
+  for (const AVStream* stream : list_streams(demuxer.get_format())) {
+    const AVCodecID codec = stream->codecpar->codec_id;
+    // The index of an AVI file does not give the times of subtitle packets.
+    if (stream->codecpar->codec_type != AVMEDIA_TYPE_SUBTITLE || avcodec_find_decoder(codec) == nullptr ||
+        demuxer.get_container() == Container::avi) {
+      continue;
+    }
+    if (const int properties = avcodec_descriptor_get(codec)->props;
+        (properties & (AV_CODEC_PROP_TEXT_SUB | AV_CODEC_PROP_BITMAP_SUB)) != 0) {
+      Rendition track = describe_stream(*stream);
+      track.is_default = (stream->disposition & AV_DISPOSITION_DEFAULT) != 0;
+      track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
+      tracks.emplace_back(track, SourceTrack{stream->index});
+    }
+  }
+  return tracks;
+}
+
+void append_sidecar_tracks(Tracks& tracks, const Sidecar& sidecar, SourceReader& source) {
+  SourceTrack location{.file_index = sidecar.file_index, .data_file_index = sidecar.data_file_index};
+  if (!sidecar.data_file_index) {
+    tracks.emplace_back(sidecar.track, location);
+    return;
+  }
+  for (const VobSubTrack& track : parse_vobsub_index(source.load_file(sidecar.file_index).view())) {
+    tracks.emplace_back(sidecar.track, location).first.language = track.language;
+    ++location.stream_index;
+  }
+}
+
+}  // namespace
+
+Tracks list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source) {
+  Tracks tracks = list_embedded_tracks(demuxer);
+  for (const Sidecar& sidecar : source.list_sidecars()) {
+    append_sidecar_tracks(tracks, sidecar, source);
+  }
+  tracks.resize(std::min(tracks.size(), maximum_tracks_per_kind));
+  bool has_default = false;
+  for (int number = 0; auto& [track, location] : tracks) {
+    track.id = RenditionId(fmt::format("subtitles-{}", number++));
+    track.kind = RenditionKind::subtitles;
+    track.is_default = track.is_default && !std::exchange(has_default, true);
+    infer_flags_from_name(track);
+  }
+  return tracks;
+}
+
+}  // namespace playhead

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "media/container/demuxer.hpp"
+#include "media/container/source_layout.hpp"
+
+namespace playhead {
+
+/// Returns the film's decodable subtitle tracks, then those of the files beside it. Of those files it reads only VobSub
+/// indexes, which list several tracks.
+std::vector<std::pair<Rendition, SourceTrack>> list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source);
+
+}  // namespace playhead

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace playhead {
+
+/// Returns the BCP 47 tag for an ISO 639 code ("fre"), a tag ("pt_br"), or a language's English or own name ("French",
+/// "Français"). Returns an empty string for anything else, "und" included.
+std::string find_language_tag(std::string_view text);
+
+/// Returns the English name for a result of find_language_tag(), such as "Portuguese (Brazil)".
+std::string get_language_name(const std::string& tag);
+
+}  // namespace playhead

@@ -1,0 +1,163 @@
+#include "media/subtitles/embedded_cues.hpp"
+
+#include <ranges>
+
+#include "media/container/backward_seek.hpp"
+
+namespace playhead {
+namespace {
+
+/// How long before a segment a cue is searched for if no index gives its duration.
+constexpr double search_duration_s = 10;
+/// How far apart in time a subtitle packet and the video next to it in the file are assumed to be at most.
+constexpr double maximum_skew_s = 0.25;
+/// This many video frames can be stored ahead of their time.
+constexpr int maximum_reorder_depth = 4;
+/// An MP4 timed text sample of this size fills the gap between two cues.
+constexpr int empty_sample_size = 2;
+
+bool is_subtitle_stream(const AVStream* stream) { return stream->codecpar->codec_type == AVMEDIA_TYPE_SUBTITLE; }
+
+/// Whether a bitmap packet can show objects, regions or palettes that earlier packets define.
+bool depends_on_earlier_packets(const AVStream& stream, const AVPacket& packet) {
+  // In the presentation segment that begins a PGS display set.
+  constexpr int composition_state_offset = 10;
+  constexpr int object_count_offset = 13;
+  if (stream.codecpar->codec_id == AV_CODEC_ID_HDMV_PGS_SUBTITLE) {
+    return packet.size > object_count_offset && packet.data[composition_state_offset] == 0 &&
+           packet.data[object_count_offset] > 0;
+  }
+  return stream.codecpar->codec_id == AV_CODEC_ID_DVB_SUBTITLE;
+}
+
+}  // namespace
+
+CuePackets EmbeddedCues::read_packets(int stream_index, SegmentIndex index) {
+  if (!track_indexes_) {
+    track_indexes_ = read_track_indexes();
+  }
+  const AVStream& stream = demuxer_.get_stream(stream_index);
+  const TrackIndex& entries = (*track_indexes_)[stream_index];
+  return {&stream, layout_.start_s,
+          entries.empty() && !demuxer_.has_packet_index()
+              ? scan_packets(stream, index)
+              : read_indexed_packets(stream, entries, layout_.get_segment_window(timeline_, index))};
+}
+
+std::map<int, EmbeddedCues::TrackIndex> EmbeddedCues::read_track_indexes() const {
+  std::vector<const AVStream*> streams;
+  std::ranges::copy_if(list_streams(demuxer_.get_format()), std::back_inserter(streams), is_subtitle_stream);
+  std::vector<std::vector<MatroskaCue>> matroska_tracks;
+  if (demuxer_.get_container() == Container::matroska) {
+    matroska_tracks = read_matroska_cue_index(demuxer_.get_source());
+  }
+  std::map<int, TrackIndex> indexes;
+  for (std::size_t number = 0; number < streams.size(); ++number) {
+    const AVStream& stream = *streams[number];
+    TrackIndex& entries = indexes[stream.index];
+    if (matroska_tracks.size() == streams.size()) {
+      for (const MatroskaCue& cue : matroska_tracks[number]) {
+        entries.push_back({to_source_time_s(cue.timestamp, stream), to_source_time_s(cue.duration, stream), cue});
+      }
+    } else if (demuxer_.get_container() == Container::mp4) {
+      const std::span samples = list_index_entries(stream);
+      for (const AVIndexEntry& sample : samples) {
+        const double begin_s = to_source_time_s(sample.timestamp, stream);
+        const double end_s =
+            &sample == &samples.back() ? layout_.end_s : to_source_time_s((&sample + 1)->timestamp, stream);
+        if (sample.size > empty_sample_size) {
+          entries.push_back({begin_s, end_s - begin_s});
+        }
+      }
+    }
+    std::ranges::sort(entries, {}, [](const IndexEntry& entry) {
+      return std::pair(entry.begin_s, entry.block ? entry.block->cluster_offset + entry.block->relative_offset : 0);
+    });
+  }
+  return indexes;
+}
+
+std::vector<SharedPacket> EmbeddedCues::read_indexed_packets(const AVStream& stream, const TrackIndex& entries,
+                                                             TimeWindow window) {
+  const bool is_bitmap = is_bitmap_stream(stream);
+  std::vector<SharedPacket> packets;
+  const auto end = std::ranges::lower_bound(entries, window.end_s, {}, &IndexEntry::begin_s);
+  for (const IndexEntry& entry : std::span(entries.begin(), end) | std::views::reverse) {
+    const double text_duration_s = entry.duration_s > 0 ? entry.duration_s : search_duration_s;
+    const double duration_s = is_bitmap ? maximum_bitmap_duration_s : text_duration_s;
+    if (const SharedPacket packet = entry.begin_s + duration_s > window.begin_s ? read_entry(stream, entry) : nullptr) {
+      packets.push_back(packet);
+      if (is_bitmap && entry.begin_s <= window.begin_s && !depends_on_earlier_packets(stream, *packet)) {
+        break;
+      }
+    }
+  }
+  std::ranges::reverse(packets);
+  return packets;
+}
+
+SharedPacket EmbeddedCues::read_entry(const AVStream& stream, const IndexEntry& entry) {
+  if (const auto cached = indexed_packets_.find(&entry)) {
+    return *cached;
+  }
+  if (!entry.block) {
+    demuxer_.seek_to_time(stream, entry.begin_s);
+  } else if (const auto block = find_cue_block(demuxer_.get_source(), *entry.block)) {
+    demuxer_.seek_to_block(*block);
+  } else {
+    return nullptr;
+  }
+  Packet packet = demuxer_.read_packet();
+  if (!packet || packet->stream_index != stream.index) {
+    return nullptr;
+  }
+  if (entry.block) {
+    packet->pts = packet->dts = entry.block->timestamp;
+  } else if (packet->duration == 0) {
+    packet->duration = std::llround(entry.duration_s / av_q2d(stream.time_base));
+  }
+  SharedPacket shared_packet = std::move(packet);
+  indexed_packets_.insert(&entry, shared_packet, shared_packet->size + packet_overhead_size);
+  return shared_packet;
+}
+
+std::vector<SharedPacket> EmbeddedCues::scan_packets(const AVStream& stream, SegmentIndex index) {
+  const double earliest_s = timeline_.get_segment_start_s(index) - search_duration_s;
+  // Neighbouring scans overlap, so the key removes duplicates. It also restores the order of the file.
+  std::map<std::tuple<std::int64_t, std::int64_t, int>, SharedPacket> packets;
+  for (; index.value >= 0 && timeline_.get_segment_start_s(index + 1) > earliest_s; index = index - 1) {
+    for (const SharedPacket& packet : scan_segment(index)) {
+      if (packet->stream_index == stream.index) {
+        packets[{packet->pos, packet->pts, packet->size}] = packet;
+      }
+    }
+  }
+  const auto values = std::views::values(packets);
+  return {values.begin(), values.end()};
+}
+
+std::vector<SharedPacket> EmbeddedCues::scan_segment(SegmentIndex index) {
+  if (auto cached = scanned_segments_.find(index)) {
+    return *std::move(cached);
+  }
+  const TimeWindow window = layout_.get_segment_window(timeline_, index);
+  const AVStream& video = demuxer_.get_video_stream();
+  const BackwardSeek seek(demuxer_, layout_, video,
+                          layout_.get_latest_time_s(layout_.get_frame_number(window.begin_s)));
+  std::vector<SharedPacket> packets;
+  for (int late_frame_count = 0; late_frame_count <= maximum_reorder_depth;) {
+    Packet packet = demuxer_.read_packet();
+    if (!packet) {
+      break;
+    }
+    if (packet->stream_index == video.index) {
+      late_frame_count += get_packet_time_s(*packet) > window.end_s + maximum_skew_s ? 1 : 0;
+    } else if (is_subtitle_stream(&demuxer_.get_stream(packet->stream_index)) && packet->size > 0) {
+      packets.emplace_back(std::move(packet));
+    }
+  }
+  scanned_segments_.insert(index, packets, 1);
+  return packets;
+}
+
+}  // namespace playhead

@@ -1,0 +1,156 @@
+#include "media/subtitles/sidecar_cues.hpp"
+
+#include "media/container/vobsub_index.hpp"
+#include "media/subtitles/text_encoding.hpp"
+
+namespace playhead {
+namespace {
+
+/// The demuxers that read one subtitle file and open no other.
+constexpr const char* subtitle_formats =
+    "ass,srt,webvtt,microdvd,sami,subviewer,subviewer1,mpl2,vplayer,jacosub,realtext,pjs,aqtitle,stl,mpsub,sup";
+constexpr int io_buffer_size = 32 << 10;
+constexpr std::string_view pgs_signature = "PG";
+constexpr int first_vobsub_stream_id = 0x20;
+
+void free_io_context(AVIOContext** context) {
+  av_free((*context)->buffer);
+  avio_context_free(context);
+}
+
+int read_memory(void* opaque, std::uint8_t* buffer, int size) {
+  auto& remainder = *static_cast<std::string_view*>(opaque);
+  const std::size_t count = remainder.copy(reinterpret_cast<char*>(buffer), size);
+  remainder.remove_prefix(count);
+  return count > 0 ? static_cast<int>(count) : AVERROR_EOF;
+}
+
+/// Reads packets from a file in memory.
+class MemoryDemuxer {
+ public:
+  /// `options` is a list of "key=value" that is separated by colons.
+  MemoryDemuxer(std::string_view content, const AVInputFormat* input_format, const std::string& options)
+      : remainder_(content),
+        io_(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(io_buffer_size)), io_buffer_size, 0, &remainder_,
+                               read_memory, nullptr, nullptr)) {
+    AVFormatContext* format = avformat_alloc_context();
+    format->pb = io_.get();
+    AVDictionary* dictionary = nullptr;
+    av_dict_parse_string(&dictionary, options.c_str(), "=", ":", 0);
+    const int result = avformat_open_input(&format, "", input_format, &dictionary);
+    av_dict_free(&dictionary);
+    format_.reset(format);
+    check_libav_call(result, "read the subtitle file", ErrorCode::source_damaged);
+  }
+
+  const AVStream& get_stream(const AVPacket& packet) const { return *list_streams(*format_)[packet.stream_index]; }
+
+  /// Returns null at the end.
+  Packet read_packet() {
+    Packet packet(av_packet_alloc());
+    if (av_read_frame(format_.get(), packet.get()) < 0) {
+      return nullptr;
+    }
+    packet->time_base = get_stream(*packet).time_base;
+    return packet;
+  }
+
+ private:
+  std::string_view remainder_;
+  LibavPointer<AVIOContext, free_io_context> io_;
+  LibavPointer<AVFormatContext, avformat_close_input> format_;
+};
+
+/// Returns the first packet of a track in a part of a .sub file, which is an MPEG program stream, or null.
+Packet read_vobsub_packet(std::string_view data, int stream_number) {
+  constexpr std::size_t maximum_distance = 256 << 10;
+  MemoryDemuxer demuxer(data.substr(0, maximum_distance), av_find_input_format("mpeg"), "");
+  Packet packet = demuxer.read_packet();
+  while (packet && demuxer.get_stream(*packet).id != first_vobsub_stream_id + stream_number) {
+    packet = demuxer.read_packet();
+  }
+  return packet;
+}
+
+void free_format_context(AVFormatContext** format) { avformat_free_context(*format); }
+
+}  // namespace
+
+struct SidecarCues::ParsedTrack {
+  void read_file(std::string_view content, double frames_per_second) {
+    const AVRational rate = av_d2q(frames_per_second, 100'000);
+    MemoryDemuxer demuxer(content, nullptr,
+                          fmt::format("format_whitelist={}:subfps={}/{}", subtitle_formats, rate.num, rate.den));
+    while (Packet packet = demuxer.read_packet()) {
+      if (packets.empty()) {
+        avcodec_parameters_copy(stream.codecpar, demuxer.get_stream(*packet).codecpar);
+        stream.time_base = packet->time_base;
+      }
+      packets.push_back(std::move(packet));
+    }
+  }
+
+  void read_vobsub(std::string_view index_text, std::string_view data, int track_number) {
+    // The decoder takes the size and the palette from the text of the index.
+    AVCodecParameters& codec = *stream.codecpar;
+    codec.codec_type = AVMEDIA_TYPE_SUBTITLE;
+    codec.codec_id = AV_CODEC_ID_DVD_SUBTITLE;
+    codec.extradata = static_cast<std::uint8_t*>(av_mallocz(index_text.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+    codec.extradata_size =
+        static_cast<int>(index_text.copy(reinterpret_cast<char*>(codec.extradata), index_text.size()));
+    stream.time_base = {1, 1000};
+    const VobSubTrack track = parse_vobsub_index(index_text).at(track_number);
+    for (const auto& [time_s, offset] : track.cues) {
+      if (Packet packet = read_vobsub_packet(data.substr(std::min(offset, data.size())), track.stream_number)) {
+        packet->time_base = stream.time_base;
+        packet->pts = packet->dts = std::llround(time_s * 1000);
+        packet->duration = 0;
+        packets.push_back(std::move(packet));
+      }
+    }
+  }
+
+  /// Only owns `stream`.
+  LibavPointer<AVFormatContext, free_format_context> format{avformat_alloc_context()};
+  AVStream& stream = *avformat_new_stream(format.get(), nullptr);
+  std::vector<Packet> packets;
+};
+
+CuePackets SidecarCues::read_packets(const SourceTrack& track, TimeWindow window) {
+  const std::pair key(*track.file_index, track.stream_index);
+  auto parsed = tracks_.find(key).value_or(nullptr);
+  if (!parsed) {
+    parsed = parse_track(track);
+    std::int64_t size = 0;
+    for (const Packet& packet : parsed->packets) {
+      size += packet->size + packet_overhead_size;
+    }
+    tracks_.insert(key, parsed, std::min(size, maximum_sidecar_size));
+  }
+  CuePackets result{&parsed->stream};
+  const double minimum_duration_s =
+      is_bitmap_stream(parsed->stream) ? maximum_bitmap_duration_s : default_cue_duration_s;
+  for (const Packet& packet : parsed->packets) {
+    const double begin_s = get_packet_time_s(*packet).value_or(window.end_s);
+    const double duration_s = std::max(to_source_time_s(packet->duration, parsed->stream), minimum_duration_s);
+    if (begin_s < window.end_s && begin_s + duration_s > window.begin_s) {
+      result.packets.emplace_back(parsed, packet.get());
+    }
+  }
+  return result;
+}
+
+std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const SourceTrack& track) const {
+  const Bytes content = source_.load_file(*track.file_index);
+  auto parsed = std::make_shared<ParsedTrack>();
+  if (track.data_file_index) {
+    parsed->read_vobsub(content.view(), source_.load_file(*track.data_file_index).view(), track.stream_index);
+  } else if (content.view().starts_with(pgs_signature)) {
+    parsed->read_file(content.view(), frames_per_second_);
+  } else {
+    parsed->read_file(convert_to_utf8(content.view()), frames_per_second_);
+  }
+  return parsed;
+}
+
+}  // namespace playhead

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/lru_cache.hpp"
+#include "media/container/source_layout.hpp"
+#include "media/subtitles/cue_packets.hpp"
+
+namespace playhead {
+
+/// Reads the subtitle files beside a film. Each is loaded whole, and the latest few are kept.
+class SidecarCues {
+ public:
+  /// `frames_per_second` is the film's, for formats that count frames. `source` must outlive this object.
+  SidecarCues(SourceReader& source, double frames_per_second)
+      : source_(source), frames_per_second_(frames_per_second) {}
+
+  /// `window` is in film time. The result is valid until the next call. Throws ErrorCode::source_damaged if the file is
+  /// in no subtitle format.
+  CuePackets read_packets(const SourceTrack& track, TimeWindow window);
+
+ private:
+  struct ParsedTrack;
+
+  std::shared_ptr<const ParsedTrack> parse_track(const SourceTrack& track) const;
+
+  SourceReader& source_;
+  double frames_per_second_;
+  /// By file index and stream index.
+  LruCache<std::pair<int, int>, std::shared_ptr<const ParsedTrack>> tracks_{2 * maximum_sidecar_size};
+};
+
+}  // namespace playhead
