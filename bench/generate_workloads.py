@@ -22,6 +22,10 @@ RENDITIONS = ["1080p", "720p", "480p", "360p"]
 RENDITION_WEIGHTS = [0.45, 0.35, 0.15, 0.05]
 VIEWERS_PER_HOST = 15
 UNSAVED_VIEWER_FRACTION = 0.13
+SMALL_UNIT_TORRENTS = [(256 * KIB, "v1"), (256 * KIB, "v1"), (2 * MIB, "v2"), (4 * MIB, "hybrid")]
+SEEK_BAR_TOLERANCE_S = 15
+H264_FILM_FRACTION = 0.7
+REAL_CLIENT_MIX = {"bursty_fraction": 0.75, "delayed_fraction": 0.2, "tracker_min_interval_s": 300}
 
 
 def make_film(
@@ -102,6 +106,32 @@ def make_seek_typical(rng: random.Random) -> Json:
         film["swarm"] |= {"delayed_fraction": 0.3, "stalling_fraction": 0.05}
         films.append(film)
     return make_workload(300, 6, films, [make_seeking_viewer(rng, film, 280, (20, 30)) for film in films])
+
+
+def make_seek_real_peers(rng: random.Random, swarm_fields: Json) -> Json:
+    """The films and viewers of seek-2x, with other peers."""
+    workload = make_seek_2x(rng, SMALL_UNIT_TORRENTS)
+    for film in workload["films"]:
+        film["swarm"] |= swarm_fields
+    return workload
+
+
+def add_seek_tolerance(workload: Json) -> Json:
+    """Make every open and seek approximate, as on a seek bar. A seek to a chapter stays exact."""
+    for viewer in workload["viewers"]:
+        for action in viewer["actions"]:
+            if action["type"] in ("open", "seek") and action["position_s"] not in CHAPTERS_S:
+                action["tolerance_s"] = SEEK_BAR_TOLERANCE_S
+    return workload
+
+
+def make_seek_release(rng: random.Random, has_tolerance: bool, swarm_fields: Json) -> Json:
+    """Films as they are released, with large pieces and long keyframe intervals, on swarms at twice the bitrate."""
+    workload = make_seek_2x(rng, [(MIB, "v1"), (2 * MIB, "v1"), (2 * MIB, "v1"), (4 * MIB, "hybrid")])
+    for film in workload["films"]:
+        film["keyframe_interval_s"] = [1, 10]
+        film["swarm"] |= swarm_fields
+    return add_seek_tolerance(workload) if has_tolerance else workload
 
 
 def make_dithering(rng: random.Random, has_noise: bool, renditions: list[str]) -> Json:
@@ -255,6 +285,42 @@ def make_evening_cold(rng: random.Random, host_count: int) -> Json:
     return workload
 
 
+def use_source_rendition(rng: random.Random, workload: Json) -> Json:
+    """Give most films a source rendition, which their viewers play in place of 1080p and 720p."""
+    films = {film["id"]: film for film in workload["films"] if rng.random() < H264_FILM_FRACTION}
+    items = [action for viewer in workload["viewers"] if viewer["film"] in films for action in viewer["actions"]]
+    for film in films.values():
+        film["has_source_rendition"] = True
+        items += film["presaved"]
+    for item in items:
+        if item.get("rendition") in ("1080p", "720p"):
+            item["rendition"] = "source"
+    for film in films.values():
+        film["presaved"] = merge_ranges(film["presaved"])
+    for viewer in workload["viewers"]:
+        viewer["actions"] = list(drop_redundant_switches(viewer["actions"]))
+    return workload
+
+
+def drop_redundant_switches(actions: list[Json]) -> Iterator[Json]:
+    rendition = None
+    for action in actions:
+        if action["type"] != "switch" or action["rendition"] != rendition:
+            yield action
+        if action["type"] in ("open", "switch"):
+            rendition = action["rendition"]
+
+
+def make_evening_release(rng: random.Random, host_count: int) -> Json:
+    """The evening peak with films as they are released, real clients' behaviour and slower swarms."""
+    workload = make_evening_peak(rng, host_count)
+    for film in workload["films"]:
+        film["keyframe_interval_s"] = [1, 10]
+        film["torrent"]["piece_bytes"] = rng.choice([1, 2, 2, 4]) * MIB
+        film["swarm"] |= REAL_CLIENT_MIX | {"throughput_ratio": rng.randint(6, 16)}
+    return add_seek_tolerance(use_source_rendition(rng, workload))
+
+
 def make_evening_faults(rng: random.Random, host_count: int) -> Json:
     """The evening peak with host, disk and swarm faults, and corrupt peers in one unsaved film's swarm."""
     workload = make_evening_peak(rng, host_count)
@@ -278,7 +344,7 @@ def make_evening_faults(rng: random.Random, host_count: int) -> Json:
 
 def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json]]:
     within_budget, over_budget = ["720p", "720p", "480p"], ["480p", "480p", "360p", "480p", "360p"]
-    small_units = [(256 * KIB, "v1"), (256 * KIB, "v1"), (2 * MIB, "v2"), (4 * MIB, "hybrid")]
+    competition = {"throughput_ratio": 16, "seeder_fraction": 1, "upload_slots": 4, "leecher_count": 7}
     return {
         "stray-probes": make_stray_probes,
         "dithering": partial(make_dithering, has_noise=True, renditions=within_budget),
@@ -286,13 +352,20 @@ def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json
         "dithering-over-budget": partial(make_dithering, has_noise=True, renditions=over_budget),
         "busy-host": make_busy_host,
         "scattered-host": make_scattered_host,
-        "seek-2x": partial(make_seek_2x, torrents=small_units),
+        "seek-2x": partial(make_seek_2x, torrents=SMALL_UNIT_TORRENTS),
         "seek-2x-1mib": partial(make_seek_2x, torrents=[(MIB, "v1")]),
         "seek-typical": make_seek_typical,
+        "seek-bursty": partial(make_seek_real_peers, swarm_fields=REAL_CLIENT_MIX),
+        "seek-choked": partial(make_seek_real_peers, swarm_fields=REAL_CLIENT_MIX | competition),
+        "seek-release": partial(make_seek_release, has_tolerance=True, swarm_fields={}),
+        "seek-release-exact": partial(make_seek_release, has_tolerance=False, swarm_fields={}),
+        "seek-release-bursty": partial(make_seek_release, has_tolerance=True, swarm_fields=REAL_CLIENT_MIX),
         "seek-storm": partial(make_seek_storm, host_count=14, viewer_count=200),
         "premiere": partial(make_seek_storm, host_count=host_count, viewer_count=host_count * VIEWERS_PER_HOST),
         "evening-peak": partial(make_evening_peak, host_count=host_count),
         "evening-cold": partial(make_evening_cold, host_count=host_count),
+        "evening-cold-source": lambda rng: use_source_rendition(rng, make_evening_cold(rng, host_count)),
+        "evening-release": partial(make_evening_release, host_count=host_count),
         "evening-faults": partial(make_evening_faults, host_count=host_count),
     }
 

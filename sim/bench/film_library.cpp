@@ -11,6 +11,7 @@ SwarmNetworkOptions make_swarm_options(const Split& split) {
   if (split.is_enabled()) {
     options.bind_address = split.resolve_bind_address();
     options.advertise_address = split.resolve_local_address();
+    options.clients_share_addresses = true;
     // etcd takes the first port.
     options.ports = {split.first_port + 1, split.last_port + 1};
   }

@@ -12,7 +12,7 @@ double compute_transfer_time_s(const SwarmState& swarm, const std::vector<PeerPr
   for (const PeerProfile& peer : peers) {
     const double latency_s = to_seconds(peer.get_latency());
     if (latency_s < time_s && std::ranges::any_of(pieces, [&](std::int64_t piece) { return peer.has_piece(piece); })) {
-      const double rate = peer.rate_share * swarm.bytes_per_second;
+      const double rate = peer.rate_share * swarm.bytes_per_second / (1 + swarm.competing_leecher_count);
       total_rate += rate;
       bytes_lost_to_latency += rate * latency_s;
       time_s = (static_cast<double>(byte_count) + bytes_lost_to_latency) / total_rate;

@@ -50,6 +50,10 @@ std::vector<PeerProfile> draw_peer_profiles(const SwarmSpec& spec, std::mt19937_
       profile.*flag = true;
     }
   }
+  // The delayed peers are now first, so the two kinds overlap only if their fractions sum to more than 1.
+  for (PeerProfile& profile : std::span(profiles).last(count_peers(spec.bursty_fraction, spec.peer_count))) {
+    profile.is_bursty = true;
+  }
   profiles.insert(profiles.end(), count_peers(spec.stalling_fraction, spec.peer_count),
                   {.is_seeder = true, .is_stalling = true});
   for (PeerProfile& profile : profiles) {

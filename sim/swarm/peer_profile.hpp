@@ -16,6 +16,7 @@ struct PeerProfile {
   bool is_corrupt = false;
   bool is_stalling = false;
   bool is_delayed = false;
+  bool is_bursty = false;
   Duration rtt{};
   /// Determines the peer id, the pieces of a peer that is no seeder, and the variation of its rate.
   std::uint64_t seed = 0;

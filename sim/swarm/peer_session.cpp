@@ -38,29 +38,33 @@ std::string make_extended_message(std::int64_t id, const lt::entry& dictionary, 
 
 }  // namespace
 
-PeerSession::PeerSession(EventLoop& loop, SwarmState& swarm, const PeerProfile& profile, UploadQueue& uploads,
-                         Tcp::socket socket, std::function<void(const PeerSession&)> remove_session)
-    : loop_(loop),
-      swarm_(swarm),
-      torrent_(*swarm.torrent),
-      profile_(profile),
-      uploads_(uploads),
-      socket_(std::make_shared<PeerSocket>(loop, std::move(socket), profile.get_latency())),
-      remove_session_(std::move(remove_session)) {
-  ++swarm_.counters.connection_count;
+PeerSession::PeerSession(PeerContext& peer, Tcp::socket socket)
+    : peer_(peer),
+      socket_(std::make_shared<PeerSocket>(peer.loop, std::move(socket), peer.profile.get_latency())),
+      candidate_{.on_choke_changed = [this](bool is_choked) { set_choking(is_choked); },
+                 .get_sent_size = [this] { return socket_->get_sent_size(); }} {
+  ++peer_.swarm.counters.connection_count;
   socket_->start(*this);
 }
 
 PeerSession::~PeerSession() {
-  --swarm_.counters.connection_count;
-  uploads_.remove_socket(*socket_);
+  --peer_.swarm.counters.connection_count;
+  // A departure sends nothing.
+  candidate_.on_choke_changed = [](bool) {};
+  peer_.choker.set_interested(candidate_, false);
+  peer_.uplink.remove_socket(*socket_);
   socket_->detach();
 }
 
-void PeerSession::on_closed() { std::exchange(remove_session_, nullptr)(*this); }
+void PeerSession::initiate_handshake(const std::string& info_hash) {
+  is_initiator_ = true;
+  send_handshake(info_hash, 0);
+}
+
+void PeerSession::on_closed() { peer_.remove_session(*this); }
 
 void PeerSession::on_message(std::string_view message) {
-  if (!std::exchange(has_handshake_, true)) {
+  if (!has_handshake_) {
     handle_handshake(message);
     return;
   }
@@ -71,6 +75,9 @@ void PeerSession::on_message(std::string_view message) {
   const std::string_view payload = message.substr(1);
   if (!has_valid_size(type, payload)) {
     close();
+  } else if (type == MessageType::interested || type == MessageType::not_interested) {
+    is_interested_ = type == MessageType::interested;
+    update_slot_request();
   } else if (type == MessageType::request) {
     handle_request(payload);
   } else if (type == MessageType::cancel) {
@@ -84,34 +91,43 @@ void PeerSession::on_message(std::string_view message) {
 
 void PeerSession::handle_handshake(std::string_view message) {
   const Handshake request = Handshake::parse(message);
-  if (std::ranges::count(torrent_.get_info_hashes(), request.info_hash) == 0) {
+  if (std::ranges::count(torrent_.get_info_hashes(), request.info_hash) == 0 || peer_.is_duplicate(*this)) {
     close();
     return;
   }
-  Handshake reply{.flags = Handshake::extension_protocol_flag | Handshake::fast_extension_flag,
-                  .info_hash = request.info_hash,
-                  .peer_id = fmt::format("-PS0001-{:012x}", profile_.seed >> 16)};
-  if (torrent_.get_merkle_tree() && (request.flags & Handshake::v2_upgrade_flag) != 0) {
-    reply.flags |= Handshake::v2_upgrade_flag;
-    reply.info_hash = torrent_.get_info_hashes().back();
+  has_handshake_ = true;
+  if (!is_initiator_) {
+    const bool upgrades_to_v2 = torrent_.get_merkle_tree() && (request.flags & Handshake::v2_upgrade_flag) != 0;
+    send_handshake(upgrades_to_v2 ? torrent_.get_info_hashes().back() : request.info_hash,
+                   upgrades_to_v2 ? Handshake::v2_upgrade_flag : 0);
   }
-  socket_->send_message(reply.serialize());
 
   has_fast_extension_ = (request.flags & Handshake::fast_extension_flag) != 0;
   send_piece_availability();
   if ((request.flags & Handshake::extension_protocol_flag) != 0) {
     send_extension_handshake();
   }
+  const auto allow_unchoke = [this] {
+    may_unchoke_ = true;
+    update_slot_request();
+  };
   if (profile_.is_delayed) {
-    unchoke_timer_ = loop_.schedule(loop_.now() + delayed_unchoke_time, [this] { unchoke_client(); });
+    unchoke_timer_ = peer_.loop.schedule(peer_.loop.now() + delayed_unchoke_time, allow_unchoke);
   } else {
-    unchoke_client();
+    allow_unchoke();
   }
+}
+
+void PeerSession::send_handshake(const std::string& info_hash, std::uint32_t extra_flags) {
+  send_message(Handshake{.flags = Handshake::extension_protocol_flag | Handshake::fast_extension_flag | extra_flags,
+                         .info_hash = info_hash,
+                         .peer_id = fmt::format("-PS0001-{:012x}", profile_.seed >> 16)}
+                   .serialize());
 }
 
 void PeerSession::send_piece_availability() {
   if (profile_.is_seeder && has_fast_extension_) {
-    socket_->send_message(make_message(MessageType::have_all));
+    send_message(make_message(MessageType::have_all));
     return;
   }
   lt::bitfield pieces(static_cast<int>(torrent_.get_piece_count()), false);
@@ -120,7 +136,7 @@ void PeerSession::send_piece_availability() {
       pieces.set_bit(index);
     }
   }
-  socket_->send_message(
+  send_message(
       make_message(MessageType::bitfield, std::string_view(pieces.data(), count_units(pieces.size(), CHAR_BIT))));
 }
 
@@ -128,12 +144,23 @@ void PeerSession::send_extension_handshake() {
   lt::entry handshake;
   handshake["m"]["ut_metadata"] = local_metadata_id;
   handshake["metadata_size"] = std::ssize(torrent_.get_info_dictionary());
-  socket_->send_message(make_extended_message(extension_handshake_id, handshake));
+  send_message(make_extended_message(extension_handshake_id, handshake));
 }
 
-void PeerSession::unchoke_client() {
-  is_choking_ = false;
-  socket_->send_message(make_message(MessageType::unchoke));
+void PeerSession::update_slot_request() {
+  if (peer_.choker.has_slot_limit() && !profile_.is_stalling) {
+    peer_.choker.set_interested(candidate_, is_interested_ && may_unchoke_);
+  } else if (may_unchoke_ && is_choking_) {
+    set_choking(false);
+  }
+}
+
+void PeerSession::set_choking(bool is_choking) {
+  is_choking_ = is_choking;
+  send_message(make_message(is_choking ? MessageType::choke : MessageType::unchoke));
+  if (is_choking) {
+    cancel_requests(std::nullopt);
+  }
 }
 
 std::optional<ByteRange> PeerSession::find_requested_range(std::string_view payload) const {
@@ -153,22 +180,28 @@ std::optional<ByteRange> PeerSession::find_requested_range(std::string_view payl
 void PeerSession::handle_request(std::string_view payload) {
   if (const auto range = find_requested_range(payload); range && !is_choking_) {
     const std::string_view piece_and_offset = payload.substr(0, 8);
-    uploads_.push(*socket_, make_message(MessageType::piece, piece_and_offset, range->size()), *range);
+    peer_.uplink.push(*socket_, make_message(MessageType::piece, piece_and_offset, range->size()), *range);
   } else {
     reject_request(payload);
   }
 }
 
 void PeerSession::handle_cancel(std::string_view payload) {
-  const auto range = find_requested_range(payload);
-  if (range && !profile_.is_delayed && uploads_.cancel(*socket_, *range)) {
-    reject_request(payload);
+  if (const auto range = find_requested_range(payload); range && !profile_.is_delayed) {
+    cancel_requests(range);
+  }
+}
+
+void PeerSession::cancel_requests(std::optional<ByteRange> range) {
+  const std::int64_t piece_size = torrent_.get_piece_size();
+  for (const ByteRange cancelled : peer_.uplink.cancel(*socket_, range)) {
+    reject_request(encode_big_endian<4>(cancelled.begin / piece_size, cancelled.begin % piece_size, cancelled.size()));
   }
 }
 
 void PeerSession::reject_request(std::string_view payload) {
   if (has_fast_extension_) {
-    socket_->send_message(make_message(MessageType::reject_request, payload));
+    send_message(make_message(MessageType::reject_request, payload));
   }
 }
 
@@ -180,9 +213,9 @@ void PeerSession::handle_hash_request(std::string_view payload) {
         tree->answer_request({read_word(fields, 0), read_word(fields, 1), read_word(fields, 2), read_word(fields, 3)});
   }
   if (hashes) {
-    uploads_.push(*socket_, make_message(MessageType::hashes, std::string(payload) + *hashes));
+    peer_.uplink.push(*socket_, make_message(MessageType::hashes, std::string(payload) + *hashes), {});
   } else {
-    socket_->send_message(make_message(MessageType::hash_reject, payload));
+    send_message(make_message(MessageType::hash_reject, payload));
   }
 }
 
@@ -208,7 +241,7 @@ void PeerSession::send_metadata(std::int64_t block_index) {
   reply["piece"] = block_index;
   reply["total_size"] = std::ssize(metadata);
   const std::string_view block = exists ? metadata.substr(block_index * block_size, block_size) : "";
-  uploads_.push(*socket_, make_extended_message(client_metadata_id_, reply, block));
+  peer_.uplink.push(*socket_, make_extended_message(client_metadata_id_, reply, block), {});
 }
 
 }  // namespace playhead::sim

@@ -12,6 +12,9 @@ constexpr std::size_t max_message_size = 1 << 20;
 
 PeerSocket::PeerSocket(EventLoop& loop, Tcp::socket socket, Duration latency)
     : loop_(loop), socket_(std::move(socket)), latency_(latency) {
+  // A connection that has already been reset has no address, and fails its first read.
+  boost::system::error_code error;
+  remote_address_ = socket_.remote_endpoint(error).address();
   socket_.set_option(Tcp::no_delay(true));
   socket_.non_blocking(true);
 }
@@ -96,6 +99,7 @@ void PeerSocket::send_message(std::string_view message) {
 }
 
 void PeerSocket::send_fragment(std::string_view fragment, bool is_last) {
+  sent_size_ += std::ssize(fragment);
   output_ += fragment;
   is_inside_message_ = !is_last;
   if (is_last) {

@@ -12,7 +12,7 @@ namespace playhead::sim {
 
 using Tcp = boost::asio::ip::tcp;
 
-/// Frames the messages of one accepted connection and delays each by the whole round trip, which a client cannot tell
+/// Frames the messages of one connection and delays each by the whole round trip, which a client cannot tell
 /// from half of it in each direction. Anything but a plaintext handshake closes the connection at once.
 class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
  public:
@@ -31,6 +31,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   /// Stops calling the listener. Unless it is closed, the socket discards its input until the client disconnects.
   void detach();
   void close();
+  const boost::asio::ip::address& get_remote_address() const { return remote_address_; }
+  std::int64_t get_sent_size() const { return sent_size_; }
 
   /// Sends `message` now, or after the last fragment of a partly sent message.
   void send_message(std::string_view message);
@@ -51,6 +53,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
 
   EventLoop& loop_;
   Tcp::socket socket_;
+  boost::asio::ip::address remote_address_;
   Duration latency_;
   Listener* listener_ = nullptr;
 
@@ -60,6 +63,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   std::deque<DelayedMessage> delayed_messages_;
   Subscription delivery_timer_;
 
+  std::int64_t sent_size_ = 0;
   std::string output_;
   std::string deferred_output_;
   bool is_inside_message_ = false;

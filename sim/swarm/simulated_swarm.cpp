@@ -6,6 +6,8 @@ namespace {
 constexpr double silent_departure_probability = 0.5;
 /// Keeps the departure time representable.
 constexpr double max_session_s = 1e8;
+/// Network delay can bring two announces this much closer than the client sent them.
+constexpr Duration announce_time_tolerance = 500ms;
 
 }  // namespace
 
@@ -18,13 +20,25 @@ SimulatedSwarm::SimulatedSwarm(EventLoop& loop, const SwarmNetworkOptions& optio
       duration_s_(duration_s),
       generator_(seed),
       announce_generator_(seed),
-      state_{.torrent = std::move(torrent)},
+      state_{.torrent = std::move(torrent),
+             .competing_leecher_count =
+                 std::min(spec.leecher_count, spec.upload_slots.value_or(spec.leecher_count + 1) - 1)},
       profiles_(draw_peer_profiles(spec, generator_)) {
   std::ranges::sort(profiles_, std::greater(), &PeerProfile::rate_share);
   set_throughput_ratio(spec.throughput_ratio);
 }
 
-std::vector<Tcp::endpoint> SimulatedSwarm::handle_announce(std::size_t max_peer_count) {
+std::vector<Tcp::endpoint> SimulatedSwarm::handle_announce(const Announce& announce) {
+  const std::pair key(announce.info_hash, announce.peer_id);
+  if (announce.is_stopped) {
+    clients_.erase(key);
+    return {};
+  }
+  const Duration min_interval = from_seconds(spec_.tracker_min_interval_s) - announce_time_tolerance;
+  if (clients_.contains(key) && loop_.now() < clients_.at(key).announce_time + min_interval) {
+    return {};
+  }
+  clients_[key] = {announce.endpoint, loop_.now()};
   last_announce_time_ = loop_.now();
   while (is_online_ && peers_.size() < profiles_.size()) {
     peers_.push_back(start_peer(peers_.size()));
@@ -35,7 +49,7 @@ std::vector<Tcp::endpoint> SimulatedSwarm::handle_announce(std::size_t max_peer_
     endpoints.push_back(entry.peer->get_advertised_endpoint());
   }
   std::ranges::shuffle(endpoints, announce_generator_);
-  endpoints.resize(std::min(endpoints.size(), max_peer_count));
+  endpoints.resize(std::min(endpoints.size(), announce.max_peer_count));
   return endpoints;
 }
 
@@ -68,7 +82,7 @@ void SimulatedSwarm::set_online(bool is_online) {
 
 SimulatedSwarm::ListeningPeer SimulatedSwarm::start_peer(std::size_t index) {
   const double session_s = std::min(std::exponential_distribution(1 / spec_.mean_session_s)(generator_), max_session_s);
-  return {std::make_unique<Peer>(loop_, state_, profiles_[index], options_),
+  return {std::make_unique<Peer>(loop_, state_, spec_, profiles_[index], options_),
           loop_.schedule(loop_.now() + from_seconds(session_s), [this, index] { replace_peer(index); })};
 }
 
@@ -81,6 +95,11 @@ void SimulatedSwarm::replace_peer(std::size_t index) {
     peers_[index].peer->close_connections();
   }
   peers_[index] = start_peer(index);
+  if (spec_.tracker_min_interval_s > SwarmSpec().tracker_min_interval_s) {
+    for (const auto& [key, client] : clients_) {
+      peers_[index].peer->connect_to_client(client.endpoint, key.first);
+    }
+  }
 }
 
 }  // namespace playhead::sim

@@ -1,8 +1,19 @@
 #pragma once
 
+#include <map>
+
 #include "sim/swarm/peer.hpp"
 
 namespace playhead::sim {
+
+struct Announce {
+  std::string info_hash;
+  std::string peer_id;
+  /// Where the client listens.
+  Tcp::endpoint endpoint;
+  std::size_t max_peer_count = 50;
+  bool is_stopped = false;
+};
 
 /// The peers of one torrent, under churn that keeps their count and their summed rate constant. While it is not
 /// listening it holds no descriptor and no timer.
@@ -13,8 +24,9 @@ class SimulatedSwarm {
   SimulatedSwarm(const SimulatedSwarm&) = delete;
   SimulatedSwarm& operator=(const SimulatedSwarm&) = delete;
 
-  /// Starts listening if necessary, and returns up to `max_peer_count` random peers.
-  std::vector<Tcp::endpoint> handle_announce(std::size_t max_peer_count);
+  /// Starts listening if necessary, and returns up to `max_peer_count` random peers: none if the client has announced
+  /// within `tracker_min_interval_s` and has not stopped since.
+  std::vector<Tcp::endpoint> handle_announce(const Announce& announce);
   /// Closes every connection and listener, until the next announce.
   void stop_listening();
 
@@ -22,6 +34,7 @@ class SimulatedSwarm {
   void replace_fastest_peers(double fraction);
   void set_online(bool is_online);
 
+  const SwarmSpec& get_spec() const { return spec_; }
   const SwarmState& get_state() const { return state_; }
   std::size_t get_listener_count() const { return peers_.size(); }
   TimePoint get_last_announce_time() const { return last_announce_time_; }
@@ -31,6 +44,11 @@ class SimulatedSwarm {
   struct ListeningPeer {
     std::unique_ptr<Peer> peer;
     Subscription departure_timer;
+  };
+
+  struct Client {
+    Tcp::endpoint endpoint;
+    TimePoint announce_time;
   };
 
   ListeningPeer start_peer(std::size_t index);
@@ -48,6 +66,8 @@ class SimulatedSwarm {
   std::vector<PeerProfile> profiles_;
   /// Parallel to `profiles_` while listening, otherwise empty.
   std::vector<ListeningPeer> peers_;
+  /// By info hash and peer id.
+  std::map<std::pair<std::string, std::string>, Client> clients_;
   bool is_online_ = true;
   TimePoint last_announce_time_;
 };

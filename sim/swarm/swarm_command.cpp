@@ -95,6 +95,13 @@ void add_peer_options(CLI::App& command, Json& swarm) {
   add_json_option<double>(command, "--stalling-fraction", swarm, "stalling_fraction", "Extra peers that never answer");
   add_json_option<double>(command, "--delayed-fraction", swarm, "delayed_fraction",
                           "Peers that unchoke after 5 s, add 0.5 s of latency and ignore cancel");
+  add_json_option<double>(command, "--bursty-fraction", swarm, "bursty_fraction",
+                          "Peers that send about 1 s of their rate at once");
+  add_json_option<int>(command, "--upload-slots", swarm, "upload_slots", "Downloaders that each peer unchokes");
+  add_json_option<int>(command, "--leecher-count", swarm, "leecher_count",
+                       "Other downloaders, which compete for slots and upload");
+  add_json_option<double>(command, "--tracker-min-interval-s", swarm, "tracker_min_interval_s",
+                          "An earlier announce gets no peers; above 5, new peers connect to the clients");
 }
 
 }  // namespace
@@ -118,6 +125,8 @@ void add_swarm_command(CLI::App& app) {
       ->capture_default_str();
   command.add_option("--advertise", arguments->network.advertise_address, "The address at which clients reach --bind")
       ->check(CLI::ValidIPV4);
+  command.add_flag("--clients-share-addresses", arguments->network.clients_share_addresses,
+                   "Accept several connections from one address");
   command.callback([arguments] { run_swarm(*arguments); });
 }
 

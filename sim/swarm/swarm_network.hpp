@@ -17,6 +17,8 @@ struct SwarmNetworkOptions {
   std::string advertise_address;
   /// The ports to listen on; ephemeral ports if empty.
   Interval<int> ports;
+  /// A peer keeps one connection per address, unless hosts that stand for separate machines share an address.
+  bool clients_share_addresses = false;
   int thread_count = 2;
   /// A swarm listens from its first announce on. Above this many listening peers, the swarms without connections that
   /// were announced to least recently stop listening until their next announce.

@@ -9,6 +9,8 @@ struct SwarmState {
   std::shared_ptr<const Torrent> torrent;
   /// The sum of the peers' mean upload rates.
   double bytes_per_second = 0;
+  /// The leechers with which a client shares each peer that has unchoked it.
+  int competing_leecher_count = 0;
   SwarmCounters counters;
   /// The bytes that any peer has sent intact.
   ByteSet delivered;

@@ -11,8 +11,12 @@ namespace {
 
 constexpr Duration response_latency = 100ms;
 constexpr int announce_interval_s = 1800;
-constexpr int min_announce_interval_s = 5;
-constexpr std::size_t default_peer_count = 50;
+
+template <typename Number>
+Number parse_number(std::string_view text, Number default_value) {
+  std::from_chars(text.begin(), text.end(), default_value);
+  return default_value;
+}
 
 }  // namespace
 
@@ -42,10 +46,10 @@ void Tracker::add_swarm(SimulatedSwarm& swarm) {
 
 Task<HttpResponse> Tracker::handle_request(HttpRequest request) {
   co_await loop_.sleep_for(response_latency);
-  co_return HttpResponse{.body = Bytes(answer_announce(parse_target(request.target)))};
+  co_return HttpResponse{.body = Bytes(answer_announce(parse_target(request.target), request.remote_address))};
 }
 
-std::string Tracker::answer_announce(ParsedTarget target) {
+std::string Tracker::answer_announce(ParsedTarget target, const std::string& client_address) {
   lt::entry reply;
   const auto found = swarms_by_info_hash_.find(target.query["info_hash"]);
   if (target.path_segments != std::vector<std::string>{"announce"} || found == swarms_by_info_hash_.end()) {
@@ -53,16 +57,15 @@ std::string Tracker::answer_announce(ParsedTarget target) {
     return encode_entry(reply);
   }
   reply["interval"] = announce_interval_s;
-  reply["min interval"] = min_announce_interval_s;
+  reply["min interval"] = std::llround(found->second->get_spec().tracker_min_interval_s);
   std::string& compact_peers = reply["peers"].string();
-  if (target.query["event"] == "stopped") {
-    return encode_entry(reply);
-  }
-
-  std::size_t max_peer_count = default_peer_count;
-  const std::string_view requested_count = target.query["numwant"];
-  std::from_chars(requested_count.begin(), requested_count.end(), max_peer_count);
-  for (const Tcp::endpoint& peer : found->second->handle_announce(max_peer_count)) {
+  const Announce announce{
+      .info_hash = found->first,
+      .peer_id = target.query["peer_id"],
+      .endpoint = {boost::asio::ip::make_address(client_address), parse_number<std::uint16_t>(target.query["port"], 0)},
+      .max_peer_count = parse_number(target.query["numwant"], Announce().max_peer_count),
+      .is_stopped = target.query["event"] == "stopped"};
+  for (const Tcp::endpoint& peer : found->second->handle_announce(announce)) {
     compact_peers += encode_big_endian<4>(peer.address().to_v4().to_uint()) + encode_big_endian<2>(peer.port());
   }
   listening_swarms_.remove(found->second);

@@ -24,7 +24,7 @@ class Tracker {
 
  private:
   Task<HttpResponse> handle_request(HttpRequest request);
-  std::string answer_announce(ParsedTarget target);
+  std::string answer_announce(ParsedTarget target, const std::string& client_address);
   void stop_idle_swarms();
 
   EventLoop& loop_;

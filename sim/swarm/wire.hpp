@@ -14,7 +14,10 @@
 namespace playhead::sim {
 
 enum class MessageType : std::uint8_t {
+  choke = 0,
   unchoke = 1,
+  interested = 2,
+  not_interested = 3,
   bitfield = 5,
   request = 6,
   piece = 7,

@@ -101,6 +101,12 @@ SwarmSpec read_swarm(JsonNode& node) {
   node.read_optional_number("corrupt_fraction", swarm.corrupt_fraction, 0, 1);
   node.read_optional_number("stalling_fraction", swarm.stalling_fraction, 0, 1);
   node.read_optional_number("delayed_fraction", swarm.delayed_fraction, 0, 1);
+  node.read_optional_number("bursty_fraction", swarm.bursty_fraction, 0, 1);
+  node.read_optional_number("leecher_count", swarm.leecher_count, 0, 1000);
+  node.read_optional_number("tracker_min_interval_s", swarm.tracker_min_interval_s, 0, 1800);
+  if (const auto slots = node.find_member("upload_slots")) {
+    swarm.upload_slots = slots->get_number<int>(1, 1000);
+  }
   if (const auto rtt = node.find_member("rtt_ms")) {
     swarm.rtt_ms = read_range(*rtt, 0, 60000);
   }

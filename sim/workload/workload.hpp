@@ -47,6 +47,10 @@ struct SwarmSpec {
   double corrupt_fraction = 0;
   double stalling_fraction = 0;
   double delayed_fraction = 0;
+  double bursty_fraction = 0;
+  std::optional<int> upload_slots;
+  int leecher_count = 0;
+  double tracker_min_interval_s = 5;
 };
 
 struct PresavedRange {

@@ -22,6 +22,8 @@ struct HttpRequest {
   std::string target;
   HttpHeaders headers;
   std::string body;
+  /// At a server, the client's IP address.
+  std::string remote_address;
 };
 
 struct HttpResponse {

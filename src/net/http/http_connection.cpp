@@ -135,6 +135,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     check_read(error);
     auto& message = parser.get();
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), copy_headers(message)};
+    request.remote_address = socket_.remote_endpoint().address().to_string();
     if (parser.is_done()) {
       co_return request;
     }

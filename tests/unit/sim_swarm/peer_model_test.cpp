@@ -8,12 +8,18 @@ namespace {
 
 TEST(PeerProfiles, FollowTheSwarmSpec) {
   std::mt19937_64 generator(1);
-  const auto peers = draw_peer_profiles(
-      {.peer_count = 200, .corrupt_fraction = 0.001, .stalling_fraction = 0.05, .delayed_fraction = 0.3}, generator);
+  const auto peers = draw_peer_profiles({.peer_count = 200,
+                                         .corrupt_fraction = 0.001,
+                                         .stalling_fraction = 0.05,
+                                         .delayed_fraction = 0.3,
+                                         .bursty_fraction = 0.7},
+                                        generator);
   EXPECT_EQ(peers.size(), 210);
   EXPECT_EQ(std::ranges::count_if(peers, &PeerProfile::is_seeder), 110);
   EXPECT_EQ(std::ranges::count_if(peers, &PeerProfile::is_corrupt), 1);
   EXPECT_EQ(std::ranges::count_if(peers, &PeerProfile::is_delayed), 60);
+  EXPECT_TRUE(std::ranges::all_of(
+      peers, [](const PeerProfile& peer) { return peer.is_stalling || peer.is_bursty != peer.is_delayed; }));
   double total_share = 0;
   for (const PeerProfile& peer : peers) {
     total_share += peer.is_stalling ? 0 : peer.rate_share;

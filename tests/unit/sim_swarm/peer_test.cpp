@@ -1,89 +1,7 @@
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/write.hpp>
-#include <gtest/gtest.h>
-
-#include "sim/swarm/simulated_swarm.hpp"
-#include "sim/swarm/wire.hpp"
-#include "unit/sim_swarm/test_torrent.hpp"
+#include "unit/sim_swarm/peer_fixture.hpp"
 
 namespace playhead::sim {
 namespace {
-
-/// Real sockets with a clock that advances only while a test waits for input, so timing is independent of machine load.
-class PeerTest : public testing::Test {
- protected:
-  struct Client {
-    Tcp::socket socket;
-    std::string input;
-    bool is_closed = false;
-
-    void send_bytes(const std::string& bytes) { boost::asio::write(socket, boost::asio::buffer(bytes)); }
-  };
-
-  static std::string make_block_message(MessageType type, int piece, std::int64_t offset, std::int64_t size) {
-    return make_message(type, encode_big_endian<4>(piece, offset, size));
-  }
-
-  static std::string make_request(int piece, std::int64_t offset = 0, std::int64_t size = block_size) {
-    return make_block_message(MessageType::request, piece, offset, size);
-  }
-
-  std::string make_piece(int piece, std::int64_t offset = 0, std::int64_t size = block_size) const {
-    const std::int64_t begin = piece * test_piece_size + offset;
-    return make_message(MessageType::piece,
-                        encode_big_endian<4>(piece, offset) + torrent->read_content({begin, begin + size}));
-  }
-
-  Client connect_client() {
-    if (!swarm) {
-      swarm.emplace(loop, options, torrent, test_duration_s, spec, 1);
-    }
-    Client client{Tcp::socket(loop.get_io_context())};
-    client.socket.connect(std::ranges::max(swarm->handle_announce(10)));
-    client.socket.set_option(Tcp::no_delay(true));
-    client.socket.non_blocking(true);
-    return client;
-  }
-
-  /// Connects to the peer that started last, and returns once it has unchoked the client.
-  Client open_session() {
-    Client client = connect_client();
-    client.send_bytes(
-        Handshake{Handshake::fast_extension_flag, torrent->get_info_hashes()[0], std::string(20, 'c')}.serialize());
-    EXPECT_TRUE(receive_bytes(client, Handshake::size).starts_with(Handshake::prefix));
-    expect_input(client, make_message(MessageType::have_all) + make_message(MessageType::unchoke));
-    return client;
-  }
-
-  /// Returns fewer than `size` bytes only if the connection closes or 60 s pass.
-  std::string receive_bytes(Client& client, std::size_t size) {
-    for (const TimePoint deadline = now + 60s; client.input.size() < size && !client.is_closed && now < deadline;) {
-      now += loop.poll() ? 0ms : 1ms;
-      std::array<char, 4096> buffer{};
-      boost::system::error_code error;
-      client.input.append(buffer.data(), client.socket.read_some(boost::asio::buffer(buffer), error));
-      client.is_closed = error && error != boost::asio::error::would_block;
-    }
-    std::string bytes = client.input.substr(0, size);
-    client.input.erase(0, size);
-    return bytes;
-  }
-
-  /// Returns the seconds until the last byte of `expected` arrived.
-  double expect_input(Client& client, const std::string& expected) {
-    const TimePoint start = now;
-    EXPECT_TRUE(receive_bytes(client, expected.size()) == expected);
-    return to_seconds(now - start);
-  }
-
-  TimePoint now;
-  EventLoop loop{0, [this] { return now; }};
-  SwarmNetworkOptions options;
-  std::shared_ptr<const Torrent> torrent = make_test_torrent(TorrentVersion::hybrid);
-  SwarmSpec spec{
-      .peer_count = 1, .throughput_ratio = 1, .seeder_fraction = 1, .mean_session_s = 1e9, .rtt_ms = {100, 100}};
-  std::optional<SimulatedSwarm> swarm;
-};
 
 TEST_F(PeerTest, AnswersAShortRequestAfterTheRoundTripAndCountsARepeatAsWasted) {
   Client client = open_session();
@@ -176,6 +94,46 @@ TEST_F(PeerTest, ClosesOnAnEncryptedHandshakeOrAMalformedMessage) {
   EXPECT_TRUE(malformed.is_closed);
 }
 
+TEST_F(PeerTest, KeepsOneConnectionPerAddress) {
+  Client first = open_session();
+  Client duplicate = connect_client(1);
+  duplicate.send_bytes(make_handshake());
+  EXPECT_EQ(receive_bytes(duplicate, 1), "");
+  EXPECT_TRUE(duplicate.is_closed);
+
+  first.socket.close();
+  Client replacement = connect_client(1);
+  replacement.send_bytes(make_handshake());
+  EXPECT_EQ(receive_bytes(replacement, Handshake::prefix.size()), Handshake::prefix);
+}
+
+TEST_F(PeerTest, AnnounceWithinTheMinIntervalGetsNoPeersUnlessTheClientStopped) {
+  spec.tracker_min_interval_s = 300;
+  list_peers();
+  const Announce announce{.peer_id = "client"};
+  EXPECT_EQ(swarm->handle_announce(announce).size(), 1);
+  now += 290s;
+  EXPECT_EQ(swarm->handle_announce(announce).size(), 0);
+  now += 10s;
+  EXPECT_EQ(swarm->handle_announce(announce).size(), 1);
+  swarm->handle_announce({.peer_id = "client", .is_stopped = true});
+  EXPECT_EQ(swarm->handle_announce(announce).size(), 1);
+}
+
+TEST_F(PeerTest, NewPeerConnectsToTheClientsUnderALongMinInterval) {
+  spec.tracker_min_interval_s = 300;
+  swarm.emplace(loop, options, torrent, test_duration_s, spec, seed);
+  Tcp::acceptor acceptor(loop.get_io_context(), {boost::asio::ip::address_v4::loopback(), 0});
+  swarm->handle_announce({.info_hash = torrent->get_info_hashes()[0], .endpoint = acceptor.local_endpoint()});
+  swarm->replace_fastest_peers(1);
+
+  Client client{acceptor.accept()};
+  client.socket.non_blocking(true);
+  EXPECT_EQ(Handshake::parse(receive_bytes(client, Handshake::size)).info_hash, torrent->get_info_hashes()[0]);
+  client.send_bytes(make_handshake() + make_request(2));
+  expect_input(client, make_message(MessageType::have_all) + make_message(MessageType::unchoke) + make_piece(2));
+}
+
 TEST_F(PeerTest, HalfOfTheDeparturesAreSilentAndEachIsReplaced) {
   spec.mean_session_s = 1e5;
   int silent_count = 0;
@@ -190,7 +148,7 @@ TEST_F(PeerTest, HalfOfTheDeparturesAreSilentAndEachIsReplaced) {
     client.send_bytes(make_request(0));
     EXPECT_EQ(receive_bytes(client, 1), "");
     EXPECT_EQ(swarm->get_state().counters.connection_count, 0);
-    EXPECT_NE(swarm->handle_announce(10).at(0), departed);
+    EXPECT_NE(list_peers().at(0), departed);
     silent_count += client.is_closed ? 0 : 1;
   }
   EXPECT_NEAR(silent_count, 20, 8);

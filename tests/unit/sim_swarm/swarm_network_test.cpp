@@ -24,9 +24,9 @@ class SwarmNetworkTest : public testing::Test {
 
   std::size_t count_announced_peers(SwarmIndex index, std::string_view parameters = "") {
     const std::string metainfo = network.make_metainfo(index);
-    const std::string url =
-        fmt::format("{}?info_hash=%{:02x}&{}", lt::bdecode(metainfo).dict_find_string_value("announce").to_string(),
-                    fmt::join(std::as_bytes(std::span(torrents[index]->get_info_hashes()[0])), "%"), parameters);
+    const std::string url = fmt::format(
+        "{}?info_hash=%{:02x}&peer_id={}&{}", lt::bdecode(metainfo).dict_find_string_value("announce").to_string(),
+        fmt::join(std::as_bytes(std::span(torrents[index]->get_info_hashes()[0])), "%"), ++announce_count, parameters);
     const HttpResponse response = run_until_complete(loop, client.send({.target = url}, 60s));
     return lt::bdecode(response.body.view()).dict_find_string_value("peers").size() / 6;
   }
@@ -35,6 +35,7 @@ class SwarmNetworkTest : public testing::Test {
     return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
   }
 
+  int announce_count = 0;
   EventLoop loop;
   HttpClient client{loop};
   SwarmNetwork network{{.thread_count = 1, .max_listener_count = 150}};
