@@ -6,7 +6,7 @@ CORE_COUNT := $(shell nproc)
 SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
 PYTHON := /usr/bin/python3
 
-.PHONY: build demo test unit-test system-test lint format package bundle clean
+.PHONY: build demo test unit-test system-test real-swarm lint format package bundle clean
 
 build:
 	scripts/install-packages build
@@ -26,8 +26,14 @@ unit-test: build
 	npm --prefix web test
 
 system-test: build
-	scripts/install-packages demo test
+	scripts/install-packages demo test real-swarm
 	PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" $(PYTHON) -m pytest tests/system --numprocesses $(SYSTEM_TEST_JOBS)
+
+# ARGS holds options of the benchmark; see docs/real-swarm.md.
+real-swarm: build
+	scripts/install-packages demo real-swarm
+	PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" PYTHONPATH=bench:tests/system \
+		$(PYTHON) -m real_swarm $(BUILD_DIRECTORY)/real-swarm $(ARGS)
 
 lint:
 	scripts/install-packages build test lint

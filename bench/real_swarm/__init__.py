@@ -1,0 +1,1 @@
+"""Measures cold seek waits against stock libtorrent, Transmission and aria2 clients. See docs/real-swarm.md."""
