@@ -156,10 +156,13 @@ paths:
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses:
         "200":
-          description: Whether the catalogue lacked the entry.
+          description: Whether the catalogue lacked the entry, and whether its film has been removed since the export.
           content:
             application/json:
-              schema: {type: object, required: [restored], properties: {restored: {type: boolean}}}
+              schema:
+                type: object
+                required: [film_id, restored, is_removed]
+                properties: {film_id: {type: string}, restored: {type: boolean}, is_removed: {type: boolean}}
         default: *error
 
   /v1/hosts:

@@ -1,5 +1,8 @@
 #include <fstream>
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/terminal.hpp"
@@ -38,7 +41,16 @@ void print_status(const ApiCommand& command) {
   }
 }
 
+/// An export holds the torrents' passkeys.
+void restrict_output_file() {
+  struct stat status{};
+  if (::fstat(STDOUT_FILENO, &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == ::geteuid()) {
+    std::ignore = ::fchmod(STDOUT_FILENO, status.st_mode & S_IRWXU);
+  }
+}
+
 void export_catalogue(const ApiCommand& command) {
+  restrict_output_file();
   for (std::optional<std::string> after = ""; after;) {
     const Json page = command.call_api({.target = "/v1/catalogue?after=" + encode_url_component(*after)});
     for (const Json& entry : page.at("entries")) {
@@ -56,17 +68,32 @@ void restore_catalogue(const ApiCommand& command) {
   }
   int entry_count = 0;
   int restored_count = 0;
+  std::vector<std::string> removed_films;
   for (std::string entry; std::getline(file >> std::ws, entry); ++entry_count) {
     try {
-      restored_count += command.call_api({"POST", "/v1/catalogue", {}, entry}).at("restored").get<bool>() ? 1 : 0;
+      const Json reply = command.call_api({"POST", "/v1/catalogue", {}, entry});
+      if (reply.at("is_removed").get<bool>()) {
+        removed_films.push_back(reply.at("film_id"));
+      } else if (reply.at("restored").get<bool>()) {
+        ++restored_count;
+      }
     } catch (const Error& error) {
       throw Error(error.get_code(), fmt::format("{}, entry {}: {}", path, entry_count + 1, error.what()));
     }
   }
-  fmt::print("{}\n",
-             command.has_argument("--json")
-                 ? dump_json({{"entry_count", entry_count}, {"restored_count", restored_count}})
-                 : fmt::format("restored {} of {} entries; the others were present", restored_count, entry_count));
+  if (command.has_argument("--json")) {
+    Json result = {{"entry_count", entry_count}, {"restored_count", restored_count}};
+    if (!removed_films.empty()) {
+      result["removed_films"] = removed_films;
+    }
+    fmt::print("{}\n", dump_json(result));
+    return;
+  }
+  for (const std::string& film : removed_films) {
+    fmt::print("{} skipped: removed\n", film);
+  }
+  fmt::print("restored {} of {} entries; {} present, {} skipped\n", restored_count, entry_count,
+             entry_count - restored_count - std::ssize(removed_films), removed_films.size());
 }
 
 }  // namespace

@@ -130,11 +130,15 @@ class Host {
     return description;
   }
 
-  void remove_source_of_removed_film(const FilmId& film) {
+  void update_source(const FilmId& film) {
     if (!catalogue_.find_film(film)) {
       swarm_->remove_film(film);
+    } else if (swarm_->find_source(film)) {
+      loop_.spawn(update_trackers(film));
     }
   }
+
+  Task<> update_trackers(FilmId film) { swarm_->update_torrent(film, co_await catalogue_.load_torrent(film)); }
 
   const Config& config_;
   const std::filesystem::path& directory_ = config_.data_directory;
@@ -153,7 +157,7 @@ class Host {
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
   std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
-  Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::remove_source_of_removed_film, this));
+  Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,

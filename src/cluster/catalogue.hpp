@@ -65,10 +65,21 @@ class Catalogue {
   virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
   virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;
 
-  /// Changes nothing if the film exists.
+  /// If the film exists, it keeps its record and gains the trackers and web seeds of `torrent`. One that failed for a
+  /// retryable cause is indexed again.
   virtual Task<> add_film(FilmRecord record, TorrentDescription torrent) = 0;
   /// Replaces the record, and the torrent if one is given. Throws ErrorCode::not_found if the film has been removed.
-  virtual Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) = 0;
+  Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) {
+    const auto replace = [record](FilmRecord& current) {
+      current = record;
+      return true;
+    };
+    return modify_film(record.id, replace, std::move(torrent));
+  }
+  /// Applies `modify` to the durable record atomically, so it overwrites no concurrent change. `modify` returns whether
+  /// it has changed the record, and may be called several times. Throws like update_film().
+  virtual Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
+                             std::optional<TorrentDescription> torrent) = 0;
   virtual Task<> remove_film(FilmId film) = 0;
 
   /// Returns the films whose removal is recorded, so that a host with an old disk drops them too.

@@ -36,7 +36,8 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
       {"cluster.etcd_password_file", &etcd.password_file, "The file that holds the password of etcd_user."},
       {"cluster.etcd_key_prefix", &etcd.key_prefix, "The prefix of the fleet's keys in etcd."},
       {"cluster.lease_s", &options.lease_time_to_live,
-       "A host that has not reached etcd for this long leaves the fleet, and its segments get new replicas.", 3, 3600},
+       "A host that has not reached etcd for this long leaves the fleet, and its segments get new replica hosts.", 3,
+       3600},
       {"cluster.cache_bytes", &options.cache_bytes, "The memory for recently served segments."},
       {"cluster.repair_bytes_per_second", &options.repair_bytes_per_second,
        "The rate at which a host sends segments to replicas that lack them after the fleet has changed.", 100'000},
@@ -101,6 +102,13 @@ Task<> Cluster::start() {
   const Duration timeout = registration.is_connected() ? catch_up_timeout : 0s;
   co_await wait_at_most(parts_->loop, parts_->follow_fleet(), timeout, "serving_from_snapshots");
   parts_->segments.get_replicator().start();
+}
+
+void Cluster::set_sick(bool is_sick) {
+  parts_->hosts.set_sick(is_sick);
+  if (parts_->etcd) {
+    parts_->loop.spawn(parts_->membership->get_registration().write_state());
+  }
 }
 
 Task<> Cluster::begin_drain() {

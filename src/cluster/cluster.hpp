@@ -31,6 +31,8 @@ class Cluster {
   /// Registers the host, which must already accept calls. Returns once the snapshots are current or etcd has proved
   /// unavailable; in that case the host runs on its snapshots and registers later.
   Task<> start();
+  /// Announces a change of HostInfo::is_sick, in the background.
+  void set_sick(bool is_sick);
   /// Announces that the host is draining.
   Task<> begin_drain();
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.

@@ -18,10 +18,12 @@ struct HostInfo {
   ProfileId profile;
   /// The host still answers, but takes no new viewings, films, runs or segments.
   bool is_draining = false;
+  /// The host's workers or disk fail, so it takes no films or runs that another host can take.
+  bool is_sick = false;
 
   bool operator==(const HostInfo&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostInfo, id, public_url, profile, is_draining)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick)
 
 /// This host's view of the fleet. Views may differ between hosts, so no answer's correctness may depend on them.
 class Membership {

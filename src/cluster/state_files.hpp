@@ -5,7 +5,8 @@
 
 namespace playhead {
 
-/// Checksummed files in the data directory, each bound to its relative path `name`. Every function blocks.
+/// Checksummed files in the data directory, each bound to its relative path `name`. Every function blocks, and throws
+/// UnknownVersionError for a file of a later version.
 class StateFiles {
  public:
   StateFiles(Disk& disk, std::filesystem::path data_directory)
@@ -26,7 +27,11 @@ class StateFiles {
     return content ? std::make_optional(Json::parse(content->view())) : std::nullopt;
   }
 
-  void remove_file(const std::string& name) const { disk_->remove(get_path(name)); }
+  void create_directory(const std::string& name) const { disk_->create_directories(get_path(name)); }
+  void remove_file(const std::string& name) const {
+    require_known_version(get_path(name));
+    disk_->remove(get_path(name));
+  }
   std::filesystem::path get_path(const std::string& name) const { return data_directory_ / name; }
 
  private:

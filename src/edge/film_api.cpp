@@ -170,8 +170,7 @@ Task<HttpResponse> export_catalogue(FilmApiContext& context, const ApiRequest& r
 
 Task<HttpResponse> restore_catalogue(FilmApiContext& context, const ApiRequest& request) {
   const RequestBody body = co_await run_blocking(context.loop, [&] { return RequestBody(request.http.body); });
-  const bool is_restored = co_await restore_catalogue_entry(context.catalogue, body.get_json());
-  co_return make_json_response({{"restored", is_restored}});
+  co_return make_json_response(co_await restore_catalogue_entry(context.catalogue, body.get_json()));
 }
 
 }  // namespace playhead

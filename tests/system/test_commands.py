@@ -55,6 +55,13 @@ def test_exported_catalogue_restores_on_another_host(environment, host, film_id,
     assert len(other_host.open_viewing(film_id).fetch_segment(0)) == 100_000
 
 
+def test_restore_names_the_films_that_were_removed_since_the_export(host, film_id, tmp_path):
+    (tmp_path / "export.jsonl").write_text(get_output(run_on_host(host, "catalogue", "export")))
+    get_output(run_on_host(host, "remove", film_id))
+    output = get_output(run_on_host(host, "catalogue", "restore", tmp_path / "export.jsonl"))
+    assert output == f"{film_id} skipped: removed\nrestored 0 of 1 entries; 0 present, 1 skipped\n"
+
+
 def test_status_fails_while_a_host_does_not_answer(cluster):
     hosts = json.loads(get_output(run_on_host(cluster.hosts[0], "status", "--json")))
     assert {host["host"] for host in hosts} == {host.address for host in cluster.hosts}

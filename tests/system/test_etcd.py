@@ -1,5 +1,6 @@
 """A fleet with a real etcd that stops, loses its data, loses a member or requires credentials."""
 
+import json
 import shutil
 import socket
 import subprocess
@@ -123,6 +124,28 @@ def test_paused_host_catches_up_after_etcd_has_restarted_and_compacted(environme
     cluster.hosts[1].resume()
     for film_id in film_ids:
         wait_for_film(cluster.hosts[1], film_id)
+
+
+def test_full_etcd_is_named_and_the_documented_steps_recover_it(environment):
+    etcd = Etcd(environment.directory, "etcd")
+    set_option(etcd, "--quota-backend-bytes", str(4 * 2**20))
+    config = {"cluster.etcd": [environment.start_process(etcd).url]}
+    host = environment.start_host(config)
+    film_id = add_magnet(host, 1)
+    etcdctl = ["etcdctl", "--endpoints", etcd.url]
+    while subprocess.run([*etcdctl, "put", "filler", "x" * 100_000], capture_output=True).returncode == 0:
+        pass
+
+    assert "--quota-backend-bytes" in run_on_host(host, "remove", film_id).stderr
+    new_host = environment.start_host(config)
+    assert "--quota-backend-bytes" in new_host.wait_for_event("etcd_unavailable")["reason"]
+
+    status = json.loads(run_command(*etcdctl, "endpoint", "status", "--write-out", "json"))
+    run_command(*etcdctl, "compaction", "--physical", str(status[0]["Status"]["header"]["revision"]))
+    run_command(*etcdctl, "defrag", "--cluster")
+    run_command(*etcdctl, "alarm", "disarm")
+    wait_for_film(new_host, film_id)
+    get_output(run_on_host(host, "remove", film_id))
 
 
 class SecureEtcd(Etcd):

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "core/base64.hpp"
+#include "core/log.hpp"
 
 namespace playhead {
 namespace {
@@ -38,7 +39,8 @@ std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after
 ExportedFilm parse_exported_film(const Json& entry) {
   try {
     if (entry.at("version") != export_version) {
-      throw std::invalid_argument(fmt::format("its version is not {}", export_version));
+      throw std::invalid_argument(fmt::format("it has version {}, and this release reads version {}",
+                                              dump_json(entry.at("version")), export_version));
     }
     auto exported = entry.get<ExportedFilm>();
     if (exported.record && exported.record->id != exported.film) {
@@ -72,20 +74,33 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after) {
   co_return Json{{"entries", entries}, {"next", nullptr}};
 }
 
-Task<bool> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
+Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
-  co_return co_await catalogue.restore_film(
+  const bool is_written = co_await catalogue.restore_film(
       exported.film, exported.record ? std::make_shared<FilmRecord>(*exported.record) : nullptr,
       {Bytes(decode_base64(exported.metainfo_base64)), exported.magnet, exported.file_index});
+  co_return Json{{"film_id", exported.film},
+                 {"restored", is_written},
+                 {"is_removed", exported.record && !catalogue.find_film(exported.film)}};
 }
 
-Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile) {
-  const auto record = co_await catalogue.fetch_film(film);
-  if (!record) {
-    throw make_missing_film_error(film);
-  }
-  if (record->profile != profile) {
-    co_await catalogue.update_film({film, record->title, FilmState::indexing, profile}, std::nullopt);
+Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile,
+                            std::optional<ProfileId> expected_profile) {
+  std::optional<ProfileId> previous_profile;
+  const auto move = [&](FilmRecord& record) {
+    previous_profile.reset();
+    if (record.profile == profile || record.profile != expected_profile.value_or(record.profile)) {
+      return false;
+    }
+    previous_profile = std::exchange(record.profile, profile);
+    record.state = FilmState::indexing;
+    record.info = {};
+    record.failure = {};
+    return true;
+  };
+  co_await catalogue.modify_film(film, move, std::nullopt);
+  if (previous_profile) {
+    log_info("film_moved", {{"film", film}, {"previous_profile", previous_profile}, {"profile", profile}});
   }
 }
 

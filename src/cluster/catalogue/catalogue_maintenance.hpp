@@ -8,11 +8,13 @@ namespace playhead {
 /// removals that follow `after`. Each entry is self-contained. It works while etcd is down or empty.
 Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after);
 
-/// Restores one exported entry, and returns whether the durable catalogue lacked it. Throws ErrorCode::bad_request.
-Task<bool> restore_catalogue_entry(Catalogue& catalogue, Json entry);
+/// Restores one exported entry. Returns {"restored": whether the durable catalogue lacked it, "is_removed": whether the
+/// entry is a film that has been removed since, and so stays removed, "film_id"}. Throws ErrorCode::bad_request.
+Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry);
 
-/// Pins `film` to `profile` and has it indexed again, unless it has that profile. The segments of the previous profile
-/// stay until they are evicted. Throws ErrorCode::not_found.
-Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile);
+/// Pins `film` to `profile` and has it indexed again, unless it has that profile, or `expected_profile` is set and it
+/// has another. The segments of the previous profile stay until they are evicted. Throws ErrorCode::not_found.
+Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile,
+                            std::optional<ProfileId> expected_profile = {});
 
 }  // namespace playhead

@@ -62,7 +62,7 @@ Task<bool> EtcdCatalogue::modify_entry(FilmId film, std::optional<EncodedTorrent
     }
     // A concurrent removal that deletes these chunks also changes the entry's revision, so the write below fails.
     if (torrent && torrent->digest == next->torrent_digest) {
-      co_await torrents_.save_torrent(*torrent);
+      co_await torrents_.save_torrent(film, *torrent, stored.revision);
     }
     Etcd::Write write{.key = stored.key, .value = dump_json(*next), .expected_revision = stored.revision};
     if (const auto digest = find_obsolete_torrent(current, *next)) {
@@ -104,7 +104,7 @@ void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
   }
   if (const auto digest = find_obsolete_torrent(previous, *entry)) {
     loaded_digests_.erase(*digest);
-    loop_.spawn(torrents_.remove_file(*digest));
+    loop_.spawn(torrents_.remove_file(*digest, stored.revision));
   }
   unchecked_films_.insert(film);
   check_needed_.notify_all();
@@ -150,7 +150,9 @@ Task<> EtcdCatalogue::check_film(FilmId film) {
   if (entry.is_local) {
     co_await restore_film(film, entry.record, co_await load_torrent(film));
   } else if (!loaded_digests_.contains(entry.torrent_digest) && torrents_.is_likely_owner(film)) {
-    co_await torrents_.load_torrent(film, entry.torrent_digest);
+    if (!co_await torrents_.load_torrent(film, entry.torrent_digest)) {
+      throw Error(ErrorCode::catalogue_unavailable, "no copy of the torrent is reachable");
+    }
     loaded_digests_.insert(entry.torrent_digest);
   }
 }

@@ -1,6 +1,7 @@
 #include "cluster/catalogue/stored_catalogue.hpp"
 
 #include "store/file_names.hpp"
+#include "swarm/torrent_editing.hpp"
 
 namespace playhead {
 
@@ -8,39 +9,71 @@ Task<TorrentDescription> StoredCatalogue::load_torrent(FilmId film) {
   if (!co_await fetch_film(film)) {
     throw make_missing_film_error(film);
   }
-  co_return (co_await torrents_.load_torrent(film, snapshot_.find_entry(film)->torrent_digest)).decode();
+  const std::string digest = snapshot_.find_entry(film)->torrent_digest;
+  if (const auto torrent = co_await torrents_.load_torrent(film, digest)) {
+    co_return torrent->decode();
+  }
+  if (auto magnet = co_await torrents_.load_magnet(digest)) {
+    co_return *std::move(magnet);
+  }
+  throw Error(ErrorCode::catalogue_unavailable,
+              fmt::format("no intact copy of the torrent of film {} is reachable; add the torrent again", film));
 }
 
 Task<> StoredCatalogue::add_film(FilmRecord record, TorrentDescription torrent) {
-  const EncodedTorrent encoded = co_await encode_torrent(record.id, std::move(torrent));
-  const bool is_added = co_await modify_entry(record.id, encoded, [&](const OptionalEntry& current) -> OptionalEntry {
+  const EncodedTorrent encoded = co_await encode_torrent(record.id, torrent);
+  OptionalEntry known;
+  const auto add_if_missing = [&](const OptionalEntry& current) -> OptionalEntry {
+    known = current;
     if (current && current->record) {
       return std::nullopt;
     }
     // A film that only etcd has lost keeps its record, so that its viewers play on.
     const auto known_record = current ? nullptr : find_film(record.id);
     return CatalogueEntry{known_record ? known_record : std::make_shared<FilmRecord>(record), encoded.digest};
-  });
-  // Adding a film again repairs its torrent.
-  if (!is_added && snapshot_.find_entry(record.id)->torrent_digest == encoded.digest) {
-    co_await torrents_.save_torrent(encoded);
+  };
+  while (!co_await modify_entry(record.id, encoded, add_if_missing) &&
+         !co_await merge_torrent(record.id, *known, torrent)) {
   }
 }
 
-Task<> StoredCatalogue::update_film(FilmRecord record, std::optional<TorrentDescription> torrent) {
+/// The entry is written even if nothing is new, because that also repairs a torrent that has been lost or damaged.
+Task<bool> StoredCatalogue::merge_torrent(FilmId film, CatalogueEntry known, TorrentDescription added) {
+  const std::optional<EncodedTorrent> stored = co_await torrents_.load_torrent(film, known.torrent_digest);
+  const EncodedTorrent merged = co_await run_blocking(
+      loop_, [&] { return EncodedTorrent(film, stored ? merge_torrents(stored->decode(), added) : added); });
+  co_return co_await modify_entry(film, merged, [&](const OptionalEntry& current) -> OptionalEntry {
+    if (!current || !current->record || current->torrent_digest != known.torrent_digest) {
+      return std::nullopt;
+    }
+    FilmRecord record = *current->record;
+    if (record.state == FilmState::failed && is_retryable(Error::from_json(record.failure).get_code())) {
+      record.state = FilmState::indexing;
+      record.failure = {};
+    }
+    return CatalogueEntry{std::make_shared<FilmRecord>(std::move(record)), merged.digest};
+  });
+}
+
+Task<> StoredCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
+                                    std::optional<TorrentDescription> torrent) {
   std::optional<EncodedTorrent> encoded;
   if (torrent) {
-    encoded = co_await encode_torrent(record.id, *torrent);
+    encoded = co_await encode_torrent(film, *torrent);
   }
-  co_await modify_entry(record.id, encoded, [&](const OptionalEntry& current) {
-    if (!current && find_film(record.id)) {
-      throw Error(ErrorCode::catalogue_unavailable,
-                  fmt::format("etcd lacks film {}; restore the catalogue", record.id));
+  co_await modify_entry(film, encoded, [&](const OptionalEntry& current) -> OptionalEntry {
+    if (!current && find_film(film)) {
+      throw Error(ErrorCode::catalogue_unavailable, fmt::format("etcd lacks film {}; restore the catalogue", film));
     }
     if (!current || !current->record) {
-      throw make_missing_film_error(record.id);
+      throw make_missing_film_error(film);
     }
-    return CatalogueEntry{std::make_shared<FilmRecord>(record), encoded ? encoded->digest : current->torrent_digest};
+    FilmRecord record = *current->record;
+    if (!modify(record)) {
+      return std::nullopt;
+    }
+    return CatalogueEntry{std::make_shared<FilmRecord>(std::move(record)),
+                          encoded ? encoded->digest : current->torrent_digest};
   });
 }
 
@@ -85,12 +118,12 @@ Task<bool> DiskCatalogue::modify_entry(FilmId film, std::optional<EncodedTorrent
     co_return false;
   }
   if (torrent && torrent->digest == next->torrent_digest) {
-    co_await torrents_.save_torrent(*torrent);
+    co_await torrents_.save_torrent(film, *torrent, 0);
   }
   next->is_local = true;
   co_await snapshot_.commit_entry(film, *next);
   if (const auto digest = find_obsolete_torrent(current, *next)) {
-    co_await torrents_.remove_file(*digest);
+    co_await torrents_.remove_file(*digest, 0);
   }
   co_return true;
 }

@@ -16,7 +16,8 @@ class StoredCatalogue : public Catalogue {
   const FilmsByTitle& get_films_by_title() const override { return snapshot_.get_films_by_title(); }
   Task<TorrentDescription> load_torrent(FilmId film) override;
   Task<> add_film(FilmRecord record, TorrentDescription torrent) override;
-  Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) override;
+  Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
+                     std::optional<TorrentDescription> torrent) override;
   Task<> remove_film(FilmId film) override;
   std::vector<FilmId> list_removed_films() const override { return snapshot_.list_removed_films(); }
   Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent) override;
@@ -40,6 +41,8 @@ class StoredCatalogue : public Catalogue {
   TorrentStore& torrents_;
 
  private:
+  /// Returns false if the film's torrent has been replaced or removed meanwhile.
+  Task<bool> merge_torrent(FilmId film, CatalogueEntry known, TorrentDescription added);
   Task<EncodedTorrent> encode_torrent(FilmId film, TorrentDescription torrent);
 };
 

@@ -3,22 +3,44 @@
 #include "cluster/hedged_search.hpp"
 #include "core/hash.hpp"
 #include "store/file_names.hpp"
+#include "swarm/torrent_editing.hpp"
 
 namespace playhead {
 namespace {
 
 /// From a digest to the encoded torrent, which is empty if the callee lacks it.
 constexpr RpcMethod<std::string, Bytes> read_method{"catalogue.read_torrent"};
-constexpr std::size_t likely_owner_count = 3;
+/// Takes the revision of the film's entry and an encoded torrent, and returns once that is durable.
+constexpr RpcMethod<WithPayload<std::int64_t>, NoMessage> save_method{"catalogue.save_torrent"};
+/// If a tenth of the fleet fails at once, one film in 100,000 loses all of them.
+constexpr std::size_t likely_owner_count = 5;
+constexpr std::size_t confirmed_copy_count = 2;
+/// After the hosts' addresses have changed, the copies are at any ranks.
+constexpr std::size_t searched_host_count = 64;
+/// 10,000 torrents of this size take a third of etcd's default quota.
+constexpr std::size_t maximum_etcd_torrent_size = 64 * 1024;
+constexpr auto directory_name = "torrents";
 constexpr Duration hedge_delay = 50ms;
-constexpr Duration read_timeout = 5s;
-/// Well below the 1.5 MiB that etcd accepts in one request by default.
+constexpr Duration call_timeout = 5s;
+/// Release 0.1.0 stored torrents of any size in etcd, in chunks of this size.
 constexpr std::size_t chunk_size = 512 * 1024;
 
-std::string get_file_name(const std::string& digest) { return "torrents/" + check_file_name(digest); }
+std::string get_file_name(const std::string& digest) {
+  return fmt::format("{}/{}", directory_name, check_file_name(digest));
+}
 
 std::string get_chunk_key(const std::string& digest, std::size_t offset) {
   return TorrentStore::get_etcd_range(digest).begin + std::to_string(offset);
+}
+
+std::string get_magnet_key(const std::string& digest) { return TorrentStore::get_etcd_range(digest).begin + "magnet"; }
+
+Etcd::KeyRange get_chunk_range(const std::string& digest) { return {get_chunk_key(digest, 0), get_magnet_key(digest)}; }
+
+/// A torrent may hold a passkey, so it is as private as the secret.
+void restrict_permissions(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  fs::permissions(path, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove);
 }
 
 Bytes encode_torrent(const FilmId& film, const TorrentDescription& torrent) {
@@ -41,62 +63,125 @@ TorrentDescription EncodedTorrent::decode() const {
 }
 
 TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files)
-    : loop_(loop), hosts_(hosts), etcd_(etcd), files_(std::move(files)), disk_mutex_(loop, 1) {
+    : loop_(loop), rpc_(rpc), hosts_(hosts), etcd_(etcd), files_(std::move(files)), disk_mutex_(loop, 1) {
   rpc.register_method(read_method,
                       [this](std::string digest, const RpcContext&) { return serve_torrent(std::move(digest)); });
+  rpc.register_method(save_method, [this](WithPayload<std::int64_t> request, const RpcContext&) {
+    return accept_torrent(std::move(request));
+  });
+  if (const std::filesystem::path directory = files_.get_path(directory_name); std::filesystem::exists(directory)) {
+    for (const std::string& name : list_file_names(directory)) {
+      restrict_permissions(directory / name);
+    }
+    restrict_permissions(directory);
+  }
 }
 
-Task<> TorrentStore::save_torrent(EncodedTorrent torrent) {
+Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, std::int64_t revision) {
   if (!etcd_) {
     co_return co_await write_to_disk(std::move(torrent));
   }
-  for (std::size_t offset = 0; offset < torrent.bytes.size(); offset += chunk_size) {
-    co_await etcd_->write_key(
-        {get_chunk_key(torrent.digest, offset), std::string(torrent.bytes.view().substr(offset, chunk_size))});
+  const bool is_public = co_await run_blocking(loop_, [&] { return !may_hold_credentials(torrent.decode()); });
+  if (is_public && torrent.bytes.size() <= maximum_etcd_torrent_size) {
+    co_await etcd_->write_key({get_chunk_key(torrent.digest, 0), std::string(torrent.bytes.view())});
+    co_return;
+  }
+  co_await save_on_hosts(film, torrent, revision);
+  Etcd::Write write{.key = get_magnet_key(torrent.digest), .deleted_range = get_chunk_range(torrent.digest)};
+  if (is_public) {
+    write.value = co_await run_blocking(
+        loop_, [&] { return std::string(encode_torrent(film, convert_to_magnet(torrent.decode())).view()); });
+  }
+  co_await etcd_->write_key(std::move(write));
+}
+
+Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, std::int64_t revision) {
+  struct Progress {
+    Condition changed;
+    std::size_t pending_count = 0;
+    std::size_t copy_count = 0;
+    std::string failure = "too few hosts are reachable";
+  };
+  const auto save_copy = [](std::shared_ptr<Progress> progress, Task<NoMessage> call) -> Task<> {
+    try {
+      co_await std::move(call);
+      ++progress->copy_count;
+    } catch (const Error& error) {
+      progress->failure = error.what();
+    }
+    --progress->pending_count;
+    progress->changed.notify_all();
+  };
+
+  const auto progress = std::make_shared<Progress>(Condition(loop_));
+  const std::size_t required_count = hosts_.rank_storage_hosts(film.value, confirmed_copy_count).size();
+  for (const HostId& host : hosts_.rank_hosts(film.value, likely_owner_count)) {
+    ++progress->pending_count;
+    loop_.spawn(save_copy(progress, rpc_.call(host, save_method, {revision, torrent.bytes}, {call_timeout, {}, true})));
+  }
+  while (progress->copy_count < required_count && progress->pending_count > 0) {
+    co_await progress->changed.wait();
+  }
+  if (progress->copy_count < required_count) {
+    throw Error(ErrorCode::catalogue_unavailable,
+                fmt::format("cannot store the torrent on {} hosts: {}", required_count, progress->failure));
   }
 }
 
-Task<EncodedTorrent> TorrentStore::load_torrent(FilmId film, std::string digest) {
+Task<NoMessage> TorrentStore::accept_torrent(WithPayload<std::int64_t> request) {
+  const EncodedTorrent torrent = co_await run_blocking(loop_, [&] { return EncodedTorrent(request.payload); });
+  if (request.body > 0) {
+    saved_revisions_[torrent.digest] = request.body;
+  }
+  co_await write_to_disk(torrent);
+  co_return NoMessage();
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::load_torrent(FilmId film, std::string digest) {
   if (auto torrent = co_await read_from_disk(digest)) {
-    co_return *torrent;
+    co_return torrent;
   }
   std::vector<SearchAttempt<EncodedTorrent>> attempts;
-  for (const HostId& host : rank_likely_owners(film)) {
+  for (const HostId& host : hosts_.rank_storage_hosts(film.value, searched_host_count)) {
     if (!hosts_.is_local(host)) {
       attempts.emplace_back(std::bind_front(&TorrentStore::read_from_host, this, host, digest));
     }
   }
   if (etcd_) {
-    attempts.emplace_back(std::bind_front(&TorrentStore::read_from_etcd, this, digest));
+    attempts.emplace(std::ranges::next(attempts.begin(), confirmed_copy_count, attempts.end()),
+                     std::bind_front(&TorrentStore::read_from_etcd, this, digest));
   }
   const auto torrent = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
   if (!torrent) {
-    throw Error(ErrorCode::catalogue_unavailable,
-                fmt::format("no intact copy of the torrent of film {} is reachable; add the torrent again", film));
+    co_return std::nullopt;
   }
   try {
     co_await write_to_disk(*torrent);
   } catch (const std::exception& exception) {
     log_warning("torrent_not_cached", {{"film", film}, {"reason", exception.what()}});
   }
-  co_return *torrent;
+  co_return torrent;
 }
 
-Task<> TorrentStore::remove_file(std::string digest) {
+Task<std::optional<TorrentDescription>> TorrentStore::load_magnet(std::string digest) {
+  const std::string value = etcd_ ? (co_await etcd_->read_key(get_magnet_key(digest))).value : "";
+  co_return value.empty() ? std::nullopt : std::optional(EncodedTorrent(Bytes(value)).decode());
+}
+
+Task<> TorrentStore::remove_file(std::string digest, std::int64_t revision) {
   const Subscription lock = co_await disk_mutex_.acquire();
-  co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(digest)); });
+  // A host may learn of a removal after the same torrent has been added again.
+  if (const auto saved = saved_revisions_.extract(digest); !saved || saved.mapped() < revision) {
+    co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(digest)); });
+  }
 }
 
 bool TorrentStore::is_likely_owner(const FilmId& film) const {
-  return std::ranges::count(rank_likely_owners(film), hosts_.get_local_host().id) > 0;
+  return std::ranges::count(hosts_.rank_storage_hosts(film.value, likely_owner_count), hosts_.get_local_host().id) > 0;
 }
 
 Etcd::KeyRange TorrentStore::get_etcd_range(const std::string& digest) {
   return Etcd::KeyRange::from_prefix(fmt::format("torrents/{}/", digest));
-}
-
-std::vector<HostId> TorrentStore::rank_likely_owners(const FilmId& film) const {
-  return hosts_.rank_storage_hosts(film.value, likely_owner_count);
 }
 
 Task<std::optional<EncodedTorrent>> TorrentStore::read_from_disk(std::string digest) {
@@ -106,7 +191,7 @@ Task<std::optional<EncodedTorrent>> TorrentStore::read_from_disk(std::string dig
 
 Task<std::optional<EncodedTorrent>> TorrentStore::read_from_host(HostId host, std::string digest,
                                                                  std::stop_token stop) {
-  const auto reply = co_await hosts_.try_call(host, read_method, digest, {read_timeout, stop, true});
+  const auto reply = co_await hosts_.try_call(host, read_method, digest, {call_timeout, stop, true});
   co_return reply ? co_await verify_digest(*reply, digest) : std::nullopt;
 }
 
@@ -129,7 +214,12 @@ Task<std::optional<EncodedTorrent>> TorrentStore::verify_digest(Bytes bytes, std
 
 Task<> TorrentStore::write_to_disk(EncodedTorrent torrent) {
   const Subscription lock = co_await disk_mutex_.acquire();
-  co_await run_blocking(loop_, [&] { files_.write_file(get_file_name(torrent.digest), torrent.bytes); });
+  co_await run_blocking(loop_, [&] {
+    files_.create_directory(directory_name);
+    restrict_permissions(files_.get_path(directory_name));
+    files_.write_file(get_file_name(torrent.digest), torrent.bytes);
+    restrict_permissions(files_.get_path(get_file_name(torrent.digest)));
+  });
 }
 
 Task<Bytes> TorrentStore::serve_torrent(std::string digest) {

@@ -19,24 +19,30 @@ struct EncodedTorrent {
   std::string digest;
 };
 
-/// The torrents of the catalogue. In a fleet, etcd has all of them and a host's disk has those that it has loaded.
+/// The torrents of the catalogue. In a fleet, each is on the disks of its film's likely owners and of the hosts that
+/// have loaded it. etcd has a copy only of a small torrent, and a magnet link for a large one, so its default quota
+/// suffices. It has nothing of a torrent that may hold a passkey.
 class TorrentStore {
  public:
   /// `etcd` is null for a host that runs alone.
   TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files);
 
-  /// Returns once the torrent is durable: in etcd if there is one, and otherwise on disk.
-  Task<> save_torrent(EncodedTorrent torrent);
-  /// Returns the torrent from this disk, the film's likely owners or etcd, and keeps it on this disk. Throws
-  /// ErrorCode::catalogue_unavailable.
-  Task<EncodedTorrent> load_torrent(FilmId film, std::string digest);
-  Task<> remove_file(std::string digest);
+  /// Returns once the torrent is durable: in etcd, on two hosts, or on the only one. `revision` is that of the film's
+  /// current entry. Throws ErrorCode::catalogue_unavailable or ErrorCode::disk_full.
+  Task<> save_torrent(FilmId film, EncodedTorrent torrent, std::int64_t revision);
+  /// Returns the torrent from this disk, other hosts or etcd, and keeps it on this disk.
+  Task<std::optional<EncodedTorrent>> load_torrent(FilmId film, std::string digest);
+  /// Returns the magnet link that stands in for a large torrent while no host can supply it.
+  Task<std::optional<TorrentDescription>> load_magnet(std::string digest);
+  /// Removes a torrent that the entry of `revision` has made obsolete, unless it has been saved again since.
+  Task<> remove_file(std::string digest, std::int64_t revision);
 
   bool is_likely_owner(const FilmId& film) const;
   static Etcd::KeyRange get_etcd_range(const std::string& digest);
 
  private:
-  std::vector<HostId> rank_likely_owners(const FilmId& film) const;
+  Task<> save_on_hosts(FilmId film, EncodedTorrent torrent, std::int64_t revision);
+  Task<NoMessage> accept_torrent(WithPayload<std::int64_t> request);
   Task<std::optional<EncodedTorrent>> read_from_disk(std::string digest);
   Task<std::optional<EncodedTorrent>> read_from_host(HostId host, std::string digest, std::stop_token stop);
   Task<std::optional<EncodedTorrent>> read_from_etcd(std::string digest, std::stop_token stop);
@@ -45,10 +51,13 @@ class TorrentStore {
   Task<Bytes> serve_torrent(std::string digest);
 
   EventLoop& loop_;
+  Rpc& rpc_;
   HostDirectory& hosts_;
   Etcd* etcd_;
   StateFiles files_;
   Semaphore disk_mutex_;
+  /// By digest, the `revision` of the latest save_torrent() that reached this host, if it was not 0.
+  std::map<std::string, std::int64_t> saved_revisions_;
 };
 
 }  // namespace playhead

@@ -24,7 +24,19 @@ Json get_stream_result(const Json& line) {
   return line.at("result");
 }
 
+/// etcd answers, but refuses writes and new leases until its NOSPACE alarm is disarmed.
+class EtcdFullError : public Error {
+ public:
+  EtcdFullError()
+      : Error(ErrorCode::catalogue_unavailable,
+              "etcd's database has reached its --quota-backend-bytes; raise that or compact and defragment etcd, then "
+              "run `etcdctl alarm disarm`") {}
+};
+
 void check_status(const HttpResponse& response) {
+  if (response.status != 200 && response.body.view().find("database space exceeded") != std::string_view::npos) {
+    throw EtcdFullError();
+  }
   if (response.status != 200) {
     throw Error(response.status == 401 ? ErrorCode::unauthorized : ErrorCode::catalogue_unavailable,
                 fmt::format("status {}: {:.300}", response.status, response.body.view()));
@@ -139,6 +151,8 @@ class EtcdClient : public Etcd {
       const std::shared_ptr session = session_;
       try {
         co_return co_await send_request(co_await make_request(session, path, body));
+      } catch (const EtcdFullError&) {
+        throw;
       } catch (const std::exception& exception) {
         const Error error = fail_session(*session, exception.what());
         // An expired token earns one more attempt, in which the new session authenticates.

@@ -66,6 +66,11 @@ void HostDirectory::mark_draining() {
   publish_version();
 }
 
+void HostDirectory::set_sick(bool is_sick) {
+  hosts_.at(rpc_.get_local_host()).is_sick = is_sick;
+  publish_version();
+}
+
 std::vector<HostId> HostDirectory::rank_storage_hosts(std::string_view key, std::size_t count) const {
   std::vector<HostId> ranking = active_hosts_.rank_hosts(key, count);
   return ranking.empty() ? draining_hosts_.rank_hosts(key, count) : std::move(ranking);

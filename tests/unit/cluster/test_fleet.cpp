@@ -34,11 +34,15 @@ class ReplyCountingRpc : public Rpc {
   int& reply_count_;
 };
 
-TorrentDescription make_torrent(const std::string& film, std::size_t size) {
-  return {Bytes(film + std::string(size, '\xff') + '\n'), "magnet:?dn=" + film, 2};
-}
-
 }  // namespace
+
+TorrentDescription make_test_torrent(const std::string& film, std::size_t size, const std::string& tracker) {
+  const std::size_t piece_count = size / 20;
+  return {Bytes(fmt::format("d8:announce{}:{}4:infod6:lengthi{}e4:name{}:{}12:piece lengthi16384e6:pieces{}:{}ee",
+                            tracker.size(), tracker, 16384 * piece_count, film.size(), film, 20 * piece_count,
+                            std::string(20 * piece_count, '\n'))),
+          "magnet:?dn=" + film, 0};
+}
 
 TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
     : loop(fleet.time.add_loop()),
@@ -92,7 +96,7 @@ bool TestFleet::wait_for_host_count(std::size_t count, Duration timeout) {
 
 void TestFleet::add_film(int number, const std::string& film, std::size_t torrent_size) {
   const FilmRecord record{FilmId(film), "Title", FilmState::indexing, ProfileId("profile")};
-  run_task(number, get_host(number).catalogue.add_film(record, make_torrent(film, torrent_size)));
+  run_task(number, get_host(number).catalogue.add_film(record, make_test_torrent(film, torrent_size)));
 }
 
 void TestFleet::remove_film(int number, const std::string& film) {
@@ -109,7 +113,7 @@ std::vector<std::string> TestFleet::list_films(int number) {
 
 bool TestFleet::has_torrent(int number, const std::string& film, std::size_t torrent_size) {
   const auto [metainfo, magnet, file_index] = run_task(number, get_host(number).catalogue.load_torrent(FilmId(film)));
-  const TorrentDescription expected = make_torrent(film, torrent_size);
+  const TorrentDescription expected = make_test_torrent(film, torrent_size);
   return metainfo == expected.metainfo && magnet == expected.magnet && file_index == expected.file_index;
 }
 

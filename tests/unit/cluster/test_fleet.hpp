@@ -12,6 +12,10 @@
 
 namespace playhead {
 
+/// Returns a valid torrent of about `size` bytes.
+TorrentDescription make_test_torrent(const std::string& film, std::size_t size = 100,
+                                     const std::string& tracker = "http://tracker.test/announce");
+
 /// Real Clusters in virtual time. Hosts are named by number, and a host's data directory outlives its processes.
 class TestFleet {
  public:

@@ -33,7 +33,7 @@ struct CatalogueTest : testing::Test, TestFleet {
 
   std::int64_t restore_catalogue(int number, const std::vector<Json>& entries) {
     return std::ranges::count_if(entries, [&](const Json& entry) {
-      return run_task(number, restore_catalogue_entry(get_host(number).catalogue, entry));
+      return run_task(number, restore_catalogue_entry(get_host(number).catalogue, entry)).at("restored").get<bool>();
     });
   }
 
@@ -166,17 +166,17 @@ TEST_F(CatalogueTest, TitleOrderFollowsUpdatesAndRemovals) {
 
 TEST_F(CatalogueTest, ChangesReachEveryHostAndAddingAgainChangesNothing) {
   constexpr std::size_t torrent_size = 4'000'000;
-  start_hosts(5);
+  start_hosts(7);
   add_film(0, "a", torrent_size);
   mark_ready(1, "a");
-  add_film(2, "a");
+  add_film(2, "a", torrent_size);
   time.advance(1s);
   int provider_count = 0;
   for (const auto& [number, host] : hosts) {
     EXPECT_EQ(get_record(number, "a").state, FilmState::ready);
-    provider_count += fs::exists(get_data_directory(number) / "torrents") ? 1 : 0;
+    provider_count += number != 2 && fs::exists(get_data_directory(number) / "torrents") ? 1 : 0;
   }
-  EXPECT_EQ(provider_count, 3);
+  EXPECT_EQ(provider_count, 5 - std::ranges::count(get_host(0).membership.rank_hosts("a", 5), get_host_id(2)));
 
   etcd.set_available(false);
   kill_host(4);
@@ -201,7 +201,7 @@ TEST_F(CatalogueTest, FilmIsMissingOnlyIfEtcdOrARemovalSaysSo) {
 TEST_F(CatalogueTest, RemovalDeletesSegmentsAndTorrentsEverywhere) {
   start_hosts(3);
   add_film(0, "film");
-  mark_ready(0, "film", TorrentDescription{Bytes("metadata")});
+  mark_ready(0, "film", make_test_torrent("film", 200));
   publish_segment(0, make_test_key(0));
   time.advance(1s);
   EXPECT_EQ(etcd.count_keys("torrents/"), 1);

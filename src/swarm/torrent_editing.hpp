@@ -1,0 +1,18 @@
+#pragma once
+
+#include "swarm/torrent_description.hpp"
+
+// These functions do no I/O, and throw ErrorCode::invalid_torrent.
+namespace playhead {
+
+/// Returns `known` with the trackers and web seeds of `added`, which describes the same torrent, and with its metainfo
+/// if `known` has none. New trackers come first. If `added` brings nothing, the result equals `known`.
+TorrentDescription merge_torrents(const TorrentDescription& known, const TorrentDescription& added);
+
+/// Returns the torrent as a magnet link with the same trackers and web seeds.
+TorrentDescription convert_to_magnet(const TorrentDescription& torrent);
+
+/// Returns whether the torrent is private, or one of its URLs may hold a passkey or a password.
+bool may_hold_credentials(const TorrentDescription& torrent);
+
+}  // namespace playhead
