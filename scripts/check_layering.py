@@ -1,20 +1,35 @@
-"""Fail if a file in src/ includes a header of a later layer, or one from outside src/."""
+"""Fail if a file in src/ includes a header of a later layer, of another directory of its layer, or outside src/."""
 
 import re
 import sys
 from pathlib import Path
 
-LAYERS = ["core", "planner", "media", "store", "swarm", "encoder", "net", "cluster", "owner", "edge", "cli"]
+LAYERS = [
+    {"core"},
+    {"planner"},
+    {"media"},
+    {"store"},
+    {"swarm"},
+    {"encoder"},
+    {"net"},
+    {"cluster"},
+    {"coordination"},
+    {"source"},
+    {"indexing"},
+    {"encoder_host", "film_owner", "edge"},
+    {"cli"},
+]
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent / "src"
 
 
 def find_violations() -> list[str]:
+    layer_indexes = {directory: index for index, layer in enumerate(LAYERS) for directory in layer}
     return [
-        f"{path}: layer {layer} must not include {included}/"
-        for index, layer in enumerate(LAYERS)
-        for path in sorted((SOURCE_DIRECTORY / layer).rglob("*.[ch]pp"))
+        f"{path}: {directory}/ must not include {included}/"
+        for path in sorted(SOURCE_DIRECTORY.rglob("*.[ch]pp"))
+        for directory in path.relative_to(SOURCE_DIRECTORY).parts[:1]
         for included in re.findall(r'^#include "([^/"]+)/', path.read_text(), re.MULTILINE)
-        if included not in LAYERS[: index + 1]
+        if included != directory and layer_indexes.get(included, len(LAYERS)) >= layer_indexes[directory]
     ]
 
 

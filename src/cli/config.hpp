@@ -1,10 +1,10 @@
 #pragma once
 
 #include "cluster/cluster.hpp"
+#include "coordination/coordination_options.hpp"
 #include "edge/edge.hpp"
 #include "encoder/encoder_options.hpp"
 #include "net/http/http_server.hpp"
-#include "owner/coordination.hpp"
 #include "store/storage.hpp"
 #include "swarm/swarm_options.hpp"
 

@@ -1,7 +1,6 @@
 #include "cli/host.hpp"
 
 #include <csignal>
-#include <random>
 #include <thread>
 
 #include <boost/asio/io_context.hpp>
@@ -9,12 +8,13 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "cli/roles/coordination.hpp"
+#include "cli/roles/production.hpp"
 #include "cli/secret_file.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "net/rpc/socket_rpc.hpp"
-#include "owner/production.hpp"
 #include "swarm/libtorrent_swarm.hpp"
 
 namespace playhead {
@@ -161,7 +161,7 @@ class Host {
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,
-                                            production_.get_producer(), config_.coordination, std::random_device()());
+                                            production_.get_producer(), config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
 };

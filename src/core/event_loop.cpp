@@ -63,7 +63,11 @@ struct EventLoop::State {
   bool fire_due_timers() {
     bool has_fired = false;
     for (const TimePoint now = clock(); !timers->empty() && timers->begin()->first.first <= now; has_fired = true) {
-      timers->extract(timers->begin()).mapped()();
+      try {
+        timers->extract(timers->begin()).mapped()();
+      } catch (const std::exception& exception) {
+        report_failure("timer_failed", exception);
+      }
     }
     return has_fired;
   }

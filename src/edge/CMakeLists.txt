@@ -1,1 +1,1 @@
-playhead_add_library(edge playhead_owner)
+playhead_add_library(edge playhead_indexing)

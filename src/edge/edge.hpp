@@ -3,13 +3,13 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
+#include "coordination/owner_client.hpp"
 #include "core/hash.hpp"
 #include "edge/edge_options.hpp"
+#include "indexing/film_indexes.hpp"
 #include "net/http/http.hpp"
 #include "net/rpc/rpc.hpp"
 #include "net/secrets.hpp"
-#include "owner/film_indexes.hpp"
-#include "owner/owner_client.hpp"
 
 namespace playhead {
 

@@ -2,9 +2,9 @@
 
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
+#include "coordination/owner_client.hpp"
 #include "edge/api_request.hpp"
 #include "edge/edge_options.hpp"
-#include "owner/owner_client.hpp"
 
 namespace playhead {
 

@@ -2,7 +2,7 @@
 
 #include "edge/plain_link_adapter.hpp"
 #include "edge/viewing_api.hpp"
-#include "owner/film_indexes.hpp"
+#include "indexing/film_indexes.hpp"
 
 namespace playhead {
 

@@ -1,8 +1,8 @@
 #include "edge/segment_delivery.hpp"
 
+#include "coordination/film_grid.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/metrics.hpp"
-#include "owner/film_grid.hpp"
 
 namespace playhead {
 namespace {

@@ -1,12 +1,12 @@
 #pragma once
 
+#include "coordination/owner_client.hpp"
 #include "core/lru_cache.hpp"
 #include "core/rate_counter.hpp"
 #include "edge/edge_options.hpp"
 #include "edge/parallel_calls.hpp"
 #include "edge/register_value.hpp"
 #include "edge/viewing_id.hpp"
-#include "owner/owner_client.hpp"
 #include "planner/playhead.hpp"
 
 namespace playhead {

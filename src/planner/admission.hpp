@@ -43,8 +43,8 @@ struct HostLoad {
 
   void add_run(const RunLoad& run, bool is_urgent);
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostLoad, core_count, slot_count, committed_core_count, run_count,
-                                                urgent_run_count, unavailable_core_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLoad, core_count, slot_count, committed_core_count, run_count, urgent_run_count,
+                                   unavailable_core_count)
 
 /// Returns whether a pool of hosts has room for `run`. Under overload, newcomers would take each gap that a seek leaves
 /// on a host, until no host had room for a switch, so their limit applies to the pool as a whole.

@@ -4,8 +4,9 @@
 
 namespace playhead {
 
-std::vector<Run> plan_runs(std::span<const Run> previous, std::span<const SegmentDemand> demands,
-                           const SegmentSet& saved, SegmentIndex film_end, const std::function<RunId()>& make_run_id) {
+std::vector<Run> plan_runs(const RenditionId& rendition, std::span<const Run> previous,
+                           std::span<const SegmentDemand> demands, const SegmentSet& saved, SegmentIndex film_end,
+                           const std::function<RunId()>& make_run_id) {
   std::map<SegmentIndex, const Run*> previous_by_cursor;
   for (const Run& run : previous) {
     if (const SegmentIndex cursor = run.find_cursor(saved); run.range.contains(cursor)) {
@@ -25,7 +26,8 @@ std::vector<Run> plan_runs(std::span<const Run> previous, std::span<const Segmen
     carried_demands.insert(carried_demands.end(), own_demands.begin(), own_demands.end());
     carried_demands = reduce_demands(carried_demands, {cursor, film_end});
     const auto kept = previous_by_cursor.find(cursor);
-    runs.push_back(kept == previous_by_cursor.end() ? Run{make_run_id(), {cursor, film_end}} : *kept->second);
+    runs.push_back(kept == previous_by_cursor.end() ? Run{make_run_id(), rendition, {cursor, film_end}}
+                                                    : *kept->second);
     runs.back().demands = carried_demands;
   }
   for (std::size_t index = 0; index < runs.size(); ++index) {

@@ -11,6 +11,7 @@ using RunId = StrongType<struct RunIdTag, std::string>;
 /// A range of one rendition's segments, which one encoder makes in order, passing over those that are saved.
 struct Run {
   RunId id;
+  RenditionId rendition;
   SegmentRange range;
   /// When the segments of `range` are needed, also by playheads that are still before it.
   std::vector<SegmentDemand> demands;
@@ -21,13 +22,14 @@ struct Run {
   bool operator==(const Run&) const = default;
 };
 
-/// Returns the runs of one rendition, in order: one from each distinct segment that is the first unsaved one of a
+/// Returns the runs of `rendition`, in order: one from each distinct segment that is the first unsaved one of a
 /// demand, up to the next run or to `film_end`.
 ///
 /// Every unsaved segment after a playhead is thus in exactly one run, so no passage of time calls for another. A run of
 /// `previous` whose cursor is still needed keeps its id and its first index. Hence the plan does not change when its
 /// runs make progress, or when a playhead changes only its state or rate.
-std::vector<Run> plan_runs(std::span<const Run> previous, std::span<const SegmentDemand> demands,
-                           const SegmentSet& saved, SegmentIndex film_end, const std::function<RunId()>& make_run_id);
+std::vector<Run> plan_runs(const RenditionId& rendition, std::span<const Run> previous,
+                           std::span<const SegmentDemand> demands, const SegmentSet& saved, SegmentIndex film_end,
+                           const std::function<RunId()>& make_run_id);
 
 }  // namespace playhead

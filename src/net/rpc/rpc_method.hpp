@@ -36,7 +36,7 @@ struct WithPayload {
 /// it, and sends the duration from `now`.
 template <typename T>
 struct RpcCodec {
-  static RpcMessage encode(T value, TimePoint /*now*/) { return {.body = Json(std::move(value))}; }
+  static RpcMessage encode(const T& value, TimePoint /*now*/) { return {.body = Json(value)}; }
   static T decode(const RpcMessage& message, TimePoint /*now*/) { return message.body.get<T>(); }
 };
 

@@ -1,2 +1,2 @@
-playhead_add_test(coordination playhead_owner)
+playhead_add_test(coordination playhead_roles)
 target_sources(coordination_test PRIVATE ../cluster/test_fleet.cpp)

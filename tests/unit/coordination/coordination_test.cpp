@@ -1,6 +1,6 @@
 #include "coordination_test.hpp"
 
-#include "owner/ownership.hpp"
+#include "coordination/ownership.hpp"
 
 namespace playhead {
 namespace {
@@ -38,10 +38,9 @@ CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
       swarm(fleet.is_swarm_dead),
       producer(loop, base.rpc->get_local_host(), base.segments, fleet.encoders),
       coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer,
-                   fleet.options, fleet.seeds_()) {}
+                   fleet.options) {}
 
-CoordinatedFleet::CoordinatedFleet(std::uint64_t seed)
-    : cluster(seed), seeds_(seed), indexes_(std::make_unique<ModelIndexes>()) {
+CoordinatedFleet::CoordinatedFleet(std::uint64_t seed) : cluster(seed), indexes_(std::make_unique<ModelIndexes>()) {
   encoders.can_read_source = [this](const SegmentJob& job) {
     const FilmId& film = job.key.track.film;
     return !is_swarm_dead[film] &&

@@ -2,10 +2,10 @@
 
 #include <list>
 
+#include "cli/roles/coordination.hpp"
 #include "model_producer.hpp"
 #include "model_swarm.hpp"
 #include "model_viewer.hpp"
-#include "owner/coordination.hpp"
 #include "support/error_matchers.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
@@ -54,7 +54,6 @@ class CoordinatedFleet {
   std::list<ModelViewer> viewers;
 
  private:
-  std::mt19937_64 seeds_;
   std::unique_ptr<FilmIndexes> indexes_;
   std::map<int, Host> hosts_;
 };

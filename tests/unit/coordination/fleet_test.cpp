@@ -1,3 +1,4 @@
+#include "coordination/protocol.hpp"
 #include "coordination_test.hpp"
 
 namespace playhead {
@@ -100,6 +101,50 @@ TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
   advance_time(5s);
   // The last wait includes the detection of the relay's failure.
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.6), Lt(0.6), testing::AllOf(testing::Gt(1), Lt(2))));
+}
+
+TEST_F(FleetTest, EveryLongLivedTaskResumesItsJobAfterAnException) {
+  start_premiere();
+  ModelViewer& viewer = open_viewing(owner, 0, "720p", "premiere");
+  advance_time(20s);
+  const std::set<std::string> tasks = cluster.time.get_resumed_tasks();
+  ASSERT_THAT(tasks, testing::IsSupersetOf({"edge.forward_playheads", "edge.poll_segment", "edge.relay_playheads",
+                                            "encoder.update_films", "owner.reconcile_ownership", "owner.update_film"}));
+  for (const std::string& task : tasks) {
+    if (task.starts_with("edge.") || task.starts_with("encoder.") || task.starts_with("owner.")) {
+      cluster.time.inject_task_failure(task);
+      viewer.seek_to(viewer.get_position_s() + 300);
+      // Beyond the run-ahead, a segment is encoded only if the periodic updates still run.
+      advance_time(60s);
+      EXPECT_FALSE(cluster.time.has_pending_task_failures()) << task;
+      EXPECT_LT(viewer.waits_s.back(), 1) << task;
+      EXPECT_THAT(viewer, is_playing_without_stalls()) << task;
+    }
+  }
+  viewer.close_viewing();
+  for (int index = 0; index < 1000; ++index) {
+    get_host(owner).coordination.get_owner_client().close_playhead(FilmId("premiere"),
+                                                                   ViewerKey(std::to_string(index)));
+  }
+  advance_time(30s);
+  EXPECT_THAT(get_host(owner).coordination.describe_host().at("films"), testing::IsEmpty());
+}
+
+TEST_F(FleetTest, RelayForwardsTheTimeThatAPlayheadSpentInItsQueue) {
+  const TimePoint stated_at = cluster.time.now();
+  const PlayheadBatches sent{{.playheads = {{ViewerKey("viewer"), {.stated_at = stated_at}}}}};
+  using Codec = RpcCodec<PlayheadBatches>;
+  const PlayheadBatches queued = Codec::decode(Codec::encode(sent, stated_at), stated_at);
+  const PlayheadBatches received = Codec::decode(Codec::encode(queued, stated_at + 1s), stated_at + 1s);
+  EXPECT_EQ(received.at(0).playheads.at(ViewerKey("viewer")).stated_at, stated_at);
+}
+
+TEST_F(FleetTest, ReplyThatDoesNotDecodeIsAnOrdinaryError) {
+  start_hosts(2);
+  cluster.get_host(1).rpc->register_method(RpcMethod<NoMessage, std::string>{get_load_method.name},
+                                           [](NoMessage, const RpcContext&) { return std::string("no load"); });
+  EXPECT_THAT([&] { cluster.run_task(0, cluster.get_host(0).rpc->call(cluster.get_host_id(1), get_load_method, {})); },
+              testing::Throws<Error>(has_error_code(ErrorCode::malformed_message)));
 }
 
 TEST_F(FleetTest, RelayThatAnswersPingsButLacksTheFilmIsReplaced) {

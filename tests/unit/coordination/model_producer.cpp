@@ -67,7 +67,7 @@ void ModelProducer::cancel_job(std::size_t slot) {
 void ModelProducer::advance_jobs() {
   const auto is_busy = [](const Slot& slot) { return slot.result.has_value(); };
   const auto uses_cpu = [](const Slot& slot) {
-    return slot.result && !slot.is_paused && !slot.status.is_waiting_for_source;
+    return slot.result && !slot.status.is_paused && !slot.status.is_waiting_for_source;
   };
   for (Slot& slot : slots_) {
     if (is_busy(slot) && slot.abandon_at <= loop_.now()) {
@@ -106,8 +106,8 @@ void ModelProducer::finish_job(Slot& slot, std::optional<ErrorCode> failure) {
 }
 
 Task<> ModelProducer::publish_outputs(SegmentJob job, Future<bool> saved) {
-  job.companions.push_back(job.key.track.rendition);
-  for (const RenditionId& rendition : job.companions) {
+  job.audio_and_subtitle_renditions.push_back(job.key.track.rendition);
+  for (const RenditionId& rendition : job.audio_and_subtitle_renditions) {
     job.key.track.rendition = rendition;
     co_await segments_.publish(job.key, make_test_bytes(job.key));
   }

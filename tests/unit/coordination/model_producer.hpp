@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cluster/segment_service.hpp"
-#include "owner/segment_producer.hpp"
+#include "encoder_host/segment_producer.hpp"
 
 namespace playhead {
 
@@ -50,7 +50,7 @@ class ModelProducer final : public SegmentProducer {
   StartedJob start_job(std::size_t slot, SegmentJob job) override;
   void update_job(std::size_t slot, SegmentJob job) override;
   void cancel_job(std::size_t slot) override;
-  void set_paused(std::size_t slot, bool is_paused) override { slots_.at(slot).is_paused = is_paused; }
+  void set_paused(std::size_t slot, bool is_paused) override { slots_.at(slot).status.is_paused = is_paused; }
   SlotStatus get_slot_status(std::size_t slot) const override { return slots_.at(slot).status; }
   Subscription subscribe(std::function<void()> on_change) override {
     return on_change_.subscribe(std::move(on_change));
@@ -62,7 +62,6 @@ class ModelProducer final : public SegmentProducer {
     /// Absent while the slot is free.
     std::optional<StartedJob> result;
     double cpu_s = 0;
-    bool is_paused = false;
     SlotStatus status;
     TimePoint abandon_at = no_deadline;
   };

@@ -18,7 +18,7 @@ ModelViewer::ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& s
     : loop_(loop), client_(client), segments_(segments), key_(std::move(key)), film_(std::move(film)) {
   playhead_.statement.rendition = RenditionId(rendition);
   seek_to(position_s);
-  follow_clock();
+  run_periodic_update();
 }
 
 void ModelViewer::seek_to(double position_s) {
@@ -65,14 +65,14 @@ void ModelViewer::send_statement(PlaybackState state, double position_s) {
   client_.set_playhead(film_, key_, playhead_.statement, playhead_.stated_at);
 }
 
-void ModelViewer::follow_clock() {
+void ModelViewer::run_periodic_update() {
   if (is_playing() && get_position_s() > buffered_until_s_) {
     ++stall_count;
     send_statement(PlaybackState::waiting, buffered_until_s_);
   } else if (loop_.now() >= playhead_.stated_at + 10s) {
     state_playback(playhead_.statement.state);
   }
-  timer_ = loop_.schedule(loop_.now() + time_step, [this] { follow_clock(); });
+  timer_ = loop_.schedule(loop_.now() + time_step, [this] { run_periodic_update(); });
 }
 
 Task<> ModelViewer::fetch_segments(std::stop_token stop) {

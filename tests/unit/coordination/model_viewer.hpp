@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cluster/segment_service.hpp"
+#include "coordination/owner_client.hpp"
 #include "core/error.hpp"
-#include "owner/owner_client.hpp"
 #include "planner/playhead.hpp"
 
 namespace playhead {
@@ -23,6 +23,7 @@ class ModelViewer {
 
   double get_position_s() const { return playhead_.get_position_s(loop_.now()); }
   bool is_playing() const { return playhead_.statement.state == PlaybackState::playing; }
+  PlaybackState get_state() const { return playhead_.statement.state; }
   const ViewerKey& get_key() const { return key_; }
 
   /// From each open, seek or switch to its first segment.
@@ -35,7 +36,7 @@ class ModelViewer {
  private:
   void start_generation(double needed_from_s);
   void send_statement(PlaybackState state, double position_s);
-  void follow_clock();
+  void run_periodic_update();
   Task<> fetch_segments(std::stop_token stop);
   Task<> fetch_segment(SegmentKey key, std::stop_token stop);
 

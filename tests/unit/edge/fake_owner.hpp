@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "coordination/owner_client.hpp"
 #include "core/error.hpp"
-#include "owner/film_indexes.hpp"
-#include "owner/owner_client.hpp"
+#include "indexing/film_indexes.hpp"
 #include "support/test_segments.hpp"
 
 namespace playhead {

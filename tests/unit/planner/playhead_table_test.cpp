@@ -111,7 +111,7 @@ TEST_F(PlayheadTableTest, ByteDemandsFollowTheUnsavedSegmentsWithKnownSources) {
   saved.insert(SegmentIndex(1));
   const std::vector<ByteRange> sources{{0, 10}, {10, 20}, {}, {30, 40}, {40, 50}};
   EXPECT_THAT(
-      list_run_byte_demands({RunId(), make_segment_range(0, 5), list_demands()}, saved, sources, 4),
+      list_run_byte_demands({RunId(), {}, make_segment_range(0, 5), list_demands()}, saved, sources, 4),
       ElementsAre(ByteDemand{{0, 10}, Urgency::waiting, start}, ByteDemand{{30, 40}, Urgency::playback, start + 6s}));
 }
 

@@ -45,7 +45,7 @@ class RandomPlan {
   }
 
   void replan_runs() {
-    runs = plan_runs(runs, table.list_demands(rendition, saved), saved, grid.end,
+    runs = plan_runs(rendition, runs, table.list_demands(rendition, saved), saved, grid.end,
                      [this] { return RunId(std::to_string(++sequence_)); });
   }
 

@@ -4,6 +4,7 @@
 #include "core/child_process.hpp"
 #include "support/error_matchers.hpp"
 #include "support/recording_reader.hpp"
+#include "support/worker_program.hpp"
 #include "unit/x264/test_film.hpp"
 
 namespace playhead {
@@ -132,8 +133,7 @@ TEST(CoreCountTest, TheReferenceCommandOnOneCoreGivesTheSameBytes) {
   const std::vector<RenditionBytes> expected = IndexedFilm(path).play_through();
   for (const auto& [id, bytes] : expected[1]) {
     const std::string reference =
-        capture_output({.arguments = {std::filesystem::path(PLAYHEAD_BINARY_DIRECTORY) / "playhead-worker", "reference",
-                                      path, "--rendition", id.value, "--index", "1"},
+        capture_output({.arguments = {get_worker_program(), "reference", path, "--rendition", id.value, "--index", "1"},
                         .cpus = {list_allowed_cpus().front()}});
     EXPECT_TRUE(reference == bytes.view()) << id.value;
   }

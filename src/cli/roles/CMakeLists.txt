@@ -1,0 +1,1 @@
+playhead_add_library(roles playhead_encoder_host playhead_film_owner)

@@ -1,0 +1,71 @@
+#include "cli/roles/coordination.hpp"
+
+#include "cluster/monitored_rpc.hpp"
+#include "coordination/rpc_owner_client.hpp"
+#include "encoder_host/encoder_host.hpp"
+#include "film_owner/owner_service.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration drain_poll_interval = 50ms;
+
+}  // namespace
+
+struct Coordination::Roles {
+  Roles(EventLoop& loop, Rpc& transport, Membership& fleet, Catalogue& catalogue, SegmentService& segments,
+        Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, const CoordinationOptions& options)
+      : membership(fleet),
+        encoder_budget(producer.get_slot_count()),
+        rpc(transport, fleet),
+        encoder_host(loop, rpc, fleet, catalogue, producer, options.run_ahead),
+        owner_service({loop,
+                       rpc,
+                       fleet,
+                       catalogue,
+                       segments,
+                       swarm,
+                       indexes,
+                       {std::bind_front(&SegmentProducer::estimate_cost, &producer)},
+                       options}),
+        owner_client(loop, rpc, fleet, catalogue, segments) {}
+
+  Membership& membership;
+  std::size_t encoder_budget;
+  MonitoredRpc rpc;
+  EncoderHost encoder_host;
+  OwnerService owner_service;
+  RpcOwnerClient owner_client;
+};
+
+Coordination::Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
+                           SegmentService& segments, Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer,
+                           const CoordinationOptions& options)
+    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, swarm, indexes, producer, options)) {}
+
+Coordination::~Coordination() = default;
+
+OwnerClient& Coordination::get_owner_client() { return roles_->owner_client; }
+
+Json Coordination::describe_placement() const {
+  // A run that is not due yet is listed at its owner, so the body of a single host does not change when it becomes due.
+  std::set<Json> runs;
+  std::ranges::copy(roles_->owner_service.describe_local_runs(), std::inserter(runs, runs.end()));
+  std::ranges::copy(roles_->encoder_host.describe_runs(), std::inserter(runs, runs.end()));
+  return {{"encoder_budget", roles_->encoder_budget}, {"runs", runs}};
+}
+
+Json Coordination::describe_host() const {
+  return {{"load", roles_->encoder_host.get_load()}, {"films", roles_->owner_service.describe_films()}};
+}
+
+Task<> Coordination::drain() {
+  EventLoop& loop = roles_->rpc.get_loop();
+  const TimePoint deadline = loop.now() + run_lease;
+  while (is_host_leaving(roles_->membership, roles_->rpc.get_local_host()) && loop.now() < deadline &&
+         (!roles_->owner_service.empty() || !roles_->encoder_host.describe_runs().empty())) {
+    co_await loop.sleep_for(drain_poll_interval);
+  }
+}
+
+}  // namespace playhead

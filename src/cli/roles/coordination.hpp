@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/segment_service.hpp"
+#include "coordination/coordination_options.hpp"
+#include "coordination/owner_client.hpp"
+#include "encoder_host/segment_producer.hpp"
+#include "indexing/film_indexes.hpp"
+#include "net/rpc/rpc.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// One host's part in turning playheads into segments: the edge's client of film owners, the owner of the films that
+/// rank this host first, and the encoder host. The constructor registers their RPC methods.
+class Coordination {
+ public:
+  Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+               Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, const CoordinationOptions& options);
+  Coordination(const Coordination&) = delete;
+  Coordination& operator=(const Coordination&) = delete;
+  ~Coordination();
+
+  OwnerClient& get_owner_client();
+
+  /// Returns the body of /v1/placement: the encoder budget and this host's runs, without progress.
+  Json describe_placement() const;
+  /// Returns this host's encoder load and the films that it owns.
+  Json describe_host() const;
+
+  /// Moves this host's films and runs to other hosts. Call it once the membership shows this host as draining.
+  Task<> drain();
+
+ private:
+  struct Roles;
+  std::unique_ptr<Roles> roles_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,36 @@
+#include "cli/roles/production.hpp"
+
+#include "encoder_host/worker_segment_producer.hpp"
+#include "indexing/stored_film_indexes.hpp"
+
+namespace playhead {
+
+struct Production::Parts {
+  Parts(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
+        const std::filesystem::path& data_directory, EncoderOptions encoder_options)
+      : options(std::move(encoder_options)),
+        sources(rpc, swarm),
+        indexer(loop, membership, catalogue, segments, swarm, sources, rpc.get_local_host(), options),
+        indexes(loop, rpc, membership, catalogue, segments, indexer),
+        producer(make_segment_producer(loop, sources, indexes, segments, data_directory, options,
+                                       membership.get_hosts().at(rpc.get_local_host()).profile)) {}
+
+  EncoderOptions options;
+  SourceService sources;
+  FilmIndexer indexer;
+  StoredFilmIndexes indexes;
+  std::unique_ptr<SegmentProducer> producer;
+};
+
+Production::Production(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
+                       SegmentService& segments, Swarm& swarm, const std::filesystem::path& data_directory,
+                       const EncoderOptions& options)
+    : parts_(std::make_unique<Parts>(loop, rpc, membership, catalogue, segments, swarm, data_directory, options)) {}
+
+Production::~Production() = default;
+
+SegmentProducer& Production::get_producer() { return *parts_->producer; }
+
+FilmIndexes& Production::get_indexes() { return parts_->indexes; }
+
+}  // namespace playhead

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/segment_service.hpp"
+#include "encoder/encoder_options.hpp"
+#include "encoder_host/segment_producer.hpp"
+#include "indexing/film_indexes.hpp"
+#include "net/rpc/rpc.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// The parts of a host that turn source bytes into saved objects: encoder workers, indexing and the source RPC methods.
+/// Construct it on the loop's thread, and destroy it after the loop has shut down.
+class Production {
+ public:
+  Production(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+             Swarm& swarm, const std::filesystem::path& data_directory, const EncoderOptions& options);
+  ~Production();
+
+  SegmentProducer& get_producer();
+  FilmIndexes& get_indexes();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace playhead

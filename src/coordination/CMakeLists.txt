@@ -1,0 +1,1 @@
+playhead_add_library(coordination playhead_cluster playhead_planner)

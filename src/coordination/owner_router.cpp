@@ -1,0 +1,55 @@
+#include "coordination/owner_router.hpp"
+
+#include "cluster/relay_selection.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t relay_rank_count = 4;
+
+}  // namespace
+
+std::optional<HostId> OwnerRouter::find_owner(const FilmId& film) const {
+  const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+  return record ? select_owner(*record) : std::nullopt;
+}
+
+bool OwnerRouter::has_owner_changed(const FilmId& film) const {
+  const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+  return record && find_film_owner(membership_, *record) != get_route(film).owner;
+}
+
+void OwnerRouter::record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement) {
+  Route& route = routes_[film];
+  route.owner = acknowledgement.owner;
+  route.relay_count = acknowledgement.routing.relay_count;
+}
+
+void OwnerRouter::record_failure(const FilmId& film) {
+  Route& route = routes_[film];
+  route.relay_rank = (route.relay_rank + 1) % relay_rank_count;
+}
+
+std::optional<HostId> OwnerRouter::select_owner(const FilmRecord& film) const {
+  const std::optional<HostId> current = get_route(film.id).owner;
+  return current && membership_.is_reachable(*current) ? current : find_film_owner(membership_, film);
+}
+
+Task<HostId> OwnerRouter::fetch_owner(FilmId film) const {
+  const std::shared_ptr<const FilmRecord> record = co_await fetch_ready_film(catalogue_, std::move(film));
+  const std::optional<HostId> owner = select_owner(*record);
+  if (!owner) {
+    throw make_no_owner_error(record->profile);
+  }
+  co_return *owner;
+}
+
+std::optional<HostId> OwnerRouter::find_relay(const FilmId& film) const {
+  const Route route = get_route(film);
+  if (route.relay_count == 0) {
+    return std::nullopt;
+  }
+  return select_relay(membership_, rpc_.get_local_host(), film.value, route.relay_count, route.relay_rank);
+}
+
+}  // namespace playhead

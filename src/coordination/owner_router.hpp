@@ -1,0 +1,72 @@
+#pragma once
+
+#include "coordination/ownership.hpp"
+#include "coordination/protocol.hpp"
+
+namespace playhead {
+
+/// Sends an edge's calls to each film's owner, directly or through a relay.
+class OwnerRouter {
+ public:
+  OwnerRouter(Rpc& rpc, Membership& membership, Catalogue& catalogue)
+      : rpc_(rpc), membership_(membership), catalogue_(catalogue) {}
+
+  template <typename Body, typename Reply>
+  Task<Reply> call_owner(FilmId film, OwnerMethod<Body, Reply> method, std::type_identity_t<Body> body,
+                         RpcCallOptions options = {}) {
+    HostId owner = co_await fetch_owner(film);
+    co_return co_await call_while_reachable(std::move(owner), method, {std::move(film), std::move(body)},
+                                            std::move(options));
+  }
+
+  /// Calls `relay_method` on this edge's relay if the film has relays, or else `method` on the owner.
+  template <typename Body, typename Reply>
+  Task<Reply> call_relay_or_owner(FilmId film, OwnerMethod<Body, Reply> relay_method, OwnerMethod<Body, Reply> method,
+                                  std::type_identity_t<Body> body, RpcCallOptions options = {}) {
+    std::optional<HostId> relay = find_relay(film);
+    return relay ? call_while_reachable(*std::move(relay), relay_method, {std::move(film), std::move(body)},
+                                        std::move(options))
+                 : call_owner(std::move(film), method, std::move(body), std::move(options));
+  }
+
+  /// Keeps to the acknowledged owner while it is reachable, so that a returning host gets the film only by handover.
+  /// Returns nullopt if the film has no owner or is not in the catalogue.
+  std::optional<HostId> find_owner(const FilmId& film) const;
+  /// Returns whether a host other than the acknowledged owner ranks first for the film.
+  bool has_owner_changed(const FilmId& film) const;
+
+  void record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement);
+  /// Changes to another relay, because one that answers pings may still be unable to reach the owner.
+  void record_failure(const FilmId& film);
+  void erase_route(const FilmId& film) { routes_.erase(film); }
+
+ private:
+  struct Route {
+    std::optional<HostId> owner;
+    std::uint64_t relay_count = 0;
+    std::size_t relay_rank = 0;
+  };
+
+  Route get_route(const FilmId& film) const { return routes_.contains(film) ? routes_.at(film) : Route(); }
+  std::optional<HostId> select_owner(const FilmRecord& film) const;
+  Task<HostId> fetch_owner(FilmId film) const;
+  std::optional<HostId> find_relay(const FilmId& film) const;
+
+  /// The call ends as soon as the failure detector suspects `host`, which it probes during a long call.
+  template <typename Request, typename Reply>
+  Task<Reply> call_while_reachable(HostId host, RpcMethod<Request, Reply> method, std::type_identity_t<Request> request,
+                                   RpcCallOptions options) const {
+    const std::stop_source host_lost;
+    const Subscription subscription = membership_.stop_when_unreachable(host, host_lost);
+    const Subscription monitor = options.timeout > poll_duration ? membership_.monitor_host(host) : Subscription();
+    options.stop = host_lost.get_token();
+    co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
+  }
+
+  Rpc& rpc_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  std::map<FilmId, Route> routes_;
+};
+
+}  // namespace playhead

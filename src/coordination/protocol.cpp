@@ -1,0 +1,93 @@
+#include "coordination/protocol.hpp"
+
+namespace playhead {
+namespace {
+
+// Each of these lists the members that are sent as they are, for both directions.
+auto tie_statement(auto& statement) {
+  auto& [generation, sequence, position_s, state, rate, rendition, needed_from_s] = statement;
+  return std::tie(generation, sequence, position_s, state, rate, rendition, needed_from_s);
+}
+auto tie_batch(auto& batch) { return std::tie(batch.edge, batch.released, batch.closed); }
+auto tie_demand(auto& demand) { return std::tie(demand.range, demand.urgency, demand.interval, demand.is_established); }
+auto tie_run(auto& run) { return std::tie(run.id, run.rendition, run.range); }
+auto tie_assignments(auto& assignments) {
+  return std::tie(assignments.film, assignments.profile, assignments.version, assignments.plan.missing);
+}
+
+}  // namespace
+
+// A premiere's owner decodes tens of thousands of playheads a second, so they are arrays instead of objects.
+RpcMessage RpcCodec<PlayheadBatches>::encode(const PlayheadBatches& batches, TimePoint now) {
+  Json body = Json::array();
+  for (const PlayheadBatch& batch : batches) {
+    Json playheads = Json::array();
+    for (const auto& [viewer, playhead] : batch.playheads) {
+      playheads.push_back({viewer, now - playhead.stated_at, tie_statement(playhead.statement)});
+    }
+    body.push_back(Json::array({tie_batch(batch), std::move(playheads)}));
+  }
+  return {.body = std::move(body)};
+}
+
+PlayheadBatches RpcCodec<PlayheadBatches>::decode(const RpcMessage& message, TimePoint now) {
+  PlayheadBatches batches;
+  for (const Json& fields : message.body) {
+    PlayheadBatch& batch = batches.emplace_back();
+    unpack_array(fields.at(0), tie_batch(batch));
+    for (const Json& entry : fields.at(1)) {
+      Playhead& playhead = batch.playheads[entry.at(0).get<ViewerKey>()];
+      playhead.stated_at = now - entry.at(1).get<Duration>();
+      unpack_array(entry.at(2), tie_statement(playhead.statement));
+    }
+  }
+  return batches;
+}
+
+RpcMessage RpcCodec<RunAssignments>::encode(const RunAssignments& assignments, TimePoint now) {
+  Json runs = Json::array();
+  for (const Run& run : assignments.plan.runs) {
+    Json demands = Json::array();
+    for (const SegmentDemand& demand : run.demands) {
+      demands.push_back(Json::array({tie_demand(demand), demand.first_deadline - now}));
+    }
+    runs.push_back(Json::array({tie_run(run), std::move(demands)}));
+  }
+  return {.body = Json::array({tie_assignments(assignments), std::move(runs)})};
+}
+
+RunAssignments RpcCodec<RunAssignments>::decode(const RpcMessage& message, TimePoint now) {
+  RunAssignments assignments;
+  unpack_array(message.body.at(0), tie_assignments(assignments));
+  for (const Json& fields : message.body.at(1)) {
+    Run& run = assignments.plan.runs.emplace_back();
+    unpack_array(fields.at(0), tie_run(run));
+    for (const Json& entry : fields.at(1)) {
+      SegmentDemand& demand = run.demands.emplace_back();
+      unpack_array(entry.at(0), tie_demand(demand));
+      demand.first_deadline = now + entry.at(1).get<Duration>();
+    }
+  }
+  return assignments;
+}
+
+Task<PollReply> make_poll_reply(Task<std::vector<HostId>> waiting) {
+  try {
+    co_return co_await std::move(waiting);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::timeout) {
+      throw;
+    }
+  }
+  co_return std::nullopt;
+}
+
+Json describe_run(const FilmId& film, const Run& run) {
+  return {{"run_id", run.id},
+          {"film", film},
+          {"rendition", run.rendition},
+          {"first_index", run.range.begin},
+          {"end_index", run.range.end}};
+}
+
+}  // namespace playhead

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <map>
+
+#include "core/exponential_backoff.hpp"
+#include "core/segment_key.hpp"
+#include "net/rpc/rpc.hpp"
+#include "planner/admission.hpp"
+#include "planner/playhead.hpp"
+#include "planner/run_plan.hpp"
+#include "planner/statement_routing.hpp"
+
+namespace playhead {
+
+// The calls between edges, film owners and encoder hosts.
+
+inline constexpr Duration poll_duration = 3s;
+inline constexpr Duration playhead_renewal_interval = 4s;
+inline constexpr Duration playhead_lease = 13s;
+inline constexpr Duration run_renewal_interval = 2s;
+inline constexpr Duration run_lease = 7s;
+
+/// Returns the backoff for a call that a viewer may be waiting for. Its maximum adds to the time of a takeover.
+inline ExponentialBackoff make_coordination_backoff() { return {50ms, 200ms}; }
+
+template <typename Body>
+struct OwnerRequest {
+  FilmId film;
+  Body body;
+  /// The callee serves the request even if it does not rank first for `film` in its own view.
+  bool is_forwarded = false;
+};
+
+template <typename Body>
+struct RpcCodec<OwnerRequest<Body>> {
+  static RpcMessage encode(OwnerRequest<Body> request, TimePoint now) {
+    return {.body = Json::array(
+                {request.film, RpcCodec<Body>::encode(std::move(request.body), now).body, request.is_forwarded})};
+  }
+  static OwnerRequest<Body> decode(const RpcMessage& message, TimePoint now) {
+    const Json& fields = message.body;
+    return {fields.at(0).get<FilmId>(), RpcCodec<Body>::decode({.body = fields.at(1)}, now), fields.at(2).get<bool>()};
+  }
+};
+
+template <typename Body, typename Reply>
+using OwnerMethod = RpcMethod<OwnerRequest<Body>, Reply>;
+
+/// One edge's changes to the playheads of one film. It renews the playheads that it contains.
+struct PlayheadBatch {
+  HostId edge;
+  std::map<ViewerKey, Playhead> playheads;
+  std::vector<ViewerKey> released;
+  std::vector<ViewerKey> closed;
+};
+using PlayheadBatches = std::vector<PlayheadBatch>;
+
+template <>
+struct RpcCodec<PlayheadBatches> {
+  static RpcMessage encode(const PlayheadBatches& batches, TimePoint now);
+  static PlayheadBatches decode(const RpcMessage& message, TimePoint now);
+};
+
+struct PlayheadAcknowledgement {
+  /// Differs from the host that was called if that one has handed the film over.
+  HostId owner;
+  /// Changes when the owner has lost its state, so that the edge must send every playhead again.
+  std::string session;
+  StatementRouting routing;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlayheadAcknowledgement, owner, session, routing)
+
+/// The hosts that have a saved segment besides its replica hosts, or nullopt if it was not saved in `poll_duration`.
+using PollReply = std::optional<std::vector<HostId>>;
+
+/// Orders the RunAssignments of one film. `session` identifies an owner's state, and `revision` counts within it.
+struct PlanVersion {
+  std::int64_t epoch = 0;
+  std::string session;
+  std::int64_t revision = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PlanVersion, epoch, session, revision)
+
+/// What one encoder host is to encode of one film.
+struct HostPlan {
+  std::vector<Run> runs;
+  /// The segments of `runs` that are known to be unsaved. The encoder host makes no others.
+  std::map<RenditionId, SegmentSet> missing;
+
+  bool operator==(const HostPlan&) const = default;
+};
+
+/// Renews the lease of the runs in `plan`, and cancels the film's other runs on the encoder host.
+struct RunAssignments {
+  FilmId film;
+  ProfileId profile;
+  PlanVersion version;
+  HostPlan plan;
+};
+
+template <>
+struct RpcCodec<RunAssignments> {
+  static RpcMessage encode(const RunAssignments& assignments, TimePoint now);
+  static RunAssignments decode(const RpcMessage& message, TimePoint now);
+};
+
+/// All runs of a superseded epoch are declined, unless the encoder host regards the caller as the film's owner.
+struct AssignmentReply {
+  std::vector<RunId> declined;
+  /// Set for such a caller, which is to send the runs again with a higher epoch.
+  std::optional<std::int64_t> epoch_to_exceed;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AssignmentReply, declined, epoch_to_exceed)
+
+struct SegmentReport {
+  SegmentKey key;
+  HostId host;
+  /// Null if the segment is saved with the job's other outputs, or else Error::to_json().
+  Json failure;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReport, key, host, failure)
+
+/// Where an encoder is working.
+struct RunLocation {
+  HostId host;
+  RenditionId rendition;
+  SegmentIndex cursor;
+
+  auto operator<=>(const RunLocation&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunLocation, host, rendition, cursor)
+
+/// The runs of a previous owner, which it or their encoder host sends to the next one.
+struct RunHandover {
+  std::int64_t epoch = 0;
+  std::vector<RunLocation> locations;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunHandover, epoch, locations)
+
+inline constexpr OwnerMethod<PlayheadBatches, PlayheadAcknowledgement> update_playheads_method{
+    "owner.update_playheads"};
+/// The same, answered by a host that merges the calls of many edges into one.
+inline constexpr decltype(update_playheads_method) relay_playheads_method{"edge.relay_playheads"};
+inline constexpr OwnerMethod<SegmentKey, PollReply> wait_for_segment_method{"owner.wait_for_segment"};
+/// The same, answered by a host that merges the polls of many edges into one.
+inline constexpr decltype(wait_for_segment_method) relay_poll_method{"edge.relay_poll"};
+/// For a segment that counts as saved and cannot be fetched. The reply is empty if it will be encoded again.
+inline constexpr OwnerMethod<SegmentKey, Bytes> recover_segment_method{"owner.recover_segment"};
+/// The replies to these three are bodies of the HTTP API; see OwnerClient.
+inline constexpr OwnerMethod<SegmentKey, Json> explain_wait_method{"owner.explain_wait"};
+inline constexpr OwnerMethod<NoMessage, Json> describe_film_method{"owner.describe_film"};
+inline constexpr OwnerMethod<std::vector<RenditionId>, Json> prepare_film_method{"owner.prepare_film"};
+/// The reply is the last version that the owner sent without knowing of the segment.
+inline constexpr OwnerMethod<SegmentReport, PlanVersion> report_segment_method{"owner.report_segment"};
+inline constexpr OwnerMethod<RunHandover, NoMessage> adopt_runs_method{"owner.adopt_runs"};
+inline constexpr RpcMethod<NoMessage, HostLoad> get_load_method{"encoder.get_load"};
+inline constexpr RpcMethod<RunAssignments, AssignmentReply> set_runs_method{"encoder.set_runs"};
+
+/// `waiting` fails with ErrorCode::timeout after `poll_duration`.
+Task<PollReply> make_poll_reply(Task<std::vector<HostId>> waiting);
+
+/// Returns the members that name a run in logs and in /v1/placement.
+Json describe_run(const FilmId& film, const Run& run);
+
+}  // namespace playhead

@@ -1,0 +1,60 @@
+#include "coordination/rpc_owner_client.hpp"
+
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration recovery_timeout = 4s;
+constexpr Duration operator_call_timeout = 5s;
+
+}  // namespace
+
+RpcOwnerClient::RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
+                               SegmentService& segments)
+    : loop_(loop),
+      segments_(segments),
+      router_(rpc, membership, catalogue),
+      forwarder_(loop, rpc.get_local_host(), membership, router_),
+      poller_(loop, rpc, router_, forwarder_),
+      relay_(loop, rpc, router_) {}
+
+Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) {
+  for (ExponentialBackoff backoff = make_coordination_backoff();; co_await backoff.wait(loop_, stop)) {
+    std::vector<HostId> hosts = co_await poller_.wait_until_saved(key, deadline, stop);
+    const auto fetching = start_task(loop_, fetch_or_recover(key, std::move(hosts)));
+    if (std::optional<Bytes> bytes = co_await fetching.get(deadline, stop)) {
+      co_return *std::move(bytes);
+    }
+  }
+}
+
+Task<Json> RpcOwnerClient::explain_wait(SegmentKey key) {
+  return router_.call_owner(key.track.film, explain_wait_method, key);
+}
+
+Task<Json> RpcOwnerClient::describe_film(FilmId film) {
+  return router_.call_owner(std::move(film), describe_film_method, {}, {operator_call_timeout});
+}
+
+Task<Json> RpcOwnerClient::prepare_film(FilmId film, std::vector<RenditionId> renditions) {
+  return router_.call_owner(std::move(film), prepare_film_method, std::move(renditions), {operator_call_timeout});
+}
+
+Task<std::optional<Bytes>> RpcOwnerClient::fetch_or_recover(SegmentKey key, std::vector<HostId> hosts) {
+  if (std::optional<Bytes> bytes = co_await segments_.fetch(key, std::move(hosts))) {
+    co_return bytes;
+  }
+  try {
+    Bytes recovered = co_await router_.call_owner(key.track.film, recover_segment_method, key,
+                                                  {.timeout = recovery_timeout, .is_bulk = true});
+    if (!recovered.empty()) {
+      co_return recovered;
+    }
+  } catch (const Error& error) {
+    log_debug("segment_recovery_failed", error.to_json());
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace playhead

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "cluster/segment_service.hpp"
+#include "coordination/owner_client.hpp"
+#include "coordination/playhead_relay.hpp"
+#include "coordination/segment_poller.hpp"
+
+namespace playhead {
+
+/// Reaches films' owners through `rpc`, and serves as a relay for other edges.
+class RpcOwnerClient final : public OwnerClient {
+ public:
+  RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments);
+
+  void set_playhead(const FilmId& film, const ViewerKey& viewer, const Statement& statement,
+                    TimePoint stated_at) override {
+    forwarder_.set_playhead(film, viewer, {statement, stated_at});
+  }
+  void release_playhead(const FilmId& film, const ViewerKey& viewer) override {
+    forwarder_.release_playhead(film, viewer);
+  }
+  void close_playhead(const FilmId& film, const ViewerKey& viewer) override { forwarder_.close_playhead(film, viewer); }
+  Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override;
+  Task<Json> explain_wait(SegmentKey key) override;
+  Task<Json> describe_film(FilmId film) override;
+  Task<Json> prepare_film(FilmId film, std::vector<RenditionId> renditions) override;
+
+ private:
+  /// Returns nullopt if the segment has to be waited for again.
+  Task<std::optional<Bytes>> fetch_or_recover(SegmentKey key, std::vector<HostId> hosts);
+
+  EventLoop& loop_;
+  SegmentService& segments_;
+  OwnerRouter router_;
+  PlayheadForwarder forwarder_;
+  SegmentPoller poller_;
+  PlayheadRelay relay_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,181 @@
+#include "encoder_host/encoder_host.hpp"
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration update_interval = 100ms;
+constexpr Duration renewal_timeout = run_renewal_interval + 1s;
+constexpr Duration offer_interval = 1s;
+
+std::vector<RunId> list_run_ids(const std::vector<Run>& runs) {
+  std::vector<RunId> ids(runs.size());
+  std::ranges::transform(runs, ids.begin(), &Run::id);
+  return ids;
+}
+
+/// Ignores the deadlines, which each renewal shifts by its transmission delay.
+bool has_same_demands(const Run& first, const Run& second) {
+  const auto omit_deadline = [](const SegmentDemand& demand) {
+    return std::tuple(demand.range, demand.urgency, demand.interval);
+  };
+  return std::ranges::equal(first.demands, second.demands, {}, omit_deadline, omit_deadline);
+}
+
+void update_gauges(const HostLoad& load) {
+  get_gauge("playhead_active_runs", "Runs that have work on this host's encoders.")
+      .Set(static_cast<double>(load.run_count));
+  get_gauge("playhead_committed_cores", "The cores that this host's active runs need to keep up with their viewers.")
+      .Set(load.committed_core_count);
+}
+
+}  // namespace
+
+EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
+                         SegmentProducer& producer, Duration run_ahead)
+    : loop_(loop),
+      rpc_(rpc),
+      membership_(membership),
+      catalogue_(catalogue),
+      runner_(loop, rpc, producer, run_ahead, films_) {
+  rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) { return get_load(); });
+  rpc.register_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
+  update_gauges({});
+  loop.supervise("encoder.update_films", [this] { return run_periodic_update(); });
+}
+
+std::vector<Json> EncoderHost::describe_runs() const {
+  std::vector<Json> runs;
+  for (const auto& [film_id, film] : films_) {
+    for (const auto& [id, run] : film.runs) {
+      runs.push_back(describe_run(film_id, run));
+    }
+  }
+  return runs;
+}
+
+HostLoad EncoderHost::get_load() const {
+  HostLoad load = runner_.get_load();
+  if (is_host_leaving(membership_, rpc_.get_local_host())) {
+    load.slot_count = 0;
+  }
+  return load;
+}
+
+AssignmentReply EncoderHost::handle_set_runs(RunAssignments assignments, const RpcContext& context) {
+  const auto& [film_id, profile, version, plan] = assignments;
+  // A cancellation must succeed for a film that has left the catalogue.
+  if (!plan.runs.empty()) {
+    // A lookup would keep the runs here for as long as etcd is down, although another host could take them.
+    const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film_id);
+    if (!record || record->state != FilmState::ready || record->profile != profile ||
+        membership_.get_hosts().at(rpc_.get_local_host()).profile != profile) {
+      return {list_run_ids(plan.runs)};
+    }
+    films_[film_id].record = record;
+  } else if (!films_.contains(film_id)) {
+    return {};
+  }
+  films_changed_.notify_all();
+  HostedFilm& film = films_.at(film_id);
+  if (version.session == film.version.session && version.revision < film.version.revision) {
+    return {};
+  }
+  if (version.session != film.version.session && version.epoch <= film.version.epoch) {
+    if (find_film_owner(membership_, *film.record) != context.caller) {
+      return {list_run_ids(plan.runs)};
+    }
+    return {.epoch_to_exceed = film.version.epoch};
+  }
+  film.owner = context.caller;
+  film.lease_expires_at = loop_.now() + run_lease;
+  film.set_version(version);
+  AssignmentReply reply{replace_runs(film, std::move(assignments))};
+  film.owner_monitor = film.runs.empty() ? Subscription() : membership_.monitor_host(film.owner);
+  return reply;
+}
+
+std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, RunAssignments assignments) {
+  const std::vector<RunId> ids = list_run_ids(assignments.plan.runs);
+  if (std::erase_if(film.runs, [&](const auto& entry) { return std::ranges::count(ids, entry.first) == 0; }) > 0) {
+    runner_.record_cause(loop_.now());
+  }
+  film.missing = std::move(assignments.plan.missing);
+  std::vector<RunId> declined;
+  for (Run& run : assignments.plan.runs) {
+    if (film.runs.contains(run.id) || get_load().can_admit(runner_.estimate_load(film, run))) {
+      accept_run(film, std::move(run));
+    } else {
+      declined.push_back(run.id);
+    }
+  }
+  return declined;
+}
+
+/// Demands change only for a cause. A new run is no evidence of one, as it may have become due or been refused before.
+void EncoderHost::accept_run(HostedFilm& film, Run run) {
+  const auto [entry, is_new] = film.runs.try_emplace(run.id);
+  if (!is_new && !has_same_demands(entry->second, run)) {
+    runner_.record_cause(loop_.now());
+  }
+  for (const SegmentDemand& demand : run.demands) {
+    if (demand.urgency == Urgency::waiting) {
+      runner_.record_cause(demand.first_deadline);
+    }
+  }
+  static_cast<Run&>(entry->second) = std::move(run);
+  runner_.mark_active_runs();
+}
+
+Task<> EncoderHost::run_periodic_update() {
+  while (true) {
+    update_films();
+    co_await films_changed_.wait(films_.empty() ? no_deadline : loop_.now() + update_interval);
+  }
+}
+
+void EncoderHost::update_films() {
+  const TimePoint now = loop_.now();
+  for (auto& [film_id, film] : films_) {
+    if (film.runs.empty()) {
+      continue;
+    }
+    const bool is_renewal_overdue = film.lease_expires_at - run_lease + renewal_timeout <= now;
+    if (film.lease_expires_at <= now) {
+      log_warning("run_lease_expired", {{"film", film_id}, {"owner", film.owner}});
+      film.runs.clear();
+    } else if ((is_renewal_overdue || !membership_.is_reachable(film.owner)) && film.offer_at <= now) {
+      film.offer_at = now + offer_interval;
+      offer_runs(film);
+    }
+  }
+  std::erase_if(films_, [&](const auto& entry) {
+    return entry.second.lease_expires_at <= now && entry.second.unreported_job_count == 0;
+  });
+  runner_.request_scheduling();
+  update_gauges(get_load());
+}
+
+void EncoderHost::offer_runs(const HostedFilm& film) {
+  RunHandover handover{film.version.epoch};
+  for (const auto& [id, run] : film.runs) {
+    if (const std::optional<SegmentIndex> cursor = film.find_cursor(run)) {
+      handover.locations.push_back({rpc_.get_local_host(), run.rendition, *cursor});
+    }
+  }
+  if (const std::optional<HostId> successor = find_film_owner(membership_, *film.record)) {
+    loop_.spawn(send_handover(*successor, {film.record->id, std::move(handover)}));
+  }
+}
+
+Task<> EncoderHost::send_handover(HostId successor, OwnerRequest<RunHandover> request) {
+  try {
+    co_await rpc_.call(std::move(successor), adopt_runs_method, request);
+  } catch (const Error& error) {
+    log_warning("handover_failed", {{"film", request.film}, {"cause", error.to_json()}});
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "coordination/ownership.hpp"
+#include "encoder_host/job_runner.hpp"
+
+namespace playhead {
+
+/// Accepts or declines the runs that film owners assign to this host, and is the only authority on its CPU. For each
+/// film it obeys only the owner with the highest epoch, and drops the runs when their lease is not renewed.
+class EncoderHost {
+ public:
+  /// Runs encode `run_ahead` ahead of their playheads.
+  EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentProducer& producer,
+              Duration run_ahead);
+
+  std::vector<Json> describe_runs() const;
+  HostLoad get_load() const;
+
+ private:
+  AssignmentReply handle_set_runs(RunAssignments assignments, const RpcContext& context);
+  /// Returns the runs that are declined.
+  std::vector<RunId> replace_runs(HostedFilm& film, RunAssignments assignments);
+  void accept_run(HostedFilm& film, Run run);
+  Task<> run_periodic_update();
+  /// Expires leases, offers the runs of silent owners to their successors, and lets due work begin.
+  void update_films();
+  void offer_runs(const HostedFilm& film);
+  Task<> send_handover(HostId successor, OwnerRequest<RunHandover> request);
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  HostedFilms films_;
+  Condition films_changed_{loop_};
+  JobRunner runner_;
+};
+
+}  // namespace playhead

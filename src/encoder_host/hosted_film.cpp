@@ -1,0 +1,45 @@
+#include "encoder_host/hosted_film.hpp"
+
+namespace playhead {
+
+HostedRun* HostedFilm::find_run(const SegmentKey& key) {
+  for (auto& [id, run] : runs) {
+    if (record->profile == key.track.profile && run.rendition == key.track.rendition && run.range.contains(key.index)) {
+      return &run;
+    }
+  }
+  return nullptr;
+}
+
+std::optional<SegmentIndex> HostedFilm::find_cursor(const Run& run) const {
+  for (const SegmentRange range : missing.at(run.rendition)) {
+    if (const SegmentRange own = range.intersect(run.range); !own.empty()) {
+      return own.begin;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<SegmentKey> HostedFilm::find_next_segment(const Run& run) const {
+  SegmentKey key{{record->id, record->profile, run.rendition}};
+  for (const SegmentRange range : missing.at(run.rendition)) {
+    const SegmentRange own = range.intersect(run.range);
+    for (key.index = own.begin; key.index < own.end; ++key.index) {
+      if (!begun_.contains(key)) {
+        return key;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+void HostedFilm::set_version(const PlanVersion& next_version) {
+  version = next_version;
+  std::erase_if(begun_, [this](const auto& entry) {
+    const std::optional<PlanVersion>& acknowledged = entry.second;
+    return acknowledged && (acknowledged->session == version.session ? acknowledged->revision < version.revision
+                                                                     : acknowledged->epoch < version.epoch);
+  });
+}
+
+}  // namespace playhead

@@ -1,0 +1,81 @@
+#pragma once
+
+#include "coordination/run_costs.hpp"
+#include "encoder_host/hosted_film.hpp"
+#include "encoder_host/segment_producer.hpp"
+#include "planner/admission.hpp"
+#include "planner/capacity_estimator.hpp"
+
+namespace playhead {
+
+/// Carries out the slot scheduler's decisions for the runs of `films` with the SegmentProducer, and reports each
+/// result to the film's owner.
+class JobRunner {
+ public:
+  /// Runs encode `run_ahead` ahead of their playheads.
+  JobRunner(EventLoop& loop, Rpc& rpc, SegmentProducer& producer, Duration run_ahead, HostedFilms& films);
+
+  /// Schedules the slots again, in a later iteration of the loop.
+  void request_scheduling();
+  /// Records that a statement or a fault changed this host's runs at `time`, which interrupts steady playback.
+  void record_cause(TimePoint time);
+  /// Counts the runs that have work in the load. Call it after a change of the runs.
+  void mark_active_runs();
+  HostLoad get_load() const;
+  RunLoad estimate_load(const HostedFilm& film, const Run& run) const;
+
+ private:
+  /// A job from its start until it is saved.
+  struct ActiveJob {
+    HostedFilm* film = nullptr;
+    SegmentJob job;
+    std::size_t slot = 0;
+    /// When the job was last seen not to be waiting for source bytes.
+    TimePoint progressed_at;
+    /// When a run last had a demand for the segment.
+    TimePoint needed_at;
+
+    /// Returns the run that started the job, or null if it has been cancelled.
+    HostedRun* find_own_run() const;
+  };
+
+  struct Slot {
+    /// Without its job, which take_snapshot() fills in.
+    SlotSnapshot state;
+    bool is_busy = false;
+    bool is_cancelled = false;
+  };
+
+  HostSnapshot take_snapshot() const;
+  JobSnapshot describe_job(std::size_t slot) const;
+  /// Returns the latest playback deadline of a segment that `run` may begin now.
+  TimePoint get_horizon(const RunId& run) const;
+  std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run) const;
+
+  void schedule_slots();
+  void update_priorities();
+  void check_progress();
+  void apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment);
+  void cancel_job(std::size_t slot);
+
+  Task<> finish_job(SegmentKey key, SegmentProducer::StartedJob started);
+  Task<bool> wait_until_saved(std::size_t slot, SegmentProducer::StartedJob started);
+  /// Delays the next job of the run. Returns the failure if the owner is to be told.
+  std::optional<Error> handle_failure(HostedFilm& film, const SegmentKey& key, const Error& error) const;
+  Task<PlanVersion> report_result(const HostedFilm& film, SegmentReport report);
+
+  EventLoop& loop_;
+  Rpc& rpc_;
+  SegmentProducer& producer_;
+  RunCosts costs_;
+  Duration run_ahead_;
+  HostedFilms& films_;
+  std::vector<Slot> slots_;
+  std::map<SegmentKey, ActiveJob> jobs_;
+  TimePoint steady_from_;
+  CapacityEstimator capacity_;
+  Subscription scheduling_timer_;
+  Subscription producer_subscription_;
+};
+
+}  // namespace playhead

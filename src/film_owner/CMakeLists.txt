@@ -1,0 +1,1 @@
+playhead_add_library(film_owner playhead_indexing)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "film_owner/owner_dependencies.hpp"
+#include "planner/playhead_table.hpp"
+
+namespace playhead {
+
+/// What the parts of one film's owner share.
+struct FilmContext : OwnerDependencies {
+  std::shared_ptr<const FilmRecord> record;
+  SegmentGrid grid;
+  /// A random name for this period of ownership.
+  std::string session;
+  /// Makes the owner act on a part's changed state, in a later iteration of the loop.
+  std::function<void()> request_update;
+  /// Requested when the ownership ends.
+  std::stop_source stop;
+  /// The object that contains the parts.
+  std::weak_ptr<void> owner;
+
+  TrackKey make_track(const RenditionId& rendition) const { return {record->id, record->profile, rendition}; }
+
+  /// Keeps every part alive until the task has ended, which it does on `stop`.
+  void supervise_task(std::string name, std::function<Task<>()> make_task) const {
+    loop.supervise(
+        std::move(name), [make = std::move(make_task), parts = owner.lock()] { return make(); }, stop.get_token());
+  }
+
+  /// Keeps every part alive until `task` has ended.
+  void spawn_task(Task<> task) const {
+    loop.spawn(
+        [](Task<> work, std::shared_ptr<void>) -> Task<> { co_await std::move(work); }(std::move(task), owner.lock()));
+  }
+};
+
+}  // namespace playhead

@@ -1,0 +1,109 @@
+#include "film_owner/film_demand.hpp"
+
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration preparation_lease = 60s;
+/// A check visits every playhead.
+constexpr Duration expiry_check_interval = 2s;
+/// Orders preparation after the speculative demands of paused viewers, whose deadlines are real times.
+constexpr TimePoint preparation_order = TimePoint(Duration::max() / 4);
+
+}  // namespace
+
+void FilmDemand::apply_batch(const PlayheadBatch& batch) {
+  for (const ViewerKey& viewer : batch.released) {
+    if (const auto lease = leases_.find(viewer); lease != leases_.end() && !lease->second.is_closed) {
+      lease->second.edges.erase(batch.edge);
+      if (lease->second.edges.empty()) {
+        leases_.erase(lease);
+        record_cause(playheads_.erase_playhead(viewer), {"expiry", viewer});
+      }
+    }
+  }
+  for (const auto& [viewer, playhead] : batch.playheads) {
+    renew_playhead(batch.edge, viewer, playhead);
+  }
+  for (const ViewerKey& viewer : batch.closed) {
+    leases_[viewer] = {.expires_at = film_.loop.now() + playhead_lease, .is_closed = true};
+    record_cause(playheads_.erase_playhead(viewer), {"close", viewer});
+  }
+}
+
+void FilmDemand::renew_preparation(const RenditionId& rendition) {
+  if (preparations_.insert_or_assign(rendition, film_.loop.now() + preparation_lease).second) {
+    record_cause({rendition}, {.name = "operator", .detail = "preparation was requested"});
+  }
+}
+
+void FilmDemand::expire_leases() {
+  const TimePoint now = film_.loop.now();
+  if (now < next_expiry_check_) {
+    return;
+  }
+  next_expiry_check_ = now + expiry_check_interval;
+  std::erase_if(leases_, [&](const auto& entry) {
+    const auto& [viewer, lease] = entry;
+    if (lease.expires_at <= now) {
+      record_cause(playheads_.erase_playhead(viewer), {"expiry", viewer});
+    }
+    return lease.expires_at <= now;
+  });
+  std::erase_if(preparations_, [&](const auto& entry) {
+    const auto& [rendition, expires_at] = entry;
+    if (expires_at <= now) {
+      record_cause({rendition}, {.name = "operator", .detail = "preparation was not renewed"});
+    }
+    return expires_at <= now;
+  });
+}
+
+void FilmDemand::record_loss(const RenditionId& rendition) {
+  has_loss_ = true;
+  record_cause({rendition}, {.name = "fault", .detail = "a saved segment was evicted or lost"});
+}
+
+std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
+  if (std::exchange(has_loss_, false)) {
+    playheads_.drop_passed_segments(film_.loop.now());
+  }
+  return std::exchange(causes_, {});
+}
+
+std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
+  std::vector<SegmentDemand> demands = playheads_.list_demands(rendition, saved);
+  if (preparations_.contains(rendition)) {
+    demands.push_back({{SegmentIndex(0), film_.grid.end},
+                       Urgency::speculative,
+                       preparation_order,
+                       from_seconds(film_.grid.segment_duration_s)});
+  }
+  return demands;
+}
+
+void FilmDemand::renew_playhead(const HostId& edge, const ViewerKey& viewer, const Playhead& playhead) {
+  const TimePoint now = film_.loop.now();
+  const auto [entry, is_new] = leases_.try_emplace(viewer);
+  Lease& lease = entry->second;
+  lease.expires_at = now + playhead_lease;
+  lease.edges.insert(edge);
+  if (lease.is_closed) {
+    return;
+  }
+  if (const std::vector<RenditionId> changed = playheads_.apply_statement(viewer, playhead, now); !changed.empty()) {
+    record_cause(changed, {is_new ? "open" : "statement", viewer});
+    Json fields = playhead.statement;
+    fields.update({{"film", film_.record->id}, {"viewer", viewer}});
+    log_debug("playhead_changed", fields);
+  }
+}
+
+void FilmDemand::record_cause(const std::vector<RenditionId>& renditions, const PlacementCause& cause) {
+  for (const RenditionId& rendition : renditions) {
+    causes_[rendition] = cause;
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "film_owner/run_placement.hpp"
+
+namespace playhead {
+
+/// Everything that asks for a film's segments: the playheads that edges renew, and an operator's preparation. It
+/// remembers why each rendition's demands have changed since they were last planned.
+class FilmDemand {
+ public:
+  explicit FilmDemand(FilmContext& film) : film_(film), playheads_(film.grid, film.options.run_ahead) {}
+
+  void apply_batch(const PlayheadBatch& batch);
+  /// Demands all of `rendition` with spare capacity, for a minute.
+  void renew_preparation(const RenditionId& rendition);
+  void expire_leases();
+  /// Records that saved segments of `rendition` no longer exist.
+  void record_loss(const RenditionId& rendition);
+
+  /// Returns the renditions that have changed since the last call, each with its last cause.
+  std::map<RenditionId, PlacementCause> take_causes();
+  bool has_causes() const { return !causes_.empty(); }
+  std::vector<SegmentDemand> list_demands(const RenditionId& rendition, const SegmentSet& saved) const;
+
+  const PlayheadTable& get_playheads() const { return playheads_; }
+  bool empty() const { return playheads_.empty() && preparations_.empty(); }
+  /// Also true while an edge still renews a playhead that has been closed.
+  bool has_leases() const { return !leases_.empty() || !preparations_.empty(); }
+
+ private:
+  struct Lease {
+    TimePoint expires_at;
+    std::set<HostId> edges;
+    bool is_closed = false;
+  };
+
+  void renew_playhead(const HostId& edge, const ViewerKey& viewer, const Playhead& playhead);
+  void record_cause(const std::vector<RenditionId>& renditions, const PlacementCause& cause);
+
+  FilmContext& film_;
+  PlayheadTable playheads_;
+  std::unordered_map<ViewerKey, Lease> leases_;
+  TimePoint next_expiry_check_;
+  /// When the preparation of each rendition expires.
+  std::map<RenditionId, TimePoint> preparations_;
+  std::map<RenditionId, PlacementCause> causes_;
+  /// Whether one of `causes_` is a loss.
+  bool has_loss_ = false;
+};
+
+}  // namespace playhead

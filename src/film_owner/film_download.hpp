@@ -1,0 +1,50 @@
+#pragma once
+
+#include "film_owner/film_context.hpp"
+#include "film_owner/run_placement.hpp"
+
+namespace playhead {
+
+/// A film's one swarm session, and the order in which it downloads.
+class FilmDownload {
+ public:
+  explicit FilmDownload(FilmContext& film);
+
+  /// Starts to join the swarm and to load the media index, unless that has been done.
+  void open_source();
+  void close_source();
+  bool is_open() const { return source_ != nullptr; }
+
+  /// Both are ignored while the source is closed.
+  void set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved);
+  /// Chooses the likely seek targets of viewers at `positions`, and reads the swarm's status.
+  void refresh_targets(const SegmentSet& positions);
+
+  /// As of the last refresh_targets().
+  bool is_fetched(SegmentIndex index) const;
+  std::int64_t get_peer_count() const { return status_.peer_count; }
+  /// Throws ErrorCode::swarm_unavailable if no peer supplies bytes and the source of segment `index` is incomplete.
+  void check_availability(SegmentIndex index) const;
+  /// Returns the swarm's estimated throughput over the film's bitrate, or nullopt while it is unknown.
+  std::optional<double> get_throughput_ratio() const;
+  /// Returns null while the source is closed.
+  Json describe_swarm() const;
+
+ private:
+  double get_playback_bytes_per_second() const;
+  Task<> load_source();
+
+  FilmContext& film_;
+  std::vector<SegmentIndex> chapters_;
+  std::shared_ptr<FilmSource> source_;
+  bool is_opening_ = false;
+  ExponentialBackoff open_backoff_{200ms, 1s};
+  /// By segment index; empty until the media index is loaded.
+  std::vector<ByteRange> source_ranges_;
+  std::int64_t source_size_ = 0;
+  std::vector<ByteDemand> likely_demands_;
+  std::vector<ByteDemand> current_demands_;
+  SwarmStatus status_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,196 @@
+#include "film_owner/film_owner.hpp"
+
+#include "coordination/film_grid.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration update_interval = 500ms;
+/// How long before a segment is due for encoding the owner asks whether it is saved, and joins the swarm if it is not.
+constexpr Duration preparation_lead = 40s;
+/// How long the owner and its swarm session outlive the last demand. After a takeover, every edge renews in that time.
+constexpr Duration idle_timeout = playhead_renewal_interval + 1s;
+/// An update takes time in proportion to the demands and runs. A pause in the same proportion bounds the share of
+/// the loop that planning takes, however many statements arrive.
+constexpr Duration pause_per_demand = 10us;
+
+std::string make_session_name(EventLoop& loop) {
+  return fmt::format("{:08x}", static_cast<std::uint32_t>(loop.draw_uniform() * 0x1p32));
+}
+
+}  // namespace
+
+FilmOwner::FilmOwner(const OwnerDependencies& dependencies, const std::shared_ptr<const FilmRecord>& record)
+    : film_{dependencies, record, make_grid(record->info.timeline), make_session_name(dependencies.loop),
+            [this] { request_update(); }},
+      last_demand_at_(film_.loop.now()) {}
+
+void FilmOwner::start_planning() {
+  film_.owner = weak_from_this();
+  membership_subscription_ = film_.membership.subscribe(film_.request_update);
+  film_.supervise_task("owner.update_film", [this] { return run_periodic_update(); });
+}
+
+void FilmOwner::stop_planning() {
+  film_.stop.request_stop();
+  update_timer_ = {};
+}
+
+void FilmOwner::cancel_runs(const PlacementCause& cause) {
+  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+    placement_.replan_rendition(rendition, {}, cause);
+  }
+  placement_.dispatch_runs();
+  download_.close_source();
+}
+
+PlayheadAcknowledgement FilmOwner::update_playheads(const PlayheadBatches& batches) {
+  for (const PlayheadBatch& batch : batches) {
+    demand_.apply_batch(batch);
+  }
+  if (demand_.has_causes()) {
+    last_demand_at_ = film_.loop.now();
+    request_update();
+  }
+  return {film_.rpc.get_local_host(), film_.session, plan_statement_routing(get_playheads().size())};
+}
+
+Task<PollReply> FilmOwner::wait_for_segment(const SegmentKey& key) {
+  check_profile(key);
+  return make_poll_reply(waiters_.wait_for_segment(key));
+}
+
+Task<Bytes> FilmOwner::recover_segment(SegmentKey key) {
+  check_profile(key);
+  co_return (co_await saved_.recover_segment(key)).value_or(Bytes());
+}
+
+PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
+  check_profile(report.key);
+  std::optional<Error> failure;
+  if (report.failure.is_null()) {
+    saved_.record_saved(report.key, report.host);
+  } else if (const Error error = Error::from_json(report.failure); error.get_code() == ErrorCode::source_damaged) {
+    saved_.record_damaged(report.key, error);
+  } else {
+    failure = error;
+  }
+  placement_.set_failure(report.key, failure);
+  request_update();
+  return placement_.get_version();
+}
+
+NoMessage FilmOwner::adopt_runs(const RunHandover& handover) {
+  saved_.invalidate_listings();
+  placement_.adopt_runs(handover);
+  if (!handover.locations.empty()) {
+    last_demand_at_ = film_.loop.now();
+    download_.open_source();
+  }
+  request_update();
+  return {};
+}
+
+Json FilmOwner::prepare_film(std::vector<RenditionId> renditions) {
+  const std::vector<RenditionId>& video_renditions = saved_.get_video_renditions();
+  if (renditions.empty()) {
+    renditions = video_renditions;
+  }
+  for (const RenditionId& rendition : renditions) {
+    if (std::ranges::count(video_renditions, rendition) == 0) {
+      throw Error(ErrorCode::bad_request, fmt::format("the film has no video rendition {}", rendition));
+    }
+  }
+  std::int64_t saved_count = 0;
+  for (const RenditionId& rendition : renditions) {
+    demand_.renew_preparation(rendition);
+    saved_.request_listing(rendition, {SegmentIndex(0), film_.grid.end});
+    for (const SegmentRange finished : saved_.get_finished(rendition)) {
+      saved_count += finished.size();
+    }
+  }
+  request_update();
+  return {{"saved_count", saved_count}, {"total_count", film_.grid.end.value * std::ssize(renditions)}};
+}
+
+bool FilmOwner::is_idle() const {
+  return !demand_.has_leases() && waiters_.empty() && film_.loop.now() >= last_demand_at_ + idle_timeout;
+}
+
+void FilmOwner::check_profile(const SegmentKey& key) const {
+  if (key.track.profile != film_.record->profile) {
+    throw Error(ErrorCode::profile_mismatch,
+                fmt::format("the film has the profile {}, not {}", film_.record->profile, key.track.profile));
+  }
+}
+
+void FilmOwner::handle_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes) {
+  demand_.record_loss(rendition);
+  placement_.record_loss(rendition, indexes);
+  request_update();
+}
+
+void FilmOwner::request_update() {
+  if (!update_timer_ && !film_.stop.stop_requested()) {
+    update_timer_ = film_.loop.schedule(earliest_update_at_, [this] {
+      update_timer_ = {};
+      update_plan();
+    });
+  }
+}
+
+/// Plans the renditions that have a cause, and carries out the plan. Without a cause, no run changes.
+void FilmOwner::update_plan() {
+  earliest_update_at_ = film_.loop.now() + pause_per_demand * std::ssize(placement_.get_runs());
+  const std::map<RenditionId, PlacementCause> causes = demand_.take_causes();
+  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+    if (const auto cause = causes.find(rendition); cause != causes.end()) {
+      const std::vector<SegmentDemand> demands = demand_.list_demands(rendition, saved_.get_finished(rendition));
+      placement_.replan_rendition(rendition, demands, cause->second);
+      earliest_update_at_ += pause_per_demand * std::ssize(demands);
+    }
+  }
+  for (const PlacedRun& placed : placement_.get_runs()) {
+    prepare_run(placed);
+  }
+  if (download_.is_open()) {
+    download_.set_run_demands(placement_.get_runs(), saved_);
+    placement_.dispatch_runs();
+  }
+  waiters_.answer_polls();
+}
+
+void FilmOwner::prepare_run(const PlacedRun& placed) {
+  const TimePoint horizon = film_.get_encoding_horizon() + preparation_lead;
+  const SegmentIndex unknown = saved_.find_first_unknown(placed.run.rendition, placement_.find_cursor(placed));
+  if (placed.run.range.contains(unknown) && find_priority(placed.run.demands, unknown, horizon)) {
+    saved_.request_listing(placed.run.rendition, {unknown, unknown + 1});
+  }
+  if (placement_.find_cursor_priority(placed, horizon)) {
+    download_.open_source();
+  }
+}
+
+Task<> FilmOwner::run_periodic_update() {
+  while (true) {
+    co_await film_.loop.sleep_for(update_interval, film_.stop.get_token());
+    demand_.expire_leases();
+    SegmentSet all_positions;
+    for (const RenditionId& rendition : saved_.get_video_renditions()) {
+      const SegmentSet positions = demand_.get_playheads().list_positions(rendition, film_.loop.now());
+      saved_.protect_positions(rendition, positions);
+      for (const SegmentRange position : positions) {
+        all_positions.insert(position);
+      }
+    }
+    download_.refresh_targets(all_positions);
+    if (!demand_.empty() || demand_.has_causes()) {
+      last_demand_at_ = film_.loop.now();
+    } else if (film_.loop.now() >= last_demand_at_ + idle_timeout) {
+      download_.close_source();
+    }
+    request_update();
+  }
+}
+
+}  // namespace playhead

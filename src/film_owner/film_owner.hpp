@@ -1,0 +1,58 @@
+#pragma once
+
+#include "film_owner/film_demand.hpp"
+#include "film_owner/segment_waiters.hpp"
+
+namespace playhead {
+
+/// Plans one film for all of its viewers, and carries the plan out with the film's swarm session and the fleet's
+/// encoders. All of its state can be rebuilt from the edges, the replica hosts and the encoder hosts.
+class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
+ public:
+  FilmOwner(const OwnerDependencies& dependencies, const std::shared_ptr<const FilmRecord>& record);
+
+  /// Call it once a shared_ptr owns this object.
+  void start_planning();
+  /// Ends the ownership. The runs continue until their leases expire or the next owner replaces them.
+  void stop_planning();
+  void cancel_runs(const PlacementCause& cause);
+
+  PlayheadAcknowledgement update_playheads(const PlayheadBatches& batches);
+  Task<PollReply> wait_for_segment(const SegmentKey& key);
+  /// Returns the bytes of a segment that an edge could not fetch, or none if it is lost and will be planned again.
+  Task<Bytes> recover_segment(SegmentKey key);
+  PlanVersion report_segment(const SegmentReport& report);
+  NoMessage adopt_runs(const RunHandover& handover);
+  /// Prepares every video rendition if `renditions` is empty.
+  Json prepare_film(std::vector<RenditionId> renditions);
+
+  /// Returns whether nothing has asked for the film for several seconds.
+  bool is_idle() const;
+  const FilmContext& get_context() const { return film_; }
+  const PlayheadTable& get_playheads() const { return demand_.get_playheads(); }
+  const SavedSegments& get_saved() const { return saved_; }
+  const RunPlacement& get_placement() const { return placement_; }
+  const FilmDownload& get_download() const { return download_; }
+  const SegmentWaiters& get_waiters() const { return waiters_; }
+
+ private:
+  void check_profile(const SegmentKey& key) const;
+  void handle_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes);
+  void request_update();
+  void update_plan();
+  void prepare_run(const PlacedRun& placed);
+  Task<> run_periodic_update();
+
+  FilmContext film_;
+  FilmDemand demand_{film_};
+  SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
+  RunPlacement placement_{film_, saved_};
+  FilmDownload download_{film_};
+  SegmentWaiters waiters_{film_, saved_, placement_, download_};
+  TimePoint last_demand_at_;
+  TimePoint earliest_update_at_;
+  Subscription update_timer_;
+  Subscription membership_subscription_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cluster/segment_service.hpp"
+#include "coordination/coordination_options.hpp"
+#include "coordination/ownership.hpp"
+#include "coordination/run_costs.hpp"
+#include "indexing/film_indexes.hpp"
+#include "net/rpc/rpc.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// The parts of a host that the owner of a film uses.
+struct OwnerDependencies {
+  EventLoop& loop;
+  Rpc& rpc;
+  Membership& membership;
+  Catalogue& catalogue;
+  SegmentService& segments;
+  Swarm& swarm;
+  FilmIndexes& indexes;
+  RunCosts costs;
+  CoordinationOptions options;
+
+  /// Segments whose deadline is after this time are not encoded yet.
+  TimePoint get_encoding_horizon() const { return loop.now() + options.run_ahead; }
+};
+
+}  // namespace playhead

@@ -1,0 +1,198 @@
+#include "film_owner/owner_service.hpp"
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+#include "core/scope_exit.hpp"
+#include "film_owner/film_description.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration reconciliation_interval = 1s;
+/// The caller already suspects the owner, so a short silence confirms it.
+constexpr Duration owner_probe_timeout = 300ms;
+/// The caller's own timeout ends a forwarded call earlier.
+constexpr Duration forwarding_timeout = 10s;
+/// The time that this host's view gets to confirm a takeover before the film is handed back.
+constexpr Duration takeover_grace_period = 3s;
+/// After a handover, encoders read the source from this host until the next owner has renewed their runs.
+constexpr Duration source_linger_time = 2s;
+
+}  // namespace
+
+template <typename Body, typename Reply, typename Handler>
+void OwnerService::register_film_method(OwnerMethod<Body, Reply> method, Handler handler) {
+  host_.rpc.register_method(method,
+                            std::bind_front(&OwnerService::route_request<Body, Reply, Handler>, this, method, handler));
+}
+
+template <typename Body, typename Reply, typename Handler>
+Task<Reply> OwnerService::route_request(OwnerMethod<Body, Reply> method, Handler handler, OwnerRequest<Body> request,
+                                        RpcContext context) {
+  if (!films_.contains(request.film)) {
+    const std::shared_ptr<const FilmRecord> record = co_await fetch_ready_film(host_.catalogue, request.film);
+    if (!std::exchange(request.is_forwarded, true)) {
+      if (const std::optional<HostId> other_owner = co_await find_other_live_owner(record)) {
+        co_return co_await host_.rpc.call(*other_owner, method, std::move(request), {forwarding_timeout, context.stop});
+      }
+    }
+    add_owner(record);
+  }
+  const std::shared_ptr<FilmOwner> owner = films_.at(request.film).owner;
+  if constexpr (std::is_same_v<std::invoke_result_t<Handler, FilmOwner&, Body>, Reply>) {
+    co_return std::invoke(handler, *owner, std::move(request.body));
+  } else {
+    co_return co_await std::invoke(handler, *owner, std::move(request.body));
+  }
+}
+
+OwnerService::OwnerService(OwnerDependencies dependencies)
+    : host_(std::move(dependencies)),
+      catalogue_subscription_(host_.catalogue.subscribe(std::bind_front(&OwnerService::handle_catalogue_change, this))),
+      membership_subscription_(host_.membership.subscribe([this] { handle_membership_change(); })) {
+  register_film_method(update_playheads_method, &FilmOwner::update_playheads);
+  register_film_method(wait_for_segment_method, &FilmOwner::wait_for_segment);
+  register_film_method(recover_segment_method, &FilmOwner::recover_segment);
+  register_film_method(prepare_film_method, &FilmOwner::prepare_film);
+  register_film_method(report_segment_method, &FilmOwner::report_segment);
+  register_film_method(adopt_runs_method, &FilmOwner::adopt_runs);
+  register_film_method(explain_wait_method, &explain_wait);
+  register_film_method(describe_film_method, [](const FilmOwner& owner, NoMessage) { return describe_film(owner); });
+  update_gauges();
+  host_.loop.supervise("owner.reconcile_ownership", [this] { return run_periodic_update(); });
+}
+
+std::vector<Json> OwnerService::describe_local_runs() const {
+  std::vector<Json> runs;
+  for (const auto& [film, owned] : films_) {
+    for (const PlacedRun& placed : owned.owner->get_placement().get_runs()) {
+      if (!placed.host || placed.host == host_.rpc.get_local_host()) {
+        runs.push_back(describe_run(film, placed.run));
+      }
+    }
+  }
+  return runs;
+}
+
+Json OwnerService::describe_films() const {
+  Json films = Json::array();
+  for (const auto& [film, owned] : films_) {
+    films.push_back({{"film", film},
+                     {"playhead_count", owned.owner->get_playheads().size()},
+                     {"run_count", owned.owner->get_placement().get_runs().size()}});
+  }
+  return films;
+}
+
+Task<std::optional<HostId>> OwnerService::find_other_live_owner(std::shared_ptr<const FilmRecord> film) {
+  const std::optional<HostId> owner = find_film_owner(host_.membership, *film);
+  if (!owner || owner == host_.rpc.get_local_host()) {
+    co_return std::nullopt;
+  }
+  try {
+    co_await host_.rpc.call(*owner, get_load_method, {}, {owner_probe_timeout});
+    co_return owner;
+  } catch (const Error&) {
+    co_return std::nullopt;
+  }
+}
+
+void OwnerService::add_owner(const std::shared_ptr<const FilmRecord>& film) {
+  if (films_.contains(film->id)) {
+    return;
+  }
+  const auto owner = std::make_shared<FilmOwner>(host_, film);
+  films_[film->id] = {owner, host_.loop.now() + takeover_grace_period};
+  owner->start_planning();
+  log_info("ownership_started", {{"film", film->id}});
+  film_added_.notify_all();
+  update_gauges();
+}
+
+void OwnerService::remove_owner(const FilmId& film, const PlacementCause& cause) {
+  const std::shared_ptr<FilmOwner> owner = films_.extract(film).mapped().owner;
+  owner->cancel_runs(cause);
+  owner->stop_planning();
+  log_info("ownership_ended", {{"film", film}});
+}
+
+/// This host remains the owner unless `successor` confirms.
+Task<> OwnerService::hand_over_film(std::shared_ptr<FilmOwner> owner, HostId successor) {
+  const ScopeExit on_exit([this] { --handover_count_; });
+  const FilmId& film = owner->get_context().record->id;
+  const RunHandover handover = owner->get_placement().make_handover();
+  try {
+    co_await host_.rpc.call(successor, adopt_runs_method, {film, handover, true});
+  } catch (const Error& error) {
+    log_warning("handover_failed", {{"film", film}, {"cause", error.to_json()}});
+    co_return;
+  }
+  owner->stop_planning();
+  std::erase_if(films_, [&](const auto& entry) { return entry.second.owner == owner; });
+  log_info("ownership_ended", {{"film", film}, {"successor", successor}});
+  if (!handover.locations.empty()) {
+    co_await host_.loop.sleep_for(source_linger_time);
+  }
+}
+
+void OwnerService::handle_catalogue_change(const FilmId& film) {
+  const auto owned = films_.find(film);
+  const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film);
+  if (owned != films_.end() && (!record || record->profile != owned->second.owner->get_context().record->profile)) {
+    remove_owner(film, {.name = "operator", .detail = "the film was removed or moved to another profile"});
+  }
+}
+
+void OwnerService::handle_membership_change() {
+  for (auto& [film, owned] : films_) {
+    if (!owned.check_rank_at || is_host_leaving(host_.membership, host_.rpc.get_local_host())) {
+      owned.check_rank_at = host_.loop.now();
+    }
+  }
+  reconcile_ownership();
+}
+
+Task<> OwnerService::run_periodic_update() {
+  while (true) {
+    reconcile_ownership();
+    if (films_.empty()) {
+      co_await film_added_.wait();
+    }
+    co_await host_.loop.sleep_for(reconciliation_interval);
+  }
+}
+
+void OwnerService::reconcile_ownership() {
+  const TimePoint now = host_.loop.now();
+  for (const auto& [film, owned] : std::map(films_)) {
+    if (owned.owner->is_idle()) {
+      remove_owner(film, {.name = "expiry"});
+    } else if (owned.check_rank_at.value_or(no_deadline) <= now) {
+      films_.at(film).check_rank_at.reset();
+      const std::optional<HostId> first_host = find_film_owner(host_.membership, *owned.owner->get_context().record);
+      if (first_host && first_host != host_.rpc.get_local_host()) {
+        films_.at(film).check_rank_at = now + reconciliation_interval;
+        ++handover_count_;
+        host_.loop.spawn(hand_over_film(owned.owner, *first_host));
+      }
+    }
+  }
+  update_gauges();
+}
+
+void OwnerService::update_gauges() const {
+  std::size_t playhead_count = 0;
+  double lowest_ratio = std::numeric_limits<double>::infinity();
+  for (const auto& [film, owned] : films_) {
+    playhead_count += owned.owner->get_playheads().size();
+    lowest_ratio = std::min(lowest_ratio, owned.owner->get_download().get_throughput_ratio().value_or(lowest_ratio));
+  }
+  get_gauge("playhead_owned_films", "Films that this host plans.").Set(static_cast<double>(films_.size()));
+  get_gauge("playhead_planned_playheads", "Playheads of the films that this host plans.")
+      .Set(static_cast<double>(playhead_count));
+  get_gauge("playhead_swarm_throughput_ratio_min",
+            "The lowest swarm throughput over bitrate among the films that this host downloads; +Inf if there is none.")
+      .Set(lowest_ratio);
+}
+
+}  // namespace playhead

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "film_owner/film_owner.hpp"
+
+namespace playhead {
+
+/// Serves the RPC methods of the films that this host owns, and moves films when the membership changes.
+///
+/// A film's owner is created by the first request for it. A request that reaches a host that does not rank first in its
+/// own view is forwarded, so an edge's mistaken suspicion does not make a second owner.
+class OwnerService {
+ public:
+  explicit OwnerService(OwnerDependencies dependencies);
+
+  /// Returns the runs of the owned films that are not on another host.
+  std::vector<Json> describe_local_runs() const;
+  Json describe_films() const;
+  bool empty() const { return films_.empty() && handover_count_ == 0; }
+
+ private:
+  struct OwnedFilm {
+    std::shared_ptr<FilmOwner> owner;
+    /// Set while it is to be checked that this host ranks first.
+    std::optional<TimePoint> check_rank_at;
+  };
+
+  /// `handler` is invoked with a FilmOwner and a Body, and returns a Reply or a Task<Reply>.
+  template <typename Body, typename Reply, typename Handler>
+  void register_film_method(OwnerMethod<Body, Reply> method, Handler handler);
+  template <typename Body, typename Reply, typename Handler>
+  Task<Reply> route_request(OwnerMethod<Body, Reply> method, Handler handler, OwnerRequest<Body> request,
+                            RpcContext context);
+  /// Returns the host that ranks first for `film`, unless it is this one or does not answer.
+  Task<std::optional<HostId>> find_other_live_owner(std::shared_ptr<const FilmRecord> film);
+  void add_owner(const std::shared_ptr<const FilmRecord>& film);
+  void remove_owner(const FilmId& film, const PlacementCause& cause);
+  Task<> hand_over_film(std::shared_ptr<FilmOwner> owner, HostId successor);
+  void handle_catalogue_change(const FilmId& film);
+  void handle_membership_change();
+  Task<> run_periodic_update();
+  /// Ends the ownership of idle films, and hands over those for which another host ranks first.
+  void reconcile_ownership();
+  void update_gauges() const;
+
+  OwnerDependencies host_;
+  std::map<FilmId, OwnedFilm> films_;
+  std::int64_t handover_count_ = 0;
+  Condition film_added_{host_.loop};
+  Subscription catalogue_subscription_;
+  Subscription membership_subscription_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,186 @@
+#include "film_owner/saved_segments.hpp"
+
+#include "coordination/publication.hpp"
+#include "core/scope_exit.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t listing_block_size = 64;
+constexpr std::int64_t protection_block_size = 4;
+/// For this long after it was saved, a segment may not have reached its replica hosts.
+constexpr Duration replication_allowance = 10s;
+
+}  // namespace
+
+SavedSegments::SavedSegments(FilmContext& film, LossHandler on_loss) : film_(film), on_loss_(std::move(on_loss)) {
+  for (const Rendition& rendition : film.record->info.renditions) {
+    if (rendition.kind == RenditionKind::video) {
+      video_renditions_.push_back(rendition.id);
+      tracks_.try_emplace(rendition.id);
+    }
+  }
+}
+
+std::vector<RenditionId> SavedSegments::list_producing_renditions(const RenditionId& rendition) const {
+  return tracks_.contains(rendition) ? std::vector{rendition} : video_renditions_;
+}
+
+SegmentSet SavedSegments::find_missing(const RenditionId& rendition, SegmentRange range) const {
+  const Track& track = tracks_.at(rendition);
+  SegmentSet missing;
+  for (const SegmentRange unfinished : track.finished.find_gaps(range)) {
+    missing.insert(unfinished);
+  }
+  for (const SegmentRange unknown : track.known.find_gaps(range)) {
+    missing.erase(unknown);
+  }
+  return missing;
+}
+
+SegmentIndex SavedSegments::find_first_unknown(const RenditionId& rendition, SegmentIndex start) const {
+  return tracks_.at(rendition).known.find_first_missing(start);
+}
+
+std::optional<std::vector<HostId>> SavedSegments::find_encoder_hosts(const SegmentKey& key) const {
+  std::optional<std::vector<HostId>> hosts;
+  const Error* damage = nullptr;
+  for (const RenditionId& rendition : list_producing_renditions(key.track.rendition)) {
+    const Track& track = tracks_.at(rendition);
+    if (track.damaged.contains(key.index)) {
+      damage = &track.damaged.at(key.index);
+    } else if (track.origins.contains(key.index)) {
+      return std::vector{track.origins.at(key.index).host};
+    } else if (track.finished.contains(key.index)) {
+      hosts.emplace();
+    }
+  }
+  if (!hosts && damage) {
+    throw Error(*damage);
+  }
+  return hosts;
+}
+
+void SavedSegments::request_listing(const RenditionId& rendition, SegmentRange range) {
+  Track& track = tracks_.at(rendition);
+  for (const SegmentRange block : list_blocks(range, listing_block_size)) {
+    if (!track.known.contains(block.intersect(range)) && track.blocks_being_listed.insert(block).second) {
+      film_.spawn_task(list_block(rendition, block));
+    }
+  }
+}
+
+void SavedSegments::record_saved(const SegmentKey& key, const HostId& host) {
+  Track& track = tracks_.at(key.track.rendition);
+  track.known.insert(key.index);
+  track.finished.insert(key.index);
+  track.origins[key.index] = {host, film_.loop.now()};
+}
+
+void SavedSegments::record_damaged(const SegmentKey& key, const Error& cause) {
+  Track& track = tracks_.at(key.track.rendition);
+  track.known.insert(key.index);
+  track.finished.insert(key.index);
+  track.damaged.emplace(key.index, cause);
+}
+
+Task<std::optional<Bytes>> SavedSegments::recover_segment(SegmentKey key) {
+  const TimePoint started_at = film_.loop.now();
+  std::optional<Bytes> bytes =
+      co_await film_.segments.fetch(key, find_encoder_hosts(key).value_or(std::vector<HostId>()));
+  if (!bytes) {
+    for (const RenditionId& rendition : list_producing_renditions(key.track.rendition)) {
+      co_await erase_lost_segments(rendition, key.index, started_at);
+    }
+  }
+  co_return bytes;
+}
+
+void SavedSegments::invalidate_listings() {
+  for (auto& [rendition, track] : tracks_) {
+    track.known = track.finished;
+  }
+}
+
+void SavedSegments::protect_positions(const RenditionId& rendition, const SegmentSet& positions) {
+  std::set<SegmentRange> blocks;
+  for (const SegmentRange position : positions) {
+    const SegmentIndex end = position.end + film_.grid.count_segments(film_.options.run_ahead);
+    std::ranges::copy(list_blocks({position.begin, end}, protection_block_size), std::inserter(blocks, blocks.end()));
+  }
+  auto& protections = tracks_.at(rendition).protections;
+  std::erase_if(protections, [&](const auto& entry) { return !blocks.contains(entry.first); });
+  for (const SegmentRange block : blocks) {
+    if (const auto [entry, is_new] = protections.try_emplace(block); is_new) {
+      for (const TrackKey& track : list_job_tracks(rendition)) {
+        entry->second.push_back(film_.segments.protect_range(track, block));
+      }
+    }
+  }
+}
+
+std::vector<SegmentRange> SavedSegments::list_blocks(SegmentRange range, std::int64_t block_size) const {
+  std::vector<SegmentRange> blocks;
+  for (SegmentIndex begin = range.begin - range.begin.value % block_size; begin < std::min(range.end, film_.grid.end);
+       begin = begin + block_size) {
+    blocks.push_back({begin, std::min(begin + block_size, film_.grid.end)});
+  }
+  return blocks;
+}
+
+std::vector<TrackKey> SavedSegments::list_job_tracks(const RenditionId& rendition) const {
+  std::vector tracks{film_.make_track(rendition)};
+  for (const RenditionId& other : list_audio_and_subtitle_renditions(film_.record->info)) {
+    tracks.push_back(film_.make_track(other));
+  }
+  return tracks;
+}
+
+Task<SegmentSet> SavedSegments::query_block(RenditionId rendition, SegmentRange block) {
+  std::vector<Future<SegmentSet>> listings;
+  for (const TrackKey& track : list_job_tracks(rendition)) {
+    listings.push_back(start_task(film_.loop, film_.segments.list_saved(track, block)));
+  }
+  SegmentSet saved;
+  saved.insert(block);
+  for (const Future<SegmentSet>& listing : listings) {
+    const SegmentSet listed = co_await listing.get();
+    for (const SegmentRange gap : listed.find_gaps(block)) {
+      saved.erase(gap);
+    }
+  }
+  co_return saved;
+}
+
+Task<> SavedSegments::list_block(RenditionId rendition, SegmentRange block) {
+  Track& track = tracks_.at(rendition);
+  const ScopeExit on_exit([&] { track.blocks_being_listed.erase(block); });
+  for (const SegmentRange saved : co_await query_block(rendition, block)) {
+    track.finished.insert(saved);
+  }
+  track.known.insert(block);
+  film_.request_update();
+}
+
+Task<> SavedSegments::erase_lost_segments(RenditionId rendition, SegmentIndex lost_index, TimePoint lost_at) {
+  Track& track = tracks_.at(rendition);
+  const SegmentRange block = list_blocks({lost_index, lost_index + 1}, listing_block_size).at(0);
+  SegmentSet listed = co_await query_block(rendition, block);
+  listed.erase(lost_index);
+  std::vector<SegmentIndex> lost;
+  for (SegmentIndex index = block.begin; index < block.end; ++index) {
+    const auto origin = track.origins.find(index);
+    const bool is_new = origin != track.origins.end() &&
+                        origin->second.saved_at > (index == lost_index ? lost_at : lost_at - replication_allowance);
+    if (track.finished.contains(index) && !listed.contains(index) && !is_new && !track.damaged.contains(index)) {
+      track.finished.erase(index);
+      track.origins.erase(index);
+      lost.push_back(index);
+    }
+  }
+  if (!lost.empty()) {
+    on_loss_(rendition, lost);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <set>
+
+#include "core/future.hpp"
+#include "film_owner/film_context.hpp"
+
+namespace playhead {
+
+/// An owner's knowledge of which segments of its film are saved. It asks the replica hosts only about the blocks of
+/// segments that are needed. A video segment counts as saved only together with its audio and subtitles.
+class SavedSegments {
+ public:
+  /// Called with a video rendition and its segments at the moment they stop counting as saved.
+  using LossHandler = std::function<void(const RenditionId&, const std::vector<SegmentIndex>&)>;
+
+  SavedSegments(FilmContext& film, LossHandler on_loss);
+
+  const std::vector<RenditionId>& get_video_renditions() const { return video_renditions_; }
+  /// Returns the video renditions whose runs make `rendition`: itself, or all of them for audio and subtitles.
+  std::vector<RenditionId> list_producing_renditions(const RenditionId& rendition) const;
+
+  /// Returns the segments of a video rendition that need no encoding, because they are saved or damaged.
+  const SegmentSet& get_finished(const RenditionId& rendition) const { return tracks_.at(rendition).finished; }
+  /// Returns the segments in `range` of a video rendition that are known to need encoding.
+  SegmentSet find_missing(const RenditionId& rendition, SegmentRange range) const;
+  /// Returns the first segment from `start` on that is neither finished nor known to be missing.
+  SegmentIndex find_first_unknown(const RenditionId& rendition, SegmentIndex start) const;
+  /// Returns the hosts that have `key` besides its replica hosts, or nullopt if it is not known to be saved. Throws
+  /// ErrorCode::source_damaged.
+  std::optional<std::vector<HostId>> find_encoder_hosts(const SegmentKey& key) const;
+
+  /// Starts to list the blocks of a video rendition that have unknown segments in `range`.
+  void request_listing(const RenditionId& rendition, SegmentRange range);
+  void record_saved(const SegmentKey& key, const HostId& host);
+  void record_damaged(const SegmentKey& key, const Error& cause);
+  /// Returns the bytes of `key` if any host still has them. Otherwise the segment no longer counts as saved, nor do
+  /// the others that its block has lost.
+  Task<std::optional<Bytes>> recover_segment(SegmentKey key);
+  /// Causes the missing segments to be listed again, because another owner may have had them encoded.
+  void invalidate_listings();
+
+  /// Spares the segments from `positions` of a video rendition up to the run-ahead from eviction, and no others.
+  void protect_positions(const RenditionId& rendition, const SegmentSet& positions);
+
+ private:
+  struct Origin {
+    HostId host;
+    TimePoint saved_at;
+  };
+
+  struct Track {
+    /// The segments that are finished or known to be missing.
+    SegmentSet known;
+    SegmentSet finished;
+    std::set<SegmentRange> blocks_being_listed;
+    std::map<SegmentIndex, Origin> origins;
+    std::map<SegmentIndex, Error> damaged;
+    std::map<SegmentRange, std::vector<Subscription>> protections;
+  };
+
+  std::vector<SegmentRange> list_blocks(SegmentRange range, std::int64_t block_size) const;
+  std::vector<TrackKey> list_job_tracks(const RenditionId& rendition) const;
+  Task<SegmentSet> query_block(RenditionId rendition, SegmentRange block);
+  Task<> list_block(RenditionId rendition, SegmentRange block);
+  Task<> erase_lost_segments(RenditionId rendition, SegmentIndex lost_index, TimePoint lost_at);
+
+  FilmContext& film_;
+  LossHandler on_loss_;
+  std::vector<RenditionId> video_renditions_;
+  std::map<RenditionId, Track> tracks_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,58 @@
+#include "film_owner/segment_waiters.hpp"
+
+namespace playhead {
+
+Task<std::vector<HostId>> SegmentWaiters::wait_for_segment(const SegmentKey& key) {
+  Poll& poll = polls_.try_emplace(key, Future<std::vector<HostId>>(film_.loop)).first->second;
+  poll.expires_at = film_.loop.now() + poll_duration;
+  auto reply = poll.hosts.get(poll.expires_at, film_.stop.get_token());
+  if (answer_poll(key, poll)) {
+    polls_.erase(key);
+  }
+  return reply;
+}
+
+void SegmentWaiters::answer_polls() {
+  std::erase_if(polls_, [this](const auto& entry) {
+    return answer_poll(entry.first, entry.second) || entry.second.expires_at < film_.loop.now();
+  });
+}
+
+std::string_view SegmentWaiters::find_wait_reason(const SegmentKey& key) const {
+  try {
+    if (find_reply(key)) {
+      return "ready";
+    }
+  } catch (const Error& error) {
+    return get_error_name(error.get_code());
+  }
+  if (const PlacedRun* placed = placement_.find_approaching_run(key.track.rendition, key.index);
+      placed == nullptr || !placed->host) {
+    return "queued";
+  }
+  return download_.is_fetched(key.index) ? "encoding" : "downloading";
+}
+
+PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
+  if (PollReply hosts = saved_.find_encoder_hosts(key)) {
+    return hosts;
+  }
+  if (const std::optional<Error> refusal = placement_.find_refusal(key)) {
+    throw Error(*refusal);
+  }
+  download_.check_availability(key.index);
+  return std::nullopt;
+}
+
+bool SegmentWaiters::answer_poll(const SegmentKey& key, const Poll& poll) const {
+  try {
+    if (PollReply hosts = find_reply(key)) {
+      poll.hosts.set_value(*std::move(hosts));
+    }
+  } catch (const Error& error) {
+    poll.hosts.set_error(error);
+  }
+  return poll.hosts.is_ready();
+}
+
+}  // namespace playhead

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "film_owner/film_download.hpp"
+
+namespace playhead {
+
+/// The polls that wait for segments of one film. They have no effect on the plan.
+class SegmentWaiters {
+ public:
+  SegmentWaiters(const FilmContext& film, const SavedSegments& saved, const RunPlacement& placement,
+                 const FilmDownload& download)
+      : film_(film), saved_(saved), placement_(placement), download_(download) {}
+
+  /// Returns the hosts that have `key` besides its replica hosts once it is saved. Throws the reason why it will not be
+  /// saved soon, or ErrorCode::timeout after `poll_duration`.
+  Task<std::vector<HostId>> wait_for_segment(const SegmentKey& key);
+  /// Answers the polls whose segments are saved or refused, and drops those that have expired.
+  void answer_polls();
+  bool empty() const { return polls_.empty(); }
+
+  /// Returns a reason of OwnerClient::explain_wait().
+  std::string_view find_wait_reason(const SegmentKey& key) const;
+
+ private:
+  struct Poll {
+    Future<std::vector<HostId>> hosts;
+    TimePoint expires_at;
+  };
+
+  /// Throws the reason why `key` will not be saved soon.
+  PollReply find_reply(const SegmentKey& key) const;
+  /// Returns whether `poll` is answered.
+  bool answer_poll(const SegmentKey& key, const Poll& poll) const;
+
+  const FilmContext& film_;
+  const SavedSegments& saved_;
+  const RunPlacement& placement_;
+  const FilmDownload& download_;
+  std::map<SegmentKey, Poll> polls_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,1 @@
+playhead_add_library(indexing playhead_coordination playhead_source)

@@ -1,0 +1,155 @@
+#include "indexing/film_indexer.hpp"
+
+#include "coordination/ownership.hpp"
+#include "coordination/publication.hpp"
+#include "core/exponential_backoff.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration rebuild_lifetime = 1min;
+/// A change of membership ranks the fleet for each unindexed film, so changes are batched for this long per film.
+constexpr Duration ranking_delay_per_film = 500us;
+
+}  // namespace
+
+FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+                         Swarm& swarm, SourceService& sources, const HostId& local_host, const EncoderOptions& options)
+    : loop_(loop),
+      membership_(membership),
+      catalogue_(catalogue),
+      segments_(segments),
+      swarm_(swarm),
+      local_host_(local_host),
+      profile_(membership.get_hosts().at(local_host).profile),
+      builder_(loop, sources, local_host, options),
+      queue_(loop, std::bind_front(&FilmIndexer::reconcile_film, this)),
+      catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
+      membership_subscription_(membership.subscribe([this] { handle_membership_change(); })) {
+  for (const auto& [film, record] : catalogue.get_films()) {
+    handle_film_change(film);
+  }
+}
+
+Task<RenditionBytes> FilmIndexer::rebuild_objects(FilmRecord film, std::stop_token stop) {
+  require_profile(profile_, film.profile);
+  Indexing& indexing = start_indexing(film.id);
+  indexing.rebuild_expiry = loop_.schedule(loop_.now() + rebuild_lifetime, [this, &indexing] {
+    indexing.rebuild_expiry = {};
+    reconcile_film(indexing.film);
+  });
+  co_return co_await indexing.outputs.get(no_deadline, std::move(stop));
+}
+
+void FilmIndexer::handle_film_change(const FilmId& film) {
+  const auto record = catalogue_.find_film(film);
+  if (record && record->state == FilmState::indexing && record->profile == profile_) {
+    unindexed_films_.insert(film);
+  } else {
+    unindexed_films_.erase(film);
+  }
+  update_queue(film);
+}
+
+void FilmIndexer::handle_membership_change() {
+  if (!ranking_timer_) {
+    ranking_timer_ = loop_.schedule(loop_.now() + ranking_delay_per_film * std::ssize(unindexed_films_), [this] {
+      ranking_timer_ = {};
+      std::ranges::for_each(unindexed_films_, std::bind_front(&FilmIndexer::update_queue, this));
+    });
+  }
+}
+
+void FilmIndexer::update_queue(const FilmId& film) {
+  if (unindexed_films_.contains(film) && find_film_owner(membership_, *catalogue_.find_film(film)) == local_host_) {
+    queue_.add_film(film);
+  } else {
+    queue_.remove_film(film);
+    reconcile_film(film);
+  }
+}
+
+void FilmIndexer::reconcile_film(const FilmId& film) {
+  const auto running = indexings_.find(film);
+  if (queue_.is_admitted(film)) {
+    start_indexing(film);
+  } else if (running != indexings_.end() && (!catalogue_.find_film(film) || !running->second->rebuild_expiry)) {
+    running->second->cancellation.request_stop();
+    running->second->outputs.set_error({ErrorCode::cancelled, fmt::format("indexing of film {} was cancelled", film)});
+    indexings_.erase(running);
+  }
+}
+
+FilmIndexer::Indexing& FilmIndexer::start_indexing(const FilmId& film) {
+  std::shared_ptr<Indexing>& indexing = indexings_[film];
+  if (!indexing) {
+    indexing = std::make_shared<Indexing>(film, Future<RenditionBytes>(loop_));
+    loop_.supervise(
+        "owner.index_film", [this, indexing] { return run_indexing(indexing); }, indexing->cancellation.get_token());
+  }
+  return *indexing;
+}
+
+Task<> FilmIndexer::run_indexing(std::shared_ptr<Indexing> indexing) {
+  const std::stop_token stop = indexing->cancellation.get_token();
+  for (ExponentialBackoff backoff(250ms, 10s);; co_await backoff.wait(loop_, stop)) {
+    try {
+      co_await index_film(*indexing);
+      break;
+    } catch (const Error& error) {
+      if (!stop.stop_requested()) {
+        log_warning("indexing_interrupted", {{"film", indexing->film}, {"reason", error.what()}});
+      }
+    }
+  }
+  if (!stop.stop_requested()) {
+    indexings_.erase(indexing->film);
+  }
+}
+
+Task<> FilmIndexer::index_film(const Indexing& indexing) {
+  const FilmId& film = indexing.film;
+  const std::stop_token stop = indexing.cancellation.get_token();
+  const TimePoint start_time = loop_.now();
+  const TorrentDescription torrent = co_await catalogue_.load_torrent(film);
+  std::optional<TorrentDescription> completed_torrent;
+  FilmRecord outcome{.state = FilmState::ready};
+  // It stays open until the record is updated, so that a viewer who waits for the film finds its peers connected.
+  std::shared_ptr<FilmSource> source;
+  try {
+    source = swarm_.open_source(film, torrent);
+    const SourceMetadata metadata = co_await source->wait_for_metadata(stop);
+    if (torrent.metainfo.empty()) {
+      completed_torrent = {metadata.metainfo, torrent.magnet, torrent.file_index};
+    }
+    const IndexedFilm indexed = co_await builder_.build_index(film, metadata.size, stop);
+    co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);
+    indexing.outputs.set_value(indexed.outputs);
+    outcome.info = indexed.info;
+    log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
+  } catch (const Error& error) {
+    if (is_retryable(error.get_code())) {
+      throw;
+    }
+    indexing.outputs.set_error(error);
+    outcome = {.state = FilmState::failed, .failure = error.to_json()};
+    log_warning("indexing_failed", {{"film", film}, {"reason", error.what()}});
+  }
+  co_await record_outcome(film, std::move(outcome), std::move(completed_torrent));
+}
+
+Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
+  if (unindexed_films_.contains(film)) {
+    FilmRecord record = *catalogue_.find_film(film);
+    record.state = outcome.state;
+    record.info = std::move(outcome.info);
+    record.failure = std::move(outcome.failure);
+    if (torrent && record.state == FilmState::ready) {
+      record.title = identify_torrent(*torrent).title;
+    }
+    co_await catalogue_.update_film(std::move(record), std::move(torrent));
+  }
+}
+
+}  // namespace playhead

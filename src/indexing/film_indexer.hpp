@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/catalogue.hpp"
+#include "cluster/membership.hpp"
+#include "cluster/segment_service.hpp"
+#include "indexing/index_builder.hpp"
+#include "indexing/indexing_queue.hpp"
+
+namespace playhead {
+
+/// Brings each film that this host owns from state `indexing` to `ready` or `failed`. Its only state is the catalogue,
+/// so the work resumes after a restart and follows a change of owner. A film is `ready` only once its index and init
+/// segments are durable.
+class FilmIndexer {
+ public:
+  /// `options` must outlive this object.
+  FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
+              SourceService& sources, const HostId& local_host, const EncoderOptions& options);
+
+  /// Makes and publishes the film's objects again, or joins the work in progress. That work outlasts `stop` by a
+  /// minute, so that a retry finds it done.
+  Task<RenditionBytes> rebuild_objects(FilmRecord film, std::stop_token stop);
+
+ private:
+  struct Indexing {
+    FilmId film;
+    Future<RenditionBytes> outputs;
+    std::stop_source cancellation;
+    /// Set while rebuild_objects() keeps the work alive.
+    Subscription rebuild_expiry;
+  };
+
+  void handle_film_change(const FilmId& film);
+  void handle_membership_change();
+  /// Keeps the film in the queue exactly while it is unindexed and this host owns it.
+  void update_queue(const FilmId& film);
+  /// Starts or cancels the film's indexing, as the queue and any rebuild require.
+  void reconcile_film(const FilmId& film);
+  Indexing& start_indexing(const FilmId& film);
+  Task<> run_indexing(std::shared_ptr<Indexing> indexing);
+  Task<> index_film(const Indexing& indexing);
+  /// Stores the state, info and failure of `outcome`, unless the film has left state `indexing`.
+  Task<> record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent);
+
+  EventLoop& loop_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  SegmentService& segments_;
+  Swarm& swarm_;
+  HostId local_host_;
+  ProfileId profile_;
+  IndexBuilder builder_;
+  /// The films in state `indexing` with this host's profile, whoever owns them.
+  std::set<FilmId> unindexed_films_;
+  std::map<FilmId, std::shared_ptr<Indexing>> indexings_;
+  IndexingQueue queue_;
+  Subscription ranking_timer_;
+  Subscription catalogue_subscription_;
+  Subscription membership_subscription_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,97 @@
+#include "indexing/index_builder.hpp"
+
+#include "core/linked_stop_source.hpp"
+#include "core/scope_exit.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration stall_timeout = 3s;
+/// How much is requested at the offset whose arrival starts a process.
+constexpr std::int64_t probe_size = 16 << 10;
+
+/// Returns the film's description, or sets `result.failure` if the outputs are invalid.
+FilmInfo validate_outputs(WorkerResult& result) {
+  FilmInfo info;
+  if (const auto index = result.outputs.find(media_index_rendition); index != result.outputs.end()) {
+    info = parse_media_index(index->second).info;
+  }
+  std::vector expected{media_index_rendition};
+  for (const Rendition& rendition : info.renditions) {
+    if (rendition.kind != RenditionKind::subtitles) {
+      expected.push_back(rendition.id);
+    }
+  }
+  result.require_outputs(expected);
+  return info;
+}
+
+}  // namespace
+
+IndexBuilder::IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, const EncoderOptions& options)
+    : loop_(loop),
+      sources_(sources),
+      local_host_(std::move(local_host)),
+      options_(options),
+      process_permits_(loop, maximum_process_count) {}
+
+Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_size, std::stop_token stop) {
+  for (std::size_t failure_count = 0;;) {
+    std::optional<WorkerResult> result = co_await run_verified_job(film, source_size, stop);
+    if (!result) {
+      continue;
+    }
+    FilmInfo info = co_await run_blocking(loop_, [&result] { return validate_outputs(*result); });
+    if (!result->failure) {
+      co_return IndexedFilm{std::move(info), std::move(result->outputs)};
+    }
+    if (result->failure->get_code() != ErrorCode::encoder_failed) {
+      throw Error(*result->failure);
+    }
+    if (++failure_count == maximum_worker_failure_count) {
+      throw make_repeated_failure_error(*result->failure);
+    }
+  }
+}
+
+Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, std::int64_t source_size,
+                                                                 std::stop_token stop) {
+  std::stop_source stall;
+  Subscription stall_timer;
+  SourceStream::Parameters parameters{film, source_size, {}, !options_.verified_reads_only};
+  parameters.on_waiting_change = [&](bool is_waiting) {
+    stall_timer =
+        is_waiting ? loop_.schedule(loop_.now() + stall_timeout, [&] { stall.request_stop(); }) : Subscription();
+  };
+  const auto source = std::make_shared<SourceStream>(loop_, sources_, std::move(parameters),
+                                                     SourceRoute{local_host_, Urgency::waiting, loop_.now()});
+  const ScopeExit closure([&source] { source->close(); });
+
+  std::optional<WorkerResult> result;
+  while (!result) {
+    const std::int64_t offset = source->get_last_read_offset();
+    co_await source->read({offset, offset + probe_size}, stop);
+    stall = {};
+    try {
+      const LinkedStopSource stop_or_stall(stop, stall.get_token());
+      result = co_await run_process({source_size, source}, stop_or_stall.get_token());
+    } catch (const Error&) {
+      if (!stall.stop_requested()) {
+        throw;
+      }
+    }
+  }
+  source->close();
+  const bool is_verified = co_await source->verify(stop);
+  co_return is_verified ? result : std::nullopt;
+}
+
+Task<WorkerResult> IndexBuilder::run_process(WorkerJob job, std::stop_token stop) {
+  const Subscription permit = co_await process_permits_.acquire();
+  WorkerProcess worker(loop_, options_, make_worker_command(options_, "index"));
+  WorkerResult result = co_await worker.run_job(std::move(job), stop);
+  co_await worker.terminate();
+  co_return result;
+}
+
+}  // namespace playhead

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/semaphore.hpp"
+#include "source/source_stream.hpp"
+
+namespace playhead {
+
+struct IndexedFilm {
+  FilmInfo info;
+  /// The init segments and, as `media_index_rendition`, the serialized index.
+  RenditionBytes outputs;
+};
+
+/// Indexes films in short-lived worker processes, of which a bounded number run at a time. A process whose swarm
+/// stalls is ended, and another is started when the missing bytes arrive, so a dead swarm blocks no other film.
+class IndexBuilder {
+ public:
+  static constexpr int maximum_process_count = 8;
+
+  /// `options` must outlive this object.
+  IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, const EncoderOptions& options);
+
+  /// The film's source must be open on this host. Neither the result nor a permanent failure (`unsupported_media`,
+  /// `source_damaged`) derives from an unverified byte.
+  Task<IndexedFilm> build_index(FilmId film, std::int64_t source_size, std::stop_token stop);
+
+ private:
+  /// Returns nullopt if the worker read corrupt bytes.
+  Task<std::optional<WorkerResult>> run_verified_job(FilmId film, std::int64_t source_size, std::stop_token stop);
+  Task<WorkerResult> run_process(WorkerJob job, std::stop_token stop);
+
+  EventLoop& loop_;
+  SourceService& sources_;
+  HostId local_host_;
+  const EncoderOptions& options_;
+  Semaphore process_permits_;
+};
+
+}  // namespace playhead

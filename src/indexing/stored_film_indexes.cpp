@@ -1,0 +1,83 @@
+#include "indexing/stored_film_indexes.hpp"
+
+#include "coordination/ownership.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr RpcMethod<SegmentKey, Bytes> rebuild_method{"owner.rebuild_object"};
+constexpr Duration rebuild_timeout = 5s;
+
+}  // namespace
+
+StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
+                                     SegmentService& segments, FilmIndexer& indexer)
+    : loop_(loop), rpc_(rpc), membership_(membership), catalogue_(catalogue), segments_(segments), indexer_(indexer) {
+  rpc.register_method(rebuild_method, std::bind_front(&StoredFilmIndexes::handle_rebuild, this));
+}
+
+Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::load_media_index(FilmId film, std::stop_token stop) {
+  const SegmentKey key = make_media_index_key(film, (co_await fetch_record(film))->profile);
+  auto index = cache_.find(key);
+  if (!index) {
+    index = start_task(loop_, fetch_media_index(key));
+    cache_.insert(key, *index, 1);
+  }
+  co_return co_await index->get(no_deadline, std::move(stop));
+}
+
+Task<Bytes> StoredFilmIndexes::load_init_segment(TrackKey track, std::stop_token stop) {
+  return fetch_object({std::move(track), init_segment_index}, std::move(stop));
+}
+
+Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::fetch_media_index(SegmentKey key) {
+  try {
+    const Bytes serialized = co_await fetch_object(key, {});
+    co_return co_await run_blocking(loop_,
+                                    [&] { return std::make_shared<const MediaIndex>(parse_media_index(serialized)); });
+  } catch (const std::exception&) {
+    cache_.erase(key);
+    throw;
+  }
+}
+
+Task<Bytes> StoredFilmIndexes::fetch_object(SegmentKey key, std::stop_token stop) {
+  if (auto bytes = co_await segments_.fetch(key, {})) {
+    co_return std::move(*bytes);
+  }
+  const auto owner = find_film_owner(membership_, *co_await fetch_record(key.track.film));
+  if (!owner) {
+    throw make_no_owner_error(key.track.profile);
+  }
+  const RpcCallOptions options{.timeout = rebuild_timeout, .stop = std::move(stop), .is_bulk = true};
+  co_return co_await rpc_.call(*owner, rebuild_method, key, options);
+}
+
+Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context) {
+  // The replica hosts may only lack their copy of an object that this host has just published.
+  if (auto bytes = co_await segments_.fetch(key, {})) {
+    co_return std::move(*bytes);
+  }
+  const auto record = co_await fetch_record(key.track.film);
+  const Rendition* rendition = record->info.find_rendition(key.track.rendition);
+  const bool has_init_segment = rendition != nullptr && rendition->kind != RenditionKind::subtitles;
+  if (record->profile != key.track.profile || (!has_init_segment && key.track.rendition != media_index_rendition)) {
+    throw Error(ErrorCode::not_found, fmt::format("film {} has no init segment for rendition {} and profile {}",
+                                                  key.track.film, key.track.rendition, key.track.profile));
+  }
+  const RenditionBytes outputs = co_await indexer_.rebuild_objects(*record, context.stop);
+  co_return outputs.at(key.track.rendition);
+}
+
+Task<std::shared_ptr<const FilmRecord>> StoredFilmIndexes::fetch_record(FilmId film) {
+  const auto record = co_await catalogue_.fetch_film(film);
+  if (!record) {
+    throw make_missing_film_error(film);
+  }
+  if (record->state == FilmState::failed) {
+    throw Error::from_json(record->failure);
+  }
+  co_return record;
+}
+
+}  // namespace playhead

@@ -1,1 +1,0 @@
-playhead_add_library(owner playhead_cluster playhead_encoder playhead_planner playhead_swarm)

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "planner/admission.hpp"
+
+namespace playhead {
+
+/// Returns the host of `pool` that admits `run` and is the least loaded, leaving out `excluded`.
+std::optional<HostId> find_least_loaded_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
+                                             const std::set<HostId>& excluded);
+
+/// Returns whether a host with `load` suits `run` well enough that no further host is asked. The owner's own host
+/// (`is_local`) has a stricter limit, because it also runs the swarm session.
+bool is_host_sufficient(const HostLoad& load, const RunLoad& run, bool is_local);
+
+}  // namespace playhead

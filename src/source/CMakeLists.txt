@@ -1,0 +1,1 @@
+playhead_add_library(source playhead_encoder playhead_net playhead_swarm)

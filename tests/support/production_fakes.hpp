@@ -1,0 +1,119 @@
+#pragma once
+
+#include "cluster/segment_service.hpp"
+#include "core/future.hpp"
+#include "core/hash.hpp"
+#include "indexing/film_indexes.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// A source whose bytes arrive and verify when the test says so.
+class FakeFilmSource final : public FilmSource {
+ public:
+  FakeFilmSource(EventLoop& loop, std::string content, Bytes metainfo = {})
+      : content_(std::move(content)), metainfo_(std::move(metainfo)), change_(loop) {}
+
+  ByteRange get_whole_range() const { return {0, std::ssize(content_)}; }
+  void receive_range(ByteRange range) {
+    received_.insert(range);
+    change_.notify_all();
+  }
+  /// Until `range` is verified, reads return its bytes with the lowest bit inverted.
+  void corrupt_range(ByteRange range) {
+    for (char& byte : std::span(received_content_).subspan(range.begin, range.size())) {
+      byte ^= 1;
+    }
+  }
+  void verify_range(ByteRange range) {
+    received_content_.replace(range.begin, range.size(), content_, range.begin, range.size());
+    verified_.insert(range);
+    receive_range(range);
+  }
+
+  Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override {
+    co_return SourceMetadata{std::ssize(content_), metainfo_};
+  }
+  void set_demands(std::vector<ByteDemand> /*demands*/, double /*playback_bytes_per_second*/) override {}
+  Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override {
+    demands.push_back(demand);
+    const ByteSet& available = allow_unverified ? received_ : verified_;
+    while (!available.contains(demand.range.begin)) {
+      co_await change_.wait(no_deadline, stop);
+    }
+    const ByteRange range = demand.range.intersect({0, available.find_first_missing(demand.range.begin)});
+    co_return SourceChunk{Bytes(received_content_.substr(range.begin, range.size())), verified_.contains(range)};
+  }
+  Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
+                    std::stop_token stop) override {
+    demands.push_back({{}, urgency, deadline});
+    for (const auto& [range, checksum] : read_checksums) {
+      while (!verified_.contains(range)) {
+        co_await change_.wait(no_deadline, stop);
+      }
+      if (compute_checksum(content_.substr(range.begin, range.size())) != checksum) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+  SwarmStatus get_status() const override { return {}; }
+
+  /// Those of every call to read() and verify().
+  std::vector<ByteDemand> demands;
+
+ private:
+  std::string content_;
+  std::string received_content_ = content_;
+  Bytes metainfo_;
+  ByteSet received_;
+  ByteSet verified_;
+  Condition change_;
+};
+
+struct FakeSwarm final : Swarm {
+  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& /*torrent*/) override {
+    return sources.at(film);
+  }
+  std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources[film]; }
+  std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
+                                        int file_index) override {
+    return open_source(FilmId(fmt::format("{}/{}", film, file_index)), torrent);
+  }
+  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
+  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
+  void remove_film(const FilmId& /*film*/) override {}
+
+  std::map<FilmId, std::shared_ptr<FakeFilmSource>> sources;
+};
+
+struct FakeSegments final : SegmentService {
+  Task<> publish(SegmentKey key, Bytes bytes) override {
+    if (is_full) {
+      throw Error(ErrorCode::disk_full, "the disk is full");
+    }
+    saved[key] = bytes;
+    publication_order.push_back(key.track.rendition.value);
+    co_return;
+  }
+  Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> /*holders*/) override {
+    co_return saved.contains(key) ? std::optional(saved.at(key)) : std::nullopt;
+  }
+  Task<SegmentSet> list_saved(TrackKey /*track*/, SegmentRange /*range*/) override { co_return SegmentSet(); }
+  Subscription protect_range(TrackKey /*track*/, SegmentRange /*range*/) override { return {}; }
+
+  bool is_full = false;
+  std::map<SegmentKey, Bytes> saved;
+  std::vector<std::string> publication_order;
+};
+
+struct FakeIndexes final : FilmIndexes {
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, std::stop_token /*stop*/) override {
+    co_return media;
+  }
+  Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override { co_return Bytes(); }
+
+  std::shared_ptr<const MediaIndex> media;
+};
+
+}  // namespace playhead

@@ -1,0 +1,2 @@
+playhead_add_test(indexing playhead_roles playhead_worker)
+add_dependencies(indexing_test playhead-worker)

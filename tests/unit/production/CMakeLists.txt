@@ -1,2 +1,0 @@
-playhead_add_test(production playhead_owner playhead_worker)
-add_dependencies(production_test playhead-worker)
