@@ -124,7 +124,11 @@ void BurstyUplink::update_leechers() {
     connections_.erase(std::ranges::find(connections_, nullptr, &Connection::socket));
   }
   for (; missing_count > 0; --missing_count) {
-    flush_connection(add_connection(nullptr));
+    // It has been downloading before the client connected.
+    Connection& leecher = add_connection(nullptr);
+    leecher.meter.moving_average = leecher.meter.previous_size =
+        std::llround(get_rate(get_loop().now()) / get_unchoked_leecher_count());
+    flush_connection(leecher);
   }
 }
 
