@@ -1,10 +1,12 @@
 #include "net/http/connection_table.hpp"
 
+#include <utility>
+
 namespace playhead {
 
 std::optional<ConnectionTable::Handle> ConnectionTable::add_connection(std::function<void()> close) {
   const std::scoped_lock lock(mutex_);
-  if (waiting_.size() + busy_.size() >= limit_) {
+  if (waiting_.size() + busy_.size() >= max_connection_count_) {
     if (waiting_.empty()) {
       return std::nullopt;
     }
@@ -15,6 +17,7 @@ std::optional<ConnectionTable::Handle> ConnectionTable::add_connection(std::func
 
 void ConnectionTable::remove_connection(Handle connection) {
   const std::scoped_lock lock(mutex_);
+  response_bytes_ -= connection->response_size;
   connection->list->erase(connection);
 }
 
@@ -22,6 +25,19 @@ void ConnectionTable::set_waiting_for_client(Handle connection, bool is_waiting)
   const std::scoped_lock lock(mutex_);
   if (connection->list != &closing_) {
     move_to_end(connection, is_waiting ? waiting_ : busy_);
+  }
+}
+
+void ConnectionTable::set_response_size(Handle connection, std::size_t size) {
+  const std::scoped_lock lock(mutex_);
+  if (connection->list == &closing_) {
+    return;
+  }
+  response_bytes_ += size - std::exchange(connection->response_size, size);
+  for (auto next = waiting_.begin(); next != waiting_.end() && response_bytes_ > max_response_bytes_;) {
+    if (const auto other = next++; other != connection && other->response_size > 0) {
+      close_connection(other);
+    }
   }
 }
 
@@ -40,6 +56,7 @@ void ConnectionTable::move_to_end(Handle connection, std::list<Entry>& list) {
 }
 
 void ConnectionTable::close_connection(Handle connection) {
+  response_bytes_ -= std::exchange(connection->response_size, 0);
   move_to_end(connection, closing_);
   connection->close();
 }

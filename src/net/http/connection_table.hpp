@@ -7,29 +7,36 @@
 
 namespace playhead {
 
-/// Counts a server's connections and chooses which to close at the limit. It is thread-safe.
+/// Counts a server's connections and their unsent responses, and chooses which to close at either limit. It is thread-safe.
 class ConnectionTable {
  public:
   struct Entry {
     /// Thread-safe; does not call back into the table.
     std::function<void()> close;
     std::list<Entry>* list = nullptr;
+    std::size_t response_size = 0;
   };
   using Handle = std::list<Entry>::iterator;
 
-  explicit ConnectionTable(std::size_t limit) : limit_(limit) {}
+  ConnectionTable(std::size_t max_connection_count, std::size_t max_response_bytes) : max_connection_count_(max_connection_count), max_response_bytes_(max_response_bytes) {}
 
-  /// At the limit, closes the connection that has waited longest for its client; returns nullopt if none is waiting.
+  /// At `max_connection_count`, closes the connection that has waited longest for its client; returns nullopt if none is waiting.
   std::optional<Handle> add_connection(std::function<void()> close);
   void remove_connection(Handle connection);
   void set_waiting_for_client(Handle connection, bool is_waiting);
+  /// Records the size of the response that `connection` is sending, or 0 once it is sent. While the responses exceed
+  /// `max_response_bytes` together, closes the other connection that has been sending for longest.
+  void set_response_size(Handle connection, std::size_t size);
   void close_all();
 
  private:
   static void move_to_end(Handle connection, std::list<Entry>& list);
   void close_connection(Handle connection);
 
-  std::size_t limit_;
+  std::size_t max_connection_count_;
+  std::size_t max_response_bytes_;
+  /// The sum over the connections that are not closing.
+  std::size_t response_bytes_ = 0;
   std::mutex mutex_;
   std::list<Entry> waiting_;
   std::list<Entry> busy_;

@@ -1,5 +1,7 @@
 #include "net/http/http_connection.hpp"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -24,6 +26,9 @@ using ResponseMessage = http::response<http::span_body<const char>>;
 constexpr double minimum_bytes_per_second = 16 * 1024;
 /// How long the rest of a refused request is discarded, so that the client reads the response instead of a reset.
 constexpr Duration linger_timeout = 2s;
+/// The kernel accepts no more of a response while this many bytes wait for the client's window. Unlike SO_SNDBUF, it
+/// does not limit the bytes in flight, and so the throughput of a distant client.
+constexpr int max_unsent_socket_bytes = 128 * 1024;
 constexpr int switching_protocols_status = 101;
 
 Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpRequest request,
@@ -62,6 +67,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     self->handle_ = *handle;
     const ScopeExit on_exit([&] { table.remove_connection(*handle); });
     self->socket_.set_option(asio::ip::tcp::no_delay(true));
+    check_system_call(::setsockopt(self->socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_socket_bytes, sizeof(max_unsent_socket_bytes)), "setsockopt");
     std::optional<Error> refusal;
     try {
       co_await self->serve_requests();
@@ -79,6 +85,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::function<void()> make_closer() {
     return [weak_self = weak_from_this()] {
       if (const auto self = weak_self.lock()) {
+        // After an orderly close, the kernel would keep the unsent bytes for a client that does not read.
+        boost::system::error_code ignored;
+        self->socket_.set_option(Socket::linger(self->is_sending_, 0), ignored);
         close_socket(self->socket_);
       }
     };
@@ -117,7 +126,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         co_return;
       }
       is_persistent = parser.keep_alive();
+      server_->connections.set_response_size(handle_, response.body.size());
+      is_sending_ = true;
       co_await write_response(response, is_persistent, is_head);
+      is_sending_ = false;
+      server_->connections.set_response_size(handle_, 0);
     }
   }
 
@@ -225,6 +238,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   beast::flat_buffer buffer_{static_cast<std::size_t>(2 * get_options().max_header_bytes)};
   ConnectionTable::Handle handle_;
   std::stop_source disconnected_;
+  bool is_sending_ = false;
   char peeked_byte_ = 0;
 };
 

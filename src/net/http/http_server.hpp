@@ -16,6 +16,7 @@ struct HttpServerOptions {
   std::int64_t max_header_bytes = 16 * 1024;
   std::int64_t max_body_bytes = 64 * 1024;
   std::int64_t max_upload_bytes = 64 * 1024 * 1024;
+  std::int64_t max_unsent_response_bytes = 256 * 1024 * 1024;
   Duration client_timeout = 10s;
   Duration idle_timeout = 75s;
 };
@@ -34,8 +35,9 @@ struct HttpHandlers {
 
 /// An HTTP/1.1 server whose I/O threads parse requests and send responses, so that large bodies never occupy the loop.
 ///
-/// Slow clients cannot exhaust it: every wait for a client has a timeout, and at `max_connections` a new connection
-/// replaces the one that has waited longest for its client.
+/// Slow clients cannot exhaust it: every wait for a client has a timeout, at `max_connections` a new connection
+/// replaces the one that has waited longest for its client, and at `max_unsent_response_bytes` a new response replaces
+/// the oldest.
 class HttpServer {
  public:
   /// Binds `address`; port 0 selects a free port. Connections are refused until start(), so none waits for start-up.

@@ -1,0 +1,89 @@
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <gmock/gmock.h>
+
+#include "core/future.hpp"
+#include "net/http/http_client.hpp"
+#include "net/http/http_server.hpp"
+
+namespace playhead {
+namespace {
+
+namespace asio = boost::asio;
+
+constexpr std::int64_t body_size = 3'000'000;
+
+/// The server has room for two responses. It has no I/O thread, so it sends only while the loop runs.
+class SlowReaderTest : public testing::Test {
+ protected:
+  SlowReaderTest() {
+    server.start({.handle_request = [this](const HttpRequest&, const std::stop_token&) { return make_response(); }});
+  }
+
+  ~SlowReaderTest() override {
+    server.stop();
+    loop.shut_down();
+  }
+
+  Task<HttpResponse> make_response() const { co_return HttpResponse{.body = body}; }
+
+  /// Returns a client that has received the start of its response and reads none of it.
+  asio::ip::tcp::socket connect_slow_reader() {
+    asio::ip::tcp::socket socket(loop.get_io_context(), asio::ip::tcp::v4());
+    socket.set_option(asio::socket_base::receive_buffer_size(4096));
+    socket.connect({asio::ip::address_v4::loopback(), server.get_address().port});
+    asio::write(socket, asio::buffer(std::string("GET / HTTP/1.1\r\nConnection: close\r\n\r\n")));
+    while (socket.available() == 0) {
+      run_until_complete(loop, loop.sleep_for(1ms));
+    }
+    loop.poll();
+    return socket;
+  }
+
+  /// Returns the number of bytes that arrive before the connection ends.
+  std::size_t read_to_end(asio::ip::tcp::socket& socket) {
+    std::string received;
+    const Future<> ended(loop);
+    asio::async_read(socket, asio::dynamic_buffer(received), [ended](auto, auto) { ended.set_value(); });
+    run_until_complete(loop, ended.get());
+    return received.size();
+  }
+
+  /// Returns the bytes in the send queues of all TCP sockets of this process.
+  static std::int64_t count_queued_socket_bytes() {
+    std::int64_t total = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      int queued = 0;
+      total += entry.is_socket() && ::ioctl(std::stoi(entry.path().filename()), SIOCOUTQ, &queued) == 0 ? queued : 0;
+    }
+    return total;
+  }
+
+  EventLoop loop;
+  HttpServer server{loop, {"127.0.0.1", 0}, {.thread_count = 0, .max_unsent_response_bytes = 2 * body_size}};
+  Bytes body{std::string(body_size, 'x')};
+};
+
+TEST_F(SlowReaderTest, KernelQueuesOnlyASmallPartOfTheResponse) {
+  const asio::ip::tcp::socket reader = connect_slow_reader();
+  EXPECT_THAT(count_queued_socket_bytes(), testing::AllOf(testing::Gt(0), testing::Lt(256 * 1024)));
+}
+
+TEST_F(SlowReaderTest, NewResponseReplacesOnlyTheOldestAtTheLimit) {
+  asio::ip::tcp::socket oldest = connect_slow_reader();
+  asio::ip::tcp::socket newer = connect_slow_reader();
+  HttpClient client(loop);
+  for (int count = 0; count < 3; ++count) {
+    const HttpRequest request{"GET", "http://" + server.get_address().to_string() + "/"};
+    EXPECT_EQ(run_until_complete(loop, client.send(request, 1min, {})).body.size(), body_size);
+  }
+  EXPECT_LT(read_to_end(oldest), 64 * 1024);
+  EXPECT_GT(read_to_end(newer), body_size);
+}
+
+}  // namespace
+}  // namespace playhead
