@@ -46,3 +46,14 @@ suspicion events, starting 0.6 s after the end). All now get their signal before
 
 Each part could ask all hosts for their load, but two parts could then disagree, and kill two hosts or none. A coordinator
 would need a control protocol for this one word. The parts instead compute the owner of the most watched unsaved film.
+
+## A loss that is noticed late
+
+With `evening-faults` prolonged to 90 s after its last fault, three of three seeds had two P4 violations each: a run was
+replaced for a lost segment about a minute after a host had returned with an empty disk. The first guess was a false loss,
+since an owner believes one home's answer when the other is slow. Five runs with only the two disk replacements showed no
+such change. In all three histories one copy had been corrupted at 45 s and the other was on the emptied disk, so the
+segment was really lost, and nobody could know before a read. The checker was wrong.
+
+A longer window would also excuse false losses. Instead the owner logs `lost_index`, and the checker, which follows every
+host's intact copies for P2 anyway, accepts the change only while that segment has none.

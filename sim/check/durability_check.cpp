@@ -15,17 +15,16 @@ class DurabilityCheck : public Observer {
       found_or_excused_.insert_listed(event);
     } else if (event.name == "segment_saved") {
       hosts_[event.get_host()].expected.insert(event.get_segment());
+      if (const auto loss = context.loss_periods.find(event.get_segment()); loss != context.loss_periods.end()) {
+        loss->second.back().end = std::min(loss->second.back().end, event.time);
+      }
     } else if (event.name == "segment_corrupted") {
       hosts_[event.get_host()].corrupted.insert(event.get_segment());
-      excuse_loss(hosts_[event.get_host()], event.get_segment());
+      excuse_loss(event, context);
     } else if (event.name == "segment_removed") {
       observe_removal(event, context);
     } else if (event.name == "disk_replaced") {
-      Host& host = hosts_[event.get_host()];
-      for (const auto& [track, segments] : host.expected.tracks) {
-        found_or_excused_.insert(track, segments);
-      }
-      host.expected = event.get("disk") == "old" ? host.presaved : SegmentKeySet();
+      observe_disk_replacement(event, context);
     } else if (event.name == "segments_served") {
       expected_anywhere_.insert_listed(event);
     } else if (event.is_request("segment") && event.is_success()) {
@@ -62,9 +61,36 @@ class DurabilityCheck : public Observer {
     }
   }
 
-  void excuse_loss(Host& host, const SegmentKey& key) {
-    host.expected.erase(key);
+  void excuse_loss(const Event& event, CheckContext& context) {
+    hosts_[event.get_host()].expected.erase(event.get_segment());
+    record_destroyed_copy(event.get_segment(), event.time, context);
+  }
+
+  void record_destroyed_copy(const SegmentKey& key, double time, CheckContext& context) {
     found_or_excused_.insert(key);
+    if (std::ranges::none_of(hosts_, [&](const auto& entry) { return entry.second.expected.contains(key); })) {
+      std::vector<Interval<double>>& periods = context.loss_periods[key];
+      if (periods.empty() || periods.back().end != infinite_time) {
+        periods.push_back({time, infinite_time});
+      }
+    }
+  }
+
+  void observe_disk_replacement(const Event& event, CheckContext& context) {
+    Host& host = hosts_[event.get_host()];
+    const SegmentKeySet previous = std::exchange(host.expected, event.get("disk") == "old" ? host.presaved : SegmentKeySet());
+    for (const auto& [track, segments] : previous.tracks) {
+      for (const SegmentRange range : segments) {
+        for (SegmentIndex index = range.begin; index < range.end; ++index) {
+          record_destroyed_copy({track, index}, event.time, context);
+        }
+      }
+    }
+    for (auto& [key, periods] : context.loss_periods) {
+      if (host.expected.contains(key)) {
+        periods.back().end = std::min(periods.back().end, event.time);
+      }
+    }
   }
 
   void observe_removal(const Event& event, CheckContext& context) {
@@ -82,7 +108,7 @@ class DurabilityCheck : public Observer {
       context.report_violation("lost_segment", "a segment was removed with no quota or fault to cause it",
                                event.fields);
     }
-    excuse_loss(host, key);
+    excuse_loss(event, context);
   }
 
   std::map<int, Host> hosts_;

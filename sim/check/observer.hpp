@@ -20,6 +20,8 @@ struct CheckContext {
   RunDescription run;
   std::map<FilmId, FilmDescription> films;
   std::vector<Wait> waits;
+  /// The periods in which a segment that had been saved had no intact copy on any host. The last may be open.
+  std::map<SegmentKey, std::vector<Interval<double>>> loss_periods;
   std::map<std::string, std::int64_t> violation_counts{{"wrong_bytes", 0},  {"lost_segment", 0},
                                                        {"stale_served", 0}, {"placement_changed", 0},
                                                        {"over_budget", 0},  {"hold_exceeded", 0}};

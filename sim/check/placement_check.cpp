@@ -17,6 +17,18 @@ constexpr double idle_encoder_s = 10;
 /// a segment before it begins the one that displaces it, and the clocks of a split run differ.
 constexpr double lookahead_s = 0.25;
 
+/// Returns whether the change's "lost_index" had no intact copy on any host, in the run's rendition or in an audio or
+/// subtitle rendition, which the run makes too. Such a loss can go unnoticed for any time after its fault.
+bool names_lost_segment(const Event& change, const CheckContext& context) {
+  return change.fields.contains("lost_index") && std::ranges::any_of(context.loss_periods, [&](const auto& entry) {
+    const auto& [key, periods] = entry;
+    const std::string& rendition = key.track.rendition.value;
+    return key.index == change.get<SegmentIndex>("lost_index") && key.track.film == change.get_film() &&
+           (rendition == change.get("rendition") || rendition.starts_with("audio-") || rendition.starts_with("subtitles-")) &&
+           std::ranges::any_of(periods, [&](const Interval<double>& period) { return period.contains(change.time); });
+  });
+}
+
 /// P4: every logged change of placement has a real cause, and every segment that a worker begins carries out the
 /// logged placement.
 class PlacementCheck : public Observer {
@@ -71,7 +83,8 @@ class PlacementCheck : public Observer {
   bool has_cause_on_host(const Event& event) const {
     return std::ranges::any_of(hosts_.at(event.get_host()).films, [&](const FilmId& film) {
       return causes_.has_changed_statement(film, event.time, encoder_delay_s) || has_fault(film, event.time) ||
-             causes_.has_expiry(film, event.time);
+             causes_.has_expiry(film, event.time) ||
+             (loss_discovery_times_.contains(film) && event.time - loss_discovery_times_.at(film) <= encoder_delay_s);
     });
   }
 
@@ -100,8 +113,12 @@ class PlacementCheck : public Observer {
     const auto film = event.get_film();
     const std::string cause = event.get("cause");
     const bool is_statement = cause == "open" || cause == "statement" || cause == "close";
+    const bool is_real_loss = cause == "fault" && names_lost_segment(event, context);
+    if (is_real_loss) {
+      loss_discovery_times_[film] = event.time;
+    }
     // A fault also delays statements and lets leases expire, so it excuses every cause.
-    if (!has_fault(film, event.time) && !(cause == "expiry" && causes_.has_expiry(film, event.time)) &&
+    if (!is_real_loss && !has_fault(film, event.time) && !(cause == "expiry" && causes_.has_expiry(film, event.time)) &&
         !(is_statement && causes_.has_changed_statement(film, event.time, plan_delay_s))) {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
@@ -166,6 +183,7 @@ class PlacementCheck : public Observer {
   std::deque<Json> pending_events_;
   CauseTracker causes_;
   std::map<FilmId, double> corruption_times_;
+  std::map<FilmId, double> loss_discovery_times_;
   std::map<int, Host> hosts_;
   std::map<std::string, Run> runs_;
   std::set<TrackKey> stated_tracks_;

@@ -61,6 +61,44 @@ TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+/// Hosts 0 and 1 have segments 0 to 9. Host 0 loses its disk at time 10, and at time 100 a change names segment 7.
+class LateLossTest : public PlacementTest {
+ protected:
+  LateLossTest() {
+    add_segments(-1, "presaved", 10);
+    add_segments(-1, "presaved", 10, 1);
+    add_segments(end_time, "store_contents", 10, 1);
+    add_event(10, "disk_replaced", {{"disk", "empty"}});
+  }
+
+  void corrupt_remaining_copy(int index) { add_event(5, "segment_corrupted", {{"host_index", 1}, {"index", index}}); }
+  void add_late_change(const std::string& rendition = "360p") {
+    add_placement(100, {{"cause", "fault"}, {"lost_index", 7}, {"rendition", rendition}});
+  }
+};
+
+TEST_F(LateLossTest, IsACauseOnlyIfTheNamedSegmentHasNoIntactCopy) {
+  add_late_change();
+  corrupt_remaining_copy(6);
+  expect_violation("the logged cause did not occur");
+
+  corrupt_remaining_copy(7);
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(LateLossTest, IsNoCauseOnceTheSegmentIsSavedAgain) {
+  add_late_change();
+  corrupt_remaining_copy(7);
+  add_event(50, "segment_saved", {{"host_index", 1}, {"index", 7}, {"origin", "encoded"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(LateLossTest, IsNoCauseForAnotherVideoRendition) {
+  add_late_change("720p");
+  corrupt_remaining_copy(7);
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(PlacementTest, ExpiryIsACauseOnlyAfter60SecondsWithoutAStatement) {
   add_placement(61, {{"cause", "expiry"}});
   EXPECT_THAT(count_violations(), IsEmpty());
