@@ -16,8 +16,8 @@ class FilmDemand {
   /// Demands all of `rendition` with spare capacity, for a minute.
   void renew_preparation(const RenditionId& rendition);
   void expire_leases();
-  /// Records that saved segments of `rendition` no longer exist.
-  void record_loss(const RenditionId& rendition);
+  /// Records that saved segments of `rendition`, of which `lost_index` is one, no longer exist.
+  void record_loss(const RenditionId& rendition, SegmentIndex lost_index);
 
   /// Returns the renditions that have changed since the last call, each with its last cause.
   std::map<RenditionId, PlacementCause> take_causes();

@@ -125,7 +125,7 @@ void FilmOwner::check_profile(const SegmentKey& key) const {
 }
 
 void FilmOwner::handle_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes) {
-  demand_.record_loss(rendition);
+  demand_.record_loss(rendition, indexes.front());
   placement_.record_loss(rendition, indexes);
   request_update();
 }

@@ -281,6 +281,9 @@ void RunPlacement::log_change(const std::string& action, const PlacedRun& placed
   if (!cause.detail.empty()) {
     fields["detail"] = cause.detail;
   }
+  if (cause.lost_index) {
+    fields["lost_index"] = *cause.lost_index;
+  }
   log_info("placement_changed", fields);
   get_counter("playhead_placement_changes_total", "Runs that were created, resized, moved or cancelled, by cause.",
               {{"action", action}, {"cause", cause.name}})

@@ -12,6 +12,8 @@ struct PlacementCause {
   std::string name;
   std::optional<ViewerKey> viewer;
   std::string detail;
+  /// For the loss of saved segments, the first of them.
+  std::optional<SegmentIndex> lost_index;
 };
 
 struct PlacedRun {
