@@ -78,7 +78,8 @@ class DurabilityCheck : public Observer {
 
   void observe_disk_replacement(const Event& event, CheckContext& context) {
     Host& host = hosts_[event.get_host()];
-    const SegmentKeySet previous = std::exchange(host.expected, event.get("disk") == "old" ? host.presaved : SegmentKeySet());
+    const SegmentKeySet previous =
+        std::exchange(host.expected, event.get("disk") == "old" ? host.presaved : SegmentKeySet());
     for (const auto& [track, segments] : previous.tracks) {
       for (const SegmentRange range : segments) {
         for (SegmentIndex index = range.begin; index < range.end; ++index) {

@@ -21,12 +21,14 @@ constexpr double lookahead_s = 0.25;
 /// subtitle rendition, which the run makes too. Such a loss can go unnoticed for any time after its fault.
 bool names_lost_segment(const Event& change, const CheckContext& context) {
   return change.fields.contains("lost_index") && std::ranges::any_of(context.loss_periods, [&](const auto& entry) {
-    const auto& [key, periods] = entry;
-    const std::string& rendition = key.track.rendition.value;
-    return key.index == change.get<SegmentIndex>("lost_index") && key.track.film == change.get_film() &&
-           (rendition == change.get("rendition") || rendition.starts_with("audio-") || rendition.starts_with("subtitles-")) &&
-           std::ranges::any_of(periods, [&](const Interval<double>& period) { return period.contains(change.time); });
-  });
+           const auto& [key, periods] = entry;
+           const std::string& rendition = key.track.rendition.value;
+           return key.index == change.get<SegmentIndex>("lost_index") && key.track.film == change.get_film() &&
+                  (rendition == change.get("rendition") || rendition.starts_with("audio-") ||
+                   rendition.starts_with("subtitles-")) &&
+                  std::ranges::any_of(periods,
+                                      [&](const Interval<double>& period) { return period.contains(change.time); });
+         });
 }
 
 /// P4: every logged change of placement has a real cause, and every segment that a worker begins carries out the

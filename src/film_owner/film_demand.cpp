@@ -62,7 +62,8 @@ void FilmDemand::expire_leases() {
 
 void FilmDemand::record_loss(const RenditionId& rendition, SegmentIndex lost_index) {
   has_loss_ = true;
-  record_cause({rendition}, {.name = "fault", .detail = "a saved segment was evicted or lost", .lost_index = lost_index});
+  record_cause({rendition},
+               {.name = "fault", .detail = "a saved segment was evicted or lost", .lost_index = lost_index});
 }
 
 std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {

@@ -7,7 +7,8 @@
 
 namespace playhead {
 
-/// Counts a server's connections and their unsent responses, and chooses which to close at either limit. It is thread-safe.
+/// Counts a server's connections and their unsent responses, and chooses which to close at either limit. It is
+/// thread-safe.
 class ConnectionTable {
  public:
   struct Entry {
@@ -18,9 +19,11 @@ class ConnectionTable {
   };
   using Handle = std::list<Entry>::iterator;
 
-  ConnectionTable(std::size_t max_connection_count, std::size_t max_response_bytes) : max_connection_count_(max_connection_count), max_response_bytes_(max_response_bytes) {}
+  ConnectionTable(std::size_t max_connection_count, std::size_t max_response_bytes)
+      : max_connection_count_(max_connection_count), max_response_bytes_(max_response_bytes) {}
 
-  /// At `max_connection_count`, closes the connection that has waited longest for its client; returns nullopt if none is waiting.
+  /// At `max_connection_count`, closes the connection that has waited longest for its client; returns nullopt if none
+  /// is waiting.
   std::optional<Handle> add_connection(std::function<void()> close);
   void remove_connection(Handle connection);
   void set_waiting_for_client(Handle connection, bool is_waiting);

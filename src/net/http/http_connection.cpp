@@ -1,7 +1,5 @@
 #include "net/http/http_connection.hpp"
 
-#include <netinet/tcp.h>
-
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -11,6 +9,7 @@
 #include <boost/beast/http/span_body.hpp>
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/websocket/rfc6455.hpp>
+#include <netinet/tcp.h>
 
 #include "core/scope_exit.hpp"
 #include "net/socket_io.hpp"
@@ -67,7 +66,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     self->handle_ = *handle;
     const ScopeExit on_exit([&] { table.remove_connection(*handle); });
     self->socket_.set_option(asio::ip::tcp::no_delay(true));
-    check_system_call(::setsockopt(self->socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &max_unsent_socket_bytes, sizeof(max_unsent_socket_bytes)), "setsockopt");
+    check_system_call(::setsockopt(self->socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+                                   &max_unsent_socket_bytes, sizeof(max_unsent_socket_bytes)),
+                      "setsockopt");
     std::optional<Error> refusal;
     try {
       co_await self->serve_requests();

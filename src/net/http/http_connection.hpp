@@ -12,7 +12,8 @@ struct HttpServerState {
   EventLoop& loop;
   HttpServerOptions options;
   HttpHandlers handlers;
-  ConnectionTable connections{static_cast<std::size_t>(options.max_connections), static_cast<std::size_t>(options.max_unsent_response_bytes)};
+  ConnectionTable connections{static_cast<std::size_t>(options.max_connections),
+                              static_cast<std::size_t>(options.max_unsent_response_bytes)};
 };
 
 /// Serves requests on `socket`, on the socket's executor, until either side closes it.

@@ -1,10 +1,9 @@
-#include <linux/sockios.h>
-#include <sys/ioctl.h>
-
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <gmock/gmock.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include "core/future.hpp"
 #include "net/http/http_client.hpp"
