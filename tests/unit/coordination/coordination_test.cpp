@@ -55,7 +55,7 @@ void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& fi
   }
   for (const std::string& film : films) {
     const FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"), make_film_info()};
-    cluster.run_task(0, cluster.get_host(0).catalogue.add_film(record, {.magnet = "magnet:?dn=" + film}));
+    cluster.run_task(0, cluster.get_host(0).catalogue.add_film(record, make_test_torrent(film)));
   }
   advance_time(2s);
 }

@@ -58,7 +58,7 @@ void EdgeFleet::start_hosts(int count) {
                         FilmState::ready,
                         ProfileId("profile"),
                         {{.frame_count = 300 * 48}, UniformFilm(1).media.info.renditions}};
-  cluster.run_task(0, cluster.get_host(0).catalogue.add_film(film, {.magnet = "magnet:?dn=film"}));
+  cluster.run_task(0, cluster.get_host(0).catalogue.add_film(film, make_test_torrent("film")));
   cluster.time.advance(2s);
   const SegmentKey key{{film.id, film.profile, RenditionId("360p")}, SegmentIndex(0)};
   cluster.publish_segment(0, key);
