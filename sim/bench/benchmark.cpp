@@ -31,7 +31,13 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   return fleet;
 }
 
-/// Counts the presaved segments, what the swarms can send and what the encoders can make during the run.
+/// Returns an empty path if the fleet runs this build.
+std::filesystem::path find_reference_binary(const FleetOptions& options) {
+  return options.playhead_binary == FleetOptions().playhead_binary ? ""
+                                                                   : std::filesystem::absolute(options.playhead_binary);
+}
+
+/// Counts the presaved segments and source, what the swarms can send and what the encoders can make during the run.
 double estimate_disk_bytes(const Workload& workload, const Scale& scale) {
   const auto get_output_rate = [&](const RenditionId& rendition) {
     return static_cast<double>(get_rendition_cost(rendition).output_bits_per_second) / 8 /
@@ -40,8 +46,11 @@ double estimate_disk_bytes(const Workload& workload, const Scale& scale) {
   double size =
       2 * workload.hosts.count * workload.hosts.cores * workload.duration_s * get_output_rate(RenditionId("1080p"));
   for (const FilmSpec& film : workload.films) {
+    const double source_rate = static_cast<double>(film.content.size_bytes) / film.content.duration_s;
     for (const PresavedRange& range : film.presaved) {
-      size += (range.to_s - range.from_s) * get_output_rate(range.rendition);
+      const double rate =
+          range.rendition.value == source_rendition_name ? source_rate : get_output_rate(range.rendition);
+      size += (range.to_s - range.from_s) * (rate + (workload.has_presaved_source ? source_rate : 0));
     }
     const double fetched_fraction = film.swarm.throughput_ratio * workload.duration_s / film.content.duration_s;
     size += film.presaved.empty() ? std::min(1.0, fetched_fraction) * static_cast<double>(film.content.size_bytes) : 0;
@@ -92,7 +101,8 @@ class Benchmark {
                                                  .is_isolated = options_.fleet.is_isolated,
                                                  .scale = options_.scale,
                                                  .settings = options_.fleet.settings,
-                                                 .part_count = split_.get_part_count()});
+                                                 .part_count = split_.get_part_count(),
+                                                 .reference_binary = reference_binary_});
   }
 
   /// Skips the remaining films once the loop has been stopped.
@@ -276,13 +286,14 @@ class Benchmark {
   const BenchmarkOptions& options_;
   const Split& split_ = options_.fleet.split;
   Scale scale_ = options_.scale.value_or(Scale());
+  std::filesystem::path reference_binary_ = find_reference_binary(options_.fleet);
   Workload workload_ = scale_.apply(load_workload(options_.workload_file));
   Fleet fleet_{loop_, make_fleet_options(options_, workload_)};
   std::vector<const FleetHost*> local_hosts_ = fleet_.list_local_hosts();
   std::filesystem::path recorder_path_ = options_.output_directory / "logs" / "simulator.log";
   Recorder recorder_{recorder_path_};
   Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, recorder_};
-  FilmLibrary films_{workload_, split_, scale_.byte_divisor, recorder_};
+  FilmLibrary films_{workload_, split_, {scale_.byte_divisor, reference_binary_}, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};
   ViewerEnvironment viewers_{.recorder = recorder_,

@@ -28,12 +28,25 @@ std::size_t find_busiest_film(const Workload& workload) {
   return std::ranges::max_element(loads) - loads.begin();
 }
 
+PieceSet list_presaved_pieces(const ViewedFilm& film, const ReferenceFilm& reference, const Torrent& torrent) {
+  PieceSet pieces;
+  for (const auto& [rendition, segments] : film.presaved) {
+    for (const SegmentRange range : segments) {
+      const ByteRange bytes = reference.get_source_range(range);
+      pieces.insert({PieceIndex(bytes.begin / torrent.get_piece_size()),
+                     PieceIndex(count_units(bytes.end, torrent.get_piece_size()))});
+    }
+  }
+  return pieces;
+}
+
 }  // namespace
 
-FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, std::int64_t byte_divisor, Recorder& recorder)
+FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, ReferenceOptions reference_options,
+                         Recorder& recorder)
     : workload_(workload),
       split_(split),
-      byte_divisor_(byte_divisor),
+      reference_options_(std::move(reference_options)),
       recorder_(recorder),
       busiest_film_index_(find_busiest_film(workload)),
       films_(workload.films.size()),
@@ -58,22 +71,29 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
     return;
   }
   const FilmSpec& spec = workload_.films[film_index];
-  ReferenceFilm reference(spec.content, byte_divisor_);
+  ReferenceFilm reference(spec.content, reference_options_);
   const auto torrent = make_film_torrent(spec, reference.get_source());
   ViewedFilm& film = viewed_films_[film_index];
   film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))}).film;
-  film.timeline = reference.get_source()->get_timeline();
+  film.timeline = reference.get_timeline();
   for (const PresavedRange& range : spec.presaved) {
     film.presaved[range.rendition].insert(
-        {film.find_segment(range.from_s), film.find_segment(std::nextafter(range.to_s, 0.0)) + 1});
+        {film.timeline.find_segment(range.from_s), film.timeline.find_segment(range.to_s - 0.001) + 1});
   }
   if (!split_.is_host_part()) {
     recorder_.record_event("film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0});
   }
   presaver.presave_film(film, reference);
+  const PieceSet presaved_pieces =
+      workload_.has_presaved_source ? list_presaved_pieces(film, reference, *torrent) : PieceSet();
+  presaver.presave_source(film.id, *torrent, presaved_pieces);
   if (split_.runs_swarm(film_index)) {
     films_[film_index].swarm =
         swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
+    for (const Interval<PieceIndex> pieces : presaved_pieces) {
+      swarms_.mark_delivered(*films_[film_index].swarm, {pieces.begin.value * torrent->get_piece_size(),
+                                                         pieces.end.value * torrent->get_piece_size()});
+    }
     films_[film_index].reference = std::move(reference);
   }
 }
@@ -84,7 +104,7 @@ std::function<Json()> FilmLibrary::observe_swarm(std::size_t film_index, const R
   if (!film.swarm || viewed_films_[film_index].is_presaved(rendition, index)) {
     return [] { return Json::object(); };
   }
-  const ByteRange range = film.reference->get_source()->get_segment_source(index).range;
+  const ByteRange range = film.reference->get_source_range({index, index + 1});
   const double download_s = std::min(swarms_.compute_download_floor_s(*film.swarm, range), workload_.duration_s);
   const double floor_s = std::max(download_s, film.reference->compute_encode_floor_s(rendition, index));
   return [this, swarm = *film.swarm, floor_s, before = swarms_.get_counters(*film.swarm)] {

@@ -8,7 +8,7 @@ namespace playhead::sim {
 /// The films of a workload with their swarms. A part of a split run prepares only the films that it needs.
 class FilmLibrary {
  public:
-  FilmLibrary(const Workload& workload, const Split& split, std::int64_t byte_divisor, Recorder& recorder);
+  FilmLibrary(const Workload& workload, const Split& split, ReferenceOptions reference_options, Recorder& recorder);
 
   /// Indexes and hashes the film, adds its swarm, presaves it and records `film`. Thread-safe for distinct films.
   void prepare_film(std::size_t film_index, const Presaver& presaver);
@@ -36,7 +36,7 @@ class FilmLibrary {
 
   const Workload& workload_;
   const Split& split_;
-  std::int64_t byte_divisor_;
+  ReferenceOptions reference_options_;
   Recorder& recorder_;
   std::size_t busiest_film_index_;
   std::vector<Film> films_;

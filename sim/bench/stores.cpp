@@ -2,6 +2,7 @@
 
 #include "sim/history/segment_key_set.hpp"
 #include "sim/threads/parallel.hpp"
+#include "swarm/storage/piece_store.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -57,6 +58,18 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
   }
   for (const auto& [host_index, keys] : saved) {
     record_segments(recorder_, "presaved", host_index, keys);
+  }
+}
+
+void Presaver::presave_source(const FilmId& film, const Torrent& torrent, const PieceSet& pieces) const {
+  for (const HostId& id : is_isolated_ ? host_ids_ : std::vector{find_owner(film).id}) {
+    const FleetHost& host = *hosts_.at(id);
+    for (PieceIndex piece; host.process && piece.value < torrent.get_piece_count(); ++piece) {
+      if (pieces.contains(piece)) {
+        write_piece_file(host.data_directory / "source" / film.value, piece,
+                         Bytes(torrent.read_content(torrent.get_piece_range(piece.value))));
+      }
+    }
   }
 }
 

@@ -3,8 +3,10 @@
 #include "cluster/membership/rendezvous.hpp"
 #include "sim/check/reference_film.hpp"
 #include "sim/fleet/fleet.hpp"
+#include "sim/swarm/torrent.hpp"
 #include "sim/viewer/viewer_context.hpp"
 #include "store/segment_files.hpp"
+#include "swarm/torrent_layout.hpp"
 
 namespace playhead::sim {
 
@@ -16,6 +18,8 @@ class Presaver {
   /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and
   /// records `presaved`. The copies of a segment are hard links to one file.
   void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
+  /// Writes source pieces to the film's owner if it is local, or to every host if they are isolated.
+  void presave_source(const FilmId& film, const Torrent& torrent, const PieceSet& pieces) const;
   const FleetHost& find_owner(const FilmId& film) const;
 
  private:

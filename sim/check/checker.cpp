@@ -85,7 +85,8 @@ bool belongs_in_digest(const Event& event) {
   if (event.name == "request") {
     return !event.is_success() || event.is_request("close");
   }
-  return event.name != "action" && event.name != "segment_sent" && event.name != "statement_accepted";
+  return event.name != "action" && event.name != "start_chosen" && event.name != "segment_sent" &&
+         event.name != "statement_accepted";
 }
 
 }  // namespace

@@ -5,13 +5,52 @@
 #include "media/container/indexer.hpp"
 
 namespace playhead::sim {
+namespace {
 
-ReferenceFilm::ReferenceFilm(const ContentSpec& content, std::int64_t byte_divisor)
-    : backend_options_{.name = "simulated", .simulated_byte_divisor = byte_divisor, .simulated_cost = "skip"},
+std::vector<double> list_segment_starts_s(const MediaIndex& media) {
+  const Timeline& timeline = media.info.timeline;
+  std::vector<double> starts_s;
+  for (SegmentIndex index; index.value <= timeline.get_segment_count(); ++index) {
+    starts_s.push_back(timeline.get_segment_start_s(index));
+  }
+  return starts_s;
+}
+
+std::vector<double> list_uniform_starts_s(double duration_s) {
+  constexpr double segment_duration_s = 2;
+  std::vector<double> starts_s{0};
+  while (starts_s.back() < duration_s) {
+    starts_s.push_back(std::min(starts_s.back() + segment_duration_s, duration_s));
+  }
+  return starts_s;
+}
+
+}  // namespace
+
+ReferenceFilm::ReferenceFilm(const ContentSpec& content, const ReferenceOptions& options)
+    : backend_options_{.name = "simulated", .simulated_byte_divisor = options.byte_divisor, .simulated_cost = "skip"},
+      binary_(options.binary),
       source_(std::make_shared<SyntheticFilm>(content)),
-      index_(build_media_index(*source_)) {}
+      index_(build_media_index(*source_)),
+      own_timeline_(*source_, list_segment_starts_s(index_)),
+      timeline_(binary_ && binary_->has_uniform_timeline()
+                    ? SegmentTimeline(*source_, list_uniform_starts_s(own_timeline_.get_duration_s()))
+                    : own_timeline_) {}
+
+ProfileId ReferenceFilm::get_profile() const {
+  return binary_ ? binary_->get_profile() : make_simulated_backend(backend_options_)->get_profile();
+}
+
+ByteRange ReferenceFilm::get_source_range(SegmentRange segments) const {
+  return source_->get_frame_source({timeline_.get_first_frame(segments.begin), timeline_.get_first_frame(segments.end)})
+      .range;
+}
 
 Bytes ReferenceFilm::make_segment(const RenditionId& rendition, SegmentIndex index) const {
+  if (binary_) {
+    const double position_s = index == init_segment_index ? 0 : timeline_.get_segment_start_s(index);
+    return binary_->make_segment(*source_, position_s, rendition, index);
+  }
   const auto backend = make_simulated_backend(backend_options_);
   if (index == init_segment_index) {
     return backend->make_init_segments(index_).at(rendition);
@@ -21,7 +60,8 @@ Bytes ReferenceFilm::make_segment(const RenditionId& rendition, SegmentIndex ind
 }
 
 double ReferenceFilm::compute_encode_floor_s(const RenditionId& rendition, SegmentIndex index) const {
-  return compute_segment_cost(index_, rendition, index).get_cold_duration_s();
+  const SegmentIndex own_index = own_timeline_.find_segment(timeline_.get_segment_start_s(index));
+  return compute_segment_cost(index_, rendition, own_index).get_cold_duration_s();
 }
 
 }  // namespace playhead::sim

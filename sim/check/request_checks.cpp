@@ -8,24 +8,28 @@
 namespace playhead::sim {
 namespace {
 
-/// P1: every segment and init segment that a viewer received has the checksum of the reference.
+/// P1: every segment and init segment that a viewer received has the checksum of the reference, every media playlist
+/// has its timeline, and every open or seek starts within its tolerance.
 class BytesCheck : public Observer {
  public:
-  void observe(const Event& event, CheckContext& /*context*/) override {
+  void observe(const Event& event, CheckContext& context) override {
     if (event.name == "request" && event.fields.contains("checksum")) {
       checksums_[event.get_segment()].push_back(event.get<std::uint64_t>("checksum"));
       ++checked_count_;
+    } else if (event.name == "request" && !event.fields.value("matches_timeline", true)) {
+      context.report_violation("wrong_bytes", "a media playlist differs from the reference timeline", event.fields);
+    } else if (event.name == "start_chosen") {
+      check_start(event, context);
     } else if (event.name == "part_checked") {
       checked_count_ += event.get<std::int64_t>("checked_segment_count");
     }
   }
 
   void finish(CheckContext& context, Json& summary) override {
+    const ReferenceOptions options(context.run.scale.value_or(Scale()).byte_divisor, context.run.reference_binary);
     std::map<FilmId, std::shared_future<ReferenceFilm>> references;
     for (const auto& [id, film] : context.films) {
-      references[id] = std::async(std::launch::deferred, [&] {
-        return ReferenceFilm(film.content, context.run.scale.value_or(Scale()).byte_divisor);
-      });
+      references[id] = std::async(std::launch::deferred, [&] { return ReferenceFilm(film.content, options); });
     }
     const std::vector served(checksums_.begin(), checksums_.end());
     std::vector<std::uint64_t> expected(served.size());
@@ -45,6 +49,15 @@ class BytesCheck : public Observer {
   }
 
  private:
+  static void check_start(const Event& event, CheckContext& context) {
+    // The history has six decimals.
+    constexpr double rounding_error_s = 1e-5;
+    const double distance_s = std::abs(event.get<double>("position_s") - event.get<double>("target_s"));
+    if (distance_s > event.get<double>("tolerance_s") + rounding_error_s) {
+      context.report_violation("wrong_bytes", "a start is outside its tolerance", event.fields);
+    }
+  }
+
   std::map<SegmentKey, std::vector<std::uint64_t>> checksums_;
   std::int64_t checked_count_ = 0;
 };

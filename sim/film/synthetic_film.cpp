@@ -138,8 +138,11 @@ void SyntheticFilm::write_headers(const KeyframeInterval& interval, std::int64_t
 }
 
 SegmentSource SyntheticFilm::get_segment_source(SegmentIndex index) const {
-  const std::int64_t first_frame = layout_.timeline.get_first_frame(index);
-  const std::int64_t end_frame = layout_.timeline.get_first_frame(index + 1);
+  return get_frame_source({layout_.timeline.get_first_frame(index), layout_.timeline.get_first_frame(index + 1)});
+}
+
+SegmentSource SyntheticFilm::get_frame_source(Interval<std::int64_t> frames) const {
+  const auto [first_frame, end_frame] = frames;
   const KeyframeInterval& first = find_interval(first_frame);
   const KeyframeInterval& last = find_interval(end_frame - 1);
   return {.range = {first.offset, get_frame_offset(last, end_frame - last.first_frame)},

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/interval_set.hpp"
 #include "media/media_index.hpp"
 #include "media/source_reader.hpp"
 #include "sim/film/film_layout.hpp"
@@ -25,6 +26,9 @@ class SyntheticFilm final : public SourceReader {
   const Timeline& get_timeline() const { return layout_.timeline; }
   /// Returns the exact range and pre-roll of a segment of the timeline.
   SegmentSource get_segment_source(SegmentIndex index) const;
+  /// Returns the bytes from the keyframe at or before the first of `frames` to the end of the last, and the pre-roll.
+  SegmentSource get_frame_source(Interval<std::int64_t> frames) const;
+  bool is_keyframe(std::int64_t frame_index) const { return find_interval(frame_index).first_frame == frame_index; }
   /// Returns a hexadecimal digest that differs between films with different bytes, without generating them all.
   std::string compute_fingerprint() const;
 

@@ -20,6 +20,12 @@ HostPort find_free_address() {
   return {address.to_string(), boost::asio::ip::tcp::acceptor(io_context, {address, 0}).local_endpoint().port()};
 }
 
+/// A bundle has its own etcd beside the programs.
+std::string find_etcd_program() {
+  const std::filesystem::path bundled = get_executable_directory() / "etcd";
+  return std::filesystem::exists(bundled) ? bundled.string() : "etcd";
+}
+
 /// Returns an empty list for each host if they must share the cores.
 std::vector<std::vector<int>> assign_cpus(const FleetOptions& options) {
   int host_count = 0;
@@ -84,7 +90,7 @@ std::string Fleet::configure_etcd() {
   std::string url = "http://" + address.to_string();
   if (split.runs_etcd()) {
     const std::string peer_url = "http://" + find_free_address().to_string();
-    etcd_.emplace(ChildOptions{{"etcd", "--data-dir", directory_ / "etcd", "--listen-client-urls",
+    etcd_.emplace(ChildOptions{{find_etcd_program(), "--data-dir", directory_ / "etcd", "--listen-client-urls",
                                 "http://" + get_bind_address(address).to_string(), "--advertise-client-urls", url,
                                 "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url,
                                 "--initial-cluster", "default=" + peer_url}},

@@ -20,9 +20,12 @@ struct RunDescription {
   std::optional<Scale> scale;
   std::vector<std::string> settings;
   int part_count = 1;
+  /// The proxy that computes the reference segments; empty for this build.
+  std::string reference_binary;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunDescription, version, name, seed, duration_s, warmup_s, host_count,
-                                   encoder_budget, has_store_quota, is_isolated, scale, settings, part_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, version, name, seed, duration_s, warmup_s, host_count,
+                                                encoder_budget, has_store_quota, is_isolated, scale, settings,
+                                                part_count, reference_binary)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UniformRange, minimum, maximum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContentSpec, seed, duration_s, size_bytes, container, keyframe_interval_s,

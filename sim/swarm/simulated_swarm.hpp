@@ -30,6 +30,7 @@ class SimulatedSwarm {
   /// Closes every connection and listener, until the next announce.
   void stop_listening();
 
+  void mark_delivered(ByteRange range) { state_.delivered.insert(range); }
   void set_throughput_ratio(double throughput_ratio);
   void replace_fastest_peers(double fraction);
   void set_online(bool is_online);

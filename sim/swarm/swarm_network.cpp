@@ -81,6 +81,10 @@ std::string SwarmNetwork::make_metainfo(SwarmIndex index) const {
   return torrent->make_metainfo(get_shard(index).get_tracker_url());
 }
 
+void SwarmNetwork::mark_delivered(SwarmIndex index, ByteRange range) {
+  call_swarm(index, [&](SimulatedSwarm& swarm) { swarm.mark_delivered(range); });
+}
+
 void SwarmNetwork::set_throughput_ratio(SwarmIndex index, double throughput_ratio) {
   call_swarm(index, [&](SimulatedSwarm& swarm) { swarm.set_throughput_ratio(throughput_ratio); });
 }

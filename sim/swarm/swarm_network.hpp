@@ -52,6 +52,8 @@ class SwarmNetwork {
   /// Returns the bytes of a .torrent file that names the swarm's tracker.
   std::string make_metainfo(SwarmIndex index) const;
 
+  /// Counts `range` as already sent, for the floor and for wasted bytes.
+  void mark_delivered(SwarmIndex index, ByteRange range);
   void set_throughput_ratio(SwarmIndex index, double throughput_ratio);
   /// Makes `fraction` of the peers leave, fastest first, and replaces them.
   void replace_fastest_peers(SwarmIndex index, double fraction);

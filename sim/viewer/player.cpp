@@ -6,6 +6,7 @@ namespace playhead::sim {
 namespace {
 
 constexpr Duration heartbeat_interval = 10s;
+constexpr Duration waiting_heartbeat_interval = 1s;
 constexpr double max_heartbeat_error_s = 0.25;
 constexpr double switch_lead_s = 4;
 
@@ -36,17 +37,17 @@ void Player::perform_action(const Action& action) {
       stop(true);
       is_open_ = true;
       rendition_ = action.rendition;
-      client_.open();
-      seek(action.position_s, action.type);
+      client_.open(action.tolerance_s);
+      seek(action.position_s, action);
       break;
     case ActionType::seek:
-      seek(action.position_s, action.type);
+      seek(action.position_s, action);
       break;
     case ActionType::skip:
-      seek(position_s_ + action.offset_s, action.type);
+      seek(position_s_ + action.offset_s, action);
       break;
     case ActionType::switch_rendition:
-      switch_rendition(action.rendition);
+      switch_rendition(action);
       break;
     case ActionType::rate:
       rate_ = action.rate;
@@ -75,7 +76,7 @@ void Player::perform_action(const Action& action) {
       client_.replay_statement();
       break;
     case ActionType::stray_request:
-      client_.send_stray_request(rendition_, film_.find_segment(action.position_s));
+      client_.send_stray_request(rendition_, film_.timeline.find_segment(action.position_s));
       break;
   }
 }
@@ -98,43 +99,89 @@ void Player::stop(bool tells_host) {
   client_.stop(tells_host);
 }
 
-void Player::seek(double position_s, ActionType cause) {
+void Player::seek(double position_s, const Action& action) {
   finish_stall();
   has_underrun_ = false;
   buffer_.clear();
   needed_from_s_.reset();
+  set_position(position_s);
+  restart_fetching(action);
+}
+
+void Player::set_position(double position_s) {
   position_s_ = std::clamp(position_s, 0.0, film_.timeline.get_duration_s());
-  current_index_ = film_.find_segment(position_s_);
-  restart_fetching(cause);
+  current_index_ = film_.timeline.find_segment(position_s_);
 }
 
-void Player::switch_rendition(const RenditionId& rendition) {
-  while (!buffer_.empty() && film_.timeline.get_segment_start_s(get_buffer_end() - 1) >= position_s_ + switch_lead_s) {
-    buffer_.pop_back();
+void Player::switch_rendition(const Action& action) {
+  rendition_ = action.rendition;
+  SegmentIndex takeover = current_index_;
+  while (takeover < get_buffer_end() && (film_.timeline.get_segment_start_s(takeover) < position_s_ + switch_lead_s ||
+                                         find_first_needed_segment(takeover) != takeover)) {
+    ++takeover;
   }
-  rendition_ = rendition;
-  needed_from_s_ = film_.timeline.get_segment_start_s(get_buffer_end());
-  restart_fetching(ActionType::switch_rendition);
-  client_.probe_rendition(rendition, ProbeDepth::init, {});
+  buffer_.resize(takeover.value - current_index_.value);
+  needed_from_s_ = film_.timeline.get_segment_start_s(takeover);
+  restart_fetching(action);
+  client_.probe_rendition(rendition_, ProbeDepth::init, {});
 }
 
-void Player::restart_fetching(ActionType cause) {
+SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
+  return rendition_.value == source_rendition_name ? film_.timeline.find_seek_point(index) : index;
+}
+
+void Player::restart_fetching(const Action& action) {
   finish_wait(false);
   if (get_buffer_end().value < film_.timeline.get_segment_count()) {
     wait_ = {{{"viewer_id", spec_.id},
-              {"kind", get_name(cause)},
+              {"kind", get_name(action.type)},
               {"start_time", get_unix_time_s()},
               {"film", film_.id},
-              {"rendition", rendition_},
-              {"index", get_buffer_end()}},
-             context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end())};
+              {"rendition", rendition_}}};
+    observe_awaited_segment();
   }
-  state_playhead(true);
+  heartbeat_timer_ = {};
+  if (action.tolerance_s == 0) {
+    state_playhead(true);
+  }
   std::exchange(fetching_, {}).request_stop();
-  context_.loop.spawn(fetch_segments(fetching_.get_token()));
+  context_.loop.spawn(fetch_segments(action, fetching_.get_token()));
 }
 
-Task<> Player::fetch_segments(std::stop_token stop) {
+void Player::observe_awaited_segment() {
+  wait_->fields["index"] = get_buffer_end();
+  wait_->describe_swarm = context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end());
+}
+
+Task<> Player::choose_start(const Action& action, std::stop_token stop) {
+  const bool is_open = action.type == ActionType::open;
+  const double position_s =
+      co_await (is_open ? client_.wait_for_opened_position(stop)
+                        : client_.query_seek_point(rendition_, position_s_, action.tolerance_s, stop));
+  if (stop.stop_requested()) {
+    co_return;
+  }
+  context_.recorder.record_event("start_chosen", {{"viewer_id", spec_.id},
+                                                  {"target_s", action.position_s},
+                                                  {"tolerance_s", action.tolerance_s},
+                                                  {"position_s", position_s}});
+  set_position(position_s);
+  observe_awaited_segment();
+  if (is_open) {
+    schedule_heartbeat();
+  } else {
+    state_playhead(true);
+  }
+}
+
+Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
+  if (action.tolerance_s > 0) {
+    co_await choose_start(action, stop);
+  }
+  for (SegmentIndex index = find_first_needed_segment(get_buffer_end());
+       !stop.stop_requested() && index < get_buffer_end(); ++index) {
+    co_await client_.fetch_segment(rendition_, index, stop);
+  }
   while (!stop.stop_requested() && get_buffer_end().value < film_.timeline.get_segment_count()) {
     if (!wait_ && !buffer_.empty() &&
         film_.timeline.get_segment_start_s(get_buffer_end()) - position_s_ >= spec_.buffer_s) {
@@ -217,8 +264,15 @@ void Player::begin_stall() {
 void Player::state_playhead(bool raises_generation, double position_error_s) {
   position_error_s_ = position_error_s;
   client_.state_playhead(raises_generation);
-  heartbeat_timer_ = context_.loop.schedule(context_.loop.now() + heartbeat_interval, [this] {
-    state_playhead(false, std::uniform_real_distribution(-max_heartbeat_error_s, max_heartbeat_error_s)(random_));
+  schedule_heartbeat();
+}
+
+void Player::schedule_heartbeat() {
+  const bool is_waiting = buffer_.empty();
+  const TimePoint time = context_.loop.now() + (is_waiting ? waiting_heartbeat_interval : heartbeat_interval);
+  heartbeat_timer_ = context_.loop.schedule(time, [this, is_waiting] {
+    std::uniform_real_distribution draw_error_s(-max_heartbeat_error_s, max_heartbeat_error_s);
+    state_playhead(false, is_waiting ? 0 : draw_error_s(random_));
   });
 }
 

@@ -6,7 +6,8 @@
 
 namespace playhead::sim {
 
-/// One simulated viewer: its actions, its buffer and its playback clock. It records `wait`, `stall` and `playback`.
+/// One simulated viewer: its actions, its buffer and its playback clock. It records `start_chosen`, `wait`, `stall` and
+/// `playback`.
 class Player {
  public:
   Player(ViewerContext& context, const ViewerSpec& spec, std::uint64_t seed);
@@ -24,10 +25,17 @@ class Player {
   };
 
   void perform_action(const Action& action);
-  void seek(double position_s, ActionType cause);
-  void switch_rendition(const RenditionId& rendition);
-  void restart_fetching(ActionType cause);
-  Task<> fetch_segments(std::stop_token stop);
+  void seek(double position_s, const Action& action);
+  void set_position(double position_s);
+  void switch_rendition(const Action& action);
+  /// `source` decodes only from a seek point on.
+  SegmentIndex find_first_needed_segment(SegmentIndex index) const;
+  /// `action` must belong to `spec_`, because the fetching task refers to it.
+  void restart_fetching(const Action& action);
+  void observe_awaited_segment();
+  /// Moves to the position that the host chooses within the action's tolerance, and states it.
+  Task<> choose_start(const Action& action, std::stop_token stop);
+  Task<> fetch_segments(const Action& action, std::stop_token stop);
   void finish_wait(bool is_served);
   void begin_stall();
   void finish_stall();
@@ -37,6 +45,7 @@ class Player {
   void schedule_segment_end();
   void on_segment_end();
   void state_playhead(bool raises_generation, double position_error_s = 0);
+  void schedule_heartbeat();
   Statement describe_playhead();
 
   bool is_playing() const { return !is_paused_ && !buffer_.empty(); }

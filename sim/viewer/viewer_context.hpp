@@ -1,25 +1,19 @@
 #pragma once
 
 #include "core/interval_set.hpp"
-#include "media/film_info.hpp"
 #include "net/http/http_client.hpp"
+#include "sim/film/segment_timeline.hpp"
 #include "sim/history/history.hpp"
 
 namespace playhead::sim {
 
 struct ViewedFilm {
   FilmId id;
-  Timeline timeline;
+  SegmentTimeline timeline;
   std::map<RenditionId, SegmentSet> presaved;
 
   bool is_presaved(const RenditionId& rendition, SegmentIndex index) const {
     return presaved.contains(rendition) && presaved.at(rendition).contains(index);
-  }
-
-  /// Returns the segment that contains `position_s`, or the nearest one.
-  SegmentIndex find_segment(double position_s) const {
-    const auto index = static_cast<std::int64_t>(position_s / timeline.get_segment_duration_s());
-    return SegmentIndex(std::clamp<std::int64_t>(index, 0, timeline.get_segment_count() - 1));
   }
 };
 

@@ -23,9 +23,35 @@ ViewingClient::ViewingClient(ViewerContext& context, const ViewerSpec& spec, std
   context.loop.spawn(maintain_viewing());
 }
 
-void ViewingClient::open() {
+void ViewingClient::open(double tolerance_s) {
+  open_tolerance_s_ = tolerance_s;
   is_active_ = true;
   changed_.notify_all();
+}
+
+Task<> ViewingClient::wait_for_viewing(std::stop_token stop) {
+  while (!viewing_) {
+    co_await changed_.wait(no_deadline, stop);
+  }
+}
+
+Interval<double> ViewingClient::get_start_range(double position_s, double tolerance_s) const {
+  return {std::max(0.0, position_s - tolerance_s), std::min(timeline_.get_duration_s(), position_s + tolerance_s)};
+}
+
+Task<double> ViewingClient::wait_for_opened_position(std::stop_token stop) {
+  co_await wait_for_viewing(std::move(stop));
+  co_return viewing_->opened_position_s;
+}
+
+Task<double> ViewingClient::query_seek_point(RenditionId rendition, double position_s, double tolerance_s,
+                                             std::stop_token stop) {
+  co_await wait_for_viewing(stop);
+  const auto [min_s, max_s] = get_start_range(position_s, tolerance_s);
+  const std::string url = fmt::format("{}/seek-point?rendition={}&position_s={:.6f}&min_s={:.6f}&max_s={:.6f}",
+                                      viewing_->get_base_url(), rendition, position_s, min_s, max_s);
+  const Reply reply = co_await send_request({.target = url}, {{"kind", "seek_point"}}, statement_timeout, stop);
+  co_return reply.is_success ? reply.body.at("position_s").get<double>() : position_s;
 }
 
 void ViewingClient::stop(bool tells_host) {
@@ -37,6 +63,7 @@ void ViewingClient::state_playhead(bool raises_generation) {
   if (raises_generation && viewing_) {
     ++viewing_->generation;
   }
+  open_tolerance_s_ = raises_generation ? 0 : open_tolerance_s_;
   has_pending_seek_ = has_pending_seek_ || raises_generation;
   has_pending_statement_ = true;
   changed_.notify_all();
@@ -58,7 +85,11 @@ Task<bool> ViewingClient::open_viewing() {
   Statement statement = describe_playhead_();
   has_pending_seek_ = false;
   has_pending_statement_ = statement.state != PlaybackState::waiting;
-  const Json body = {{"film_id", film_}, {"position_s", statement.position_s}, {"rendition", statement.rendition}};
+  Json body = {{"film_id", film_}, {"position_s", statement.position_s}, {"rendition", statement.rendition}};
+  if (open_tolerance_s_ > 0) {
+    const auto [min_s, max_s] = get_start_range(statement.position_s, open_tolerance_s_);
+    body.update({{"min_s", min_s}, {"max_s", max_s}});
+  }
   const HttpHeaders headers{{"Authorization", "Bearer " + context_.viewer_token}};
   context_.recorder.record_event("open",
                                  {{"viewer_id", spec_.id}, {"film", film_}, {"rendition", statement.rendition}});
@@ -69,8 +100,11 @@ Task<bool> ViewingClient::open_viewing() {
   if (!reply.is_success) {
     co_return reply.error == "timeout";
   }
+  open_tolerance_s_ = 0;
+  statement.position_s = reply.body.value("position_s", statement.position_s);
   viewing_ = {.key = reply.body.at("viewer_key"),
               .base_urls = reply.body.at("base_urls"),
+              .opened_position_s = statement.position_s,
               .generation = reply.body.at("generation").get<Generation>()};
   record_statement(Statement{
       .generation = viewing_->generation, .position_s = statement.position_s, .rendition = statement.rendition});
@@ -162,9 +196,7 @@ void ViewingClient::abort_requests() { std::exchange(host_changed_, {}).request_
 Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index, std::stop_token stop) {
   EventLoop& loop = context_.loop;
   while (true) {
-    while (!viewing_) {
-      co_await changed_.wait(no_deadline, stop);
-    }
+    co_await wait_for_viewing(stop);
     const LinkedStopSource abort(stop, host_changed_.get_token());
     const auto request = start_task(loop, request_segment(viewing_->get_base_url(), rendition, index,
                                                           viewing_->generation, "play", abort.get_token()));
@@ -257,6 +289,8 @@ Task<ViewingClient::Reply> ViewingClient::send_request(HttpRequest request, Json
     reply.is_success = response.status / 100 == 2;
     if (reply.is_success && fields.contains("index")) {
       fields["checksum"] = compute_checksum(response.body.view());
+    } else if (reply.is_success && fields.at("kind") == "playlist") {
+      fields["matches_timeline"] = timeline_.matches_playlist(response.body.view());
     } else if (Json body = Json::parse(response.body.view(), nullptr, false); body.is_object()) {
       reply.body = std::move(body);
       reply.error = reply.body.value("error", "");

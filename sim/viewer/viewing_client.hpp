@@ -17,7 +17,11 @@ class ViewingClient {
   ViewingClient(ViewerContext& context, const ViewerSpec& spec, std::mt19937_64& random,
                 std::function<Statement()> describe_playhead);
 
-  void open();
+  /// The host may choose a position within `tolerance_s`, until the viewing is open or the player seeks.
+  void open(double tolerance_s);
+  Task<double> wait_for_opened_position(std::stop_token stop);
+  /// Returns `position_s` if the query fails, so that the seek becomes exact.
+  Task<double> query_seek_point(RenditionId rendition, double position_s, double tolerance_s, std::stop_token stop);
   /// Stops all traffic, after closing the viewing if `tells_host`.
   void stop(bool tells_host);
   void state_playhead(bool raises_generation);
@@ -42,6 +46,7 @@ class ViewingClient {
   struct Viewing {
     std::string key;
     std::vector<std::string> base_urls;
+    double opened_position_s = 0;
     std::size_t current_host = 0;
     Generation generation;
     std::int64_t sequence = 0;
@@ -54,6 +59,8 @@ class ViewingClient {
     const std::string& get_base_url() const { return base_urls[current_host]; }
   };
 
+  Task<> wait_for_viewing(std::stop_token stop);
+  Interval<double> get_start_range(double position_s, double tolerance_s) const;
   Task<> maintain_viewing();
   Task<bool> open_viewing();
   Task<bool> send_statement();
@@ -73,9 +80,11 @@ class ViewingClient {
   const ViewerSpec& spec_;
   std::mt19937_64& random_;
   std::function<Statement()> describe_playhead_;
-  FilmId film_ = context_.films[spec_.film_index].id;
+  const FilmId& film_ = context_.films[spec_.film_index].id;
+  const SegmentTimeline& timeline_ = context_.films[spec_.film_index].timeline;
   std::optional<int> entry_host_ = spec_.entry_host;
   std::optional<Viewing> viewing_;
+  double open_tolerance_s_ = 0;
   bool is_active_ = false;
   bool has_pending_statement_ = false;
   bool has_pending_seek_ = false;

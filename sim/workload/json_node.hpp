@@ -90,6 +90,15 @@ class JsonNode {
     }
   }
 
+  /// Returns false if `key` is absent.
+  bool read_flag(const std::string& key) {
+    const auto member = find_member(key);
+    if (member && !member->value_->is_boolean()) {
+      member->reject_value("true or false");
+    }
+    return member && member->value_->get<bool>();
+  }
+
   /// Returns the index of the value in `names`, as an `Enum`.
   template <typename Enum>
   Enum get_choice(std::span<const std::string_view> names) const {

@@ -21,7 +21,8 @@ constexpr std::array action_names =
 constexpr std::array fault_names =
     std::to_array<std::string_view>({"kill_host", "pause_host", "partition", "kill_encoder", "corrupt_segment",
                                      "corrupt_source", "stop_etcd", "swarm_throughput", "swarm_exodus"});
-constexpr std::array rendition_names = std::to_array<std::string_view>({"1080p", "720p", "480p", "360p"});
+constexpr std::array rendition_names =
+    std::to_array<std::string_view>({"1080p", "720p", "480p", "360p", source_rendition_name});
 
 constexpr double max_time_s = 1e6;
 constexpr double max_seed = 0x1p63;
@@ -39,8 +40,12 @@ std::string register_id(const JsonNode& node, IndexById& indexes) {
   return id;
 }
 
-RenditionId read_rendition(const JsonNode& node) {
-  return RenditionId(std::string(rendition_names.at(node.get_choice<std::size_t>(rendition_names))));
+RenditionId read_rendition(const JsonNode& node, const FilmSpec& film) {
+  const std::string_view name = rendition_names.at(node.get_choice<std::size_t>(rendition_names));
+  if (name == source_rendition_name && !film.has_source_rendition) {
+    node.reject(fmt::format("the film \"{}\" needs has_source_rendition", film.id));
+  }
+  return RenditionId(std::string(name));
 }
 
 UniformRange read_range(const JsonNode& node, double minimum, double maximum) {
@@ -126,28 +131,33 @@ auto read_objects(const JsonNode& array, Reader read_members) {
   return array.parse_elements([&](JsonNode element) { return read_object(std::move(element), read_members); });
 }
 
-PresavedRange read_presaved_range(JsonNode& node, double film_duration_s) {
+PresavedRange read_presaved_range(JsonNode& node, const FilmSpec& film) {
+  const double film_duration_s = film.content.duration_s;
   const double from_s = node.get_member("from_s").get_number(0, film_duration_s);
-  return {.rendition = read_rendition(node.get_member("rendition")),
+  return {.rendition = read_rendition(node.get_member("rendition"), film),
           .from_s = from_s,
           .to_s = node.get_member("to_s").get_number(from_s, film_duration_s)};
 }
 
-Action read_action(JsonNode& node, double earliest_s, double film_duration_s) {
+Action read_action(JsonNode& node, double earliest_s, const FilmSpec& film) {
   using enum ActionType;
   Action action{.at_s = node.get_member("at_s").get_number(earliest_s, max_time_s),
                 .type = node.get_member("type").get_choice<ActionType>(action_names)};
   if (action.type == open || action.type == seek || action.type == stray_request) {
-    action.position_s = node.get_member("position_s").get_number(0, film_duration_s);
+    action.position_s = node.get_member("position_s").get_number(0, film.content.duration_s);
+  }
+  if (action.type == open || action.type == seek) {
+    node.read_optional_number("tolerance_s", action.tolerance_s, 0, max_time_s);
   }
   if (action.type == open || action.type == switch_rendition) {
-    action.rendition = read_rendition(node.get_member("rendition"));
+    action.rendition = read_rendition(node.get_member("rendition"), film);
   } else if (action.type == skip) {
     action.offset_s = node.get_member("offset_s").get_number(-max_time_s, max_time_s);
   } else if (action.type == rate) {
     action.rate = node.get_member("rate").get_number(1.0 / 16, 16);
   } else if (action.type == probe) {
-    action.renditions = node.get_member("renditions").parse_elements(read_rendition);
+    action.renditions =
+        node.get_member("renditions").parse_elements([&](const JsonNode& name) { return read_rendition(name, film); });
     action.depth = node.get_member("depth").get_choice<ProbeDepth>(depth_names);
   }
   return action;
@@ -160,6 +170,7 @@ class WorkloadReader {
     Workload workload{.name = node.get_member("name").get_string(),
                       .seed = node.get_member("seed").get_number<std::uint64_t>(0, max_seed),
                       .duration_s = node.get_member("duration_s").get_number(0.001, max_time_s),
+                      .has_presaved_source = node.read_flag("has_presaved_source"),
                       .hosts = read_object(node.get_member("hosts"), read_hosts)};
     host_count_ = workload.hosts.count;
     node.read_optional_number("warmup_s", workload.warmup_s, 0, workload.duration_s);
@@ -197,13 +208,13 @@ class WorkloadReader {
   FilmSpec read_film(JsonNode& node) {
     FilmSpec film{.id = register_id(node.get_member("id"), film_indexes_),
                   .content = read_content(node),
-                  .swarm = read_object(node.get_member("swarm"), read_swarm)};
+                  .swarm = read_object(node.get_member("swarm"), read_swarm),
+                  .has_source_rendition = node.read_flag("has_source_rendition")};
     if (auto torrent = node.find_member("torrent")) {
       film.torrent = read_object(std::move(*torrent), read_torrent);
     }
     if (const auto presaved = node.find_member("presaved")) {
-      film.presaved =
-          read_objects(*presaved, [&](JsonNode& range) { return read_presaved_range(range, film.content.duration_s); });
+      film.presaved = read_objects(*presaved, [&](JsonNode& range) { return read_presaved_range(range, film); });
     }
     return film;
   }
@@ -216,7 +227,7 @@ class WorkloadReader {
     }
     double previous_s = 0;
     viewer.actions = read_objects(node.get_member("actions"), [&](JsonNode& element) {
-      Action action = read_action(element, previous_s, films[viewer.film_index].content.duration_s);
+      Action action = read_action(element, previous_s, films[viewer.film_index]);
       previous_s = action.at_s;
       return action;
     });

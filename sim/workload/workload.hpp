@@ -12,6 +12,8 @@
 // start.
 namespace playhead::sim {
 
+inline constexpr std::string_view source_rendition_name = "source";
+
 struct UniformRange {
   double minimum = 0;
   double maximum = 0;
@@ -64,6 +66,8 @@ struct FilmSpec {
   ContentSpec content;
   TorrentSpec torrent;
   SwarmSpec swarm;
+  /// Whether the workload may name the rendition `source`. Every synthetic film qualifies for it.
+  bool has_source_rendition = false;
   std::vector<PresavedRange> presaved;
 };
 
@@ -90,6 +94,7 @@ struct Action {
   double at_s = 0;
   ActionType type = ActionType::open;
   double position_s = 0;
+  double tolerance_s = 0;
   double offset_s = 0;
   double rate = 1;
   RenditionId rendition;
@@ -151,6 +156,7 @@ struct Workload {
   std::uint64_t seed = 0;
   double duration_s = 0;
   double warmup_s = 0;
+  bool has_presaved_source = false;
   HostsSpec hosts;
   std::vector<FilmSpec> films;
   std::vector<ViewerSpec> viewers;

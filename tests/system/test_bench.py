@@ -86,6 +86,39 @@ def test_run_with_every_action_and_fault_can_be_checked_again_and_pooled(bench_c
     assert pooled["waits"]["all"]["count"] == 8
 
 
+@pytest.mark.parametrize("uses_other_binary", [False, True])
+def test_approximate_seeks_in_a_release_with_presaved_source_need_no_swarm(tmp_path, uses_other_binary):
+    film = {
+        "id": "film",
+        "seed": 1,
+        "duration_s": 200,
+        "size_bytes": 100_000_000,
+        "keyframe_interval_s": [1, 10],
+        "swarm": {"peer_count": 50, "throughput_ratio": 10},
+        "presaved": [{"rendition": "480p", "from_s": 0, "to_s": 200}],
+    }
+    actions = [
+        {"at_s": 0, "type": "open", "position_s": 50, "rendition": "360p", "tolerance_s": 15},
+        {"at_s": 5, "type": "seek", "position_s": 150, "tolerance_s": 15},
+    ]
+    workload = {"name": "release", "seed": 1, "duration_s": 10, "hosts": {"count": 1}, "has_presaved_source": True}
+    path = tmp_path / "workload.json"
+    path.write_text(
+        json.dumps(workload | {"films": [film], "viewers": [{"id": "v", "film": "film", "actions": actions}]})
+    )
+    options = ["--scaled", "--work-dir", tmp_path / "work", "--output-dir", tmp_path / "output"]
+    if uses_other_binary:
+        (tmp_path / "other").symlink_to(SIMULATOR.parent)
+        options += ["--playhead-binary", tmp_path / "other/playhead"]
+    run_command(SIMULATOR, "bench", path, *options)
+
+    summary = json.loads((tmp_path / "output/summary.json").read_text())
+    assert bool(summary["reference_binary"]) == uses_other_binary
+    assert [summary["waits"][name]["count"] for name in ("open", "all")] == [1, 1]
+    assert summary["checked_segment_count"] > 2
+    assert summary["swarm"]["downloaded_bytes"] == 0
+
+
 @pytest.mark.parametrize("has_start_time", [False, True])
 def test_parts_of_a_split_run_merge_into_one_result(bench_command, tmp_path, has_start_time):
     machines = [find_free_address().split(":")[0] for _ in range(3)]

@@ -42,7 +42,19 @@ DirectoryListing list_pieces(const fs::path& directory) {
   return listing;
 }
 
+std::string get_piece_name(const fs::path& film_directory, PieceIndex piece) {
+  return fmt::format("{}/{}{}", film_directory.filename().native(), piece, piece_extension);
+}
+
 }  // namespace
+
+void write_piece_file(const fs::path& film_directory, PieceIndex piece, Bytes bytes) {
+  // A piece that a power loss damages fails its checksum and is fetched again, so it need not delay segments' syncs.
+  UnsyncedDisk disk;
+  const std::string name = get_piece_name(film_directory, piece);
+  write_checksummed_file(disk, film_directory.parent_path(), film_directory.parent_path() / name,
+                         attach_checksum(name, std::move(bytes)));
+}
 
 FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::int64_t& total_used_bytes,
                        fs::path directory)
@@ -119,11 +131,7 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
   if (!unwritten_.contains(piece)) {
     co_return;
   }
-  co_await run_blocking(loop_, [&] {
-    // A piece that a power loss damages fails its checksum and is fetched again, so it need not delay segments' syncs.
-    UnsyncedDisk disk;
-    write_checksummed_file(disk, directory_.parent_path(), get_path(piece), attach_checksum(get_name(piece), bytes));
-  });
+  co_await run_blocking(loop_, [&] { write_piece_file(directory_, piece, bytes); });
   const bool was_backlogged = is_backlogged();
   unwritten_.erase(piece);
   update_used_bytes();
@@ -137,7 +145,7 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
   if (const auto found = unwritten_.find(piece); found != unwritten_.end()) {
     co_return found->second;
   }
-  const std::string name = get_name(piece);
+  const std::string name = get_piece_name(directory_, piece);
   if (auto cached = cache_.find(name)) {
     co_return cached;
   }
@@ -227,11 +235,9 @@ Task<> FilmPieces::remove_all() {
   co_await run_blocking(loop_, [this] { fs::remove_all(directory_); });
 }
 
-std::string FilmPieces::get_name(PieceIndex piece) const {
-  return fmt::format("{}/{}{}", directory_.filename().native(), piece, piece_extension);
+fs::path FilmPieces::get_path(PieceIndex piece) const {
+  return directory_.parent_path() / get_piece_name(directory_, piece);
 }
-
-fs::path FilmPieces::get_path(PieceIndex piece) const { return directory_.parent_path() / get_name(piece); }
 
 PieceStore::PieceStore(EventLoop& loop, DiskQuota& quota, fs::path directory)
     : loop_(loop),

@@ -14,6 +14,9 @@ namespace playhead {
 /// Pieces that were read and verified recently, by their paths.
 using PieceCache = LruCache<std::string, Bytes>;
 
+/// Writes a verified piece without fsync. `film_directory` is source/<film> in a data directory.
+void write_piece_file(const std::filesystem::path& film_directory, PieceIndex piece, Bytes bytes);
+
 /// One film's verified pieces, one checksummed file each. A piece is readable from the moment it is added: until the
 /// disk has room for it, it stays in memory while the film is in use. A read never returns bytes other than those that
 /// were added.
@@ -44,7 +47,6 @@ class FilmPieces {
   Task<> remove_all();
 
  private:
-  std::string get_name(PieceIndex piece) const;
   std::filesystem::path get_path(PieceIndex piece) const;
   std::int64_t get_unwritten_size() const { return std::ssize(unwritten_) * file_size_; }
   void record_use();

@@ -7,7 +7,7 @@ using testing::IsEmpty;
 using ViolationsTest = HistoryFixture;
 
 TEST_F(ViolationsTest, ReportsEachAnswerThatDiffersFromTheReference) {
-  const ReferenceFilm reference(film.content, 1);
+  const ReferenceFilm reference(film.content, {});
   const auto checksum = compute_checksum(reference.make_segment(RenditionId("360p"), SegmentIndex(0)).view());
   presave_segments(2);
   add_request(1, 2, {{"checksum", checksum}});
@@ -17,6 +17,16 @@ TEST_F(ViolationsTest, ReportsEachAnswerThatDiffersFromTheReference) {
   add_request(3, 4, {{"checksum", checksum}, {"index", 1}});
   add_request(3, 4, {{"checksum", checksum}, {"index", -1}, {"kind", "init"}});
   EXPECT_EQ(count_violations(), (Violations{{"wrong_bytes", 3}}));
+}
+
+TEST_F(ViolationsTest, ReportsAStartOutsideItsToleranceAndAPlaylistWithAnotherTimeline) {
+  add_event(1, "start_chosen", {{"target_s", 100}, {"tolerance_s", 15}, {"position_s", 85}});
+  add_request(1, 2, {{"kind", "playlist"}, {"matches_timeline", true}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_event(3, "start_chosen", {{"target_s", 100}, {"tolerance_s", 15}, {"position_s", 115.01}});
+  add_request(3, 4, {{"kind", "playlist"}, {"matches_timeline", false}});
+  EXPECT_EQ(count_violations(), (Violations{{"wrong_bytes", 2}}));
 }
 
 TEST_F(ViolationsTest, ReportsASavedSegmentThatIsMissingFromItsHost) {

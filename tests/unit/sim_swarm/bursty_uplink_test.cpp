@@ -49,7 +49,8 @@ TEST_F(BurstyUplinkTest, SharesItsRateEquallyWithLeechers) {
     swarm.reset();
     Client client = open_session();
     const int block_count = static_cast<int>(150 * ratio);
-    share_sum += block_count * block_size / download_blocks(client, block_count).back() / (ratio * 100'000);
+    share_sum +=
+        static_cast<double>(block_count * block_size) / download_blocks(client, block_count).back() / (ratio * 100'000);
   }
   EXPECT_NEAR(share_sum / ratios.size(), 0.25, 0.025);
 }

@@ -50,6 +50,15 @@ TEST(Workload, ReadsFilmsAndActions) {
   EXPECT_EQ(viewer.actions.at(2).depth, ProbeDepth::init);
 }
 
+TEST(Workload, AllowsTheSourceRenditionWhereTheFilmHasIt) {
+  Json document = valid_document;
+  document["films"][1]["has_source_rendition"] = true;
+  document["viewers"][0]["actions"][0].update({{"rendition", "source"}, {"tolerance_s", 15}});
+  const Action open = parse_workload(document).viewers.at(0).actions.at(0);
+  EXPECT_EQ(open.rendition.value, "source");
+  EXPECT_EQ(open.tolerance_s, 15);
+}
+
 TEST(Workload, SortsFaultsByTimeAndKeepsTheOrderOfTies) {
   const std::vector<Fault> faults = parse_workload(valid_document).faults;
   EXPECT_EQ(faults.at(0).hosts, (std::vector{0, 2}));
@@ -77,6 +86,10 @@ TEST(Workload, NamesThePathOfAnUnknownKeyOrAnInvalidValue) {
       {"/viewers/0/actions/1/at_s", 0.5, "$.viewers[0].actions[1].at_s"},
       {"/viewers/0/actions/1/position_s", 1, "$.viewers[0].actions[1].position_s"},
       {"/viewers/0/actions/2/renditions/0", "4k", "$.viewers[0].actions[2].renditions[0]"},
+      {"/viewers/0/actions/0/rendition", "source", "$.viewers[0].actions[0].rendition"},
+      {"/viewers/0/actions/1/tolerance_s", 1, "$.viewers[0].actions[1].tolerance_s"},
+      {"/films/0/swarm/upload_slots", 0, "$.films[0].swarm.upload_slots"},
+      {"/has_presaved_source", 1, "$.has_presaved_source"},
       {"/faults/1/hosts/1", 3, "$.faults[1].hosts[1]"},
   };
   for (const auto& [pointer, value, expected_path] : cases) {
