@@ -16,6 +16,7 @@ LAYERS = [
     {"coordination"},
     {"source"},
     {"indexing"},
+    {"extraction"},
     {"encoder_host", "film_owner", "edge"},
     {"cli"},
 ]

@@ -52,6 +52,9 @@ Task<std::optional<Bytes>> RpcOwnerClient::fetch_or_recover(SegmentKey key, std:
       co_return recovered;
     }
   } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::source_damaged) {
+      throw;
+    }
     log_debug("segment_recovery_failed", error.to_json());
   }
   co_return std::nullopt;

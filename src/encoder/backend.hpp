@@ -43,6 +43,8 @@ class FilmEncoder {
 
   /// Returns segment `index` of each of `renditions`, of which at most one is video. Throws ErrorCode::source_damaged
   /// if the source cannot be decoded there, or the exception that the SourceReader or `monitor` threw.
+  ///
+  /// Together with video, an optional track is omitted if it needs bytes that the other renditions have not read.
   virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                         EncodeMonitor& monitor) = 0;
 };

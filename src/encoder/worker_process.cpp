@@ -52,7 +52,8 @@ void add_output(RenditionBytes& outputs, const WorkerMessage& message) {
 
 }  // namespace
 
-void WorkerResult::require_outputs(const std::vector<RenditionId>& expected) {
+void WorkerResult::require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional) {
+  std::ranges::copy_if(optional, std::back_inserter(expected), [this](const auto& id) { return outputs.contains(id); });
   if (!failure && !std::ranges::is_permutation(std::views::keys(outputs), expected)) {
     failure = Error(ErrorCode::encoder_failed,
                     fmt::format("the worker's outputs are not the renditions {}", fmt::join(expected, ", ")));
@@ -62,6 +63,15 @@ void WorkerResult::require_outputs(const std::vector<RenditionId>& expected) {
 Error make_repeated_failure_error(const Error& last_failure) {
   return {ErrorCode::source_damaged, fmt::format("workers failed {} times on the same source bytes: {}",
                                                  maximum_worker_failure_count, last_failure.what())};
+}
+
+void throw_if_permanent(const Error& failure, std::size_t failure_count) {
+  if (failure.get_code() != ErrorCode::encoder_failed) {
+    throw Error(failure);
+  }
+  if (failure_count == maximum_worker_failure_count) {
+    throw make_repeated_failure_error(failure);
+  }
 }
 
 WorkerProcess::WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command)
@@ -148,6 +158,10 @@ Task<> WorkerProcess::serve_request(WorkerMessage message, const WorkerJob& job,
     answer.payload = co_await job.source->read(message.body.get<ByteRange>(), stop);
   } else if (message.type == MessageType::load_index && job.media) {
     answer.payload = co_await run_blocking(loop_, [&job] { return serialize_media_index(*job.media); });
+  } else if (message.type == MessageType::load_file && job.load_file) {
+    answer.payload = job.load_file(message.body.get<int>());
+  } else if (message.type == MessageType::list_sidecars) {
+    answer.payload = Bytes(dump_json(job.sidecars));
   } else {
     throw std::invalid_argument(fmt::format("unexpected message type {}", fmt::underlying(message.type)));
   }

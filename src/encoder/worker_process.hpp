@@ -22,6 +22,10 @@ struct WorkerJob {
   std::shared_ptr<SourceFeed> source;
   /// Null for an index job.
   std::shared_ptr<const MediaIndex> media;
+  /// Returns a file beside the film at once, or throws an Error. Unset if the worker may load none.
+  std::function<Bytes(int file_index)> load_file;
+  /// For an index job.
+  std::vector<Sidecar> sidecars;
 };
 
 struct WorkerResult {
@@ -31,13 +35,15 @@ struct WorkerResult {
   /// and `encoder_failed` if it crashed, hung, violated the protocol or failed otherwise.
   std::optional<Error> failure;
 
-  /// Sets `failure`, if there is none, unless the outputs are exactly `expected`.
-  void require_outputs(const std::vector<RenditionId>& expected);
+  /// Sets `failure`, if there is none, unless the outputs are all of `expected` and any of `optional`.
+  void require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional = {});
 };
 
 /// A source on which workers end with `encoder_failed` this many times counts as damaged.
 inline constexpr std::size_t maximum_worker_failure_count = 3;
 Error make_repeated_failure_error(const Error& last_failure);
+/// Throws unless a job that has ended with WorkerResult::failure `failure_count` times is worth another attempt.
+void throw_if_permanent(const Error& failure, std::size_t failure_count);
 
 /// The host's end of one worker process, which runs one job at a time. Nothing that the worker sends or omits can
 /// block the loop, exhaust the host's memory or keep a job from ending.

@@ -21,15 +21,17 @@ enum class MessageType : std::uint32_t {
   job,         ///< An EncodeRequest, or the source size for an index worker.
   cancel,      ///< No body.
   core_share,  ///< The number of cores that the job would get if its CPU time were spent and not modelled.
-  data,        ///< The payload answers `read` or `load_index`.
+  data,        ///< The payload answers the worker's latest request.
   // From the worker.
-  read,        ///< A ByteRange of the source. The answer is a non-empty prefix.
-  prefetch,    ///< A ByteRange of the source.
-  load_index,  ///< No body. The answer is the serialized MediaIndex of the job's film.
-  progress,    ///< The fraction that is done.
-  output,      ///< A RenditionId, with its bytes as the payload.
-  done,        ///< The CPU time that the job used.
-  failed,      ///< Error::to_json().
+  read,           ///< A ByteRange of the source. The answer is a non-empty prefix.
+  prefetch,       ///< A ByteRange of the source.
+  load_index,     ///< No body. The answer is the serialized MediaIndex of the job's film.
+  progress,       ///< The fraction that is done.
+  output,         ///< A RenditionId, with its bytes as the payload.
+  done,           ///< The CPU time that the job used.
+  failed,         ///< Error::to_json().
+  load_file,      ///< The index of a file beside the film. The answer is its content.
+  list_sidecars,  ///< No body. The answer is the JSON of the film's Sidecars.
 };
 
 /// Precedes the JSON body and the payload of each message.

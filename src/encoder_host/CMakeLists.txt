@@ -1,1 +1,1 @@
-playhead_add_library(encoder_host playhead_indexing)
+playhead_add_library(encoder_host playhead_extraction)

@@ -10,7 +10,8 @@ namespace playhead {
 struct SegmentJob {
   /// A video segment.
   SegmentKey key;
-  /// Their segments of the same index are made with it, and published first.
+  /// Their segments of the same index are made with it, and published first. The film's owner makes those of
+  /// optional tracks that need other bytes.
   std::vector<RenditionId> audio_and_subtitle_renditions;
   /// The host whose swarm session supplies the source.
   HostId source_host;

@@ -6,6 +6,7 @@
 #include "core/scope_exit.hpp"
 #include "encoder/cost_model.hpp"
 #include "encoder/worker_pool.hpp"
+#include "extraction/extraction_protocol.hpp"
 #include "source/source_stream.hpp"
 #include "store/segment_store.hpp"
 
@@ -69,11 +70,21 @@ void count_job(const std::string& outcome) {
 
 SourceRoute get_route(const SegmentJob& job) { return {job.source_host, job.urgency, job.deadline}; }
 
+void require_job_outputs(WorkerResult& result, const std::vector<RenditionId>& renditions, const FilmInfo& info) {
+  std::vector<RenditionId> optional;
+  std::vector<RenditionId> required;
+  std::ranges::partition_copy(renditions, std::back_inserter(optional), std::back_inserter(required),
+                              [&info](const RenditionId& id) { return info.is_optional_track(id); });
+  result.require_outputs(required, optional);
+}
+
 class WorkerSegmentProducer final : public SegmentProducer {
  public:
-  WorkerSegmentProducer(EventLoop& loop, SourceService& sources, FilmIndexes& indexes, SegmentService& segments,
-                        const std::filesystem::path& data_directory, const EncoderOptions& options, ProfileId profile)
+  WorkerSegmentProducer(EventLoop& loop, Rpc& rpc, SourceService& sources, FilmIndexes& indexes,
+                        SegmentService& segments, const std::filesystem::path& data_directory,
+                        const EncoderOptions& options, ProfileId profile)
       : loop_(loop),
+        rpc_(rpc),
         sources_(sources),
         indexes_(indexes),
         segments_(segments),
@@ -203,7 +214,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
     request.renditions.push_back(key.track.rendition);
     update_workers();
     WorkerResult result = co_await job.worker->run_job({request, job.source, media}, stop);
-    result.require_outputs(request.renditions);
+    require_job_outputs(result, request.renditions, media->info);
     if (is_successor && !result.failure) {
       costs_.record_cost(key.track.rendition,
                          to_seconds(result.cpu_time) / media->info.timeline.get_segment_duration_s());
@@ -259,6 +270,8 @@ class WorkerSegmentProducer final : public SegmentProducer {
     }
     log_debug("segment_verified", describe_segment(key));
     co_await publish_outputs(loop_, segments_, key, result.outputs);
+    loop_.spawn(request_backfill(rpc_, job.request.source_host, key, job.request.audio_and_subtitle_renditions,
+                                 result.outputs));
     co_return true;
   }
 
@@ -284,6 +297,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
   }
 
   EventLoop& loop_;
+  Rpc& rpc_;
   SourceService& sources_;
   FilmIndexes& indexes_;
   SegmentService& segments_;
@@ -301,11 +315,11 @@ class WorkerSegmentProducer final : public SegmentProducer {
 
 }  // namespace
 
-std::unique_ptr<SegmentProducer> make_segment_producer(EventLoop& loop, SourceService& sources, FilmIndexes& indexes,
-                                                       SegmentService& segments,
+std::unique_ptr<SegmentProducer> make_segment_producer(EventLoop& loop, Rpc& rpc, SourceService& sources,
+                                                       FilmIndexes& indexes, SegmentService& segments,
                                                        const std::filesystem::path& data_directory,
                                                        const EncoderOptions& options, ProfileId profile) {
-  return std::make_unique<WorkerSegmentProducer>(loop, sources, indexes, segments, data_directory, options,
+  return std::make_unique<WorkerSegmentProducer>(loop, rpc, sources, indexes, segments, data_directory, options,
                                                  std::move(profile));
 }
 

@@ -12,8 +12,8 @@ namespace playhead {
 /// an output nor blames the source until every byte that can have influenced the job is verified.
 ///
 /// The components and `options` must outlive the result. `profile` is that of the workers.
-std::unique_ptr<SegmentProducer> make_segment_producer(EventLoop& loop, SourceService& sources, FilmIndexes& indexes,
-                                                       SegmentService& segments,
+std::unique_ptr<SegmentProducer> make_segment_producer(EventLoop& loop, Rpc& rpc, SourceService& sources,
+                                                       FilmIndexes& indexes, SegmentService& segments,
                                                        const std::filesystem::path& data_directory,
                                                        const EncoderOptions& options, ProfileId profile);
 

@@ -1,7 +1,9 @@
 #include "film_owner/saved_segments.hpp"
 
+#include "coordination/protocol.hpp"
 #include "coordination/publication.hpp"
 #include "core/scope_exit.hpp"
+#include "extraction/extraction_protocol.hpp"
 
 namespace playhead {
 namespace {
@@ -88,7 +90,9 @@ Task<std::optional<Bytes>> SavedSegments::recover_segment(SegmentKey key) {
   const TimePoint started_at = film_.loop.now();
   std::optional<Bytes> bytes =
       co_await film_.segments.fetch(key, find_encoder_hosts(key).value_or(std::vector<HostId>()));
-  if (!bytes) {
+  if (!bytes && film_.record->info.is_optional_track(key.track.rendition)) {
+    bytes = co_await film_.rpc.call(film_.rpc.get_local_host(), extract_segment_method, key, {poll_duration});
+  } else if (!bytes) {
     for (const RenditionId& rendition : list_producing_renditions(key.track.rendition)) {
       co_await erase_lost_segments(rendition, key.index, started_at);
     }
@@ -139,7 +143,9 @@ std::vector<TrackKey> SavedSegments::list_job_tracks(const RenditionId& renditio
 Task<SegmentSet> SavedSegments::query_block(RenditionId rendition, SegmentRange block) {
   std::vector<Future<SegmentSet>> listings;
   for (const TrackKey& track : list_job_tracks(rendition)) {
-    listings.push_back(start_task(film_.loop, film_.segments.list_saved(track, block)));
+    if (!film_.record->info.is_optional_track(track.rendition)) {
+      listings.push_back(start_task(film_.loop, film_.segments.list_saved(track, block)));
+    }
   }
   SegmentSet saved;
   saved.insert(block);

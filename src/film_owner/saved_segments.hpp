@@ -8,7 +8,7 @@
 namespace playhead {
 
 /// An owner's knowledge of which segments of its film are saved. It asks the replica hosts only about the blocks of
-/// segments that are needed. A video segment counts as saved only together with its audio and subtitles.
+/// segments that are needed. A video segment counts as saved only together with its default audio.
 class SavedSegments {
  public:
   /// Called with a video rendition and its segments at the moment they stop counting as saved.
@@ -34,8 +34,8 @@ class SavedSegments {
   void request_listing(const RenditionId& rendition, SegmentRange range);
   void record_saved(const SegmentKey& key, const HostId& host);
   void record_damaged(const SegmentKey& key, const Error& cause);
-  /// Returns the bytes of `key` if any host still has them. Otherwise the segment no longer counts as saved, nor do
-  /// the others that its block has lost.
+  /// Returns the bytes of `key` if any host still has them. Otherwise a segment of an optional track is extracted; any
+  /// other no longer counts as saved, nor do the others that its block has lost.
   Task<std::optional<Bytes>> recover_segment(SegmentKey key);
   /// Causes the missing segments to be listed again, because another owner may have had them encoded.
   void invalidate_listings();

@@ -45,12 +45,7 @@ Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_siz
     if (!result->failure) {
       co_return IndexedFilm{std::move(info), std::move(result->outputs)};
     }
-    if (result->failure->get_code() != ErrorCode::encoder_failed) {
-      throw Error(*result->failure);
-    }
-    if (++failure_count == maximum_worker_failure_count) {
-      throw make_repeated_failure_error(*result->failure);
-    }
+    throw_if_permanent(*result->failure, ++failure_count);
   }
 }
 

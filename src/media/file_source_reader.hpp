@@ -1,28 +1,28 @@
 #pragma once
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include "core/error.hpp"
 #include "core/file.hpp"
+#include "media/release/release_file.hpp"
 #include "media/source_reader.hpp"
 
 namespace playhead {
 
-/// A complete source file on disk. It is thread-safe.
+/// A complete source file on disk, whose directory stands for its torrent. read() is thread-safe.
 class FileSourceReader final : public SourceReader {
  public:
-  explicit FileSourceReader(const std::filesystem::path& path)
-      : file_(open_file(path, O_RDONLY)), size_(static_cast<std::int64_t>(std::filesystem::file_size(path))) {}
+  explicit FileSourceReader(const std::filesystem::path& path);
 
-  std::int64_t get_size() const override { return size_; }
-  std::size_t read(std::int64_t offset, std::span<char> buffer) override {
-    return check_system_call(::pread(file_.get(), buffer.data(), buffer.size(), offset), "read the source file");
-  }
+  std::int64_t get_size() const override { return film_.size; }
+  std::size_t read(std::int64_t offset, std::span<char> buffer) override;
+
+  /// Makes the two functions below find the files beside the film.
+  void scan_directory();
+  std::vector<Sidecar> list_sidecars() override;
+  Bytes load_file(int file_index) override;
 
  private:
   FileDescriptor file_;
-  std::int64_t size_;
+  ReleaseFile film_;
+  ReleaseFiles files_;
 };
 
 }  // namespace playhead

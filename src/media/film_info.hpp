@@ -88,6 +88,10 @@ struct FilmInfo {
     const auto found = std::ranges::find(renditions, id, &Rendition::id);
     return found == renditions.end() ? nullptr : &*found;
   }
+  bool is_optional_track(const RenditionId& id) const {
+    const Rendition* rendition = find_rendition(id);
+    return rendition != nullptr && rendition->is_optional();
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title)
 

@@ -17,7 +17,7 @@ struct UniformFilm {
     media.info.timeline.frame_count = segment_count * media.info.timeline.get_frames_per_segment();
     media.info.renditions = {{RenditionId("1080p"), RenditionKind::video, 5'000'000, "avc1.640028", 1920, 1080},
                              {RenditionId("360p"), RenditionKind::video, 800'000, "avc1.64001e", 640, 360},
-                             {RenditionId("audio-0"), RenditionKind::audio, 128'000, "mp4a.40.2"}};
+                             {RenditionId("audio-0"), RenditionKind::audio, 128'000, "mp4a.40.2", 0, 0, "", "", true}};
     for (std::int64_t index = 0; index < segment_count; ++index) {
       const ByteRange range{(index - index % 2) * segment_size, (index + 1) * segment_size};
       media.segments.push_back({range, index % 2 == 0 ? 0.0 : 2.0});

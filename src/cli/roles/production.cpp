@@ -1,9 +1,17 @@
 #include "cli/roles/production.hpp"
 
 #include "encoder_host/worker_segment_producer.hpp"
+#include "extraction/track_extractor.hpp"
 #include "indexing/stored_film_indexes.hpp"
 
 namespace playhead {
+namespace {
+
+const ProfileId& get_local_profile(const Rpc& rpc, const Membership& membership) {
+  return membership.get_hosts().at(rpc.get_local_host()).profile;
+}
+
+}  // namespace
 
 struct Production::Parts {
   Parts(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
@@ -12,13 +20,15 @@ struct Production::Parts {
         sources(rpc, swarm),
         indexer(loop, membership, catalogue, segments, swarm, sources, rpc.get_local_host(), options),
         indexes(loop, rpc, membership, catalogue, segments, indexer),
-        producer(make_segment_producer(loop, sources, indexes, segments, data_directory, options,
-                                       membership.get_hosts().at(rpc.get_local_host()).profile)) {}
+        extractor(loop, rpc, catalogue, segments, swarm, indexes, options, get_local_profile(rpc, membership)),
+        producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, options,
+                                       get_local_profile(rpc, membership))) {}
 
   EncoderOptions options;
   SourceService sources;
   FilmIndexer indexer;
   StoredFilmIndexes indexes;
+  TrackExtractor extractor;
   std::unique_ptr<SegmentProducer> producer;
 };
 

@@ -47,6 +47,12 @@ HostConnection::JobStatistics HostConnection::get_statistics() const {
 
 Bytes HostConnection::load_index() { return request_data({MessageType::load_index}); }
 
+Bytes HostConnection::load_file(int file_index) { return request_data({MessageType::load_file, file_index}); }
+
+std::vector<Sidecar> HostConnection::list_sidecars() {
+  return Json::parse(request_data({MessageType::list_sidecars}).view());
+}
+
 Bytes HostConnection::read_source(ByteRange range) {
   Bytes bytes = request_data({MessageType::read, range});
   last_read_time_ = get_unix_time_s();

@@ -28,8 +28,10 @@ class HostConnection final : public EncodeMonitor {
   void send_failure(const std::exception& failure);
   JobStatistics get_statistics() const;
 
-  /// These two block until the host answers, or throw ErrorCode::cancelled.
+  /// These four block until the host answers, or throw ErrorCode::cancelled.
   Bytes load_index();
+  Bytes load_file(int file_index);
+  std::vector<Sidecar> list_sidecars();
   Bytes read_source(ByteRange range);
   void prefetch_source(ByteRange range);
 
@@ -66,6 +68,8 @@ class HostSourceReader final : public SourceReader {
   std::int64_t get_size() const override { return size_; }
   std::size_t read(std::int64_t offset, std::span<char> buffer) override;
   void prefetch(std::int64_t offset, std::int64_t size) override;
+  std::vector<Sidecar> list_sidecars() override { return host_.list_sidecars(); }
+  Bytes load_file(int file_index) override { return host_.load_file(file_index); }
 
  private:
   ByteRange clip_range(std::int64_t offset, std::int64_t size) const;

@@ -13,7 +13,8 @@ namespace {
 /// The films of a worker's latest jobs.
 class OpenFilms {
  public:
-  OpenFilms(HostConnection& host, Backend& backend) : host_(host), backend_(backend) {}
+  OpenFilms(HostConnection& host, Backend& backend, std::size_t capacity)
+      : host_(host), backend_(backend), films_(capacity) {}
 
   FilmEncoder& prepare_encoder(const EncodeRequest& request) {
     const FilmId& id = request.key.track.film;
@@ -42,7 +43,7 @@ class OpenFilms {
 
   HostConnection& host_;
   Backend& backend_;
-  LruCache<FilmId, std::shared_ptr<OpenFilm>> films_{3};
+  LruCache<FilmId, std::shared_ptr<OpenFilm>> films_;
   FilmId previous_id_;
 };
 
@@ -53,7 +54,7 @@ std::unique_ptr<Backend> make_backend(const BackendOptions& options) {
 }
 
 void serve_encode_jobs(HostConnection& host, Backend& backend, int slot) {
-  OpenFilms films(host, backend);
+  OpenFilms films(host, backend, 3);
   while (true) {
     const auto request = host.receive_job().get<EncodeRequest>();
     const auto log_event = [&](std::string_view event, Json fields) {
@@ -75,6 +76,18 @@ void serve_encode_jobs(HostConnection& host, Backend& backend, int slot) {
       host.send_outputs(outputs);
     } catch (const std::exception& failure) {
       log_event("segment_abandoned", {{"reason", failure.what()}, {"cpu_s", host.get_statistics().cpu_time}});
+      host.send_failure(failure);
+    }
+  }
+}
+
+void serve_extraction_jobs(HostConnection& host, Backend& backend) {
+  OpenFilms films(host, backend, 8);
+  while (true) {
+    const auto request = host.receive_job().get<EncodeRequest>();
+    try {
+      host.send_outputs(films.prepare_encoder(request).encode_segment(request.key.index, request.renditions, host));
+    } catch (const std::exception& failure) {
       host.send_failure(failure);
     }
   }

@@ -49,6 +49,9 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
   segment->add_flag("--init")->description("The init segment");
   command->callback([&arguments] {
     FileSourceReader source(arguments.source_file);
+    if (arguments.rendition.value.starts_with("subtitles")) {
+      source.scan_directory();
+    }
     const auto backend = make_backend(arguments.backend);
     write_all(STDOUT_FILENO, compute_reference(*backend, source, arguments.rendition, arguments.index).view());
   });
@@ -61,6 +64,8 @@ void add_host_commands(CLI::App& app, Arguments& arguments) {
     run_sandboxed(arguments,
                   [&](HostConnection& host, Backend& backend) { serve_encode_jobs(host, backend, arguments.slot); });
   });
+  app.add_subcommand("extract", "Make subtitle and audio segments for the host that started this process")
+      ->callback([&arguments] { run_sandboxed(arguments, serve_extraction_jobs); });
   app.add_subcommand("index", "Index one film for the host that started this process")->callback([&arguments] {
     run_sandboxed(arguments, serve_index_job);
   });

@@ -7,6 +7,7 @@ extern "C" {
 }
 
 #include "core/hash.hpp"
+#include "core/scope_exit.hpp"
 #include "encoder/backend.hpp"
 #include "encoder/x264/audio_encoder.hpp"
 #include "encoder/x264/codec.hpp"
@@ -32,7 +33,9 @@ class X264FilmEncoder final : public FilmEncoder {
                                 EncodeMonitor& monitor) override {
     const ByteRange range = media_.segments.at(index.value).range;
     cache_.clear();
-    cache_.prefetch_range(range.begin, range.size());
+    if (select_renditions(renditions, RenditionKind::subtitles).size() < renditions.size()) {
+      cache_.prefetch_range(range.begin, range.size());
+    }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
     // x264 finishes its last frames while the companions wait for the bytes after the video.
@@ -42,12 +45,17 @@ class X264FilmEncoder final : public FilmEncoder {
           std::async(std::launch::async, &VideoEncoder::finish_segment, submit_frames(segment, rendition, monitor));
     }
     RenditionBytes outputs;
-    for (const Rendition& rendition : select_renditions(renditions, RenditionKind::audio)) {
-      outputs[rendition.id] = encode_audio_segment(segment, rendition);
+    std::vector<Rendition> optional_tracks;
+    for (const RenditionKind kind : {RenditionKind::audio, RenditionKind::subtitles}) {
+      for (const Rendition& track : select_renditions(renditions, kind)) {
+        if (track.is_optional() && !pending_video.empty()) {
+          optional_tracks.push_back(track);
+        } else {
+          outputs[track.id] = encode_track(segment, track);
+        }
+      }
     }
-    for (const Rendition& rendition : select_renditions(renditions, RenditionKind::subtitles)) {
-      outputs[rendition.id] = subtitles_.encode_segment(index, rendition.id);
-    }
+    outputs.merge(encode_cached_tracks(segment, optional_tracks));
     for (auto& [id, video] : pending_video) {
       outputs[id] = video.get();
     }
@@ -55,6 +63,29 @@ class X264FilmEncoder final : public FilmEncoder {
   }
 
  private:
+  Bytes encode_track(const SegmentContext& segment, const Rendition& track) {
+    return track.kind == RenditionKind::audio ? encode_audio_segment(segment, track)
+                                              : subtitles_.encode_segment(segment.index, track.id);
+  }
+
+  /// Returns the segments of those `tracks` that can be made from the bytes that have been read.
+  RenditionBytes encode_cached_tracks(const SegmentContext& segment, const std::vector<Rendition>& tracks) {
+    cache_.set_cached_only(true);
+    const ScopeExit reset_cache_mode([this] { cache_.set_cached_only(false); });
+    RenditionBytes outputs;
+    for (const Rendition& track : tracks) {
+      try {
+        if (!layout_.tracks.at(track.id).file_index) {
+          outputs.emplace(track.id, encode_track(segment, track));
+        }
+      } catch (const Error&) {
+        // A job for the track alone makes it, or reports the cause.
+        continue;
+      }
+    }
+    return outputs;
+  }
+
   std::vector<Rendition> select_renditions(const std::vector<RenditionId>& ids, RenditionKind kind) const {
     std::vector<Rendition> selected;
     std::ranges::copy_if(media_.info.renditions, std::back_inserter(selected), [&](const Rendition& rendition) {

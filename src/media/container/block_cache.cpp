@@ -50,7 +50,7 @@ const Bytes& BlockCache::load_block(std::int64_t block_offset) {
     }
   }
   if (is_cached_only_) {
-    throw CacheMiss();
+    throw Error(ErrorCode::not_found, fmt::format("the block at offset {} is not cached", block_offset));
   }
   if (std::ssize(blocks_) * block_size >= capacity_bytes) {
     throw Error(ErrorCode::source_damaged, fmt::format("a header or segment spans more than {} MiB, up to offset {}",

@@ -11,9 +11,6 @@ namespace playhead {
 /// Aligned blocks of a source file, by offset.
 using SourceBlocks = std::map<std::int64_t, Bytes>;
 
-/// See BlockCache::set_cached_only().
-struct CacheMiss : std::exception {};
-
 /// Reads a source in whole aligned blocks, each once. A parser therefore sees the same buffers however the SourceReader
 /// splits its reads, and can pass over a range again at no cost. Sequential reads that were not prefetched
 /// get a read-ahead window that doubles.
@@ -36,7 +33,7 @@ class BlockCache {
   /// Returns the blocks that were read from the source since the last clear().
   const SourceBlocks& get_blocks() const { return blocks_; }
   void clear();
-  /// While this is set, the source is not accessed: a read of any other block throws CacheMiss.
+  /// While this is set, the source is not accessed: a read of any other block throws ErrorCode::not_found.
   void set_cached_only(bool is_cached_only) { is_cached_only_ = is_cached_only; }
 
  private:

@@ -14,7 +14,7 @@ FilmInfo make_film_info() {
                          {RenditionId("720p")},
                          {RenditionId("480p")},
                          {RenditionId("360p")},
-                         {RenditionId("audio-0"), RenditionKind::audio}}};
+                         {.id = RenditionId("audio-0"), .kind = RenditionKind::audio, .is_default = true}}};
 }
 
 class ModelIndexes final : public FilmIndexes {

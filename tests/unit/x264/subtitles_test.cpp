@@ -2,6 +2,7 @@
 
 #include "core/base64.hpp"
 #include "media/playlist.hpp"
+#include "support/recording_reader.hpp"
 #include "unit/x264/test_film.hpp"
 
 namespace playhead {
@@ -177,6 +178,43 @@ TEST(SubtitlesTest, FlagsComeFromTheContainerAndFromNames) {
   }
   EXPECT_THAT(flags, ElementsAre(std::tuple(false, true, false), std::tuple(true, false, true),
                                  std::tuple(false, false, true), std::tuple(false, false, false)));
+}
+
+/// Returns the bytes that a seek to segment `index` requests, and adds the renditions that it makes to `outputs`.
+ByteSet record_seek(IndexedFilm& film, int index, const std::vector<RenditionId>& renditions, RenditionBytes& outputs) {
+  RecordingReader reader(film.source);
+  EncodeMonitor monitor;
+  outputs = film.backend->open_film(film.media, reader)->encode_segment(SegmentIndex(index), renditions, monitor);
+  return reader.requested_bytes;
+}
+
+TEST(OptionalTracksTest, TheyAddNoBytesToASeekAndAreFreeDuringPlayback) {
+  const FilmWorkspace workspace;
+  write_file(workspace.get_path("cues.srt"),
+             "1\n00:00:01,000 --> 00:00:07,000\nLong\n\n2\n00:00:08,200 --> 00:00:08,600\nShort\n");
+  workspace.generate_film({.file_name = "plain.mkv",
+                           .video_options = FilmRecipe().video_options + " -qp 5",
+                           .audio_options = "-map 0 -map 1 -map 1 -map 2 -c:a ac3 -c:s srt",
+                           .extra_inputs = "-i cues.srt"});
+  workspace.run_command(
+      "mkvmerge -q -o film.mkv plain.mkv && ffmpeg -v error -i plain.mkv -map 0 -c copy -c:s mov_text film.mp4");
+  const RenditionId subtitles("subtitles-0");
+  const std::vector all_renditions{video_rendition, audio_rendition, RenditionId("audio-1"), subtitles};
+  for (const char* file_name : {"film.mkv", "film.mp4"}) {
+    IndexedFilm film(workspace.get_path(file_name));
+    for (int index = 0; index < std::ssize(film.media.segments); ++index) {
+      RenditionBytes outputs;
+      const Json required_bytes = record_seek(film, index, {video_rendition, audio_rendition}, outputs);
+      EXPECT_EQ(Json(record_seek(film, index, all_renditions, outputs)), required_bytes) << file_name << index;
+      EXPECT_FALSE(index == 3 && outputs.contains(subtitles)) << file_name;
+    }
+  }
+  IndexedFilm film(workspace.get_path("film.mkv"));
+  const auto encoder = film.open_encoder();
+  EncodeMonitor monitor;
+  for (SegmentIndex index; index.value < std::ssize(film.media.segments); ++index) {
+    EXPECT_TRUE(encoder->encode_segment(index, all_renditions, monitor).contains(subtitles)) << index.value;
+  }
 }
 
 TEST(SubtitlesTest, BitmapTracksBecomeImages) {

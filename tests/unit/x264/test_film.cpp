@@ -75,7 +75,12 @@ RenditionBytes IndexedFilm::encode_segment(FilmEncoder& encoder, std::int64_t in
     }
   }
   EncodeMonitor monitor;
-  return encoder.encode_segment(SegmentIndex(index), renditions, monitor);
+  RenditionBytes outputs = encoder.encode_segment(SegmentIndex(index), renditions, monitor);
+  std::erase_if(renditions, [&outputs](const RenditionId& id) { return outputs.contains(id); });
+  if (!renditions.empty()) {
+    outputs.merge(encoder.encode_segment(SegmentIndex(index), renditions, monitor));
+  }
+  return outputs;
 }
 
 std::vector<RenditionBytes> IndexedFilm::play_through() {

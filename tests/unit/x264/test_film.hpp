@@ -47,7 +47,7 @@ struct IndexedFilm {
   explicit IndexedFilm(const std::filesystem::path& path);
 
   std::unique_ptr<FilmEncoder> open_encoder() { return backend->open_film(media, source); }
-  /// Encodes the lowest video rendition with all audio and subtitle renditions.
+  /// Encodes the lowest video rendition with all audio and subtitle renditions, then any that this has omitted.
   RenditionBytes encode_segment(FilmEncoder& encoder, std::int64_t index) const;
   std::vector<RenditionBytes> play_through();
   /// Concatenates the init segment and `segments` of a rendition.

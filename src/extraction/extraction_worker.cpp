@@ -1,0 +1,27 @@
+#include "extraction/extraction_worker.hpp"
+
+#include "core/scope_exit.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration idle_timeout = 60s;
+
+Task<> terminate_process(std::shared_ptr<WorkerProcess> process) { co_await process->terminate(); }
+
+}  // namespace
+
+Task<WorkerResult> ExtractionWorker::run_job(WorkerJob job) {
+  const Subscription permit = co_await permit_.acquire();
+  idle_timer_ = {};
+  if (!process_ || process_->has_exited()) {
+    process_ = std::make_shared<WorkerProcess>(loop_, options_, make_worker_command(options_, "extract"));
+  }
+  const ScopeExit start_idle_timer([this] {
+    idle_timer_ =
+        loop_.schedule(loop_.now() + idle_timeout, [this] { loop_.spawn(terminate_process(std::move(process_))); });
+  });
+  co_return co_await process_->run_job(std::move(job), {});
+}
+
+}  // namespace playhead

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "core/semaphore.hpp"
+#include "encoder/worker_process.hpp"
+
+namespace playhead {
+
+/// The host's one `playhead-worker extract` process. It encodes no video and takes no slot of the encoder budget. It
+/// starts with the first job, and exits when it has been idle for a while.
+class ExtractionWorker {
+ public:
+  /// `options` must outlive this object.
+  ExtractionWorker(EventLoop& loop, const EncoderOptions& options) : loop_(loop), options_(options), permit_(loop, 1) {}
+
+  /// Runs jobs one at a time, in the order of the calls. See WorkerProcess::run_job().
+  Task<WorkerResult> run_job(WorkerJob job);
+
+ private:
+  EventLoop& loop_;
+  const EncoderOptions& options_;
+  Semaphore permit_;
+  std::shared_ptr<WorkerProcess> process_;
+  Subscription idle_timer_;
+};
+
+}  // namespace playhead

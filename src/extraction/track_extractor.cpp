@@ -1,0 +1,129 @@
+#include "extraction/track_extractor.hpp"
+
+#include "coordination/publication.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+#include "extraction/extraction_protocol.hpp"
+
+namespace playhead {
+namespace {
+
+/// The source of a subtitle segment is fetched after that of this much of the film. With a swarm at twice the bitrate,
+/// the picture is then far enough ahead to outlast the download of another 2 MiB piece.
+constexpr Duration subtitle_deadline_delay = 10s;
+/// How long after the latest request an extraction waits for the swarm.
+constexpr Duration extraction_lifetime = 90s;
+/// Beyond this many extractions, a segment is made only on request.
+constexpr std::size_t maximum_backfill_count = 1024;
+
+}  // namespace
+
+TrackExtractor::TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
+                               FilmIndexes& indexes, const EncoderOptions& options, ProfileId profile)
+    : loop_(loop),
+      catalogue_(catalogue),
+      segments_(segments),
+      swarm_(swarm),
+      indexes_(indexes),
+      profile_(std::move(profile)),
+      worker_(loop, options) {
+  rpc.register_method(extract_segment_method, std::bind_front(&TrackExtractor::handle_extract, this));
+  rpc.register_method(backfill_segments_method, std::bind_front(&TrackExtractor::handle_backfill, this));
+}
+
+Task<Bytes> TrackExtractor::handle_extract(SegmentKey key, RpcContext context) {
+  const auto media = co_await indexes_.load_media_index(key.track.film, context.stop);
+  const Rendition* track = media->info.find_rendition(key.track.rendition);
+  if (track == nullptr || !track->is_optional()) {
+    throw Error(ErrorCode::not_found, fmt::format("the film has no optional track {}", key.track.rendition));
+  }
+  const Duration delay = track->kind == RenditionKind::subtitles ? subtitle_deadline_delay : Duration();
+  co_return co_await start_extraction(key, {.deadline = loop_.now() + delay}).get(no_deadline, context.stop);
+}
+
+NoMessage TrackExtractor::handle_backfill(const std::vector<SegmentKey>& keys, const RpcContext& /*context*/) {
+  for (const SegmentKey& key : keys) {
+    if (swarm_.find_source(key.track.film) && extractions_.size() < maximum_backfill_count) {
+      start_extraction(key, {.urgency = Urgency::speculative, .deadline = loop_.now()});
+    }
+  }
+  return {};
+}
+
+Future<Bytes> TrackExtractor::start_extraction(const SegmentKey& key, const ByteDemand& precedence) {
+  const auto [entry, is_new] = extractions_.try_emplace(key, Future<Bytes>(loop_), precedence);
+  Extraction& extraction = entry->second;
+  if (precedence.urgency < extraction.precedence.urgency) {
+    extraction.precedence = precedence;
+    std::exchange(extraction.interruption, {}).request_stop();
+  }
+  extraction.expiry =
+      loop_.schedule(loop_.now() + extraction_lifetime, [&extraction] { extraction.interruption.request_stop(); });
+  const Future<Bytes> result = extraction.result;
+  if (is_new) {
+    loop_.spawn(run_extraction(key));
+  }
+  return result;
+}
+
+Task<> TrackExtractor::run_extraction(SegmentKey key) {
+  Extraction& extraction = extractions_.at(key);
+  std::string outcome = "saved";
+  try {
+    const Bytes bytes = co_await make_segment(key, extraction);
+    co_await segments_.publish(key, bytes);
+    extraction.result.set_value(bytes);
+  } catch (const std::exception& failure) {
+    const Error error = Error::from_exception(failure);
+    outcome = get_error_name(error.get_code());
+    log_debug("extraction_failed", {{"key", key}, {"cause", error.to_json()}});
+    extraction.result.set_error(error);
+  }
+  extractions_.erase(key);
+  get_counter("playhead_extractions_total",
+              "Segments of optional tracks that were made apart from the video, by outcome.", {{"outcome", outcome}})
+      .Increment();
+}
+
+Task<Bytes> TrackExtractor::make_segment(SegmentKey key, Extraction& extraction) {
+  const FilmId& film = key.track.film;
+  require_profile(profile_, key.track.profile);
+  const auto media = co_await indexes_.load_media_index(film, extraction.interruption.get_token());
+  std::shared_ptr<FilmSource> source = swarm_.find_source(film);
+  if (!source) {
+    source = swarm_.open_source(film, co_await catalogue_.load_torrent(film));
+  }
+  const auto buffer = std::make_shared<SourceBuffer>(swarm_, catalogue_, film, source);
+  const EncodeRequest request{key, {key.track.rendition}};
+  for (std::size_t failure_count = 0;; co_await fill_buffer(*buffer, extraction)) {
+    try {
+      WorkerResult result =
+          co_await worker_.run_job({request, buffer, media, std::bind_front(&SourceBuffer::get_file, buffer)});
+      result.require_outputs(request.renditions);
+      if (!result.failure) {
+        co_return result.outputs.at(key.track.rendition);
+      }
+      throw_if_permanent(*result.failure, ++failure_count);
+    } catch (const Error&) {
+      if (!buffer->is_missing_bytes()) {
+        throw;
+      }
+    }
+  }
+}
+
+Task<> TrackExtractor::fill_buffer(SourceBuffer& buffer, const Extraction& extraction) {
+  while (buffer.is_missing_bytes()) {
+    const std::stop_token stop = extraction.interruption.get_token();
+    try {
+      co_await buffer.fetch_missing_bytes(extraction.precedence, stop);
+    } catch (const Error&) {
+      const bool has_new_precedence = stop != extraction.interruption.get_token();
+      if (!has_new_precedence) {
+        throw;
+      }
+    }
+  }
+}
+
+}  // namespace playhead

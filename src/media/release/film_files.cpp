@@ -1,0 +1,139 @@
+#include "media/release/film_files.hpp"
+
+#include <algorithm>
+#include <map>
+#include <regex>
+#include <set>
+
+#include "core/unicode.hpp"
+#include "media/release/release_name.hpp"
+
+namespace playhead {
+namespace {
+
+/// Files within this factor of each other are of comparable size.
+constexpr std::int64_t comparable_size_factor = 4;
+/// A file that is smaller than the largest by more than this factor is an advertisement.
+constexpr std::int64_t advertisement_size_factor = 500;
+constexpr std::size_t maximum_candidate_count = 8;
+/// Bounds the work for a torrent with very many files. The smallest are ignored.
+constexpr std::size_t maximum_video_count = 2000;
+constexpr std::size_t maximum_path_size = 1000;
+
+struct Content {
+  ReleaseFile file;
+  bool is_archive = false;
+  /// For a volume of an archive, that of all volumes.
+  std::int64_t size = 0;
+  /// How many words of the path mark an extra. A title can contain such a word too, so only differences count.
+  std::int64_t marker_count = 0;
+  std::optional<EpisodeNumber> episode;
+};
+
+std::int64_t count_extra_markers(const ReleaseFile& file) {
+  static const std::regex pattern(
+      R"(\b(samples?|trailers?|teasers?|previews?|proof|extras|featurettes?|bonus|nc(op|ed)\d*|making of|)"
+      R"(behind the scenes|deleted scenes)\b)");
+  const std::string text = fold_text(file.path.string().substr(0, maximum_path_size));
+  return std::distance(std::sregex_iterator(text.begin(), text.end(), pattern), {});
+}
+
+void sort_largest_first(ReleaseFiles& files) {
+  std::ranges::sort(files, {}, [](const ReleaseFile& file) { return std::pair(-file.size, file.index); });
+}
+
+/// Returns the possible videos, and the largest volume of the archives with each count of markers.
+std::vector<Content> list_contents(ReleaseFiles files) {
+  sort_largest_first(files);
+  std::vector<Content> contents;
+  std::map<std::int64_t, std::size_t> archive_positions;
+  for (const ReleaseFile& file : files) {
+    const FileKind kind = contents.size() < maximum_video_count ? guess_file_kind(file) : FileKind::document;
+    if (kind == FileKind::archive) {
+      const auto [position, is_first] = archive_positions.emplace(count_extra_markers(file), contents.size());
+      if (is_first) {
+        contents.push_back({file, true, 0, position->first});
+      }
+      contents[position->second].size += file.size;
+    } else if (kind == FileKind::video || kind == FileKind::unknown) {
+      contents.push_back(
+          {file, false, file.size, count_extra_markers(file), find_episode_number(file.path.stem().string())});
+    }
+  }
+  return contents;
+}
+
+/// Whether the presence of `other` shows that `content` is not the film.
+bool is_extra_of(const Content& content, const Content& other) {
+  if (content.size < other.size / advertisement_size_factor) {
+    return true;
+  }
+  const bool is_much_smaller = content.size < other.size / comparable_size_factor;
+  if (other.marker_count < content.marker_count) {
+    const bool is_other_episode = content.episode && other.episode && content.episode != other.episode;
+    return is_much_smaller || (!is_other_episode && other.size > content.size / comparable_size_factor);
+  }
+  return other.is_archive && other.marker_count == content.marker_count && is_much_smaller &&
+         content.file.path.stem() != other.file.path.stem();
+}
+
+std::pair<std::filesystem::path, std::string> get_video_key(const ReleaseFile& file) {
+  // The Internet Archive names its derivatives "film.ia.mp4" and "film_512kb.mp4".
+  static const std::regex derivative_pattern(" (ia|512kb)$");
+  return {file.path.parent_path(),
+          std::regex_replace(fold_text(clean_release_name(file.path.stem().string())), derivative_pattern, "")};
+}
+
+}  // namespace
+
+ReleaseFiles list_main_files(const ReleaseFiles& files) {
+  const std::vector<Content> contents = list_contents(files);
+  ReleaseFiles main_files;
+  for (const Content& content : contents) {
+    if (std::ranges::none_of(contents, [&](const Content& other) { return is_extra_of(content, other); })) {
+      main_files.push_back(content.file);
+    }
+  }
+  if (main_files.empty()) {
+    main_files = files;
+    sort_largest_first(main_files);
+  }
+  return main_files;
+}
+
+ReleaseFiles list_episodes(const ReleaseFiles& files) {
+  ReleaseFiles episodes;
+  std::set<std::pair<std::filesystem::path, std::string>> keys;
+  std::set<EpisodeNumber> numbers;
+  const ReleaseFiles main_files = list_main_files(files);
+  for (const ReleaseFile& file : main_files) {
+    const auto number = find_episode_number(file.path.stem().string());
+    if (number && guess_file_kind(file) == FileKind::video && keys.insert(get_video_key(file)).second) {
+      episodes.push_back(file);
+      numbers.insert(*number);
+    }
+  }
+  // Small numbered files beside a large one are its extras.
+  if (numbers.size() < 2 || episodes.front().size < main_files.front().size / comparable_size_factor) {
+    return {};
+  }
+  std::ranges::sort(episodes, {}, &ReleaseFile::path);
+  return episodes;
+}
+
+ReleaseFiles list_film_candidates(const ReleaseFiles& files) {
+  ReleaseFiles candidates = list_main_files(files);
+  if (!list_episodes(files).empty()) {
+    std::erase_if(candidates, [largest = candidates.front()](const ReleaseFile& file) {
+      return !are_versions_of_one_video(file, largest);
+    });
+  }
+  candidates.resize(std::min(candidates.size(), maximum_candidate_count));
+  return candidates;
+}
+
+bool are_versions_of_one_video(const ReleaseFile& left, const ReleaseFile& right) {
+  return get_video_key(left) == get_video_key(right);
+}
+
+}  // namespace playhead

@@ -1,0 +1,104 @@
+#include "media/release/release_name.hpp"
+
+#include <regex>
+
+#include <boost/algorithm/string.hpp>
+#include <fmt/format.h>
+
+#include "core/unicode.hpp"
+#include "media/media_limits.hpp"
+
+namespace playhead {
+namespace {
+
+const std::regex season_episode_pattern(R"(\b(?:s(\d{1,2}) ?e(\d{1,3})|(\d{1,2})x(\d{2,3})\b))", std::regex::icase);
+
+/// Replaces the dots and underscores that stand for spaces, and removes the tags in square brackets.
+std::string separate_words(std::string_view name) {
+  static const std::regex bracketed_year_pattern(R"(\[((19|20)\d\d)\])");
+  static const std::regex tag_pattern(R"(\[[^\]]*\]|^www\.\S+ - )");
+  std::string text = std::regex_replace(make_label(name, maximum_label_size), bracketed_year_pattern, " ($1)");
+  text = boost::trim_copy(std::regex_replace(text, tag_pattern, ""));
+  std::ranges::replace(text, '_', ' ');
+  if (std::ranges::count(text, '.') > std::ranges::count(text, ' ')) {
+    std::ranges::replace(text, '.', ' ');
+  }
+  return text;
+}
+
+std::string remove_technical_terms(const std::string& text) {
+  static const std::regex pattern(
+      R"([ (-]+(\d{3,4}[pi]|\d{3,4}x\d{3,4}|[48]k|uhd|blu-?ray|b[dr]-?(rip|remux)|remux|web[ -]?(dl|rip)|hd(tv|rip)|)"
+      R"(dvd(rip|scr|[59])?|[xh] ?26[45]|hevc|xvid|divx|10 ?bit|aac|ac3|dts)\b.*)",
+      std::regex::icase);
+  return boost::trim_copy_if(std::regex_replace(text, pattern, ""), boost::is_any_of(" -"));
+}
+
+}  // namespace
+
+std::optional<EpisodeNumber> find_episode_number(std::string_view name) {
+  static const std::regex number_pattern(
+      R"(\b(?:episode|ep|e|part|pt|cd|dis[ck]) ?(\d{1,4})\b| - (\d{1,3})(?:v\d)?\b|^(\d{1,3})\b| (\d{1,3})$)",
+      std::regex::icase);
+  const std::string text = remove_technical_terms(separate_words(name));
+  const auto get_number = [](const std::smatch& match, std::initializer_list<int> groups) {
+    return std::stoi(match[*std::ranges::find_if(groups, [&](int group) { return match[group].matched; })]);
+  };
+  std::smatch match;
+  if (std::regex_search(text, match, season_episode_pattern)) {
+    return EpisodeNumber{get_number(match, {1, 3}), get_number(match, {2, 4})};
+  }
+  // The last number, because the name of a series can begin with one.
+  std::optional<EpisodeNumber> number;
+  for (std::sregex_iterator next(text.begin(), text.end(), number_pattern); next != std::sregex_iterator(); ++next) {
+    if (!number || (*next)[1].matched || (*next)[2].matched) {
+      number = EpisodeNumber{0, get_number(*next, {1, 2, 3, 4})};
+    }
+  }
+  return number;
+}
+
+std::string clean_release_name(std::string_view name) {
+  // After the year of a film come only words about the edition, such as "EXTENDED" or "MULTi".
+  static const std::regex year_pattern(R"(^(.*[^ (]) +\(?((19|20)\d\d)\b.*)");
+  static const std::regex spaces_pattern(" +");
+  const std::string words = separate_words(name);
+  std::string title = remove_technical_terms(words);
+  if (const bool is_release_name = title != words || words != name; is_release_name && !find_episode_number(name)) {
+    title = std::regex_replace(title, year_pattern, "$1 ($2)");
+  }
+  return make_label(title.empty() ? std::string(name) : std::regex_replace(title, spaces_pattern, " "),
+                    maximum_label_size);
+}
+
+std::string make_episode_title(std::string_view torrent_name, std::string_view file_stem) {
+  static const std::regex leading_number_pattern(R"(^(s\d+ ?e|episode ?|ep? ?|part ?|cd ?)?\d)", std::regex::icase);
+  static const std::regex season_pattern(R"([ -]+\(?(s\d\d?|season|series \d|complete)\b.*)", std::regex::icase);
+  std::string title = clean_release_name(file_stem);
+  const std::string pack = clean_release_name(torrent_name);
+  const std::string series = std::regex_replace(pack, season_pattern, "");
+  if (!std::regex_search(title, leading_number_pattern) || fold_text(title).starts_with(fold_text(series))) {
+    return title;
+  }
+  const bool has_season = std::regex_search(title, season_episode_pattern);
+  return make_label(fmt::format("{} {}", has_season ? series : pack, title), maximum_label_size);
+}
+
+std::string apply_title_tag(const std::string& title, std::string_view tag) {
+  static const std::regex noise_pattern(
+      R"(^$|www\.|https?:|\.(com|org|net|to|mx)\b|@|\b(encoded?|ripped|rip|uploaded) by\b|^(untitled|video|title ?\d*)$)",
+      std::regex::icase);
+  const std::string tagged_title = clean_release_name(tag);
+  if (std::regex_search(tagged_title, noise_pattern) || std::regex_search(tag.begin(), tag.end(), noise_pattern) ||
+      fold_text(title).find(fold_text(tagged_title)) != std::string::npos) {
+    // The tag has the spelling that a file name may lack.
+    return !tagged_title.empty() && fold_text(title) == fold_text(tagged_title) ? tagged_title : title;
+  }
+  // The tag of an episode is often only its own name, or that of the whole season.
+  const auto episode = find_episode_number(title);
+  return episode && episode != find_episode_number(tag)
+             ? make_label(fmt::format("{}: {}", title, tagged_title), maximum_label_size)
+             : tagged_title;
+}
+
+}  // namespace playhead

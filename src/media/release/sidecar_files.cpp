@@ -1,0 +1,167 @@
+#include "media/release/sidecar_files.hpp"
+
+#include <regex>
+
+#include <boost/algorithm/string.hpp>
+
+#include "core/unicode.hpp"
+#include "media/language.hpp"
+#include "media/media_limits.hpp"
+#include "media/release/film_files.hpp"
+#include "media/release/release_name.hpp"
+#include "media/track_labels.hpp"
+
+namespace playhead {
+namespace {
+
+std::string fold_stem(const ReleaseFile& file) { return fold_text(file.path.stem().string()); }
+
+/// Whether `text` is `prefix`, or continues it with further words.
+bool starts_with_words(const std::string& text, const std::string& prefix) {
+  return (text + ' ').starts_with(prefix + ' ');
+}
+
+/// Returns the files in and shortly below `directory` in the order of their paths, which become relative to it.
+ReleaseFiles list_nearby_files(const ReleaseFiles& files, const std::filesystem::path& directory) {
+  ReleaseFiles nearby_files;
+  for (ReleaseFile file : files) {
+    file.path = directory.empty() ? file.path : file.path.lexically_relative(directory);
+    if (!file.path.empty() && *file.path.begin() != ".." &&
+        std::ranges::distance(file.path) <= maximum_sidecar_depth + 1) {
+      nearby_files.push_back(std::move(file));
+    }
+  }
+  std::ranges::sort(nearby_files, {}, &ReleaseFile::path);
+  return nearby_files;
+}
+
+/// Decides to which video of a directory a subtitle file belongs.
+class SidecarMatcher {
+ public:
+  SidecarMatcher(const ReleaseFiles& nearby_files, const ReleaseFile& film)
+      : stem_(fold_stem(film)), episode_(find_episode_number(film.path.stem().string())) {
+    const ReleaseFile nearby_film{.path = film.path.filename()};
+    const auto is_other_video = [&](const ReleaseFile& file) {
+      return guess_file_kind(file) == FileKind::video && !are_versions_of_one_video(file, nearby_film);
+    };
+    for (const ReleaseFile& file : nearby_files) {
+      if (is_other_video(file)) {
+        other_stems_.push_back(fold_stem(file));
+      }
+    }
+    is_only_film_ = std::ranges::none_of(list_main_files(nearby_files), is_other_video);
+  }
+
+  bool belongs_to_film(const ReleaseFile& file) const {
+    const std::string stem = fold_stem(file);
+    const std::string directory = fold_text(file.path.parent_path().filename().string());
+    const auto get_match_size = [&](const std::string& video_stem) {
+      return starts_with_words(stem, video_stem) || directory == video_stem ? video_stem.size() : 0;
+    };
+    const std::size_t match_size = get_match_size(stem_);
+    if (std::ranges::any_of(other_stems_,
+                            [&](const std::string& other) { return get_match_size(other) > match_size; })) {
+      return false;
+    }
+    return match_size > 0 || is_only_film_ ||
+           (episode_ && episode_->season > 0 && episode_ == find_episode_number(file.path.stem().string()));
+  }
+
+ private:
+  std::string stem_;
+  std::optional<EpisodeNumber> episode_;
+  std::vector<std::string> other_stems_;
+  bool is_only_film_ = false;
+};
+
+/// Reads the language and the flags from the last words of a name, such as "Film.pt-BR.forced" or "2_English". Other
+/// words end the search, because those of a title can look like language codes.
+Rendition describe_sidecar(const ReleaseFile& file, const std::string& film_stem) {
+  static const std::regex region_pattern("br|pt|us|gb|mx|cn|tw|hk|hans|hant|419");
+  const std::string stem = fold_stem(file);
+  const bool has_film_stem = starts_with_words(stem, film_stem);
+  std::vector<std::string> words;
+  boost::split(words, boost::trim_copy(stem.substr(has_film_stem ? film_stem.size() : 0)), boost::is_space());
+  Rendition track;
+  bool has_hi = false;
+  std::vector<std::string> other_words;
+  for (; !words.empty() && track.language.empty() && (has_film_stem || other_words.empty()); words.pop_back()) {
+    const std::string& word = words.back();
+    Rendition flags{.name = word};
+    infer_flags_from_name(flags);
+    track.is_forced |= flags.is_forced;
+    track.is_hearing_impaired |= flags.is_hearing_impaired;
+    track.is_default |= word == "default";
+    has_hi |= word == "hi";
+    if (flags.is_forced || flags.is_hearing_impaired || word == "default" || word == "hi" ||
+        (boost::all(word, boost::is_digit()) && word != "419")) {
+      continue;
+    }
+    const std::string previous = words.size() > 1 ? find_language_tag(words[words.size() - 2]) : "";
+    track.language = find_language_tag(
+        !previous.empty() && std::regex_match(word, region_pattern) ? fmt::format("{}-{}", previous, word) : word);
+    // Hundreds of ordinary words are also the three-letter codes of rare languages.
+    if (track.language.size() == 3 && track.language != "fil" && track.language != "yue") {
+      track.language.clear();
+    }
+    if (track.language.empty()) {
+      other_words.insert(other_words.begin(), word);
+    }
+  }
+  if (track.language.empty()) {
+    track.language = find_language_tag(has_hi ? "hi" : file.path.parent_path().filename().string());
+  } else {
+    track.is_hearing_impaired |= has_hi;
+  }
+  track.name = has_film_stem ? make_label(boost::join(other_words, " "), maximum_label_size) : "";
+  return track;
+}
+
+}  // namespace
+
+std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile& film) {
+  ReleaseFiles nearby_files = list_nearby_files(files, film.path.parent_path());
+  const SidecarMatcher matcher(nearby_files, film);
+  std::erase_if(nearby_files, [&](const ReleaseFile& file) {
+    return guess_file_kind(file) != FileKind::subtitles || file.index == film.index ||
+           file.size > maximum_sidecar_size || !matcher.belongs_to_film(file);
+  });
+  const auto find_counterpart = [&](const ReleaseFile& file, std::string_view extension) -> std::optional<int> {
+    const auto found = std::ranges::find_if(nearby_files, [&](const ReleaseFile& other) {
+      return get_extension(other) == extension && other.path.parent_path() == file.path.parent_path() &&
+             other.path.stem() == file.path.stem();
+    });
+    return found == nearby_files.end() ? std::nullopt : std::optional(found->index);
+  };
+  nearby_files.resize(std::min(nearby_files.size(), 2 * maximum_tracks_per_kind));
+  std::vector<Sidecar> sidecars;
+  for (const ReleaseFile& file : nearby_files) {
+    const std::string extension = get_extension(file);
+    Sidecar sidecar{file.index, extension == "idx" ? find_counterpart(file, "sub") : std::nullopt,
+                    describe_sidecar(file, fold_stem(film))};
+    sidecar.track.is_bitmap = extension == "idx" || extension == "sup";
+    // A .sub file without an .idx file is text.
+    if (extension == "idx" ? sidecar.data_file_index.has_value()
+                           : extension != "sub" || !find_counterpart(file, "idx")) {
+      sidecars.push_back(std::move(sidecar));
+    }
+  }
+  return sidecars;
+}
+
+std::optional<int> find_poster_file(const ReleaseFiles& files, const ReleaseFile& film) {
+  const std::string stem = fold_stem(film);
+  for (const std::string& name :
+       {stem + " poster", std::string("poster"), std::string("cover"), std::string("folder"), stem}) {
+    for (const ReleaseFile& file : files) {
+      const bool is_above_film = film.path.string().starts_with((file.path.parent_path() / "").string());
+      if (is_above_film && file.size <= maximum_sidecar_size && guess_file_kind(file) == FileKind::image &&
+          fold_stem(file) == name) {
+        return file.index;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace playhead

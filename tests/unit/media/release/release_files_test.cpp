@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+
+#include "media/release/film_files.hpp"
+#include "media/release/sidecar_files.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+ReleaseFiles make_files(const std::vector<std::pair<std::string, std::int64_t>>& sizes) {
+  ReleaseFiles files;
+  for (const auto& [path, size] : sizes) {
+    files.push_back({static_cast<int>(files.size()), "release/" + path, size});
+  }
+  return files;
+}
+
+std::vector<std::string> list_names(const ReleaseFiles& files) {
+  std::vector<std::string> names;
+  for (const ReleaseFile& file : files) {
+    names.push_back(file.path.filename());
+  }
+  return names;
+}
+
+std::vector<std::string> list_candidates(const std::vector<std::pair<std::string, std::int64_t>>& sizes) {
+  return list_names(list_film_candidates(make_files(sizes)));
+}
+
+/// Returns "<file name> <language> <flags>" for each sidecar of the first of `paths`.
+std::vector<std::string> describe_sidecars(const std::vector<std::string>& paths) {
+  std::vector<std::pair<std::string, std::int64_t>> sizes;
+  sizes.reserve(paths.size());
+  for (const std::string& path : paths) {
+    sizes.emplace_back(path, 1000);
+  }
+  const ReleaseFiles files = make_files(sizes);
+  std::vector<std::string> descriptions;
+  for (const auto& [file_index, data_file_index, track] : find_sidecars(files, files.front())) {
+    descriptions.push_back(fmt::format("{} {}{}{}{}", files[file_index].path.filename().string(), track.language,
+                                       track.is_forced ? " forced" : "", track.is_hearing_impaired ? " sdh" : "",
+                                       track.is_bitmap ? " bitmap" : ""));
+  }
+  return descriptions;
+}
+
+TEST(FilmFilesTest, AnyExtensionCanBeTheFilm) {
+  EXPECT_THAT(list_candidates({{"film.mp4", 100}, {"film.bin", 900}, {"film.nfo", 5}, {"scan.png", 2000}}),
+              ElementsAre("film.bin", "film.mp4"));
+  EXPECT_THAT(list_candidates({{"film.txt", 100}}), ElementsAre("film.txt"));
+}
+
+TEST(FilmFilesTest, ASampleIsNoCandidate) {
+  EXPECT_THAT(list_candidates({{"film.mkv", 900}, {"Sample/a.mkv", 1000}, {"film-trailer.mp4", 50}, {"ad.mp4", 1}}),
+              ElementsAre("film.mkv"));
+  EXPECT_THAT(list_candidates({{"film.rar", 50}, {"film.r00", 50}, {"film-sample.mkv", 60}}), ElementsAre("film.rar"));
+  EXPECT_THAT(
+      list_candidates({{"a.rar", 50}, {"a.r00", 50}, {"a.r01", 50}, {"a.r02", 50}, {"a.r03", 50}, {"s.mkv", 60}}),
+      ElementsAre("a.rar"));
+}
+
+TEST(FilmFilesTest, ATitleMayContainTheWordSample) {
+  EXPECT_THAT(list_candidates({{"The.Sample.mkv", 9000}, {"The.Sample.sample.mkv", 20}, {"subs.rar", 1}}),
+              ElementsAre("The.Sample.mkv"));
+}
+
+TEST(FilmFilesTest, APackListsEachEpisodeOnce) {
+  const ReleaseFiles files = make_files({{"Show.S01E02.The.Sample.720p.mkv", 800},
+                                         {"Show.S01E01.720p.mkv", 900},
+                                         {"Show.S01E01.480p.mp4", 300},
+                                         {"Show.S01E01.720p.srt", 5},
+                                         {"Sample/Show.S01E03.mkv", 20},
+                                         {"Extras/Interview.mkv", 700}});
+  EXPECT_THAT(list_names(list_episodes(files)), ElementsAre("Show.S01E01.720p.mkv", "Show.S01E02.The.Sample.720p.mkv"));
+  EXPECT_THAT(list_names(list_film_candidates(files)), ElementsAre("Show.S01E01.720p.mkv", "Show.S01E01.480p.mp4"));
+}
+
+TEST(FilmFilesTest, AFilmWithVersionsOrNumberedClipsIsNoPack) {
+  EXPECT_THAT(list_episodes(make_files({{"Film.2.1080p.mkv", 900}, {"Film.2.720p.mkv", 500}})), IsEmpty());
+  EXPECT_THAT(list_episodes(make_files({{"Film.mkv", 900}, {"clip 1.mkv", 50}, {"clip 2.mkv", 50}})), IsEmpty());
+}
+
+TEST(SidecarFilesTest, NamesGiveTheLanguageAndTheFlags) {
+  EXPECT_THAT(describe_sidecars({"Let.It.mkv", "Let.It.srt", "Let.It.eng.hi.srt", "Let.It.hi.srt",
+                                 "Let.It.pt-BR.Forced.ASS", "Let.It.idx", "Let.It.sub", "Subs/3_Français.SDH.srt",
+                                 "Subs/German/the.one.sub", "Let.It.nfo"}),
+              ElementsAre("Let.It.eng.hi.srt en sdh", "Let.It.hi.srt hi", "Let.It.idx  bitmap",
+                          "Let.It.pt-BR.Forced.ASS pt-BR forced", "Let.It.srt ", "3_Français.SDH.srt fr sdh",
+                          "the.one.sub de"));
+}
+
+TEST(SidecarFilesTest, EachVideoGetsOnlyItsOwn) {
+  EXPECT_THAT(describe_sidecars({"Show.S01E01.mkv", "Show.S01E02.mkv", "Show.S01E01.en.srt", "Show.S01E02.en.srt",
+                                 "Subs/Show.S01E01/2_Spanish.srt", "Subs/Show.S01E02/2_Spanish.srt", "Subs/1x01.it.srt",
+                                 "English.srt"}),
+              ElementsAre("Show.S01E01.en.srt en", "1x01.it.srt it", "2_Spanish.srt es"));
+  EXPECT_THAT(describe_sidecars({"film.mkv", "film-sample.mkv", "film-sample.srt", "English.srt"}),
+              ElementsAre("English.srt en"));
+}
+
+TEST(SidecarFilesTest, APosterIsPreferredToOtherImages) {
+  const ReleaseFiles files = make_files({{"S1/a.mkv", 9}, {"S1/a.jpg", 1}, {"S2/poster.jpg", 1}, {"Poster.JPG", 1}});
+  EXPECT_EQ(find_poster_file(files, files.front()), 3);
+  EXPECT_EQ(find_poster_file(make_files({{"screen1.png", 1}}), files.front()), std::nullopt);
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,47 @@
+#include "media/release/release_name.hpp"
+
+#include <gtest/gtest.h>
+
+namespace playhead {
+namespace {
+
+TEST(ReleaseNameTest, TechnicalTermsAreRemoved) {
+  for (const auto& [name, title] : {std::pair("The.Film.1999.EXTENDED.1080p.BluRay.x264-GRP", "The Film (1999)"),
+                                    {"2001.A.Space.Film.1968.720p", "2001 A Space Film (1968)"},
+                                    {"Runner.2049.2017.WEB-DL", "Runner 2049 (2017)"},
+                                    {"Amélie (2001) [1080p] [5.1]", "Amélie (2001)"},
+                                    {"[Group] Show - 02 (1080p) [ABCD1234]", "Show - 02"},
+                                    {"Show.2005.S01E02.Pilot.HDTV.x264", "Show 2005 S01E02 Pilot"},
+                                    {"Mr. Smith in 1939 and After", "Mr. Smith in 1939 and After"},
+                                    {"[1080p]", "[1080p]"}}) {
+    EXPECT_EQ(clean_release_name(name), title);
+  }
+}
+
+TEST(ReleaseNameTest, EpisodeNumbersAreFound) {
+  for (const char* name : {"24.S03E02.720p", "Show 3x02 Title"}) {
+    EXPECT_EQ(find_episode_number(name), (EpisodeNumber{3, 2})) << name;
+  }
+  for (const char* name : {"episode2", "[Group] 86 - 02v2 [720p]", "02 Title 7", "film.cd2", "Show_02"}) {
+    EXPECT_EQ(find_episode_number(name), (EpisodeNumber{0, 2})) << name;
+  }
+  EXPECT_EQ(find_episode_number("Film.1999.1920x800.DTS.5.1"), std::nullopt);
+}
+
+TEST(ReleaseNameTest, AnEpisodeTitleNamesItsSeriesOnce) {
+  EXPECT_EQ(make_episode_title("Show.S01.1080p", "Show.S01E02.1080p"), "Show S01E02");
+  EXPECT_EQ(make_episode_title("Show Season 1 Complete", "S01E02 - Title"), "Show S01E02 - Title");
+  EXPECT_EQ(make_episode_title("Show Season 1", "02 Title"), "Show Season 1 02 Title");
+}
+
+TEST(ReleaseNameTest, AMeaningfulTagIsPreferred) {
+  EXPECT_EQ(apply_title_tag("grp-tf", "The Film"), "The Film");
+  EXPECT_EQ(apply_title_tag("Amelie", "Amélie"), "Amélie");
+  EXPECT_EQ(apply_title_tag("Show S01E02", "Pilot"), "Show S01E02: Pilot");
+  for (const char* tag : {"", "The Film", "Encoded by someone", "www.example.org"}) {
+    EXPECT_EQ(apply_title_tag("The Film (1999)", tag), "The Film (1999)");
+  }
+}
+
+}  // namespace
+}  // namespace playhead
