@@ -91,6 +91,17 @@ paths:
               schema: {type: object, required: [film, owner, playhead_count, playheads, runs, saved, swarm]}
         default: *error
 
+  /v1/films/{film_id}/saved:
+    parameters: *film
+    get:
+      summary: List the saved segments of each video rendition
+      security: *admin
+      responses:
+        "200":
+          description: Ranges of indexes, by rendition.
+          content: {application/json: {schema: {type: object, required: [saved]}}}
+        default: *error
+
   /v1/films/{film_id}/prepare:
     parameters: *film
     post:
@@ -187,6 +198,61 @@ paths:
                   total_count: {type: integer}
         default: *error
 
+  /v1/hosts/{host}:
+    delete:
+      summary: Stop reporting a lost host
+      security: *admin
+      parameters: [{name: host, in: path, required: true, schema: {type: string}, example: "10.0.0.9:8080"}]
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: *error
+
+  /v1/health:
+    get:
+      summary: Read the health of the whole fleet
+      description: The hosts' part may be half a second old, and a millisecond more for each host.
+      security: *admin
+      responses:
+        "200":
+          description: The operator page's summary.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [counts, problems, active_films]
+                additionalProperties: false
+                properties:
+                  counts:
+                    type: object
+                    description: >
+                      up_hosts, draining_hosts, etcd_connected, store_used_bytes, store_quota_bytes, viewers,
+                      waiting_viewers, films, active_films, and the number of problems of each kind. An absent one is 0.
+                    additionalProperties: {type: integer}
+                  problems:
+                    type: array
+                    description: Worst first, and at most 20 of a kind.
+                    items: {type: object, required: [kind, severity, host, film, title, cause, waiting_count]}
+                  active_films:
+                    type: array
+                    description: At most 48, by waiting viewers and then by viewers.
+                    items: {type: object, required: [film, title, playhead_count, waiting_count]}
+        default: *error
+
+  /v1/servers:
+    get:
+      summary: Check a token, and list some hosts at which to continue if this one fails
+      security: *viewer
+      responses:
+        "200":
+          description: The token's role, and up to six public URLs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [role, server_urls]
+                properties: {role: {enum: [viewer, admin]}, server_urls: {type: array, items: {type: string}}}
+        default: *error
+
   /v1/placement:
     get:
       summary: Read this host's runs
@@ -229,6 +295,7 @@ paths:
                   generation: {type: integer}
                   base_urls: {type: array, minItems: 1, items: {type: string}, description: The preferred host first.}
                   playlist_url: {type: string, description: The plain link.}
+                  m3u_url: {type: string, description: An .m3u file with the plain link.}
         default: *error
 
   /v1/viewings/{viewing_id}:
@@ -280,8 +347,19 @@ paths:
     get:
       summary: Read the multivariant playlist
       description: In a plain link, FFmpeg and mpv get a DASH manifest of the same segments.
+      parameters: &start
+        - {name: start_ms, in: query, description: Where playback starts., schema: {type: integer, minimum: 0}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
+        default: *error
+
+  /v1/viewings/{viewing_id}/film.m3u:
+    parameters: *viewing
+    get:
+      summary: Download a plain link as an .m3u file
+      parameters: *start
+      responses:
+        "200": {description: The film's title and the link., content: {audio/x-mpegurl: {}}}
         default: *error
 
   /v1/viewings/{viewing_id}/{rendition}/index.m3u8:

@@ -33,3 +33,58 @@ groups:
         annotations:
           summary: Viewers are refused for lack of encoders or disk space
           description: Add hosts, or encode popular films in advance with `playhead prepare`.
+
+      - alert: PlayheadEtcdUnavailable
+        expr: count(playhead_cluster_etcd_connected == 0) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} hosts cannot use etcd"
+          description: Playback continues, but films cannot be added and hosts cannot join. `playhead status` names the cause.
+
+      - alert: PlayheadHostLost
+        expr: max(playhead_cluster_lost_hosts) > 0
+        for: 1m
+        annotations:
+          summary: "{{ $value }} hosts left the fleet without draining"
+          description: Start them again, or run `playhead status --forget HOST:PORT` for one that will not return.
+
+      - alert: PlayheadHostUnreachable
+        # A host that runs alone has no other host to report its loss.
+        expr: max(playhead_cluster_suspected_hosts) > 0 or absent(playhead_cluster_hosts)
+        for: 1m
+        annotations:
+          summary: A registered host does not answer the others, or no host answers Prometheus
+          description: "`playhead status` names the host and the cause, such as a different secret."
+
+      - alert: PlayheadDiskFailing
+        expr: playhead_store_failing == 1
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returns errors"
+          description: Its work moves to other hosts. Replace the disk.
+
+      - alert: PlayheadDiskFull
+        expr: playhead_store_full == 1
+        for: 1m
+        annotations:
+          summary: "No segment fits on {{ $labels.instance }}, even after eviction"
+          description: Free space on the file system of data_dir, or raise store.quota_bytes.
+
+      - alert: PlayheadSwarmDead
+        expr: sum(playhead_swarm_unavailable_films) > 0
+        for: 2m
+        annotations:
+          summary: "The swarms of {{ $value }} films supply none of the needed bytes"
+          description: "`playhead status` names the films. Seed them, or add their torrents again with a working tracker."
+
+      - alert: PlayheadStalls
+        expr: sum(rate(playhead_stalled_seconds_total[5m])) / sum(rate(playhead_played_seconds_total[5m])) > 0.01
+        for: 5m
+        annotations:
+          summary: "Viewers stall for {{ $value | humanizePercentage }} of the time that they play"
+          description: The operator page lists the films whose viewers wait, with the cause.
+
+      - alert: PlayheadDefects
+        expr: increase(playhead_defects_total[1h]) > 0
+        annotations:
+          summary: "{{ $labels.instance }} has detected a bug in itself"
+          description: Report the events named defect in its log.

@@ -5,41 +5,11 @@
 
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
-#include "cli/terminal.hpp"
 #include "core/file.hpp"
 #include "net/url.hpp"
 
 namespace playhead {
 namespace {
-
-/// A host that did not answer has no load.
-bool has_answered(const Json& host) { return host.contains("load"); }
-
-std::vector<std::string> format_host(const Json& host) {
-  if (!has_answered(host)) {
-    return {host.at("host").get<std::string>(), "unreachable", ""};
-  }
-  const Json& load = host.at("load");
-  return {host.at("host"),
-          host.at("is_draining").get<bool>() ? "draining" : "up",
-          host.at("viewing_count").dump(),
-          std::to_string(host.at("films").size()),
-          load.at("run_count").dump(),
-          fmt::format("{:.1f}/{}", load.at("committed_core_count").get<double>(), load.at("core_count").get<double>()),
-          fmt::format("{:.1f} GB", host.at("store").at("used_bytes").get<double>() / 1e9),
-          host.at("etcd"),
-          host.at("profile")};
-}
-
-void print_status(const ApiCommand& command) {
-  const Json hosts = command.fetch_list("hosts");
-  Table table{{"HOST", "STATE", "VIEWERS", "FILMS", "RUNS", "CORES", "STORE", "ETCD", "PROFILE"}};
-  std::ranges::transform(hosts, std::back_inserter(table), format_host);
-  command.has_argument("--json") ? fmt::print("{}\n", dump_json(hosts)) : print_table(table);
-  if (!std::ranges::all_of(hosts, has_answered)) {
-    throw CLI::RuntimeError(exit_failure);
-  }
-}
 
 /// An export holds the torrents' passkeys.
 void restrict_output_file() {
@@ -99,9 +69,6 @@ void restore_catalogue(const ApiCommand& command) {
 }  // namespace
 
 void add_fleet_commands(CLI::App& app) {
-  add_json_flag(
-      ApiCommand::add_to(app, "status", "Show each host's load; exit with 1 if one does not answer", print_status));
-
   CLI::App& catalogue =
       *app.add_subcommand("catalogue", "Back up or restore the film catalogue")->require_subcommand(1);
   ApiCommand::add_to(catalogue, "export", "Write the catalogue to stdout as JSON lines", export_catalogue);

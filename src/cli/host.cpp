@@ -24,6 +24,7 @@ namespace {
 constexpr std::size_t blocking_thread_count = 6;
 /// How long a request waits for the host to start. With the edge's own hold, it stays within the 15 s of P7.
 constexpr Duration start_hold_timeout = 2s;
+constexpr Duration final_response_timeout = 2s;
 
 /// Retries for a moment, because a host that has just been killed holds the lock until it has exited.
 FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
@@ -80,6 +81,9 @@ class Host {
     co_await coordination_.drain();
     co_await viewers_moved.get();
     co_await cluster_.leave();
+    server_.stop_accepting();
+    edge_.release_plain_links();
+    co_await server_.wait_for_responses(final_response_timeout);
     log_info("drain_finished");
   }
 
@@ -90,7 +94,7 @@ class Host {
     try {
       co_await started_.get(loop_.now() + start_hold_timeout, disconnected);
     } catch (const Error&) {
-      throw Error(ErrorCode::host_unreachable, "this host is starting and has not caught up with the fleet yet");
+      co_return refuse_while_starting(request);
     }
     co_return co_await edge_.handle_request(std::move(request), std::move(disconnected));
   }

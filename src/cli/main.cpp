@@ -28,6 +28,8 @@ int run_command(int argc, char** argv) {
   app.require_subcommand(1);
   add_host_commands(app);
   add_film_commands(app);
+  add_link_command(app);
+  add_status_command(app);
   add_fleet_commands(app);
   try {
     app.parse(argc, argv);

@@ -142,7 +142,9 @@ Json Cluster::describe_host() const {
                       {"store", parts_->storage.describe_store()},
                       {"repair_backlog", parts_->segments.get_replica().get_backlog_shard_count()}};
   if (parts_->etcd) {
-    description["etcd"] = parts_->membership->get_registration().is_connected() ? "connected" : "unavailable";
+    const HostRegistration& registration = parts_->membership->get_registration();
+    description.update({{"etcd", registration.is_connected() ? "connected" : "unavailable"},
+                        {"etcd_failure", registration.get_failure()}});
   }
   return description;
 }

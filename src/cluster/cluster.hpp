@@ -41,7 +41,7 @@ class Cluster {
   Membership& get_membership();
   Catalogue& get_catalogue();
   SegmentService& get_segments();
-  /// Returns {"etcd": "none", "connected" or "unavailable", "store": Storage::describe_store(),
+  /// Returns {"etcd": "none", "connected" or "unavailable", "etcd_failure", "store": Storage::describe_store(),
   /// "repair_backlog"}.
   Json describe_host() const;
 

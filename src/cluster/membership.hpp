@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <stop_token>
 #include <vector>
 
@@ -35,6 +36,10 @@ class Membership {
   /// Returns the first `count` hosts in the rendezvous order of `key`, leaving out unreachable hosts, and draining
   /// hosts unless no other is left. The result is never empty.
   virtual std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const = 0;
+
+  /// The hosts that this process has seen leave the fleet without draining, until they return or are forgotten.
+  virtual const std::set<HostId>& get_lost_hosts() const = 0;
+  virtual void forget_lost_host(const HostId& host) = 0;
 
   /// False while `host` is not registered or this host's failure detector suspects it.
   virtual bool is_reachable(const HostId& host) const = 0;

@@ -30,6 +30,8 @@ void report_defect(std::string_view message, Json fields) {
 #endif
 }
 
+std::int64_t get_defect_count() { return static_cast<std::int64_t>(defect_counter.Value()); }
+
 void report_failure(std::string_view event, const std::exception& exception, Json fields) {
   if (is_defect(exception)) {
     fields["context"] = event;

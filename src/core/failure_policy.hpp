@@ -14,6 +14,9 @@ bool is_defect(const std::exception& exception);
 /// Logs a bug that the process can survive, and counts it in playhead_defects_total. A build without NDEBUG aborts.
 void report_defect(std::string_view message, Json fields = Json::object());
 
+/// Returns the value of playhead_defects_total.
+std::int64_t get_defect_count();
+
 /// Logs `exception` as `event`, with its code and origin, or reports it as a defect.
 void report_failure(std::string_view event, const std::exception& exception, Json fields = Json::object());
 

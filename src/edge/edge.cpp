@@ -2,6 +2,7 @@
 
 #include "cluster/monitored_rpc.hpp"
 #include "edge/film_api.hpp"
+#include "edge/health_api.hpp"
 #include "edge/local_host.hpp"
 #include "edge/media_api.hpp"
 #include "edge/router.hpp"
@@ -20,6 +21,14 @@ bool is_allowed_origin(const EdgeOptions& options, const Membership& membership,
 
 }  // namespace
 
+HttpResponse refuse_while_starting(const HttpRequest& request) {
+  const Error error(ErrorCode::host_unreachable, "this host is starting and has not caught up with the fleet yet");
+  // Only a plain link requests a segment without a generation.
+  const std::string& target = request.target;
+  return target.ends_with(".m4s") ? make_retry_redirect(error, target.substr(target.rfind('/') + 1))
+                                  : refuse_request(error);
+}
+
 struct Edge::Parts {
   std::vector<Route> list_routes() {
     using enum Role;
@@ -32,6 +41,7 @@ struct Edge::Parts {
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
+        {"GET", viewing + "/film.m3u", anonymous, bind_front(&MediaApi::get_link_file, &media_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
         {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
         {"DELETE", viewing, anonymous, bind_front(&ViewingApi::close_viewing, &viewing_api)},
@@ -46,6 +56,10 @@ struct Edge::Parts {
         {"GET", "/v1/catalogue", admin, with_context(&export_catalogue)},
         {"POST", "/v1/catalogue", admin, with_context(&restore_catalogue)},
         {"GET", "/v1/hosts", admin, bind_front(&StatusApi::list_hosts, &status_api)},
+        {"DELETE", "/v1/hosts/{host}", admin, bind_front(&HealthApi::forget_host, &health_api)},
+        {"GET", "/v1/health", admin, bind_front(&HealthApi::get_fleet_health, &health_api)},
+        {"GET", "/v1/films/{film_id}/saved", admin, bind_front(&HealthApi::list_saved_segments, &health_api)},
+        {"GET", "/v1/servers", viewer, bind_front(&StatusApi::list_servers, &status_api)},
         {"GET", "/v1/placement", admin, bind_front(&StatusApi::get_placement, &status_api)},
         {"GET", "/metrics", admin, bind_front(&StatusApi::get_metrics, &status_api)},
         {"GET", "/healthz", anonymous, bind_front(&StatusApi::get_health, &status_api)},
@@ -67,6 +81,8 @@ struct Edge::Parts {
   FilmApiContext film_context{host.loop,   host.membership, host.catalogue,
                               host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};
   StatusApi status_api{rpc, host.membership, viewings, host.describe_placement, host.describe_roles};
+  HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
+                       [this] { return status_api.describe_host(); }};
   Router router{host.secrets, list_routes()};
 };
 
@@ -105,5 +121,7 @@ bool Edge::is_admin_request(const HttpRequest& request) const {
 }
 
 Task<> Edge::drain() { return parts_->viewing_api.wait_for_viewers_to_move(); }
+
+void Edge::release_plain_links() { parts_->plain_links.stop_holding(); }
 
 }  // namespace playhead

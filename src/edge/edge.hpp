@@ -31,6 +31,9 @@ struct EdgeDependencies {
   std::function<std::string(std::size_t)> generate_bytes = &generate_random_bytes;
 };
 
+/// Returns the reply of a host that has no Edge yet which could serve `request`.
+HttpResponse refuse_while_starting(const HttpRequest& request);
+
 /// One host's part in serving viewers: the HTTP API, viewings, the generation check and held requests. The constructor
 /// registers its RPC methods.
 class Edge {
@@ -47,6 +50,8 @@ class Edge {
   /// Sends this host's viewers to their other hosts, and returns once they have gone. Call it once the membership shows
   /// this host as draining.
   Task<> drain();
+  /// Plain links cannot move, so their held requests are redirected to wait for this host's next process.
+  void release_plain_links();
 
  private:
   struct Parts;

@@ -1,5 +1,6 @@
 #include "edge/media_api.hpp"
 
+#include "edge/link_file.hpp"
 #include "media/playlist.hpp"
 
 namespace playhead {
@@ -49,14 +50,6 @@ bool uses_libavformat(const ApiRequest& request) {
   return user_agent.starts_with("Lavf/") || user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
 }
 
-/// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
-HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name) {
-  HttpResponse response = refuse_request(error);
-  response.status = 307;
-  response.headers["Location"] = segment_name;
-  return response;
-}
-
 /// Returns nullopt for anything but a single valid range, which a server may ignore (RFC 9110, section 14.2).
 std::optional<ByteRange> parse_range(std::string_view header, std::int64_t size) {
   constexpr std::string_view unit = "bytes=";
@@ -96,14 +89,34 @@ HttpResponse make_media_response(const ApiRequest& request, const std::string& c
 
 }  // namespace
 
+HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name) {
+  HttpResponse response = refuse_request(error);
+  response.status = 307;
+  response.headers["Location"] = segment_name;
+  return response;
+}
+
 Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   if (id.claims.plain_rendition && uses_libavformat(request)) {
     co_return make_media_response(request, "application/dash+xml",
                                   Bytes(format_dash_manifest(film->info, *id.claims.plain_rendition)));
   }
-  co_return make_media_response(request, playlist_type,
-                                Bytes(format_master_playlist(film->info, id.claims.plain_rendition)));
+  std::string playlist = format_master_playlist(film->info, id.claims.plain_rendition);
+  if (const std::optional<std::int64_t> start_ms = request.find_query_integer("start_ms")) {
+    playlist += fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", static_cast<double>(*start_ms) / 1000);
+  }
+  co_return make_media_response(request, playlist_type, Bytes(std::move(playlist)));
+}
+
+Task<HttpResponse> MediaApi::get_link_file(const ApiRequest& request) {
+  const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
+  const std::string url =
+      viewing_api_.make_link_url(id, "master.m3u8", request.find_query_integer("start_ms").value_or(0));
+  HttpResponse response = make_media_response(request, "audio/x-mpegurl", Bytes(format_link_file(film->title, url)));
+  response.headers["Content-Disposition"] =
+      fmt::format("attachment; filename*=UTF-8''{}.m3u", encode_url_component(film->title));
+  co_return response;
 }
 
 Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {

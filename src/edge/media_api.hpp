@@ -6,6 +6,9 @@
 
 namespace playhead {
 
+/// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
+HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name);
+
 /// Serves a viewing's playlists and segments. No reply may be cached or carries a validator, so neither a cache nor a
 /// conditional request bypasses the generation check.
 class MediaApi {
@@ -20,6 +23,7 @@ class MediaApi {
         plain_links_(plain_links) {}
 
   Task<HttpResponse> get_master_playlist(const ApiRequest& request);
+  Task<HttpResponse> get_link_file(const ApiRequest& request);
   Task<HttpResponse> get_media_playlist(const ApiRequest& request);
   Task<HttpResponse> get_init_segment(const ApiRequest& request);
   Task<HttpResponse> get_segment(const ApiRequest& request);

@@ -1,6 +1,7 @@
 #include "edge/plain_link_adapter.hpp"
 
 #include "core/exponential_backoff.hpp"
+#include "core/linked_stop_source.hpp"
 
 namespace playhead {
 
@@ -37,16 +38,23 @@ bool is_within_buffer(double position_s, double segment_start_s) {
 
 }  // namespace
 
-Task<Bytes> PlainLinkAdapter::deliver_segment(const SegmentRequest& request) {
+Task<Bytes> PlainLinkAdapter::deliver_segment(SegmentRequest request) {
+  const LinkedStopSource stop(request.disconnected, stopping_.get_token());
+  request.disconnected = stop.get_token();
+  try {
+    co_return co_await retry_until_deadline(request);
+  } catch (const Error& error) {
+    throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, error.what()) : error;
+  }
+}
+
+Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request) {
   for (ExponentialBackoff backoff(100ms, 400ms);;) {
     try {
       co_return co_await steer_and_deliver(request);
     } catch (const Error& error) {
-      if (!is_retryable(error.get_code())) {
+      if (!is_retryable(error.get_code()) || loop_.now() >= request.deadline) {
         throw;
-      }
-      if (loop_.now() >= request.deadline) {
-        throw Error(ErrorCode::hold_timeout, error.what());
       }
     }
     co_await backoff.wait(loop_, request.disconnected);

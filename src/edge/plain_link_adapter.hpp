@@ -14,9 +14,12 @@ class PlainLinkAdapter {
       : loop_(loop), segments_(segments), viewings_(viewings), delivery_(delivery) {}
 
   /// Retries on the player's behalf, so the only retryable refusal is ErrorCode::hold_timeout.
-  Task<Bytes> deliver_segment(const SegmentRequest& request);
+  Task<Bytes> deliver_segment(SegmentRequest request);
+  /// Ends every hold, present and future, with ErrorCode::hold_timeout.
+  void stop_holding() { stopping_.request_stop(); }
 
  private:
+  Task<Bytes> retry_until_deadline(const SegmentRequest& request);
   Task<Bytes> steer_and_deliver(const SegmentRequest& request);
   std::shared_ptr<Viewing> make_statement(const ViewingId& id, double position_s, PlaybackState state);
 
@@ -24,6 +27,7 @@ class PlainLinkAdapter {
   SegmentService& segments_;
   ViewingTable& viewings_;
   SegmentDelivery& delivery_;
+  std::stop_source stopping_;
 };
 
 }  // namespace playhead

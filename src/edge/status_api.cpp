@@ -1,5 +1,7 @@
 #include "edge/status_api.hpp"
 
+#include "core/failure_policy.hpp"
+#include "core/hash.hpp"
 #include "core/metrics.hpp"
 #include "edge/local_host.hpp"
 
@@ -8,6 +10,8 @@ namespace {
 
 /// The reply is the host's entry in /v1/hosts.
 constexpr RpcMethod<NoMessage, Json> describe_host_method{"edge.describe_host"};
+/// Enough that one of them outlives a failure which the fleet survives.
+constexpr std::size_t listed_server_count = 6;
 constexpr std::int64_t default_page_size = 50;
 constexpr std::int64_t max_page_size = 200;
 
@@ -42,6 +46,16 @@ Task<HttpResponse> StatusApi::get_metrics(const ApiRequest& /*request*/) {
 
 Task<HttpResponse> StatusApi::get_placement(const ApiRequest& /*request*/) const {
   co_return make_json_response(describe_placement_());
+}
+
+Task<HttpResponse> StatusApi::list_servers(const ApiRequest& request) const {
+  Json urls = Json::array();
+  // The key spreads the pages of a failed host over the fleet.
+  for (const HostId& host : membership_.rank_hosts(generate_random_bytes(8), listed_server_count)) {
+    urls.push_back(membership_.get_hosts().at(host).public_url);
+  }
+  co_return make_json_response(
+      {{"role", request.claims.role == Role::admin ? "admin" : "viewer"}, {"server_urls", std::move(urls)}});
 }
 
 Task<HttpResponse> StatusApi::list_hosts(const ApiRequest& request) {
@@ -80,7 +94,8 @@ Json StatusApi::describe_host() const {
                       {"profile", host.profile},
                       {"is_draining", host.is_draining},
                       {"viewing_count", viewings_.count_attached()},
-                      {"held_request_count", count_held_requests()}});
+                      {"held_request_count", count_held_requests()},
+                      {"defect_count", get_defect_count()}});
   return description;
 }
 

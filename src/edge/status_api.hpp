@@ -16,11 +16,14 @@ class StatusApi {
   Task<HttpResponse> get_health(const ApiRequest& request);
   Task<HttpResponse> get_metrics(const ApiRequest& request);
   Task<HttpResponse> get_placement(const ApiRequest& request) const;
+  Task<HttpResponse> list_servers(const ApiRequest& request) const;
   Task<HttpResponse> list_hosts(const ApiRequest& request);
+
+  /// Returns this host's entry in /v1/hosts.
+  Json describe_host() const;
 
  private:
   std::int64_t count_held_requests() const;
-  Json describe_host() const;
 
   Rpc& rpc_;
   Membership& membership_;

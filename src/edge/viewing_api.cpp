@@ -96,8 +96,12 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   request.require_film_access(film_id);
   const auto film =
       co_await wait_for_ready_film(loop_, catalogue_, film_id, options_.hold_timeout, request.disconnected);
-  const Statement statement = parse_opening_statement(body, film->info);
+  Statement statement = parse_opening_statement(body, film->info);
   const bool is_plain = body.contains("plain") && body.get_boolean("plain");
+  if (is_plain) {
+    // Nobody waits until a player has the link.
+    statement.state = PlaybackState::paused;
+  }
 
   HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
   if (is_plain) {
@@ -117,7 +121,9 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   Json reply = {
       {"viewing_id", id.text}, {"viewer_key", id.key}, {"generation", statement.generation}, {"base_urls", base_urls}};
   if (is_plain) {
-    reply["playlist_url"] = base_urls.at(0) + "/master.m3u8";
+    const auto start_ms = static_cast<std::int64_t>(std::ceil(statement.position_s * 1000));
+    reply.update({{"playlist_url", make_link_url(id, "master.m3u8", start_ms)},
+                  {"m3u_url", make_link_url(id, "film.m3u", start_ms)}});
   }
   co_return make_json_response(reply);
 }
@@ -188,6 +194,11 @@ void ViewingApi::limit_statement_rate(const ViewingId& id) const {
                 fmt::format("the viewing has made {} statements within a second (edge.max_statements_per_second)",
                             options_.max_statements_per_second));
   }
+}
+
+std::string ViewingApi::make_link_url(const ViewingId& id, std::string_view name, std::int64_t start_ms) const {
+  return fmt::format("{}/{}{}", list_base_urls(id).at(0), name,
+                     start_ms > 0 ? fmt::format("?start_ms={}", start_ms) : "");
 }
 
 std::vector<std::string> ViewingApi::list_base_urls(const ViewingId& id) const {

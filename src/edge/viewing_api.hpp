@@ -31,6 +31,8 @@ class ViewingApi {
 
   /// Returns once every viewer that has another host has moved there, or after the drain timeout.
   Task<> wait_for_viewers_to_move() const;
+  /// Returns the URL of the file `name` of a plain link that starts at `start_ms`.
+  std::string make_link_url(const ViewingId& id, std::string_view name, std::int64_t start_ms) const;
 
  private:
   ViewingId authenticate_viewing(const ApiRequest& request) const;

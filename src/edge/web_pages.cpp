@@ -15,7 +15,7 @@ const std::map<std::string, std::string> content_types = {{".html", "text/html; 
 
 /// The player reaches other hosts, and hls.js uses blob and data URLs for its media source, worker and text tracks.
 constexpr const char* content_security_policy =
-    "default-src 'self'; connect-src *; media-src * blob: data:; worker-src 'self' blob:; img-src 'self' data:";
+    "default-src 'self'; connect-src *; media-src * blob: data:; worker-src 'self' blob:; img-src 'self' blob: data:";
 
 bool is_safe_name(const std::string& name) {
   return !name.empty() && !name.starts_with('.') && std::ranges::all_of(name, [](unsigned char character) {
@@ -42,6 +42,11 @@ Task<HttpResponse> get_web_file(EventLoop& loop, const EdgeOptions& options, con
     return Bytes(read_file(path));
   };
   const Bytes content = co_await run_blocking(loop, read_content);
+  // The pages' URLs are relative, so they break below "/operator/".
+  if (const std::string& target = request.http.target;
+      !names.empty() && target.substr(0, target.find('?')).ends_with('/')) {
+    co_return HttpResponse{308, {{"Location", "../" + names.back()}}};
+  }
   co_return HttpResponse{200,
                          {{"Content-Type", content_types.at(path.extension())},
                           {"Cache-Control", "no-cache"},

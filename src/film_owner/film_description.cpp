@@ -4,6 +4,13 @@ namespace playhead {
 namespace {
 
 constexpr std::size_t described_playhead_limit = 500;
+/// The promised wait for a first segment.
+constexpr Duration long_wait = 4s;
+
+SegmentKey find_awaited_segment(const FilmContext& film, const Playhead& playhead) {
+  return {film.make_track(playhead.statement.rendition),
+          film.grid.find_index(playhead.get_awaited_position_s(film.loop.now()))};
+}
 
 }  // namespace
 
@@ -22,8 +29,7 @@ Json describe_film(const FilmOwner& owner) {
     playheads.back().update(
         {{"viewer", viewer}, {"position_s", playhead.get_position_s(now)}, {"age_s", now - playhead.stated_at}});
     if (playhead.statement.state == PlaybackState::waiting) {
-      const SegmentKey key{film.make_track(playhead.statement.rendition),
-                           film.grid.find_index(playhead.get_awaited_position_s(now))};
+      const SegmentKey key = find_awaited_segment(film, playhead);
       playheads.back()["wait"] = {{"index", key.index}, {"reason", owner.get_waiters().find_wait_reason(key)}};
     }
   }
@@ -49,6 +55,39 @@ Json describe_film(const FilmOwner& owner) {
           {"runs", std::move(runs)},
           {"saved", std::move(saved)},
           {"swarm", owner.get_download().describe_swarm()}};
+}
+
+Json describe_idle_film(const FilmRecord& film, const HostId& host) {
+  return {{"film", film.id},
+          {"owner", host},
+          {"segment_count", film.info.timeline.get_segment_count()},
+          {"playhead_count", 0},
+          {"playheads", Json::array()},
+          {"runs", Json::array()},
+          {"saved", Json::object()},
+          {"swarm", nullptr}};
+}
+
+Json summarize_film(const FilmOwner& owner) {
+  const FilmContext& film = owner.get_context();
+  const SwarmStatus& swarm = owner.get_download().get_swarm_status();
+  std::vector<Playhead> waiting;
+  for (const auto& [viewer, playhead] : owner.get_playheads().list_playheads(owner.get_playheads().size())) {
+    if (playhead.statement.state == PlaybackState::waiting && film.loop.now() > playhead.stated_at + long_wait) {
+      waiting.push_back(playhead);
+    }
+  }
+  Json summary = {
+      {"film", film.record->id},
+      {"playhead_count", owner.get_playheads().size()},
+      {"run_count", owner.get_placement().get_runs().size()},
+      {"waiting_count", waiting.size()},
+      {"swarm",
+       {{"is_unavailable", swarm.is_unavailable}, {"peer_count", swarm.peer_count}, {"detail", swarm.detail}}}};
+  if (const auto longest = std::ranges::min_element(waiting, {}, &Playhead::stated_at); longest != waiting.end()) {
+    summary["wait_reason"] = owner.get_waiters().find_wait_reason(find_awaited_segment(film, *longest));
+  }
+  return summary;
 }
 
 }  // namespace playhead

@@ -22,6 +22,7 @@ class FilmDownload {
 
   /// As of the last refresh_targets().
   bool is_fetched(SegmentIndex index) const;
+  const SwarmStatus& get_swarm_status() const { return status_; }
   std::int64_t get_peer_count() const { return status_.peer_count; }
   /// Throws ErrorCode::swarm_unavailable if no peer supplies bytes and the source of segment `index` is incomplete.
   void check_availability(SegmentIndex index) const;

@@ -57,7 +57,7 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   register_film_method(report_segment_method, &FilmOwner::report_segment);
   register_film_method(adopt_runs_method, &FilmOwner::adopt_runs);
   register_film_method(explain_wait_method, &explain_wait);
-  register_film_method(describe_film_method, [](const FilmOwner& owner, NoMessage) { return describe_film(owner); });
+  host_.rpc.register_method(describe_film_method, std::bind_front(&OwnerService::report_activity, this));
   update_gauges();
   host_.loop.supervise("owner.reconcile_ownership", [this] { return run_periodic_update(); });
 }
@@ -77,11 +77,16 @@ std::vector<Json> OwnerService::describe_local_runs() const {
 Json OwnerService::describe_films() const {
   Json films = Json::array();
   for (const auto& [film, owned] : films_) {
-    films.push_back({{"film", film},
-                     {"playhead_count", owned.owner->get_playheads().size()},
-                     {"run_count", owned.owner->get_placement().get_runs().size()}});
+    films.push_back(summarize_film(*owned.owner));
   }
   return films;
+}
+
+/// Unlike the other methods, it never makes this host the film's owner.
+Task<Json> OwnerService::report_activity(OwnerRequest<NoMessage> request, RpcContext /*context*/) const {
+  const std::shared_ptr<const FilmRecord> record = co_await fetch_ready_film(host_.catalogue, request.film);
+  co_return films_.contains(request.film) ? describe_film(*films_.at(request.film).owner)
+                                          : describe_idle_film(*record, host_.rpc.get_local_host());
 }
 
 Task<std::optional<HostId>> OwnerService::find_other_live_owner(std::shared_ptr<const FilmRecord> film) {

@@ -31,6 +31,7 @@ class OwnerService {
   Task<Reply> route_request(OwnerMethod<Body, Reply> method, Handler handler, OwnerRequest<Body> request,
                             RpcContext context);
   /// Returns the host that ranks first for `film`, unless it is this one or does not answer.
+  Task<Json> report_activity(OwnerRequest<NoMessage> request, RpcContext context) const;
   Task<std::optional<HostId>> find_other_live_owner(std::shared_ptr<const FilmRecord> film);
   void add_owner(const std::shared_ptr<const FilmRecord>& film);
   void remove_owner(const FilmId& film, const PlacementCause& cause);

@@ -1,1 +1,1 @@
-playhead_add_library(net playhead_core OpenSSL::SSL PkgConfig::uriparser)
+playhead_add_library(net playhead_core OpenSSL::SSL PkgConfig::systemd PkgConfig::uriparser)

@@ -62,17 +62,6 @@ def test_restore_names_the_films_that_were_removed_since_the_export(host, film_i
     assert output == f"{film_id} skipped: removed\nrestored 0 of 1 entries; 0 present, 1 skipped\n"
 
 
-def test_status_fails_while_a_host_does_not_answer(cluster):
-    hosts = json.loads(get_output(run_on_host(cluster.hosts[0], "status", "--json")))
-    assert {host["host"] for host in hosts} == {host.address for host in cluster.hosts}
-    cluster.etcd.kill()
-    cluster.hosts[1].kill()
-    result = run_on_host(cluster.hosts[0], "status")
-    states = dict(line.split()[:2] for line in result.stdout.splitlines())
-    assert [states[host.address] for host in cluster.hosts] == ["up", "unreachable", "up"]
-    assert result.returncode == 1
-
-
 def test_exit_codes_name_the_kind_of_failure(host, tmp_path):
     (tmp_path / "corrupt.torrent").write_text("d4:info")
     assert run_playhead("serve", "--no-such-flag").returncode == 2

@@ -57,6 +57,7 @@ def test_prometheus_scrapes_every_metric_that_the_alerts_use(environment, cluste
     viewing = cluster.hosts[0].open_viewing(cluster.add_film(swarm.torrent_path))
     viewing.fetch_segment(0)
     viewing.request_segment(0, generation=0)
+    viewing.send_statement(state="playing")
     for host in cluster.hosts:
         (tmp_path / "metrics").write_text(host.send_request("GET", "/metrics").text)
         run_command("sh", "-c", 'promtool check metrics < "$0"', tmp_path / "metrics")
@@ -94,12 +95,31 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         "playhead_active_runs": "2+0x15",
         "playhead_planned_playheads": "1+0x15",
         'playhead_refusals_total{code="over_capacity"}': "0+1x15",
+        "playhead_cluster_hosts": "3+0x15",
+        "playhead_cluster_etcd_connected": "1+0x15",
+        "playhead_cluster_lost_hosts": "0+0x15",
+        "playhead_cluster_suspected_hosts": "0+0x15",
+        "playhead_store_failing": "0+0x15",
+        "playhead_store_full": "0+0x15",
+        "playhead_host_sick": "0+0x15",
+        "playhead_swarm_unavailable_films": "0+0x15",
+        "playhead_played_seconds_total": "0+6000x15",
+        "playhead_stalled_seconds_total": "0+6x15",
+        "playhead_defects_total": "0+0x15",
     }
     failures = {
         "PlayheadDithering": {'playhead_encoder_jobs_total{outcome="saved"}': "0+0x15"},
         "PlayheadSeekStorm": {'playhead_wait_seconds_bucket{le="4"}': "0+100x15"},
         "PlayheadStrayEncoders": {"playhead_active_runs": "4+0x15"},
         "PlayheadOverCapacity": {'playhead_refusals_total{code="over_capacity"}': "0+240x15"},
+        "PlayheadEtcdUnavailable": {"playhead_cluster_etcd_connected": "0+0x15"},
+        "PlayheadHostLost": {"playhead_cluster_lost_hosts": "1+0x15"},
+        "PlayheadHostUnreachable": {"playhead_cluster_suspected_hosts": "1+0x15"},
+        "PlayheadDiskFailing": {"playhead_store_failing": "1+0x15"},
+        "PlayheadDiskFull": {"playhead_store_full": "1+0x15"},
+        "PlayheadSwarmDead": {"playhead_swarm_unavailable_films": "1+0x15"},
+        "PlayheadStalls": {"playhead_stalled_seconds_total": "0+120x15"},
+        "PlayheadDefects": {"playhead_defects_total": "0+0x5 1+0x9"},
         None: {},
     }
     tests = [

@@ -1,11 +1,15 @@
 """Stock players play and seek through a plain link, on a host with one encoder and nothing saved."""
 
 import os
+import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import make_sample_film, run_command, wait_until
+from harness import make_sample_film, run_command, send_request, wait_until
+from harness.commands import get_output, run_on_host
+from harness.service_manager import SupervisedHost
 
 DURATION_S = 101
 FRAME_RATE = 24
@@ -28,7 +32,9 @@ def swarm(environment, film):
 
 
 def open_link(host, film_id):
-    return host.call_api("POST", "/v1/viewings", "viewer", json={"film_id": film_id, "plain": True})["playlist_url"]
+    return host.call_api(
+        "POST", "/v1/viewings", "viewer", json={"film_id": film_id, "rendition": "360p", "plain": True}
+    )["playlist_url"]
 
 
 def decode_frames(source, *input_options):
@@ -39,11 +45,12 @@ def decode_frames(source, *input_options):
 
 
 def play_with_ffmpeg(link, start_s, _directory):
-    return decode_frames(link, "-ss", str(start_s))
+    return decode_frames(link, *(["-ss", str(start_s)] if start_s else []))
 
 
 def play_with_mpv(link, start_s, directory):
-    options = f"--no-config --no-ytdl --msg-level=all=error --start={start_s} --ovc=rawvideo --oac=pcm_s16le".split()
+    options = "--no-config --no-ytdl --msg-level=all=error --ovc=rawvideo --oac=pcm_s16le".split()
+    options += [f"--start={start_s}"] if start_s else []
     run_command("mpv", *options, f"--o={directory}/played.nut", link)
     return decode_frames(directory / "played.nut")
 
@@ -89,3 +96,28 @@ def test_player_loses_no_frame_when_a_hold_times_out(host, swarm, film_id, tmp_p
         wait_until(lambda: "hold_timeout" in host.send_request("GET", "/metrics").text, "a hold to time out")
         swarm.resume()
     assert len(frames.result()) == (DURATION_S - 50) * FRAME_RATE
+
+
+def test_link_file_starts_at_its_position(host, film_id):
+    arguments = ["link", film_id, "--position-s", str(SEEK_TARGET_S), "--rendition", "360p"]
+    link_file = get_output(run_on_host(host, *arguments, "--m3u", role="viewer"))
+    header, title, link = link_file.splitlines()
+    assert (header, title) == ("#EXTM3U", f"#EXTINF:-1,{host.wait_until_indexed(film_id)['title']}")
+    assert send_request("GET", link.replace("master.m3u8", "film.m3u")).text == link_file
+    assert f"#EXT-X-START:TIME-OFFSET={SEEK_TARGET_S}.000" in send_request("GET", link).text
+
+
+@pytest.mark.parametrize("play", PLAYERS)
+@pytest.mark.parametrize("signal_number, max_lost_s", [(signal.SIGTERM, 0), (signal.SIGKILL, 2)])
+def test_player_continues_after_a_restart_of_its_host(environment, swarm, tmp_path, play, signal_number, max_lost_s):
+    host = environment.start_process(SupervisedHost(tmp_path, "supervised", {"encoder.backend": "x264"}))
+    link = open_link(host, host.add_film(swarm.torrent_path))
+    with ThreadPoolExecutor() as pool:
+        frames = pool.submit(play, link, 0, tmp_path)
+        host.wait_for_event("segment_saved", index=5)
+        host.stop(signal_number)
+        assert not host.list_events("segment_saved", index=DURATION_S // 2), "the film ended before the restart"
+        # Without a listener, FFmpeg skips the rest of the film within this time.
+        time.sleep(2)
+        host.start()
+    assert len(frames.result()) >= (DURATION_S - max_lost_s) * FRAME_RATE

@@ -15,6 +15,9 @@ constexpr Duration second_timeout = 300ms;
 constexpr Duration recovery_timeout = 2s;
 constexpr Duration max_timer_delay = 100ms;
 
+prometheus::Gauge& suspected_host_gauge =
+    get_gauge("playhead_cluster_suspected_hosts", "Registered hosts that do not answer this host.");
+
 }  // namespace
 
 FailureDetector::FailureDetector(EventLoop& loop, Rpc& rpc, std::function<bool(const HostId&)> is_registered,
@@ -75,8 +78,7 @@ Task<std::optional<bool>> FailureDetector::ping_host(HostId host, Duration timeo
 void FailureDetector::set_suspected(const HostId& host, bool is_suspected) {
   if (is_suspected ? suspected_hosts_.insert(host).second : suspected_hosts_.erase(host) > 0) {
     log_info("host_suspicion_changed", {{"host", host}, {"is_suspected", is_suspected}});
-    get_gauge("playhead_cluster_suspected_hosts", "Registered hosts that do not answer this host.")
-        .Set(static_cast<double>(suspected_hosts_.size()));
+    suspected_host_gauge.Set(static_cast<double>(suspected_hosts_.size()));
     if (!is_suspected) {
       last_recovery_time_ = loop_.now();
       recovery_.notify_all();

@@ -37,6 +37,7 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
   for (const auto& [info, incarnation] : registrations) {
     if (!is_local(info.id)) {
       hosts_[info.id] = info;
+      lost_hosts_.erase(info.id);
       if (std::exchange(incarnations_[info.id], incarnation) != incarnation && is_suspected(info.id)) {
         restarted_hosts.push_back(info.id);
       }
@@ -44,6 +45,11 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
   }
   for (const HostId& host : removed_hosts) {
     if (!is_local(host)) {
+      // A host that is known only from the snapshot on disk may have drained while this one was down.
+      if (hosts_.contains(host) && !hosts_.at(host).is_draining && incarnations_.at(host) != 0) {
+        lost_hosts_.insert(host);
+        log_warning("host_lost", {{"host", host}});
+      }
       hosts_.erase(host);
       incarnations_.erase(host);
     }
@@ -59,6 +65,11 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
     detector_.set_suspected(host, false);
     report_failure(host);
   }
+}
+
+void HostDirectory::forget_lost_host(const HostId& host) {
+  lost_hosts_.erase(host);
+  publish_lost_host_count();
 }
 
 void HostDirectory::mark_draining() {
@@ -108,7 +119,13 @@ void HostDirectory::publish_version() {
   draining_hosts_ = RendezvousHash(std::move(draining_hosts));
   ++version_;
   get_gauge("playhead_cluster_hosts", "Registered hosts in this host's view.").Set(static_cast<double>(hosts_.size()));
+  publish_lost_host_count();
   callbacks_.notify();
+}
+
+void HostDirectory::publish_lost_host_count() const {
+  get_gauge("playhead_cluster_lost_hosts", "Hosts that left the fleet without draining, and have not returned.")
+      .Set(static_cast<double>(lost_hosts_.size()));
 }
 
 }  // namespace playhead

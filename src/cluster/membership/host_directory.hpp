@@ -20,6 +20,8 @@ class HostDirectory : public Membership {
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts_; }
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const override;
+  const std::set<HostId>& get_lost_hosts() const override { return lost_hosts_; }
+  void forget_lost_host(const HostId& host) override;
   bool is_reachable(const HostId& host) const override { return hosts_.contains(host) && !is_suspected(host); }
   Subscription monitor_host(const HostId& host) override { return detector_.monitor_host(host); }
   void report_failure(const HostId& host) override { std::ignore = monitor_host(host); }
@@ -71,11 +73,13 @@ class HostDirectory : public Membership {
   /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
   Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);
   void publish_version();
+  void publish_lost_host_count() const;
 
   EventLoop& loop_;
   Rpc& rpc_;
   std::map<HostId, HostInfo> hosts_;
   std::map<HostId, std::int64_t> incarnations_;
+  std::set<HostId> lost_hosts_;
   RendezvousHash active_hosts_;
   RendezvousHash draining_hosts_;
   std::int64_t version_ = 0;

@@ -78,7 +78,7 @@ Task<> HostRegistration::renew_registration() {
   if (!connected_since_ || has_missed_renewal()) {
     log_info("etcd_connected");
     connected_since_ = loop_.now();
-    is_failure_logged_ = false;
+    failure_.clear();
     get_connection_gauge().Set(1);
   }
   last_renewal_time_ = loop_.now();
@@ -87,7 +87,7 @@ Task<> HostRegistration::renew_registration() {
 void HostRegistration::record_failure(std::string_view reason) {
   connected_since_.reset();
   get_connection_gauge().Set(0);
-  if (!std::exchange(is_failure_logged_, true)) {
+  if (std::exchange(failure_, reason).empty()) {
     log_warning("etcd_unavailable", {{"reason", reason}});
   }
 }

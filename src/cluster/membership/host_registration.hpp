@@ -18,6 +18,8 @@ class HostRegistration {
   Task<> revoke();
 
   bool is_connected() const { return connected_since_.has_value(); }
+  /// Returns why the latest attempt failed, or an empty string while is_connected().
+  const std::string& get_failure() const { return failure_; }
   /// Returns whether etcd has been working for a whole lease, so that every live host has had time to register.
   bool is_stable() const;
 
@@ -35,7 +37,7 @@ class HostRegistration {
   std::optional<Etcd::LeaseId> lease_;
   bool is_written_ = false;
   bool is_revoked_ = false;
-  bool is_failure_logged_ = false;
+  std::string failure_;
   std::optional<TimePoint> connected_since_;
   TimePoint last_renewal_time_;
 };

@@ -109,6 +109,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         set_timeout(get_options().idle_timeout);
         buffer_.commit(co_await socket_.async_read_some(buffer_.prepare(1024), asio::use_awaitable));
       }
+      ++server_->active_request_count;
+      const ScopeExit on_exit([this] { --server_->active_request_count; });
       RequestParser parser;
       HttpRequest request = co_await read_request(parser);
       const bool is_head = parser.get().method() == http::verb::head;
@@ -126,7 +128,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         const FileDescriptor released(socket_.release());
         co_return;
       }
-      is_persistent = parser.keep_alive();
+      is_persistent = parser.keep_alive() && !server_->is_stopping;
       server_->connections.set_response_size(handle_, response.body.size());
       is_sending_ = true;
       co_await write_response(response, is_persistent, is_head);

@@ -14,6 +14,8 @@ struct HttpServerState {
   HttpHandlers handlers;
   ConnectionTable connections{static_cast<std::size_t>(options.max_connections),
                               static_cast<std::size_t>(options.max_unsent_response_bytes)};
+  std::atomic<bool> is_stopping = false;
+  std::atomic<std::int64_t> active_request_count = 0;
 };
 
 /// Serves requests on `socket`, on the socket's executor, until either side closes it.

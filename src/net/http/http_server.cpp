@@ -10,6 +10,7 @@
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "net/http/http_connection.hpp"
+#include "net/http/stored_socket.hpp"
 #include "net/socket_io.hpp"
 
 namespace playhead {
@@ -31,9 +32,14 @@ asio::ip::tcp::acceptor bind_acceptor(asio::io_context& io_context, const HostPo
   try {
     const auto endpoints = asio::ip::tcp::resolver(io_context).resolve(address.host, std::to_string(address.port));
     const asio::ip::tcp::endpoint endpoint = endpoints.begin()->endpoint();
-    asio::ip::tcp::acceptor acceptor(io_context, endpoint.protocol());
-    acceptor.set_option(asio::socket_base::reuse_address(true));
-    acceptor.bind(endpoint);
+    asio::ip::tcp::acceptor acceptor(io_context);
+    if (const std::optional<int> stored = find_stored_socket(endpoint)) {
+      acceptor.assign(endpoint.protocol(), *stored);
+    } else {
+      acceptor.open(endpoint.protocol());
+      acceptor.set_option(asio::socket_base::reuse_address(true));
+      acceptor.bind(endpoint);
+    }
     acceptor.non_blocking(true);
     return acceptor;
   } catch (const boost::system::system_error& error) {
@@ -120,9 +126,24 @@ void HttpServer::start(HttpHandlers handlers) {
   if (error) {
     throw make_listen_error(get_address(), error);
   }
+  store_socket(listener_->acceptor.native_handle());
   listener_->state->handlers = std::move(handlers);
   listener_->state->loop.supervise("net.accept_connections",
                                    [listener = listener_] { return Listener::accept_connections(listener); });
+}
+
+void HttpServer::stop_accepting() {
+  listener_->acceptor.close();
+  listener_->state->is_stopping = true;
+}
+
+Task<> HttpServer::wait_for_responses(Duration timeout) const {
+  const HttpServerState& state = *listener_->state;
+  const TimePoint deadline = state.loop.now() + timeout;
+  // The first sleep lets connections that have just been accepted begin their requests.
+  do {
+    co_await state.loop.sleep_for(20ms);
+  } while (state.active_request_count > 0 && state.loop.now() < deadline);
 }
 
 void HttpServer::stop() {

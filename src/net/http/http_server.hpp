@@ -40,7 +40,7 @@ struct HttpHandlers {
 /// the oldest.
 class HttpServer {
  public:
-  /// Binds `address`; port 0 selects a free port. Connections are refused until start(), so none waits for start-up.
+  /// Binds `address`; port 0 selects a free port. Until start(), connections are refused, or wait in a stored socket.
   HttpServer(EventLoop& loop, const HostPort& address, const HttpServerOptions& options);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
@@ -48,6 +48,10 @@ class HttpServer {
 
   HostPort get_address() const;
   void start(HttpHandlers handlers);
+  /// Closes the listener, and each connection after its next response.
+  void stop_accepting();
+  /// Returns once no request is in progress, or after `timeout`.
+  Task<> wait_for_responses(Duration timeout) const;
   /// Closes the listener and every connection. Call it before EventLoop::shut_down().
   void stop();
 

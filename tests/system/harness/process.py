@@ -60,6 +60,7 @@ class Process:
     def __init__(self, command: Sequence[str | Path], log_path: Path) -> None:
         self.command = list(command)
         self.log_path = log_path
+        self.standard_input = subprocess.DEVNULL
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -78,7 +79,7 @@ class Process:
         assert not self.is_running(), f"{self.log_path.stem} is already running"
         with self.log_path.open("ab") as log:
             self._child = subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", *self.command], stdin=subprocess.DEVNULL, stdout=log, stderr=log
+                ["setpriv", "--pdeathsig", "KILL", *self.command], stdin=self.standard_input, stdout=log, stderr=log
             )
 
     def wait_until_ready(self) -> None:

@@ -25,6 +25,8 @@ struct TwoHosts final : Membership {
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts; }
   std::vector<HostId> rank_hosts(std::string_view /*key*/, std::size_t /*count*/) const override { return {owner}; }
+  const std::set<HostId>& get_lost_hosts() const override { throw std::logic_error("unexpected call"); }
+  void forget_lost_host(const HostId& /*host*/) override {}
   bool is_reachable(const HostId& /*host*/) const override { return true; }
   Subscription monitor_host(const HostId& /*host*/) override { return {}; }
   void report_failure(const HostId& /*host*/) override {}

@@ -1,0 +1,82 @@
+#include "cli/api_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/terminal.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+namespace {
+
+std::vector<std::string> format_host(const Json& host) {
+  if (host.contains("error")) {
+    return {host.at("host"), host.value("is_lost", false) ? "lost" : "unreachable", ""};
+  }
+  const Json& load = host.at("load");
+  return {host.at("host"),
+          host.at("is_draining").get<bool>() ? "draining" : "up",
+          host.at("viewing_count").dump(),
+          std::to_string(host.at("films").size()),
+          load.at("run_count").dump(),
+          fmt::format("{:.1f}/{}", load.at("committed_core_count").get<double>(), load.at("core_count").get<double>()),
+          fmt::format("{:.1f} GB", host.at("store").at("used_bytes").get<double>() / 1e9),
+          host.at("etcd"),
+          host.at("profile")};
+}
+
+/// The fleet's list has only registered hosts.
+Json list_hosts_with_lost_ones(const ApiCommand& command, const Json& health) {
+  Json hosts = command.fetch_list("hosts");
+  for (const Json& problem : health.at("problems")) {
+    if (problem.at("kind") == "host_lost") {
+      const Error cause(ErrorCode::host_unreachable, problem.at("cause"));
+      hosts.push_back({{"host", problem.at("host")}, {"is_lost", true}, {"error", cause.to_json()}});
+    }
+  }
+  return hosts;
+}
+
+/// Problems go to stderr, so stdout has one line per host.
+void print_problems(const Json& health) {
+  std::map<std::string, std::int64_t> printed_counts;
+  for (const Json& problem : health.at("problems")) {
+    const std::string kind = problem.at("kind");
+    const std::string subject = problem.at("film") == "" ? problem.at("host") : problem.at("title");
+    const std::string line = fmt::format("{}: {} {}: {}", problem.at("severity").get<std::string>(), kind, subject,
+                                         problem.at("cause").get<std::string>());
+    fmt::print(stderr, "{}\n", remove_control_characters(line));
+    ++printed_counts[kind];
+  }
+  for (const auto& [kind, printed_count] : printed_counts) {
+    if (const std::int64_t count = health.at("counts").at(kind); count > printed_count) {
+      fmt::print(stderr, "and {} more of {}\n", count - printed_count, kind);
+    }
+  }
+}
+
+void print_status(const ApiCommand& command) {
+  if (command.has_argument("--forget")) {
+    command.call_api({"DELETE", "/v1/hosts/" + encode_url_component(command.get_argument("--forget"))});
+  }
+  const Json health = command.call_api({.target = "/v1/health"});
+  const Json hosts = list_hosts_with_lost_ones(command, health);
+  Table table{{"HOST", "STATE", "VIEWERS", "FILMS", "RUNS", "CORES", "STORE", "ETCD", "PROFILE"}};
+  std::ranges::transform(hosts, std::back_inserter(table), format_host);
+  command.has_argument("--json") ? fmt::print("{}\n", dump_json(hosts)) : print_table(table);
+  std::ignore = std::fflush(stdout);
+  print_problems(health);
+  if (std::ranges::any_of(health.at("problems"),
+                          [](const Json& problem) { return problem.at("severity") == "critical"; })) {
+    throw CLI::RuntimeError(exit_failure);
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  const std::string description = "Show each host's load and the fleet's problems; exit with 1 if one is critical";
+  add_json_flag(ApiCommand::add_to(app, "status", description, print_status))
+      .add_option("--forget")
+      ->description("First stop reporting this lost host, which will not return")
+      ->type_name("HOST:PORT");
+}
+
+}  // namespace playhead

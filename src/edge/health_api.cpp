@@ -1,0 +1,64 @@
+#include "edge/health_api.hpp"
+
+namespace playhead {
+
+Task<HttpResponse> HealthApi::get_fleet_health(const ApiRequest& /*request*/) {
+  HealthReport report = co_await collector_.get_fleet_report();
+  add_catalogue_problems(report);
+  report.sort_and_truncate();
+  Json body = {{"counts", report.counts}, {"problems", Json::array()}, {"active_films", Json::array()}};
+  for (const Problem& problem : report.problems) {
+    body["problems"].push_back(add_title(problem));
+    body["problems"].back().update(
+        {{"kind", get_problem_name(problem.kind)}, {"severity", get_severity(problem.kind)}});
+  }
+  for (const ActiveFilm& film : report.active_films) {
+    body["active_films"].push_back(add_title(film));
+  }
+  co_return make_json_response(body);
+}
+
+Task<HttpResponse> HealthApi::forget_host(const ApiRequest& request) {
+  HostId host(request.path_parameters.at("host"));
+  if (membership_.get_hosts().contains(host)) {
+    throw Error(ErrorCode::conflict, fmt::format("host {} is registered; only a lost host can be forgotten", host));
+  }
+  co_await collector_.forget_host(std::move(host));
+  co_return make_json_response(Json::object());
+}
+
+Task<HttpResponse> HealthApi::list_saved_segments(const ApiRequest& request) const {
+  const FilmId id(request.path_parameters.at("film_id"));
+  const std::shared_ptr<const FilmRecord> film = catalogue_.find_film(id);
+  if (!film) {
+    throw make_missing_film_error(id);
+  }
+  Json saved = Json::object();
+  for (const Rendition& rendition : film->info.renditions) {
+    if (rendition.kind == RenditionKind::video) {
+      const SegmentRange range{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
+      const SegmentSet indexes = co_await segments_.list_saved({id, film->profile, rendition.id}, range);
+      saved[rendition.id.value] = indexes;
+    }
+  }
+  co_return make_json_response({{"saved", std::move(saved)}});
+}
+
+void HealthApi::add_catalogue_problems(HealthReport& report) const {
+  report.counts["films"] = std::ssize(catalogue_.get_films());
+  for (const auto& [id, film] : catalogue_.get_films()) {
+    if (film->state == FilmState::failed) {
+      report.add_problem({ProblemKind::film_failed, {}, id, film->failure.at("message")});
+    } else if (film->state == FilmState::indexing) {
+      report.add_problem({ProblemKind::film_indexing, {}, id, "its index is being read"});
+    }
+  }
+}
+
+Json HealthApi::add_title(Json description) const {
+  const auto film = catalogue_.find_film(description.at("film"));
+  description["title"] = film ? film->title : "";
+  return description;
+}
+
+}  // namespace playhead

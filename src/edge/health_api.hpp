@@ -1,0 +1,36 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "cluster/segment_service.hpp"
+#include "edge/api_request.hpp"
+#include "edge/health_collector.hpp"
+
+namespace playhead {
+
+/// Reports the state of the whole fleet and of its films. No report starts an owner, a download or an encoder.
+class HealthApi {
+ public:
+  /// `describe_local_host` returns this host's entry in /v1/hosts.
+  HealthApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+            std::function<Json()> describe_local_host)
+      : membership_(membership),
+        catalogue_(catalogue),
+        segments_(segments),
+        collector_(rpc, membership, std::move(describe_local_host)) {}
+
+  Task<HttpResponse> get_fleet_health(const ApiRequest& request);
+  Task<HttpResponse> forget_host(const ApiRequest& request);
+  Task<HttpResponse> list_saved_segments(const ApiRequest& request) const;
+
+ private:
+  void add_catalogue_problems(HealthReport& report) const;
+  /// `description` has the member "film".
+  Json add_title(Json description) const;
+
+  Membership& membership_;
+  Catalogue& catalogue_;
+  SegmentService& segments_;
+  HealthCollector collector_;
+};
+
+}  // namespace playhead

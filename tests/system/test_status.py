@@ -1,0 +1,75 @@
+"""`playhead status` and the health report that it shares with the operator page and the alerts."""
+
+import json
+import re
+import secrets
+
+from harness import Host, wait_until
+from harness.commands import get_output, run_on_host
+
+
+def wait_for_problem(host, pattern):
+    """Return the result of `playhead status` once it reports a problem that matches pattern."""
+
+    def run_status():
+        result = run_on_host(host, "status")
+        return result if re.search(pattern, result.stderr) else None
+
+    return wait_until(run_status, f"a problem that matches {pattern}")
+
+
+def get_states(result):
+    return dict(line.split()[:2] for line in result.stdout.splitlines()[1:])
+
+
+def get_metric(host, name):
+    return float(re.search(rf"^{name} (\S+)", host.send_request("GET", "/metrics").text, re.M)[1])
+
+
+def test_killed_host_is_lost_until_it_is_forgotten_and_a_stopped_one_is_not(environment):
+    cluster = environment.start_cluster(config={"cluster.lease_s": 3})
+    survivor, killed, stopped = cluster.hosts
+    stopped.stop()
+    hosts = json.loads(get_output(run_on_host(survivor, "status", "--json")))
+    assert {host["host"] for host in hosts} >= {survivor.address, killed.address}
+
+    killed.kill()
+    result = wait_for_problem(survivor, f"critical: host_lost {killed.address}")
+    assert (result.returncode, get_states(result)) == (1, {survivor.address: "up", killed.address: "lost"})
+    assert get_metric(survivor, "playhead_cluster_lost_hosts") == 1
+
+    assert run_on_host(survivor, "status", "--forget", survivor.address).returncode != 0
+    result = run_on_host(survivor, "status", "--forget", killed.address)
+    assert (result.returncode, result.stderr, get_states(result)) == (0, "", {survivor.address: "up"})
+    assert get_metric(survivor, "playhead_cluster_lost_hosts") == 0
+
+
+def test_status_fails_while_etcd_is_down_and_a_host_does_not_answer(cluster):
+    cluster.etcd.kill()
+    assert wait_for_problem(cluster.hosts[0], "critical: etcd_unavailable .*etcd").returncode == 1
+    cluster.hosts[1].kill()
+    result = wait_for_problem(cluster.hosts[0], f"critical: host_unreachable {cluster.hosts[1].address}")
+    assert [get_states(result)[host.address] for host in cluster.hosts] == ["up", "unreachable", "up"]
+
+
+def test_status_names_a_different_secret(environment, tmp_path):
+    cluster = environment.start_cluster(host_count=1)
+    other_secret = tmp_path / "other-secret"
+    other_secret.write_text(secrets.token_hex(32))
+    stranger = Host(tmp_path, "stranger", cluster.config | {"secret_file": other_secret})
+    environment.processes.append(stranger)
+    stranger.spawn()
+    result = wait_for_problem(cluster.hosts[0], f"host_unreachable {stranger.address}: .*cluster secret")
+    assert result.returncode == 1
+
+
+def test_reading_an_idle_film_shows_its_segments_and_starts_no_owner(environment, swarm):
+    host = environment.start_host({"encoder.simulated_cost": "sleep"})
+    film_id = host.add_film(swarm.torrent_path)
+    host.open_viewing(film_id).fetch_segment(0)
+    host.restart()
+    owner_count = len(host.list_events("ownership_started"))
+    assert host.call_api("GET", f"/v1/films/{film_id}/activity")["runs"] == []
+    assert host.call_api("GET", f"/v1/films/{film_id}/saved")["saved"]["360p"][0]["begin"] == 0
+    assert host.call_api("GET", "/v1/health")["active_films"] == []
+    assert len(host.list_events("ownership_started")) == owner_count

@@ -1,0 +1,122 @@
+#include "edge/health_collector.hpp"
+
+#include <gmock/gmock.h>
+
+#include "unit/cluster/test_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+MATCHER_P2(is_problem, kind, subject, "") {
+  return arg.kind == kind && (arg.film.value.empty() ? arg.host.value : arg.film.value) == subject;
+}
+
+Json make_film(const std::string& film, int playhead_count, int waiting_count, bool is_unavailable) {
+  return {{"film", film},
+          {"playhead_count", playhead_count},
+          {"run_count", 1},
+          {"waiting_count", waiting_count},
+          {"wait_reason", "encoding"},
+          {"swarm", {{"is_unavailable", is_unavailable}, {"peer_count", 0}, {"detail", ""}}}};
+}
+
+class HealthCollectorTest : public testing::Test, public TestFleet {
+ protected:
+  void start_collectors(int host_count) {
+    start_hosts(host_count);
+    for (auto& [number, host] : hosts) {
+      collectors.try_emplace(number, *host.rpc, host.membership, [this, number] { return describe_host(number); });
+    }
+  }
+
+  Json describe_host(int number) {
+    ++description_count;
+    Json description = get_host(number).cluster.describe_host();
+    description.update(
+        {{"host", get_host_id(number)}, {"is_draining", false}, {"defect_count", 0}, {"films", Json::array()}});
+    description.merge_patch(patches.contains(number) ? patches.at(number) : Json::object());
+    return description;
+  }
+
+  HealthReport collect_report() {
+    time.advance(1s);
+    return run_task(0, collectors.at(0).get_fleet_report());
+  }
+
+  void TearDown() override { hosts.clear(); }
+
+  std::map<int, HealthCollector> collectors;
+  std::map<int, Json> patches;
+  int description_count = 0;
+};
+
+TEST_F(HealthCollectorTest, TreeReportsEveryHostOnceAlthoughADelegateIsCutOff) {
+  start_collectors(130);
+  // In the order of their addresses, the groups have three hosts, and the second group starts with this one.
+  set_isolated(101, true);
+  const HealthReport report = collect_report();
+  EXPECT_EQ(report.counts.at("up_hosts"), 129);
+  EXPECT_THAT(report.problems, ElementsAre(is_problem(ProblemKind::host_unreachable, "host-101:8080")));
+}
+
+TEST_F(HealthCollectorTest, RepeatedRequestsShareOneCollection) {
+  start_collectors(3);
+  collect_report();
+  run_task(0, collectors.at(0).get_fleet_report());
+  EXPECT_EQ(description_count, 3);
+}
+
+TEST_F(HealthCollectorTest, KilledHostIsLostUntilItIsForgottenAndADrainedOneIsNot) {
+  start_collectors(5);
+  run_task(3, get_host(3).cluster.begin_drain());
+  run_task(3, get_host(3).cluster.leave());
+  kill_host(3);
+  kill_host(4);
+  time.advance(60s);
+  EXPECT_THAT(collect_report().problems, ElementsAre(is_problem(ProblemKind::host_lost, "host-4:8080")));
+  run_task(1, collectors.at(1).forget_host(get_host_id(4)));
+  EXPECT_THAT(collect_report().problems, IsEmpty());
+}
+
+TEST_F(HealthCollectorTest, LostHostThatReturnsIsNoLongerLost) {
+  start_collectors(3);
+  kill_host(2);
+  time.advance(60s);
+  EXPECT_THAT(get_host(0).membership.get_lost_hosts(), ElementsAre(get_host_id(2)));
+  start_hosts(3);
+  EXPECT_THAT(get_host(0).membership.get_lost_hosts(), IsEmpty());
+}
+
+TEST_F(HealthCollectorTest, WorstProblemsAndFilmsComeFirst) {
+  start_collectors(4);
+  patches[0]["films"] = {make_film("busy", 500, 0, false), make_film("slow", 9, 2, false)};
+  patches[1] = {{"films", {make_film("dead", 1, 1, true)}}, {"defect_count", 1}};
+  patches[2] = {{"store", {{"state", "full"}}}, {"sickness", "workers do not start"}};
+  patches[3]["store"]["state"] = "failing";
+  const HealthReport report = collect_report();
+  using enum ProblemKind;
+  EXPECT_THAT(report.problems,
+              ElementsAre(is_problem(disk_failing, "host-3:8080"), is_problem(disk_full, "host-2:8080"),
+                          is_problem(host_sick, "host-2:8080"), is_problem(film_starved, "dead"),
+                          is_problem(viewers_waiting, "slow"), is_problem(host_defects, "host-1:8080")));
+  EXPECT_EQ(report.active_films.back().film, FilmId("busy"));
+  EXPECT_EQ(report.counts.at("waiting_viewers"), 3);
+}
+
+TEST_F(HealthCollectorTest, ReportIsBoundedAndKeepsTheCounts) {
+  start_collectors(1);
+  for (int index = 0; index < 100; ++index) {
+    patches[0]["films"].push_back(make_film(std::to_string(index), 1, 1, true));
+  }
+  HealthReport report = collect_report();
+  report.sort_and_truncate();
+  EXPECT_EQ(report.problems.size(), HealthReport::max_problems_per_kind);
+  EXPECT_EQ(report.active_films.size(), HealthReport::max_active_films);
+  EXPECT_EQ(report.counts.at("film_starved"), 100);
+}
+
+}  // namespace
+}  // namespace playhead
