@@ -57,3 +57,47 @@ segment was really lost, and nobody could know before a read. The checker was wr
 
 A longer window would also excuse false losses. Instead the owner logs `lost_index`, and the checker, which follows every
 host's intact copies for P2 anyway, accepts the change only while that segment has none.
+
+## Narrowing P4's blind spot
+
+One window covered all rules: a changed statement on any film of a host exempted all its segments for 10 s. But a
+statement changes a *run* only through a logged change, so the rules that follow a run need no window at all. Only the
+*slot* rules do, because a new wait may preempt any run of the host, and 5 s is what the planner documents. Causes are
+now matched by rendition instead of by film.
+
+Scaled runs of seed 1, each history checked both ways:
+
+| Workload | Segments begun | Judged before | By the run rules | By the slot rules |
+|---|---|---|---|---|
+| `busy-host` | 610 | 124 | 610 | 599 |
+| `scattered-host` | 1,245 | 296 | 1,245 | 1,223 |
+| `dithering-over-budget` | 487 | 334 | 487 | 487 |
+| `seek-storm` | 471 | 242 | 471 | 471 |
+| `evening-peak` | 2,058 | 769 | 2,058 | 2,058 |
+| `evening-cold` | 3,083 | 205 | 3,083 | 2,931 |
+
+A segment that continues its slot's run passes the slot rules trivially, so the last column mostly shows how few context
+switches are exempt. The first version reported three violations, and none was one:
+
+- Twice a run began a segment again about 5 s after encoding it. In the case that we traced, the job had been preempted
+  in the millisecond in which it finished, and the host dropped the result. That is discarded work with a cause, which no
+  `segment_abandoned` shows. A repeat is now allowed only if the first result was never verified and came within the slot
+  rules' window.
+- A worker began a segment 2.07 s after its run was cancelled, and abandoned it at once. It had been paused with the job
+  in its socket. The limit is now 3 s.
+
+The 30 s after a fault remain unchecked.
+
+## Measuring another build
+
+The simulator computed references and presaved segments with its own copy of the encoder library, so `--playhead-binary`
+worked only while both builds had the same timeline and output.
+
+- *Keeping the old timeline and output in the library* would tie every later change of either to the simulator.
+- *Taking the timeline from the playlist* does not help presaving, which precedes the hosts' start, and would leave the
+  playlist itself unchecked.
+- Chosen: run the other build's `playhead reference`, on a sparse copy of the film with the index and 12 s around the
+  segment. One probe film tells whether that build cuts at keyframes. Each served playlist is compared with the assumed
+  timeline, so a wrong assumption is a violation instead of a wrong figure.
+
+With 47ef766, `seek-release` checked 1,204 answers without a violation, at a cold p50 of 4.7 s.

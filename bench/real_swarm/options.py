@@ -24,6 +24,7 @@ class Options:
     piece_bytes: int
     limit_links: bool
     leecher_count: int
+    leecher_lead_s: float
     transmission_leecher_count: int
     upload_slots: int
     mean_session_s: float
@@ -60,6 +61,7 @@ def add_swarm_arguments(parser: argparse.ArgumentParser) -> None:
     add("--piece-bytes", type=int, default=256 * 1024, help="the piece size of the v1 torrent")
     add("--limit-links", action="store_true", help="limit the upload in the network, not in the clients")
     add("--leecher-count", type=int, default=0, help="libtorrent downloaders that compete with the host")
+    add("--leecher-lead-s", type=float, default=20, help="how long before the host the leechers join")
     add("--transmission-leecher-count", type=int, default=0, help="extra peers that upload while they download")
     add("--upload-slots", type=int, default=8, help="of each libtorrent and Transmission seeder")
     add("--mean-session-s", type=float, default=0, help="the mean time until a seeder is replaced; 0 is never")

@@ -16,8 +16,6 @@ from .source import Source
 from .tracker import HOST_PEER_PORT, MIN_INTERVAL_S, TRACKER_URL, Tracker
 
 CLIENT_START_S = 6
-# The leechers take the upload slots during this time, before the host joins.
-LEECHER_START_S = 20
 UPDATE_INTERVAL_S = 0.25
 CONNECT_INTERVAL_S = 5
 
@@ -42,7 +40,7 @@ class ClientSupervisor:
         ]
         downloading_peers = [peer for peer in peers if peer.client == "transmission_leecher"]
         private_seeder = start_private_seeder(self._source, downloading_peers)
-        churn_start_time = time.monotonic() + (LEECHER_START_S if self._leechers else 0)
+        churn_start_time = time.monotonic() + (self._options.leecher_lead_s if self._leechers else 0)
         connect_time = 0.0
         while True:
             now = time.monotonic()
@@ -107,7 +105,9 @@ class RealSwarm:
         for process in self._processes:
             process.start()
         self._tracker.start()
-        wait_until(lambda: is_ready.is_set() or not self.is_running(), "the clients to start", timeout_s=300)
+        wait_until(
+            lambda: is_ready.is_set() or not self.is_running(), "the clients to start", 300 + options.leecher_lead_s
+        )
 
     def is_running(self) -> bool:
         return all(process.is_alive() for process in self._processes)

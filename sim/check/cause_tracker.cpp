@@ -22,14 +22,23 @@ bool is_heartbeat(const Json& previous, const Json& next) {
 
 }  // namespace
 
+void CauseTracker::Film::record_change(const Viewing& viewing, double time) {
+  if (viewing.changed_statement.contains("rendition")) {
+    change_times[viewing.changed_statement.at("rendition").get<RenditionId>()] = time;
+  }
+}
+
 void CauseTracker::observe(const Event& event) {
   if (event.name == "fault") {
     ++active_fault_count_;
   } else if (event.name == "fault_ended") {
     --active_fault_count_;
     fault_end_time_ = event.time;
-  } else if (event.name == "open" || event.name == "close") {
-    films_[event.get_film()].change_time = event.time;
+  } else if (event.name == "open") {
+    films_[event.get_film()].change_times[event.get_track().rendition] = event.time;
+  } else if (event.name == "close") {
+    Film& film = films_[event.get_film()];
+    film.record_change(film.viewings[event.get("viewer")], event.time);
   } else if (event.is_request("close") && event.is_success()) {
     films_[event.get_film()].viewings.erase(event.get("viewer"));
   } else if (event.name == "statement") {
@@ -37,14 +46,17 @@ void CauseTracker::observe(const Event& event) {
     Viewing& viewing = film.viewings[event.get("viewer")];
     viewing.last_statement_time = event.time;
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {
+      film.record_change(viewing, event.time);
       viewing.changed_statement = event.fields;
-      film.change_time = event.time;
+      film.record_change(viewing, event.time);
     }
   }
 }
 
-bool CauseTracker::has_changed_statement(const FilmId& film, double time, double window_s) const {
-  return films_.contains(film) && time - films_.at(film).change_time <= window_s;
+bool CauseTracker::has_changed_statement(const TrackKey& track, double time, double window_s) const {
+  const auto film = films_.find(track.film);
+  return film != films_.end() && film->second.change_times.contains(track.rendition) &&
+         time - film->second.change_times.at(track.rendition) <= window_s;
 }
 
 bool CauseTracker::has_expiry(const FilmId& film, double time) const {

@@ -9,8 +9,9 @@ class CauseTracker {
  public:
   void observe(const Event& event);
 
-  /// Returns whether a viewer of `film` opened, closed or changed its statement in the `window_s` before `time`.
-  bool has_changed_statement(const FilmId& film, double time, double window_s) const;
+  /// Returns whether a viewer of `track` opened, closed, changed its statement or switched to another rendition in the
+  /// `window_s` before `time`.
+  bool has_changed_statement(const TrackKey& track, double time, double window_s) const;
   bool has_expiry(const FilmId& film, double time) const;
   /// Returns whether a fault is in force or the fleet may still be recovering from one.
   bool has_fault(double time) const;
@@ -22,7 +23,9 @@ class CauseTracker {
   };
   struct Film {
     std::map<std::string, Viewing> viewings;
-    double change_time = -infinite_time;
+    std::map<RenditionId, double> change_times;
+
+    void record_change(const Viewing& viewing, double time);
   };
 
   std::map<FilmId, Film> films_;

@@ -2,14 +2,17 @@
 #include <set>
 
 #include "sim/check/cause_tracker.hpp"
+#include "sim/check/run_tracker.hpp"
 
 namespace playhead::sim {
 namespace {
 
-/// How long after a changed statement the plan may change, and how long encoders may take to follow it.
+/// How long after a changed statement the plan may change, and when playback counts as steady again.
 constexpr double plan_delay_s = 2;
-constexpr double encoder_delay_s = 10;
-constexpr std::size_t max_alternations_per_minute = 6;
+constexpr double settling_time_s = 5;
+/// How long after corrupt or lost bytes were noticed the encoders may repeat work.
+constexpr double repair_time_s = 10;
+constexpr std::size_t max_context_switches_per_minute = 6;
 /// An encoder that has had no job for this long could have taken a run.
 constexpr double idle_encoder_s = 10;
 
@@ -39,23 +42,26 @@ class PlacementCheck : public Observer {
     // After the workload the hosts are killed one by one, and the others react to that.
     judge_events_before(std::min(event.time - lookahead_s, context.run.duration_s), context);
     causes_.observe(event);
-    if (event.name == "placement_changed" || event.name == "segment_encoded" || event.name == "segment_abandoned") {
+    if (event.name == "placement_changed" || event.name == "segment_encoded" || event.name == "segment_abandoned" ||
+        event.name == "segment_verified") {
       pending_events_.push_back(event.fields);
     } else if (event.name == "segment_begun") {
       pending_events_.push_back(event.fields);
-      hosts_[event.get_host()].films.insert(event.get_film());
+      hosts_[event.get_host()].tracks.insert(event.get_track());
     } else if (event.name == "segment_discarded" && context.films.at(event.get_film()).has_corrupt_peers) {
       corruption_times_[event.get_film()] = event.time;
     } else if (event.name == "open" || event.name == "statement") {
       stated_tracks_.insert(event.get_track());
     } else if (event.name == "presaved") {
-      started_segments_.insert_listed(event);
+      runs_.record_presaved(event);
     }
   }
 
   void finish(CheckContext& context, Json& summary) override {
     judge_events_before(context.run.duration_s, context);
-    summary["encoder"]["segments_begun_between_causes"] = judged_segment_count_;
+    summary["placement_check"] = {{"begun_count", begun_count_},
+                                  {"run_checked_count", run_checked_count_},
+                                  {"slot_checked_count", slot_checked_count_}};
   }
 
  private:
@@ -63,30 +69,31 @@ class PlacementCheck : public Observer {
     std::string run_id;
     SegmentKey last_segment;
     double idle_since = -infinite_time;
-    std::deque<double> alternation_times;
+    std::deque<double> context_switch_times;
   };
   struct Host {
     std::map<int, Encoder> encoders;
-    /// The films that have had a job here.
-    std::set<FilmId> films;
-  };
-  struct Run {
-    TrackKey track;
-    SegmentRange range;
-    /// The host that began the run's latest segment.
-    std::optional<int> host;
+    /// The renditions that have had a job here.
+    std::set<TrackKey> tracks;
   };
 
   bool has_fault(const FilmId& film, double time) const {
-    return causes_.has_fault(time) ||
-           (corruption_times_.contains(film) && time - corruption_times_.at(film) <= encoder_delay_s);
+    return causes_.has_fault(time) || is_recent(corruption_times_, film, time);
   }
 
-  bool has_cause_on_host(const Event& event) const {
-    return std::ranges::any_of(hosts_.at(event.get_host()).films, [&](const FilmId& film) {
-      return causes_.has_changed_statement(film, event.time, encoder_delay_s) || has_fault(film, event.time) ||
-             causes_.has_expiry(film, event.time) ||
-             (loss_discovery_times_.contains(film) && event.time - loss_discovery_times_.at(film) <= encoder_delay_s);
+  static bool is_recent(const std::map<FilmId, double>& times, const FilmId& film, double time) {
+    return times.contains(film) && time - times.at(film) <= repair_time_s;
+  }
+
+  bool is_repairing(const FilmId& film, double time) const {
+    return has_fault(film, time) || is_recent(loss_discovery_times_, film, time);
+  }
+
+  /// A change to any of a host's runs may reassign all its slots.
+  bool is_host_steady(const Event& event) const {
+    return std::ranges::none_of(hosts_.at(event.get_host()).tracks, [&](const TrackKey& track) {
+      return causes_.has_changed_statement(track, event.time, settling_time_s) ||
+             causes_.has_expiry(track.film, event.time) || is_repairing(track.film, event.time);
     });
   }
 
@@ -98,6 +105,8 @@ class PlacementCheck : public Observer {
         observe_placement(event, context);
       } else if (event.name == "segment_begun") {
         observe_begin(event, context);
+      } else if (event.name == "segment_verified") {
+        runs_.set_repeatable(event.get_segment(), false);
       } else {
         observe_end(event, context);
       }
@@ -106,7 +115,11 @@ class PlacementCheck : public Observer {
 
   void observe_end(const Event& event, CheckContext& context) {
     hosts_[event.get_host()].encoders[event.get<int>("slot")].idle_since = event.time;
-    if (event.name == "segment_abandoned" && !has_cause_on_host(event)) {
+    const bool is_abandoned = event.name == "segment_abandoned";
+    const bool is_steady = is_host_steady(event);
+    // A host also discards a result that arrives just after it has preempted the job.
+    runs_.set_repeatable(event.get_segment(), is_abandoned || !is_steady);
+    if (is_abandoned && is_steady) {
       context.report_violation("placement_changed", "an encoder discarded work without a cause", event.fields);
     }
   }
@@ -121,65 +134,62 @@ class PlacementCheck : public Observer {
     }
     // A fault also delays statements and lets leases expire, so it excuses every cause.
     if (!is_real_loss && !has_fault(film, event.time) && !(cause == "expiry" && causes_.has_expiry(film, event.time)) &&
-        !(is_statement && causes_.has_changed_statement(film, event.time, plan_delay_s))) {
+        !(is_statement && causes_.has_changed_statement(event.get_track(), event.time, plan_delay_s))) {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
-    Run& placed = runs_[event.get("run_id")];
-    placed.track = event.get_track();
-    placed.range = event.get("action") == "cancelled"
-                       ? SegmentRange()
-                       : SegmentRange{event.get<SegmentIndex>("first_index"), event.get<SegmentIndex>("end_index")};
+    runs_.record_change(event);
   }
 
   void observe_begin(const Event& event, CheckContext& context) {
-    const SegmentKey key = event.get_segment();
     Encoder& encoder = hosts_[event.get_host()].encoders[event.get<int>("slot")];
-    if (!stated_tracks_.contains(key.track)) {
-      context.report_violation("placement_changed", "an encoder began a rendition that no viewer has stated",
-                               event.fields);
-    } else if (!has_cause_on_host(event)) {
-      ++judged_segment_count_;
-      if (const std::string_view reason = judge_begin(event, encoder, context); !reason.empty()) {
-        context.report_violation("placement_changed", reason, event.fields);
-      }
+    if (const std::string_view reason = judge_begin(event, encoder, context); !reason.empty()) {
+      context.report_violation("placement_changed", reason, event.fields);
     }
     encoder.run_id = event.get("run_id");
-    encoder.last_segment = key;
+    encoder.last_segment = event.get_segment();
     encoder.idle_since = infinite_time;
-    runs_[encoder.run_id].host = event.get_host();
-    started_segments_.tracks[key.track].insert(key.index);
+    runs_.record_begin(event);
   }
 
   /// Returns why beginning this segment is not merely carrying out the plan, or an empty string if it is.
   std::string_view judge_begin(const Event& event, Encoder& encoder, const CheckContext& context) {
-    const SegmentKey key = event.get_segment();
-    const Run& placed = runs_[event.get("run_id")];
-    if (placed.track != key.track || !placed.range.contains(key.index)) {
-      return "an encoder began a segment outside every logged run";
+    ++begun_count_;
+    if (!stated_tracks_.contains(event.get_track())) {
+      return "an encoder began a rendition that no viewer has stated";
     }
-    if (placed.host.value_or(event.get_host()) != event.get_host()) {
-      return "a run moved to another host without a cause";
-    }
-    const SegmentKey& previous = encoder.last_segment;
-    const bool goes_forward = previous.track == key.track && previous.index < key.index &&
-                              started_segments_.tracks[key.track].contains({previous.index, key.index});
-    if (goes_forward || !placed.host) {
+    if (is_repairing(event.get_film(), event.time)) {
       return "";
     }
-    if (encoder.run_id == event.get("run_id")) {
-      return "an encoder went back or skipped an unsaved segment without a cause";
+    ++run_checked_count_;
+    if (const std::string_view reason = runs_.judge_begin(event); !reason.empty()) {
+      return reason;
     }
-    std::erase_if(encoder.alternation_times, [&](double time) { return event.time - time >= 60; });
-    encoder.alternation_times.push_back(event.time);
-    if (encoder.alternation_times.size() > max_alternations_per_minute) {
-      return "an encoder alternated between runs more than 6 times in a minute";
+    const SegmentKey key = event.get_segment();
+    const SegmentKey& previous = encoder.last_segment;
+    const bool goes_forward = previous.track == key.track && previous.index < key.index &&
+                              runs_.is_started(key.track, {previous.index, key.index});
+    const bool switches_run =
+        !goes_forward && runs_.has_begun(event.get("run_id")) && encoder.run_id != event.get("run_id");
+    if (switches_run && !is_host_steady(event)) {
+      return "";
+    }
+    ++slot_checked_count_;
+    return switches_run ? judge_context_switch(event, encoder, context) : "";
+  }
+
+  std::string_view judge_context_switch(const Event& event, Encoder& encoder, const CheckContext& context) {
+    std::erase_if(encoder.context_switch_times, [&](double time) { return event.time - time >= 60; });
+    encoder.context_switch_times.push_back(event.time);
+    if (encoder.context_switch_times.size() > max_context_switches_per_minute) {
+      return "an encoder switched runs more than 6 times in a minute";
     }
     const auto is_idle = [&](const Encoder& other) { return event.time - other.idle_since > idle_encoder_s; };
     const auto busy_count = std::ranges::count_if(hosts_[event.get_host()].encoders,
                                                   [&](const auto& entry) { return !is_idle(entry.second); });
-    const bool leaves_run = !is_idle(encoder) && runs_[encoder.run_id].range.contains(previous.index + 1) &&
-                            !started_segments_.tracks[previous.track].contains(previous.index + 1);
-    return leaves_run && busy_count < context.run.encoder_budget ? "an encoder alternated while another was idle" : "";
+    const SegmentKey& previous = encoder.last_segment;
+    const bool leaves_run = !is_idle(encoder) && runs_.is_pending(encoder.run_id, {previous.track, previous.index + 1});
+    return leaves_run && busy_count < context.run.encoder_budget ? "an encoder switched runs while another was idle"
+                                                                 : "";
   }
 
   std::deque<Json> pending_events_;
@@ -187,11 +197,11 @@ class PlacementCheck : public Observer {
   std::map<FilmId, double> corruption_times_;
   std::map<FilmId, double> loss_discovery_times_;
   std::map<int, Host> hosts_;
-  std::map<std::string, Run> runs_;
+  RunTracker runs_;
   std::set<TrackKey> stated_tracks_;
-  /// Presaved, or begun by any encoder.
-  SegmentKeySet started_segments_;
-  int judged_segment_count_ = 0;
+  int begun_count_ = 0;
+  int run_checked_count_ = 0;
+  int slot_checked_count_ = 0;
 };
 
 }  // namespace

@@ -3,7 +3,8 @@
 namespace playhead::sim {
 namespace {
 
-/// Returns when the holders of any of `pieces` have together sent `byte_count` bytes. `peers` is sorted by latency.
+/// Returns when the peers that have any of `pieces` have together sent `byte_count` bytes. `peers` is sorted by
+/// latency.
 double compute_transfer_time_s(const SwarmState& swarm, const std::vector<PeerProfile>& peers,
                                const std::vector<std::int64_t>& pieces, std::int64_t byte_count) {
   double time_s = std::numeric_limits<double>::infinity();

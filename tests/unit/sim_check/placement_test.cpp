@@ -19,12 +19,12 @@ class PlacementTest : public HistoryFixture {
     EXPECT_THAT(compute_summary().at("violation_examples").at(0).value("reason", ""), testing::HasSubstr(reason));
   }
 
-  /// Adds run "b". The encoder changes runs `turn_count` times, once a second from time 20.
-  void alternate_runs(int turn_count) {
+  /// Adds run "b". The encoder changes runs `switch_count` times, once a second from time 20.
+  void switch_runs(int switch_count) {
     add_placement(0.1, {{"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
     encode_segment(19, 100, {{"run_id", "b"}});
-    for (int turn = 0; turn < turn_count; ++turn) {
-      encode_segment(20 + turn, turn % 2 * 100 + turn / 2 + 1, {{"run_id", turn % 2 == 0 ? "a" : "b"}});
+    for (int index = 0; index < switch_count; ++index) {
+      encode_segment(20 + index, index % 2 * 100 + index / 2 + 1, {{"run_id", index % 2 == 0 ? "a" : "b"}});
     }
   }
 };
@@ -51,6 +51,19 @@ TEST_F(PlacementTest, AStatementOnAnotherFilmIsNoCause) {
   add_statement(20, {{"film", "other"}});
   add_placement(20.1, {{"cause", "statement"}});
   expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, AStatementOnAnotherRenditionIsNoCause) {
+  add_statement(20, {{"viewer", "other"}, {"rendition", "720p"}});
+  add_placement(20.1, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, ASwitchIsACauseForBothRenditions) {
+  add_statement(20, {{"generation", 2}, {"rendition", "720p"}});
+  add_placement(20.1, {{"cause", "statement"}, {"action", "cancelled"}});
+  add_placement(20.1, {{"cause", "statement"}, {"run_id", "b"}, {"rendition", "720p"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
 }
 
 TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
@@ -112,19 +125,67 @@ TEST_F(PlacementTest, ReportsAnEncoderOnAProbedRenditionEvenAfterACause) {
   expect_violation("no viewer has stated");
 }
 
-TEST_F(PlacementTest, ReportsASegmentOutsideItsRun) {
+/// Another viewer of the rendition changes its statement at time 19.9.
+class PlacementAfterStatementTest : public PlacementTest {
+ protected:
+  PlacementAfterStatementTest() { add_statement(19.9, {{"viewer", "other"}}); }
+};
+
+TEST_F(PlacementAfterStatementTest, ReportsASegmentOutsideItsRun) {
   encode_segment(20, 2500);
   expect_violation("outside every logged run");
 }
 
-TEST_F(PlacementTest, ReportsARepositionWithinARun) {
+TEST_F(PlacementAfterStatementTest, ReportsASegmentOfARunThatWasCancelledOverThreeSecondsAgo) {
+  add_placement(20, {{"cause", "statement"}, {"action", "cancelled"}});
+  encode_segment(21, 1);
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  encode_segment(23.5, 2);
+  expect_violation("outside every logged run");
+}
+
+TEST_F(PlacementAfterStatementTest, ReportsASkipWithinARun) {
   encode_segment(20, 50);
   expect_violation("skipped an unsaved segment");
 }
 
-TEST_F(PlacementTest, ReportsARunThatMovesToAnotherHost) {
-  encode_segment(20, 1, {{"host_index", 1}});
+TEST_F(PlacementAfterStatementTest, ReportsARunThatGoesBackExceptToADiscardedSegment) {
+  add_worker_event(20, "segment_begun", 1);
+  add_worker_event(20.5, "segment_abandoned", 1);
+  encode_segment(21, 1);
+  encode_segment(22, 1);
+  add_worker_event(22.6, "segment_verified", 1);
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  encode_segment(23, 1);
+  expect_violation("went back");
+}
+
+TEST_F(PlacementAfterStatementTest, ReportsARunThatMovesToAnotherHostUnlessThatIsLogged) {
+  encode_segment(20.5, 1, {{"host_index", 1}});
   expect_violation("moved to another host");
+
+  add_placement(20, {{"cause", "statement"}, {"action", "moved"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementAfterStatementTest, ReportsWorkThatIsDiscardedOverFiveSecondsLater) {
+  add_worker_event(24, "segment_begun", 1);
+  add_worker_event(25.5, "segment_abandoned", 1);
+  expect_violation("discarded work");
+}
+
+TEST_F(PlacementAfterStatementTest, CountsTheSegmentsThatEachKindOfRuleChecked) {
+  switch_runs(7);
+  EXPECT_EQ(compute_summary().at("placement_check"),
+            Json({{"begun_count", 9}, {"run_checked_count", 9}, {"slot_checked_count", 4}}));
+}
+
+TEST_F(PlacementTest, ReportsAResultThatIsDiscardedInSteadyPlayback) {
+  encode_segment(20, 1);
+  encode_segment(21, 1);
+  expect_violation("went back");
 }
 
 TEST_F(PlacementTest, ReportsDiscardedWork) {
@@ -133,19 +194,19 @@ TEST_F(PlacementTest, ReportsDiscardedWork) {
   expect_violation("discarded work");
 }
 
-TEST_F(PlacementTest, AllowsSixAlternationsAMinute) {
-  alternate_runs(6);
+TEST_F(PlacementTest, AllowsSixContextSwitchesAMinute) {
+  switch_runs(6);
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
-TEST_F(PlacementTest, ReportsTheSeventhAlternationInAMinute) {
-  alternate_runs(7);
+TEST_F(PlacementTest, ReportsTheSeventhContextSwitchInAMinute) {
+  switch_runs(7);
   expect_violation("more than 6 times");
 }
 
-TEST_F(PlacementTest, ReportsAnAlternationWhileAnotherEncoderIsIdle) {
+TEST_F(PlacementTest, ReportsAContextSwitchWhileAnotherEncoderIsIdle) {
   run.encoder_budget = 2;
-  alternate_runs(1);
+  switch_runs(1);
   expect_violation("while another was idle");
 }
 

@@ -102,6 +102,7 @@ TEST_F(ViolationsTest, ReportsMoreWorkersThanTheBudget) {
 
 TEST_F(ViolationsTest, ReportsAWorkerThatEncodesTwoSegmentsAtOnce) {
   add_statement(0);
+  add_placement(0.1);
   encode_segment(1, 0);
   encode_segment(1.1, 1);
   EXPECT_EQ(count_violations(), (Violations{{"over_budget", 1}}));

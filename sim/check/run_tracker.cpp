@@ -1,0 +1,62 @@
+#include "sim/check/run_tracker.hpp"
+
+#include <ranges>
+
+namespace playhead::sim {
+
+void RunTracker::record_change(const Event& change) {
+  Run& run = runs_[change.get("run_id")];
+  const std::string action = change.get("action");
+  const SegmentRange range{change.get<SegmentIndex>("first_index"), change.get<SegmentIndex>("end_index")};
+  run.track = change.get_track();
+  run.was_moved = run.was_moved || action == "moved";
+  if (!run.ranges.empty()) {
+    run.was_resized = run.was_resized || range.begin < run.ranges.back().first.begin;
+    run.ranges.back().second = change.time;
+  }
+  run.ranges.emplace_back(action == "cancelled" ? SegmentRange() : range, infinite_time);
+}
+
+void RunTracker::record_begin(const Event& begin) {
+  const SegmentKey key = begin.get_segment();
+  Run& run = runs_[begin.get("run_id")];
+  run.was_moved = run.was_moved && run.host == begin.get_host();
+  run.was_resized = run.was_resized && key.index > run.last_index;
+  run.host = begin.get_host();
+  run.last_index = key.index;
+  started_segments_.insert(key);
+  repeatable_segments_.erase(key);
+}
+
+std::string_view RunTracker::judge_begin(const Event& begin) const {
+  const SegmentKey key = begin.get_segment();
+  const auto found = runs_.find(begin.get("run_id"));
+  const Run run = found == runs_.end() ? Run() : found->second;
+  const auto newest_first = std::views::reverse(run.ranges);
+  const auto range = std::ranges::find_if(newest_first, [&](const auto& entry) {
+    return entry.first.contains(key.index) && begin.time <= entry.second + assignment_delay_s;
+  });
+  if (run.track != key.track || range == newest_first.end()) {
+    return "an encoder began a segment outside every logged run";
+  }
+  if (run.host && run.host != begin.get_host() && !run.was_moved) {
+    return "a run moved to another host without a cause";
+  }
+  if (run.host && key.index <= run.last_index && !run.was_resized && !repeatable_segments_.contains(key)) {
+    return "a run went back without a cause";
+  }
+  return is_started(key.track, {range->first.begin, key.index}) ? "" : "a run skipped an unsaved segment";
+}
+
+bool RunTracker::is_pending(const std::string& run_id, const SegmentKey& key) const {
+  const auto found = runs_.find(run_id);
+  return found != runs_.end() && !found->second.ranges.empty() &&
+         found->second.ranges.back().first.contains(key.index) && !started_segments_.contains(key);
+}
+
+bool RunTracker::is_started(const TrackKey& track, SegmentRange range) const {
+  const auto found = started_segments_.tracks.find(track);
+  return range.empty() || (found != started_segments_.tracks.end() && found->second.contains(range));
+}
+
+}  // namespace playhead::sim

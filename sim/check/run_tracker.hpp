@@ -1,0 +1,49 @@
+#pragma once
+
+#include "sim/check/observer.hpp"
+
+namespace playhead::sim {
+
+/// Follows each logged run through the segments that workers begin for it. Its rules hold whatever the viewers do,
+/// because a statement changes a run only through a logged change.
+class RunTracker {
+ public:
+  /// A host may act on a run's previous range for this long after a change: a job that it has already given to a
+  /// paused worker is cancelled after 2 s, and only then does the worker log it.
+  static constexpr double assignment_delay_s = 3;
+
+  void record_presaved(const Event& event) { started_segments_.insert_listed(event); }
+  void record_change(const Event& change);
+  void record_begin(const Event& begin);
+  /// A run may begin a segment again if its previous result can have been discarded.
+  void set_repeatable(const SegmentKey& key, bool is_repeatable) {
+    is_repeatable ? repeatable_segments_.insert(key) : repeatable_segments_.erase(key);
+  }
+
+  /// Returns why `begin` does not carry out its run, or an empty string if it does.
+  std::string_view judge_begin(const Event& begin) const;
+  bool has_begun(const std::string& run_id) const { return runs_.contains(run_id) && runs_.at(run_id).host; }
+  /// Returns whether the run contains `key` and no encoder has begun it.
+  bool is_pending(const std::string& run_id, const SegmentKey& key) const;
+  /// Returns whether each segment of `range` was presaved or begun.
+  bool is_started(const TrackKey& track, SegmentRange range) const;
+
+ private:
+  struct Run {
+    TrackKey track;
+    /// Each range that the run has had, with the time at which it was replaced. A cancelled run's is empty.
+    std::vector<std::pair<SegmentRange, double>> ranges;
+    /// The host and the index of the latest segment that was begun.
+    std::optional<int> host;
+    SegmentIndex last_index;
+    /// Whether such a change was logged after that segment.
+    bool was_moved = false;
+    bool was_resized = false;
+  };
+
+  std::map<std::string, Run> runs_;
+  SegmentKeySet started_segments_;
+  SegmentKeySet repeatable_segments_;
+};
+
+}  // namespace playhead::sim
