@@ -67,10 +67,14 @@ std::map<RenditionId, std::string> make_track_labels(const FilmInfo& info) {
 void infer_flags_from_name(Rendition& track) {
   static const std::regex forced_pattern(R"(\b(forced|forzados?|forzati|forces|erzwungen)\b)");
   static const std::regex hearing_pattern(R"(\b(sdh|cc|hoh|hearing impaired)\b)");
+  static const std::regex commentary_pattern(R"([ck]omm?enta(r|ire))");
+  static const std::regex description_pattern(R"(audio ?des[ck]rip|\bdescri(ptive|bed)\b)");
   static const std::regex negation_pattern(R"(\b(no|non|not|without) \w+)");
   const std::string name = std::regex_replace(fold_text(track.name), negation_pattern, "");
   track.is_forced = track.is_forced || std::regex_search(name, forced_pattern);
   track.is_hearing_impaired = track.is_hearing_impaired || std::regex_search(name, hearing_pattern);
+  track.is_commentary = track.is_commentary || std::regex_search(name, commentary_pattern);
+  track.is_visual_impaired = track.is_visual_impaired || std::regex_search(name, description_pattern);
 }
 
 }  // namespace playhead

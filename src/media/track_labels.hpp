@@ -11,7 +11,7 @@ namespace playhead {
 /// a playlist.
 std::map<RenditionId, std::string> make_track_labels(const FilmInfo& info);
 
-/// Sets the flags that the name of a subtitle track states, such as "English [SDH]". Many releases have no other flags.
+/// Sets the flags that the name of a track states, such as "English [SDH]". Many releases have no other flags.
 void infer_flags_from_name(Rendition& track);
 
 }  // namespace playhead

@@ -3,6 +3,7 @@
 #include "encoder/x264/audio_decoder.hpp"
 #include "encoder/x264/codec.hpp"
 #include "encoder/x264/fragment_muxer.hpp"
+#include "encoder/x264/peak_limiter.hpp"
 #include "encoder/x264/settings.hpp"
 
 namespace playhead {
@@ -33,8 +34,8 @@ SampleRange add_join_margins(SampleRange samples) {
 std::vector<StereoSample> read_samples(const SegmentContext& segment, const SourceTrack& track, SampleRange samples) {
   const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
   const std::vector<Packet> packets =
-      read_companion_packets(segment.demuxer, segment.layout, stream, segment.get_seek_time_s(),
-                             get_audio_window(stream, segment.layout, add_join_margins(samples)));
+      read_audio_packets(segment.demuxer, segment.layout, track, segment.get_seek_time_s(),
+                         get_audio_window(stream, segment.layout, add_join_margins(samples)));
   std::vector<StereoSample> output = decode_audio(segment, track, packets, add_join_margins(samples));
   const std::vector<StereoSample> join =
       decode_audio(segment, track, packets, add_join_margins({samples.end, samples.end}));
@@ -44,6 +45,7 @@ std::vector<StereoSample> read_samples(const SegmentContext& segment, const Sour
     tail[index] = {std::lerp(tail[index][0], join[index][0], weight),
                    std::lerp(tail[index][1], join[index][1], weight)};
   }
+  limit_peaks(output);
   return output;
 }
 

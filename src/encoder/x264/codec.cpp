@@ -11,6 +11,14 @@ Frame allocate_video_frame(int width, int height) {
   return frame;
 }
 
+Frame make_black_frame() {
+  Frame frame = allocate_video_frame(16, 16);
+  for (const int plane : {0, 1, 2}) {
+    std::fill_n(frame->data[plane], frame->linesize[plane] * (plane == 0 ? 16 : 8), plane == 0 ? 16 : 128);
+  }
+  return frame;
+}
+
 CodecContext allocate_decoder(const AVStream& stream) {
   CodecContext decoder(avcodec_alloc_context3(avcodec_find_decoder(stream.codecpar->codec_id)));
   check_libav_call(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure a decoder");

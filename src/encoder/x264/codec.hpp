@@ -8,6 +8,7 @@ namespace playhead {
 
 /// Returns an uninitialized yuv420p frame.
 Frame allocate_video_frame(int width, int height);
+Frame make_black_frame();
 
 /// Both return a context that is not open yet.
 CodecContext allocate_decoder(const AVStream& stream);

@@ -1,12 +1,10 @@
 #include "encoder/x264/frame_selector.hpp"
 
+#include "encoder/x264/codec.hpp"
 #include "media/container/backward_seek.hpp"
 
 namespace playhead {
 namespace {
-
-/// Video that ends earlier than this before the stated end of the film is truncated.
-constexpr double end_tolerance_s = 1;
 
 bool is_keyframe_shared(const SegmentContext& segment) {
   const SegmentContext next{segment.demuxer, segment.layout, segment.timeline, segment.index + 1};
@@ -15,64 +13,70 @@ bool is_keyframe_shared(const SegmentContext& segment) {
          &find_seek_point(keyframes, segment.get_seek_time_s()) == &find_seek_point(keyframes, next.get_seek_time_s());
 }
 
-[[noreturn]] void throw_damage(const SegmentContext& segment, std::string_view cause) {
-  throw Error(ErrorCode::source_damaged,
-              fmt::format("{} near {:.1f} s", cause, segment.timeline.get_segment_start_s(segment.index)));
-}
-
 }  // namespace
 
-FrameSelector::FrameSelector(const SegmentContext& segment, std::unique_ptr<VideoDecoder> previous_decoder,
-                             std::function<void()> on_packet)
+FrameSelector::FrameSelector(const SegmentContext& segment, DecodingPlan plan,
+                             std::unique_ptr<VideoDecoder> previous_decoder, std::function<void()> on_packet)
     : segment_(segment),
+      plan_(plan),
       decoder_(std::move(previous_decoder)),
       on_packet_(std::move(on_packet)),
-      first_number_(segment.get_frames().begin * segment.layout.frame_step),
+      first_number_(segment.layout.get_source_frame_number(segment.get_frames().begin)),
       is_keyframe_shared_(is_keyframe_shared(segment)) {
   BackwardSeek seek(segment.demuxer, segment.layout, segment.demuxer.get_video_stream(), segment.get_seek_time_s());
-  Packet keyframe = find_keyframe();
-  while (true) {
-    if (keyframe) {
+  do {
+    if (const Packet keyframe = find_keyframe(seek.is_at_start())) {
       start_decoder(*keyframe);
-      // Without presentation times, only decoding shows whether the keyframe of an open GOP is too late.
-      if (select_frame(segment.get_frames().begin).pts <= first_number_) {
+      // Only decoding shows whether the keyframe is damaged, or is followed by frames that need an earlier one.
+      if (const DecodedFrame* frame = find_frame(first_number_);
+          seek.is_at_start() || (frame && frame->number <= first_number_)) {
         return;
       }
+      decoder_.reset();
     }
-    if (!seek.step_back()) {
-      break;
-    }
-    keyframe = find_keyframe();
-  }
-  if (!keyframe) {
-    throw_damage(segment, "the video has no keyframe");
-  }
+  } while (seek.step_back());
+  decoder_.reset();
 }
 
 const AVFrame& FrameSelector::select_frame(std::int64_t output_frame_index) {
-  const std::int64_t number = output_frame_index * segment_.layout.frame_step;
-  std::deque<Frame>& frames = decoder_->get_frames();
+  const DecodedFrame* frame =
+      decoder_ ? find_frame(segment_.layout.get_source_frame_number(output_frame_index)) : nullptr;
+  if (!frame) {
+    black_frame_ = make_black_frame();
+    return *black_frame_;
+  }
+  if (frame->is_damaged) {
+    throw IrreproducibleFrame(decoder_->get_damaged_keyframe_offset());
+  }
+  return *frame->picture;
+}
+
+const DecodedFrame* FrameSelector::find_frame(std::int64_t number) {
+  std::deque<DecodedFrame>& frames = decoder_->get_frames();
   while (true) {
-    while (frames.size() > 1 && frames[0]->pts < number && frames[1]->pts <= number) {
+    if (frames.size() > 1 && frames[0].number < number && frames[1].number <= number) {
       frames.pop_front();
+    } else if (frames.size() > 2 && frames[0].number < number && frames[2].number < frames[1].number) {
+      // A damaged timestamp must not hold back the frames after it.
+      frames.erase(frames.begin() + 1);
+    } else if (frames.size() > 2 || decoder_->is_drained() || (!frames.empty() && frames[0].number >= number)) {
+      return frames.empty() ? nullptr : &frames.front();
+    } else {
+      decode_next_packet();
     }
-    if (frames.size() > 1 || (frames.size() == 1 && (frames[0]->pts >= number || decoder_->is_drained()))) {
-      return *frames[0];
-    }
-    if (decoder_->is_drained()) {
-      throw_damage(segment_, "the video has no decodable frame");
-    }
-    decode_next_packet();
   }
 }
 
-Packet FrameSelector::find_keyframe() {
+Packet FrameSelector::find_keyframe(bool may_be_late) {
+  // In an MPEG program stream, a keyframe need not have a timestamp.
   while (Packet packet = segment_.demuxer.read_video_packet()) {
     const auto time_s = get_packet_time_s(*packet);
-    if (time_s && segment_.layout.get_frame_number(*time_s) > first_number_) {
+    const bool is_late = (time_s && segment_.layout.get_frame_number(*time_s) > first_number_) ||
+                         (plan_.damaged_keyframe_offset && packet->pos >= *plan_.damaged_keyframe_offset);
+    if (is_late && !may_be_late) {
       break;
     }
-    if (time_s && (packet->flags & AV_PKT_FLAG_KEY) != 0) {
+    if ((packet->flags & AV_PKT_FLAG_KEY) != 0) {
       return packet;
     }
   }
@@ -81,17 +85,19 @@ Packet FrameSelector::find_keyframe() {
 
 void FrameSelector::start_decoder(const AVPacket& keyframe) {
   for (auto [index, end] = segment_.get_frames(); index < end; ++index) {
-    missing_numbers_.insert(index * segment_.layout.frame_step);
+    missing_numbers_.insert(segment_.layout.get_source_frame_number(index));
   }
   record_packet(keyframe);
-  if (!decoder_ || decoder_->is_drained() || !decoder_->has_started_at(keyframe)) {
-    decoder_ = std::make_unique<VideoDecoder>(segment_.demuxer, segment_.layout, first_number_);
+  if (!decoder_ || !decoder_->has_decoded(0, keyframe)) {
+    decoder_ = std::make_unique<VideoDecoder>(segment_.demuxer, segment_.layout, first_number_, plan_.mode);
     decoder_->decode_packet(keyframe);
   }
-  for (std::int64_t count = 1; count < decoder_->get_packet_count(); ++count) {
-    if (const Packet decoded_packet = segment_.demuxer.read_video_packet()) {
-      record_packet(*decoded_packet);
+  for (std::int64_t index = 1; index < decoder_->get_packet_count(); ++index) {
+    const Packet packet = segment_.demuxer.read_video_packet();
+    if (!packet || !decoder_->has_decoded(index, *packet)) {
+      throw IrreproducibleFrame();
     }
+    record_packet(*packet);
   }
 }
 
@@ -106,19 +112,13 @@ void FrameSelector::record_packet(const AVPacket& packet) {
 
 void FrameSelector::decode_next_packet() {
   on_packet_();
-  if (missing_numbers_.empty() && !is_keyframe_shared_) {
-    // Draining releases the last frames without waiting for the bytes after the segment.
-    decoder_->drain();
-    return;
-  }
-  const Packet packet = segment_.demuxer.read_video_packet();
-  if (packet && (packet->flags & AV_PKT_FLAG_CORRUPT) == 0) {
+  // Draining releases the last frames without waiting for the bytes after the segment.
+  const bool is_complete = missing_numbers_.empty() && !is_keyframe_shared_;
+  if (const Packet packet = is_complete ? nullptr : segment_.demuxer.read_video_packet()) {
     record_packet(*packet);
     decoder_->decode_packet(*packet);
-  } else if (missing_numbers_.empty() || latest_time_s_ > segment_.layout.end_s - end_tolerance_s) {
-    decoder_->drain();
   } else {
-    throw_damage(segment_, "the container is damaged or truncated");
+    decoder_->drain();
   }
 }
 
@@ -126,7 +126,8 @@ std::unique_ptr<VideoDecoder> FrameSelector::release_decoder() {
   // A decoder that has read far into the next segment may hold packets that a new one would not be given.
   const double limit_s = segment_.layout.start_s +
                          segment_.timeline.get_frame_time_s(segment_.timeline.get_first_frame(segment_.index + 2) - 2);
-  return latest_time_s_ < limit_s && !decoder_->is_drained() ? std::move(decoder_) : nullptr;
+  const bool can_continue = decoder_ && plan_.mode == DecodingMode::parallel && !decoder_->is_drained();
+  return can_continue && latest_time_s_ < limit_s ? std::move(decoder_) : nullptr;
 }
 
 }  // namespace playhead

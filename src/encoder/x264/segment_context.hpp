@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/container/companion_packets.hpp"
+#include "media/container/audio_packets.hpp"
 #include "media/film_info.hpp"
 
 namespace playhead {
@@ -17,7 +17,9 @@ struct SegmentContext {
     return {timeline.get_first_frame(index), timeline.get_first_frame(index + 1)};
   }
   /// Returns the source time at which the search for the segment's packets begins.
-  double get_seek_time_s() const { return layout.get_latest_time_s(get_frames().begin * layout.frame_step); }
+  double get_seek_time_s() const {
+    return layout.get_latest_time_s(layout.get_source_frame_number(get_frames().begin));
+  }
 };
 
 }  // namespace playhead

@@ -1,9 +1,5 @@
 #include "encoder/x264/video_decoder.hpp"
 
-extern "C" {
-#include <libavutil/imgutils.h>
-}
-
 #include "encoder/x264/codec.hpp"
 #include "encoder/x264/settings.hpp"
 #include "media/media_limits.hpp"
@@ -11,37 +7,8 @@ extern "C" {
 namespace playhead {
 namespace {
 
-// The HEVC decoder reports no error if a damaged slice ends early, and leaves the rest of the frame uninitialized.
-// A sentinel at the end of each row of blocks shows that.
-constexpr std::string_view sentinel = "\xF1\x0E\xD3\x2C\xB5\x4A\x97\x68";
-constexpr int sentinel_row_spacing = 16;
-
-std::vector<char*> list_sentinel_addresses(const AVFrame& frame, int width, int height) {
-  const int row_size = av_image_get_linesize(static_cast<AVPixelFormat>(frame.format), width, 0);
-  std::vector<char*> addresses;
-  // The middle of a block is out of reach of its neighbours' deblocking filter.
-  for (int row = sentinel_row_spacing / 2; row < height && row_size >= std::ssize(sentinel);
-       row += sentinel_row_spacing) {
-    addresses.push_back(reinterpret_cast<char*>(frame.data[0]) + row * frame.linesize[0] + row_size - sentinel.size());
-  }
-  return addresses;
-}
-
-int allocate_frame_with_sentinels(AVCodecContext* context, AVFrame* frame, int flags) {
-  const int result = avcodec_default_get_buffer2(context, frame, flags);
-  if (result >= 0) {
-    for (char* address : list_sentinel_addresses(*frame, context->width, context->height)) {
-      sentinel.copy(address, sentinel.size());
-    }
-  }
-  return result;
-}
-
-bool has_sentinel(const AVFrame& frame) {
-  return std::ranges::any_of(list_sentinel_addresses(frame, frame.width, frame.height), [](const char* address) {
-    return std::string_view(address, sentinel.size()) == sentinel;
-  });
-}
+/// Each thread of a draining decoder may return an error before the next frame.
+constexpr int maximum_consecutive_error_count = 4 * codec_thread_count;
 
 /// Whether AVDISCARD_NONREF leaves the other frames unchanged. In HEVC, a higher temporal layer may use such a frame.
 bool has_disposable_frames(const AVCodecParameters& codec) {
@@ -53,21 +20,26 @@ bool has_disposable_frames(const AVCodecParameters& codec) {
 
 }  // namespace
 
-VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, std::int64_t first_needed_number)
+VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, std::int64_t first_needed_number,
+                           DecodingMode mode)
     : layout_(layout),
       stream_(demuxer.get_video_stream()),
+      has_presentation_times_(demuxer.has_presentation_times()),
       first_needed_number_(first_needed_number),
-      can_skip_frames_(demuxer.has_framed_packets() && has_disposable_frames(*stream_.codecpar)),
       context_(allocate_decoder(stream_)) {
-  context_->opaque = static_cast<DamageListener*>(this);
-  context_->thread_count = codec_thread_count;
+  is_parallel_ = mode == DecodingMode::parallel &&
+                 (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
+  const bool has_disposable = demuxer.has_framed_packets() && has_disposable_frames(*stream_.codecpar);
+  can_skip_frames_ = is_parallel_ && has_disposable;
+  context_->opaque = this;
+  context_->get_buffer2 = allocate_buffer;
+  context_->thread_count = is_parallel_ ? codec_thread_count : 1;
   context_->thread_type = FF_THREAD_FRAME;
   context_->max_pixels = maximum_frame_dimension * maximum_frame_dimension;
-  if (context_->codec_id == AV_CODEC_ID_HEVC) {
-    context_->err_recognition = AV_EF_EXPLODE;
-    context_->get_buffer2 = allocate_frame_with_sentinels;
-    AV_NOWARN_DEPRECATED(context_->thread_safe_callbacks = 1;)
-  } else if (can_skip_frames_) {
+  if (is_parallel_) {
+    context_->error_concealment = 0;
+  }
+  if (has_disposable && context_->codec_id == AV_CODEC_ID_H264) {
     // Takes the reorder depth from the H.264 level instead of learning it from the frames that are not skipped.
     context_->strict_std_compliance = FF_COMPLIANCE_STRICT;
   }
@@ -75,83 +47,110 @@ VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, s
 }
 
 void VideoDecoder::decode_packet(const AVPacket& packet) {
-  classify_packet(packet);
-  // With frame threads, a call returns the result of an earlier packet.
-  const int delay = context_->active_thread_type == FF_THREAD_FRAME ? context_->thread_count - 1 : 0;
-  const std::int64_t finished_packet_number = packet_count_ - delay;
-  context_->reordered_opaque = packet_count_++;
-  if (avcodec_send_packet(context_.get(), &packet) < 0) {
-    on_damage(finished_packet_number);
+  const Packet numbered_packet(av_packet_clone(&packet));
+  numbered_packet->pts = numbered_packet->dts = get_packet_count();
+  {
+    const std::scoped_lock lock(packets_mutex_);
+    packets_.push_back({packet.pos, packet.pts, packet.dts, packet.size});
   }
-  receive_frames(finished_packet_number);
+  context_->skip_frame = choose_skipped_frames(packet);
+  send_packet(numbered_packet.get());
 }
 
 void VideoDecoder::drain() {
   is_drained_ = true;
-  if (avcodec_send_packet(context_.get(), nullptr) < 0) {
-    on_damage(packet_count_);
-  }
-  receive_frames(packet_count_);
+  send_packet(nullptr);
 }
 
-void VideoDecoder::on_damage(std::int64_t packet_number) {
-  const std::scoped_lock lock(damage_mutex_);
-  damaged_packet_numbers_.insert(packet_number);
+bool VideoDecoder::has_decoded(std::int64_t packet_index, const AVPacket& packet) const {
+  return packets_.at(packet_index) == PacketIdentity{packet.pos, packet.pts, packet.dts, packet.size};
 }
 
-void VideoDecoder::classify_packet(const AVPacket& packet) {
-  context_->skip_frame = AVDISCARD_DEFAULT;
-  if (packet_count_ == 0) {
-    keyframe_offset_ = packet.pos;
-    keyframe_pts_ = packet.pts;
-    previous_frame_number_ = layout_.get_frame_number(*get_packet_time_s(packet)) - 1;
+int VideoDecoder::allocate_buffer(AVCodecContext* context, AVFrame* frame, int flags) {
+  const int result = avcodec_default_get_buffer2(context, frame, flags);
+  if (auto& self = *static_cast<VideoDecoder*>(context->opaque); result >= 0) {
+    self.is_parallel_ ? self.mark_buffer(*frame) : self.initialize_buffer(*frame);
   }
-  if (packet.pts == AV_NOPTS_VALUE) {
-    return;
-  }
-  if (packet.pts < keyframe_pts_) {
-    leading_packet_numbers_.insert(packet_count_);
-  }
-  if (can_skip_frames_ && layout_.get_frame_number(*get_packet_time_s(packet)) < first_needed_number_) {
-    context_->skip_frame = packet.pts < latest_preroll_pts_ ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
-    latest_preroll_pts_ = std::max(latest_preroll_pts_, packet.pts);
-  }
+  return result;
 }
 
-void VideoDecoder::receive_frames(std::int64_t last_finished_packet_number) {
-  bool is_damaged = false;
-  while (true) {
+void VideoDecoder::mark_buffer(const AVFrame& frame) {
+  if (frame.pts == 0 && stream_.codecpar->codec_id == AV_CODEC_ID_H264) {
+    // The earlier buffers of the first packet stand in for the frames that precede an open GOP.
+    damage_detector_.forget_buffers();
+  }
+  const std::scoped_lock lock(packets_mutex_);
+  // The leading frames of an open GOP lack their references, and are never shown.
+  const bool is_leading = frame.pts >= 0 && frame.pts < get_packet_count() &&
+                          packets_[frame.pts].pts != AV_NOPTS_VALUE && packets_[frame.pts].pts < packets_.front().pts;
+  damage_detector_.mark_buffer(frame, !is_leading);
+}
+
+/// A pooled buffer holds whichever frame was released last. Some decoders leave the damaged part of a frame as it is.
+void VideoDecoder::initialize_buffer(AVFrame& frame) {
+  for (const AVBufferRef* buffer : frame.buf) {
+    if (buffer) {
+      std::fill_n(buffer->data, buffer->size, 0);
+    }
+  }
+  if (previous_buffer_ && previous_buffer_->width == frame.width && previous_buffer_->height == frame.height) {
+    av_frame_copy(&frame, previous_buffer_.get());
+  }
+  previous_buffer_.reset(av_frame_clone(&frame));
+}
+
+AVDiscard VideoDecoder::choose_skipped_frames(const AVPacket& packet) {
+  if (!can_skip_frames_ || packet.pts == AV_NOPTS_VALUE ||
+      layout_.get_frame_number(to_source_time_s(packet.pts, stream_)) >= first_needed_number_) {
+    return AVDISCARD_DEFAULT;
+  }
+  const bool is_superseded = packet.pts < latest_preroll_pts_;
+  latest_preroll_pts_ = std::max(latest_preroll_pts_, packet.pts);
+  return is_superseded ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
+}
+
+/// As in FFmpeg's own playback, an error costs only the frames that the decoder does not output.
+void VideoDecoder::send_packet(const AVPacket* packet) {
+  // An external decoder has its own buffers, so only its errors show damage.
+  const bool trusts_errors = is_parallel_ && (context_->codec->capabilities & AV_CODEC_CAP_DR1) == 0;
+  has_failed_ |= avcodec_send_packet(context_.get(), packet) < 0 && trusts_errors;
+  for (int error_count = 0; error_count < maximum_consecutive_error_count;) {
     Frame frame(av_frame_alloc());
     const int result = avcodec_receive_frame(context_.get(), frame.get());
-    if (result < 0) {
-      is_damaged = is_damaged || (result != AVERROR(EAGAIN) && result != AVERROR_EOF);
+    if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) {
       break;
     }
-    is_damaged = is_damaged || (context_->codec_id == AV_CODEC_ID_HEVC && has_sentinel(*frame));
-    assign_frame_number(*frame);
-    frames_.push_back(std::move(frame));
-  }
-  const std::scoped_lock lock(damage_mutex_);
-  // Whether an unfinished packet has reported its damage yet depends on timing, so it counts only later.
-  if (is_damaged || std::ranges::any_of(damaged_packet_numbers_, [&](std::int64_t number) {
-        return number <= last_finished_packet_number && !leading_packet_numbers_.contains(number);
-      })) {
-    throw Error(ErrorCode::source_damaged,
-                fmt::format("the {} video is damaged near {:.1f} s", avcodec_get_name(context_->codec_id),
-                            static_cast<double>(previous_frame_number_ + 1) / layout_.frames_per_second));
+    if (result < 0) {
+      has_failed_ |= trusts_errors;
+      ++error_count;
+    } else {
+      const bool is_damaged = damage_detector_.is_damaged(*frame) || has_failed_;
+      is_first_frame_damaged_ = is_first_frame_damaged_.value_or(is_damaged);
+      previous_frame_number_ = find_frame_number(*frame);
+      if (previous_frame_number_) {
+        frames_.push_back({std::move(frame), *previous_frame_number_, is_damaged});
+      }
+      error_count = 0;
+    }
   }
 }
 
-void VideoDecoder::assign_frame_number(AVFrame& frame) {
-  if (frame.pts != AV_NOPTS_VALUE) {
-    frame.pts = layout_.get_frame_number(to_source_time_s(frame.pts, stream_));
-  } else if (frame.pkt_dts != AV_NOPTS_VALUE) {
-    // AVI has only decoding times. `pkt_dts` is that of the later packet that made the decoder output this frame.
-    frame.pts = layout_.get_frame_number(to_source_time_s(frame.pkt_dts, stream_)) - context_->has_b_frames;
+/// Returns nothing for the frames that precede the first one with a timestamp.
+std::optional<std::int64_t> VideoDecoder::find_frame_number(const AVFrame& frame) {
+  const Interval<std::int64_t> indexes{0, get_packet_count()};
+  std::int64_t timestamp = AV_NOPTS_VALUE;
+  if (has_presentation_times_) {
+    timestamp = indexes.contains(frame.pts) ? packets_[frame.pts].pts : timestamp;
   } else {
-    frame.pts = previous_frame_number_ + 1;
+    // `pkt_dts` is the index of the later packet that made the decoder output this frame.
+    previous_packet_index_ = indexes.contains(frame.pkt_dts) ? std::max(frame.pkt_dts - context_->has_b_frames, 0L)
+                                                             : previous_packet_index_ + 1;
+    timestamp = indexes.contains(previous_packet_index_) ? packets_[previous_packet_index_].dts : timestamp;
   }
-  previous_frame_number_ = frame.pts;
+  if (timestamp != AV_NOPTS_VALUE) {
+    return layout_.get_frame_number(to_source_time_s(timestamp, stream_));
+  }
+  return previous_frame_number_ ? std::optional(*previous_frame_number_ + 1) : std::nullopt;
 }
 
 }  // namespace playhead

@@ -1,7 +1,5 @@
 #include "encoder/x264/video_encoder.hpp"
 
-#include <array>
-
 #include "encoder/x264/codec.hpp"
 #include "encoder/x264/settings.hpp"
 #include "encoder/x264/tone_mapper.hpp"
@@ -15,6 +13,14 @@ const char* get_input_matrix_name(const AVFrame& frame) {
     return "auto";
   }
   return frame.width < 1280 && frame.height <= 576 ? "bt601" : "bt709";
+}
+
+bool is_interlaced(const AVFrame& frame) {
+#ifdef AV_FRAME_FLAG_INTERLACED
+  return (frame.flags & AV_FRAME_FLAG_INTERLACED) != 0;
+#else
+  return frame.interlaced_frame != 0;
+#endif
 }
 
 }  // namespace
@@ -42,9 +48,9 @@ CodecContext open_x264_encoder(const Rendition& rendition, const Timeline& timel
 }
 
 VideoEncoder::VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index,
-                           int quarter_turn_count, EncodeMonitor& monitor)
+                           Orientation orientation, EncodeMonitor& monitor)
     : frames_{timeline.get_first_frame(index), timeline.get_first_frame(index + 1)},
-      quarter_turn_count_(quarter_turn_count),
+      orientation_(orientation),
       monitor_(monitor),
       encoder_(open_x264_encoder(rendition, timeline)),
       muxer_(*encoder_, index),
@@ -69,7 +75,9 @@ void VideoEncoder::report_progress() const {
 }
 
 std::string VideoEncoder::describe_filters(const AVFrame& frame) const {
-  static constexpr std::array rotations{"", "transpose=clock,", "hflip,vflip,", "transpose=cclock,"};
+  const std::string reorientation = fmt::format("{}{}{}", orientation_.is_transposed ? "transpose=cclock_flip," : "",
+                                                orientation_.is_flipped_horizontally ? "hflip," : "",
+                                                orientation_.is_flipped_vertically ? "vflip," : "");
   const std::string color_conversion =
       is_high_dynamic_range(frame)
           ? "out_range=tv,format=yuv420p10"
@@ -77,8 +85,8 @@ std::string VideoEncoder::describe_filters(const AVFrame& frame) const {
                         get_input_matrix_name(frame));
   return fmt::format("sws_flags={};buffer=video_size={}x{}:pix_fmt={}:time_base=1/1,{}{}scale={}:{}:{},buffersink",
                      scaler_flags, frame.width, frame.height, frame.format,
-                     frame.interlaced_frame != 0 ? "bwdif=mode=send_frame," : "", rotations.at(quarter_turn_count_),
-                     encoder_->width, encoder_->height, color_conversion);
+                     is_interlaced(frame) ? "bwdif=mode=send_frame," : "", reorientation, encoder_->width,
+                     encoder_->height, color_conversion);
 }
 
 void VideoEncoder::encode_filtered_frame(Frame frame) {

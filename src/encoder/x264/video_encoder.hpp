@@ -13,7 +13,7 @@ CodecContext open_x264_encoder(const Rendition& rendition, const Timeline& timel
 /// and encoder are new for each segment, so the bytes depend only on the frames given.
 class VideoEncoder {
  public:
-  VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index, int quarter_turn_count,
+  VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index, Orientation orientation,
                EncodeMonitor& monitor);
   VideoEncoder(const VideoEncoder&) = delete;
   VideoEncoder& operator=(const VideoEncoder&) = delete;
@@ -29,7 +29,7 @@ class VideoEncoder {
   void write_packets(const AVFrame* frame);
 
   const Interval<std::int64_t> frames_;
-  const int quarter_turn_count_;
+  const Orientation orientation_;
   EncodeMonitor& monitor_;
   CodecContext encoder_;
   FragmentMuxer muxer_;

@@ -26,7 +26,7 @@ class X264FilmEncoder final : public FilmEncoder {
       : media_(media),
         layout_(std::move(state.layout)),
         cache_(source, std::move(state.header_blocks)),
-        demuxer_(cache_),
+        demuxer_(cache_, layout_),
         subtitles_(media.info, layout_, demuxer_, source) {}
 
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
@@ -96,12 +96,25 @@ class X264FilmEncoder final : public FilmEncoder {
 
   std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
                                               EncodeMonitor& monitor) {
-    auto encoder = std::make_unique<VideoEncoder>(rendition, segment.timeline, segment.index,
-                                                  get_quarter_turn_count(demuxer_.get_video_stream()), monitor);
     if (std::exchange(next_index_, segment.index + 1) != segment.index) {
       decoder_.reset();
     }
-    FrameSelector selector(segment, std::move(decoder_), [&encoder] { encoder->report_progress(); });
+    // Only a new parallel decoder decides whether the segment is damaged, so that the mode never depends on history.
+    for (DecodingPlan plan;;) {
+      const bool is_continued = decoder_ != nullptr;
+      try {
+        return submit_frames(segment, rendition, plan, monitor);
+      } catch (const IrreproducibleFrame& failure) {
+        plan = is_continued ? plan : DecodingPlan{DecodingMode::concealing, failure.damaged_keyframe_offset};
+      }
+    }
+  }
+
+  std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
+                                              DecodingPlan plan, EncodeMonitor& monitor) {
+    auto encoder = std::make_unique<VideoEncoder>(rendition, segment.timeline, segment.index,
+                                                  get_orientation(demuxer_.get_video_stream()), monitor);
+    FrameSelector selector(segment, plan, std::move(decoder_), [&encoder] { encoder->report_progress(); });
     for (auto [frame_index, end] = segment.get_frames(); frame_index < end; ++frame_index) {
       encoder->add_frame(selector.select_frame(frame_index));
     }
@@ -121,17 +134,16 @@ class X264FilmEncoder final : public FilmEncoder {
 
 /// Returns a segment of one black frame. x264 writes its version and all its parameters into it.
 Bytes encode_sample_segment() {
-  const Frame frame = allocate_video_frame(16, 16);
-  std::ranges::fill(std::span(frame->buf[0]->data, frame->buf[0]->size), 0);
+  const Frame frame = make_black_frame();
   EncodeMonitor monitor;
-  VideoEncoder encoder(build_video_ladder(frame->width, frame->height).front(), {.frame_count = 1}, {}, 0, monitor);
+  VideoEncoder encoder(build_video_ladder(frame->width, frame->height).front(), {.frame_count = 1}, {}, {}, monitor);
   encoder.add_frame(*frame);
   return encoder.finish_segment();
 }
 
 class X264Backend final : public Backend {
  public:
-  X264Backend() { install_libav_log_handler(); }
+  X264Backend() { disable_libav_log(); }
 
   ProfileId get_profile() const override {
     // Floating-point audio decoders round differently with these x86 extensions.

@@ -14,10 +14,10 @@ constexpr double unindexed_prefetch_duration_s = 2.5;
 /// Covers a lace of 8 AC-3 frames and the warm-up of the audio decoder and encoder.
 constexpr double cluster_tail_duration_s = 0.4;
 
-SeekPoint probe_offset(Demuxer& demuxer, std::int64_t offset, double end_s) {
+SeekPoint probe_offset(Demuxer& demuxer, const AVStream& stream, std::int64_t offset, double end_s) {
   const std::int64_t actual_offset = demuxer.seek_to_offset(offset);
-  while (const Packet packet = demuxer.read_video_packet()) {
-    if (const auto time_s = get_packet_time_s(*packet)) {
+  while (const Packet packet = demuxer.read_packet()) {
+    if (const auto time_s = get_packet_time_s(*packet); time_s && packet->stream_index == stream.index) {
       return {*time_s, actual_offset};
     }
   }
@@ -34,10 +34,11 @@ std::int64_t round_probe_offset(std::int64_t offset, ByteRange bounds) {
                     bounds.end - BlockCache::block_size);
 }
 
-/// Returns a position shortly before `time_s`, by interpolation search over the timestamps in the file.
-SeekPoint search_position(Demuxer& demuxer, const SourceLayout& layout, double time_s) {
-  SeekPoint low = demuxer.get_start();
-  SeekPoint high{layout.end_s, demuxer.get_source().get_size()};
+}  // namespace
+
+SeekPoint search_position(Demuxer& demuxer, const AVStream& stream, SeekPoint low, SeekPoint high, double time_s) {
+  const double end_s = high.time_s;
+  time_s = std::min(time_s, end_s - search_tolerance_s / 2);
   for (int probe_count = 0;
        time_s - low.time_s > search_tolerance_s && high.offset - low.offset > search_tolerance_bytes; ++probe_count) {
     const bool should_bisect = probe_count > interpolated_probe_count && probe_count % 2 == 1;
@@ -46,7 +47,7 @@ SeekPoint search_position(Demuxer& demuxer, const SourceLayout& layout, double t
     const ByteRange bounds{low.offset, high.offset};
     const std::int64_t offset =
         round_probe_offset(low.offset + std::llround(fraction * static_cast<double>(bounds.size())), bounds);
-    if (const SeekPoint found = probe_offset(demuxer, offset, layout.end_s); found.time_s <= time_s) {
+    if (const SeekPoint found = probe_offset(demuxer, stream, offset, end_s); found.time_s <= time_s) {
       low = found;
     } else {
       high = {found.time_s, offset};
@@ -55,32 +56,41 @@ SeekPoint search_position(Demuxer& demuxer, const SourceLayout& layout, double t
   return low;
 }
 
-}  // namespace
-
 BackwardSeek::BackwardSeek(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream, double time_s)
     : demuxer_(demuxer),
       stream_(stream),
       bytes_per_second_(static_cast<double>(demuxer.get_source().get_size()) / (layout.end_s - layout.start_s)),
+      earliest_time_s_(demuxer.has_packet_index() ? layout.start_s - 1 : demuxer.get_start().time_s),
       time_s_(time_s) {
   if (demuxer.get_keyframes().empty()) {
-    const SeekPoint position = search_position(demuxer, layout, time_s);
+    step_s_ = search_tolerance_s;
+  }
+  if (demuxer.get_keyframes().empty() && demuxer.can_seek_to_offset()) {
+    const SeekPoint end{layout.get_latest_time_s(layout.video_frames.end), demuxer.get_source().get_size()};
+    const SeekPoint position = search_position(demuxer, demuxer.get_video_stream(), demuxer.get_start(), end, time_s);
     const double duration_s = time_s - position.time_s + unindexed_prefetch_duration_s;
     demuxer.get_source().prefetch_range(position.offset, std::llround(duration_s * bytes_per_second_));
     offset_ = position.offset;
     time_s_ = position.time_s;
-    step_s_ = search_tolerance_s;
   }
   position_demuxer();
 }
 
+bool BackwardSeek::is_at_start() const {
+  if (offset_) {
+    return *offset_ <= demuxer_.get_start().offset;
+  }
+  return get_time_s() <= (is_keyframe_seek() ? demuxer_.get_keyframes().front().time_s : earliest_time_s_);
+}
+
 bool BackwardSeek::step_back() {
-  if (offset_ ? *offset_ <= demuxer_.get_start().offset : get_time_s() <= demuxer_.get_keyframes().front().time_s) {
+  if (is_at_start()) {
     return false;
   }
   if (!std::exchange(has_tried_cluster_tail_, true) && enter_preceding_cluster()) {
     return true;
   }
-  const std::int64_t previous_offset = get_offset();
+  const std::int64_t previous_offset = offset_ || is_keyframe_seek() ? get_offset() : 0;
   time_s_ = get_time_s() - (is_keyframe_seek() ? av_q2d(demuxer_.get_video_stream().time_base) : step_s_);
   if (offset_) {
     *offset_ -= std::llround(step_s_ * bytes_per_second_);
@@ -102,7 +112,8 @@ std::int64_t BackwardSeek::get_offset() const {
 }
 
 bool BackwardSeek::is_keyframe_seek() const {
-  return !offset_ && (!demuxer_.has_packet_index() || &stream_ == &demuxer_.get_video_stream());
+  return !demuxer_.get_keyframes().empty() &&
+         (!demuxer_.has_packet_index() || &stream_ == &demuxer_.get_video_stream());
 }
 
 /// Matroska audio needs only the last moments before a keyframe, not the whole preceding keyframe interval.
@@ -123,10 +134,11 @@ bool BackwardSeek::enter_preceding_cluster() {
 }
 
 void BackwardSeek::position_demuxer() {
-  if (demuxer_.has_packet_index()) {
+  if (!demuxer_.can_seek_to_offset()) {
     demuxer_.seek_to_time(stream_, time_s_);
   } else {
-    demuxer_.seek_to_offset(get_offset());
+    // Audio may be stored before the first indexed keyframe.
+    demuxer_.seek_to_offset(is_at_start() ? 0 : get_offset());
   }
 }
 

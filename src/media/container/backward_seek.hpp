@@ -12,6 +12,8 @@ class BackwardSeek {
   /// Moves `demuxer` to the first position.
   BackwardSeek(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream, double time_s);
 
+  /// Whether there is no earlier position.
+  bool is_at_start() const;
   /// Moves the demuxer to an earlier position. Returns false, and leaves it where it is, if there is none.
   bool step_back();
   /// Returns the approximate source time of the current position.
@@ -26,12 +28,17 @@ class BackwardSeek {
   Demuxer& demuxer_;
   const AVStream& stream_;
   double bytes_per_second_;
+  double earliest_time_s_;
   double time_s_;
   double step_s_ = 0.125;
   bool has_tried_cluster_tail_ = false;
-  /// Absent if the file has an index.
+  /// Present if the position was found by a search over offsets.
   std::optional<std::int64_t> offset_;
 };
+
+/// Returns a position from `low` on whose first packet of `stream` is shortly before `time_s`, by interpolation search
+/// over the timestamps in the file. `high` is the end of the stream.
+SeekPoint search_position(Demuxer& demuxer, const AVStream& stream, SeekPoint low, SeekPoint high, double time_s);
 
 /// Returns the last of `points` at or before `time_s`, or else the first. `points` must not be empty.
 const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s);

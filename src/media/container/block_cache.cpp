@@ -21,6 +21,15 @@ std::string_view BlockCache::read_block_suffix(std::int64_t offset) {
   return load_block(align_down(offset)).view().substr(offset % block_size);
 }
 
+std::string BlockCache::read_range(ByteRange range) {
+  range = range.intersect({0, get_size()});
+  std::string bytes;
+  while (std::ssize(bytes) < range.size()) {
+    bytes += read_block_suffix(range.begin + std::ssize(bytes)).substr(0, range.size() - bytes.size());
+  }
+  return bytes;
+}
+
 void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   const std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());
@@ -34,6 +43,12 @@ void BlockCache::clear() {
   blocks_.clear();
   prefetched_ = {};
   read_ahead_window_ = {};
+}
+
+void BlockCache::trim() {
+  if (std::ssize(blocks_) * block_size > capacity_bytes / 4) {
+    clear();
+  }
 }
 
 void BlockCache::read_ahead(std::int64_t block_offset) {

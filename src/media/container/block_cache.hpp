@@ -27,12 +27,16 @@ class BlockCache {
   /// Returns the bytes from `offset` to the end of its block, or none outside the file. Throws
   /// ErrorCode::source_damaged if the cache would outgrow its limit, or the exception that the SourceReader threw.
   std::string_view read_block_suffix(std::int64_t offset);
+  /// Returns the part of `range` that lies inside the file. Throws like read_block_suffix().
+  std::string read_range(ByteRange range);
   /// Passes the blocks of the range that lie inside the file to SourceReader::prefetch.
   void prefetch_range(std::int64_t offset, std::int64_t size);
 
   /// Returns the blocks that were read from the source since the last clear().
   const SourceBlocks& get_blocks() const { return blocks_; }
   void clear();
+  /// Drops the blocks once they take a quarter of the limit. For a reader that passes over much of the file.
+  void trim();
   /// While this is set, the source is not accessed: a read of any other block throws ErrorCode::not_found.
   void set_cached_only(bool is_cached_only) { is_cached_only_ = is_cached_only; }
 

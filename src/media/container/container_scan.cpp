@@ -23,10 +23,7 @@ constexpr std::int64_t long_size_marker = std::int64_t{1} << 56;
 
 /// Pads with zeros past the end of the file.
 std::string read_bytes(BlockCache& source, std::int64_t offset, std::size_t size) {
-  std::string bytes(source.read_block_suffix(offset).substr(0, size));
-  if (bytes.size() < size) {
-    bytes += source.read_block_suffix(offset + std::ssize(bytes));
-  }
+  std::string bytes = source.read_range({offset, offset + static_cast<std::int64_t>(size)});
   bytes.resize(size);
   return bytes;
 }
@@ -82,13 +79,20 @@ std::int64_t find_fragment(BlockCache& source, std::int64_t offset) {
   return type_offset ? *type_offset - 4 : source.get_size();
 }
 
+std::int64_t find_pack(BlockCache& source, std::int64_t offset) {
+  return find_signature(source, offset, "\0\0\1\xBA"sv).value_or(source.get_size());
+}
+
 ByteRange find_last_cluster(BlockCache& source, ByteRange clusters) {
-  for (std::int64_t offset = clusters.begin; offset < clusters.end;
-       offset = read_element_content(source, offset + top_level_id_size).end) {
-    source.prefetch_range(offset, top_level_id_size);
-    clusters.begin = offset;
+  ByteRange cluster{clusters.begin, clusters.begin};
+  while (cluster.end < clusters.end) {
+    source.prefetch_range(cluster.end, top_level_id_size);
+    if (read_bytes(source, cluster.end, top_level_id_size) != cluster_id) {
+      break;
+    }
+    cluster = {cluster.end, read_element_content(source, cluster.end + top_level_id_size).end};
   }
-  return clusters;
+  return cluster;
 }
 
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix) {
@@ -150,7 +154,7 @@ Overlay make_cluster_header(ByteRange block) {
 
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size) {
   const ByteRange content = read_element_content(source, cluster.begin + top_level_id_size);
-  if (content.end != cluster.end || cluster.size() <= tail_size) {
+  if (cluster.end > source.get_size() || cluster.size() <= tail_size) {
     return {};
   }
   std::int64_t first_block = content.begin;

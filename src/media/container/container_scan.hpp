@@ -11,11 +11,13 @@ namespace playhead {
 /// The size of the id of a cluster and of the other top-level Matroska elements.
 inline constexpr int top_level_id_size = 4;
 
-/// Both return the offset of the first Matroska cluster or MP4 fragment at or after `offset`, or the size of the file.
+/// These return the offset of the first Matroska cluster, MP4 fragment or MPEG-PS pack at or after `offset`, or the
+/// size of the file.
 std::int64_t find_cluster(BlockCache& source, std::int64_t offset);
 std::int64_t find_fragment(BlockCache& source, std::int64_t offset);
+std::int64_t find_pack(BlockCache& source, std::int64_t offset);
 
-/// Returns the last of the consecutive Matroska clusters in `clusters`, reading only their headers.
+/// Returns the last of the consecutive Matroska clusters that begin in `clusters`, reading only their headers.
 ByteRange find_last_cluster(BlockCache& source, ByteRange clusters);
 
 /// Returns the first Matroska codec id in the header that begins with `prefix`, or an empty string.

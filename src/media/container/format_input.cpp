@@ -1,34 +1,62 @@
 #include "media/container/format_input.hpp"
 
+#include "media/container/container_kind.hpp"
+
 namespace playhead {
 
 FormatInput::FormatInput(BlockCache& source)
     : source_(source),
       io_(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(BlockCache::block_size)), BlockCache::block_size, 0,
                              this, read_source, nullptr, seek_source)) {
-  install_libav_log_handler();
+  disable_libav_log();
 }
 
 const AVInputFormat* FormatInput::probe_format() {
-  constexpr unsigned maximum_probe_size = 64 << 10;
   const AVInputFormat* input_format = nullptr;
-  check_source(av_probe_input_buffer2(io_.get(), &input_format, "", nullptr, 0, maximum_probe_size));
+  check_source(av_probe_input_buffer2(io_.get(), &input_format, "", nullptr, 0, 0));
   return input_format;
 }
 
 int FormatInput::open_format(const AVInputFormat& input_format, int flags) {
-  // Otherwise a short seek reads the bytes that it skips.
-  io_->direct = 1;
+  // Otherwise a short seek reads the bytes that it skips. Some other demuxers compute checksums from the buffer.
+  io_->direct = identify_container(&input_format) == Container::other ? 0 : 1;
   avio_seek(io_.get(), 0, SEEK_SET);
   AVFormatContext* format = avformat_alloc_context();
   format->pb = io_.get();
   format->flags |= flags;
-  format->opaque = static_cast<DamageListener*>(this);
+  // No protocol has this name. Nested contexts inherit the list.
+  format->protocol_whitelist = av_strdup("none");
   // A demuxer drops index entries when its index outgrows this size.
   format->max_index_size = std::numeric_limits<int>::max();
   const int result = avformat_open_input(&format, "", &input_format, nullptr);
   format_.reset(format);
   return check_source(result);
+}
+
+void FormatInput::probe_streams() {
+  format_->fps_probe_size = 0;
+  format_->max_analyze_duration = AV_TIME_BASE * 10L;
+  format_->skip_estimate_duration_from_pts = 1;
+  check_libav_call(check_source(avformat_find_stream_info(format_.get(), nullptr)), "identify the streams",
+                   ErrorCode::unsupported_media);
+}
+
+int FormatInput::seek_to_time(const AVStream& stream, double time_s, int extra_flags) {
+  const std::int64_t timestamp = std::llround(time_s / av_q2d(stream.time_base));
+  return check_source(av_seek_frame(format_.get(), stream.index, timestamp, AVSEEK_FLAG_BACKWARD | extra_flags));
+}
+
+Packet FormatInput::read_packet() {
+  Packet packet(av_packet_alloc());
+  int result = format_ ? AVERROR(EAGAIN) : AVERROR_EOF;
+  while (result == AVERROR(EAGAIN)) {
+    result = check_source(av_read_frame(format_.get(), packet.get()));
+  }
+  if (result < 0) {
+    return nullptr;
+  }
+  packet->time_base = format_->streams[packet->stream_index]->time_base;
+  return packet;
 }
 
 int FormatInput::check_source(int result) {
@@ -42,13 +70,14 @@ int FormatInput::read_source(void* opaque, std::uint8_t* buffer, int size) {
   auto& self = *static_cast<FormatInput*>(opaque);
   int count = 0;
   try {
-    if (!self.source_failure_) {
+    if (!self.source_failure_ && !self.has_reached_read_limit()) {
       count = static_cast<int>(self.read_available_bytes().copy(reinterpret_cast<char*>(buffer), size));
     }
   } catch (...) {
     self.source_failure_ = std::current_exception();
   }
   self.position_ += count;
+  self.remaining_read_size_ -= count;
   // A failure is reported as the end of the file, because the next seek clears only that state.
   return count > 0 ? count : AVERROR_EOF;
 }

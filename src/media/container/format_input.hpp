@@ -7,13 +7,15 @@
 
 namespace playhead {
 
-/// An AVFormatContext that reads from a BlockCache.
-class FormatInput : private DamageListener {
+/// An AVFormatContext that reads from a BlockCache, and can open nothing else.
+class FormatInput {
  public:
   explicit FormatInput(BlockCache& source);
   FormatInput(const FormatInput&) = delete;
   FormatInput& operator=(const FormatInput&) = delete;
 
+  BlockCache& get_source() const { return source_; }
+  const Overlay& get_overlay() const { return overlay_; }
   /// Takes effect at the next seek.
   void set_overlay(Overlay overlay) { overlay_ = std::move(overlay); }
   /// Returns null if libavformat does not recognize the file.
@@ -22,25 +24,33 @@ class FormatInput : private DamageListener {
   int open_format(const AVInputFormat& input_format, int flags);
   /// Returns null unless open_format() has succeeded.
   AVFormatContext* get_format() const { return format_.get(); }
+  /// Reads packets until the parameters of all streams are known. Throws ErrorCode::unsupported_media.
+  void probe_streams();
+  /// Seeks to a keyframe of the stream with the index of `stream`, at or before `time_s`. Returns the result of
+  /// av_seek_frame.
+  int seek_to_time(const AVStream& stream, double time_s, int extra_flags = 0);
+  /// Returns null at the end, or if the format is not open.
+  Packet read_packet();
+
+  /// Makes the file appear to end after `size` further bytes have been read.
+  void limit_read_size(std::int64_t size) { remaining_read_size_ = size; }
+  bool has_reached_read_limit() const { return remaining_read_size_ <= 0; }
 
   /// Returns the `result` of a libavformat call, or throws the exception that the source threw during that call.
   int check_source(int result);
-  /// Returns whether the demuxer has reported damaged bytes since the previous call.
-  bool take_damage_report() { return std::exchange(has_damage_report_, false); }
 
  private:
   static int read_source(void* opaque, std::uint8_t* buffer, int size);
   static std::int64_t seek_source(void* opaque, std::int64_t offset, int whence);
   static void free_io_context(AVIOContext** context);
 
-  void on_damage(std::int64_t /*packet_number*/) override { has_damage_report_ = true; }
   std::string_view read_available_bytes();
 
   BlockCache& source_;
   Overlay overlay_;
   std::int64_t position_ = 0;
   std::exception_ptr source_failure_;
-  bool has_damage_report_ = false;
+  std::int64_t remaining_read_size_ = std::numeric_limits<std::int64_t>::max();
   LibavPointer<AVIOContext, free_io_context> io_;
   LibavPointer<AVFormatContext, avformat_close_input> format_;
 };

@@ -2,33 +2,12 @@
 
 #include <array>
 #include <cmath>
-#include <mutex>
 
 extern "C" {
 #include <libavutil/avstring.h>
-#include <libavutil/display.h>
 }
 
 namespace playhead {
-namespace {
-
-void notify_listener(void* listener, std::int64_t packet_number) {
-  if (listener) {
-    static_cast<DamageListener*>(listener)->on_damage(packet_number);
-  }
-}
-
-void handle_log_message(void* context, int level, const char* format, va_list /*arguments*/) {
-  const AVClass* context_class = context ? *static_cast<const AVClass**>(context) : nullptr;
-  if (context_class == avformat_get_class() && level <= AV_LOG_ERROR) {
-    notify_listener(static_cast<AVFormatContext*>(context)->opaque, 0);
-  } else if (context_class == avcodec_get_class() && std::string_view(format).starts_with("concealing")) {
-    const auto* decoder = static_cast<AVCodecContext*>(context);
-    notify_listener(decoder->opaque, decoder->reordered_opaque);
-  }
-}
-
-}  // namespace
 
 int check_libav_call(int result, std::string_view operation, ErrorCode code) {
   if (result < 0) {
@@ -40,11 +19,6 @@ int check_libav_call(int result, std::string_view operation, ErrorCode code) {
   return result;
 }
 
-void install_libav_log_handler() {
-  static std::once_flag installed;
-  std::call_once(installed, av_log_set_callback, handle_log_message);
-}
-
 std::optional<double> get_packet_time_s(const AVPacket& packet) {
   const std::int64_t timestamp = packet.pts == AV_NOPTS_VALUE ? packet.dts : packet.pts;
   if (timestamp == AV_NOPTS_VALUE) {
@@ -53,11 +27,29 @@ std::optional<double> get_packet_time_s(const AVPacket& packet) {
   return static_cast<double>(timestamp) * av_q2d(packet.time_base);
 }
 
-int get_quarter_turn_count(const AVStream& stream) {
-  const std::uint8_t* matrix = av_stream_get_side_data(&stream, AV_PKT_DATA_DISPLAYMATRIX, nullptr);
-  const double counterclockwise_degrees =
-      matrix ? av_display_rotation_get(reinterpret_cast<const std::int32_t*>(matrix)) : 0;
-  return static_cast<int>(std::lround(-counterclockwise_degrees / 90) & 3);
+std::span<const AVIndexEntry> list_index_entries(const AVStream& stream) {
+  return {avformat_index_get_entry(const_cast<AVStream*>(&stream), 0),
+          static_cast<std::size_t>(avformat_index_get_entries_count(&stream))};
+}
+
+const std::uint8_t* find_side_data(const AVStream& stream, AVPacketSideDataType type) {
+#if LIBAVFORMAT_VERSION_MAJOR >= 61
+  const AVCodecParameters& codec = *stream.codecpar;
+  const AVPacketSideData* side_data = av_packet_side_data_get(codec.coded_side_data, codec.nb_coded_side_data, type);
+  return side_data ? side_data->data : nullptr;
+#else
+  return av_stream_get_side_data(&stream, type, nullptr);
+#endif
+}
+
+Orientation get_orientation(const AVStream& stream) {
+  const auto* matrix = reinterpret_cast<const std::int32_t*>(find_side_data(stream, AV_PKT_DATA_DISPLAYMATRIX));
+  if (!matrix) {
+    return {};
+  }
+  // The matrix maps (x, y) to (a x + c y, b x + d y).
+  const auto [a, b, c, d] = std::array<std::int64_t, 4>{matrix[0], matrix[1], matrix[3], matrix[4]};
+  return std::abs(b) > std::abs(a) ? Orientation{true, c < 0, b < 0} : Orientation{false, a < 0, d < 0};
 }
 
 std::string remove_invalid_utf8(std::string_view text) {

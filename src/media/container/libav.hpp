@@ -31,21 +31,12 @@ using CodecContext = LibavPointer<AVCodecContext, avcodec_free_context>;
 /// Returns `result`, or throws an Error with `code` if it is negative. `operation` completes "cannot ...".
 int check_libav_call(int result, std::string_view operation, ErrorCode code = ErrorCode::internal);
 
-/// Learns of damage that a demuxer skips or a decoder conceals, which FFmpeg reports only in its log. It receives the
-/// reports of every AVFormatContext and AVCodecContext whose `opaque` points to it, possibly on a decoder's thread.
-class DamageListener {
- public:
-  virtual ~DamageListener() = default;
-  /// `packet_number` is the decoder's `reordered_opaque`, or 0 for a demuxer.
-  virtual void on_damage(std::int64_t packet_number) = 0;
-};
-
-/// Routes FFmpeg's log to the DamageListeners instead of stderr.
-void install_libav_log_handler();
+/// Keeps FFmpeg's messages out of stderr, which is the host's log.
+inline void disable_libav_log() { av_log_set_level(AV_LOG_QUIET); }
 
 inline std::span<AVStream*> list_streams(const AVFormatContext& format) { return {format.streams, format.nb_streams}; }
 
-/// Source time is a container's timestamp in seconds. It differs from film time by the time of the first video frame.
+/// Source time is a container's timestamp in seconds, without discontinuities. Film time 0 is SourceLayout::start_s.
 inline double to_source_time_s(std::int64_t timestamp, const AVStream& stream) {
   return static_cast<double>(timestamp) * av_q2d(stream.time_base);
 }
@@ -53,8 +44,20 @@ inline double to_source_time_s(std::int64_t timestamp, const AVStream& stream) {
 /// Returns the source time of `packet`: its presentation time, or its decoding time if the container has no other.
 std::optional<double> get_packet_time_s(const AVPacket& packet);
 
-/// Returns how many clockwise quarter turns, 0 to 3, display the frames of `stream` upright.
-int get_quarter_turn_count(const AVStream& stream);
+/// The result is valid until the next read or seek.
+std::span<const AVIndexEntry> list_index_entries(const AVStream& stream);
+
+/// Returns null if `stream` has no side data of `type`.
+const std::uint8_t* find_side_data(const AVStream& stream, AVPacketSideDataType type);
+
+/// The operations that display a frame upright, in the order in which they apply.
+struct Orientation {
+  bool is_transposed = false;
+  bool is_flipped_horizontally = false;
+  bool is_flipped_vertically = false;
+};
+
+Orientation get_orientation(const AVStream& stream);
 
 std::string remove_invalid_utf8(std::string_view text);
 

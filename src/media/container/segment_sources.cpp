@@ -1,7 +1,7 @@
 #include "media/container/segment_sources.hpp"
 
+#include "media/container/audio_packets.hpp"
 #include "media/container/backward_seek.hpp"
-#include "media/container/companion_packets.hpp"
 
 namespace playhead {
 namespace {
@@ -37,7 +37,7 @@ class FrameOffsets {
         extents_.back().frames.end = number;
         extents_.back().bytes.end = keyframe.offset;
       }
-      extents_.push_back({{number, layout.get_frame_number(layout.end_s)}, {keyframe.offset, source_size}});
+      extents_.push_back({{number, layout.video_frames.end}, {keyframe.offset, source_size}});
     }
   }
 
@@ -82,7 +82,8 @@ ByteRange include_audio(ByteRange range, const AVStream& stream, TimeWindow segm
 }  // namespace
 
 std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const SourceLayout& layout,
-                                                  const Timeline& timeline) {
+                                                  const FilmInfo& info) {
+  const Timeline& timeline = info.timeline;
   const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
   std::vector<SegmentSource> segments(timeline.get_segment_count());
   if (keyframes.empty()) {
@@ -93,13 +94,13 @@ std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const 
   const double lookahead_s = audio_lookahead_s + (demuxer.has_packet_index() ? 0 : keyframe_allowance_s);
   const std::int64_t lookahead_count = std::llround(lookahead_s * layout.frames_per_second);
   for (SegmentIndex index; SegmentSource& segment : segments) {
-    const std::int64_t first_number = timeline.get_first_frame(index) * layout.frame_step;
-    const std::int64_t end_number = timeline.get_first_frame(index + 1) * layout.frame_step;
+    const std::int64_t first_number = layout.get_source_frame_number(timeline.get_first_frame(index));
+    const std::int64_t end_number = std::max(timeline.get_first_frame(index + 1) * layout.frame_step, first_number + 1);
     const SeekPoint& keyframe = find_seek_point(keyframes, layout.get_latest_time_s(first_number));
     ByteRange range{keyframe.offset, offsets.get_end_offset(end_number)};
-    for (const auto& [id, track] : layout.tracks) {
-      const AVStream& stream = demuxer.get_stream(track.file_index ? 0 : track.stream_index);
-      if (!track.file_index && stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+    for (const Rendition& rendition : info.renditions) {
+      if (rendition.kind == RenditionKind::audio && rendition.is_default) {
+        const AVStream& stream = demuxer.get_stream(layout.tracks.at(rendition.id).stream_index);
         range = demuxer.get_container() == Container::mp4
                     ? include_audio(range, stream, layout.get_segment_window(timeline, index))
                     : ByteRange{range.begin, offsets.get_end_offset(end_number + lookahead_count)};

@@ -6,8 +6,8 @@
 
 namespace playhead {
 
-/// Predicts from the container's index which bytes each segment of `timeline` is made from.
+/// Predicts from the container's index which bytes each segment of the video and the default audio track is made from.
 std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const SourceLayout& layout,
-                                                  const Timeline& timeline);
+                                                  const FilmInfo& info);
 
 }  // namespace playhead

@@ -3,23 +3,48 @@
 #include "media/framed_json.hpp"
 
 namespace playhead {
+namespace {
+
+double get_rounding_fraction(const std::vector<RoundingThreshold>& thresholds, double time_s) {
+  const auto next = std::ranges::upper_bound(thresholds, time_s, {}, &RoundingThreshold::begin_s);
+  return next == thresholds.begin() ? RoundingThreshold().fraction : std::prev(next)->fraction;
+}
+
+}  // namespace
+
+std::int64_t SourceLayout::get_frame_number(double time_s) const {
+  return std::llround((time_s - start_s) * frames_per_second + 0.5 -
+                      get_rounding_fraction(rounding_thresholds, time_s));
+}
+
+double SourceLayout::get_latest_time_s(std::int64_t frame_number) const {
+  const double grid_time_s = start_s + static_cast<double>(frame_number) / frames_per_second;
+  const double fraction = get_rounding_fraction(rounding_thresholds, grid_time_s + 0.65 / frames_per_second);
+  return grid_time_s + (fraction - 0.01) / frames_per_second;
+}
 
 Bytes serialize_container_state(const ContainerState& state) {
+  const std::span entries = state.layout.scanned_entries;
+  std::string content(reinterpret_cast<const char*>(entries.data()), entries.size_bytes());
   std::vector<std::int64_t> offsets;
-  std::string content;
   for (const auto& [offset, block] : state.header_blocks) {
     offsets.push_back(offset);
     content += block.view();
   }
-  return FramedJson{{{"layout", state.layout}, {"block_offsets", offsets}}, Bytes(std::move(content))}.serialize();
+  const Json header = {{"layout", state.layout}, {"scanned_size", entries.size_bytes()}, {"block_offsets", offsets}};
+  return FramedJson{header, Bytes(std::move(content))}.serialize();
 }
 
 ContainerState parse_container_state(const Bytes& serialized) {
   const auto [header, content] = FramedJson::parse(serialized);
   ContainerState state{.layout = header.at("layout")};
-  for (const std::int64_t offset : header.at("block_offsets")) {
-    const Bytes block = content.slice(state.header_blocks.size() * BlockCache::block_size, BlockCache::block_size);
-    state.header_blocks[offset] = block;
+  const std::string_view entry_bytes = content.view().substr(0, header.value("scanned_size", 0UL));
+  std::vector<ScannedEntry>& entries = state.layout.scanned_entries;
+  entries.resize(entry_bytes.size() / sizeof(ScannedEntry));
+  entry_bytes.copy(reinterpret_cast<char*>(entries.data()), std::span(entries).size_bytes());
+  for (std::size_t position = entry_bytes.size(); const std::int64_t offset : header.at("block_offsets")) {
+    state.header_blocks[offset] = content.slice(position, BlockCache::block_size);
+    position += BlockCache::block_size;
   }
   return state;
 }

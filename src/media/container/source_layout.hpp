@@ -13,6 +13,27 @@ struct TimeWindow {
   double end_s = 0;
 };
 
+/// An offset to which a Demuxer can seek, and the time of the first packet of a stream that follows it.
+struct SeekPoint {
+  double time_s = 0;
+  std::int64_t offset = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeekPoint, time_s, offset)
+
+/// Where the packets of an audio stream are. The default value stands for an unknown extent.
+struct AudioExtent {
+  SeekPoint first{std::numeric_limits<double>::lowest()};
+  /// The last packet that has a timestamp.
+  SeekPoint last{std::numeric_limits<double>::max()};
+  /// The source time at which the last packet ends.
+  double end_s = std::numeric_limits<double>::max();
+  /// Whether the packets are stored within a few seconds of the video that has their time.
+  bool is_interleaved = true;
+
+  bool is_empty() const { return end_s <= first.time_s; }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AudioExtent, first, last, end_s, is_interleaved)
+
 /// The stream from which an audio or subtitle rendition is made.
 struct SourceTrack {
   int stream_index = 0;
@@ -21,31 +42,68 @@ struct SourceTrack {
   /// As in Sidecar, for subtitles beside the film. `stream_index` then counts the tracks of that file.
   std::optional<int> file_index;
   std::optional<int> data_file_index;
+  AudioExtent extent;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
-                                                data_file_index)
+                                                data_file_index, extent)
+
+/// A discontinuity in the timestamps of an MPEG transport or program stream.
+struct TimestampJump {
+  /// The first video packet after the discontinuity, with its corrected time.
+  SeekPoint position;
+  /// What is added to the stored timestamps from there to the next discontinuity.
+  double shift_s = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimestampJump, position, shift_s)
+
+/// From `begin_s` on, a time that is at least `fraction` of a frame interval past a point of the frame grid belongs to
+/// the next point.
+struct RoundingThreshold {
+  double begin_s = 0;
+  double fraction = 0.5;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoundingThreshold, begin_s, fraction)
+
+/// An entry of libavformat's index that was found by reading the whole file. It is stored as these bytes.
+struct ScannedEntry {
+  std::int64_t offset = 0;
+  std::int64_t timestamp = 0;
+  std::int32_t size = 0;
+  std::int16_t stream_index = 0;
+  std::int16_t flags = 0;
+};
 
 /// What indexing measured that the container's header does not state.
 struct SourceLayout {
-  /// The source times at which the first video frame begins and the last one ends.
+  /// The source times at which the film begins and ends. They cover the video and every audio track.
   double start_s = 0;
   double end_s = 0;
   /// The source's nominal frame rate, which is `frame_step` times the output's.
   double frames_per_second = 0;
   std::int64_t frame_step = 1;
+  /// The frame numbers that the video covers. Before and after them, the nearest frame is shown.
+  Interval<std::int64_t> video_frames{0, std::numeric_limits<int>::max()};
   std::map<RenditionId, SourceTrack> tracks;
+  /// Both are sorted.
+  std::vector<TimestampJump> timestamp_jumps;
+  std::vector<RoundingThreshold> rounding_thresholds;
+  /// Empty unless the file can be sought neither by its own index nor by its timestamps.
+  std::vector<ScannedEntry> scanned_entries;
 
   TimeWindow get_segment_window(const Timeline& timeline, SegmentIndex index) const {
     return {start_s + timeline.get_segment_start_s(index), start_s + timeline.get_segment_start_s(index + 1)};
   }
   /// Rounds a source time to the nominal frame grid, on which output frame n has the number n * `frame_step`.
-  std::int64_t get_frame_number(double time_s) const { return std::llround((time_s - start_s) * frames_per_second); }
+  std::int64_t get_frame_number(double time_s) const;
   /// Returns a source time just below the latest that has `frame_number`.
-  double get_latest_time_s(std::int64_t frame_number) const {
-    return start_s + (static_cast<double>(frame_number) + 0.45) / frames_per_second;
+  double get_latest_time_s(std::int64_t frame_number) const;
+  /// Returns the number of the source frame that an output frame shows, if the source has a frame with every number.
+  std::int64_t get_source_frame_number(std::int64_t output_frame_index) const {
+    return std::clamp(output_frame_index * frame_step, video_frames.begin, video_frames.end - 1);
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceLayout, start_s, end_s, frames_per_second, frame_step, tracks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, frames_per_second, frame_step,
+                                                video_frames, tracks, timestamp_jumps, rounding_thresholds)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

@@ -12,7 +12,7 @@ using Tracks = std::vector<std::pair<Rendition, SourceTrack>>;
 
 Tracks list_embedded_tracks(const Demuxer& demuxer) {
   Tracks tracks;
-  for (const AVStream* stream : list_streams(demuxer.get_format())) {
+  for (const AVStream* stream : demuxer.get_streams()) {
     const AVCodecID codec = stream->codecpar->codec_id;
     // The index of an AVI file does not give the times of subtitle packets.
     if (stream->codecpar->codec_type != AVMEDIA_TYPE_SUBTITLE || avcodec_find_decoder(codec) == nullptr ||

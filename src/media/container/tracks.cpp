@@ -11,10 +11,6 @@ extern "C" {
 namespace playhead {
 namespace {
 
-constexpr std::int64_t audio_bits_per_second = 128'000;
-/// How far after a keyframe a packet of an audio stream is searched for.
-constexpr double audio_search_duration_s = 1;
-
 std::string get_label(const AVDictionary* metadata, const char* key) {
   const AVDictionaryEntry* entry = av_dict_get(metadata, key, nullptr, 0);
   return remove_invalid_utf8(std::string_view(entry ? entry->value : "").substr(0, maximum_label_size));
@@ -31,54 +27,13 @@ std::string get_codec_name(const Demuxer& demuxer, const AVCodecParameters& code
   return avcodec_get_name(codec.codec_id);
 }
 
-[[noreturn]] void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec) {
+}  // namespace
+
+void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec) {
   throw Error(ErrorCode::unsupported_media,
               fmt::format("there is no decoder for the {} codec '{}'", av_get_media_type_string(codec.codec_type),
                           get_codec_name(demuxer, codec)));
 }
-
-bool is_decodable(const AVCodecParameters& codec) { return avcodec_find_decoder(codec.codec_id) != nullptr; }
-
-std::vector<const AVStream*> list_audio_streams(const Demuxer& demuxer) {
-  std::vector<const AVStream*> streams;
-  const AVStream* unsupported_stream = nullptr;
-  for (const AVStream* stream : list_streams(demuxer.get_format())) {
-    if (stream->codecpar->codec_type != AVMEDIA_TYPE_AUDIO || streams.size() == maximum_tracks_per_kind) {
-      continue;
-    }
-    if (is_decodable(*stream->codecpar)) {
-      streams.push_back(stream);
-    } else {
-      unsupported_stream = stream;
-    }
-  }
-  if (streams.empty() && unsupported_stream) {
-    throw_unsupported_codec(demuxer, *unsupported_stream->codecpar);
-  }
-  return streams;
-}
-
-std::optional<double> find_packet_time_s(Demuxer& demuxer, const AVStream& stream, const SeekPoint& start) {
-  demuxer.seek_to_offset(start.offset);
-  for (Packet packet = demuxer.read_packet();
-       packet && get_packet_time_s(*packet) < start.time_s + audio_search_duration_s; packet = demuxer.read_packet()) {
-    if (packet->stream_index == stream.index) {
-      return get_packet_time_s(*packet);
-    }
-  }
-  return std::nullopt;
-}
-
-/// Searches after the last keyframe first, because measuring the duration has read those bytes.
-std::optional<double> find_audio_frame_time_s(Demuxer& demuxer, const AVStream& stream) {
-  const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
-  const auto time_s = keyframes.empty() ? std::nullopt : find_packet_time_s(demuxer, stream, keyframes.back());
-  return time_s ? time_s : find_packet_time_s(demuxer, stream, demuxer.get_start());
-}
-
-bool has_default_flag(const AVStream* stream) { return (stream->disposition & AV_DISPOSITION_DEFAULT) != 0; }
-
-}  // namespace
 
 std::string get_title(const Demuxer& demuxer) { return get_label(demuxer.get_format().metadata, "title"); }
 
@@ -96,11 +51,11 @@ Rendition describe_stream(const AVStream& stream) {
 std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
   const AVStream& stream = demuxer.get_video_stream();
   const AVCodecParameters& codec = *stream.codecpar;
-  if (!is_decodable(codec)) {
+  if (!avcodec_find_decoder(codec.codec_id)) {
     throw_unsupported_codec(demuxer, codec);
   }
-  const auto* dolby_vision = reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(
-      av_stream_get_side_data(&stream, AV_PKT_DATA_DOVI_CONF, nullptr));
+  const auto* dolby_vision =
+      reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(find_side_data(stream, AV_PKT_DATA_DOVI_CONF));
   if (dolby_vision && dolby_vision->dv_profile == 5) {
     throw Error(ErrorCode::unsupported_media, "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer");
   }
@@ -114,35 +69,15 @@ std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
                                                           display_width, codec.height, maximum_frame_dimension));
   }
   const auto width = static_cast<int>(display_width);
-  return get_quarter_turn_count(stream) % 2 == 0 ? build_video_ladder(width, codec.height)
-                                                 : build_video_ladder(codec.height, width);
+  return get_orientation(stream).is_transposed ? build_video_ladder(codec.height, width)
+                                               : build_video_ladder(width, codec.height);
 }
 
-std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxer) {
-  std::vector<std::pair<Rendition, SourceTrack>> tracks;
-  const auto streams = list_audio_streams(demuxer);
-  const auto flagged = std::ranges::find_if(streams, has_default_flag);
-  const auto default_number = flagged == streams.end() ? 0 : flagged - streams.begin();
-  for (int number = 0; const AVStream* stream : streams) {
-    Rendition rendition = describe_stream(*stream);
-    rendition.id = RenditionId(fmt::format("audio-{}", number));
-    rendition.kind = RenditionKind::audio;
-    rendition.bits_per_second = audio_bits_per_second;
-    rendition.codecs = "mp4a.40.2";
-    rendition.is_default = number++ == default_number;
-    const bool needs_grid = demuxer.get_container() == Container::matroska;
-    tracks.emplace_back(
-        rendition, SourceTrack{stream->index, needs_grid ? find_audio_frame_time_s(demuxer, *stream) : std::nullopt});
-  }
-  return tracks;
-}
-
-std::vector<Chapter> list_chapters(const Demuxer& demuxer, const Timeline& timeline) {
+std::vector<Chapter> list_chapters(const Demuxer& demuxer, const SourceLayout& layout, const Timeline& timeline) {
   const AVFormatContext& format = demuxer.get_format();
   std::vector<Chapter> chapters;
   for (const AVChapter* chapter : std::span(format.chapters, format.nb_chapters)) {
-    const double start_s =
-        static_cast<double>(chapter->start) * av_q2d(chapter->time_base) - demuxer.get_start().time_s;
+    const double start_s = static_cast<double>(chapter->start) * av_q2d(chapter->time_base) - layout.start_s;
     if (start_s < timeline.get_duration_s() && chapters.size() < maximum_chapter_count) {
       chapters.push_back({std::max(start_s, 0.0), get_label(chapter->metadata, "title")});
     }

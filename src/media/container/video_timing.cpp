@@ -5,6 +5,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "media/container/timestamp_jumps.hpp"
+
 namespace playhead {
 namespace {
 
@@ -24,14 +26,24 @@ constexpr AVRational default_rate{25, 1};
 /// A higher rate in a header is the timestamp resolution of a variable-rate stream.
 constexpr double maximum_plausible_rate = 241;
 /// Enough to tell 23.976 from 24 frames per second with timestamps in milliseconds.
-constexpr std::size_t matroska_sample_count = 72;
-constexpr std::size_t precise_sample_count = 13;
-constexpr std::int64_t initial_tail_size = 256 << 10;
+constexpr std::size_t sampled_frame_count = 72;
+/// Fewer frames say nothing about the rate.
+constexpr std::size_t minimum_frame_count = 12;
+/// The relative error of a measured rate.
+constexpr double rate_tolerance = 0.01;
+/// The distance, in frame intervals, that a rounding threshold keeps from frames. It exceeds a jitter of 1 ms.
+constexpr double threshold_margin = 0.07;
+/// In the order of preference.
+constexpr std::array threshold_fractions{0.5, 0.35, 0.65};
+
+bool is_near_rate(AVRational first, AVRational second) {
+  return std::abs(av_q2d(first) / av_q2d(second) - 1) < rate_tolerance;
+}
 
 AVRational snap_frame_rate(double rate) {
   const auto get_error = [rate](AVRational candidate) { return std::abs(av_q2d(candidate) / rate - 1); };
   const AVRational nearest = std::ranges::min(standard_rates, {}, get_error);
-  return get_error(nearest) < 0.01 ? nearest : av_d2q(std::max(std::round(rate * 100), 1.0) / 100, 1'000'000);
+  return get_error(nearest) < rate_tolerance ? nearest : av_d2q(std::max(std::round(rate * 100), 1.0) / 100, 1'000'000);
 }
 
 /// Averages the intervals near the median. That cancels timestamp rounding and 3:2 pulldown, and ignores gaps.
@@ -56,39 +68,75 @@ AVRational estimate_frame_rate(std::vector<double> times_s) {
   return snap_frame_rate(std::min(rate, maximum_plausible_rate));
 }
 
-std::vector<double> read_video_times(Demuxer& demuxer, std::int64_t offset, std::size_t maximum_count) {
-  demuxer.seek_to_offset(offset);
+/// Returns the rate of the frames after the last timestamp jump in `records`, if there are at least `minimum_count`.
+std::optional<AVRational> estimate_sample_rate(std::span<const PacketRecord> records, std::size_t minimum_count) {
   std::vector<double> times_s;
-  while (times_s.size() < maximum_count) {
-    const Packet packet = demuxer.read_video_packet();
-    if (!packet) {
-      break;
+  std::size_t frame_count = 0;
+  for (const PacketRecord& record : records) {
+    if (&record != records.data() && is_timestamp_jump(*std::prev(&record), record)) {
+      times_s.clear();
+      frame_count = 0;
     }
-    if (const auto time_s = get_packet_time_s(*packet)) {
-      times_s.push_back(*time_s);
-    }
+    times_s.push_back(record.time_s);
+    frame_count += record.packet_count;
   }
-  return times_s;
+  if (frame_count < minimum_count || times_s.size() < 2) {
+    return std::nullopt;
+  }
+  if (frame_count == times_s.size()) {
+    return estimate_frame_rate(std::move(times_s));
+  }
+  const double duration_s = records.back().decoding_time_s - records.last(times_s.size()).front().decoding_time_s;
+  const auto interval_count = static_cast<double>(frame_count - records.back().packet_count);
+  return snap_frame_rate(std::min(interval_count / std::max(duration_s, 1e-3), maximum_plausible_rate));
 }
 
-double read_last_frame_time_s(Demuxer& demuxer) {
-  BlockCache& source = demuxer.get_source();
+std::vector<PacketRecord> read_middle_frames(Demuxer& demuxer, const PacketRecord& last_record) {
+  const AVStream& stream = demuxer.get_video_stream();
   const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
-  const bool is_last_keyframe_known = !keyframes.empty() && keyframes.back().offset < source.get_size();
-  std::int64_t tail_size = is_last_keyframe_known ? source.get_size() - keyframes.back().offset : initial_tail_size;
-  for (std::int64_t offset = source.get_size(); offset > 0; tail_size *= 2) {
-    offset = source.get_size() - tail_size;
-    source.prefetch_range(offset, tail_size);
-    if (const auto times_s = read_video_times(demuxer, offset, SIZE_MAX); !times_s.empty()) {
-      return std::ranges::max(times_s);
+  // A short film is sampled from its start.
+  const bool is_short = last_record.time_s - demuxer.get_start().time_s < 10;
+  if (!demuxer.can_seek_to_offset()) {
+    demuxer.seek_to_time(stream, std::lerp(demuxer.get_start().time_s, last_record.time_s, is_short ? 0 : 0.5));
+  } else if (is_short) {
+    demuxer.seek_to_offset(0);
+  } else {
+    demuxer.seek_to_offset(keyframes.empty() ? last_record.offset / 2 : keyframes[(keyframes.size() - 1) / 2].offset);
+  }
+  std::size_t count = 0;
+  const auto is_complete = [&](const PacketSample& sample) {
+    return sample.records.back().stream_index == stream.index && ++count == sampled_frame_count;
+  };
+  return read_sample(demuxer, 0, is_complete).select_stream(stream.index);
+}
+
+std::optional<AVRational> get_stated_rate(const AVStream& stream) {
+  for (const AVRational rate : {stream.avg_frame_rate, stream.r_frame_rate}) {
+    if (rate.num > 0 && av_q2d(rate) < maximum_plausible_rate) {
+      return snap_frame_rate(av_q2d(rate));
     }
   }
-  return demuxer.get_start().time_s;
+  return std::nullopt;
+}
+
+/// Returns the stated rate, or what it implies, if the measurement confirms it. A header states the field rate, or the
+/// rate after 3:2 pulldown, more precisely than a few timestamps show the frame rate.
+std::optional<AVRational> match_stated_rate(AVRational stated_rate, AVRational measured_rate) {
+  for (const AVRational factor : std::array<AVRational, 4>{{{1, 1}, {1, 2}, {4, 5}, {2, 5}}}) {
+    if (const AVRational rate = av_mul_q(stated_rate, factor); is_near_rate(rate, measured_rate)) {
+      return rate;
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_standard_rate(AVRational rate) {
+  return std::ranges::any_of(standard_rates, [=](AVRational candidate) { return av_cmp_q(candidate, rate) == 0; });
 }
 
 }  // namespace
 
-AVRational measure_frame_rate(Demuxer& demuxer) {
+AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail) {
   const AVStream& stream = demuxer.get_video_stream();
   if (demuxer.has_packet_index()) {
     std::vector<double> times_s;
@@ -97,34 +145,71 @@ AVRational measure_frame_rate(Demuxer& demuxer) {
     }
     return estimate_frame_rate(std::move(times_s));
   }
-  if (demuxer.get_container() != Container::matroska) {
-    return estimate_frame_rate(read_video_times(demuxer, 0, precise_sample_count));
+  const auto stated_rate = get_stated_rate(stream);
+  const std::vector<PacketRecord> last_frames = tail.select_stream(stream.index);
+  if (last_frames.empty()) {
+    return stated_rate.value_or(default_rate);
   }
-  const double stated_rate = av_q2d(stream.avg_frame_rate);
-  return stated_rate > 0 && stated_rate < maximum_plausible_rate
-             ? snap_frame_rate(stated_rate)
-             : estimate_frame_rate(read_video_times(demuxer, 0, matroska_sample_count));
+  // MPEG-2 switches pulldown on and off within a film, and credits often have none.
+  if (stated_rate && stream.codecpar->codec_id != AV_CODEC_ID_MPEG2VIDEO) {
+    const auto tail_rate = estimate_sample_rate(last_frames, minimum_frame_count);
+    if (tail_rate ? is_near_rate(*stated_rate, *tail_rate) : demuxer.has_framed_packets()) {
+      return *stated_rate;
+    }
+  }
+  const auto measured_rate = estimate_sample_rate(read_middle_frames(demuxer, last_frames.back()), 0);
+  if (!measured_rate || !stated_rate) {
+    return measured_rate.value_or(stated_rate.value_or(default_rate));
+  }
+  // A lower, unusual rate is that of a sparse stretch of variable-rate video.
+  const bool is_credible = is_standard_rate(*measured_rate) || av_cmp_q(*measured_rate, *stated_rate) > 0;
+  const auto matched_rate = match_stated_rate(*stated_rate, *measured_rate);
+  return is_credible ? matched_rate.value_or(*measured_rate) : *stated_rate;
 }
 
-double measure_video_end_s(Demuxer& demuxer, AVRational frame_rate) {
+double get_video_end_s(std::span<const PacketRecord> records, double frame_duration_s) {
+  const PacketRecord& last = records.back();
+  double last_time_s = std::ranges::max(records, {}, &PacketRecord::time_s).time_s;
+  if (last.packet_count > 1) {
+    const bool is_reordered =
+        std::ranges::any_of(records, [](const PacketRecord& record) { return record.time_s > record.decoding_time_s; });
+    const int following_count = last.packet_count - (is_reordered ? 0 : 1);
+    last_time_s = std::max(last_time_s, last.decoding_time_s + following_count * frame_duration_s);
+  }
+  return last_time_s + frame_duration_s;
+}
+
+double measure_video_end_s(const Demuxer& demuxer, const PacketSample& tail, double frame_duration_s) {
   const AVStream& stream = demuxer.get_video_stream();
-  const AVFormatContext& format = demuxer.get_format();
-  const double start_s = demuxer.get_start().time_s;
-  const double frame_duration_s = 1 / av_q2d(frame_rate);
-  if (demuxer.has_packet_index()) {
-    double last_time_s = start_s;
-    for (const AVIndexEntry& entry : list_index_entries(stream)) {
-      if ((entry.flags & AVINDEX_DISCARD_FRAME) == 0) {
-        last_time_s = demuxer.estimate_entry_time_s(stream, entry);
-      }
+  double last_time_s = demuxer.get_start().time_s;
+  if (!demuxer.has_packet_index()) {
+    const std::vector<PacketRecord> records = tail.select_stream(stream.index);
+    return records.empty() ? last_time_s + frame_duration_s : get_video_end_s(records, frame_duration_s);
+  }
+  for (const AVIndexEntry& entry : list_index_entries(stream)) {
+    if ((entry.flags & AVINDEX_DISCARD_FRAME) == 0 && entry.pos < demuxer.get_source().get_size()) {
+      last_time_s = demuxer.estimate_entry_time_s(stream, entry);
     }
-    return last_time_s + frame_duration_s;
   }
-  // Matroska states the duration of the longest stream, and muxers differ on whether it includes a start time.
-  if (demuxer.get_container() == Container::matroska && format.nb_streams == 1 && start_s == 0 && format.duration > 0) {
-    return static_cast<double>(format.duration) / AV_TIME_BASE;
+  return last_time_s + frame_duration_s;
+}
+
+std::vector<RoundingThreshold> choose_rounding_thresholds(const SourceLayout& layout, std::vector<double> times_s) {
+  std::ranges::sort(times_s);
+  std::vector<RoundingThreshold> thresholds;
+  for (auto first = times_s.begin(); first != times_s.end();) {
+    const auto find_conflict = [&](double fraction) {
+      return std::find_if(first, times_s.end(), [&](double time_s) {
+        const double position = (time_s - layout.start_s) * layout.frames_per_second;
+        return std::abs(position - std::floor(position) - fraction) < threshold_margin;
+      });
+    };
+    // A time conflicts with at most one fraction, so the loop advances.
+    const double fraction = std::ranges::max(threshold_fractions, {}, find_conflict);
+    thresholds.push_back({*first - 0.01 / layout.frames_per_second, fraction});
+    first = find_conflict(fraction);
   }
-  return read_last_frame_time_s(demuxer) + frame_duration_s;
+  return thresholds;
 }
 
 }  // namespace playhead

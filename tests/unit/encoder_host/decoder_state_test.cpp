@@ -15,11 +15,11 @@ struct DecoderStateTest : ProducerTest {
     start_producer();
   }
 
-  /// Encodes segment 3 with a corrupt bit that the decoder does not detect and that would change segment 4.
+  /// Encodes segment 3 with a corrupt bit  that would change segment 4.
   SegmentProducer::StartedJob taint_decoder() {
     const RenditionBytes reference = encode_reference(film.content, 4);
     std::int64_t offset = get_range(3).begin + 2000;
-    while (encode_with_inverted_bit(offset).value_or(reference) == reference) {
+    while (encode_with_inverted_bit(offset) == reference) {
       offset += 997;
     }
     source->corrupt_range({offset, offset + 1});
@@ -29,14 +29,10 @@ struct DecoderStateTest : ProducerTest {
     return job;
   }
 
-  std::optional<RenditionBytes> encode_with_inverted_bit(std::int64_t offset) const {
+  RenditionBytes encode_with_inverted_bit(std::int64_t offset) const {
     std::string content = film.content;
     content.at(offset) ^= 1;
-    try {
-      return encode_reference(content, 4);
-    } catch (const Error&) {
-      return std::nullopt;
-    }
+    return encode_reference(content, 4);
   }
 };
 
@@ -66,12 +62,12 @@ TEST_F(DecoderStateTest, TheSuccessorIsCleanAfterACancelledJobOnAnotherFilm) {
   expect_job_saves_reference(4);
 }
 
-TEST_F(DecoderStateTest, UndecodableBytesAreDamageOnlyOnceTheyAreVerified) {
+TEST_F(DecoderStateTest, DamageIsSavedConcealedOnlyOnceItIsVerified) {
   const ByteRange range{get_range(0).end, film.media.source_size};
   source->corrupt_range(range);
   source->receive_range(source->get_whole_range());
   const auto job = start_job(4);
-  ASSERT_EQ(wait_for(job.encoded), Duration());
+  ASSERT_GT(wait_for(job.encoded), Duration());
   source->verify_range(source->get_whole_range());
   EXPECT_FALSE(wait_for(job.saved));
   expect_job_saves_reference(4);
@@ -80,7 +76,7 @@ TEST_F(DecoderStateTest, UndecodableBytesAreDamageOnlyOnceTheyAreVerified) {
   film.content.replace(range.begin, range.size(), range.size(), 'x');
   source = owner.swarm.sources[film_id] = std::make_shared<FakeFilmSource>(loop, film.content);
   source->verify_range(source->get_whole_range());
-  EXPECT_THAT([&] { wait_for(start_job(4).saved); }, throws_error(ErrorCode::source_damaged));
+  expect_job_saves_reference(4);
 }
 
 }  // namespace

@@ -10,8 +10,6 @@
 namespace playhead {
 namespace {
 
-using SegmentResult = std::optional<RenditionBytes>;
-
 const std::vector<FilmRecipe> recipes{
     {"film.mkv"},
     {"film.mp4"},
@@ -20,31 +18,6 @@ const std::vector<FilmRecipe> recipes{
     {"film.avi", "-c:v mpeg4 -q:v 4 -g 48", "-c:a ac3"},
     {"hevc.mp4", "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=2:keyint=48:scenecut=0:open-gop=0"},
     {"film.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 48", "-c:a libopus"}};
-
-SegmentResult encode_unless_damaged(const IndexedFilm& film, FilmEncoder& encoder, std::int64_t index) {
-  try {
-    return film.encode_segment(encoder, index);
-  } catch (const Error& error) {
-    EXPECT_EQ(error.get_code(), ErrorCode::source_damaged) << error.what();
-    return std::nullopt;
-  }
-}
-
-bool has_same_video(const SegmentResult& actual, const RenditionBytes& expected) {
-  return actual && actual->at(video_rendition) == expected.at(video_rendition);
-}
-
-/// Plays through a film, and expects a new encoder to give the same bytes or the same failure for each segment.
-std::vector<SegmentResult> play_damaged_film(const std::filesystem::path& path) {
-  IndexedFilm film(path);
-  const auto encoder = film.open_encoder();
-  std::vector<SegmentResult> results;
-  for (std::int64_t index = 0; index < std::ssize(film.media.segments); ++index) {
-    results.push_back(encode_unless_damaged(film, *encoder, index));
-    EXPECT_TRUE(results.back() == encode_unless_damaged(film, *film.open_encoder(), index)) << "segment " << index;
-  }
-  return results;
-}
 
 /// Throws at one call of report_progress() or count_call().
 class CancellingMonitor : public EncodeMonitor {
@@ -65,7 +38,7 @@ class FailureTest : public testing::TestWithParam<std::size_t> {
   std::filesystem::path path = workspace.generate_film(recipes[GetParam()]);
 };
 
-TEST_P(FailureTest, ADamagedStretchFailsOnlyItsOwnSegment) {
+TEST_P(FailureTest, ADamagedStretchChangesOnlyItsOwnSegment) {
   const std::vector<RenditionBytes> expected = IndexedFilm(path).play_through();
   std::string content = read_file(path);
   const std::string offset =
@@ -74,10 +47,10 @@ TEST_P(FailureTest, ADamagedStretchFailsOnlyItsOwnSegment) {
   content.replace(std::stoul(offset) + 50, content.size() / 30, content.size() / 30, '\0');
   write_file(path, content);
 
-  const std::vector<SegmentResult> results = play_damaged_film(path);
-  EXPECT_FALSE(results.at(2));
+  const std::vector<RenditionBytes> results = IndexedFilm(path).play_through_and_seek();
+  EXPECT_FALSE(results.at(2).at(video_rendition) == expected[2].at(video_rendition));
   for (const int index : {0, 1, 3, 4}) {
-    EXPECT_TRUE(has_same_video(results.at(index), expected[index])) << index;
+    EXPECT_TRUE(results.at(index).at(video_rendition) == expected[index].at(video_rendition)) << index;
   }
 }
 
@@ -90,7 +63,7 @@ TEST_P(FailureTest, FlippedBytesNeverMakeOutputDependOnHistory) {
       content[content.size() / 10 + random() % (content.size() * 8 / 10)] ^= 0x55;
     }
     write_file(path, content);
-    EXPECT_EQ(play_damaged_film(path).size(), 5);
+    EXPECT_EQ(IndexedFilm(path).play_through_and_seek().size(), 5);
   }
 }
 
@@ -121,9 +94,9 @@ TEST(TruncationTest, TheRemainingSegmentsPlay) {
     const auto path = workspace.generate_film(recipe);
     const std::vector<RenditionBytes> expected = IndexedFilm(path).play_through();
     std::filesystem::resize_file(path, std::filesystem::file_size(path) * 55 / 100);
-    const std::vector<SegmentResult> results = play_damaged_film(path);
-    EXPECT_TRUE(has_same_video(results.at(0), expected[0]) && has_same_video(results.at(1), expected[1]))
-        << recipe.file_name;
+    const std::vector<RenditionBytes> results = IndexedFilm(path).play_through_and_seek();
+    EXPECT_EQ(results.size(), 3) << recipe.file_name;
+    EXPECT_TRUE(results.at(0) == expected[0] && results.at(1) == expected[1]) << recipe.file_name;
   }
 }
 
@@ -141,19 +114,20 @@ TEST(CoreCountTest, TheReferenceCommandOnOneCoreGivesTheSameBytes) {
 
 TEST(UnsupportedMediaTest, TheErrorNamesTheCause) {
   const FilmWorkspace workspace;
-  for (const char* file_name : {"film.mkv", "film.mp4", "film.avi", "film.flv"}) {
+  for (const char* file_name : {"film.mkv", "film.mp4", "film.avi"}) {
     workspace.generate_film({.file_name = file_name, .duration_s = 1});
   }
   const std::map<std::string, std::string> causes_by_command{
-      {"true", "is not Matroska"},
-      {"head -c 99999 /dev/zero", "is not Matroska"},
+      {"true", "not in a container format"},
+      {"head -c 99999 /dev/zero", "not in a container format"},
       {"ffmpeg -v error -i film.mkv -c copy -encryption_scheme cenc-aes-ctr -encryption_key $(printf %032d 1) "
        "-encryption_kid $(printf %032d 2) encrypted.mp4 && cat encrypted.mp4",
        "encrypted"},
       {R"(LC_ALL=C sed 's/btrt.../dvcC\x01\x00\x0a/' film.mp4)", "Dolby Vision profile 5"},
-      {"cat film.flv", "container flv"},
+      {R"(printf 'ffconcat version 1.0\nfile film.mkv\n')", "format concat refers to other files"},
+      {R"(printf '#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\nfilm.mp4\n')", "format"},
+      {"ffmpeg -v error -i film.mkv -frames:v 1 -c:v png -f image2pipe -", "is an image"},
       {"head -c 9999 film.mp4", "cannot read the QuickTime / MOV header"},
-      {"head -c 29999 film.avi", "AVI file has no index"},
       {"ffmpeg -v error -i film.mkv -vn -c copy -f matroska -", "no video stream"},
       {"LC_ALL=C sed s/H264/QQQQ/g film.avi", "video codec 'QQQQ'"},
       {"LC_ALL=C sed s/V_MPEG4/V_QQQQQ/ film.mkv", "video codec 'V_QQQQQ/ISO/AVC'"},

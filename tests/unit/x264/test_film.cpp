@@ -5,6 +5,8 @@
 #include <numbers>
 #include <sstream>
 
+#include <gtest/gtest.h>
+
 #include "core/child_process.hpp"
 #include "media/container/indexer.hpp"
 
@@ -12,6 +14,25 @@ namespace playhead {
 namespace {
 
 constexpr int barcode_bit_count = 10;
+
+std::string format_barcode_options(const std::string& filter) {
+  return fmt::format("-vf '{},crop=iw:ih/8:0:0,scale={}:1:flags=area,format=gray' -fps_mode passthrough -f rawvideo",
+                     filter, barcode_bit_count);
+}
+
+std::vector<int> parse_barcodes(const std::string& pixels) {
+  std::vector<int> barcodes(pixels.size() / barcode_bit_count);
+  for (std::size_t index = 0; index < pixels.size(); ++index) {
+    barcodes[index / barcode_bit_count] |= static_cast<std::uint8_t>(pixels[index]) / 128 << index % barcode_bit_count;
+  }
+  return barcodes;
+}
+
+std::vector<float> parse_samples(const std::string& bytes) {
+  std::vector<float> samples(bytes.size() / sizeof(float));
+  std::memcpy(samples.data(), bytes.data(), bytes.size());
+  return samples;
+}
 
 }  // namespace
 
@@ -38,21 +59,20 @@ std::string FilmWorkspace::decode_output(const std::string& mp4, const std::stri
 }
 
 std::vector<int> FilmWorkspace::decode_barcodes(const std::string& mp4) const {
-  const std::string pixels = decode_output(
-      mp4, fmt::format("-vf crop=iw:ih/8:0:0,scale={}:1:flags=area,format=gray -fps_mode passthrough -f rawvideo",
-                       barcode_bit_count));
-  std::vector<int> barcodes(pixels.size() / barcode_bit_count);
-  for (std::size_t index = 0; index < pixels.size(); ++index) {
-    barcodes[index / barcode_bit_count] |= static_cast<std::uint8_t>(pixels[index]) / 128 << index % barcode_bit_count;
-  }
-  return barcodes;
+  return parse_barcodes(decode_output(mp4, format_barcode_options("null")));
 }
 
 std::vector<float> FilmWorkspace::decode_samples(const std::string& mp4) const {
-  const std::string bytes = decode_output(mp4, "-ac 1 -f f32le");
-  std::vector<float> samples(bytes.size() / sizeof(float));
-  std::memcpy(samples.data(), bytes.data(), bytes.size());
-  return samples;
+  return parse_samples(decode_output(mp4, "-ac 1 -f f32le"));
+}
+
+std::vector<int> FilmWorkspace::decode_source_barcodes(const std::string& file_name, const std::string& filter) const {
+  return parse_barcodes(
+      run_command(fmt::format("ffmpeg -v fatal -threads 1 -i {} {} -", file_name, format_barcode_options(filter))));
+}
+
+std::vector<float> FilmWorkspace::decode_source_samples(const std::string& file_name, const std::string& filter) const {
+  return parse_samples(run_command(fmt::format("ffmpeg -v fatal -i {} -af '{}' -f f32le -", file_name, filter)));
 }
 
 std::vector<double> FilmWorkspace::list_packet_times_s(const std::string& mp4) const {
@@ -88,6 +108,17 @@ std::vector<RenditionBytes> IndexedFilm::play_through() {
   std::vector<RenditionBytes> segments;
   while (segments.size() < media.segments.size()) {
     segments.push_back(encode_segment(*encoder, std::ssize(segments)));
+  }
+  return segments;
+}
+
+std::vector<RenditionBytes> IndexedFilm::play_through_and_seek() {
+  std::vector<RenditionBytes> segments = play_through();
+  for (std::int64_t index = 0; const RenditionBytes& segment : segments) {
+    for (const auto& [id, bytes] : encode_segment(*open_encoder(), index)) {
+      EXPECT_TRUE(bytes == segment.at(id)) << "a seek changes segment " << index << " of " << id.value;
+    }
+    ++index;
   }
   return segments;
 }

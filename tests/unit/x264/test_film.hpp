@@ -32,6 +32,9 @@ class FilmWorkspace {
   std::string decode_output(const std::string& mp4, const std::string& options) const;
   std::vector<int> decode_barcodes(const std::string& mp4) const;
   std::vector<float> decode_samples(const std::string& mp4) const;
+  /// These decode the file `file_name` as far as FFmpeg can. `filter` applies first.
+  std::vector<int> decode_source_barcodes(const std::string& file_name, const std::string& filter) const;
+  std::vector<float> decode_source_samples(const std::string& file_name, const std::string& filter) const;
   /// Returns the presentation times of the packets, in order.
   std::vector<double> list_packet_times_s(const std::string& mp4) const;
 
@@ -50,6 +53,8 @@ struct IndexedFilm {
   /// Encodes the lowest video rendition with all audio and subtitle renditions, then any that this has omitted.
   RenditionBytes encode_segment(FilmEncoder& encoder, std::int64_t index) const;
   std::vector<RenditionBytes> play_through();
+  /// Also expects a new encoder, as after a seek, to give the same bytes for each segment.
+  std::vector<RenditionBytes> play_through_and_seek();
   /// Concatenates the init segment and `segments` of a rendition.
   std::string join_segments(const std::vector<RenditionBytes>& segments, const RenditionId& rendition) const;
 

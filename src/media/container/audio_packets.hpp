@@ -1,7 +1,6 @@
 #pragma once
 
 #include "media/container/demuxer.hpp"
-#include "media/container/source_layout.hpp"
 
 namespace playhead {
 
@@ -15,9 +14,9 @@ inline constexpr int trailing_aac_frame_count = 2;
 /// exact one AAC frame later.
 double get_decoder_warmup_s(const AVStream& stream);
 
-/// Returns consecutive packets of an audio `stream`, from one at or before the beginning of `window` to the
-/// first at or after its end, as far as they exist. The search for the first begins at `seek_time_s`.
-std::vector<Packet> read_companion_packets(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
-                                           double seek_time_s, TimeWindow window);
+/// Returns consecutive packets of the audio `track`, from one at or before the beginning of `window` to the first at or
+/// after its end, as far as they exist. The search for interleaved packets begins at the video of `seek_time_s`.
+std::vector<Packet> read_audio_packets(Demuxer& demuxer, const SourceLayout& layout, const SourceTrack& track,
+                                       double seek_time_s, TimeWindow window);
 
 }  // namespace playhead

@@ -1,0 +1,140 @@
+#include "media/container/audio_packets.hpp"
+
+#include "media/container/backward_seek.hpp"
+
+namespace playhead {
+namespace {
+
+/// An interleaved track has a gap where this much video, in time or in bytes, holds none of its packets.
+constexpr double maximum_search_duration_s = 20;
+constexpr double maximum_search_size = 64 << 20;
+/// Packets without a timestamp follow the last one with a timestamp within this duration of video.
+constexpr double trailing_search_duration_s = 0.25;
+/// The end of a track's extent is an estimate.
+constexpr double extent_margin_s = 0.5;
+/// This many video frames can be stored ahead of their time, by seconds if the frame rate is variable.
+constexpr int maximum_reorder_depth = 4;
+
+class AudioPacketReader {
+ public:
+  AudioPacketReader(Demuxer& demuxer, const SourceLayout& layout, const SourceTrack& track)
+      : demuxer_(demuxer), layout_(layout), track_(track), stream_(demuxer.get_stream(track.stream_index)) {
+    const double bytes_per_second =
+        static_cast<double>(demuxer.get_source().get_size()) / (layout.end_s - layout.start_s);
+    if (track.extent.is_interleaved) {
+      search_duration_s_ = std::min(maximum_search_duration_s, maximum_search_size / bytes_per_second);
+    }
+  }
+
+  /// Returns the first packet with a timestamp at a position that is early enough for `begin_s`.
+  Packet seek_to_packet(double begin_s, double seek_time_s) {
+    const AudioExtent& extent = track_.extent;
+    if (!extent.is_interleaved && demuxer_.can_seek_to_offset()) {
+      demuxer_.seek_to_offset(search_position(demuxer_, stream_, extent.first, extent.last, begin_s).offset);
+      return read_timestamped_packet();
+    }
+    BackwardSeek seek(demuxer_, layout_, stream_, demuxer_.has_packet_index() ? begin_s : seek_time_s);
+    std::optional<double> found_time_s;
+    double limit_s = seek.get_time_s() - search_duration_s_;
+    while (true) {
+      Packet packet = read_timestamped_packet(std::max(seek_time_s - seek.get_time_s(), 0.0));
+      const auto time_s = packet ? get_packet_time_s(*packet) : std::nullopt;
+      if (time_s != std::exchange(found_time_s, time_s)) {
+        limit_s = seek.get_time_s() - search_duration_s_;
+      }
+      if ((time_s && *time_s <= std::max(begin_s, extent.first.time_s + timestamp_tolerance_s)) ||
+          seek.get_time_s() < limit_s || !seek.step_back()) {
+        return packet;
+      }
+    }
+  }
+
+  /// Returns the next packet of the track, or null at the end of the file or after `duration_s` of video without one.
+  Packet read_packet(double duration_s) {
+    std::optional<double> limit_s;
+    int late_frame_count = 0;
+    while (Packet packet = demuxer_.read_packet()) {
+      if (packet->stream_index == stream_.index && packet->size > 0) {
+        return packet;
+      }
+      if (const auto time_s = get_packet_time_s(*packet);
+          time_s && packet->stream_index == demuxer_.get_video_stream().index) {
+        limit_s = limit_s.value_or(*time_s + duration_s);
+        if (time_s > limit_s && ++late_frame_count > maximum_reorder_depth) {
+          break;
+        }
+      }
+    }
+    return nullptr;
+  }
+
+  double get_search_duration_s() const { return search_duration_s_; }
+
+  /// Covers the rounding of a timestamp that has been stored as a number of seconds.
+  static constexpr double timestamp_tolerance_s = 1e-6;
+
+ private:
+  Packet read_timestamped_packet(double extra_duration_s = 0) {
+    Packet packet = read_packet(search_duration_s_ + extra_duration_s);
+    while (packet && !get_packet_time_s(*packet)) {
+      packet = read_packet(search_duration_s_);
+    }
+    return packet;
+  }
+
+  Demuxer& demuxer_;
+  const SourceLayout& layout_;
+  const SourceTrack& track_;
+  const AVStream& stream_;
+  double search_duration_s_ = std::numeric_limits<double>::infinity();
+};
+
+}  // namespace
+
+double get_decoder_warmup_s(const AVStream& stream) {
+  switch (stream.codecpar->codec_id) {
+    case AV_CODEC_ID_AAC:
+    case AV_CODEC_ID_AC3:
+    case AV_CODEC_ID_EAC3:
+    case AV_CODEC_ID_DTS:
+    case AV_CODEC_ID_MP2:
+    case AV_CODEC_ID_FLAC:
+      // These overlap each transform with the previous one at most.
+      return 0.015;
+    case AV_CODEC_ID_WMAV1:
+    case AV_CODEC_ID_WMAV2:
+    case AV_CODEC_ID_WMAPRO:
+    case AV_CODEC_ID_COOK:
+      // These discard their first frames, which span packets.
+      return 0.5;
+    default:
+      // Opus predicts band energies from earlier frames, MP3 stores part of a frame in earlier ones, TrueHD starts only
+      // at a major sync frame, and Vorbis outputs nothing for its first packet.
+      return av_get_exact_bits_per_sample(stream.codecpar->codec_id) >= 8 ? 0.015 : 0.125;
+  }
+}
+
+std::vector<Packet> read_audio_packets(Demuxer& demuxer, const SourceLayout& layout, const SourceTrack& track,
+                                       double seek_time_s, TimeWindow window) {
+  const AudioExtent& extent = track.extent;
+  if (extent.is_empty() || window.end_s < extent.first.time_s || window.begin_s - extent_margin_s > extent.end_s) {
+    return {};
+  }
+  AudioPacketReader reader(demuxer, layout, track);
+  Packet packet = reader.seek_to_packet(window.begin_s, seek_time_s);
+  std::vector<Packet> packets;
+  double search_duration_s = reader.get_search_duration_s();
+  while (packet) {
+    const auto time_s = get_packet_time_s(*packet);
+    if (time_s && *time_s <= window.begin_s) {
+      packets.clear();
+    }
+    if (time_s >= extent.last.time_s - AudioPacketReader::timestamp_tolerance_s) {
+      search_duration_s = trailing_search_duration_s;
+    }
+    packets.push_back(std::exchange(packet, time_s >= window.end_s ? nullptr : reader.read_packet(search_duration_s)));
+  }
+  return packets;
+}
+
+}  // namespace playhead

@@ -1,0 +1,79 @@
+#include "media/container/audio_tracks.hpp"
+
+#include "media/container/audio_extent.hpp"
+#include "media/container/tracks.hpp"
+#include "media/media_limits.hpp"
+#include "media/track_labels.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t audio_bits_per_second = 128'000;
+/// Timestamps with at least this unit need a frame grid to be exact to the sample.
+constexpr double coarse_time_base_s = 1e-4;
+
+bool is_in_video_program(const Demuxer& demuxer, const AVStream& stream) {
+  auto* format = const_cast<AVFormatContext*>(&demuxer.get_format());
+  const AVProgram* program = av_find_program_from_stream(format, nullptr, demuxer.get_video_stream().index);
+  return program == nullptr || av_find_program_from_stream(format, nullptr, stream.index) == nullptr ||
+         std::ranges::count(std::span(program->stream_index, program->nb_stream_indexes), stream.index) > 0;
+}
+
+std::optional<double> find_frame_grid_origin_s(const Demuxer& demuxer, const AVStream& stream,
+                                               const PacketSample& head) {
+  const std::vector<PacketRecord> records = head.select_stream(stream.index);
+  const bool needs_grid = !demuxer.has_packet_index() && av_q2d(stream.time_base) >= coarse_time_base_s;
+  return needs_grid && !records.empty() ? std::optional(records.front().time_s) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<int> list_audio_streams(const Demuxer& demuxer) {
+  std::vector<int> indexes;
+  const AVStream* unsupported_stream = nullptr;
+  for (const AVStream* stream : demuxer.get_streams()) {
+    if (stream->codecpar->codec_type != AVMEDIA_TYPE_AUDIO || indexes.size() == maximum_tracks_per_kind ||
+        !is_in_video_program(demuxer, *stream)) {
+      continue;
+    }
+    if (avcodec_find_decoder(stream->codecpar->codec_id)) {
+      indexes.push_back(stream->index);
+    } else {
+      unsupported_stream = stream;
+    }
+  }
+  if (indexes.empty() && unsupported_stream) {
+    throw_unsupported_codec(demuxer, *unsupported_stream->codecpar);
+  }
+  return indexes;
+}
+
+std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxer, const PacketSample& head,
+                                                                 const PacketSample& tail) {
+  std::vector<std::pair<Rendition, SourceTrack>> tracks;
+  for (const int index : list_audio_streams(demuxer)) {
+    const AVStream& stream = demuxer.get_stream(index);
+    Rendition rendition = describe_stream(stream);
+    rendition.id = RenditionId(fmt::format("audio-{}", tracks.size()));
+    rendition.kind = RenditionKind::audio;
+    rendition.bits_per_second = audio_bits_per_second;
+    rendition.codecs = "mp4a.40.2";
+    infer_flags_from_name(rendition);
+    tracks.emplace_back(rendition, SourceTrack{.stream_index = index,
+                                               .frame_grid_origin_s = find_frame_grid_origin_s(
+                                                   demuxer, stream, head.has_stream(index) ? head : tail),
+                                               .extent = measure_audio_extent(demuxer, stream, head, tail)});
+  }
+  const auto best = std::ranges::max_element(tracks, {}, [&](const auto& entry) {
+    const auto& [rendition, track] = entry;
+    const AVStream& stream = demuxer.get_stream(track.stream_index);
+    return std::tuple(!track.extent.is_empty(), !rendition.is_commentary && !rendition.is_visual_impaired,
+                      (stream.disposition & AV_DISPOSITION_DEFAULT) != 0);
+  });
+  if (best != tracks.end()) {
+    best->first.is_default = true;
+  }
+  return tracks;
+}
+
+}  // namespace playhead

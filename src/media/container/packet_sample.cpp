@@ -1,0 +1,152 @@
+#include "media/container/packet_sample.hpp"
+
+namespace playhead {
+namespace {
+
+/// How far from an end of the file the packets of an audio stream are searched for without skipping any.
+constexpr std::int64_t maximum_edge_size = 8 << 20;
+constexpr std::int64_t initial_tail_size = 256 << 10;
+/// If the last indexed keyframe is further from the end of the file, the index is taken to be incomplete.
+constexpr std::int64_t maximum_keyframe_interval_size = 64 << 20;
+constexpr double initial_tail_duration_s = 1;
+constexpr double cluster_tail_duration_s = 0.6;
+/// At most this many frames are stored after the one that is shown last.
+constexpr std::size_t maximum_reordered_frame_count = 8;
+
+bool has_streams(const PacketSample& sample, std::span<const int> stream_indexes) {
+  return std::ranges::all_of(stream_indexes, [&](int index) { return sample.has_stream(index); });
+}
+
+double get_packet_duration_s(const AVPacket& packet, AVCodecParameters& codec) {
+  return packet.duration > 0 || codec.sample_rate <= 0
+             ? static_cast<double>(packet.duration) * av_q2d(packet.time_base)
+             : 1.0 * av_get_audio_frame_duration2(&codec, packet.size) / codec.sample_rate;
+}
+
+bool is_never_complete(const PacketSample& /*sample*/) { return false; }
+
+std::int64_t get_sample_size(const PacketSample& sample) {
+  return sample.records.empty() ? 0 : sample.records.back().offset - sample.records.front().offset;
+}
+
+/// A sample of a framed container begins at a keyframe or a cluster; that of another may begin among reordered frames.
+bool is_tail_sufficient(const Demuxer& demuxer, const PacketSample& sample, std::span<const int> audio_indexes) {
+  return sample.select_stream(demuxer.get_video_stream().index).size() >
+             (demuxer.has_framed_packets() ? 0 : maximum_reordered_frame_count) &&
+         (has_streams(sample, audio_indexes) || get_sample_size(sample) > maximum_edge_size);
+}
+
+PacketSample read_tail_by_time(Demuxer& demuxer, std::span<const int> audio_indexes) {
+  double end_s = demuxer.get_stated_end_s();
+  for (double duration_s = initial_tail_duration_s;; duration_s *= 2) {
+    const double time_s = end_s - duration_s;
+    demuxer.seek_to_time(demuxer.get_video_stream(), time_s);
+    PacketSample sample = read_sample(demuxer, 0, is_never_complete);
+    if (time_s <= demuxer.get_start().time_s || is_tail_sufficient(demuxer, sample, audio_indexes)) {
+      return sample;
+    }
+    end_s = sample.records.empty() ? end_s : std::min(end_s, sample.records.front().time_s);
+  }
+}
+
+/// Returns the last blocks of an indexed Matroska file, without reading its whole last keyframe interval.
+PacketSample read_last_cluster_tail(Demuxer& demuxer) {
+  BlockCache& source = demuxer.get_source();
+  const SeekPoint& keyframe = demuxer.get_keyframes().back();
+  const double bytes_per_second =
+      static_cast<double>(keyframe.offset) / std::max(keyframe.time_s - demuxer.get_start().time_s, 1.0);
+  const std::int64_t size =
+      std::max<std::int64_t>(initial_tail_size, std::llround(cluster_tail_duration_s * bytes_per_second));
+  if (source.get_size() - keyframe.offset < 2 * size) {
+    return {};
+  }
+  source.prefetch_range(source.get_size() - size, size);
+  const ByteRange cluster = find_last_cluster(source, {keyframe.offset, source.get_size()});
+  source.prefetch_range(cluster.end - size, size);
+  demuxer.seek_to_offset(cluster.begin, hide_cluster_head(source, cluster, size));
+  return read_sample(demuxer, cluster.begin, is_never_complete);
+}
+
+}  // namespace
+
+std::vector<PacketRecord> PacketSample::select_stream(int stream_index) const {
+  std::vector<PacketRecord> selected;
+  std::ranges::copy_if(records, std::back_inserter(selected),
+                       [=](const PacketRecord& record) { return record.stream_index == stream_index; });
+  return selected;
+}
+
+bool PacketSample::has_stream(int stream_index) const {
+  return std::ranges::find(records, stream_index, &PacketRecord::stream_index) != records.end();
+}
+
+PacketSample read_sample(Demuxer& demuxer, std::int64_t offset, const SamplePredicate& is_complete) {
+  PacketSample sample{offset};
+  std::map<int, std::size_t> latest_records;
+  while (const Packet packet = demuxer.read_packet()) {
+    AVCodecParameters& codec = *demuxer.get_stream(packet->stream_index).codecpar;
+    if (packet->size == 0 ||
+        (codec.codec_type != AVMEDIA_TYPE_AUDIO && packet->stream_index != demuxer.get_video_stream().index)) {
+      continue;
+    }
+    offset = packet->pos >= 0 ? packet->pos : offset;
+    if (const auto time_s = get_packet_time_s(*packet)) {
+      const double unit_s = av_q2d(packet->time_base);
+      latest_records[packet->stream_index] = sample.records.size();
+      sample.records.push_back({packet->stream_index, *time_s,
+                                packet->dts == AV_NOPTS_VALUE ? *time_s : static_cast<double>(packet->dts) * unit_s,
+                                get_packet_duration_s(*packet, codec), offset});
+      if (is_complete(sample)) {
+        break;
+      }
+    } else if (const auto latest = latest_records.find(packet->stream_index); latest != latest_records.end()) {
+      ++sample.records[latest->second].packet_count;
+    }
+  }
+  return sample;
+}
+
+PacketSample read_sample_at(Demuxer& demuxer, std::int64_t offset, const SamplePredicate& is_complete) {
+  demuxer.seek_to_offset(offset);
+  return read_sample(demuxer, offset, is_complete);
+}
+
+PacketSample read_head_sample(Demuxer& demuxer, std::span<const int> audio_indexes) {
+  if (demuxer.can_seek_to_offset()) {
+    demuxer.seek_to_offset(0);
+  } else {
+    demuxer.seek_to_time(demuxer.get_video_stream(), demuxer.get_start().time_s);
+  }
+  std::set<int> missing_indexes(audio_indexes.begin(), audio_indexes.end());
+  missing_indexes.insert(demuxer.get_video_stream().index);
+  return read_sample(demuxer, 0, [&](const PacketSample& sample) {
+    missing_indexes.erase(sample.records.back().stream_index);
+    return missing_indexes.empty() || get_sample_size(sample) > maximum_edge_size;
+  });
+}
+
+PacketSample read_tail_sample(Demuxer& demuxer, std::span<const int> audio_indexes) {
+  if (!demuxer.can_seek_to_offset()) {
+    return read_tail_by_time(demuxer, audio_indexes);
+  }
+  BlockCache& source = demuxer.get_source();
+  const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
+  if (!keyframes.empty()) {
+    PacketSample sample = read_last_cluster_tail(demuxer);
+    if (sample.select_stream(demuxer.get_video_stream().index).size() > maximum_reordered_frame_count &&
+        has_streams(sample, audio_indexes)) {
+      return sample;
+    }
+  }
+  std::int64_t size = keyframes.empty() ? initial_tail_size : source.get_size() - keyframes.back().offset;
+  for (size = size > maximum_keyframe_interval_size ? initial_tail_size : size;; size *= 2) {
+    const std::int64_t offset = std::max(source.get_size() - size, 0L);
+    source.prefetch_range(offset, size);
+    PacketSample sample = read_sample_at(demuxer, offset, is_never_complete);
+    if (offset == 0 || is_tail_sufficient(demuxer, sample, audio_indexes)) {
+      return sample;
+    }
+  }
+}
+
+}  // namespace playhead

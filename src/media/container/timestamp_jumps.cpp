@@ -1,0 +1,183 @@
+#include "media/container/timestamp_jumps.hpp"
+
+#include <numeric>
+
+#include "media/container/video_timing.hpp"
+
+namespace playhead {
+namespace {
+
+/// FFmpeg's own limit for a forward jump.
+constexpr double maximum_gap_s = 10;
+constexpr double maximum_overlap_s = 0.5;
+constexpr int initial_interval_count = 8;
+/// An interval of up to this size is read instead of bisected.
+constexpr std::int64_t scan_size = 256 << 10;
+constexpr std::int64_t probe_size = 32 << 10;
+/// Adjacent intervals are suspect if their bit rates differ by more than this factor.
+constexpr double maximum_rate_ratio = 2.5;
+/// Bounds the work on a file whose timestamps are noise.
+constexpr std::size_t maximum_probe_count = 20'000;
+
+class JumpSearch {
+ public:
+  JumpSearch(Demuxer& demuxer, const PacketRecord& last_record, double frame_duration_s)
+      : demuxer_(demuxer), last_record_(last_record), frame_duration_s_(frame_duration_s) {}
+
+  std::vector<TimestampJump> find_jumps() {
+    std::vector<std::int64_t> offsets(initial_interval_count);
+    for (int index = 0; index < initial_interval_count; ++index) {
+      offsets[index] = last_record_.offset / initial_interval_count * index;
+    }
+    probes_[last_record_.offset] = {last_record_};
+    while (probes_.size() < maximum_probe_count) {
+      probe_offsets(std::exchange(offsets, {}));
+      const std::vector<ByteRange> suspects = list_suspect_intervals();
+      if (suspects.empty()) {
+        break;
+      }
+      for (const ByteRange& interval : suspects) {
+        if (interval.size() > scan_size) {
+          offsets.push_back(std::midpoint(interval.begin, interval.end));
+        } else {
+          scan_interval(interval);
+        }
+      }
+    }
+    std::vector<TimestampJump> jumps;
+    for (const auto& [offset, step] : steps_) {
+      const double shift_s = step.shift_s + (jumps.empty() ? 0 : jumps.back().shift_s);
+      jumps.push_back({{step.position.time_s + shift_s, offset}, shift_s});
+    }
+    return jumps;
+  }
+
+ private:
+  struct Probe {
+    /// The first video packet after the probe's offset.
+    PacketRecord record;
+    /// Whether the bytes up to the next probe have been read.
+    bool is_scanned = false;
+  };
+
+  struct ProbeInterval {
+    ByteRange offsets;
+    double size = 0;
+    double duration_s = 0;
+    bool is_scanned = false;
+  };
+
+  /// The probes of one call download together.
+  void probe_offsets(const std::vector<std::int64_t>& offsets) {
+    for (const std::int64_t offset : offsets) {
+      demuxer_.get_source().prefetch_range(offset, probe_size);
+    }
+    const int video_index = demuxer_.get_video_stream().index;
+    for (const std::int64_t offset : offsets) {
+      demuxer_.get_source().trim();
+      const PacketSample sample = read_sample_at(
+          demuxer_, offset, [=](const PacketSample& partial) { return partial.has_stream(video_index); });
+      probes_[offset] = {sample.has_stream(video_index) ? sample.records.back() : last_record_};
+    }
+  }
+
+  /// The durations leave out the jumps that have been found.
+  std::vector<ProbeInterval> list_intervals() const {
+    std::vector<ProbeInterval> intervals;
+    for (auto left = probes_.begin(), right = std::next(left); right != probes_.end(); left = right++) {
+      const PacketRecord& first = left->second.record;
+      const PacketRecord& last = right->second.record;
+      double duration_s = last.decoding_time_s - first.decoding_time_s;
+      for (auto step = steps_.upper_bound(first.offset); step != steps_.end() && step->first <= last.offset; ++step) {
+        duration_s += step->second.shift_s;
+      }
+      if (last.offset > first.offset) {
+        intervals.push_back({{left->first, right->first},
+                             static_cast<double>(last.offset - first.offset),
+                             duration_s,
+                             left->second.is_scanned});
+      }
+    }
+    return intervals;
+  }
+
+  static bool is_inconsistent(const ProbeInterval& interval, const ProbeInterval& neighbor) {
+    const auto [shorter_s, longer_s] =
+        std::minmax({interval.duration_s, neighbor.duration_s * interval.size / neighbor.size});
+    return neighbor.duration_s > 0 && longer_s > maximum_rate_ratio * shorter_s &&
+           longer_s - shorter_s > maximum_gap_s / 2;
+  }
+
+  std::vector<ByteRange> list_suspect_intervals() const {
+    const std::vector<ProbeInterval> intervals = list_intervals();
+    // The probes of such a file have read much of it already.
+    const bool is_small_file = last_record_.offset <= initial_interval_count * scan_size * 2;
+    std::vector<ByteRange> suspects;
+    for (std::size_t index = 0; index < intervals.size(); ++index) {
+      const ProbeInterval& interval = intervals[index];
+      if (!interval.is_scanned && (is_small_file || interval.duration_s < -maximum_overlap_s ||
+                                   (index > 0 && is_inconsistent(interval, intervals[index - 1])) ||
+                                   (index + 1 < intervals.size() && is_inconsistent(interval, intervals[index + 1])))) {
+        suspects.push_back(interval.offsets);
+      }
+    }
+    return suspects;
+  }
+
+  void scan_interval(ByteRange interval) {
+    probes_.at(interval.begin).is_scanned = true;
+    const std::int64_t begin_offset = probes_.at(interval.begin).record.offset;
+    const std::int64_t end_offset = probes_.at(interval.end).record.offset;
+    const int video_index = demuxer_.get_video_stream().index;
+    // The margin holds the frames that are stored before a jump but shown last.
+    const std::int64_t offset = std::max(interval.begin - scan_size, 0L);
+    demuxer_.get_source().trim();
+    demuxer_.get_source().prefetch_range(offset, end_offset + probe_size - offset);
+    const PacketSample sample = read_sample_at(demuxer_, offset, [=](const PacketSample& partial) {
+      return partial.records.back().stream_index == video_index && partial.records.back().offset >= end_offset;
+    });
+    const std::vector<PacketRecord> video = sample.select_stream(video_index);
+    for (std::size_t first = 0, index = 1; index < video.size(); ++index) {
+      const PacketRecord& next = video[index];
+      if (!is_timestamp_jump(video[index - 1], next) || has_audio_between(sample, video[index - 1], next)) {
+        continue;
+      }
+      if (next.offset > begin_offset) {
+        const double end_s = get_video_end_s(std::span(video).subspan(first, index - first), frame_duration_s_);
+        steps_[next.offset] = {{next.time_s, next.offset}, end_s - next.time_s};
+      }
+      first = index;
+    }
+  }
+
+  /// A still picture with sound is not a jump.
+  static bool has_audio_between(const PacketSample& sample, const PacketRecord& previous, const PacketRecord& next) {
+    return std::ranges::any_of(sample.records, [&](const PacketRecord& record) {
+      return record.offset > previous.offset && record.offset < next.offset &&
+             record.time_s > previous.time_s + maximum_gap_s / 4 && record.time_s < next.time_s - maximum_gap_s / 4;
+    });
+  }
+
+  Demuxer& demuxer_;
+  const PacketRecord last_record_;
+  const double frame_duration_s_;
+  std::map<std::int64_t, Probe> probes_;
+  /// By offset, with the stored time and the shift of that jump alone.
+  std::map<std::int64_t, TimestampJump> steps_;
+};
+
+}  // namespace
+
+bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next) {
+  const double step_s = next.decoding_time_s - previous.decoding_time_s;
+  return step_s < -maximum_overlap_s || step_s > maximum_gap_s;
+}
+
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const PacketSample& tail, double frame_duration_s) {
+  const std::vector<PacketRecord> video = tail.select_stream(demuxer.get_video_stream().index);
+  const bool can_jump = demuxer.get_container() == Container::mpegts || demuxer.get_container() == Container::mpegps;
+  return can_jump && !video.empty() ? JumpSearch(demuxer, video.back(), frame_duration_s).find_jumps()
+                                    : std::vector<TimestampJump>();
+}
+
+}  // namespace playhead

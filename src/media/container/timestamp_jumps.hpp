@@ -1,0 +1,17 @@
+#pragma once
+
+#include "media/container/packet_sample.hpp"
+
+namespace playhead {
+
+/// Finds the points at which the video timestamps of an MPEG transport or program stream go back by more than 0.5 s,
+/// or forward by more than 10 s, as they do between joined recordings. `demuxer` must not correct any jump yet.
+///
+/// It probes a few offsets, and then bisects each interval whose duration is negative or does not fit the bit rate of
+/// a neighbor. A jump that is small beside the interval that holds it goes unnoticed.
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const PacketSample& tail, double frame_duration_s);
+
+/// Whether the timestamps jump between two consecutive records of a video stream.
+bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next);
+
+}  // namespace playhead
