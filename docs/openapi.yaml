@@ -278,7 +278,9 @@ paths:
               properties:
                 film_id: {type: string}
                 position_s: {type: number, minimum: 0, default: 0}
-                rendition: {type: string, description: A video rendition. The default is the highest.}
+                min_s: {type: number, description: "With `max_s`, the range of an approximate start; see seek-point."}
+                max_s: {type: number}
+                rendition: {type: string, description: A video rendition. The default is the highest of the ladder.}
                 plain: {type: boolean, default: false, description: Opens a plain link that needs no statements.}
       responses:
         "200":
@@ -287,13 +289,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [viewing_id, viewer_key, generation, base_urls]
+                required: [viewing_id, viewer_key, generation, base_urls, position_s]
                 additionalProperties: false
                 properties:
                   viewing_id: {type: string, description: The viewing's credential.}
                   viewer_key: {type: string, description: Names the viewing in logs and on the operator page.}
                   generation: {type: integer}
                   base_urls: {type: array, minItems: 1, items: {type: string}, description: The preferred host first.}
+                  position_s: {type: number, description: Where the viewing starts.}
                   playlist_url: {type: string, description: The plain link.}
                   m3u_url: {type: string, description: An .m3u file with the plain link.}
         default: *error
@@ -322,6 +325,30 @@ paths:
           content:
             application/json:
               schema: {type: object, additionalProperties: false, properties: {restate_token: {type: string}}}
+        default: *error
+
+  /v1/viewings/{viewing_id}/seek-point:
+    parameters: *viewing
+    get:
+      summary: Find the cheapest start in a range
+      description: It steers nothing. The range must contain `position_s`, and may cover at most 600 s of the film.
+      parameters:
+        - {name: rendition, in: query, required: true, schema: {type: string}, example: 360p}
+        - {name: position_s, in: query, required: true, schema: {type: number, minimum: 0}, example: 100}
+        - {name: min_s, in: query, schema: {type: number}, description: The default is `position_s`., example: 90}
+        - {name: max_s, in: query, schema: {type: number}, description: The default is `position_s`., example: 110}
+      responses:
+        "200":
+          description: The start of a seek point, or `position_s` if the range has none.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position_s, index]
+                additionalProperties: false
+                properties:
+                  position_s: {type: number}
+                  index: {type: integer, description: The segment that contains it.}
         default: *error
 
   /v1/viewings/{viewing_id}/status:

@@ -4,6 +4,7 @@
 #include "core/event_loop.hpp"
 #include "core/segment_key.hpp"
 #include "core/statement.hpp"
+#include "planner/seek_points.hpp"
 
 namespace playhead {
 
@@ -27,6 +28,8 @@ class OwnerClient {
   /// `profile_mismatch` or `source_damaged`.
   virtual Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
 
+  /// Returns the result of select_seek_point() for what the owner knows. It never steers, and takes at most 300 ms.
+  virtual Task<std::optional<SegmentIndex>> find_seek_point(FilmId film, SeekQuery query) = 0;
   /// Returns {"reason", "peer_count", "throughput_ratio"}. The reason is "ready", "queued" (no encoder is about to make
   /// `key`), "downloading", "encoding", or the code of a refusal.
   virtual Task<Json> explain_wait(SegmentKey key) = 0;

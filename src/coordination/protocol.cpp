@@ -9,7 +9,7 @@ auto tie_statement(auto& statement) {
   return std::tie(generation, sequence, position_s, state, rate, rendition, needed_from_s);
 }
 auto tie_batch(auto& batch) { return std::tie(batch.edge, batch.released, batch.closed); }
-auto tie_demand(auto& demand) { return std::tie(demand.range, demand.urgency, demand.interval, demand.is_established); }
+auto tie_demand(auto& demand) { return std::tie(demand.range, demand.urgency, demand.rate, demand.is_established); }
 auto tie_run(auto& run) { return std::tie(run.id, run.rendition, run.range); }
 auto tie_assignments(auto& assignments) {
   return std::tie(assignments.film, assignments.profile, assignments.version, assignments.plan.missing);

@@ -8,6 +8,7 @@
 #include "planner/admission.hpp"
 #include "planner/playhead.hpp"
 #include "planner/run_plan.hpp"
+#include "planner/seek_points.hpp"
 #include "planner/statement_routing.hpp"
 
 namespace playhead {
@@ -90,7 +91,8 @@ struct HostPlan {
   bool operator==(const HostPlan&) const = default;
 };
 
-/// Renews the lease of the runs in `plan`, and cancels the film's other runs on the encoder host.
+/// Renews the lease of the runs in `plan`, and cancels the film's other runs on the encoder host. The timeline
+/// of the runs' demands is not sent.
 struct RunAssignments {
   FilmId film;
   ProfileId profile;
@@ -146,6 +148,8 @@ inline constexpr OwnerMethod<SegmentKey, PollReply> wait_for_segment_method{"own
 inline constexpr decltype(wait_for_segment_method) relay_poll_method{"edge.relay_poll"};
 /// For a segment that counts as saved and cannot be fetched. The reply is empty if it will be encoded again.
 inline constexpr OwnerMethod<SegmentKey, Bytes> recover_segment_method{"owner.recover_segment"};
+/// The reply is nullopt if the range has no seek point.
+inline constexpr OwnerMethod<SeekQuery, std::optional<SegmentIndex>> find_seek_point_method{"owner.find_seek_point"};
 /// The replies to these three are bodies of the HTTP API; see OwnerClient.
 inline constexpr OwnerMethod<SegmentKey, Json> explain_wait_method{"owner.explain_wait"};
 inline constexpr OwnerMethod<NoMessage, Json> describe_film_method{"owner.describe_film"};

@@ -5,6 +5,7 @@
 namespace playhead {
 namespace {
 
+constexpr Duration seek_point_timeout = 300ms;
 constexpr Duration recovery_timeout = 4s;
 constexpr Duration operator_call_timeout = 5s;
 
@@ -27,6 +28,10 @@ Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline,
       co_return *std::move(bytes);
     }
   }
+}
+
+Task<std::optional<SegmentIndex>> RpcOwnerClient::find_seek_point(FilmId film, SeekQuery query) {
+  return router_.call_owner(std::move(film), find_seek_point_method, std::move(query), {seek_point_timeout});
 }
 
 Task<Json> RpcOwnerClient::explain_wait(SegmentKey key) {

@@ -118,6 +118,20 @@ std::optional<std::int64_t> ApiRequest::find_query_integer(const std::string& na
   return value;
 }
 
+std::optional<double> ApiRequest::find_query_number(const std::string& name) const {
+  if (!target.query.contains(name)) {
+    return std::nullopt;
+  }
+  const std::string text = get_query(name);
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size() || !std::isfinite(value)) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("the query parameter {} must be a number, not '{:.100}'", name, text));
+  }
+  return value;
+}
+
 void ApiRequest::require_film_access(const FilmId& film) const {
   if (claims.film.value_or(film) != film) {
     throw Error(ErrorCode::forbidden, fmt::format("the token is limited to film {}", *claims.film));

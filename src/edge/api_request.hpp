@@ -54,6 +54,8 @@ struct ApiRequest {
   /// Throws ErrorCode::bad_request unless the parameter is absent or an integer from 0 to `maximum`.
   std::optional<std::int64_t> find_query_integer(const std::string& name,
                                                  std::int64_t maximum = max_safe_integer) const;
+  /// Throws ErrorCode::bad_request unless the parameter is absent or a finite number.
+  std::optional<double> find_query_number(const std::string& name) const;
   /// Throws ErrorCode::forbidden if the token is limited to another film.
   void require_film_access(const FilmId& film) const;
 };

@@ -42,6 +42,7 @@ struct Edge::Parts {
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
         {"GET", viewing + "/film.m3u", anonymous, bind_front(&MediaApi::get_link_file, &media_api)},
+        {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
         {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
         {"DELETE", viewing, anonymous, bind_front(&ViewingApi::close_viewing, &viewing_api)},
@@ -73,10 +74,11 @@ struct Edge::Parts {
   MonitoredRpc rpc{host.rpc, host.membership};
   ViewingTable viewings{host.loop, host.owners, host.options, encode_hex(host.generate_bytes(8))};
   GenerationRegister generations{rpc, host.membership, viewings};
-  SegmentDelivery delivery{host.loop, host.segments, host.owners, host.options, viewings, generations};
+  SegmentDelivery delivery{host.loop, host.segments, host.indexes, host.owners, host.options, viewings, generations};
   PlainLinkAdapter plain_links{host.loop, host.segments, viewings, delivery};
-  ViewingApi viewing_api{rpc,          host.membership,     host.catalogue, host.secrets,
-                         host.options, host.generate_bytes, viewings,       generations};
+  SeekPointFinder seek_points{host.indexes, host.owners};
+  ViewingApi viewing_api{rpc,      host.membership, host.catalogue, host.secrets, host.options, host.generate_bytes,
+                         viewings, generations,     seek_points};
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
   FilmApiContext film_context{host.loop,   host.membership, host.catalogue,
                               host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};

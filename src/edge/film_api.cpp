@@ -33,7 +33,7 @@ Json describe_film_record(const FilmRecord& film) {
   }
   if (film.state == FilmState::ready) {
     description.update({{"duration_s", film.info.timeline.get_duration_s()},
-                        {"segment_duration_s", film.info.timeline.get_segment_duration_s()},
+                        {"segment_duration_s", film.info.timeline.get_nominal_duration_s()},
                         {"segment_count", film.info.timeline.get_segment_count()},
                         {"renditions", Json::array()},
                         {"tracks", Json::array()},

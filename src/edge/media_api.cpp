@@ -99,8 +99,9 @@ HttpResponse make_retry_redirect(const Error& error, const std::string& segment_
 Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   if (id.claims.plain_rendition && uses_libavformat(request)) {
-    co_return make_media_response(request, "application/dash+xml",
-                                  Bytes(format_dash_manifest(film->info, *id.claims.plain_rendition)));
+    co_return make_media_response(
+        request, "application/dash+xml",
+        Bytes(format_dash_manifest((co_await load_timeline(request, film))->info, *id.claims.plain_rendition)));
   }
   std::string playlist = format_master_playlist(film->info, id.claims.plain_rendition);
   if (const std::optional<std::int64_t> start_ms = request.find_query_integer("start_ms")) {
@@ -122,7 +123,8 @@ Task<HttpResponse> MediaApi::get_link_file(const ApiRequest& request) {
 Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const RenditionKind kind = get_requested_rendition(request, id.claims, film->info).kind;
-  co_return make_media_response(request, playlist_type, Bytes(format_media_playlist(film->info.timeline, kind)));
+  const auto complete = co_await load_timeline(request, film);
+  co_return make_media_response(request, playlist_type, Bytes(format_media_playlist(complete->info.timeline, kind)));
 }
 
 Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
@@ -150,8 +152,11 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const std::string& name = request.path_parameters.at("segment");
   const SegmentKey key{{film->id, film->profile, rendition.id},
                        parse_segment_name(name, film->info.timeline, rendition.kind)};
-  const SegmentRequest segment{id, film, key, generation, deadline, request.disconnected};
+  SegmentRequest segment{id, film, key, generation, deadline, request.disconnected};
   try {
+    if (is_plain) {
+      segment.film = co_await indexes_.load_timeline(film, deadline, request.disconnected);
+    }
     const Bytes bytes =
         co_await (is_plain ? plain_links_.deliver_segment(segment) : delivery_.deliver_segment(segment));
     co_return make_media_response(request, get_content_type(rendition.kind), bytes);
@@ -165,7 +170,8 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
 
 Task<HttpResponse> MediaApi::explain_wait(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  co_return make_json_response(co_await delivery_.explain_wait(id, film->info.timeline));
+  const auto complete = co_await load_timeline(request, film);
+  co_return make_json_response(co_await delivery_.explain_wait(id, complete->info.timeline));
 }
 
 }  // namespace playhead

@@ -30,6 +30,12 @@ class MediaApi {
   Task<HttpResponse> explain_wait(const ApiRequest& request);
 
  private:
+  /// Returns `film` with its timeline complete.
+  Task<std::shared_ptr<const FilmRecord>> load_timeline(const ApiRequest& request,
+                                                        std::shared_ptr<const FilmRecord> film) {
+    return indexes_.load_timeline(std::move(film), loop_.now() + hold_timeout_, request.disconnected);
+  }
+
   EventLoop& loop_;
   FilmIndexes& indexes_;
   Duration hold_timeout_;

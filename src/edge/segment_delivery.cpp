@@ -1,6 +1,5 @@
 #include "edge/segment_delivery.hpp"
 
-#include "coordination/film_grid.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/metrics.hpp"
 
@@ -11,18 +10,16 @@ constexpr double hold_window_s = 120;
 /// A fetch of a saved segment that ends within this time is no hold, so the generation is not confirmed again.
 constexpr Duration quick_fetch_duration = 50ms;
 
-void require_planned(const SegmentRequest& request, const Playhead& playhead, TimePoint now) {
-  const FilmInfo& info = request.film->info;
+void require_planned(const SegmentRequest& request, const FilmInfo& info, const Playhead& playhead, TimePoint now) {
   const RenditionId& rendition = request.key.track.rendition;
   if (rendition != playhead.statement.rendition && info.find_rendition(rendition)->kind == RenditionKind::video) {
     throw Error(ErrorCode::not_planned, fmt::format("the segment is not saved, and the stated rendition is {}, not {}",
                                                     playhead.statement.rendition, rendition));
   }
-  const SegmentGrid grid = make_grid(info.timeline);
   const double position_s = playhead.get_position_s(now);
   const SegmentIndex first =
-      grid.find_index(std::max(playhead.statement.position_s, position_s - heartbeat_tolerance_s)) - 1;
-  if (request.key.index < first || request.key.index > grid.find_index(position_s + hold_window_s)) {
+      info.timeline.find_segment(std::max(playhead.statement.position_s, position_s - heartbeat_tolerance_s)) - 1;
+  if (request.key.index < first || request.key.index > info.timeline.find_segment(position_s + hold_window_s)) {
     throw Error(ErrorCode::not_planned,
                 fmt::format("segment {} is not saved, and is behind the playhead at {:.1f} s or over {} s ahead of it",
                             request.key.index, position_s, hold_window_s));
@@ -65,7 +62,7 @@ Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
   const Playhead playhead = (co_await generations_.read(id))->playhead;
   const double position_s = playhead.get_awaited_position_s(loop_.now());
   const TrackKey track{id.claims.film, id.claims.profile, playhead.statement.rendition};
-  co_return co_await owners_.explain_wait({track, make_grid(timeline).find_index(position_s)});
+  co_return co_await owners_.explain_wait({track, timeline.find_segment(position_s)});
 }
 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
@@ -88,7 +85,8 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   std::optional<Bytes> bytes = co_await fetched.get(request.deadline, stop.get_token());
   const bool is_cold = !bytes;
   if (is_cold) {
-    require_planned(request, viewing->playhead, loop_.now());
+    const auto film = co_await indexes_.load_timeline(request.film, request.deadline, stop.get_token());
+    require_planned(request, film->info, viewing->playhead, loop_.now());
     const Subscription hold = reserve_hold(viewing);
     // The host that received the statement may have failed since.
     viewings_.forward_statements(*viewing);

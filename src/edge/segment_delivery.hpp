@@ -3,6 +3,7 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/segment_service.hpp"
 #include "edge/generation_register.hpp"
+#include "indexing/film_indexes.hpp"
 
 namespace playhead {
 
@@ -22,10 +23,11 @@ struct SegmentRequest {
 /// request arrived and after a wait of over 50 ms or for an encoder.
 class SegmentDelivery {
  public:
-  SegmentDelivery(EventLoop& loop, SegmentService& segments, OwnerClient& owners, const EdgeOptions& options,
-                  ViewingTable& viewings, GenerationRegister& generations)
+  SegmentDelivery(EventLoop& loop, SegmentService& segments, FilmIndexes& indexes, OwnerClient& owners,
+                  const EdgeOptions& options, ViewingTable& viewings, GenerationRegister& generations)
       : loop_(loop),
         segments_(segments),
+        indexes_(indexes),
         owners_(owners),
         options_(options),
         viewings_(viewings),
@@ -45,6 +47,7 @@ class SegmentDelivery {
 
   EventLoop& loop_;
   SegmentService& segments_;
+  FilmIndexes& indexes_;
   OwnerClient& owners_;
   const EdgeOptions& options_;
   ViewingTable& viewings_;

@@ -64,7 +64,7 @@ void log_statement(const ViewingId& id, const Statement& statement) {
 
 ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Secrets& secrets,
                        const EdgeOptions& options, ByteGenerator generate_bytes, ViewingTable& viewings,
-                       GenerationRegister& generations)
+                       GenerationRegister& generations, SeekPointFinder& seek_points)
     : loop_(rpc.get_loop()),
       rpc_(rpc),
       membership_(membership),
@@ -74,6 +74,7 @@ ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, c
       generate_bytes_(std::move(generate_bytes)),
       viewings_(viewings),
       generations_(generations),
+      seek_points_(seek_points),
       assigner_(rpc, membership, viewings, options.target_viewing_count, compute_checksum(generate_bytes_(8))) {}
 
 Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
@@ -91,6 +92,7 @@ Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
 }
 
 Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
+  const TimePoint deadline = loop_.now() + options_.hold_timeout;
   const RequestBody body(request.http.body);
   const FilmId film_id(body.get_string("film_id"));
   request.require_film_access(film_id);
@@ -101,6 +103,16 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   if (is_plain) {
     // Nobody waits until a player has the link.
     statement.state = PlaybackState::paused;
+  }
+
+  if (body.contains("min_s") || body.contains("max_s")) {
+    const auto get_bound_s = [&](const std::string& name) {
+      constexpr double limit = std::numeric_limits<int>::max();
+      return body.contains(name) ? body.get_number(name, -limit, limit) : statement.position_s;
+    };
+    const SeekQuery query{statement.rendition, statement.position_s, get_bound_s("min_s"), get_bound_s("max_s")};
+    statement.position_s =
+        (co_await seek_points_.find_start(film, query, deadline + 1s, request.disconnected)).position_s;
   }
 
   HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
@@ -118,14 +130,28 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   co_await generations_.open(id, statement, assignment.restate_token);
   log_statement(id, statement);
   const std::vector<std::string> base_urls = list_base_urls(id);
-  Json reply = {
-      {"viewing_id", id.text}, {"viewer_key", id.key}, {"generation", statement.generation}, {"base_urls", base_urls}};
+  Json reply = {{"viewing_id", id.text},
+                {"viewer_key", id.key},
+                {"generation", statement.generation},
+                {"base_urls", base_urls},
+                {"position_s", statement.position_s}};
   if (is_plain) {
     const auto start_ms = static_cast<std::int64_t>(std::ceil(statement.position_s * 1000));
     reply.update({{"playlist_url", make_link_url(id, "master.m3u8", start_ms)},
                   {"m3u_url", make_link_url(id, "film.m3u", start_ms)}});
   }
   co_return make_json_response(reply);
+}
+
+Task<HttpResponse> ViewingApi::find_seek_point(const ApiRequest& request) {
+  const TimePoint deadline = loop_.now() + options_.hold_timeout;
+  const auto [id, film] = co_await resolve_viewing(request);
+  const double position_s = parse_position(
+      RequestBody(dump_json({{"position_s", request.find_query_number("position_s")}})), "position_s", film->info);
+  const SeekQuery query{parse_video_rendition(film->info, request.get_query("rendition")), position_s,
+                        request.find_query_number("min_s").value_or(position_s),
+                        request.find_query_number("max_s").value_or(position_s)};
+  co_return make_json_response(co_await seek_points_.find_start(film, query, deadline, request.disconnected));
 }
 
 Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {

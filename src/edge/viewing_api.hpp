@@ -4,6 +4,7 @@
 #include "edge/api_request.hpp"
 #include "edge/generation_register.hpp"
 #include "edge/host_assignment.hpp"
+#include "edge/seek_point_finder.hpp"
 
 namespace playhead {
 
@@ -19,13 +20,15 @@ class ViewingApi {
   using ByteGenerator = std::function<std::string(std::size_t)>;
 
   ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Secrets& secrets, const EdgeOptions& options,
-             ByteGenerator generate_bytes, ViewingTable& viewings, GenerationRegister& generations);
+             ByteGenerator generate_bytes, ViewingTable& viewings, GenerationRegister& generations,
+             SeekPointFinder& seek_points);
 
   /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
   /// another profile, whose segments a player must not mix with those that it has.
   Task<ViewedFilm> resolve_viewing(const ApiRequest& request) const;
 
   Task<HttpResponse> open_viewing(const ApiRequest& request);
+  Task<HttpResponse> find_seek_point(const ApiRequest& request);
   Task<HttpResponse> accept_statement(const ApiRequest& request);
   Task<HttpResponse> close_viewing(const ApiRequest& request);
 
@@ -50,6 +53,7 @@ class ViewingApi {
   ByteGenerator generate_bytes_;
   ViewingTable& viewings_;
   GenerationRegister& generations_;
+  SeekPointFinder& seek_points_;
   HostAssigner assigner_;
 };
 

@@ -42,8 +42,7 @@ inline SegmentCost compute_segment_cost(const MediaIndex& media, const Rendition
   const SegmentSource& source = media.segments.at(index.value);
   const std::uint64_t random = compute_checksum(fmt::format("{} {} {}", index, source.range.begin, source.range.end));
   const double factor = 0.7 + 0.6 * std::ldexp(static_cast<double>(random), -64);
-  const Timeline& timeline = media.info.timeline;
-  const double duration_s = timeline.get_segment_start_s(index + 1) - timeline.get_segment_start_s(index);
+  const double duration_s = media.info.timeline.get_segment_duration_s(index);
   const double encode_s = get_rendition_cost(rendition).cpu_s_per_film_s * duration_s * factor;
   return {.start_s = 0.1,
           .preroll_s = 0.08 * source.preroll_s,

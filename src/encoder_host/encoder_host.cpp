@@ -19,7 +19,7 @@ std::vector<RunId> list_run_ids(const std::vector<Run>& runs) {
 /// Ignores the deadlines, which each renewal shifts by its transmission delay.
 bool has_same_demands(const Run& first, const Run& second) {
   const auto omit_deadline = [](const SegmentDemand& demand) {
-    return std::tuple(demand.range, demand.urgency, demand.interval);
+    return std::tuple(demand.range, demand.urgency, demand.rate);
   };
   return std::ranges::equal(first.demands, second.demands, {}, omit_deadline, omit_deadline);
 }
@@ -33,12 +33,13 @@ void update_gauges(const HostLoad& load) {
 
 }  // namespace
 
-EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
+EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmIndexes& indexes,
                          SegmentProducer& producer, Duration run_ahead)
     : loop_(loop),
       rpc_(rpc),
       membership_(membership),
       catalogue_(catalogue),
+      indexes_(indexes),
       runner_(loop, rpc, producer, run_ahead, films_) {
   rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) { return get_load(); });
   rpc.register_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
@@ -64,32 +65,36 @@ HostLoad EncoderHost::get_load() const {
   return load;
 }
 
-AssignmentReply EncoderHost::handle_set_runs(RunAssignments assignments, const RpcContext& context) {
+Task<AssignmentReply> EncoderHost::handle_set_runs(RunAssignments assignments, RpcContext context) {
   const auto& [film_id, profile, version, plan] = assignments;
   // A cancellation must succeed for a film that has left the catalogue.
   if (!plan.runs.empty()) {
     // A lookup would keep the runs here for as long as etcd is down, although another host could take them.
-    const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film_id);
+    std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film_id);
     if (!record || record->state != FilmState::ready || record->profile != profile ||
         membership_.get_hosts().at(rpc_.get_local_host()).profile != profile) {
-      return {list_run_ids(plan.runs)};
+      co_return AssignmentReply{list_run_ids(plan.runs)};
     }
-    films_[film_id].record = record;
-  } else if (!films_.contains(film_id)) {
-    return {};
+    record = co_await indexes_.load_timeline(std::move(record), no_deadline, context.stop);
+    films_[film_id].record = std::move(record);
   }
+  co_return films_.contains(film_id) ? apply_assignments(std::move(assignments), context.caller) : AssignmentReply();
+}
+
+AssignmentReply EncoderHost::apply_assignments(RunAssignments assignments, const HostId& caller) {
+  const auto& [film_id, profile, version, plan] = assignments;
   films_changed_.notify_all();
   HostedFilm& film = films_.at(film_id);
   if (version.session == film.version.session && version.revision < film.version.revision) {
     return {};
   }
   if (version.session != film.version.session && version.epoch <= film.version.epoch) {
-    if (find_film_owner(membership_, *film.record) != context.caller) {
+    if (find_film_owner(membership_, *film.record) != caller) {
       return {list_run_ids(plan.runs)};
     }
     return {.epoch_to_exceed = film.version.epoch};
   }
-  film.owner = context.caller;
+  film.owner = caller;
   film.lease_expires_at = loop_.now() + run_lease;
   film.set_version(version);
   AssignmentReply reply{replace_runs(film, std::move(assignments))};
@@ -105,6 +110,9 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, RunAssignments as
   film.missing = std::move(assignments.plan.missing);
   std::vector<RunId> declined;
   for (Run& run : assignments.plan.runs) {
+    for (SegmentDemand& demand : run.demands) {
+      demand.timeline = film.record->info.timeline;
+    }
     if (film.runs.contains(run.id) || get_load().can_admit(runner_.estimate_load(film, run))) {
       accept_run(film, std::move(run));
     } else {

@@ -2,6 +2,7 @@
 
 #include "coordination/ownership.hpp"
 #include "encoder_host/job_runner.hpp"
+#include "indexing/film_indexes.hpp"
 
 namespace playhead {
 
@@ -10,14 +11,15 @@ namespace playhead {
 class EncoderHost {
  public:
   /// Runs encode `run_ahead` ahead of their playheads.
-  EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentProducer& producer,
-              Duration run_ahead);
+  EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmIndexes& indexes,
+              SegmentProducer& producer, Duration run_ahead);
 
   std::vector<Json> describe_runs() const;
   HostLoad get_load() const;
 
  private:
-  AssignmentReply handle_set_runs(RunAssignments assignments, const RpcContext& context);
+  Task<AssignmentReply> handle_set_runs(RunAssignments assignments, RpcContext context);
+  AssignmentReply apply_assignments(RunAssignments assignments, const HostId& caller);
   /// Returns the runs that are declined.
   std::vector<RunId> replace_runs(HostedFilm& film, RunAssignments assignments);
   void accept_run(HostedFilm& film, Run run);
@@ -31,6 +33,7 @@ class EncoderHost {
   Rpc& rpc_;
   Membership& membership_;
   Catalogue& catalogue_;
+  FilmIndexes& indexes_;
   HostedFilms films_;
   Condition films_changed_{loop_};
   JobRunner runner_;

@@ -99,7 +99,7 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
   const ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
   const SegmentJob& job = active.job;
   const SlotStatus status = producer_.get_slot_status(slot);
-  const double cpu_s = costs_.estimate_segment_cpu_s(active.film->record->info, job.key.track.rendition);
+  const double cpu_s = costs_.estimate_segment_cpu_s(active.film->record->info, job.key);
   return {.work = {job.key, {job.urgency, job.deadline}, cpu_s},
           .progress = status.progress,
           .is_waiting_for_source = status.is_waiting_for_source,
@@ -129,7 +129,7 @@ std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, con
   if (!priority) {
     return std::nullopt;
   }
-  return SegmentWork{*key, *priority, costs_.estimate_segment_cpu_s(film.record->info, key->track.rendition)};
+  return SegmentWork{*key, *priority, costs_.estimate_segment_cpu_s(film.record->info, *key)};
 }
 
 void JobRunner::schedule_slots() {

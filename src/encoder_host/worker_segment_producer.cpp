@@ -217,7 +217,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
     require_job_outputs(result, request.renditions, media->info);
     if (is_successor && !result.failure) {
       costs_.record_cost(key.track.rendition,
-                         to_seconds(result.cpu_time) / media->info.timeline.get_segment_duration_s());
+                         to_seconds(result.cpu_time) / media->info.timeline.get_segment_duration_s(key.index));
     }
     co_return result;
   }

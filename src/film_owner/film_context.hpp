@@ -7,8 +7,9 @@ namespace playhead {
 
 /// What the parts of one film's owner share.
 struct FilmContext : OwnerDependencies {
+  /// Its timeline is complete.
   std::shared_ptr<const FilmRecord> record;
-  SegmentGrid grid;
+  const Timeline& timeline;
   /// A random name for this period of ownership.
   std::string session;
   /// Makes the owner act on a part's changed state, in a later iteration of the loop.

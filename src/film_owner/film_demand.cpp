@@ -76,10 +76,12 @@ std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
 std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
   std::vector<SegmentDemand> demands = playheads_.list_demands(rendition, saved);
   if (preparations_.contains(rendition)) {
-    demands.push_back({{SegmentIndex(0), film_.grid.end},
+    demands.push_back({{SegmentIndex(0), film_.timeline.get_end()},
                        Urgency::speculative,
                        preparation_order,
-                       from_seconds(film_.grid.segment_duration_s)});
+                       1,
+                       false,
+                       film_.timeline});
   }
   return demands;
 }

@@ -10,7 +10,7 @@ namespace playhead {
 /// remembers why each rendition's demands have changed since they were last planned.
 class FilmDemand {
  public:
-  explicit FilmDemand(FilmContext& film) : film_(film), playheads_(film.grid, film.options.run_ahead) {}
+  explicit FilmDemand(FilmContext& film) : film_(film), playheads_(film.timeline, film.options.run_ahead) {}
 
   void apply_batch(const PlayheadBatch& batch);
   /// Demands all of `rendition` with spare capacity, for a minute.

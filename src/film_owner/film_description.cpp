@@ -9,7 +9,7 @@ constexpr Duration long_wait = 4s;
 
 SegmentKey find_awaited_segment(const FilmContext& film, const Playhead& playhead) {
   return {film.make_track(playhead.statement.rendition),
-          film.grid.find_index(playhead.get_awaited_position_s(film.loop.now()))};
+          film.timeline.find_segment(playhead.get_awaited_position_s(film.loop.now()))};
 }
 
 }  // namespace
@@ -48,8 +48,8 @@ Json describe_film(const FilmOwner& owner) {
   return {{"film", film.record->id},
           {"owner", film.rpc.get_local_host()},
           {"epoch", owner.get_placement().get_version().epoch},
-          {"segment_count", film.grid.end},
-          {"segment_duration_s", film.grid.segment_duration_s},
+          {"segment_count", film.timeline.get_end()},
+          {"segment_duration_s", film.timeline.get_nominal_duration_s()},
           {"playhead_count", owner.get_playheads().size()},
           {"playheads", std::move(playheads)},
           {"runs", std::move(runs)},

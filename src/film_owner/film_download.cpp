@@ -7,21 +7,18 @@
 namespace playhead {
 namespace {
 
-/// How far beyond a run's cursor its source is demanded.
-constexpr Duration download_lead = 40s;
-/// Orders the likely targets after the speculative demands of runs, whose deadlines are real times.
-constexpr TimePoint likely_target_order = TimePoint(Duration::max() / 2);
+constexpr Duration layout_poll_interval = 2ms;
 
 }  // namespace
 
-FilmDownload::FilmDownload(FilmContext& film) : film_(film) {
+FilmDownload::FilmDownload(FilmContext& film) : film_(film), map_{film.timeline} {
   for (const Chapter& chapter : film.record->info.chapters) {
-    chapters_.push_back(film.grid.find_index(chapter.start_s));
+    chapters_s_.push_back(chapter.start_s);
   }
 }
 
 void FilmDownload::open_source() {
-  if ((!source_ || source_ranges_.empty()) && !std::exchange(is_opening_, true)) {
+  if ((!source_ || map_.ranges.empty()) && !std::exchange(is_opening_, true)) {
     film_.spawn_task(load_source());
   }
 }
@@ -36,31 +33,54 @@ void FilmDownload::close_source() {
 }
 
 void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved) {
-  if (!source_ || source_ranges_.empty()) {
+  if (!source_ || map_.ranges.empty()) {
     return;
   }
   std::vector<ByteDemand> demands = likely_demands_;
   for (const PlacedRun& placed : runs) {
     const SegmentSet& finished = saved.get_finished(placed.run.rendition);
-    const SegmentIndex cursor = placed.run.find_cursor(finished);
-    const std::int64_t known_count = saved.find_first_unknown(placed.run.rendition, cursor) - cursor;
-    const std::int64_t count = placed.refusal ? 0 : std::min(known_count, film_.grid.count_segments(download_lead));
-    std::ranges::copy(list_run_byte_demands(placed.run, finished, source_ranges_, count), std::back_inserter(demands));
+    if (!placed.refusal) {
+      const SegmentIndex known_end = saved.find_first_unknown(placed.run.rendition, placed.run.find_cursor(finished));
+      std::ranges::copy(list_run_byte_demands(placed.run, finished, known_end, map_), std::back_inserter(demands));
+    }
   }
   if (demands != current_demands_) {
     current_demands_ = demands;
-    source_->set_demands(std::move(demands), get_playback_bytes_per_second());
+    source_->set_demands(std::move(demands), map_.get_playback_bytes_per_second());
   }
 }
 
 void FilmDownload::refresh_targets(const SegmentSet& positions) {
-  if (!source_ || source_ranges_.empty()) {
+  if (!source_ || map_.ranges.empty()) {
     return;
   }
-  status_ = source_->get_status();
-  likely_demands_ = list_likely_byte_demands(positions, chapters_, source_ranges_, likely_target_order);
-  if (film_.options.prefetch_whole_film) {
-    likely_demands_.push_back({{0, source_size_}, Urgency::speculative, likely_target_order + 24h});
+  refresh_status();
+  // The first plan assumes a throughput, and the second has measured it.
+  if (const bool is_measured = map_.capacity_bytes_per_second > 0;
+      film_.options.prefetch_whole_film && map_.unit_size > 0 &&
+      (prefetch_plan_.empty() || (is_measured && !is_plan_measured_))) {
+    is_plan_measured_ = is_measured;
+    prefetch_plan_ = plan_seek_point_prefetch(map_);
+    prefetch_plan_.push_back({0, map_.file_size});
+  }
+  likely_demands_ = list_likely_byte_demands(positions, chapters_s_, prefetch_plan_, map_);
+}
+
+Task<> FilmDownload::load_source_map(TimePoint deadline) {
+  open_source();
+  // The media index and the torrent's layout are read in the background.
+  for (refresh_status(); map_.unit_size == 0 && film_.loop.now() < deadline; refresh_status()) {
+    co_await film_.loop.sleep_for(layout_poll_interval);
+  }
+}
+
+void FilmDownload::refresh_status() {
+  if (source_ && !map_.ranges.empty()) {
+    status_ = source_->get_status();
+    map_.unit_size = status_.unit_size;
+    map_.unit_offset = status_.unit_offset;
+    map_.verified = status_.verified;
+    map_.capacity_bytes_per_second = status_.capacity_bytes_per_second;
   }
 }
 
@@ -75,11 +95,7 @@ std::optional<double> FilmDownload::get_throughput_ratio() const {
   if (status_.capacity_bytes_per_second <= 0) {
     return std::nullopt;
   }
-  return status_.capacity_bytes_per_second / get_playback_bytes_per_second();
-}
-
-double FilmDownload::get_playback_bytes_per_second() const {
-  return static_cast<double>(source_size_) / film_.record->info.timeline.get_duration_s();
+  return status_.capacity_bytes_per_second / map_.get_playback_bytes_per_second();
 }
 
 Json FilmDownload::describe_swarm() const {
@@ -87,7 +103,7 @@ Json FilmDownload::describe_swarm() const {
     return {};
   }
   SegmentSet fetched;
-  for (SegmentIndex index; index.value < std::ssize(source_ranges_); ++index) {
+  for (SegmentIndex index; index.value < std::ssize(map_.ranges); ++index) {
     if (is_fetched(index)) {
       fetched.insert(index);
     }
@@ -100,8 +116,7 @@ Json FilmDownload::describe_swarm() const {
 }
 
 bool FilmDownload::is_fetched(SegmentIndex index) const {
-  const ByteRange range = index.value < std::ssize(source_ranges_) ? source_ranges_.at(index.value) : ByteRange();
-  return !range.empty() && status_.verified.contains(range);
+  return index.value < std::ssize(map_.ranges) && map_.is_fetched(index);
 }
 
 Task<> FilmDownload::load_source() {
@@ -112,9 +127,9 @@ Task<> FilmDownload::load_source() {
     source_ = film_.swarm.open_source(film, co_await film_.catalogue.load_torrent(film));
     film_.request_update();
     const std::shared_ptr<const MediaIndex> index = co_await loading_index.get();
-    source_size_ = index->source_size;
-    source_ranges_.resize(index->segments.size());
-    std::ranges::transform(index->segments, source_ranges_.begin(), &SegmentSource::range);
+    map_.file_size = index->source_size;
+    map_.ranges.resize(index->segments.size());
+    std::ranges::transform(index->segments, map_.ranges.begin(), &SegmentSource::range);
     open_backoff_.reset();
     film_.request_update();
     co_return;

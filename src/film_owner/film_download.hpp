@@ -20,6 +20,10 @@ class FilmDownload {
   /// Chooses the likely seek targets of viewers at `positions`, and reads the swarm's status.
   void refresh_targets(const SegmentSet& positions);
 
+  /// Opens the source, and brings get_source_map() up to date as far as that is possible by `deadline`.
+  Task<> load_source_map(TimePoint deadline);
+  const SourceMap& get_source_map() const { return map_; }
+
   /// As of the last refresh_targets().
   bool is_fetched(SegmentIndex index) const;
   const SwarmStatus& get_swarm_status() const { return status_; }
@@ -32,17 +36,18 @@ class FilmDownload {
   Json describe_swarm() const;
 
  private:
-  double get_playback_bytes_per_second() const;
+  void refresh_status();
   Task<> load_source();
 
   FilmContext& film_;
-  std::vector<SegmentIndex> chapters_;
+  std::vector<double> chapters_s_;
   std::shared_ptr<FilmSource> source_;
   bool is_opening_ = false;
   ExponentialBackoff open_backoff_{200ms, 1s};
-  /// By segment index; empty until the media index is loaded.
-  std::vector<ByteRange> source_ranges_;
-  std::int64_t source_size_ = 0;
+  /// Its ranges are empty until the media index is loaded.
+  SourceMap map_;
+  std::vector<ByteRange> prefetch_plan_;
+  bool is_plan_measured_ = false;
   std::vector<ByteDemand> likely_demands_;
   std::vector<ByteDemand> current_demands_;
   SwarmStatus status_;

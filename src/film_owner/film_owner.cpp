@@ -1,7 +1,5 @@
 #include "film_owner/film_owner.hpp"
 
-#include "coordination/film_grid.hpp"
-
 namespace playhead {
 namespace {
 
@@ -13,6 +11,8 @@ constexpr Duration idle_timeout = playhead_renewal_interval + 1s;
 /// An update takes time in proportion to the demands and runs. A pause in the same proportion bounds the share of
 /// the loop that planning takes, however many statements arrive.
 constexpr Duration pause_per_demand = 10us;
+/// After this time a seek point is chosen from what is known by then.
+constexpr Duration seek_query_timeout = 150ms;
 
 std::string make_session_name(EventLoop& loop) {
   return fmt::format("{:08x}", static_cast<std::uint32_t>(loop.draw_uniform() * 0x1p32));
@@ -21,7 +21,7 @@ std::string make_session_name(EventLoop& loop) {
 }  // namespace
 
 FilmOwner::FilmOwner(const OwnerDependencies& dependencies, const std::shared_ptr<const FilmRecord>& record)
-    : film_{dependencies, record, make_grid(record->info.timeline), make_session_name(dependencies.loop),
+    : film_{dependencies, record, record->info.timeline, make_session_name(dependencies.loop),
             [this] { request_update(); }},
       last_demand_at_(film_.loop.now()) {}
 
@@ -65,6 +65,29 @@ Task<Bytes> FilmOwner::recover_segment(SegmentKey key) {
   co_return (co_await saved_.recover_segment(key)).value_or(Bytes());
 }
 
+Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
+  const Timeline& timeline = film_.timeline;
+  const std::span<const SegmentIndex> points = timeline.find_seek_points(query.min_s, query.max_s);
+  if (points.size() <= 1 || std::ranges::count(saved_.get_video_renditions(), query.rendition) == 0) {
+    co_return find_nearest_seek_point(query, timeline);
+  }
+  const TimePoint deadline = film_.loop.now() + seek_query_timeout;
+  last_demand_at_ = film_.loop.now();
+  const SegmentRange range{points.front(), timeline.find_end_after(points.back(), seek_lookahead)};
+  co_await saved_.wait_for_listing(query.rendition, range, deadline);
+  const RenditionProgress progress{saved_.get_finished(query.rendition),
+                                   placement_.list_imminent_segments(query.rendition),
+                                   film_.costs.estimate_cost(*film_.record->info.find_rendition(query.rendition))};
+  // A film that is saved wherever its viewers go needs no swarm.
+  if (const std::optional<SegmentIndex> point = find_saved_seek_point(query, timeline, progress.saved)) {
+    co_return point;
+  }
+  co_await download_.load_source_map(deadline);
+  const SourceMap& source = download_.get_source_map();
+  co_return source.ranges.empty() ? find_nearest_seek_point(query, timeline)
+                                  : select_seek_point(query, source, progress);
+}
+
 PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
   check_profile(report.key);
   std::optional<Error> failure;
@@ -104,13 +127,13 @@ Json FilmOwner::prepare_film(std::vector<RenditionId> renditions) {
   std::int64_t saved_count = 0;
   for (const RenditionId& rendition : renditions) {
     demand_.renew_preparation(rendition);
-    saved_.request_listing(rendition, {SegmentIndex(0), film_.grid.end});
+    saved_.request_listing(rendition, {SegmentIndex(0), film_.timeline.get_end()});
     for (const SegmentRange finished : saved_.get_finished(rendition)) {
       saved_count += finished.size();
     }
   }
   request_update();
-  return {{"saved_count", saved_count}, {"total_count", film_.grid.end.value * std::ssize(renditions)}};
+  return {{"saved_count", saved_count}, {"total_count", film_.timeline.get_segment_count() * std::ssize(renditions)}};
 }
 
 bool FilmOwner::is_idle() const {

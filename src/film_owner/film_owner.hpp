@@ -21,6 +21,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   Task<PollReply> wait_for_segment(const SegmentKey& key);
   /// Returns the bytes of a segment that an edge could not fetch, or none if it is lost and will be planned again.
   Task<Bytes> recover_segment(SegmentKey key);
+  /// See OwnerClient. It changes no run.
+  Task<std::optional<SegmentIndex>> find_seek_point(SeekQuery query);
   PlanVersion report_segment(const SegmentReport& report);
   NoMessage adopt_runs(const RunHandover& handover);
   /// Prepares every video rendition if `renditions` is empty.

@@ -36,7 +36,7 @@ Task<Reply> OwnerService::route_request(OwnerMethod<Body, Reply> method, Handler
         co_return co_await host_.rpc.call(*other_owner, method, std::move(request), {forwarding_timeout, context.stop});
       }
     }
-    add_owner(record);
+    add_owner(co_await host_.indexes.load_timeline(record, no_deadline, context.stop));
   }
   const std::shared_ptr<FilmOwner> owner = films_.at(request.film).owner;
   if constexpr (std::is_same_v<std::invoke_result_t<Handler, FilmOwner&, Body>, Reply>) {
@@ -53,6 +53,7 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   register_film_method(update_playheads_method, &FilmOwner::update_playheads);
   register_film_method(wait_for_segment_method, &FilmOwner::wait_for_segment);
   register_film_method(recover_segment_method, &FilmOwner::recover_segment);
+  register_film_method(find_seek_point_method, &FilmOwner::find_seek_point);
   register_film_method(prepare_film_method, &FilmOwner::prepare_film);
   register_film_method(report_segment_method, &FilmOwner::report_segment);
   register_film_method(adopt_runs_method, &FilmOwner::adopt_runs);

@@ -11,6 +11,9 @@ namespace {
 
 /// An encoder may have begun this many segments from its run's cursor, which are not saved before they are verified.
 constexpr std::int64_t unsaved_segment_limit = 5;
+/// A run whose next segment is due this soon has precedence at its encoder and in the swarm.
+constexpr Duration imminent_deadline_distance = 10s;
+constexpr std::int64_t imminent_segment_count = 3;
 constexpr Duration location_lifetime = 6s;
 constexpr Duration readmission_interval = 400ms;
 
@@ -46,8 +49,8 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
 
   std::vector<PlacedRun> planned;
   const auto make_run_id = [this] { return RunId(fmt::format("{}-{}", film_.session, ++created_run_count_)); };
-  for (Run& run :
-       plan_runs(rendition, previous_runs, demands, saved_.get_finished(rendition), film_.grid.end, make_run_id)) {
+  for (Run& run : plan_runs(rendition, previous_runs, demands, saved_.get_finished(rendition), film_.timeline.get_end(),
+                            make_run_id)) {
     if (auto kept = previous.extract(run.id); kept.empty()) {
       log_change("created", planned.emplace_back(std::move(run), cause), cause);
     } else if (kept.mapped().has_lost_segments) {
@@ -146,6 +149,19 @@ std::vector<SegmentKey> RunPlacement::list_unplaced_cursors() const {
 const PlacedRun* RunPlacement::find_approaching_run(const RenditionId& rendition, SegmentIndex index) const {
   const PlacedRun* placed = find_run(runs_, rendition, index);
   return placed != nullptr && is_within_reach(find_cursor(*placed), index) ? placed : nullptr;
+}
+
+SegmentSet RunPlacement::list_imminent_segments(const RenditionId& rendition) const {
+  SegmentSet segments;
+  for (const PlacedRun& placed : runs_) {
+    if (placed.run.rendition == rendition && !placed.refusal) {
+      const auto priority = find_cursor_priority(placed, film_.loop.now() + imminent_deadline_distance);
+      if (priority && priority->urgency != Urgency::speculative) {
+        segments.insert({find_cursor(placed), find_cursor(placed) + imminent_segment_count});
+      }
+    }
+  }
+  return segments;
 }
 
 /// Returns a host that may already have begun the run's first segments. Only that host can avoid making them twice.

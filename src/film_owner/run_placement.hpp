@@ -54,6 +54,8 @@ class RunPlacement {
 
   /// Returns the run whose cursor is at `index` or a few segments before it, or null.
   const PlacedRun* find_approaching_run(const RenditionId& rendition, SegmentIndex index) const;
+  /// Returns the segments that runs are making or will begin within seconds.
+  SegmentSet list_imminent_segments(const RenditionId& rendition) const;
   /// Returns the reason why `key` will not be made soon, if every run that is about to reach it has one.
   std::optional<Error> find_refusal(const SegmentKey& key) const;
   /// Returns the priority of the run's cursor, if that segment is known to be missing and is needed by `horizon`.

@@ -72,6 +72,12 @@ void SavedSegments::request_listing(const RenditionId& rendition, SegmentRange r
   }
 }
 
+Task<> SavedSegments::wait_for_listing(RenditionId rendition, SegmentRange range, TimePoint deadline) {
+  request_listing(rendition, range);
+  while (!tracks_.at(rendition).known.contains(range) && co_await block_listed_.wait(deadline)) {
+  }
+}
+
 void SavedSegments::record_saved(const SegmentKey& key, const HostId& host) {
   Track& track = tracks_.at(key.track.rendition);
   track.known.insert(key.index);
@@ -109,7 +115,7 @@ void SavedSegments::invalidate_listings() {
 void SavedSegments::protect_positions(const RenditionId& rendition, const SegmentSet& positions) {
   std::set<SegmentRange> blocks;
   for (const SegmentRange position : positions) {
-    const SegmentIndex end = position.end + film_.grid.count_segments(film_.options.run_ahead);
+    const SegmentIndex end = film_.timeline.find_end_after(position.end, film_.options.run_ahead);
     std::ranges::copy(list_blocks({position.begin, end}, protection_block_size), std::inserter(blocks, blocks.end()));
   }
   auto& protections = tracks_.at(rendition).protections;
@@ -125,9 +131,9 @@ void SavedSegments::protect_positions(const RenditionId& rendition, const Segmen
 
 std::vector<SegmentRange> SavedSegments::list_blocks(SegmentRange range, std::int64_t block_size) const {
   std::vector<SegmentRange> blocks;
-  for (SegmentIndex begin = range.begin - range.begin.value % block_size; begin < std::min(range.end, film_.grid.end);
-       begin = begin + block_size) {
-    blocks.push_back({begin, std::min(begin + block_size, film_.grid.end)});
+  for (SegmentIndex begin = range.begin - range.begin.value % block_size;
+       begin < std::min(range.end, film_.timeline.get_end()); begin = begin + block_size) {
+    blocks.push_back({begin, std::min(begin + block_size, film_.timeline.get_end())});
   }
   return blocks;
 }
@@ -165,6 +171,7 @@ Task<> SavedSegments::list_block(RenditionId rendition, SegmentRange block) {
     track.finished.insert(saved);
   }
   track.known.insert(block);
+  block_listed_.notify_all();
   film_.request_update();
 }
 

@@ -32,6 +32,8 @@ class SavedSegments {
 
   /// Starts to list the blocks of a video rendition that have unknown segments in `range`.
   void request_listing(const RenditionId& rendition, SegmentRange range);
+  /// Like request_listing(), and returns when `range` is known or at `deadline`.
+  Task<> wait_for_listing(RenditionId rendition, SegmentRange range, TimePoint deadline);
   void record_saved(const SegmentKey& key, const HostId& host);
   void record_damaged(const SegmentKey& key, const Error& cause);
   /// Returns the bytes of `key` if any host still has them. Otherwise a segment of an optional track is extracted; any
@@ -67,6 +69,7 @@ class SavedSegments {
 
   FilmContext& film_;
   LossHandler on_loss_;
+  Condition block_listed_{film_.loop};
   std::vector<RenditionId> video_renditions_;
   std::map<RenditionId, Track> tracks_;
 };

@@ -127,6 +127,8 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);
     indexing.outputs.set_value(indexed.outputs);
     outcome.info = indexed.info;
+    // The catalogue keeps every record in memory.
+    outcome.info.timeline.cuts.reset();
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
     if (is_retryable(error.get_code())) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cluster/catalogue.hpp"
 #include "core/event_loop.hpp"
 #include "core/segment_key.hpp"
 #include "media/media_index.hpp"
@@ -15,6 +16,11 @@ class FilmIndexes {
   virtual ~FilmIndexes() = default;
 
   virtual Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, std::stop_token stop) = 0;
+  /// Returns `film` with its timeline complete. Throws ErrorCode::hold_timeout at `deadline`.
+  virtual Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film,
+                                                                TimePoint /*deadline*/, std::stop_token /*stop*/) {
+    co_return film;
+  }
   virtual Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) = 0;
 };
 

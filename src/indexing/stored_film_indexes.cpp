@@ -17,13 +17,40 @@ StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& memb
 }
 
 Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::load_media_index(FilmId film, std::stop_token stop) {
-  const SegmentKey key = make_media_index_key(film, (co_await fetch_record(film))->profile);
+  const std::shared_ptr<const FilmRecord> record = co_await fetch_record(film);
+  co_return co_await start_loading(make_media_index_key(film, record->profile)).get(no_deadline, std::move(stop));
+}
+
+Future<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::start_loading(const SegmentKey& key) {
   auto index = cache_.find(key);
   if (!index) {
     index = start_task(loop_, fetch_media_index(key));
     cache_.insert(key, *index, 1);
   }
-  co_return co_await index->get(no_deadline, std::move(stop));
+  return *index;
+}
+
+Task<std::shared_ptr<const FilmRecord>> StoredFilmIndexes::load_timeline(std::shared_ptr<const FilmRecord> film,
+                                                                         TimePoint deadline, std::stop_token stop) {
+  if (film->info.timeline.is_complete()) {
+    co_return film;
+  }
+  const SegmentKey key = make_media_index_key(film->id, film->profile);
+  std::optional<Timeline> timeline = timelines_.find(key);
+  if (!timeline) {
+    const auto loading = start_loading(key);
+    try {
+      timeline = (co_await loading.get(deadline, std::move(stop)))->info.timeline;
+    } catch (const Error& error) {
+      throw error.get_code() == ErrorCode::timeout
+          ? Error(ErrorCode::hold_timeout, "the film's index is being made again")
+          : error;
+    }
+    timelines_.insert(key, *timeline, 1);
+  }
+  auto complete = std::make_shared<FilmRecord>(*film);
+  complete->info.timeline = *std::move(timeline);
+  co_return complete;
 }
 
 Task<Bytes> StoredFilmIndexes::load_init_segment(TrackKey track, std::stop_token stop) {

@@ -14,9 +14,12 @@ class StoredFilmIndexes final : public FilmIndexes {
                     FilmIndexer& indexer);
 
   Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, std::stop_token stop) override;
+  Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film, TimePoint deadline,
+                                                        std::stop_token stop) override;
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override;
 
  private:
+  Future<std::shared_ptr<const MediaIndex>> start_loading(const SegmentKey& key);
   Task<std::shared_ptr<const MediaIndex>> fetch_media_index(SegmentKey key);
   Task<Bytes> fetch_object(SegmentKey key, std::stop_token stop);
   Task<Bytes> handle_rebuild(SegmentKey key, RpcContext context);
@@ -31,6 +34,8 @@ class StoredFilmIndexes final : public FilmIndexes {
   FilmIndexer& indexer_;
   /// Failed loads are removed.
   LruCache<SegmentKey, Future<std::shared_ptr<const MediaIndex>>> cache_{16};
+  /// Unlike an index, a timeline is small, so these outlast `cache_`.
+  LruCache<SegmentKey, Timeline> timelines_{512};
 };
 
 }  // namespace playhead

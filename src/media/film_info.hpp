@@ -7,34 +7,9 @@
 
 #include "core/ids.hpp"
 #include "core/json.hpp"
+#include "core/timeline.hpp"
 
 namespace playhead {
-
-/// The output's constant frame rate and its division into segments. All renditions of a film share it.
-struct Timeline {
-  std::int64_t frame_rate_numerator = 24;
-  std::int64_t frame_rate_denominator = 1;
-  std::int64_t frame_count = 0;
-
-  double get_frame_time_s(std::int64_t frame_index) const {
-    return static_cast<double>(frame_index * frame_rate_denominator) / static_cast<double>(frame_rate_numerator);
-  }
-  double get_duration_s() const { return get_frame_time_s(frame_count); }
-
-  /// The whole number of frames nearest to 2 s. Only the last segment may be shorter.
-  std::int64_t get_frames_per_segment() const { return std::max(1L, std::lround(2 / get_frame_time_s(1))); }
-  std::int64_t get_segment_count() const {
-    return (frame_count + get_frames_per_segment() - 1) / get_frames_per_segment();
-  }
-  double get_segment_duration_s() const { return get_frame_time_s(get_frames_per_segment()); }
-
-  /// For the index after the last, these return the film's end.
-  std::int64_t get_first_frame(SegmentIndex index) const {
-    return std::min(index.value * get_frames_per_segment(), frame_count);
-  }
-  double get_segment_start_s(SegmentIndex index) const { return get_frame_time_s(get_first_frame(index)); }
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timeline, frame_rate_numerator, frame_rate_denominator, frame_count)
 
 enum class RenditionKind { video, audio, subtitles };
 // NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)

@@ -16,7 +16,8 @@ void from_json(const Json& input, SegmentSource& segment) { segment = {{input.at
 
 namespace {
 
-constexpr int format_version = 1;
+/// Version 1 has no "cuts", so its timeline is uniform.
+constexpr int format_version = 2;
 constexpr std::size_t maximum_token_size = 32;
 
 void require_valid(bool is_valid, std::string_view field) {
@@ -37,6 +38,18 @@ void validate_timeline(const Timeline& timeline) {
   require_between(timeline.frame_rate_denominator, 1, maximum_integer, "frame rate denominator");
   require_between(timeline.frame_count, 1, maximum_integer, "frame count");
   require_between(timeline.get_duration_s(), 0, maximum_film_duration_s, "duration");
+}
+
+void validate_cuts(const Timeline& timeline) {
+  require_valid(timeline.is_complete(), "cut count");
+  if (timeline.cuts) {
+    const auto is_ascending_from_zero = []<typename T>(const std::vector<T>& values, T end) {
+      return !values.empty() && values.front() == T() && values.back() < end &&
+             std::ranges::adjacent_find(values, std::greater_equal()) == values.end();
+    };
+    require_valid(is_ascending_from_zero(timeline.cuts->first_frames, timeline.frame_count), "segment boundary");
+    require_valid(is_ascending_from_zero(timeline.cuts->seek_points, timeline.get_end()), "seek point");
+  }
 }
 
 bool is_valid_id(std::string_view id) {
@@ -68,6 +81,7 @@ void validate_renditions(const std::vector<Rendition>& renditions) {
 void validate_index(const MediaIndex& index) {
   const Timeline& timeline = index.info.timeline;
   validate_timeline(timeline);
+  validate_cuts(timeline);
   validate_renditions(index.info.renditions);
   require_between(index.info.title.size(), 0, maximum_label_size, "title");
   require_between(index.info.chapters.size(), 0, maximum_chapter_count, "chapter count");
@@ -86,18 +100,28 @@ void validate_index(const MediaIndex& index) {
 }  // namespace
 
 Bytes serialize_media_index(const MediaIndex& index) {
-  const Json header = {{"version", format_version},
-                       {"info", index.info},
-                       {"source_size", index.source_size},
-                       {"segments", index.segments}};
+  Json header = {{"version", format_version},
+                 {"info", index.info},
+                 {"source_size", index.source_size},
+                 {"segments", index.segments}};
+  if (index.info.timeline.cuts) {
+    header["cuts"] = *index.info.timeline.cuts;
+  }
   return FramedJson{header, index.container_state}.serialize();
 }
 
 MediaIndex parse_media_index(const Bytes& serialized) {
   try {
     const auto [header, payload] = FramedJson::parse(serialized);
-    require_valid(header.at("version").get<int>() == format_version, "format version");
+    if (const int version = header.at("version"); version < 1 || version > format_version) {
+      throw Error(ErrorCode::unsupported_media,
+                  fmt::format("the media index has format version {}, and this release reads versions 1 to {}", version,
+                              format_version));
+    }
     MediaIndex index{header.at("info"), header.at("source_size"), header.at("segments"), payload};
+    if (header.contains("cuts")) {
+      index.info.timeline.set_cuts(header.at("cuts"));
+    }
     validate_index(index);
     return index;
   } catch (const Json::exception& failure) {

@@ -79,20 +79,30 @@ MediaGroup build_media_group(const FilmInfo& info, RenditionKind kind, bool incl
   return group;
 }
 
+/// The unit is a second over the frame rate's numerator.
+std::string format_segment_timeline(const Timeline& timeline) {
+  std::string entries;
+  for (SegmentIndex index; index < timeline.get_end(); ++index) {
+    const std::int64_t frame_count = timeline.get_first_frame(index + 1) - timeline.get_first_frame(index);
+    fmt::format_to(std::back_inserter(entries), "<S d=\"{}\"/>\n", frame_count * timeline.frame_rate_denominator);
+  }
+  return entries;
+}
+
 std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition) {
   const std::string language = find_language_tag(rendition.language);
   return fmt::format(
       R"(<AdaptationSet contentType="{0}" lang="{1}">
 <Representation id="{2}" mimeType="{0}/mp4" codecs="{3}" bandwidth="{4}">
 <SegmentTemplate initialization="{2}/init.mp4" media="{2}/$Number$.m4s" startNumber="0" timescale="{5}">
-<SegmentTimeline><S t="0" d="{6}" r="{7}"/></SegmentTimeline>
+<SegmentTimeline>
+{6}</SegmentTimeline>
 </SegmentTemplate>
 </Representation>
 </AdaptationSet>
 )",
       rendition.kind == RenditionKind::video ? "video" : "audio", language.empty() ? "und" : language, rendition.id,
-      rendition.codecs, get_peak_bit_rate(rendition), timeline.frame_rate_numerator,
-      timeline.get_frames_per_segment() * timeline.frame_rate_denominator, timeline.get_segment_count() - 1);
+      rendition.codecs, get_peak_bit_rate(rendition), timeline.frame_rate_numerator, format_segment_timeline(timeline));
 }
 
 }  // namespace
@@ -121,12 +131,16 @@ std::string format_master_playlist(const FilmInfo& info, const std::optional<Ren
 std::string format_media_playlist(const Timeline& timeline, RenditionKind kind) {
   std::string playlist =
       fmt::format("{}#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n{}", playlist_header,
-                  std::max(std::lround(timeline.get_segment_duration_s()), minimum_target_duration_s),
+                  std::max(std::lround(timeline.get_nominal_duration_s()), minimum_target_duration_s),
                   kind == RenditionKind::subtitles ? "" : "#EXT-X-MAP:URI=\"init.mp4\"\n");
-  for (SegmentIndex index; index.value < timeline.get_segment_count(); ++index) {
-    fmt::format_to(std::back_inserter(playlist), "#EXTINF:{:.6f},\n{}.{}\n",
-                   timeline.get_segment_start_s(index + 1) - timeline.get_segment_start_s(index), index,
-                   get_segment_extension(kind));
+  // The durations are differences of rounded times, so that their sums do not drift.
+  const auto get_start_s = [&](SegmentIndex index) {
+    return std::round(timeline.get_segment_start_s(index) * 1e6) / 1e6;
+  };
+  for (SegmentIndex index; index < timeline.get_end(); ++index) {
+    fmt::format_to(std::back_inserter(playlist), "{}#EXTINF:{:.6f},\n{}.{}\n",
+                   kind == RenditionKind::video && timeline.is_seek_point(index) ? "#EXT-X-PLAYHEAD-SEEK-POINT\n" : "",
+                   get_start_s(index + 1) - get_start_s(index), index, get_segment_extension(kind));
   }
   return playlist + "#EXT-X-ENDLIST\n";
 }

@@ -16,7 +16,7 @@ std::string_view get_segment_extension(RenditionKind kind);
 /// the other video renditions and bitmap subtitles. Track names and languages cannot alter the playlist's syntax.
 std::string format_master_playlist(const FilmInfo& info, const std::optional<RenditionId>& only_video);
 
-/// Lists every segment of the film, whether it is saved or not.
+/// Lists every segment of the film, whether it is saved or not. In video, a tag precedes each seek point.
 std::string format_media_playlist(const Timeline& timeline, RenditionKind kind);
 
 /// Describes the same segments of `video` and of every audio rendition in MPEG-DASH.

@@ -11,13 +11,13 @@ constexpr double spare_core_utilization = 0.5;
 
 }  // namespace
 
-RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment_cpu_s, TimePoint horizon) {
+RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double cost, TimePoint horizon) {
   RunLoad load;
   for (const SegmentDemand& demand : demands) {
     if (demand.urgency == Urgency::playback && demand.first_deadline > horizon) {
       continue;
     }
-    load.core_count = std::max(load.core_count, segment_cpu_s / to_seconds(demand.interval));
+    load.core_count = std::max(load.core_count, cost * demand.rate);
     load.is_established = load.is_established || demand.is_established;
   }
   return load;

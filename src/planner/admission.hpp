@@ -14,8 +14,8 @@ struct RunLoad {
   bool is_established = false;
 };
 
-/// `segment_cpu_s` is the CPU time of one segment. Playheads that reach the run after `horizon` do not count.
-RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double segment_cpu_s, TimePoint horizon);
+/// `cost` is in core-seconds per film second. Playheads that reach the run after `horizon` do not count.
+RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double cost, TimePoint horizon);
 
 /// An encoder host's capacity and what its active runs take of it.
 struct HostLoad {

@@ -6,8 +6,6 @@
 namespace playhead {
 namespace {
 
-/// Absorbs the rounding error of a position that is meant to be on a segment boundary.
-constexpr double boundary_tolerance_s = 1e-6;
 /// A player reports an empty buffer slightly before the buffer's end, so it may be waiting for the next segment.
 constexpr double awaited_duration_s = 0.5;
 /// The assumed time from a `waiting` statement to playback, from which the following segments get their deadlines.
@@ -16,15 +14,6 @@ constexpr Duration expected_wait = 1s;
 constexpr double minimum_rate = 1.0 / 16;
 
 }  // namespace
-
-SegmentIndex SegmentGrid::find_index(double position_s) const {
-  const double index = std::floor((position_s + boundary_tolerance_s) / segment_duration_s);
-  return SegmentIndex(std::lround(std::clamp(index, 0.0, static_cast<double>(end.value - 1))));
-}
-
-std::int64_t SegmentGrid::count_segments(Duration duration) const {
-  return std::lround(std::ceil(to_seconds(duration) / segment_duration_s));
-}
 
 std::vector<RenditionId> PlayheadTable::apply_statement(const ViewerKey& viewer, const Playhead& playhead,
                                                         TimePoint now) {
@@ -58,8 +47,9 @@ void PlayheadTable::drop_passed_segments(TimePoint now) {
 }
 
 auto PlayheadTable::find_groups(const RenditionId& rendition) const {
-  return std::ranges::subrange(groups_.lower_bound({.rendition = rendition}),
-                               groups_.lower_bound({.rendition = rendition, .awaited = {.begin = grid_.end}}));
+  return std::ranges::subrange(
+      groups_.lower_bound({.rendition = rendition}),
+      groups_.lower_bound({.rendition = rendition, .awaited = {.begin = timeline_.get_end()}}));
 }
 
 std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
@@ -70,11 +60,11 @@ std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendit
     const SegmentIndex first = key.awaited.begin;
     if (const SegmentIndex awaited = saved.find_first_missing(first); key.awaited.contains(awaited)) {
       demands.push_back(
-          {{awaited, awaited + 1}, Urgency::waiting, earliest.stated_at, key.interval, key.is_established});
+          {{awaited, awaited + 1}, Urgency::waiting, earliest.stated_at, key.rate, key.is_established, timeline_});
     }
-    const SegmentIndex end = is_playing ? grid_.end : std::min(grid_.end, first + 1 + grid_.count_segments(run_ahead_));
+    const SegmentIndex end = is_playing ? timeline_.get_end() : timeline_.find_end_after(first + 1, run_ahead_);
     const Urgency urgency = key.state == PlaybackState::paused ? Urgency::speculative : Urgency::playback;
-    demands.push_back({{first, end}, urgency, earliest.first_deadline, key.interval, key.is_established});
+    demands.push_back({{first, end}, urgency, earliest.first_deadline, key.rate, key.is_established, timeline_});
   }
   return demands;
 }
@@ -83,9 +73,9 @@ SegmentSet PlayheadTable::list_positions(const RenditionId& rendition, TimePoint
   SegmentSet positions;
   for (const auto& [key, members] : find_groups(rendition)) {
     const auto find_position = [&](const GroupMember& member) {
-      const std::int64_t advance =
-          key.state == PlaybackState::playing ? (now - member.first_deadline) / key.interval : 0;
-      return std::clamp(key.awaited.begin + advance, key.awaited.begin, grid_.end - 1);
+      const double advance_s =
+          key.state == PlaybackState::playing ? key.rate * to_seconds(now - member.first_deadline) : 0;
+      return timeline_.find_segment(timeline_.get_segment_start_s(key.awaited.begin) + std::max(advance_s, 0.0));
     };
     positions.insert({find_position(*members.rbegin()), find_position(*members.begin()) + 1});
   }
@@ -106,17 +96,17 @@ void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
   const double position_s = std::max(statement.position_s, entry.playhead.get_position_s(now) - heartbeat_tolerance_s);
   const bool is_switching = statement.needed_from_s >= position_s;
   const double needed_s = is_switching ? *statement.needed_from_s : position_s;
-  const SegmentIndex first = grid_.find_index(needed_s);
-  const double first_start_s = static_cast<double>(first.value) * grid_.segment_duration_s;
+  const SegmentIndex first = timeline_.find_segment(needed_s);
+  const double first_start_s = timeline_.get_segment_start_s(first);
 
   GroupKey key{statement.rendition,
                {first, is_switching ? first + 1 : first},
                statement.state,
-               from_seconds(grid_.segment_duration_s / rate),
+               rate,
                statement.state != PlaybackState::waiting || entry.was_established};
   GroupMember member{stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
   if (statement.state == PlaybackState::waiting) {
-    key.awaited.end = grid_.find_index(needed_s + awaited_duration_s) + 1;
+    key.awaited.end = timeline_.find_segment(needed_s + awaited_duration_s) + 1;
     member.first_deadline = stated_at + expected_wait;
   }
   entry.group = groups_.try_emplace(key).first;

@@ -9,24 +9,12 @@
 
 namespace playhead {
 
-/// A film's division into segments.
-struct SegmentGrid {
-  double segment_duration_s = 2;
-  /// The index after the last segment.
-  SegmentIndex end;
-
-  /// Returns the segment that contains `position_s`, or the last one for a position beyond it.
-  SegmentIndex find_index(double position_s) const;
-  /// Returns the number of segments that cover `duration`.
-  std::int64_t count_segments(Duration duration) const;
-};
-
 /// The playheads of one film. Playheads that need the same segments share a group, so a statement takes logarithmic
 /// time, and listing the demands of any number of viewers at one position takes constant time.
 class PlayheadTable {
  public:
   /// A playhead that is not moving demands `run_ahead` of the film.
-  PlayheadTable(SegmentGrid grid, Duration run_ahead) : grid_(grid), run_ahead_(run_ahead) {}
+  PlayheadTable(Timeline timeline, Duration run_ahead) : timeline_(std::move(timeline)), run_ahead_(run_ahead) {}
   PlayheadTable(const PlayheadTable&) = delete;
   PlayheadTable& operator=(const PlayheadTable&) = delete;
 
@@ -54,7 +42,7 @@ class PlayheadTable {
     /// Begins at the first segment that is needed. The viewer waits for the first of these that is not saved.
     SegmentRange awaited;
     PlaybackState state = PlaybackState::waiting;
-    Duration interval{};
+    double rate = 1;
     bool is_established = false;
 
     auto operator<=>(const GroupKey&) const = default;
@@ -86,7 +74,7 @@ class PlayheadTable {
   /// Returns the rendition if its demands have changed.
   std::vector<RenditionId> remove_from_group(const Entry& entry);
 
-  SegmentGrid grid_;
+  Timeline timeline_;
   Duration run_ahead_;
   std::unordered_map<ViewerKey, Entry> entries_;
   Groups groups_;

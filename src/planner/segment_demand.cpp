@@ -3,7 +3,7 @@
 namespace playhead {
 namespace {
 
-/// Deadlines are linear in the index, so it is enough to compare them at both ends of the range.
+/// Deadlines are linear in film time, so it is enough to compare them at both ends of the range.
 bool is_dominated(const SegmentDemand& weaker, const SegmentDemand& stronger) {
   const auto is_no_later_at = [&](SegmentIndex index) {
     return stronger.range.contains(index) && stronger.get_deadline(index) <= weaker.get_deadline(index);

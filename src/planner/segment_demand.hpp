@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/byte_demand.hpp"
+#include "core/timeline.hpp"
 
 namespace playhead {
 
@@ -14,12 +15,19 @@ struct SegmentDemand {
   Urgency urgency = Urgency::playback;
   /// The deadline of `range.begin`, with the meaning that ByteDemand::deadline has for `urgency`.
   TimePoint first_deadline;
-  /// The time between the deadlines of consecutive segments.
-  Duration interval{};
+  /// Film seconds per second.
+  double rate = 1;
   /// Whether the viewer is watching or was until this wait, and so has precedence under overload.
   bool is_established = false;
+  Timeline timeline;
 
-  TimePoint get_deadline(SegmentIndex index) const { return first_deadline + interval * (index - range.begin); }
+  TimePoint get_deadline(SegmentIndex index) const {
+    // Each term is rounded by itself, so that a later `range.begin` gives exactly the same deadlines.
+    const auto get_offset = [this](SegmentIndex start) {
+      return from_seconds(timeline.get_segment_start_s(start) / rate);
+    };
+    return first_deadline + (get_offset(index) - get_offset(range.begin));
+  }
 
   bool operator==(const SegmentDemand&) const = default;
 };

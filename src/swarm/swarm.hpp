@@ -59,6 +59,10 @@ struct SwarmStatus {
   /// Whether `state` is `no_peers` or `dead`.
   bool is_unavailable = false;
   ByteSet verified;
+  /// The torrent verifies only whole units of this size: pieces, or blocks if it has hash trees. 0 without metadata.
+  std::int64_t unit_size = 0;
+  /// The number of bytes of the file's first unit that precede the file.
+  std::int64_t unit_offset = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwarmStatus, state, detail, peer_count, unchoked_peer_count,
                                    download_bytes_per_second, capacity_bytes_per_second, is_unavailable, verified)

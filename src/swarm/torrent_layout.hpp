@@ -21,6 +21,8 @@ struct TorrentLayout {
   std::int64_t data_end = 0;
   /// The padding between the files of a v2 or hybrid torrent, which is no part of any piece. May be null.
   std::shared_ptr<const ByteSet> padding;
+  /// Whether blocks can be verified one by one.
+  bool has_hash_trees = false;
 
   PieceIndex find_piece(std::int64_t offset) const { return PieceIndex(offset / piece_size); }
 

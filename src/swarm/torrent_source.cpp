@@ -170,6 +170,8 @@ Task<bool> TorrentSource::verify(std::vector<ReadChecksum> read_checksums, Urgen
 SwarmStatus TorrentSource::get_status() const {
   SwarmStatus status = status_;
   if (layout_) {
+    status.unit_size = layout_->has_hash_trees ? block_size : layout_->piece_size;
+    status.unit_offset = layout_->file.begin % status.unit_size;
     for (const PieceRange pieces : pieces_.get_pieces()) {
       status.verified.insert(layout_->to_file_range(layout_->get_range(pieces)));
     }

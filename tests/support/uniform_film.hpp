@@ -14,7 +14,7 @@ struct UniformFilm {
   explicit UniformFilm(std::int64_t segment_count = 8) : content(segment_count * segment_size, '\0') {
     std::ranges::generate(content, std::minstd_rand());
     media.source_size = std::ssize(content);
-    media.info.timeline.frame_count = segment_count * media.info.timeline.get_frames_per_segment();
+    media.info.timeline.frame_count = segment_count * media.info.timeline.get_nominal_frame_count();
     media.info.renditions = {{RenditionId("1080p"), RenditionKind::video, 5'000'000, "avc1.640028", 1920, 1080},
                              {RenditionId("360p"), RenditionKind::video, 800'000, "avc1.64001e", 640, 360},
                              {RenditionId("audio-0"), RenditionKind::audio, 128'000, "mp4a.40.2", 0, 0, "", "", true}};

@@ -18,7 +18,7 @@ struct Coordination::Roles {
       : membership(fleet),
         encoder_budget(producer.get_slot_count()),
         rpc(transport, fleet),
-        encoder_host(loop, rpc, fleet, catalogue, producer, options.run_ahead),
+        encoder_host(loop, rpc, fleet, catalogue, indexes, producer, options.run_ahead),
         owner_service({loop,
                        rpc,
                        fleet,

@@ -4,6 +4,7 @@
 #include "media/container/timestamp_jumps.hpp"
 #include "media/container/video_timing.hpp"
 #include "media/media_limits.hpp"
+#include "media/timeline_cutter.hpp"
 
 namespace playhead {
 namespace {
@@ -69,6 +70,17 @@ Timeline fit_timeline(SourceLayout& layout, AVRational source_rate, TimeWindow v
   return {rate.num, rate.den, (frame_count + layout.frame_step - 1) / layout.frame_step};
 }
 
+void cut_at_keyframes(const Demuxer& demuxer, const SourceLayout& layout, Timeline& timeline) {
+  std::vector<std::int64_t> frames;
+  for (const SeekPoint& keyframe : demuxer.get_keyframes()) {
+    frames.push_back((layout.get_frame_number(keyframe.time_s) + layout.frame_step - 1) / layout.frame_step);
+  }
+  std::ranges::sort(frames);
+  if (!frames.empty()) {
+    timeline.set_cuts(cut_timeline(timeline, frames));
+  }
+}
+
 }  // namespace
 
 MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
@@ -91,6 +103,7 @@ MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
   }
   const TimeWindow video{demuxer.get_start().time_s, measure_video_end_s(demuxer, tail, frame_duration_s)};
   film.timeline = fit_timeline(layout, frame_rate, video, list_frame_times_s(demuxer, layout, tail));
+  cut_at_keyframes(demuxer, layout, film.timeline);
   return film;
 }
 

@@ -77,6 +77,7 @@ TorrentLayout make_layout(const lt::torrent_info& info, lt::file_index_t file) {
   }
   const std::int64_t offset = info.files().file_offset(file);
   TorrentLayout layout{info.piece_length(), {offset, offset + info.files().file_size(file)}, info.total_size()};
+  layout.has_hash_trees = info.v2();
   layout.data_end = info.v2() ? layout.file.end : layout.get_range(layout.find_pieces(layout.file)).end;
   return layout;
 }

@@ -290,10 +290,11 @@ TEST_F(FleetTest, OnlyTheRunsOfAKilledEncoderHostMove) {
   std::erase_if(candidates, [&](int number) { return number == owner || number == edge; });
   ASSERT_FALSE(candidates.empty());
   const TimePoint killed_at = cluster.time.now();
+  const std::size_t run_count = get_host(*candidates.begin()).coordination.describe_placement()["runs"].size();
   kill_host(*candidates.begin());
   advance_time(60s);
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
-  EXPECT_THAT(encoders.list_starts(killed_at), SizeIs(1));
+  EXPECT_THAT(encoders.list_starts(killed_at), SizeIs(run_count));
 }
 
 TEST_F(FleetTest, RollingRestartMovesFilmsAndRunsBeforeEachExit) {

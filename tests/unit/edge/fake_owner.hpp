@@ -17,6 +17,7 @@ struct OwnerState {
   std::set<std::int64_t> produced_indexes;
   std::optional<Error> refusal;
   Duration refusal_delay{};
+  std::optional<SegmentIndex> cheapest_seek_point;
 };
 
 /// One edge's connection to a shared OwnerState.
@@ -49,6 +50,12 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
     return wait_for_segment({track, init_segment_index}, no_deadline, stop);
   }
 
+  Task<std::optional<SegmentIndex>> find_seek_point(FilmId /*film*/, SeekQuery /*query*/) override {
+    if (!state_.cheapest_seek_point) {
+      throw Error(ErrorCode::timeout, "the owner does not answer");
+    }
+    co_return state_.cheapest_seek_point;
+  }
   Task<Json> explain_wait(SegmentKey key) override { co_return key; }
   Task<Json> describe_film(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
   Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {

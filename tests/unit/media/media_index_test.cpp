@@ -26,7 +26,7 @@ TEST(MediaIndexTest, SurvivesSerialization) {
 }
 
 TEST(MediaIndexTest, RejectsInvalidFields) {
-  const std::map<std::string, Json> values_by_path{{"/version", 2},
+  const std::map<std::string, Json> values_by_path{{"/version", 3},
                                                    {"/source_size", 999},
                                                    {"/segments/0/0", -1},
                                                    {"/segments/0/2", "text"},
@@ -43,6 +43,27 @@ TEST(MediaIndexTest, RejectsInvalidFields) {
     stored.header.at(Json::json_pointer(path)) = value;
     EXPECT_THAT([&] { parse_media_index(stored.serialize()); }, throws_error(ErrorCode::unsupported_media)) << path;
   }
+}
+
+TEST(MediaIndexTest, RejectsInvalidCuts) {
+  MediaIndex index = make_index();
+  for (const TimelineCuts& cuts : {TimelineCuts{{0, 0}, {SegmentIndex(0)}}, TimelineCuts{{1, 40}, {SegmentIndex(0)}},
+                                   TimelineCuts{{0, 400}, {SegmentIndex(0)}}, TimelineCuts{{0, 40}, {}},
+                                   TimelineCuts{{0, 40}, {SegmentIndex(0), SegmentIndex(2)}}}) {
+    index.info.timeline.set_cuts(cuts);
+    EXPECT_THAT([&] { parse_media_index(serialize_media_index(index)); }, throws_error(ErrorCode::unsupported_media));
+  }
+  index.info.timeline.set_cuts({{0, 40}, {SegmentIndex(0)}});
+  EXPECT_EQ(parse_media_index(serialize_media_index(index)).info.timeline.get_first_frame(SegmentIndex(1)), 40);
+}
+
+TEST(MediaIndexTest, VersionOneHasAUniformTimeline) {
+  FramedJson stored = FramedJson::parse(serialize_media_index(make_index()));
+  stored.header["version"] = 1;
+  stored.header["info"]["timeline"].erase("cut_count");
+  const Timeline timeline = parse_media_index(stored.serialize()).info.timeline;
+  EXPECT_EQ(timeline.get_first_frame(SegmentIndex(1)), 48);
+  EXPECT_TRUE(timeline.get_seek_points().empty());
 }
 
 TEST(MediaIndexTest, RejectsMalformedInput) {

@@ -14,9 +14,13 @@ TEST_P(SyntheticIndexTest, RangesCoverEachSegmentFromItsKeyframe) {
     sim::SyntheticFilm film({.seed = 1, .container = GetParam(), .keyframe_interval_s = {2, maximum_interval_s}});
     const MediaIndex media = build_media_index(film);
 
-    ASSERT_EQ(Json(media.info.timeline), Json(film.get_timeline()));
+    const Timeline& timeline = media.info.timeline;
+    ASSERT_EQ(timeline.frame_count, film.get_timeline().frame_count);
+    ASSERT_EQ(timeline.get_duration_s(), film.get_timeline().get_duration_s());
     for (SegmentIndex index; const SegmentSource& actual : media.segments) {
-      const SegmentSource expected = film.get_segment_source(index);
+      const SegmentSource expected =
+          film.get_frame_source({timeline.get_first_frame(index), timeline.get_first_frame(index + 1)});
+      ASSERT_EQ(timeline.is_seek_point(index), expected.preroll_s == 0) << index.value;
       // The end of the last keyframe interval is unknown, so its ranges can extend into the index.
       const std::int64_t tolerance = index.value + 6 < std::ssize(media.segments) ? 100 : 200'000;
       ASSERT_EQ(actual.range.intersect(expected.range), expected.range) << index.value;

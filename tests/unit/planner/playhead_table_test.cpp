@@ -29,7 +29,7 @@ class PlayheadTableTest : public testing::Test {
 
   const TimePoint start = TimePoint() + 1h;
   const RenditionId rendition{"720p"};
-  PlayheadTable table{{2, SegmentIndex(100)}, 40s};
+  PlayheadTable table{{.frame_count = 100 * 48}, 40s};
   SegmentSet saved;
 };
 
@@ -40,6 +40,18 @@ TEST_F(PlayheadTableTest, DeadlineIsWhenThePlayheadReachesTheSegment) {
   EXPECT_EQ(get_priority(4), std::nullopt);
   EXPECT_EQ(get_priority(6), (Priority{Urgency::playback, start + 500ms}));
   EXPECT_EQ(get_priority(99), (Priority{Urgency::playback, start + 93500ms}));
+}
+
+TEST_F(PlayheadTableTest, DeadlinesFollowAnUnevenTimeline) {
+  Timeline timeline{.frame_count = 240};
+  timeline.set_cuts({{0, 24, 96, 132}, {SegmentIndex(0)}});
+  PlayheadTable uneven_table(timeline, 40s);
+  uneven_table.apply_statement(ViewerKey("viewer"), {make_statement(1, 1.5), start}, start);
+  const std::vector<SegmentDemand> demands = uneven_table.list_demands(rendition, saved);
+  EXPECT_EQ(find_priority(demands, SegmentIndex(0), no_deadline), std::nullopt);
+  EXPECT_EQ(find_priority(demands, SegmentIndex(2), no_deadline)->deadline, start + 2500ms);
+  EXPECT_EQ(find_priority(demands, SegmentIndex(3), no_deadline)->deadline, start + 4s);
+  EXPECT_EQ(*uneven_table.list_positions(rendition, start + 3s).begin(), make_segment_range(2, 3));
 }
 
 TEST_F(PlayheadTableTest, HeartbeatChangesThePlayheadOnlyBeyondOneSecondOfTotalDrift) {
@@ -109,21 +121,22 @@ TEST_F(PlayheadTableTest, PositionAtTheFilmEndNeedsTheLastSegment) {
 TEST_F(PlayheadTableTest, ByteDemandsFollowTheUnsavedSegmentsWithKnownSources) {
   apply_statement(make_statement(1, 0, PlaybackState::waiting));
   saved.insert(SegmentIndex(1));
-  const std::vector<ByteRange> sources{{0, 10}, {10, 20}, {}, {30, 40}, {40, 50}};
+  const SourceMap source{{.frame_count = 5 * 48}, {{0, 10}, {10, 20}, {}, {30, 40}, {40, 50}}};
   EXPECT_THAT(
-      list_run_byte_demands({RunId(), {}, make_segment_range(0, 5), list_demands()}, saved, sources, 4),
+      list_run_byte_demands({RunId(), {}, make_segment_range(0, 5), list_demands()}, saved, SegmentIndex(4), source),
       ElementsAre(ByteDemand{{0, 10}, Urgency::waiting, start}, ByteDemand{{30, 40}, Urgency::playback, start + 6s}));
 }
 
 TEST(LikelyTargetsTest, TargetsStayWithinTheFilm) {
-  const std::vector<ByteRange> sources{{0, 10}, {10, 20}, {20, 30}};
+  SourceMap source{{.frame_count = 3 * 48}, {{0, 10}, {10, 20}, {20, 30}}};
   SegmentSet positions;
   positions.insert(SegmentIndex(1));
-  const std::vector chapters{SegmentIndex(2)};
+  const std::vector chapters{4.0};
   const auto has_range = [](ByteRange range) { return Field(&ByteDemand::range, range); };
-  EXPECT_THAT(list_likely_byte_demands(positions, chapters, sources, {}),
+  EXPECT_THAT(list_likely_byte_demands(positions, chapters, {}, source),
               ElementsAre(has_range({0, 20}), has_range({20, 30}), has_range({0, 30})));
-  EXPECT_THAT(list_likely_byte_demands(positions, chapters, std::vector<ByteRange>(3), {}), IsEmpty());
+  source.ranges.assign(3, {});
+  EXPECT_THAT(list_likely_byte_demands(positions, chapters, {}, source), IsEmpty());
 }
 
 }  // namespace

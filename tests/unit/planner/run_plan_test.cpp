@@ -8,7 +8,7 @@
 namespace playhead {
 namespace {
 
-constexpr SegmentGrid grid{2, SegmentIndex(120)};
+const Timeline timeline{.frame_count = 120 * 48};
 const RenditionId rendition("720p");
 
 int draw_below(int limit) { return *rc::gen::resize(100, rc::gen::inRange(0, limit)); }
@@ -45,7 +45,7 @@ class RandomPlan {
   }
 
   void replan_runs() {
-    runs = plan_runs(rendition, runs, table.list_demands(rendition, saved), saved, grid.end,
+    runs = plan_runs(rendition, runs, table.list_demands(rendition, saved), saved, timeline.get_end(),
                      [this] { return RunId(std::to_string(++sequence_)); });
   }
 
@@ -68,7 +68,7 @@ class RandomPlan {
   }
 
   TimePoint now;
-  PlayheadTable table{grid, 40s};
+  PlayheadTable table{timeline, 40s};
   SegmentSet saved;
   std::vector<Run> runs;
 
@@ -107,11 +107,11 @@ RC_GTEST_PROP(RunPlanProperty, SeekCreatesAndCancelsAtMostOneRun, ()) {
 
 RC_GTEST_PROP(RunPlanProperty, CursorsAreExactlyTheFirstUnsavedSegmentsOfThePlayheads, ()) {
   const RandomPlan plan;
-  std::set expected{grid.end};
+  std::set expected{timeline.get_end()};
   for (const auto& [viewer, playhead] : plan.table.list_playheads(8)) {
-    expected.insert(plan.saved.find_first_missing(grid.find_index(playhead.statement.position_s)));
+    expected.insert(plan.saved.find_first_missing(timeline.find_segment(playhead.statement.position_s)));
   }
-  std::set cursors{grid.end};
+  std::set cursors{timeline.get_end()};
   for (const auto& [id, range] : plan.get_placement()) {
     RC_ASSERT(cursors.insert(plan.saved.find_first_missing(range.begin)).second);
   }
@@ -123,7 +123,7 @@ RC_GTEST_PROP(RunPlanProperty, EveryNeededSegmentIsInOneRunWithItsHighestPriorit
   plan.replan_runs();
   const std::vector<SegmentDemand> demands = plan.table.list_demands(rendition, plan.saved);
   const TimePoint horizon = plan.now + 1s * draw_below(300);
-  for (SegmentIndex index; index < grid.end; ++index) {
+  for (SegmentIndex index; index < timeline.get_end(); ++index) {
     const std::optional<Priority> expected = find_priority(demands, index, horizon);
     if (!expected || plan.saved.contains(index)) {
       continue;

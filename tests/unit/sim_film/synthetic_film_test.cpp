@@ -47,12 +47,14 @@ TEST(SyntheticFilm, SegmentSourcesAgreeWithTheIndexThatTheProxyBuilds) {
           {.size_bytes = size, .container = container, .keyframe_interval_s = {1, 10}, .chapters_s = {9}});
       const MediaIndex media = build_media_index(film);
       ASSERT_EQ(media.info.timeline.frame_count, 7200 * 24);
-      ASSERT_EQ(media.segments.size(), 3600);
+      const Timeline& timeline = media.info.timeline;
+      ASSERT_EQ(media.segments.size(), timeline.get_segment_count());
       EXPECT_EQ(media.info.chapters.at(0).start_s, 9);
       // The proxy interpolates within a Matroska cluster. The last segment may extend over the cues.
       const double tolerance = static_cast<double>(size) / 7200;
-      for (SegmentIndex index(0); index.value < 3599; ++index) {
-        const SegmentSource expected = film.get_segment_source(index);
+      for (SegmentIndex index(0); index + 1 < timeline.get_end(); ++index) {
+        const SegmentSource expected =
+            film.get_frame_source({timeline.get_first_frame(index), timeline.get_first_frame(index + 1)});
         const SegmentSource& actual = media.segments[index.value];
         ASSERT_NEAR(actual.preroll_s, expected.preroll_s, 0.001);
         ASSERT_EQ(actual.range.begin, expected.range.begin);

@@ -180,7 +180,7 @@ class FilmKindTest : public testing::TestWithParam<FilmKind> {
     }
     const double second_start_s =
         workspace.list_packet_times_s(film.join_segments({segments.at(1)}, audio_rendition)).at(0);
-    EXPECT_LE(second_start_s, film.media.info.timeline.get_segment_duration_s());
+    EXPECT_LE(second_start_s, film.media.info.timeline.get_segment_start_s(SegmentIndex(1)));
     const std::vector<float> samples = workspace.decode_samples(joined);
     ASSERT_NEAR(static_cast<double>(samples.size()) / sample_rate, film.media.info.timeline.get_duration_s(), 0.022);
 

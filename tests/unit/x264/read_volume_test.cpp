@@ -25,7 +25,8 @@ TEST_P(ReadVolumeTest, IndexingAndSeekingReadASmallPartOfTheFile) {
     reader.requested_bytes = {};
     const RenditionBytes segment = film.encode_segment(*encoder, index);
     EXPECT_LT(count_bytes(reader.requested_bytes), 20 * bytes_per_second) << index;
-    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0), index * 48 % 1024);
+    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0),
+              film.media.info.timeline.get_first_frame(SegmentIndex(index)) % 1024);
   }
 }
 
