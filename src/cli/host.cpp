@@ -16,6 +16,7 @@
 #include "core/process_limits.hpp"
 #include "net/rpc/socket_rpc.hpp"
 #include "swarm/libtorrent_swarm.hpp"
+#include "swarm/lingering_swarm.hpp"
 
 namespace playhead {
 namespace {
@@ -160,7 +161,8 @@ class Host {
   Membership& membership_ = cluster_.get_membership();
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
-  std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
+  std::unique_ptr<Swarm> swarm_ = make_lingering_swarm(
+      loop_, make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm), config_.swarm.linger_time);
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
   FilmIndexes& indexes_ = production_.get_indexes();

@@ -31,8 +31,8 @@ void BlockDownload::on_demands_changed() {
 
 double BlockDownload::estimate_capacity() const {
   double rate = 0;
-  for (const Supplier* supplier : suppliers_) {
-    rate += supplier->queue.is_measured() ? supplier->queue.get_bytes_per_second() : 0;
+  for (const PeerState* state : states_) {
+    rate += state->queue.is_measured() ? state->queue.get_bytes_per_second() : 0;
   }
   return rate;
 }
@@ -50,7 +50,7 @@ std::vector<ByteRange> BlockDownload::list_missing(ByteRange range, std::int64_t
   std::vector<ByteRange> missing;
   for (const PieceRange pieces : get_stored_pieces().find_gaps(get_layout().find_pieces(range))) {
     for (PieceIndex piece = pieces.begin; piece < pieces.end && size_limit > 0; ++piece) {
-      if (std::ranges::none_of(suppliers_, [piece](const Supplier* supplier) { return supplier->has_piece(piece); })) {
+      if (std::ranges::none_of(states_, [piece](const PeerState* state) { return state->has_piece(piece); })) {
         continue;
       }
       for (const ByteRange gap :
@@ -69,7 +69,7 @@ ByteRange BlockDownload::align_to_verification_units(ByteRange range) const {
     const PieceIndex piece = get_layout().find_piece(offset);
     const auto serves_hashes = [&](const auto& link) { return link->serves_hashes(piece, now_); };
     const bool is_block = hashes.has_hash_tree() &&
-                          (hashes.has_block_hash(offset) || std::ranges::any_of(supplier_links_, serves_hashes));
+                          (hashes.has_block_hash(offset) || std::ranges::any_of(unchoked_links_, serves_hashes));
     return is_block ? get_layout().find_block(offset) : get_layout().get_range(piece);
   };
   return {find_unit(range.begin).begin, find_unit(range.end - 1).end};
@@ -81,48 +81,51 @@ const PeerSet* BlockDownload::find_allowed_peers(std::int64_t offset) const {
 
 void BlockDownload::schedule_requests() {
   now_ = TimePoint::clock::now();
-  collect_suppliers();
+  collect_unchoked_peers();
   const std::vector<FetchRange> fetches = list_fetches();
   if (fetches.empty()) {
     planning_timer_.schedule(needs_bytes() ? minimum_interval : idle_interval);
   } else {
     const RequestPlan plan =
-        plan_requests(suppliers_, fetches, *this, get_layout(), get_playback_bytes_per_second(), now_);
+        plan_requests(states_, fetches, *this, get_layout(), get_playback_bytes_per_second(), now_);
     planning_timer_.schedule(plan.interval);
-    for (const auto& [index, range] : plan.requests) {
-      supplier_links_[index]->request_range(range, now_);
+    for (const PlannedRequest& request : plan.cancels) {
+      unchoked_links_[request.peer_index]->cancel_request(request.range);
+    }
+    for (const PlannedRequest& request : plan.requests) {
+      unchoked_links_[request.peer_index]->send_request(request, now_);
     }
   }
   // Hashes are needed later than the first bytes, so they queue behind them.
   if (get_assembler().get_hashes().has_hash_tree()) {
     request_hashes(fetches);
   }
-  for (const auto& link : supplier_links_) {
+  for (const auto& link : unchoked_links_) {
     link->get_connection().flush();
   }
   // Last, so that their readers have a whole interval to state the next read.
   complete_reads();
 }
 
-void BlockDownload::collect_suppliers() {
-  suppliers_.clear();
-  supplier_links_.clear();
+void BlockDownload::collect_unchoked_peers() {
+  states_.clear();
+  unchoked_links_.clear();
   for (const auto& link : links_) {
-    const Supplier* supplier = link->find_supplier(now_);
-    if (!supplier) {
+    const PeerState* state = link->find_state(now_);
+    if (!state) {
       continue;
     }
-    if (supplier->queue.make_forecast(now_).overdue_s > silence_timeout_s) {
+    if (state->queue.make_forecast(now_).overdue_s > silence_timeout_s) {
       link->get_connection().close();
     } else {
-      suppliers_.push_back(supplier);
-      supplier_links_.push_back(link);
+      states_.push_back(state);
+      unchoked_links_.push_back(link);
     }
   }
 }
 
 std::vector<FetchRange> BlockDownload::list_fetches() const {
-  if (suppliers_.empty()) {
+  if (states_.empty()) {
     return {};
   }
   std::vector<ByteDemand> demands = list_demands();
@@ -140,7 +143,7 @@ void BlockDownload::request_hashes(std::span<const FetchRange> fetches) {
   for (const FetchRange& fetch : fetches | std::views::filter(&FetchRange::is_urgent)) {
     ranges.insert(fetch.range);
   }
-  leaf_fetcher_.request_leaves(ranges, get_assembler().get_hashes(), get_layout(), supplier_links_, now_);
+  leaf_fetcher_.request_leaves(ranges, get_assembler().get_hashes(), get_layout(), unchoked_links_, now_);
 }
 
 }  // namespace playhead

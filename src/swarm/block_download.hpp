@@ -23,7 +23,7 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   const PeerSet* find_allowed_peers(std::int64_t offset) const override;
 
   void schedule_requests();
-  void collect_suppliers();
+  void collect_unchoked_peers();
   std::vector<FetchRange> list_fetches() const;
   void request_hashes(std::span<const FetchRange> fetches);
 
@@ -33,8 +33,8 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
 
   // The state of the latest planning round. The vectors are parallel.
   TimePoint now_;
-  std::vector<const Supplier*> suppliers_;
-  std::vector<std::shared_ptr<PeerLink>> supplier_links_;
+  std::vector<const PeerState*> states_;
+  std::vector<std::shared_ptr<PeerLink>> unchoked_links_;
 };
 
 }  // namespace playhead

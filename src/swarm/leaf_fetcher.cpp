@@ -54,7 +54,7 @@ void LeafFetcher::request_group(Attempt& attempt, PieceIndex piece, Links links,
 }
 
 Duration LeafFetcher::estimate_delay(const PeerLink& link, TimePoint now) const {
-  const PeerForecast forecast = link.find_supplier(now)->queue.make_forecast(now);
+  const PeerForecast forecast = link.find_state(now)->queue.make_forecast(now);
   const auto is_pending = [&link](const auto& entry) { return entry.second.link.get() == &link; };
   const auto reply_count = static_cast<double>(1 + std::ranges::count_if(attempts_, is_pending));
   return from_seconds(forecast.free_in_s + 2 * std::max(forecast.overdue_s, 0.0) +

@@ -4,6 +4,8 @@ namespace playhead {
 namespace {
 
 constexpr Duration reject_backoff = 1s;
+/// Transmission unchokes only every 10 s, even if it has free slots.
+constexpr Duration maximum_uncontended_unchoke_delay = 12s;
 constexpr int maximum_hash_timeout_count = 8;
 constexpr Duration hash_backoff = 5s;
 
@@ -12,17 +14,17 @@ constexpr Duration hash_backoff = 5s;
 PeerLink::PeerLink(std::shared_ptr<PeerConnection> connection, double assumed_bytes_per_second, Listener& listener)
     : connection_(std::move(connection)),
       listener_(listener),
-      supplier_(connection_->get_info().id,
-                RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)) {
+      state_(connection_->get_info().id,
+             RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)) {
   connection_->set_observer(*this);
 }
 
-const Supplier* PeerLink::find_supplier(TimePoint now) const {
-  return !is_closed() && now >= accept_time_ ? &supplier_ : nullptr;
+const PeerState* PeerLink::find_state(TimePoint now) const {
+  return !is_closed() && now >= accept_time_ ? &state_ : nullptr;
 }
 
 bool PeerLink::serves_hashes(PieceIndex piece, TimePoint now) const {
-  return connection_->get_info().has_protocol_v2 && supplier_.has_piece(piece) && now >= hash_backoff_end_;
+  return connection_->get_info().has_protocol_v2 && state_.has_piece(piece) && now >= hash_backoff_end_;
 }
 
 void PeerLink::record_hash_timeout(TimePoint now) {
@@ -31,29 +33,43 @@ void PeerLink::record_hash_timeout(TimePoint now) {
   }
 }
 
-void PeerLink::request_range(ByteRange range, TimePoint now) {
-  supplier_.queue.add_request(range, now);
-  connection_->send_request(range);
+void PeerLink::send_request(const PlannedRequest& request, TimePoint now) {
+  state_.queue.add_request(request.range, request.is_paced, now);
+  connection_->send_request(request.range);
+}
+
+void PeerLink::cancel_request(ByteRange range) {
+  state_.queue.cancel_request(range);
+  connection_->send_cancel(range);
 }
 
 void PeerLink::on_choke() {
   accept_time_ = no_deadline;
-  supplier_.queue.clear();
+  state_.queue.clear();
+  state_.is_contended = true;
+}
+
+void PeerLink::on_unchoke() {
+  accept_time_ = {};
+  state_.request_limit = connection_->get_info().request_queue_limit;
+  state_.requires_aligned_requests = connection_->get_info().requires_aligned_requests;
+  state_.is_contended |= TimePoint::clock::now() - connect_time_ > maximum_uncontended_unchoke_delay;
 }
 
 void PeerLink::on_have(PieceIndex piece, bool is_held) {
-  supplier_.pieces.resize(std::max<std::size_t>(supplier_.pieces.size(), piece.value + 1));
-  supplier_.pieces[piece.value] = is_held;
+  state_.pieces.resize(std::max<std::size_t>(state_.pieces.size(), piece.value + 1));
+  state_.pieces[piece.value] = is_held;
 }
 
 void PeerLink::on_reject(ByteRange range) {
-  supplier_.queue.remove_request(range);
-  accept_time_ = std::max(accept_time_, TimePoint::clock::now() + reject_backoff);
+  if (state_.queue.remove_request(range)) {
+    accept_time_ = std::max(accept_time_, TimePoint::clock::now() + reject_backoff);
+  }
 }
 
 void PeerLink::on_block_progress(ByteRange range, std::string_view received) {
   const std::int64_t received_size = std::ssize(received);
-  if (supplier_.queue.record_progress(range, received_size, TimePoint::clock::now()) && received_size == range.size()) {
+  if (state_.queue.record_progress(range, received_size, TimePoint::clock::now()) && received_size == range.size()) {
     listener_.on_fragment(*this, range.begin, received);
   }
 }

@@ -20,22 +20,23 @@ class PeerLink final : PeerConnection::Observer {
 
   PeerLink(std::shared_ptr<PeerConnection> connection, double assumed_bytes_per_second, Listener& listener);
 
-  PeerId get_id() const { return supplier_.id; }
+  PeerId get_id() const { return state_.id; }
   PeerConnection& get_connection() const { return *connection_; }
   bool is_closed() const { return connection_->is_closed(); }
   /// Returns null unless the peer accepts requests.
-  const Supplier* find_supplier(TimePoint now) const;
+  const PeerState* find_state(TimePoint now) const;
   /// Returns whether the peer speaks v2, holds `piece`, and has not just left many hash requests in a row unanswered.
   bool serves_hashes(PieceIndex piece, TimePoint now) const;
 
-  /// Queues a request, which PeerConnection::flush() sends.
-  void request_range(ByteRange range, TimePoint now);
+  // Both queue a message, which PeerConnection::flush() sends.
+  void send_request(const PlannedRequest& request, TimePoint now);
+  void cancel_request(ByteRange range);
   void record_hash_timeout(TimePoint now);
 
  private:
   void on_choke() override;
-  void on_unchoke() override { accept_time_ = {}; }
-  void on_have_all() override { supplier_.is_seed = true; }
+  void on_unchoke() override;
+  void on_have_all() override { state_.is_seed = true; }
   void on_have(PieceIndex piece, bool is_held) override;
   void on_allowed_fast(PieceIndex /*piece*/) override {}
   void on_reject(ByteRange range) override;
@@ -44,9 +45,10 @@ class PeerLink final : PeerConnection::Observer {
 
   std::shared_ptr<PeerConnection> connection_;
   Listener& listener_;
-  Supplier supplier_;
+  PeerState state_;
   /// When the peer accepts requests again, after a choke or a reject.
   TimePoint accept_time_ = no_deadline;
+  TimePoint connect_time_ = TimePoint::clock::now();
   int hash_timeout_count_ = 0;
   TimePoint hash_backoff_end_;
 };

@@ -20,7 +20,8 @@ def test_list_command_pages_through_every_film_once_in_order(host):
     assert [(row[-1], row[0]) for row in rows] == sorted(films)
 
 
-def test_film_holds_a_swarm_connection_only_while_it_has_demand(environment, cluster, synthetic_film):
+def test_film_holds_a_swarm_connection_only_while_it_has_demand(environment, synthetic_film):
+    cluster = environment.start_cluster(config={"swarm.linger_s": 2})
     torrent_path = write_torrent(shutil.copyfile(synthetic_film.path, environment.directory / "film.mkv"))
     port = find_free_port()
     seeder = environment.start_process(LibtorrentSeeder(torrent_path, port))

@@ -13,7 +13,10 @@ constexpr double playback_margin_s = 0.5;
 constexpr double playback_horizon_s = 4;
 /// This long after the deadline of its source, a segment is playing from the viewer's buffer or has become a wait.
 constexpr double playback_expiry_s = 1;
-constexpr Duration spare_slack = 20s;
+/// The slack below which playback is urgent, and that above which it is relaxed or spare.
+constexpr double urgent_slack_s = 1;
+constexpr double relaxed_slack_s = 4;
+constexpr double spare_slack_s = 20;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
 constexpr std::int64_t maximum_lead_in_size = 256 << 10;
@@ -104,6 +107,27 @@ std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> wait
   return ranges;
 }
 
+/// Appends the first playback that lacks bytes and is nearly due, so that no slow peer holds it up.
+void append_due_playback(FetchList& list, std::span<const ByteDemand> playback, TimePoint now) {
+  for (const ByteDemand& demand : playback) {
+    const double slack_s = to_seconds(demand.deadline - now);
+    if (list.get_size() > 0 || slack_s > urgent_slack_s) {
+      return;
+    }
+    if (slack_s > -playback_expiry_s) {
+      list.append_demand(demand.range, FetchClass::urgent);
+    }
+  }
+}
+
+FetchClass classify_background(const ByteDemand& demand, TimePoint now) {
+  const double slack_s = to_seconds(demand.deadline - now);
+  if (demand.urgency == Urgency::speculative || slack_s > spare_slack_s) {
+    return FetchClass::spare;
+  }
+  return slack_s > relaxed_slack_s ? FetchClass::relaxed : FetchClass::background;
+}
+
 }  // namespace
 
 std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const DownloadProgress& progress,
@@ -120,12 +144,13 @@ std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const
   for (const ByteDemand& wait : waits) {
     list.append_demand(include_lead_in(wait.range, waits), FetchClass::urgent);
   }
+  const bool is_waiting = list.get_size() > 0;
+  append_due_playback(list, playback, now);
   const std::int64_t size_limit =
       list.get_size() + std::clamp(static_cast<std::int64_t>(swarm_bytes_per_second * lookahead_s),
                                    minimum_lookahead_size, maximum_listed_size);
-  for (const ByteDemand& demand : list.get_size() > 0 ? playback : demands.subspan(waits.size())) {
-    const bool is_spare = demand.urgency == Urgency::speculative || demand.deadline > now + spare_slack;
-    list.append_demand(demand.range, is_spare ? FetchClass::spare : FetchClass::background, size_limit);
+  for (const ByteDemand& demand : is_waiting ? playback : demands.subspan(waits.size())) {
+    list.append_demand(demand.range, classify_background(demand, now), size_limit);
   }
   return list.take_ranges();
 }

@@ -28,6 +28,8 @@ enum class FetchClass {
   /// Nobody reads these bytes yet, but urgent ones cannot be verified without them.
   urgent_padding,
   background,
+  /// Playback with enough slack to be fetched below the rates of the peers.
+  relaxed,
   /// Speculation, and playback that is far from its deadline.
   spare,
 };
@@ -44,7 +46,8 @@ struct FetchRange {
 /// arrive.
 ///
 /// Waits come first, oldest first, except that playback which would miss its deadline behind them precedes them.
-/// Speculation is left out while a wait lacks bytes. `demands` must be sorted by urgency and then by deadline.
+/// Without a wait, the next playback is urgent once it is nearly due. Speculation is left out while a wait lacks bytes.
+/// `demands` must be sorted by urgency and then by deadline.
 std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const DownloadProgress& progress,
                                       double swarm_bytes_per_second, TimePoint now);
 

@@ -1,27 +1,47 @@
 #include "swarm/scheduling/request_queue.hpp"
 
-#include <cmath>
+#include <ranges>
 
 namespace playhead {
 namespace {
 
-/// Time constants, in a peer's busy time.
-constexpr double rate_memory_s = 0.5;
-constexpr double jitter_memory_s = 2.0;
-/// A longer gap between packets is an outage of either side, and says little about the rate.
-constexpr double maximum_gap_s = 1.5;
 constexpr double packet_size = 1460;
-/// A packet is overdue after its jitter, this time and this fraction of its transfer time.
-constexpr double overdue_tolerance_s = 0.04;
-constexpr double overdue_tolerance_ratio = 0.25;
+/// A peer has paused when its next packet is late by this time and this fraction of its transfer time.
+constexpr double pause_tolerance_s = 0.04;
+constexpr double pause_tolerance_ratio = 0.25;
+/// As multiples of the peer's jitter: the expected rest of a pause, and the pause after which the peer is overdue.
+constexpr double remaining_pause_factor = 0.3;
+constexpr double overdue_pause_factor = 1.7;
+/// The polling delay is the median of this many samples.
+constexpr std::size_t idle_delay_count = 5;
+/// A paced request may be this late without lowering the rate. It covers one planning interval.
+constexpr Duration pacing_tolerance = 40ms;
 
 }  // namespace
 
 RequestQueue::RequestQueue(double assumed_bytes_per_second, Duration handshake_time)
-    : handshake_s_(to_seconds(handshake_time)), decayed_size_(assumed_bytes_per_second * assumption_weight_s) {}
+    : rate_(assumed_bytes_per_second), handshake_s_(to_seconds(handshake_time)) {}
 
-void RequestQueue::remove_request(ByteRange range) {
-  std::erase_if(requests_, [range](const Request& request) { return request.range == range; });
+void RequestQueue::add_request(ByteRange range, bool is_paced, TimePoint now) {
+  requests_.push_back({range, now, is_paced, requests_.empty()});
+  const double duration_s = static_cast<double>(range.size()) / rate_.get_paced_rate().value_or(get_bytes_per_second());
+  paced_send_time_ = (is_paced ? get_paced_send_time(now).value_or(now) : now) + from_seconds(duration_s);
+}
+
+void RequestQueue::cancel_request(ByteRange range) {
+  for (Request& request : requests_) {
+    request.is_cancelled |= request.range == range;
+  }
+}
+
+bool RequestQueue::remove_request(ByteRange range) {
+  const auto request = std::ranges::find(requests_, range, &Request::range);
+  if (request == requests_.end()) {
+    return false;
+  }
+  const bool is_cancelled = request->is_cancelled;
+  requests_.erase(request);
+  return !is_cancelled;
 }
 
 bool RequestQueue::record_progress(ByteRange range, std::int64_t received_size, TimePoint now) {
@@ -30,31 +50,45 @@ bool RequestQueue::record_progress(ByteRange range, std::int64_t received_size, 
     return request != requests_.end();
   }
   const auto size = static_cast<double>(received_size - request->received_size);
-  const double delay_s = to_seconds(now - request->send_time);
-  if (!quickest_response_ || delay_s < quickest_response_->delay_s) {
-    quickest_response_ = Response{delay_s, size};
+  record_response(*request, {to_seconds(now - request->send_time), size});
+  if (last_packet_time_) {
+    const double busy_s = std::max(get_busy_s(*request, now), 0.0);
+    rate_.record_packet({size, busy_s, to_seconds(now - *last_packet_time_) - busy_s, request->is_paced});
   }
-  if (packet_count_ > 0) {
-    record_packet(size, std::clamp(get_busy_s(*request, now), 0.0, maximum_gap_s));
-  }
-  ++packet_count_;
   last_packet_time_ = now;
   request->received_size = received_size;
-  if (received_size >= range.size()) {
-    requests_.erase(request);
-  }
+  // The peer has passed over the cancelled requests before this one.
+  const auto kept_end = std::remove_if(requests_.begin(), request, std::mem_fn(&Request::is_cancelled));
+  requests_.erase(kept_end, received_size >= range.size() ? std::next(request) : request);
   return true;
 }
 
-void RequestQueue::record_packet(double size, double busy_s) {
-  if (is_measured()) {
-    jitter_s_ = std::max(jitter_s_ * std::exp(-busy_s / jitter_memory_s), busy_s - size / get_bytes_per_second());
+void RequestQueue::record_response(const Request& request, Response response) {
+  if (!quickest_response_ || response.delay_s < quickest_response_->delay_s) {
+    quickest_response_ = response;
   }
-  const double decay = std::exp(-busy_s / rate_memory_s);
-  // The packet is weighted as if its bytes had arrived evenly over `busy_s`.
-  const double weight = std::sqrt(decay);
-  decayed_size_ = decayed_size_ * decay + size * weight;
-  decayed_busy_s_ = decayed_busy_s_ * decay + busy_s * weight;
+  if (request.is_sent_to_idle_peer && request.received_size == 0) {
+    if (idle_delays_s_.size() >= idle_delay_count) {
+      idle_delays_s_.erase(idle_delays_s_.begin());
+    }
+    idle_delays_s_.push_back(response.delay_s - response.size / get_bytes_per_second());
+    std::vector<double> delays_s = idle_delays_s_;
+    std::ranges::sort(delays_s);
+    median_idle_delay_s_ = delays_s[(delays_s.size() - 1) / 2];
+  }
+}
+
+std::optional<TimePoint> RequestQueue::get_paced_send_time(TimePoint now) const {
+  return rate_.get_paced_rate() ? std::optional(std::max(paced_send_time_, now - pacing_tolerance)) : std::nullopt;
+}
+
+bool RequestQueue::is_requested(std::int64_t offset) const {
+  return std::ranges::any_of(
+      requests_, [offset](const Request& request) { return !request.is_cancelled && request.range.contains(offset); });
+}
+
+double RequestQueue::get_polling_delay_s() const {
+  return std::clamp(median_idle_delay_s_ - get_latency_s(), 0.0, rate_.get_jitter_s());
 }
 
 double RequestQueue::get_latency_s() const {
@@ -66,29 +100,37 @@ double RequestQueue::get_latency_s() const {
 }
 
 double RequestQueue::get_busy_s(const Request& request, TimePoint now) const {
-  return std::min(to_seconds(now - request.send_time) - get_latency_s(), to_seconds(now - last_packet_time_));
+  return std::min(to_seconds(now - request.send_time) - get_latency_s(),
+                  to_seconds(now - last_packet_time_.value_or(TimePoint())));
 }
 
 PeerForecast RequestQueue::make_forecast(TimePoint now,
                                          const std::function<void(ByteRange, double)>& on_arrival) const {
-  PeerForecast forecast{get_bytes_per_second(), get_latency_s(), jitter_s_, get_latency_s()};
-  if (requests_.empty()) {
+  const double rate = get_bytes_per_second();
+  const double latency_s = get_latency_s();
+  const double jitter_s = rate_.get_jitter_s();
+  PeerForecast forecast{rate, latency_s, jitter_s, latency_s};
+  auto pending = requests_ | std::views::filter([](const Request& request) { return !request.is_cancelled; });
+  if (pending.empty()) {
     return forecast;
   }
-  const auto get_transfer_s = [&forecast](const Request& request) {
-    return static_cast<double>(request.range.size() - request.received_size) / forecast.bytes_per_second;
+  const auto get_transfer_s = [rate](const Request& request) {
+    return static_cast<double>(request.range.size() - request.received_size) / rate;
   };
-  const double busy_s = get_busy_s(requests_.front(), now);
-  const double packet_s = std::min(get_transfer_s(requests_.front()), packet_size / forecast.bytes_per_second);
-  forecast.overdue_s = busy_s - packet_s * (1 + overdue_tolerance_ratio) - jitter_s_ - overdue_tolerance_s;
-  double end_s = -std::min(busy_s, packet_s);
-  for (const Request& request : requests_) {
-    end_s = std::max(end_s, forecast.latency_s - to_seconds(now - request.send_time)) + get_transfer_s(request);
+  const double busy_s = get_busy_s(pending.front(), now);
+  const double packet_s = std::min(get_transfer_s(pending.front()), packet_size / rate);
+  const double pause_s = busy_s - packet_s * (1 + pause_tolerance_ratio) - pause_tolerance_s;
+  forecast.overdue_s = pause_s - jitter_s * overdue_pause_factor;
+  forecast.backlog_s = -std::clamp(busy_s, 0.0, packet_s);
+  double end_s = pause_s > 0 ? jitter_s * remaining_pause_factor : -std::min(busy_s, packet_s);
+  for (const Request& request : pending) {
+    end_s = std::max(end_s, latency_s - to_seconds(now - request.send_time)) + get_transfer_s(request);
+    forecast.backlog_s += get_transfer_s(request);
     if (on_arrival) {
       on_arrival(request.range, end_s);
     }
   }
-  forecast.free_in_s = std::max(forecast.latency_s, end_s);
+  forecast.free_in_s = std::max(latency_s, end_s);
   return forecast;
 }
 

@@ -10,12 +10,12 @@ using testing::ElementsAre;
 /// The swarm delivers one piece a second.
 class FetchOrderTest : public testing::Test {
  protected:
-  static ByteRange get_pieces(std::int64_t first, std::int64_t count = 1) {
-    return ModelSwarm::layout.get_range({PieceIndex(first), PieceIndex(first + count)});
+  ByteRange get_pieces(std::int64_t first, std::int64_t count = 1) const {
+    return progress.layout.get_range({PieceIndex(first), PieceIndex(first + count)});
   }
 
   std::vector<FetchRange> order_demands(const std::vector<ByteDemand>& demands) const {
-    return order_fetches(demands, progress, ModelSwarm::layout.piece_size, now);
+    return order_fetches(demands, progress, ModelSwarm::default_piece_size, now);
   }
 
   ModelSwarm progress;
@@ -45,8 +45,18 @@ TEST_F(FetchOrderTest, ALaterReadJustBeforeAWaitComesFirst) {
 }
 
 TEST_F(FetchOrderTest, PlaybackWithSlackYieldsToAWait) {
-  EXPECT_THAT(order_demands({wait, {get_pieces(50), Urgency::playback, now + 5s}}),
+  EXPECT_THAT(order_demands({wait, {get_pieces(50), Urgency::playback, now + 3500ms}}),
               ElementsAre(awaited, FetchRange{get_pieces(50)}));
+}
+
+TEST_F(FetchOrderTest, ClassifiesPlaybackByItsSlack) {
+  EXPECT_THAT(
+      order_demands({{get_pieces(50), Urgency::playback, now},
+                     {get_pieces(60), Urgency::playback, now + 500ms},
+                     {get_pieces(70), Urgency::playback, now + 10s},
+                     {get_pieces(80), Urgency::playback, now + 30s}}),
+      ElementsAre(FetchRange{get_pieces(50), FetchClass::urgent}, FetchRange{get_pieces(60)},
+                  FetchRange{get_pieces(70), FetchClass::relaxed}, FetchRange{get_pieces(80), FetchClass::spare}));
 }
 
 TEST_F(FetchOrderTest, PlaybackThatWouldStallPrecedesAWait) {

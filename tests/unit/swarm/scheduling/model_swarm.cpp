@@ -3,20 +3,23 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t packet_size = 1460;
-constexpr std::int64_t header_size = 13;
 constexpr Duration seek_timeout = 60s;
 
 }  // namespace
 
-ModelSwarm::ModelSwarm(std::vector<ModelPeer> peers) : peers_(std::move(peers)), idle_times_(peers_.size()) {
+ModelSwarm::ModelSwarm(const std::vector<ModelPeerProfile>& profiles, std::int64_t piece_size, unsigned seed)
+    : layout{piece_size, {0, 1L << 40}, 1L << 40} {
   std::vector<bool> even_pieces(1 << 16);
   for (std::size_t index = 0; index < even_pieces.size(); index += 2) {
     even_pieces[index] = true;
   }
-  for (const ModelPeer& peer : peers_) {
-    const RequestQueue queue(500'000 / static_cast<double>(peers_.size()), peer.latency);
-    suppliers_.push_back({PeerId(suppliers_.size()), queue, !peer.is_partial, even_pieces});
+  for (const ModelPeerProfile& profile : profiles) {
+    const std::size_t index = peers_.size();
+    const RequestQueue queue(500'000 / static_cast<double>(profiles.size()), profile.latency);
+    states_.push_back({PeerId(index), queue, !profile.is_partial, even_pieces});
+    states_.back().requires_aligned_requests = profile.requires_aligned_requests;
+    peers_.push_back(ModelPeer::create(profile, clock_, seed * 1000 + index,
+                                       std::bind_front(&ModelSwarm::record_progress, this, index)));
   }
 }
 
@@ -24,53 +27,43 @@ double ModelSwarm::get_waste_ratio() const {
   return 1 - static_cast<double>(useful_size_) / static_cast<double>(delivered_size_);
 }
 
+double ModelSwarm::estimate_capacity() const {
+  double rate = 0;
+  for (const PeerState& state : states_) {
+    rate += state.queue.get_bytes_per_second();
+  }
+  return rate;
+}
+
 void ModelSwarm::run(const std::vector<ByteDemand>& demands, Duration duration) {
-  for (const TimePoint end = now_ + duration; now_ < end;) {
-    std::vector<const Supplier*> suppliers;
-    double rate = 0;
-    for (const Supplier& supplier : suppliers_) {
-      suppliers.push_back(&supplier);
-      rate += supplier.queue.get_bytes_per_second();
+  std::vector<const PeerState*> states(states_.size());
+  std::ranges::transform(states_, states.begin(), [](const PeerState& state) { return &state; });
+  for (const TimePoint end = now() + duration; now() < end;) {
+    const RequestPlan plan = plan_requests(states, order_fetches(demands, *this, estimate_capacity(), now()), *this,
+                                           layout, playback_bytes_per_second, now());
+    for (const PlannedRequest& cancel : plan.cancels) {
+      states_[cancel.peer_index].queue.cancel_request(cancel.range);
+      peers_[cancel.peer_index]->send_cancel(cancel.range);
     }
-    const RequestPlan plan = plan_requests(suppliers, order_fetches(demands, *this, rate, now_), *this, layout,
-                                           playback_bytes_per_second, now_);
-    std::ranges::for_each(plan.requests, std::bind_front(&ModelSwarm::send_request, this));
-    now_ += plan.interval;
-    for (; !packets_.empty() && packets_.begin()->first <= now_; packets_.erase(packets_.begin())) {
-      deliver_packet(packets_.begin()->first, packets_.begin()->second);
+    for (const auto& [index, range, is_paced] : plan.requests) {
+      requests_.push_back({index, range});
+      states_[index].queue.add_request(range, is_paced, now());
+      peers_[index]->send_request(range);
     }
+    clock_.advance(plan.interval);
   }
 }
 
 double ModelSwarm::seek(ByteRange range) {
-  const TimePoint start = now_;
-  while (!received_.contains(align_to_verification_units(range)) && now_ < start + seek_timeout) {
+  const TimePoint start = now();
+  while (!received_.contains(align_to_verification_units(range)) && now() < start + seek_timeout) {
     run({{range, Urgency::waiting, start}, {{range.end, layout.data_end}, Urgency::playback, start + 2s}}, 1ns);
   }
-  return to_seconds(now_ - start);
+  return to_seconds(now() - start);
 }
 
-void ModelSwarm::send_request(const PlannedRequest& request) {
-  requests_.push_back(request);
-  suppliers_[request.supplier_index].queue.add_request(request.range, now_);
-  const ModelPeer& peer = peers_[request.supplier_index];
-  TimePoint& idle_time = idle_times_[request.supplier_index];
-  const TimePoint start = std::max(idle_time, now_ + peer.latency);
-  for (std::int64_t size = 0; size < request.range.size();) {
-    size = std::min(size + packet_size, request.range.size());
-    idle_time = start + from_seconds(static_cast<double>(header_size + size) / peer.bytes_per_second);
-    const Duration period = std::max<Duration>(peer.burst_interval, 1ns);
-    packets_.emplace(idle_time + period - idle_time.time_since_epoch() % period, Packet{request, size});
-  }
-}
-
-void ModelSwarm::deliver_packet(TimePoint time, const Packet& packet) {
-  const auto [index, range] = packet.request;
-  if (peers_[index].is_silent) {
-    return;
-  }
-  suppliers_[index].queue.record_progress(range, packet.received_size, time);
-  if (packet.received_size == range.size()) {
+void ModelSwarm::record_progress(std::size_t index, ByteRange range, std::int64_t received_size) {
+  if (states_[index].queue.record_progress(range, received_size, now()) && received_size == range.size()) {
     delivered_size_ += range.size();
     for (const ByteRange gap : received_.find_gaps(range)) {
       useful_size_ += gap.size();

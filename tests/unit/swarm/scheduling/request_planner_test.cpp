@@ -14,18 +14,18 @@ constexpr double swarm_rate = 1 << 20;
 /// Returns a range that takes the whole swarm one second.
 ByteRange make_target(std::int64_t index) { return {index << 26, (index << 26) + (1 << 20)}; }
 
-std::vector<ModelPeer> draw_peers(std::size_t count, unsigned seed = 1) {
+std::vector<ModelPeerProfile> draw_peers(std::size_t count, unsigned seed = 1) {
   std::mt19937 generator(seed);
-  std::vector<ModelPeer> peers(count);
+  std::vector<ModelPeerProfile> peers(count);
   double total_weight = 0;
-  for (ModelPeer& peer : peers) {
+  for (ModelPeerProfile& peer : peers) {
     total_weight += peer.bytes_per_second = std::lognormal_distribution(0.0, 1.2)(generator);
     peer.latency = 1ms * std::uniform_int_distribution(20, 150)(generator);
   }
-  for (ModelPeer& peer : peers) {
+  for (ModelPeerProfile& peer : peers) {
     peer.bytes_per_second *= swarm_rate / total_weight;
   }
-  std::ranges::sort(peers, std::greater(), &ModelPeer::bytes_per_second);
+  std::ranges::sort(peers, std::greater(), &ModelPeerProfile::bytes_per_second);
   return peers;
 }
 
@@ -39,7 +39,7 @@ TEST(RequestPlanner, EndsAWaitNearTheFloorWithHundredsOfUnevenPeers) {
 }
 
 TEST(RequestPlanner, DeliversAWaitInOrderDespiteDelayedPeers) {
-  std::vector<ModelPeer> peers = draw_peers(100);
+  std::vector<ModelPeerProfile> peers = draw_peers(100);
   for (std::size_t index = 0; index < peers.size(); index += 3) {
     peers[index].latency += 900ms;
     peers[index].is_partial = true;
@@ -54,10 +54,10 @@ TEST(RequestPlanner, DeliversAWaitInOrderDespiteDelayedPeers) {
 }
 
 TEST(RequestPlanner, RequestsTheBytesOfASilentPeerElsewhere) {
-  ModelSwarm swarm(std::vector<ModelPeer>(20, {swarm_rate / 20}));
+  ModelSwarm swarm(std::vector<ModelPeerProfile>(20, {swarm_rate / 20}));
   swarm.seek(make_target(0));
   swarm.run({}, 1s);
-  swarm.get_peer(0).is_silent = true;
+  swarm.get_profile(0).is_silent = true;
 
   EXPECT_LT(swarm.seek(make_target(1)), 1.3);
 }
@@ -78,10 +78,86 @@ TEST(RequestPlanner, FillsTheLinkOfAPeerWithALongLatency) {
 }
 
 TEST(RequestPlanner, FillsTheLinkOfAPeerThatSendsInBursts) {
-  ModelSwarm swarm({{.bytes_per_second = swarm_rate, .latency = 5ms, .burst_interval = 500ms}});
+  ModelSwarm swarm({{swarm_rate, 5ms, ModelClient::transmission}});
   swarm.seek({0, 8 << 20});
 
   EXPECT_LT(swarm.seek({100 << 20, 110 << 20}), 12.5);
+}
+
+/// Each parameter is the client of all peers.
+class BurstySwarmTest : public testing::TestWithParam<ModelClient> {
+ protected:
+  static std::vector<ModelPeerProfile> draw_clients() {
+    std::vector<ModelPeerProfile> peers = draw_peers(50);
+    for (ModelPeerProfile& peer : peers) {
+      peer.client = GetParam();
+    }
+    return peers;
+  }
+
+  /// Seeks to `index`, speculates on what follows for `duration`, and returns the wait.
+  double seek_and_speculate(std::int64_t index, Duration duration) {
+    const ByteRange target = make_target(index);
+    const double wait_s = swarm.seek(target);
+    swarm.run({{{target.end, make_target(index + 1).begin}, Urgency::speculative}}, duration);
+    return wait_s;
+  }
+
+  ModelSwarm swarm{draw_clients()};
+};
+
+TEST_P(BurstySwarmTest, EndsAWaitAmidSpeculationNearTheFloor) {
+  seek_and_speculate(0, 15s);
+
+  for (int index = 1; index <= 5; ++index) {
+    // The limits alone allow 1 s plus the latency. Transmission saves no credit, and its bursts are 0.5 s apart.
+    EXPECT_LT(seek_and_speculate(index, 8s), GetParam() == ModelClient::transmission ? 1.8 : 1.4);
+  }
+}
+
+TEST_P(BurstySwarmTest, EstimatesTheSumOfTheLimits) {
+  for (int index = 0; index < 4; ++index) {
+    swarm.seek({make_target(index).begin, make_target(index).begin + (4 << 20)});
+    seek_and_speculate(10 + index, 8s);
+  }
+
+  EXPECT_NEAR(swarm.estimate_capacity() / swarm_rate, 1, 0.15);
+}
+
+TEST_P(BurstySwarmTest, SpeculatesWithMostOfTheRate) {
+  seek_and_speculate(0, 60s);
+
+  EXPECT_GT(static_cast<double>(swarm.get_useful_size()), 0.75 * 60 * swarm_rate);
+  EXPECT_LT(swarm.get_waste_ratio(), 0.03);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clients, BurstySwarmTest,
+                         testing::Values(ModelClient::libtorrent, ModelClient::transmission, ModelClient::aria2));
+
+TEST(RequestPlanner, CancelsTheRequestsThatAPollingPeerHasNotRead) {
+  ModelSwarm swarm({{100'000, 20ms, ModelClient::transmission}});
+  swarm.run({{make_target(0), Urgency::waiting, swarm.now()}}, 8s);
+  const PeerState* peer = swarm.get_states().data();
+  const std::vector<FetchRange> fetches{{make_target(1), FetchClass::urgent}};
+
+  const RequestPlan plan = plan_requests({&peer, 1}, fetches, swarm, swarm.layout, 1, swarm.now());
+
+  ASSERT_FALSE(plan.cancels.empty());
+  EXPECT_EQ(plan.cancels.back().range, peer->queue.get_requests().back().range);
+}
+
+TEST(RequestPlanner, StartsRequestsOnBlockBoundariesForAPeerThatRequiresIt) {
+  for (const double other_rate : {0.0, 50'000.0}) {
+    ModelSwarm swarm({{.bytes_per_second = 50'000, .requires_aligned_requests = true},
+                      {.bytes_per_second = 1 + other_rate, .is_partial = true, .is_silent = other_rate == 0}});
+
+    EXPECT_LT(swarm.seek(make_target(0)), 25);
+    const auto is_unaligned = [](const PlannedRequest& request) {
+      return request.peer_index == 0 && request.range.begin % block_size != 0;
+    };
+    // Only the blocks that the silent peer was probed with may be entered in the middle.
+    EXPECT_LE(std::ranges::count_if(swarm.get_requests(), is_unaligned), other_rate == 0 ? 2 : 0);
+  }
 }
 
 TEST(RequestPlanner, LeavesTheSlowPeersOfAFastSwarmOutOfSpeculation) {
@@ -93,7 +169,7 @@ TEST(RequestPlanner, LeavesTheSlowPeersOfAFastSwarmOutOfSpeculation) {
 
   EXPECT_TRUE(swarm.get_received().contains(make_target(1)));
   EXPECT_EQ(std::ranges::count(std::span(swarm.get_requests()).subspan(earlier_request_count), 1,
-                               &PlannedRequest::supplier_index),
+                               &PlannedRequest::peer_index),
             0);
 }
 
@@ -112,14 +188,14 @@ TEST(RequestPlanner, AsksOnlyAllowedPeers) {
   swarm.allowed_peers = &allowed_peers;
 
   EXPECT_LT(swarm.seek(make_target(0)), 10);
-  EXPECT_THAT(swarm.get_requests(),
-              testing::Each(testing::Field(&PlannedRequest::supplier_index, testing::AnyOf(1, 4))));
+  EXPECT_THAT(swarm.get_requests(), testing::Each(testing::Field(&PlannedRequest::peer_index, testing::AnyOf(1, 4))));
 }
 
 RC_GTEST_PROP(RequestPlanner, EndsEveryWaitWithRequestsThatPeersCanServe, (unsigned seed)) {
-  std::vector<ModelPeer> peers = draw_peers(*rc::gen::inRange(1, 30), seed);
-  for (ModelPeer& peer : std::span(peers).subspan(1)) {
+  std::vector<ModelPeerProfile> peers = draw_peers(*rc::gen::inRange(1, 30), seed);
+  for (ModelPeerProfile& peer : std::span(peers).subspan(1)) {
     peer.is_partial = *rc::gen::arbitrary<bool>();
+    peer.client = static_cast<ModelClient>(*rc::gen::inRange(0, 4));
     peer.is_silent = *rc::gen::arbitrary<bool>();
   }
   ModelSwarm swarm(peers);
@@ -129,10 +205,10 @@ RC_GTEST_PROP(RequestPlanner, EndsEveryWaitWithRequestsThatPeersCanServe, (unsig
   swarm.seek(target);
 
   RC_ASSERT(swarm.get_received().contains(swarm.align_to_verification_units(target)));
-  for (const auto& [index, range] : swarm.get_requests()) {
+  for (const auto& [index, range, is_paced] : swarm.get_requests()) {
     RC_ASSERT(!range.empty());
-    RC_ASSERT(range.end <= ModelSwarm::layout.find_block(range.begin).end);
-    RC_ASSERT(!peers[index].is_partial || ModelSwarm::layout.find_piece(range.begin).value % 2 == 0);
+    RC_ASSERT(range.end <= swarm.layout.find_block(range.begin).end);
+    RC_ASSERT(!peers[index].is_partial || swarm.layout.find_piece(range.begin).value % 2 == 0);
   }
 }
 

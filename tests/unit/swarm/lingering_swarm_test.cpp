@@ -1,0 +1,112 @@
+#include "swarm/lingering_swarm.hpp"
+
+#include <map>
+
+#include <gtest/gtest.h>
+
+#include "support/virtual_time.hpp"
+
+namespace playhead {
+namespace {
+
+struct IdleSource final : FilmSource {
+  Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override { co_return SourceMetadata{}; }
+  void set_demands(std::vector<ByteDemand> new_demands, double /*playback_bytes_per_second*/) override {
+    demands = std::move(new_demands);
+  }
+  Task<SourceChunk> read(ByteDemand /*demand*/, bool /*allow_unverified*/, std::stop_token /*stop*/) override {
+    co_return SourceChunk{};
+  }
+  Task<bool> verify(std::vector<ReadChecksum> /*read_checksums*/, Urgency /*urgency*/, TimePoint /*deadline*/,
+                    std::stop_token /*stop*/) override {
+    co_return false;
+  }
+  SwarmStatus get_status() const override { return status; }
+
+  std::vector<ByteDemand> demands;
+  SwarmStatus status;
+};
+
+/// Every film but "empty" has verified bytes.
+struct MembershipSwarm final : Swarm {
+  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& /*torrent*/) override {
+    std::shared_ptr<IdleSource> source = sources[film].lock();
+    if (!source) {
+      sources[film] = source = std::make_shared<IdleSource>();
+      source->status.verified.insert({0, film == FilmId("empty") ? 0 : 1});
+      ++join_count;
+    }
+    return source;
+  }
+  std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources[film].lock(); }
+  std::shared_ptr<FilmSource> open_file(const FilmId& /*film*/, const TorrentDescription& /*torrent*/,
+                                        int /*file_index*/) override {
+    return nullptr;
+  }
+  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
+  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
+  void remove_film(const FilmId& film) override { sources.erase(film); }
+
+  std::map<FilmId, std::weak_ptr<IdleSource>> sources;
+  int join_count = 0;
+};
+
+class LingeringSwarmTest : public testing::Test {
+ protected:
+  bool is_member(const FilmId& id) { return inner->find_source(id) != nullptr; }
+
+  const FilmId film{"film"};
+  VirtualTime time;
+  MembershipSwarm* inner = new MembershipSwarm();
+  std::unique_ptr<Swarm> swarm = make_lingering_swarm(time.add_loop(), std::unique_ptr<Swarm>(inner), 60s);
+};
+
+TEST_F(LingeringSwarmTest, KeepsAnUnusedSourceWithoutDemandsUntilTheLingerTime) {
+  swarm->open_source(film, {})->set_demands({{{0, 1}}}, 1);
+
+  time.advance(59s);
+  ASSERT_TRUE(is_member(film));
+  EXPECT_TRUE(inner->sources[film].lock()->demands.empty());
+  EXPECT_EQ(swarm->find_source(film), nullptr);
+
+  time.advance(2s);
+  EXPECT_FALSE(is_member(film));
+}
+
+TEST_F(LingeringSwarmTest, ReopensALingeringSourceAndCountsFromItsLastUse) {
+  swarm->open_source(film, {});
+  time.advance(50s);
+  auto source = swarm->open_source(film, {});
+  time.advance(100s);
+  source.reset();
+  time.advance(50s);
+
+  EXPECT_TRUE(is_member(film));
+  EXPECT_EQ(inner->join_count, 1);
+}
+
+TEST_F(LingeringSwarmTest, KeepsOnlyTheLatestSourcesThatHaveBytes) {
+  for (const char* name : {"1", "2", "3", "4", "5", "empty"}) {
+    swarm->open_source(FilmId(name), {});
+  }
+
+  EXPECT_FALSE(is_member(FilmId("1")));
+  EXPECT_TRUE(is_member(FilmId("2")));
+  EXPECT_FALSE(is_member(FilmId("empty")));
+}
+
+TEST_F(LingeringSwarmTest, DropsTheSourceOfARemovedFilm) {
+  for (const bool is_in_use : {false, true}) {
+    auto handle = swarm->open_source(film, {});
+    const std::weak_ptr<IdleSource> source = inner->sources[film];
+    handle = is_in_use ? handle : nullptr;
+
+    swarm->remove_film(film);
+    handle.reset();
+
+    EXPECT_TRUE(source.expired());
+  }
+}
+
+}  // namespace
+}  // namespace playhead
