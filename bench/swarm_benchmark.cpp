@@ -49,7 +49,7 @@ class SeekingClient {
     const TorrentDescription torrent{Bytes(network_.make_metainfo(swarm_index_))};
     const TimePoint end = loop_.now() + from_seconds(options_.duration_s);
     co_await loop_.sleep_for(100ms * swarm_index_);
-    const auto source = swarm_->open_source(identify_torrent(torrent).film, torrent);
+    const auto source = swarm_->open_source(identify_torrent(torrent), torrent);
     std::uniform_int_distribution<std::int64_t> targets(
         0, film_->get_timeline().get_segment_count() - read_ahead_segment_count);
     for (std::string action = "open"; loop_.now() < end; action = "seek") {

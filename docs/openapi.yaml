@@ -31,6 +31,7 @@ paths:
         - {$ref: "#/components/parameters/Query"}
         - {$ref: "#/components/parameters/Offset"}
         - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+        - {name: state, in: query, description: Only films in this state., schema: {enum: [indexing, ready, failed]}}
       responses:
         "200":
           description: One page, and the number of matches on all pages.
@@ -45,13 +46,13 @@ paths:
                   total_count: {type: integer}
         default: *error
     post:
-      summary: Add a film
-      description: Idempotent. It returns once the film is durable; indexing follows.
+      summary: Add a film, or every episode of a season pack
+      description: Idempotent. It returns once the films are durable; indexing follows.
       security: *admin
       parameters:
         - name: file_index
           in: query
-          description: The file of a multi-file torrent, counted from 0. The default is the main video.
+          description: The file of a multi-file torrent, counted from 0. The default is the main video and any other episodes.
           schema: {type: integer, minimum: 0}
       requestBody:
         required: true
@@ -60,7 +61,14 @@ paths:
           application/json:
             schema: {type: object, required: [magnet], properties: {magnet: {type: string}}}
       responses:
-        "200": {$ref: "#/components/responses/FilmId"}
+        "200":
+          description: The chosen file's or the main video's film, and all videos of the torrent.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [film_id, videos]
+                properties: {film_id: {type: string}, videos: {$ref: "#/components/schemas/Videos"}}
         default: *error
 
   /v1/films/{film_id}:
@@ -69,13 +77,49 @@ paths:
       summary: Describe a film
       security: *viewer
       responses:
-        "200": {description: The film., content: {application/json: {schema: {$ref: "#/components/schemas/Film"}}}}
+        "200": &film_reply
+          {description: The film., content: {application/json: {schema: {$ref: "#/components/schemas/Film"}}}}
+        default: *error
+    patch:
+      summary: Change a film's title
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [title], properties: {title: {type: string, description: 1 to 200 bytes.}}}
+            example: {title: Amélie}
+      responses:
+        "200": *film_reply
         default: *error
     delete:
       summary: Remove a film, with its segments and source pieces, from every host
       security: *admin
       responses:
         "200": {$ref: "#/components/responses/FilmId"}
+        default: *error
+
+  /v1/films/{film_id}/videos:
+    parameters: *film
+    get:
+      summary: List the videos in a film's torrent
+      security: *admin
+      responses:
+        "200":
+          description: The videos.
+          content:
+            application/json:
+              schema: {type: object, required: [videos], properties: {videos: {$ref: "#/components/schemas/Videos"}}}
+        default: *error
+
+  /v1/films/{film_id}/poster:
+    parameters: *film
+    get:
+      summary: Get a film's poster
+      description: It is made shortly after indexing. Until then, and if that fails, the reply is `not_found`.
+      security: *viewer
+      responses:
+        "200": {description: At most 640 by 640 pixels., content: {image/jpeg: {}}}
         default: *error
 
   /v1/films/{film_id}/activity:
@@ -380,6 +424,15 @@ paths:
         "200": {$ref: "#/components/responses/Playlist"}
         default: *error
 
+  /v1/viewings/{viewing_id}/gap.vtt:
+    parameters: *viewing
+    get:
+      summary: Get a subtitle file without cues
+      description: A plain link redirects here when a subtitle segment is so late that it would delay the picture.
+      responses:
+        "200": {description: The file., content: {text/vtt: {}}}
+        default: *error
+
   /v1/viewings/{viewing_id}/film.m3u:
     parameters: *viewing
     get:
@@ -441,7 +494,7 @@ components:
     Query:
       name: query
       in: query
-      description: Words that the film's title or the host's address must all contain, in any case.
+      description: Words that the film's title or the host's address must all contain, ignoring case and accents.
       schema: {type: string}
 
   responses:
@@ -490,9 +543,19 @@ components:
         title: {type: string}
         profile: {type: string}
         failure: {$ref: "#/components/schemas/Error"}
+        indexing:
+          type: object
+          description: Why the film is still in state `indexing`.
+          required: [reason, peer_count, message, detail]
+          properties:
+            reason: {enum: [queued, connecting, no_peers, choked, dead, downloading, no_owner]}
+            peer_count: {type: integer}
+            message: {type: string}
+            detail: {type: string, description: Why peers may be missing. Often empty.}
         duration_s: {type: number}
         segment_duration_s: {type: number}
         segment_count: {type: integer}
+        poster_url: {type: string, description: A path on any host.}
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: The highest first.}
         tracks: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: Audio and subtitles.}
         chapters:
@@ -512,6 +575,26 @@ components:
         language: {type: string}
         name: {type: string}
         is_default: {type: boolean}
+        is_forced: {type: boolean}
+        is_hearing_impaired: {type: boolean}
+        is_visual_impaired: {type: boolean}
+        is_commentary: {type: boolean}
+        is_bitmap: {type: boolean, description: The cues of these subtitles are images.}
+        label: {type: string, description: For a menu of audio or subtitle tracks; distinct within a kind.}
+        language_tag: {type: string, description: An audio or subtitle track's language in BCP 47; empty if unknown.}
+
+    Videos:
+      type: array
+      description: In order of path. It is empty until the metadata of a magnet link has arrived.
+      items:
+        type: object
+        required: [file_index, path, size, title, film_id]
+        properties:
+          file_index: {type: integer}
+          path: {type: string}
+          size: {type: integer}
+          title: {type: string}
+          film_id: {type: [string, "null"], description: Null unless the file is in the catalogue.}
 
     Host:
       type: object

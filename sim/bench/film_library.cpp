@@ -74,7 +74,7 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
   ReferenceFilm reference(spec.content, reference_options_);
   const auto torrent = make_film_torrent(spec, reference.get_source());
   ViewedFilm& film = viewed_films_[film_index];
-  film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))}).film;
+  film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))});
   film.timeline = reference.get_timeline();
   for (const PresavedRange& range : spec.presaved) {
     film.presaved[range.rendition].insert(

@@ -29,6 +29,15 @@ void wait_until_indexed(const ApiCommand& command, const std::string& film) {
   }
 }
 
+void print_videos(const Json& videos, std::FILE* output) {
+  Table table{{"INDEX", "BYTES", "FILM", "PATH"}};
+  for (const Json& video : videos) {
+    table.push_back({video.at("file_index").dump(), video.at("size").dump(),
+                     video.at("film_id").get<std::optional<std::string>>().value_or("-"), video.at("path")});
+  }
+  print_table(table, output);
+}
+
 void add_film(const ApiCommand& command) {
   const std::string torrent = command.get_argument("TORRENT");
   HttpRequest request{"POST", "/v1/films"};
@@ -44,9 +53,30 @@ void add_film(const ApiCommand& command) {
   const Json reply = command.call_api(request);
   const std::string film = reply.at("film_id");
   write_all(STDOUT_FILENO, (command.has_argument("--json") ? dump_json(reply) : film) + "\n");
+  if (!command.has_argument("--json") && reply.at("videos").size() > 1) {
+    print_videos(reply.at("videos"), stderr);
+  }
   if (command.has_argument("--wait")) {
     wait_until_indexed(command, film);
+    // The episodes of a magnet link are known only now.
+    const Json videos = command.call_api({.target = get_film_path(film) + "/videos"}).at("videos");
+    for (const Json& video : command.has_argument("--file-index") ? Json::array() : videos) {
+      if (!video.at("film_id").is_null()) {
+        wait_until_indexed(command, video.at("film_id"));
+      }
+    }
   }
+}
+
+void list_videos(const ApiCommand& command) {
+  const Json videos =
+      command.call_api({.target = get_film_path(command.get_argument("FILM")) + "/videos"}).at("videos");
+  command.has_argument("--json") ? fmt::print("{}\n", dump_json(videos)) : print_videos(videos, stdout);
+}
+
+void rename_film(const ApiCommand& command) {
+  const std::string body = dump_json({{"title", command.get_argument("TITLE")}});
+  command.call_api({"PATCH", get_film_path(command.get_argument("FILM")), {}, body});
 }
 
 void list_films(const ApiCommand& command) {
@@ -54,7 +84,9 @@ void list_films(const ApiCommand& command) {
   Table table{{"ID", "STATE", "DURATION", "TITLE"}};
   for (const Json& film : films) {
     const auto duration = film.value("duration_s", std::optional<Duration>());
-    table.push_back({film.at("film_id"), film.at("state"),
+    table.push_back({film.at("film_id"),
+                     film.contains("indexing") ? fmt::format("indexing ({})", film.at("indexing").value("reason", ""))
+                                               : film.value("state", ""),
                      duration ? fmt::format("{:%T}", std::chrono::round<std::chrono::seconds>(*duration)) : "-",
                      film.at("title")});
   }
@@ -118,15 +150,24 @@ CLI::Option* add_film_list(CLI::App& command) {
 }  // namespace
 
 void add_film_commands(CLI::App& app) {
-  CLI::App& add = add_json_flag(ApiCommand::add_to(app, "add", "Add a film and print its id", add_film));
+  CLI::App& add = add_json_flag(
+      ApiCommand::add_to(app, "add", "Add a film or all episodes of a season, and print the main id", add_film));
   add.add_option("TORRENT")->description("A .torrent file or a magnet link")->required();
   add.add_option("--file-index")
-      ->description("The file of a multi-file torrent, counted from 0; the main video by default")
+      ->description("The file of a multi-file torrent, counted from 0; by default the main video, or every episode")
       ->check(CLI::NonNegativeNumber);
-  add.add_flag("--wait")->description("Return once the film is ready, or fail with the cause");
+  add.add_flag("--wait")->description("Return once the films are ready, or fail with the cause");
 
   CLI::App& list = add_json_flag(ApiCommand::add_to(app, "list", "List the films", list_films));
   list.add_option("--search")->description("Only films whose title contains this text")->type_name("TEXT");
+
+  CLI::App& videos =
+      add_json_flag(ApiCommand::add_to(app, "videos", "List the videos in a film's torrent", list_videos));
+  videos.add_option("FILM")->description("The film id")->required();
+
+  CLI::App& rename = ApiCommand::add_to(app, "rename", "Change a film's title", rename_film);
+  rename.add_option("FILM")->description("The film id")->required();
+  rename.add_option("TITLE")->description("The new title")->required();
 
   add_film_list(ApiCommand::add_to(app, "remove", "Remove films and their saved segments", remove_films))->required();
 

@@ -13,7 +13,7 @@ std::string remove_control_characters(const std::string& text) {
   return std::regex_replace(text, control_character, " ");
 }
 
-void print_table(const Table& rows) {
+void print_table(const Table& rows, std::FILE* output) {
   std::map<std::size_t, std::size_t> widths;
   for (const auto& row : rows) {
     for (std::size_t column = 0; column + 1 < row.size(); ++column) {
@@ -22,9 +22,9 @@ void print_table(const Table& rows) {
   }
   for (const auto& row : rows) {
     for (std::size_t column = 0; column < row.size(); ++column) {
-      fmt::print("{:<{}}", remove_control_characters(row[column]), widths[column]);
+      fmt::print(output, "{:<{}}", remove_control_characters(row[column]), widths[column]);
     }
-    fmt::print("\n");
+    fmt::print(output, "\n");
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdio>
 #include <string>
 #include <vector>
 
@@ -12,7 +13,7 @@ std::string remove_control_characters(const std::string& text);
 using Table = std::vector<std::vector<std::string>>;
 
 /// Prints aligned columns. Only the last column may hold text other than ASCII.
-void print_table(const Table& rows);
+void print_table(const Table& rows, std::FILE* output = stdout);
 
 std::string format_progress_bar(std::int64_t done_count, std::int64_t total_count);
 

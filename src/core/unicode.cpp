@@ -1,11 +1,14 @@
 #include "core/unicode.hpp"
 
 #include <algorithm>
+#include <map>
 #include <memory>
 #include <mutex>
 
+#include <unicode/normalizer2.h>
 #include <unicode/translit.h>
 #include <unicode/uchar.h>
+#include <unicode/uscript.h>
 
 #include "core/error.hpp"
 
@@ -21,27 +24,47 @@ std::string encode_utf8(const icu::UnicodeString& text) {
   return text.toUTF8String(bytes);
 }
 
-/// Latin-ASCII covers the letters that have no decomposition, such as "ø", and typographic punctuation.
-void remove_accents(icu::UnicodeString& text) {
+/// Returns the ASCII form of a Latin letter that has no decomposition, such as "ø", or of typographic punctuation.
+icu::UnicodeString transliterate_to_ascii(UChar32 character) {
   static UErrorCode status = U_ZERO_ERROR;
-  static const std::unique_ptr<icu::Transliterator> transliterator(icu::Transliterator::createInstance(
-      "NFKD; [[:Nonspacing Mark:][:Format:]] Remove; Latin-ASCII; NFC", UTRANS_FORWARD, status));
+  static const std::unique_ptr<icu::Transliterator> transliterator(
+      icu::Transliterator::createInstance("Latin-ASCII", UTRANS_FORWARD, status));
   if (!transliterator) {
     throw Error(ErrorCode::internal, fmt::format("ICU cannot create a transliterator: {}", u_errorName(status)));
   }
+  // A call takes microseconds, and a search folds every title.
+  static std::map<UChar32, icu::UnicodeString> results;
   static std::mutex mutex;
   const std::scoped_lock lock(mutex);
-  transliterator->transliterate(text);
+  const auto [result, is_new] = results.try_emplace(character, character);
+  if (is_new) {
+    transliterator->transliterate(result->second);
+  }
+  return result->second;
+}
+
+icu::UnicodeString remove_accents(const icu::UnicodeString& text) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::UnicodeString decomposed = icu::Normalizer2::getNFKDInstance(status)->normalize(text, status);
+  icu::UnicodeString output;
+  for (std::int32_t offset = 0; offset < decomposed.length(); offset = decomposed.moveIndex32(offset, 1)) {
+    const UChar32 character = decomposed.char32At(offset);
+    const std::uint32_t category = U_GET_GC_MASK(character);
+    const bool may_have_ascii_form =
+        uscript_getScript(character, &status) == USCRIPT_LATIN || (category & (U_GC_P_MASK | U_GC_LM_MASK)) != 0;
+    if (character > 0x7F && may_have_ascii_form) {
+      output += transliterate_to_ascii(character);
+    } else if ((category & (U_GC_MN_MASK | U_GC_CF_MASK)) == 0) {
+      output += character;
+    }
+  }
+  return icu::Normalizer2::getNFCInstance(status)->normalize(output, status);
 }
 
 }  // namespace
 
 std::string fold_text(std::string_view text) {
-  icu::UnicodeString input = decode_utf8(text);
-  if (std::ranges::any_of(text, [](unsigned char byte) { return byte > 0x7F; })) {
-    remove_accents(input);
-  }
-  input.foldCase();
+  const icu::UnicodeString input = remove_accents(decode_utf8(text)).foldCase();
   icu::UnicodeString output;
   for (std::int32_t offset = 0; offset < input.length(); offset = input.moveIndex32(offset, 1)) {
     const UChar32 character = input.char32At(offset);

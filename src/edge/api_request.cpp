@@ -3,10 +3,10 @@
 #include <charconv>
 
 #include <boost/algorithm/string.hpp>
-#include <boost/locale/encoding_utf.hpp>
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/unicode.hpp"
 
 namespace playhead {
 namespace {
@@ -20,13 +20,6 @@ bool limit_json_depth(int depth, Json::parse_event_t event, const Json& /*value*
     throw Error(ErrorCode::bad_request, fmt::format("the body is nested deeper than {} levels", max_json_depth));
   }
   return true;
-}
-
-std::wstring fold_case(const std::string& text) {
-  static const std::locale unicode_locale("C.UTF-8");
-  std::wstring folded = boost::locale::conv::utf_to_utf<wchar_t>(text);
-  std::use_facet<std::ctype<wchar_t>>(unicode_locale).tolower(folded.data(), folded.data() + folded.size());
-  return folded;
 }
 
 }  // namespace
@@ -141,13 +134,13 @@ void ApiRequest::require_film_access(const FilmId& film) const {
 PageSelector::PageSelector(const ApiRequest& request, std::int64_t default_limit, std::int64_t max_limit)
     : offset_(request.find_query_integer("offset").value_or(0)),
       limit_(request.find_query_integer("limit", max_limit).value_or(default_limit)) {
-  boost::split(words_, fold_case(request.get_query("query")), boost::is_space());
-  std::erase(words_, L"");
+  boost::split(words_, fold_text(request.get_query("query")), boost::is_space());
+  std::erase(words_, "");
 }
 
 bool PageSelector::select_item(const std::string& text) {
-  const std::wstring folded = words_.empty() ? L"" : fold_case(text);
-  if (!std::ranges::all_of(words_, [&](const std::wstring& word) { return boost::contains(folded, word); })) {
+  const std::string folded = words_.empty() ? "" : fold_text(text);
+  if (!std::ranges::all_of(words_, [&](const std::string& word) { return boost::contains(folded, word); })) {
     return false;
   }
   const std::int64_t index = match_count_++;

@@ -66,12 +66,12 @@ class PageSelector {
   PageSelector(const ApiRequest& request, std::int64_t default_limit, std::int64_t max_limit);
 
   /// Call it for each item in order. Returns whether the item is on the page. `text` matches if it contains each word
-  /// of the query, in any case.
+  /// of the query, as fold_text() compares them.
   bool select_item(const std::string& text);
   std::int64_t get_match_count() const { return match_count_; }
 
  private:
-  std::vector<std::wstring> words_;
+  std::vector<std::string> words_;
   std::int64_t offset_;
   std::int64_t limit_;
   std::int64_t match_count_ = 0;

@@ -3,6 +3,7 @@
 #include "cluster/monitored_rpc.hpp"
 #include "edge/film_api.hpp"
 #include "edge/health_api.hpp"
+#include "edge/library_api.hpp"
 #include "edge/local_host.hpp"
 #include "edge/media_api.hpp"
 #include "edge/router.hpp"
@@ -41,6 +42,7 @@ struct Edge::Parts {
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
+        {"GET", viewing + "/gap.vtt", anonymous, bind_front(&MediaApi::get_subtitle_gap, &media_api)},
         {"GET", viewing + "/film.m3u", anonymous, bind_front(&MediaApi::get_link_file, &media_api)},
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
@@ -49,6 +51,9 @@ struct Edge::Parts {
         {"POST", "/v1/viewings", viewer, bind_front(&ViewingApi::open_viewing, &viewing_api)},
         {"GET", "/v1/films", viewer, with_context(&list_films)},
         {"GET", "/v1/films/{film_id}", viewer, with_context(&get_film)},
+        {"GET", "/v1/films/{film_id}/poster", viewer, with_context(&get_film_poster)},
+        {"GET", "/v1/films/{film_id}/videos", admin, with_context(&list_film_videos)},
+        {"PATCH", "/v1/films/{film_id}", admin, with_context(&rename_film)},
         {"POST", "/v1/films", admin, with_context(&add_film)},
         {"DELETE", "/v1/films/{film_id}", admin, with_context(&remove_film)},
         {"GET", "/v1/films/{film_id}/activity", admin, with_context(&get_film_activity)},
@@ -80,8 +85,9 @@ struct Edge::Parts {
   ViewingApi viewing_api{rpc,      host.membership, host.catalogue, host.secrets, host.options, host.generate_bytes,
                          viewings, generations,     seek_points};
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
-  FilmApiContext film_context{host.loop,   host.membership, host.catalogue,
-                              host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};
+  FilmApiContext film_context{
+      host.loop,     host.rpc,    host.membership, host.catalogue,
+      host.segments, host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};
   StatusApi status_api{rpc, host.membership, viewings, host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
                        [this] { return status_api.describe_host(); }};

@@ -9,57 +9,12 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t default_page_size = 100;
-constexpr std::int64_t max_page_size = 1000;
-
 Task<std::shared_ptr<const FilmRecord>> fetch_existing_film(Catalogue& catalogue, FilmId id) {
   std::shared_ptr<const FilmRecord> film = co_await catalogue.fetch_film(id);
   if (!film) {
     throw make_missing_film_error(id);
   }
   co_return film;
-}
-
-Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(FilmApiContext& context, const ApiRequest& request) {
-  const FilmId id(request.path_parameters.at("film_id"));
-  request.require_film_access(id);
-  return fetch_existing_film(context.catalogue, id);
-}
-
-Json describe_film_record(const FilmRecord& film) {
-  Json description = {{"film_id", film.id}, {"state", film.state}, {"title", film.title}, {"profile", film.profile}};
-  if (film.state == FilmState::failed) {
-    description["failure"] = film.failure;
-  }
-  if (film.state == FilmState::ready) {
-    description.update({{"duration_s", film.info.timeline.get_duration_s()},
-                        {"segment_duration_s", film.info.timeline.get_nominal_duration_s()},
-                        {"segment_count", film.info.timeline.get_segment_count()},
-                        {"renditions", Json::array()},
-                        {"tracks", Json::array()},
-                        {"chapters", film.info.chapters}});
-    for (const Rendition& rendition : film.info.renditions) {
-      description[rendition.kind == RenditionKind::video ? "renditions" : "tracks"].push_back(rendition);
-    }
-  }
-  return description;
-}
-
-TorrentDescription parse_torrent_description(const EdgeOptions& options, const ApiRequest& request) {
-  const std::string& content = request.http.body;
-  if (std::ssize(content) > options.max_torrent_bytes) {
-    throw Error(ErrorCode::payload_too_large, fmt::format("the torrent has {} bytes; edge.max_torrent_bytes is {}",
-                                                          content.size(), options.max_torrent_bytes));
-  }
-  TorrentDescription torrent{.file_index = request.find_query_integer("file_index", std::numeric_limits<int>::max())};
-  const std::string_view content_type = get_header(request.http.headers, "content-type");
-  // A bencoded dictionary starts with 'd', which no JSON text does.
-  if (content_type.starts_with("application/x-bittorrent") || content.starts_with('d')) {
-    torrent.metainfo = Bytes(content);
-  } else {
-    torrent.magnet = RequestBody(content).get_string("magnet");
-  }
-  return torrent;
 }
 
 }  // namespace
@@ -89,6 +44,12 @@ Task<std::shared_ptr<const FilmRecord>> wait_for_ready_film(EventLoop& loop, Cat
   }
 }
 
+Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(FilmApiContext& context, const ApiRequest& request) {
+  const FilmId id(request.path_parameters.at("film_id"));
+  request.require_film_access(id);
+  return fetch_existing_film(context.catalogue, id);
+}
+
 RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name) {
   std::vector<RenditionId> choices;
   for (const Rendition& rendition : info.renditions) {
@@ -101,30 +62,6 @@ RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name)
                 fmt::format("unknown rendition '{:.100}'; the film has {}", name, fmt::join(choices, ", ")));
   }
   return RenditionId(name);
-}
-
-Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) {
-  const TorrentDescription torrent = parse_torrent_description(context.options, request);
-  const TorrentIdentity identity = co_await run_blocking(context.loop, [&] { return identify_torrent(torrent); });
-  const FilmRecord record{.id = identity.film, .title = identity.title, .profile = context.local_profile};
-  co_await context.catalogue.add_film(record, torrent);
-  log_info("film_added", {{"film", identity.film}});
-  co_return make_json_response({{"film_id", identity.film}});
-}
-
-Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
-  PageSelector page(request, default_page_size, max_page_size);
-  Json films = Json::array();
-  for (const auto& film : context.catalogue.get_films_by_title()) {
-    if ((!request.claims.film || request.claims.film == film->id) && page.select_item(film->title)) {
-      films.push_back(describe_film_record(*film));
-    }
-  }
-  co_return make_json_response({{"films", std::move(films)}, {"total_count", page.get_match_count()}});
-}
-
-Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) {
-  co_return make_json_response(describe_film_record(*co_await fetch_requested_film(context, request)));
 }
 
 Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request) {

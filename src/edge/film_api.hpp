@@ -2,16 +2,20 @@
 
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
+#include "cluster/segment_service.hpp"
 #include "coordination/owner_client.hpp"
 #include "edge/api_request.hpp"
 #include "edge/edge_options.hpp"
+#include "net/rpc/rpc.hpp"
 
 namespace playhead {
 
 struct FilmApiContext {
   EventLoop& loop;
+  Rpc& rpc;
   Membership& membership;
   Catalogue& catalogue;
+  SegmentService& segments;
   OwnerClient& owners;
   const EdgeOptions& options;
   /// The encoder profile of this host.
@@ -23,13 +27,13 @@ struct FilmApiContext {
 Task<std::shared_ptr<const FilmRecord>> wait_for_ready_film(EventLoop& loop, Catalogue& catalogue, FilmId id,
                                                             Duration hold_timeout, std::stop_token stop);
 
+/// Returns the film in the request's path. Throws ErrorCode::forbidden or ErrorCode::not_found.
+Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(FilmApiContext& context, const ApiRequest& request);
+
 /// Throws ErrorCode::bad_request unless `name` is one of the film's video renditions.
 RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name);
 
-// The handlers of /v1/films and /v1/catalogue.
-Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request);
-Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request);
-Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request);
+// The handlers of /v1/catalogue, and those of /v1/films that operate on a film.
 Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> prepare_film(FilmApiContext& context, const ApiRequest& request);

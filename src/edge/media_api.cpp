@@ -159,6 +159,9 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
     }
     const Bytes bytes =
         co_await (is_plain ? plain_links_.deliver_segment(segment) : delivery_.deliver_segment(segment));
+    if (bytes.empty()) {
+      co_return HttpResponse{307, {{"Location", "../gap.vtt"}, {"Cache-Control", "no-store"}}};
+    }
     co_return make_media_response(request, get_content_type(rendition.kind), bytes);
   } catch (const Error& error) {
     if (!is_plain || error.get_code() != ErrorCode::hold_timeout) {
@@ -166,6 +169,12 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
     }
     co_return make_retry_redirect(error, name);
   }
+}
+
+Task<HttpResponse> MediaApi::get_subtitle_gap(const ApiRequest& request) {
+  co_await viewing_api_.resolve_viewing(request);
+  co_return make_media_response(request, get_content_type(RenditionKind::subtitles),
+                                Bytes(std::string(empty_webvtt_segment)));
 }
 
 Task<HttpResponse> MediaApi::explain_wait(const ApiRequest& request) {

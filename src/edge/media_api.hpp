@@ -27,6 +27,8 @@ class MediaApi {
   Task<HttpResponse> get_media_playlist(const ApiRequest& request);
   Task<HttpResponse> get_init_segment(const ApiRequest& request);
   Task<HttpResponse> get_segment(const ApiRequest& request);
+  /// A WebVTT file without cues, to which a plain link redirects the request for a late subtitle segment.
+  Task<HttpResponse> get_subtitle_gap(const ApiRequest& request);
   Task<HttpResponse> explain_wait(const ApiRequest& request);
 
  private:

@@ -31,6 +31,9 @@ namespace {
 
 /// A player that reads further ahead than this drags the playhead along, so it is not limited to real time.
 constexpr double max_buffer_s = 20;
+/// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
+/// there.
+constexpr Duration subtitle_grace_period = 400ms;
 
 bool is_within_buffer(double position_s, double segment_start_s) {
   return position_s <= segment_start_s && segment_start_s <= position_s + max_buffer_s;
@@ -90,7 +93,28 @@ Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
   }
 
   const Subscription pending = is_saved ? Subscription() : history.track_pending_request();
+  if (!is_saved && request.film->info.find_rendition(request.key.track.rendition)->kind == RenditionKind::subtitles) {
+    co_return co_await deliver_subtitles(request, *viewing);
+  }
   co_return co_await delivery_.deliver_segment(request);
+}
+
+Task<Bytes> PlainLinkAdapter::deliver_subtitles(SegmentRequest request, const Viewing& viewing) {
+  SegmentRequest picture = request;
+  picture.key.track.rendition = *request.id.claims.plain_rendition;
+  co_await delivery_.deliver_segment(picture);
+  const double lead_s =
+      request.film->info.timeline.get_segment_start_s(request.key.index) - viewing.playhead.get_position_s(loop_.now());
+  request.deadline =
+      std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
+  try {
+    co_return co_await delivery_.deliver_segment(request);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::hold_timeout || request.deadline == picture.deadline) {
+      throw;
+    }
+  }
+  co_return Bytes();
 }
 
 std::shared_ptr<Viewing> PlainLinkAdapter::make_statement(const ViewingId& id, double position_s, PlaybackState state) {

@@ -13,7 +13,8 @@ class PlainLinkAdapter {
   PlainLinkAdapter(EventLoop& loop, SegmentService& segments, ViewingTable& viewings, SegmentDelivery& delivery)
       : loop_(loop), segments_(segments), viewings_(viewings), delivery_(delivery) {}
 
-  /// Retries on the player's behalf, so the only retryable refusal is ErrorCode::hold_timeout.
+  /// Retries on the player's behalf, so the only retryable refusal is ErrorCode::hold_timeout. Returns no bytes for
+  /// a subtitle segment that is so late that a player which waits for it would delay the picture.
   Task<Bytes> deliver_segment(SegmentRequest request);
   /// Ends every hold, present and future, with ErrorCode::hold_timeout.
   void stop_holding() { stopping_.request_stop(); }
@@ -21,6 +22,7 @@ class PlainLinkAdapter {
  private:
   Task<Bytes> retry_until_deadline(const SegmentRequest& request);
   Task<Bytes> steer_and_deliver(const SegmentRequest& request);
+  Task<Bytes> deliver_subtitles(SegmentRequest request, const Viewing& viewing);
   std::shared_ptr<Viewing> make_statement(const ViewingId& id, double position_s, PlaybackState state);
 
   EventLoop& loop_;

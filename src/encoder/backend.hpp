@@ -22,6 +22,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackendOptions, name, simulated_byte_divisor,
 
 using RenditionBytes = std::map<RenditionId, Bytes>;
 
+/// The name under which a film's poster is stored.
+inline const RenditionId poster_rendition("poster");
+
 /// Connects a running encode to its worker. It is thread-safe.
 class EncodeMonitor {
  public:

@@ -270,8 +270,9 @@ class WorkerSegmentProducer final : public SegmentProducer {
     }
     log_debug("segment_verified", describe_segment(key));
     co_await publish_outputs(loop_, segments_, key, result.outputs);
-    loop_.spawn(request_backfill(rpc_, job.request.source_host, key, job.request.audio_and_subtitle_renditions,
-                                 result.outputs));
+    loop_.spawn(
+        request_backfill(rpc_, job.request.source_host,
+                         list_omitted_segments(key, job.request.audio_and_subtitle_renditions, result.outputs)));
     co_return true;
   }
 

@@ -4,14 +4,18 @@
 
 namespace playhead {
 
-Task<> request_backfill(Rpc& rpc, HostId owner, SegmentKey video, std::vector<RenditionId> tracks,
-                        RenditionBytes outputs) {
+std::vector<SegmentKey> list_omitted_segments(const SegmentKey& video, const std::vector<RenditionId>& tracks,
+                                              const RenditionBytes& outputs) {
   std::vector<SegmentKey> keys;
   for (const RenditionId& track : tracks) {
     if (!outputs.contains(track)) {
       keys.push_back({{video.track.film, video.track.profile, track}, video.index});
     }
   }
+  return keys;
+}
+
+Task<> request_backfill(Rpc& rpc, HostId owner, std::vector<SegmentKey> keys) {
   try {
     if (!keys.empty()) {
       co_await rpc.call(owner, backfill_segments_method, keys);

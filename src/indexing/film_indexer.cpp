@@ -4,6 +4,7 @@
 #include "coordination/publication.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
+#include "indexing/torrent_indexer.hpp"
 
 namespace playhead {
 namespace {
@@ -24,6 +25,7 @@ FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& cat
       local_host_(local_host),
       profile_(membership.get_hosts().at(local_host).profile),
       builder_(loop, sources, local_host, options),
+      library_(loop, catalogue, profile_),
       queue_(loop, std::bind_front(&FilmIndexer::reconcile_film, this)),
       catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
       membership_subscription_(membership.subscribe([this] { handle_membership_change(); })) {
@@ -113,22 +115,22 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   const std::stop_token stop = indexing.cancellation.get_token();
   const TimePoint start_time = loop_.now();
   const TorrentDescription torrent = co_await catalogue_.load_torrent(film);
-  std::optional<TorrentDescription> completed_torrent;
+  const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+  if (!record) {
+    throw make_missing_film_error(film);
+  }
   FilmRecord outcome{.state = FilmState::ready};
-  // It stays open until the record is updated, so that a viewer who waits for the film finds its peers connected.
-  std::shared_ptr<FilmSource> source;
+  // The source stays open until the record is updated, so that a viewer who waits for the film finds its peers
+  // connected.
+  TorrentIndexer indexer(loop_, swarm_, library_, builder_, *record, torrent);
   try {
-    source = swarm_.open_source(film, torrent);
-    const SourceMetadata metadata = co_await source->wait_for_metadata(stop);
-    if (torrent.metainfo.empty()) {
-      completed_torrent = {metadata.metainfo, torrent.magnet, torrent.file_index};
-    }
-    const IndexedFilm indexed = co_await builder_.build_index(film, metadata.size, stop);
+    const IndexedFilm indexed = co_await indexer.build_index(stop);
     co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);
     indexing.outputs.set_value(indexed.outputs);
     outcome.info = indexed.info;
     // The catalogue keeps every record in memory.
     outcome.info.timeline.cuts.reset();
+    outcome.title = indexer.get_title();
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
     if (is_retryable(error.get_code())) {
@@ -138,7 +140,7 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     outcome = {.state = FilmState::failed, .failure = error.to_json()};
     log_warning("indexing_failed", {{"film", film}, {"reason", error.what()}});
   }
-  co_await record_outcome(film, std::move(outcome), std::move(completed_torrent));
+  co_await record_outcome(film, std::move(outcome), indexer.get_changed_torrent());
 }
 
 Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
@@ -147,8 +149,9 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
     record.state = outcome.state;
     record.info = std::move(outcome.info);
     record.failure = std::move(outcome.failure);
-    if (torrent && record.state == FilmState::ready) {
-      record.title = identify_torrent(*torrent).title;
+    if (record.state == FilmState::ready) {
+      record.title = record.has_custom_title ? record.title : outcome.title;
+      record.is_file_undecided = false;
     }
     co_await catalogue_.update_film(std::move(record), std::move(torrent));
   }

@@ -5,6 +5,7 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
+#include "indexing/film_library.hpp"
 #include "indexing/index_builder.hpp"
 #include "indexing/indexing_queue.hpp"
 
@@ -41,7 +42,7 @@ class FilmIndexer {
   Indexing& start_indexing(const FilmId& film);
   Task<> run_indexing(std::shared_ptr<Indexing> indexing);
   Task<> index_film(const Indexing& indexing);
-  /// Stores the state, info and failure of `outcome`, unless the film has left state `indexing`.
+  /// Stores the state, title, info and failure of `outcome`, unless the film has left state `indexing`.
   Task<> record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent);
 
   EventLoop& loop_;
@@ -52,6 +53,7 @@ class FilmIndexer {
   HostId local_host_;
   ProfileId profile_;
   IndexBuilder builder_;
+  FilmLibrary library_;
   /// The films in state `indexing` with this host's profile, whoever owns them.
   std::set<FilmId> unindexed_films_;
   std::map<FilmId, std::shared_ptr<Indexing>> indexings_;

@@ -35,9 +35,10 @@ IndexBuilder::IndexBuilder(EventLoop& loop, SourceService& sources, HostId local
       options_(options),
       process_permits_(loop, maximum_process_count) {}
 
-Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_size, std::stop_token stop) {
+Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
+                                            std::stop_token stop) {
   for (std::size_t failure_count = 0;;) {
-    std::optional<WorkerResult> result = co_await run_verified_job(film, source_size, stop);
+    std::optional<WorkerResult> result = co_await run_verified_job(film, source_size, sidecars, stop);
     if (!result) {
       continue;
     }
@@ -50,7 +51,7 @@ Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_siz
 }
 
 Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, std::int64_t source_size,
-                                                                 std::stop_token stop) {
+                                                                 const SidecarFiles& sidecars, std::stop_token stop) {
   std::stop_source stall;
   Subscription stall_timer;
   SourceStream::Parameters parameters{film, source_size, {}, !options_.verified_reads_only};
@@ -62,6 +63,7 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
                                                      SourceRoute{local_host_, Urgency::waiting, loop_.now()});
   const ScopeExit closure([&source] { source->close(); });
 
+  const auto load_file = [&sidecars](int file_index) { return sidecars.contents.at(file_index); };
   std::optional<WorkerResult> result;
   while (!result) {
     const std::int64_t offset = source->get_last_read_offset();
@@ -69,7 +71,8 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
     stall = {};
     try {
       const LinkedStopSource stop_or_stall(stop, stall.get_token());
-      result = co_await run_process({source_size, source}, stop_or_stall.get_token());
+      result =
+          co_await run_process({source_size, source, nullptr, load_file, sidecars.sidecars}, stop_or_stall.get_token());
     } catch (const Error&) {
       if (!stall.stop_requested()) {
         throw;

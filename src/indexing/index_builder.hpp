@@ -11,6 +11,12 @@ struct IndexedFilm {
   RenditionBytes outputs;
 };
 
+/// The subtitle files beside a film, with the content of those that an index worker reads, by file index.
+struct SidecarFiles {
+  std::vector<Sidecar> sidecars;
+  std::map<int, Bytes> contents;
+};
+
 /// Indexes films in short-lived worker processes, of which a bounded number run at a time. A process whose swarm
 /// stalls is ended, and another is started when the missing bytes arrive, so a dead swarm blocks no other film.
 class IndexBuilder {
@@ -22,11 +28,13 @@ class IndexBuilder {
 
   /// The film's source must be open on this host. Neither the result nor a permanent failure (`unsupported_media`,
   /// `source_damaged`) derives from an unverified byte.
-  Task<IndexedFilm> build_index(FilmId film, std::int64_t source_size, std::stop_token stop);
+  Task<IndexedFilm> build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
+                                std::stop_token stop);
 
  private:
   /// Returns nullopt if the worker read corrupt bytes.
-  Task<std::optional<WorkerResult>> run_verified_job(FilmId film, std::int64_t source_size, std::stop_token stop);
+  Task<std::optional<WorkerResult>> run_verified_job(FilmId film, std::int64_t source_size,
+                                                     const SidecarFiles& sidecars, std::stop_token stop);
   Task<WorkerResult> run_process(WorkerJob job, std::stop_token stop);
 
   EventLoop& loop_;

@@ -2,6 +2,7 @@
 
 #include "encoder_host/worker_segment_producer.hpp"
 #include "extraction/track_extractor.hpp"
+#include "indexing/indexing_status.hpp"
 #include "indexing/stored_film_indexes.hpp"
 
 namespace playhead {
@@ -22,7 +23,9 @@ struct Production::Parts {
         indexes(loop, rpc, membership, catalogue, segments, indexer),
         extractor(loop, rpc, catalogue, segments, swarm, indexes, options, get_local_profile(rpc, membership)),
         producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, options,
-                                       get_local_profile(rpc, membership))) {}
+                                       get_local_profile(rpc, membership))) {
+    register_indexing_status_method(rpc, swarm);
+  }
 
   EncoderOptions options;
   SourceService sources;

@@ -9,7 +9,6 @@
 #include <libtorrent/magnet_uri.hpp>
 
 #include "core/error.hpp"
-#include "core/hash.hpp"
 
 namespace playhead {
 namespace {
@@ -110,25 +109,6 @@ void confine_to_loopback(lt::add_torrent_params& params) {
 bool is_loopback_address(const std::string& address) {
   static const std::regex pattern(R"((localhost|127(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3})(:\d{1,5})?)");
   return std::regex_match(address, pattern);
-}
-
-TorrentIdentity identify_torrent(const TorrentDescription& torrent) {
-  if (torrent.file_index.value_or(0) < 0) {
-    throw_invalid_torrent(fmt::format("file_index {} is negative", *torrent.file_index));
-  }
-  const lt::add_torrent_params params = parse_torrent(torrent);
-  const lt::info_hash_t& hashes = params.info_hashes;
-  std::string film = encode_hex(hashes.has_v1() ? hashes.v1.to_string() : hashes.v2.to_string());
-  std::string title = params.name.empty() ? film : params.name;
-  if (params.ti) {
-    const lt::file_index_t file = select_file(*params.ti, torrent.file_index);
-    make_layout(*params.ti, file);
-    title = torrent.file_index ? std::string(params.ti->files().file_name(file)) : params.ti->name();
-  }
-  if (torrent.file_index) {
-    film += fmt::format("-{}", *torrent.file_index);
-  }
-  return {FilmId(film), Json::parse(dump_json(title)).get<std::string>()};
 }
 
 }  // namespace playhead

@@ -23,7 +23,8 @@ def main() -> None:
         for path in Path(directory).glob("*.torrent")
     ]
     for torrent in torrents:
-        while not torrent.status().is_seeding:
+        # With damaged content, it serves the other pieces.
+        while torrent.status().state not in (libtorrent.torrent_status.seeding, libtorrent.torrent_status.downloading):
             time.sleep(0.01)
     print("seeding", flush=True)
     signal.pause()

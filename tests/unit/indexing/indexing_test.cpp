@@ -47,10 +47,10 @@ struct IndexingTest : RealTimeTest {
     production.emplace(loop, *rpc, membership, catalogue, segments, swarm, directory.get_path(), options);
   }
 
-  FakeFilmSource& add_film(const FilmId& id, const std::string& source_content,
-                           const TorrentDescription& torrent = {.metainfo = Bytes("metainfo")}) {
+  FakeFilmSource& add_film(const FilmId& id, const std::string& source_content, const std::string& magnet = "") {
     swarm.sources[id] = std::make_shared<FakeFilmSource>(loop, source_content, metainfo);
-    run_until_complete(loop, catalogue.add_film({.id = id, .profile = profile}, torrent));
+    run_until_complete(
+        loop, catalogue.add_film({.id = id, .profile = profile}, {magnet.empty() ? metainfo : Bytes(), magnet}));
     return *swarm.sources[id];
   }
 
@@ -95,9 +95,9 @@ TEST_F(IndexingTest, IndexesAFilmThatWasAddedBeforeTheStartAndThenLeavesItsSwarm
 
 TEST_F(IndexingTest, StoresTheMetainfoAndTitleOfAMagnetLink) {
   start_production();
-  add_film(film, content, {.magnet = "magnet:"}).verify_range(whole_file);
+  add_film(film, content, "magnet:?xt=urn:btih:" + std::string(40, 'a')).verify_range(whole_file);
 
-  EXPECT_EQ(wait_until_indexed().title, "Title.mkv");
+  EXPECT_EQ(wait_until_indexed().title, "Title");
   EXPECT_EQ(run_until_complete(loop, catalogue.load_torrent(film)).metainfo, metainfo);
 }
 

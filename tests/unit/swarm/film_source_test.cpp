@@ -17,7 +17,7 @@ constexpr ByteRange whole_film{0, 3'000'017};
 /// The parameter is the torrent version. The film lies between two other files.
 class FilmSourceTest : public testing::TestWithParam<std::string> {
  protected:
-  fs::path get_film_directory() const { return data.get_path() / "source" / identify_torrent(magnet).film.value; }
+  fs::path get_film_directory() const { return data.get_path() / "source" / identify_torrent(magnet).value; }
 
   std::int64_t count_piece_files() const {
     return std::ranges::count_if(list_file_names(get_film_directory()),
@@ -47,7 +47,7 @@ TEST_P(FilmSourceTest, ReadsAnyRangeOfTheMainVideo) {
   const SourceMetadata metadata = host.wait_for_metadata(*source);
 
   EXPECT_EQ(metadata.size, whole_film.end);
-  EXPECT_EQ(identify_torrent({.metainfo = metadata.metainfo}).film, identify_torrent(magnet).film);
+  EXPECT_EQ(identify_torrent({.metainfo = metadata.metainfo}), identify_torrent(magnet));
   EXPECT_TRUE(host.read_range(*source, {1'000'003, 1'400'000}) == film.substr(1'000'003, 399'997));
   EXPECT_TRUE(host.read_range(*source, {2'999'000, 9'000'000}) == film.substr(2'999'000));
   EXPECT_TRUE(host.read_range(*source, whole_film) == film);
@@ -136,7 +136,7 @@ TEST_P(FilmSourceTest, RemovingAFilmDeletesItsPiecesAndFailsItsReads) {
   const auto source = host.open_source(magnet);
   host.wait_for_metadata(*source);
 
-  host.get_swarm().remove_film(identify_torrent(magnet).film);
+  host.get_swarm().remove_film(identify_torrent(magnet));
 
   EXPECT_THAT([&] { host.read_range(*source, whole_film); }, throws_error(ErrorCode::not_found));
   host.wait_until([this] { return !fs::exists(get_film_directory()); });

@@ -22,7 +22,7 @@ class SwarmHost {
   EventLoop& get_loop() { return loop_; }
 
   std::shared_ptr<FilmSource> open_source(const TorrentDescription& torrent) {
-    return swarm_->open_source(identify_torrent(torrent).film, torrent);
+    return swarm_->open_source(identify_torrent(torrent), torrent);
   }
 
   SourceMetadata wait_for_metadata(FilmSource& source) {

@@ -78,7 +78,7 @@ TEST_F(TorrentStoreTest, MagnetLinkStandsInForALargeTorrentThatEveryHostHasLost)
   start_host(2);
 
   const TorrentDescription magnet = load_torrent(2);
-  EXPECT_EQ(identify_torrent(magnet).film, identify_torrent(torrent).film);
+  EXPECT_EQ(identify_torrent(magnet), identify_torrent(torrent));
   EXPECT_THAT(magnet.magnet, HasSubstr("tracker"));
   add_torrent(2, torrent);
   EXPECT_TRUE(has_torrent(2, "film", ordinary_size));
@@ -130,7 +130,7 @@ TEST_F(TorrentStoreTest, PasskeyIsNeitherInEtcdNorInAFileThatOthersCanRead) {
 TEST_F(TorrentStoreTest, AddingAKnownFilmAddsItsNewTrackers) {
   start_hosts(2);
   const TorrentDescription first = make_test_torrent("film", 100, "http://first.test/announce");
-  const std::string magnet = "magnet:?xt=urn:btih:" + identify_torrent({first.metainfo}).film.value;
+  const std::string magnet = "magnet:?xt=urn:btih:" + identify_torrent({first.metainfo}).value;
   add_torrent(0, {.magnet = magnet + "&tr=udp://second.test:80"});
   add_torrent(1, {.magnet = magnet + "&tr=udp://third.test:80"});
   add_torrent(0, first);
@@ -138,7 +138,7 @@ TEST_F(TorrentStoreTest, AddingAKnownFilmAddsItsNewTrackers) {
   time.advance(1s);
 
   const TorrentDescription merged = load_torrent(0);
-  EXPECT_EQ(identify_torrent(merged).film, identify_torrent({first.metainfo}).film);
+  EXPECT_EQ(identify_torrent(merged), identify_torrent({first.metainfo}));
   EXPECT_THAT(merged.metainfo.view(), testing::AllOf(HasSubstr("first.test"), HasSubstr("second.test"),
                                                      HasSubstr("third.test"), HasSubstr("fourth.test")));
   add_torrent(0, first);

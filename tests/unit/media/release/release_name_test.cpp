@@ -13,6 +13,7 @@ TEST(ReleaseNameTest, TechnicalTermsAreRemoved) {
                                     {"[Group] Show - 02 (1080p) [ABCD1234]", "Show - 02"},
                                     {"Show.2005.S01E02.Pilot.HDTV.x264", "Show 2005 S01E02 Pilot"},
                                     {"Mr. Smith in 1939 and After", "Mr. Smith in 1939 and After"},
+                                    {"a\xFFz", "a\uFFFDz"},
                                     {"[1080p]", "[1080p]"}}) {
     EXPECT_EQ(clean_release_name(name), title);
   }

@@ -3,6 +3,7 @@
 #include <libtorrent/magnet_uri.hpp>
 
 #include "support/error_matchers.hpp"
+#include "swarm/torrent_contents.hpp"
 #include "unit/swarm/seeder.hpp"
 
 namespace playhead {
@@ -16,18 +17,18 @@ TEST(IdentifyTorrent, GivesAMagnetLinkAndItsFileTheSameFilm) {
         TestTorrent({{"film.mkv", "content"}, {"notes", "text"}}, version, block_size).get_metainfo()};
     const std::string magnet = lt::make_magnet_uri(*parse_torrent(file).ti);
 
-    EXPECT_EQ(identify_torrent({.magnet = magnet}).film, identify_torrent(file).film) << version;
-    EXPECT_EQ(identify_torrent(file).title, "release");
+    EXPECT_EQ(identify_torrent({.magnet = magnet}), identify_torrent(file)) << version;
+    EXPECT_EQ(inspect_torrent(file).name, "release");
   }
 }
 
 TEST(IdentifyTorrent, AcceptsAPastedLinkAndAppendsTheFileIndex) {
-  EXPECT_EQ(identify_torrent({.magnet = " magnet:?xt=urn:btih:" + hash + "\r\n", .file_index = 2}).film.value,
-            hash + "-2");
+  EXPECT_EQ(identify_torrent({.magnet = " magnet:?xt=urn:btih:" + hash + "\r\n", .file_index = 2}).value, hash + "-2");
 }
 
-TEST(IdentifyTorrent, ReplacesInvalidUtf8InTheTitle) {
-  EXPECT_EQ(identify_torrent({.magnet = "magnet:?xt=urn:btih:" + hash + "&dn=a%FFz"}).title, "a\uFFFDz");
+TEST(InspectTorrent, ReadsTheFilesThatAMagnetLinkSelects) {
+  EXPECT_THAT(inspect_torrent({.magnet = "magnet:?xt=urn:btih:" + hash + "&so=0,3-4"}).selected_indexes,
+              testing::ElementsAre(0, 3, 4));
 }
 
 TEST(IdentifyTorrent, NamesTheCauseOfARefusal) {

@@ -1,0 +1,151 @@
+#include "edge/library_api.hpp"
+
+#include "coordination/ownership.hpp"
+#include "core/unicode.hpp"
+#include "extraction/extraction_protocol.hpp"
+#include "indexing/film_library.hpp"
+#include "indexing/indexing_status.hpp"
+#include "media/language.hpp"
+#include "media/media_limits.hpp"
+#include "media/track_labels.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t default_page_size = 100;
+constexpr std::int64_t max_page_size = 1000;
+
+Json describe_film_record(const FilmRecord& film) {
+  Json description = {{"film_id", film.id}, {"state", film.state}, {"title", film.title}, {"profile", film.profile}};
+  if (film.state == FilmState::failed) {
+    description["failure"] = film.failure;
+  }
+  if (film.state == FilmState::ready) {
+    description.update({{"duration_s", film.info.timeline.get_duration_s()},
+                        {"segment_duration_s", film.info.timeline.get_nominal_duration_s()},
+                        {"segment_count", film.info.timeline.get_segment_count()},
+                        {"renditions", Json::array()},
+                        {"tracks", Json::array()},
+                        {"chapters", film.info.chapters}});
+    description["poster_url"] = fmt::format("/v1/films/{}/poster", film.id);
+    const std::map<RenditionId, std::string> labels = make_track_labels(film.info);
+    for (const Rendition& rendition : film.info.renditions) {
+      Json entry = rendition;
+      if (rendition.kind != RenditionKind::video) {
+        entry.update({{"label", labels.at(rendition.id)}, {"language_tag", find_language_tag(rendition.language)}});
+      }
+      description[rendition.kind == RenditionKind::video ? "renditions" : "tracks"].push_back(std::move(entry));
+    }
+  }
+  return description;
+}
+
+Task<Json> describe_films(FilmApiContext& context, std::vector<std::shared_ptr<const FilmRecord>> films) {
+  const auto statuses = co_await fetch_indexing_statuses(context.rpc, context.membership, films);
+  Json descriptions = Json::array();
+  for (const auto& film : films) {
+    descriptions.push_back(describe_film_record(*film));
+    if (statuses.contains(film->id)) {
+      descriptions.back()["indexing"] = statuses.at(film->id);
+    }
+  }
+  co_return descriptions;
+}
+
+TorrentDescription parse_torrent_description(const EdgeOptions& options, const ApiRequest& request) {
+  const std::string& content = request.http.body;
+  if (std::ssize(content) > options.max_torrent_bytes) {
+    throw Error(ErrorCode::payload_too_large, fmt::format("the torrent has {} bytes; edge.max_torrent_bytes is {}",
+                                                          content.size(), options.max_torrent_bytes));
+  }
+  TorrentDescription torrent{.file_index = request.find_query_integer("file_index", std::numeric_limits<int>::max())};
+  const std::string_view content_type = get_header(request.http.headers, "content-type");
+  // A bencoded dictionary starts with 'd', which no JSON text does.
+  if (content_type.starts_with("application/x-bittorrent") || content.starts_with('d')) {
+    torrent.metainfo = Bytes(content);
+  } else {
+    torrent.magnet = RequestBody(content).get_string("magnet");
+  }
+  return torrent;
+}
+
+std::optional<FilmState> parse_state_filter(const ApiRequest& request) {
+  if (request.get_query("state").empty()) {
+    return std::nullopt;
+  }
+  const Json name = request.get_query("state");
+  if (Json(name.get<FilmState>()) != name) {
+    throw Error(ErrorCode::bad_request, "the query parameter state must be indexing, ready or failed");
+  }
+  return name.get<FilmState>();
+}
+
+FilmLibrary make_library(const FilmApiContext& context) {
+  return {context.loop, context.catalogue, context.local_profile};
+}
+
+}  // namespace
+
+Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) {
+  FilmLibrary library = make_library(context);
+  const FilmId film = co_await library.add_torrent(parse_torrent_description(context.options, request));
+  const std::vector<TorrentVideo> videos = co_await library.list_videos(film);
+  co_return make_json_response({{"film_id", film}, {"videos", videos}});
+}
+
+Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
+  PageSelector page(request, default_page_size, max_page_size);
+  const std::optional<FilmState> state = parse_state_filter(request);
+  std::vector<std::shared_ptr<const FilmRecord>> films;
+  for (const auto& film : context.catalogue.get_films_by_title()) {
+    if ((!request.claims.film || request.claims.film == film->id) && state.value_or(film->state) == film->state &&
+        page.select_item(film->title)) {
+      films.push_back(film);
+    }
+  }
+  Json descriptions = co_await describe_films(context, std::move(films));
+  co_return make_json_response({{"films", std::move(descriptions)}, {"total_count", page.get_match_count()}});
+}
+
+Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) {
+  const std::vector films{co_await fetch_requested_film(context, request)};
+  co_return make_json_response((co_await describe_films(context, films)).front());
+}
+
+Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request) {
+  const std::string title = make_label(RequestBody(request.http.body).get_string("title"), SIZE_MAX);
+  if (title.empty() || title.size() > maximum_label_size) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("title has {} bytes; it must have 1 to {}", title.size(), maximum_label_size));
+  }
+  const auto set_title = [&title](FilmRecord& record) {
+    record.title = title;
+    record.has_custom_title = true;
+    return true;
+  };
+  const auto film = co_await fetch_requested_film(context, request);
+  co_await context.catalogue.modify_film(film->id, set_title, std::nullopt);
+  co_return co_await get_film(context, request);
+}
+
+Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await fetch_requested_film(context, request);
+  FilmLibrary library = make_library(context);
+  const std::vector<TorrentVideo> videos = co_await library.list_videos(film->id);
+  co_return make_json_response({{"videos", videos}});
+}
+
+Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await fetch_requested_film(context, request);
+  const SegmentKey key = make_poster_key(film->id, film->profile);
+  if (const std::optional<Bytes> poster = co_await context.segments.fetch(key, {})) {
+    co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", "private, max-age=86400"}}, *poster};
+  }
+  // The owner makes a lost poster again only if it is in the film's swarm anyway.
+  if (const auto owner = find_film_owner(context.membership, *film); owner && film->state == FilmState::ready) {
+    context.loop.spawn(request_backfill(context.rpc, *owner, {key}));
+  }
+  throw Error(ErrorCode::not_found, fmt::format("film {} has no poster", film->id));
+}
+
+}  // namespace playhead

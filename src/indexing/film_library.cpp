@@ -1,0 +1,182 @@
+#include "indexing/film_library.hpp"
+
+#include "core/future.hpp"
+#include "core/log.hpp"
+#include "media/release/film_files.hpp"
+#include "media/release/release_name.hpp"
+#include "swarm/torrent_editing.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t maximum_episode_count = 1000;
+/// Each episode stores a copy of the torrent.
+constexpr std::size_t maximum_pack_metainfo_size = 512 << 20;
+constexpr std::size_t maximum_listed_video_count = 2 * maximum_episode_count;
+
+/// Returns the file that a torrent's main film is, or that indexing will try first.
+std::optional<ReleaseFile> find_main_file(const TorrentContents& contents, bool is_file_undecided) {
+  return is_file_undecided && !contents.files.empty() ? list_film_candidates(contents.list_selected_files()).front()
+                                                      : contents.source_file;
+}
+
+}  // namespace
+
+/// A torrent, and what the catalogue has of it.
+struct FilmLibrary::Release {
+  TorrentDescription torrent;
+  TorrentContents contents;
+  ReleaseFiles episodes;
+  /// The file of the film whose id is the info hash, if the catalogue has that film.
+  std::optional<ReleaseFile> main_film_file;
+
+  /// Returns the id under which `file` is, or would be, in the catalogue.
+  FilmId find_film_id(const ReleaseFile& file) const {
+    const bool is_main_film = main_film_file && are_versions_of_one_video(*main_film_file, file);
+    return contents.make_film_id(is_main_film ? std::nullopt : std::optional(file.index));
+  }
+};
+
+Task<FilmId> FilmLibrary::add_torrent(TorrentDescription torrent) {
+  Release release = co_await inspect_release(std::move(torrent));
+  const std::optional<int> file_index = release.torrent.file_index;
+  const std::optional<ReleaseFile> file =
+      co_await run_blocking(loop_, [&] { return find_main_file(release.contents, !file_index); });
+  const FilmId film = file ? choose_film_id(release, *file) : release.contents.make_film_id(file_index);
+  if (!file_index) {
+    if (!release.main_film_file && film == release.contents.make_film_id(std::nullopt)) {
+      release.main_film_file = file;
+    }
+    co_await add_episodes(release, film);
+  }
+  co_await add_film(release, film, file);
+  co_return film;
+}
+
+FilmId FilmLibrary::choose_film_id(const Release& release, const ReleaseFile& file) const {
+  const FilmId main_film = release.contents.make_film_id(std::nullopt);
+  const FilmId indexed_film = release.contents.make_film_id(file.index);
+  const bool is_pack = !release.episodes.empty();
+  if (release.torrent.file_index) {
+    return is_pack && release.main_film_file && release.main_film_file->index == file.index ? main_film : indexed_film;
+  }
+  if (release.main_film_file) {
+    return release.contents.selected_indexes.empty() ? main_film : release.find_film_id(file);
+  }
+  return is_pack && catalogue_.find_film(indexed_film) ? indexed_film : main_film;
+}
+
+Task<> FilmLibrary::add_other_episodes(TorrentDescription torrent) {
+  const Release release = co_await inspect_release(std::move(torrent));
+  co_await add_episodes(release, release.contents.make_film_id(std::nullopt));
+}
+
+Task<std::vector<TorrentVideo>> FilmLibrary::list_videos(FilmId film) {
+  const Release release = co_await inspect_release(co_await catalogue_.load_torrent(film));
+  std::vector<TorrentVideo> videos;
+  for (const ReleaseFile& file : release.contents.files) {
+    const bool is_main_film = release.main_film_file && release.main_film_file->index == file.index;
+    const auto record =
+        catalogue_.find_film(release.contents.make_film_id(is_main_film ? std::nullopt : std::optional(file.index)));
+    if (record) {
+      videos.push_back({file.index, file.path, file.size, record->title, record->id});
+    } else if (videos.size() < maximum_listed_video_count && guess_file_kind(file) == FileKind::video) {
+      videos.push_back({file.index, file.path, file.size, make_film_title(release.contents, file, false)});
+    }
+  }
+  std::ranges::sort(videos, {}, &TorrentVideo::path);
+  co_return videos;
+}
+
+Task<FilmLibrary::Release> FilmLibrary::inspect_release(TorrentDescription torrent) {
+  Release release{torrent, co_await run_blocking(loop_, [&] { return inspect_torrent(torrent); })};
+  const FilmId main_film = release.contents.make_film_id(std::nullopt);
+  if (!torrent.file_index && release.contents.selected_indexes.size() == 1) {
+    release.torrent.file_index = *release.contents.selected_indexes.begin();
+  }
+  // The main film comes first among the films of its torrent.
+  const auto next = catalogue_.get_films().lower_bound(main_film);
+  const bool is_known = next != catalogue_.get_films().end() && next->first.value.starts_with(main_film.value);
+  const std::shared_ptr<const FilmRecord> known_film = is_known ? next->second : nullptr;
+  std::optional<TorrentDescription> known_torrent;
+  try {
+    if (known_film) {
+      known_torrent = co_await catalogue_.load_torrent(known_film->id);
+    }
+  } catch (const Error& error) {
+    // Adding a torrent again is how an operator repairs a lost one.
+    log_debug("known_torrent_unavailable", error.to_json());
+  }
+  co_await run_blocking(loop_, [&] {
+    if (known_torrent && torrent.metainfo.empty() && !known_torrent->metainfo.empty()) {
+      release.torrent.metainfo = merge_torrents(*known_torrent, torrent).metainfo;
+    }
+    release.contents = inspect_torrent(release.torrent);
+    release.episodes =
+        list_episodes(release.torrent.file_index ? release.contents.files : release.contents.list_selected_files());
+    if (known_film && known_film->id == main_film) {
+      TorrentDescription main_torrent = known_torrent.value_or(TorrentDescription{.magnet = torrent.magnet});
+      main_torrent.metainfo = release.torrent.metainfo;
+      release.main_film_file = find_main_file(inspect_torrent(main_torrent), known_film->is_file_undecided);
+    }
+  });
+  co_return release;
+}
+
+Task<> FilmLibrary::add_episodes(const Release& release, FilmId main_film) {
+  const std::size_t count = release.episodes.size();
+  if (count > maximum_episode_count || count * release.torrent.metainfo.size() > maximum_pack_metainfo_size) {
+    throw Error(
+        ErrorCode::payload_too_large,
+        fmt::format("the torrent of {} bytes has {} episodes; the limits are {} episodes and {} MiB for their "
+                    "copies of the torrent. Add episodes by their file_index",
+                    release.torrent.metainfo.size(), count, maximum_episode_count, maximum_pack_metainfo_size >> 20));
+  }
+  for (const ReleaseFile& episode : release.episodes) {
+    if (const FilmId film = release.find_film_id(episode); film != main_film) {
+      co_await add_film(release, film, episode);
+    }
+  }
+}
+
+Task<> FilmLibrary::add_film(const Release& release, FilmId film, std::optional<ReleaseFile> file) {
+  const bool is_main_film = film == release.contents.make_film_id(std::nullopt);
+  TorrentDescription torrent = release.torrent;
+  if (is_main_film) {
+    torrent.file_index.reset();
+  } else if (file) {
+    torrent.file_index = file->index;
+  }
+  const std::string title =
+      co_await run_blocking(loop_, [&] { return make_film_title(release.contents, file, is_main_film); });
+  co_await catalogue_.add_film({.id = film, .title = title, .profile = profile_, .is_file_undecided = is_main_film},
+                               std::move(torrent));
+  log_info("film_added", {{"film", film}});
+}
+
+std::string make_film_title(const TorrentContents& contents, const std::optional<ReleaseFile>& file,
+                            bool is_main_film) {
+  if (!file) {
+    const ReleaseFile named_file{.path = contents.name.empty() ? contents.info_hash : contents.name};
+    const bool has_extension = guess_file_kind(named_file) == FileKind::video;
+    return clean_release_name((has_extension ? named_file.path.stem() : named_file.path).string());
+  }
+  const std::string stem = file->path.stem();
+  if (!file->path.has_parent_path()) {
+    return clean_release_name(stem);
+  }
+  // The directory of a single film is named more carefully than its file.
+  const auto is_other_film = [&](const ReleaseFile& other) {
+    return guess_file_kind(other) == FileKind::video && !are_versions_of_one_video(other, *file);
+  };
+  if (is_main_film && std::ranges::none_of(list_main_files(contents.files), is_other_film)) {
+    return clean_release_name(contents.name);
+  }
+  std::string directories;
+  for (const std::filesystem::path& directory : file->path.parent_path()) {
+    directories += (directories.empty() ? "" : " ") + clean_release_name(directory.string());
+  }
+  return find_episode_number(stem) ? make_episode_title(directories, stem) : clean_release_name(stem);
+}
+
+}  // namespace playhead

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "swarm/torrent_contents.hpp"
+
+namespace playhead {
+
+/// A file of a torrent whose name suggests a video, or that is a film.
+struct TorrentVideo {
+  int file_index = 0;
+  std::string path;
+  std::int64_t size = 0;
+  std::string title;
+  /// Absent unless the file is in the catalogue.
+  std::optional<FilmId> film_id;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TorrentVideo, file_index, path, size, title, film_id)
+
+/// Turns torrents into films of the catalogue.
+///
+/// The film whose id is the info hash is the torrent's main video. Each other episode of a season pack, and each
+/// explicitly chosen file, is a film whose id ends with the file's index. No episode is added under both kinds of id.
+class FilmLibrary {
+ public:
+  /// New films get `profile`.
+  FilmLibrary(EventLoop& loop, Catalogue& catalogue, ProfileId profile)
+      : loop_(loop), catalogue_(catalogue), profile_(std::move(profile)) {}
+
+  /// Adds the chosen file, or else the main video and, if its files are known, every other episode. Returns the film
+  /// of the chosen file or main video. It is idempotent. Throws ErrorCode::invalid_torrent or payload_too_large.
+  Task<FilmId> add_torrent(TorrentDescription torrent);
+  /// Adds the episodes besides the main video, once the metadata of a magnet link has arrived.
+  Task<> add_other_episodes(TorrentDescription torrent);
+  /// Returns the videos of the torrent of `film` in the order of their paths, or none while its files are unknown.
+  Task<std::vector<TorrentVideo>> list_videos(FilmId film);
+
+ private:
+  struct Release;
+
+  Task<Release> inspect_release(TorrentDescription torrent);
+  /// `file` is the chosen file, or else the main video.
+  FilmId choose_film_id(const Release& release, const ReleaseFile& file) const;
+  Task<> add_episodes(const Release& release, FilmId main_film);
+  Task<> add_film(const Release& release, FilmId film, std::optional<ReleaseFile> file);
+
+  EventLoop& loop_;
+  Catalogue& catalogue_;
+  ProfileId profile_;
+};
+
+/// Returns the title that the names in a torrent give to `file`, or to the torrent while its files are unknown.
+std::string make_film_title(const TorrentContents& contents, const std::optional<ReleaseFile>& file, bool is_main_film);
+
+}  // namespace playhead

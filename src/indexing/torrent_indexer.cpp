@@ -1,0 +1,110 @@
+#include "indexing/torrent_indexer.hpp"
+
+#include "core/log.hpp"
+#include "media/release/film_files.hpp"
+#include "media/release/release_name.hpp"
+#include "media/release/sidecar_files.hpp"
+#include "source/whole_file.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration close_poll_interval = 5ms;
+
+bool is_unplayable(const Error& error) {
+  return error.get_code() == ErrorCode::unsupported_media || error.get_code() == ErrorCode::source_damaged;
+}
+
+}  // namespace
+
+Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
+  const TorrentContents contents = co_await fetch_contents(stop);
+  const ReleaseFiles candidates = co_await run_blocking(loop_, [&] {
+    return film_.is_file_undecided ? list_film_candidates(contents.list_selected_files())
+                                   : ReleaseFiles{contents.source_file.value()};
+  });
+  std::optional<Error> first_failure;
+  for (const ReleaseFile& file : candidates) {
+    try {
+      IndexedFilm indexed = co_await index_file(contents, file, stop);
+      if (file.index != contents.source_file->index) {
+        torrent_.file_index = file.index;
+        is_torrent_changed_ = true;
+      }
+      title_ = co_await run_blocking(loop_, [&] {
+        const bool is_main_film = film_.id == contents.make_film_id(std::nullopt);
+        return apply_title_tag(make_film_title(contents, file, is_main_film), indexed.info.title);
+      });
+      co_return indexed;
+    } catch (const Error& error) {
+      if (!is_unplayable(error) || contents.files.size() == 1) {
+        throw;
+      }
+      first_failure = first_failure.value_or(
+          Error(error.get_code(), fmt::format("{}: {}", file.path.filename().string(), error.what())));
+    }
+  }
+  throw Error(first_failure.value());
+}
+
+Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
+  const bool is_magnet = torrent_.metainfo.empty();
+  if (is_magnet) {
+    source_ = swarm_.open_source(film_.id, torrent_);
+    torrent_.metainfo = (co_await source_->wait_for_metadata(stop)).metainfo;
+    is_torrent_changed_ = true;
+  }
+  TorrentContents contents = co_await run_blocking(loop_, [this] { return inspect_torrent(torrent_); });
+  if (is_magnet) {
+    source_file_index_ = contents.source_file.value().index;
+  }
+  try {
+    if (is_magnet && film_.is_file_undecided) {
+      co_await library_.add_other_episodes(torrent_);
+    }
+  } catch (const Error& error) {
+    if (is_retryable(error.get_code())) {
+      throw;
+    }
+    log_warning("episodes_not_added", {{"film", film_.id}, {"reason", error.what()}});
+  }
+  co_return contents;
+}
+
+Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, const ReleaseFile& file,
+                                             std::stop_token stop) {
+  // FFmpeg can find packets in an uncompressed volume, and would play a damaged part of the film.
+  if (film_.is_file_undecided && guess_file_kind(file) == FileKind::archive) {
+    throw Error(ErrorCode::unsupported_media, "a film inside an archive cannot be streamed");
+  }
+  co_await open_source(file.index, stop);
+  const std::int64_t source_size = (co_await source_->wait_for_metadata(stop)).size;
+  SidecarFiles sidecars{co_await run_blocking(loop_, [&] { return find_sidecars(contents.files, file); })};
+  for (const Sidecar& sidecar : sidecars.sidecars) {
+    if (sidecar.data_file_index) {
+      sidecars.contents[sidecar.file_index] = co_await read_whole_file(
+          swarm_.open_file(film_.id, torrent_, sidecar.file_index), {{}, Urgency::waiting, loop_.now()}, stop);
+    }
+  }
+  co_return co_await builder_.build_index(film_.id, source_size, sidecars, stop);
+}
+
+Task<> TorrentIndexer::open_source(int file_index, std::stop_token stop) {
+  if (std::exchange(source_file_index_, file_index) == file_index) {
+    co_return;
+  }
+  // Keeps the peers connected meanwhile.
+  const auto other_file = source_ ? swarm_.open_file(film_.id, torrent_, file_index) : nullptr;
+  if (other_file) {
+    co_await other_file->wait_for_metadata(stop);
+  }
+  source_.reset();
+  // Cancelled reads, also those of an earlier attempt, keep the source of another file open for a moment.
+  while (film_.is_file_undecided && swarm_.find_source(film_.id)) {
+    co_await loop_.sleep_for(close_poll_interval, stop);
+  }
+  source_ = swarm_.open_source(film_.id, {torrent_.metainfo, torrent_.magnet, file_index});
+  co_await source_->wait_for_metadata(stop);
+}
+
+}  // namespace playhead

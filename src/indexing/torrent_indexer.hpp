@@ -1,0 +1,49 @@
+#pragma once
+
+#include "indexing/film_library.hpp"
+#include "indexing/index_builder.hpp"
+
+namespace playhead {
+
+/// One attempt to index a film. It chooses the film's file if that is undecided, and keeps the film's source open while
+/// it lives.
+class TorrentIndexer {
+ public:
+  TorrentIndexer(EventLoop& loop, Swarm& swarm, FilmLibrary& library, IndexBuilder& builder, FilmRecord film,
+                 TorrentDescription torrent)
+      : loop_(loop),
+        swarm_(swarm),
+        library_(library),
+        builder_(builder),
+        film_(std::move(film)),
+        torrent_(std::move(torrent)) {}
+
+  /// Returns the index of the first candidate whose content is playable. Throws the failure of the first if none is.
+  Task<IndexedFilm> build_index(std::stop_token stop);
+
+  /// Returns the torrent if it has gained its metadata or its chosen file.
+  std::optional<TorrentDescription> get_changed_torrent() const {
+    return is_torrent_changed_ ? std::optional(torrent_) : std::nullopt;
+  }
+  /// Returns the title that the torrent and the file give to the film; empty unless build_index() has succeeded.
+  const std::string& get_title() const { return title_; }
+
+ private:
+  Task<TorrentContents> fetch_contents(std::stop_token stop);
+  Task<IndexedFilm> index_file(const TorrentContents& contents, const ReleaseFile& file, std::stop_token stop);
+  /// Makes `file_index` the file of the film's source.
+  Task<> open_source(int file_index, std::stop_token stop);
+
+  EventLoop& loop_;
+  Swarm& swarm_;
+  FilmLibrary& library_;
+  IndexBuilder& builder_;
+  FilmRecord film_;
+  TorrentDescription torrent_;
+  bool is_torrent_changed_ = false;
+  std::string title_;
+  std::shared_ptr<FilmSource> source_;
+  std::optional<int> source_file_index_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "media/release/release_file.hpp"
+#include "swarm/torrent_description.hpp"
+
+namespace playhead {
+
+struct TorrentContents {
+  /// In lower-case hexadecimal.
+  std::string info_hash;
+  /// Empty for a magnet link without one.
+  std::string name;
+  /// The files with content. Empty until a magnet link's metadata has been fetched.
+  ReleaseFiles files;
+  /// The file indexes in the magnet link's `so` parameter (BEP 53).
+  std::set<int> selected_indexes;
+  /// The one of `files` that Swarm::open_source() opens.
+  std::optional<ReleaseFile> source_file;
+
+  /// Returns those of `files` that the magnet link selects, or all if it selects none of them.
+  ReleaseFiles list_selected_files() const;
+  /// Returns the id of the film that is the explicitly chosen file `file_index`, or else the torrent's main video.
+  FilmId make_film_id(std::optional<int> file_index) const;
+};
+
+/// Validates `torrent` without I/O. Throws ErrorCode::invalid_torrent with the cause.
+TorrentContents inspect_torrent(const TorrentDescription& torrent);
+
+}  // namespace playhead

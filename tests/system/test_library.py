@@ -1,0 +1,114 @@
+"""The choice of a torrent's files, and the titles, posters and search of the library."""
+
+import json
+import random
+
+import pytest
+
+from harness import get_error_code, make_synthetic_film, run_command, wait_until
+from harness.commands import get_output, run_on_host
+from harness.releases import seed_release
+
+
+@pytest.fixture(scope="module")
+def videos(tmp_path_factory):
+    """By duration in seconds. A longer one is larger."""
+    directory = tmp_path_factory.mktemp("videos")
+    return {
+        duration_s: make_synthetic_film(
+            directory / f"{duration_s}.mkv", duration_s=duration_s, size_bytes=50_000 * duration_s
+        ).path.read_bytes()
+        for duration_s in (4, 10, 12, 14)
+    }
+
+
+@pytest.fixture
+def pack(environment, videos):
+    files = {f"Show.S01E0{number}.720p.x264.mkv": videos[size] for number, size in ((1, 10), (2, 14), (3, 12))}
+    with seed_release(environment, "Show.S01.720p", files | {"Sample/Show.S01E01.mkv": videos[4]}) as release:
+        yield release
+
+
+def add_magnet(host, magnet, **parameters):
+    return host.call_api("POST", "/v1/films", json={"magnet": magnet}, params=parameters)["film_id"]
+
+
+def list_films(host, **parameters):
+    films = host.call_api("GET", "/v1/films", params=parameters)["films"]
+    return [(film["title"], film.get("duration_s")) for film in films]
+
+
+def make_small_film(path, *options):
+    arguments = "-v error -f lavfi -i color=red:s=320x180:d=4 -preset ultrafast".split()
+    run_command("ffmpeg", *arguments, *options, path)
+    return path.read_bytes()
+
+
+@pytest.mark.parametrize("uses_magnet", [False, True])
+def test_the_film_is_the_largest_playable_file_that_is_no_sample(environment, host, videos, uses_magnet):
+    files = {"broken.mkv": random.Random(1).randbytes(900_000), "film.bin": videos[10], "Sample/a.mkv": videos[12]}
+    with seed_release(environment, "The.Film.1999.1080p-GROUP", files) as release:
+        film_id = add_magnet(host, release.magnet) if uses_magnet else host.post_torrent(release.torrent_path)
+        assert host.wait_until_indexed(film_id)["duration_s"] == 10
+
+        host.stop()
+        host.start()
+        reference = make_synthetic_film(environment.directory / "film.mkv", duration_s=10, size_bytes=500_000)
+        assert host.open_viewing(film_id).fetch_segment(0) == reference.compute_reference("360p", 0)
+
+
+def test_a_sample_is_not_served_for_a_film_in_an_archive(environment, host, videos):
+    with seed_release(environment, "release", {"film.rar": videos[14], "film-sample.mkv": videos[4]}) as release:
+        film = host.wait_until_indexed(host.post_torrent(release.torrent_path))
+    assert film["state"] == "failed" and "film.rar: a film inside an archive" in film["failure"]["message"]
+
+
+@pytest.mark.parametrize("uses_magnet", [False, True])
+def test_a_season_pack_adds_each_episode_once(host, pack, uses_magnet):
+    film_id = get_output(run_on_host(host, "add", pack.magnet if uses_magnet else pack.torrent_path, "--wait")).strip()
+    expected = [("Show S01E01", 10), ("Show S01E02", 14), ("Show S01E03", 12)]
+    assert list_films(host) == expected
+
+    assert host.post_torrent(pack.torrent_path) == film_id
+    assert add_magnet(host, pack.magnet, file_index=pack.file_indexes["Show.S01E02.720p.x264.mkv"]) == film_id
+    assert list_films(host) == expected
+    listed = json.loads(get_output(run_on_host(host, "videos", film_id, "--json")))
+    assert [(video["path"].split("/")[1], video["film_id"]) for video in listed[:3]] == [
+        ("Sample", None),
+        ("Show.S01E01.720p.x264.mkv", f"{film_id}-{listed[1]['file_index']}"),
+        ("Show.S01E02.720p.x264.mkv", film_id),
+    ]
+
+
+@pytest.mark.parametrize("numbers, expected", [([1], [10]), ([1, 3], [10, 12])])
+def test_a_magnet_link_selects_files(host, pack, numbers, expected):
+    indexes = [str(pack.file_indexes[f"Show.S01E0{number}.720p.x264.mkv"]) for number in numbers]
+    get_output(run_on_host(host, "add", f"{pack.magnet}&so={','.join(indexes)}", "--wait"))
+    assert [duration_s for _, duration_s in list_films(host)] == expected
+
+    get_output(run_on_host(host, "add", pack.magnet, "--wait"))
+    assert [duration_s for _, duration_s in list_films(host)] == [10, 14, 12]
+
+
+def test_the_title_comes_from_the_tag_until_it_is_changed(environment, host, tmp_path):
+    content = make_small_film(tmp_path / "film.mkv", "-metadata", "title=Amélie’s Øya")
+    with seed_release(environment, "grp-ao.720p", {"film.mkv": content}) as release:
+        film_id = host.add_film(release.torrent_path)
+        for query in ("amelie's", "AME\u0301LIES oya"):
+            assert list_films(host, query=query) == [("Amélie’s Øya", 4)]
+
+        get_output(run_on_host(host, "rename", film_id, " New\ntitle "))
+        assert get_error_code(host.send_request("PATCH", f"/v1/films/{film_id}", json={"title": " "})) == "bad_request"
+        host.stop()
+        host.config["encoder.simulated_byte_divisor"] = 2
+        host.start()
+        get_output(run_on_host(host, "move-profile", film_id))
+        assert host.wait_until_indexed(film_id)["title"] == "New title"
+
+
+def test_a_film_that_is_indexing_says_why_on_every_host(cluster):
+    film_id = add_magnet(cluster.hosts[0], "magnet:?xt=urn:btih:" + "ab" * 20)
+    for host in cluster.hosts:
+        wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["indexing"]["reason"] == "no_peers", "a reason")
+        assert host.call_api("GET", "/v1/films?state=indexing")["films"][0]["indexing"]["reason"] == "no_peers"
+        assert list_films(host, state="ready") == []

@@ -1,0 +1,85 @@
+"""Subtitles beside a film, and tracks whose bytes the picture does not need."""
+
+import pytest
+
+from harness import Film, get_error_code, make_sample_film, run_command, send_request, wait_until
+from harness.releases import seed_release
+
+PIECE_SIZE = 256 * 1024
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host({"encoder.backend": "x264", "encoder.budget": 1, "edge.hold_timeout_s": 3})
+
+
+def format_srt(start_s, end_s, text):
+    return f"1\r\n00:00:{start_s:02},000 --> 00:00:{end_s:02},000\r\n{text}\r\n"
+
+
+def test_files_beside_the_film_become_tracks(environment, host, tmp_path):
+    russian, french = "Привет, как у тебя дела сегодня?", "Ça va très bien"
+    files = {
+        "film.mkv": make_sample_film(tmp_path / "film.mkv", 6, "128x72").path.read_bytes(),
+        "film.de.srt": bytes(100),
+        "film.rus.forced.srt": format_srt(1, 3, russian).encode("cp1251"),
+        "Subs/2_French.sub": f"{{24}}{{72}}{french}\n{{100}}{{110}}2\n{{120}}{{130}}3\n".encode("utf-16"),
+    }
+    with seed_release(environment, "release", files) as release:
+        film_id = host.add_film(release.torrent_path)
+        tracks = host.wait_until_indexed(film_id)["tracks"][1:]
+        assert [track["label"] for track in tracks] == ["French", "German", "Russian (Forced)"]
+
+        viewing, film = host.open_viewing(film_id, 2), Film(release.directory / "film.mkv", "x264")
+        for rendition, text in (("subtitles-0", french), ("subtitles-2", russian)):
+            segment = viewing.fetch_segment(1, rendition)
+            assert segment == film.compute_reference(rendition, 1)
+            assert f"00:00:01.000 --> 00:00:03.000\n{text}\n" in segment.decode()
+        assert get_error_code(viewing.request_segment(1, "subtitles-1")) == "source_damaged"
+
+
+def test_prepared_film_has_its_subtitles_without_a_swarm(environment, host, tmp_path):
+    files = {
+        "film.mkv": make_sample_film(tmp_path / "film.mkv", 6, "128x72").path.read_bytes(),
+        "film.srt": format_srt(4, 5, "text").encode(),
+    }
+    with seed_release(environment, "release", files) as release:
+        film_id = host.add_film(release.torrent_path)
+        host.call_api("POST", f"/v1/films/{film_id}/prepare", json={})
+        wait_until(lambda: sum("subtitles-0" in path.parts for path in host.list_segment_files()) == 3, "subtitles")
+        release.seeder.kill()
+    assert b"text" in host.open_viewing(film_id, 4).fetch_segment(2, "subtitles-0")
+
+
+def test_picture_does_not_wait_for_a_cue_that_began_before_the_seek(environment, host, tmp_path):
+    (tmp_path / "cues.srt").write_text(format_srt(15, 45, "Long cue"))
+    picture = make_sample_film(tmp_path / "picture.mkv", 60, "640x360").path
+    run_command("mkvmerge", "-q", "-o", tmp_path / "film.mkv", picture, tmp_path / "cues.srt")
+    film = Film(tmp_path / "film.mkv", "x264")
+    content = film.path.read_bytes()
+    assert content.index(b"Long cue") > PIECE_SIZE
+    with seed_release(environment, "release", {"film.mkv": content}) as release:
+
+        def restart_seeder(seeded_content):
+            release.seeder.kill()
+            (release.directory / "film.mkv").write_bytes(seeded_content)
+            release.seeder.log_path.unlink()
+            release.seeder.start()
+
+        # The seeder lacks the piece that holds the cue.
+        restart_seeder(content.replace(b"Long cue", b"Lost cue"))
+        film_id = host.add_film(release.torrent_path)
+        viewing = host.open_viewing(film_id, 40)
+        for rendition in ("360p", "audio-0"):
+            assert viewing.fetch_segment(20, rendition) == film.compute_reference(rendition, 20)
+        assert viewing.request_segment(20, "subtitles-0").status_code == 503
+        assert viewing.fetch_segment(21) == film.compute_reference("360p", 21)
+
+        link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "rendition": "360p", "plain": True})
+        response = send_request("GET", link["playlist_url"].replace("master.m3u8", "subtitles-0/20.vtt"))
+        assert response.url.endswith("/gap.vtt") and response.text.startswith("WEBVTT")
+
+        restart_seeder(content)
+        segment = viewing.fetch_segment(20, "subtitles-0")
+        assert b"Long cue" in segment and segment == film.compute_reference("subtitles-0", 20)
+    assert len(host.list_encoders()) == 1
