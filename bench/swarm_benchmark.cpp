@@ -11,7 +11,7 @@
 #include "core/scope_exit.hpp"
 #include "sim/swarm/swarm_network.hpp"
 #include "store/storage.hpp"
-#include "swarm/libtorrent_swarm.hpp"
+#include "swarm/bittorrent_swarm.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace playhead {

@@ -408,7 +408,7 @@ paths:
                 type: object
                 required: [reason, peer_count, throughput_ratio]
                 properties:
-                  reason: {type: string, description: "`ready`, `downloading`, `encoding`, `queued` or an error code."}
+                  reason: {type: string, description: "`ready`, `downloading`, `swarm_choked`, `encoding`, `queued` or an error code."}
                   peer_count: {type: integer}
                   throughput_ratio: {type: [number, "null"], description: The swarm's throughput over the bitrate.}
         default: *error

@@ -134,8 +134,8 @@ void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, std
   if (boost::asio::ip::make_address(bind_address.host).is_loopback()) {
     settings.emplace_back("swarm.loopback_only=true");
   } else {
-    settings.insert(settings.end(),
-                    {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false", "swarm.port_mapping=false"});
+    settings.insert(settings.end(), {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false",
+                                     "swarm.port_mapping=false", "swarm.allowed_networks=0.0.0.0/0"});
   }
   settings.insert(settings.end(), options_.settings.begin(), options_.settings.end());
   ChildOptions child{.arguments = {options_.playhead_binary, "serve"}, .cpus = std::move(cpus)};

@@ -11,10 +11,10 @@ namespace {
 
 namespace ip = boost::asio::ip;
 
-/// Cycles through 127.1.0.1 to 127.254.255.254, omitting the last octets 0 and 255.
+/// Cycles through 127.1.0.1 to 127.1.255.254, omitting the last octets 0 and 255.
 ip::address_v4 allocate_loopback_address() {
   static std::atomic<std::uint32_t> next_index = 0;
-  const std::uint32_t index = next_index++ % (254 * 256 * 254);
+  const std::uint32_t index = next_index++ % (256 * 254);
   return ip::address_v4(0x7f010001 + index / 254 * 256 + index % 254);
 }
 

@@ -11,8 +11,8 @@ namespace playhead::sim {
 
 struct SwarmNetworkOptions {
   /// The IPv4 address on which trackers and peers listen. With a loopback address, each peer takes an address of its
-  /// own in 127.0.0.0/8; with any other, peers differ only by port.
-  std::string bind_address = "127.0.0.1";
+  /// own in 127.1.0.0/16, which a host contacts under its default settings; with any other, peers differ only by port.
+  std::string bind_address = "127.1.0.255";
   /// The IPv4 address at which clients reach `bind_address`, if it differs.
   std::string advertise_address;
   /// The ports to listen on; ephemeral ports if empty.

@@ -15,7 +15,7 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "net/rpc/socket_rpc.hpp"
-#include "swarm/libtorrent_swarm.hpp"
+#include "swarm/bittorrent_swarm.hpp"
 #include "swarm/lingering_swarm.hpp"
 
 namespace playhead {
@@ -63,6 +63,7 @@ class Host {
   }
 
   void run() {
+    protect_fleet_addresses();
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::is_admin_request, &edge_),
                    .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &rpc_)});
@@ -135,6 +136,15 @@ class Host {
     return description;
   }
 
+  void protect_fleet_addresses() {
+    std::vector<std::string> addresses = config_.cluster.etcd.endpoints;
+    addresses.push_back(server_.get_address().to_string());
+    for (const auto& [id, host] : membership_.get_hosts()) {
+      addresses.push_back(id.value);
+    }
+    swarm_->set_fleet_addresses(std::move(addresses));
+  }
+
   void update_source(const FilmId& film) {
     if (!catalogue_.find_film(film)) {
       swarm_->remove_film(film);
@@ -164,6 +174,7 @@ class Host {
   std::unique_ptr<Swarm> swarm_ = make_lingering_swarm(
       loop_, make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm), config_.swarm.linger_time);
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
+  Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,

@@ -31,7 +31,7 @@ class OwnerClient {
   /// Returns the result of select_seek_point() for what the owner knows. It never steers, and takes at most 300 ms.
   virtual Task<std::optional<SegmentIndex>> find_seek_point(FilmId film, SeekQuery query) = 0;
   /// Returns {"reason", "peer_count", "throughput_ratio"}. The reason is "ready", "queued" (no encoder is about to make
-  /// `key`), "downloading", "encoding", or the code of a refusal.
+  /// `key`), "downloading", "swarm_choked", "encoding", or the code of a refusal.
   virtual Task<Json> explain_wait(SegmentKey key) = 0;
   /// Returns the owner's view for the operator: playheads, runs, saved segments and swarm status.
   virtual Task<Json> describe_film(FilmId film) = 0;

@@ -30,7 +30,10 @@ std::string_view SegmentWaiters::find_wait_reason(const SegmentKey& key) const {
       placed == nullptr || !placed->host) {
     return "queued";
   }
-  return download_.is_fetched(key.index) ? "encoding" : "downloading";
+  if (download_.is_fetched(key.index)) {
+    return "encoding";
+  }
+  return download_.get_swarm_status().state == SwarmState::choked ? "swarm_choked" : "downloading";
 }
 
 PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {

@@ -1,153 +1,194 @@
 #include "swarm/download.hpp"
 
-#include <libtorrent/peer_info.hpp>
-#include <libtorrent/torrent_status.hpp>
-#include <libtorrent/write_resume_data.hpp>
+#include <ranges>
 
-#include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "swarm/libtorrent/metainfo.hpp"
+#include "swarm/libtorrent/torrent_parameters.hpp"
+#include "swarm/swarm_membership.hpp"
 
 namespace playhead {
 namespace {
 
-constexpr int maximum_peer_count = 500;
-constexpr Duration status_interval = 500ms;
-constexpr Duration unavailability_timeout = 6s;
+constexpr Duration update_interval = 500ms;
+/// The weight of the latest interval in the reported download rate.
+constexpr double rate_smoothing = 0.3;
+
+/// Returns the bytes of `range` that are no padding.
+std::int64_t count_content_bytes(const TorrentLayout& layout, ByteRange range) {
+  std::int64_t size = 0;
+  for (const ByteRange content : layout.padding->find_gaps(range)) {
+    size += content.size();
+  }
+  return size;
+}
 
 }  // namespace
 
-Download::Download(Session& session, DownloadSetup setup)
-    : session_(session),
-      setup_(std::move(setup)),
-      uploader_(session, setup_.stored_pieces,
-                [this](ByteRange range) { setup_.listener.post(&DownloadListener::on_upload_requested, range); }),
-      status_timer_(session.get_context(), [this] { publish_status(); }) {}
+Download::Download(Session& session, DownloadSetup setup) : session_(session), hashes_(std::move(setup.hashes)) {}
+
+Download::~Download() = default;
 
 void Download::start() {
-  lt::add_torrent_params params = setup_.params;
-  params.flags = lt::torrent_flags::apply_ip_filter | lt::torrent_flags::duplicate_is_error | lt::torrent_flags::paused;
-  params.file_priorities.clear();
-  params.peers.clear();
-  params.max_connections = maximum_peer_count;
-  params.save_path = "/";
-  // libtorrent's picker would fetch the whole torrent from a web seed.
-  params.url_seeds.clear();
-  params.http_seeds.clear();
-  lt::error_code error;
-  torrent_ = session_.get_handle().add_torrent(std::move(params), error);
-  if (error) {
-    setup_.listener.post(&DownloadListener::on_failure,
-                         Error(ErrorCode::invalid_torrent, "the torrent cannot be started: " + error.message()));
-    return;
-  }
-  add_plugin(*this);
-  add_plugin(uploader_);
-  add_plugin(peer_finder_.emplace(torrent_));
-  auto peers = session_.get_remembered_peers().find(torrent_.info_hashes()).value_or(Session::Endpoints());
-  peers.insert(setup_.params.peers.begin(), setup_.params.peers.end());
-  for (const lt::tcp::endpoint& peer : peers) {
-    torrent_.connect_peer(peer, lt::peer_info::resume_data, {});
-  }
-  torrent_.resume();
-  status_timer_.schedule(status_interval);
-}
-
-/// `plugin` is this object or a member.
-void Download::add_plugin(lt::torrent_plugin& plugin) {
-  torrent_.add_extension([owned_plugin = std::shared_ptr<lt::torrent_plugin>(shared_from_this(), &plugin)](
-                             const lt::torrent_handle&, lt::client_data_t) { return owned_plugin; });
+  self_ = shared_from_this();
+  membership_ = std::make_unique<SwarmMembership>(
+      session_, hashes_, stored_pieces_,
+      SwarmMembership::Callbacks{.on_info_section = std::bind_front(&Download::receive_info_section, this),
+                                 .on_connection = std::bind_front(&Download::on_peer_connected, this),
+                                 .read_block = std::bind_front(&Download::read_block_for_upload, this)});
+  progress_count_ = membership_->get_progress_count();
+  tasks_ = std::make_unique<TaskGroup>(session_.get_loop());
+  tasks_->run_periodically("swarm.update_torrent", update_interval, [this] { run_periodic_update(); });
 }
 
 void Download::stop() {
-  if (torrent_.is_valid()) {
-    const Session::Endpoints& peers = peer_finder_->get_reachable_peers();
-    session_.get_remembered_peers().insert(torrent_.info_hashes(), peers, peers.size() + 1);
-    session_.get_handle().remove_torrent(torrent_);
-  }
+  tasks_.reset();
+  membership_.reset();
+  self_.reset();
 }
 
-void Download::on_files_checked() {
-  try {
-    if (!layout_) {
-      publish_metadata();
-    }
-    adopt_connections();
+void Download::add_peer_sources(const lt::add_torrent_params& params) {
+  if (params.ti && !torrent_) {
+    set_metadata(params);
+  }
+  membership_->add_peer_sources(params);
+}
+
+void Download::add_file(OpenFileId file, FileSetup setup) {
+  const lt::add_torrent_params params = setup.params;
+  File& added =
+      files_.emplace(file, File{OpenFile(std::move(setup)), SwarmHealth(session_.get_loop().now())}).first->second;
+  if (torrent_) {
+    added.set_metadata(torrent_);
+    update_stored_pieces();
+  }
+  add_peer_sources(params);
+}
+
+void Download::remove_file(OpenFileId file) {
+  upload_block(file, {});
+  files_.erase(file);
+  // The last file leaves the counters as they are, for the trackers.
+  if (torrent_ && !files_.empty()) {
+    update_stored_pieces();
     on_demands_changed();
-  } catch (const std::exception& exception) {
-    setup_.listener.post(&DownloadListener::on_failure, Error::from_exception(exception));
   }
 }
 
-std::shared_ptr<lt::peer_plugin> Download::new_connection(const lt::peer_connection_handle& connection) {
-  return new_connections_.emplace_back(
-      std::make_shared<PluginConnection>(connection, layout_, [this] { adopt_connections(); }));
+void Download::receive_info_section(const std::string& info_section) {
+  lt::add_torrent_params params;
+  try {
+    params.ti = parse_info_section(info_section);
+  } catch (const Error& error) {
+    for (const File& file : files_ | std::views::values) {
+      file.get_listener().post(&DownloadListener::on_failure, error);
+    }
+    return;
+  }
+  set_metadata(params);
 }
 
-void Download::adopt_connections() {
-  std::erase_if(connections_, [](const auto& entry) { return entry.second->is_closed(); });
-  std::erase_if(new_connections_, std::mem_fn(&PeerConnection::is_closed));
-  for (const auto& connection : std::vector(new_connections_)) {
-    if (layout_ && connection->has_handshake()) {
-      on_peer_connected(connection);
-      connections_[connection->get_info().id] = connection;
-      std::erase(new_connections_, connection);
+void Download::set_metadata(const lt::add_torrent_params& params) {
+  torrent_ = params.ti;
+  layout_ = make_torrent_layout(*torrent_);
+  assembler_.emplace(layout_, TorrentHashes(params), static_cast<PieceAssembler::Listener&>(*this));
+  for (File& file : files_ | std::views::values) {
+    file.set_metadata(torrent_);
+  }
+  update_stored_pieces();
+  membership_->set_metadata(torrent_, layout_);
+  on_demands_changed();
+}
+
+void Download::change_file(OpenFileId file, const std::function<void(OpenFile&)>& change) {
+  if (const auto found = files_.find(file); found != files_.end()) {
+    change(found->second);
+    if (torrent_) {
+      on_demands_changed();
     }
   }
 }
 
-void Download::publish_metadata() {
-  Bytes metainfo = setup_.torrent.metainfo;
-  if (metainfo.empty()) {
-    setup_.params.ti = std::make_shared<lt::torrent_info>(*torrent_.torrent_file());
-    const auto file = lt::write_torrent_file_buf(setup_.params, lt::write_flags::allow_missing_piece_layer);
-    metainfo = Bytes({file.begin(), file.end()});
-  }
-  const lt::torrent_info& info = *setup_.params.ti;
-  const TorrentLayout file_layout = make_layout(info, select_file(info, setup_.torrent.file_index));
-  layout_ = make_torrent_layout(info);
-  uploader_.set_layout(*layout_);
-  assembler_.emplace(*layout_, TorrentHashes(setup_.params), static_cast<PieceAssembler::Listener&>(*this));
-  setup_.listener.post(&DownloadListener::on_metadata, file_layout, metainfo);
-}
-
-void Download::set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
-  playback_bytes_per_second_ = playback_bytes_per_second;
-  demands_ = std::move(demands);
-  on_demands_changed();
-}
-
-void Download::add_read(ReadId id, ByteDemand demand, bool allow_unverified) {
-  reads_[id] = {demand, allow_unverified};
-  complete_reads();
-  on_demands_changed();
-}
-
-void Download::cancel_read(ReadId id) {
-  reads_.erase(id);
-  on_demands_changed();
-}
-
-void Download::forget_pieces(const PieceSet& pieces) {
-  for (const PieceRange range : pieces) {
-    setup_.stored_pieces.erase(range);
-  }
-}
-
-bool Download::needs_bytes() const {
-  return std::ranges::any_of(list_demands(), [this](const ByteDemand& demand) {
-    const auto is_verified = [&](PieceRange pieces) {
-      return assembler_->get_verified().contains(demand.range.intersect(layout_->get_range(pieces)));
-    };
-    return demand.urgency != Urgency::speculative &&
-           !std::ranges::all_of(setup_.stored_pieces.find_gaps(layout_->find_pieces(demand.range)), is_verified);
+void Download::forget_pieces(OpenFileId file, const PieceSet& pieces) {
+  change_file(file, [&](OpenFile& open_file) {
+    open_file.forget_pieces(pieces);
+    if (torrent_) {
+      update_stored_pieces();
+    }
   });
 }
 
+void Download::set_demands(OpenFileId file, std::vector<ByteDemand> demands, double playback_bytes_per_second) {
+  change_file(file, [&](OpenFile& open_file) { open_file.set_demands(std::move(demands), playback_bytes_per_second); });
+}
+
+void Download::add_read(OpenFileId file, ReadId id, OpenFile::Read read) {
+  change_file(file, [&](OpenFile& open_file) {
+    open_file.add_read(id, read);
+    open_file.complete_reads(*assembler_);
+  });
+}
+
+void Download::cancel_read(OpenFileId file, ReadId id) {
+  change_file(file, [id](OpenFile& open_file) { open_file.cancel_read(id); });
+}
+
+void Download::update_stored_pieces() {
+  stored_pieces_ = {};
+  for (const File& file : files_ | std::views::values) {
+    stored_pieces_.insert(file.get_pieces());
+  }
+  for (const File& file : files_ | std::views::values) {
+    for (const PieceRange missing : file.get_stored_pieces().find_gaps(file.get_pieces())) {
+      stored_pieces_.erase(missing);
+    }
+  }
+  std::int64_t missing_size = 0;
+  for (const PieceRange missing : stored_pieces_.find_gaps(layout_.find_pieces(layout_.file))) {
+    missing_size += count_content_bytes(layout_, layout_.get_range(missing));
+  }
+  membership_->set_missing_size(missing_size);
+}
+
+void Download::read_block_for_upload(ByteRange range) {
+  for (const auto& [id, file] : files_) {
+    if (file.get_pieces().contains(layout_.find_piece(range.begin))) {
+      uploading_file_ = id;
+      file.get_listener().post(&DownloadListener::on_upload_requested, range);
+      return;
+    }
+  }
+  membership_->upload_block({});
+}
+
+void Download::upload_block(OpenFileId file, const Bytes& bytes) {
+  if (uploading_file_ == file) {
+    uploading_file_.reset();
+    membership_->upload_block(bytes);
+  }
+}
+
+boost::asio::io_context& Download::get_context() { return session_.get_loop().get_io_context(); }
+
+std::int64_t Download::count_peers() const { return membership_->count_connections(); }
+
+double Download::get_playback_bytes_per_second() const {
+  double rate = 0;
+  for (const File& file : files_ | std::views::values) {
+    rate += file.get_playback_bytes_per_second();
+  }
+  return rate;
+}
+
+bool Download::needs_bytes() const {
+  return std::ranges::any_of(files_ | std::views::values,
+                             [this](const File& file) { return !file.list_needed_pieces(*assembler_).empty(); });
+}
+
 std::vector<ByteDemand> Download::list_demands() const {
-  std::vector<ByteDemand> demands = demands_;
-  for (const auto& [id, read] : reads_) {
-    demands.push_back(read.demand);
+  std::vector<ByteDemand> demands;
+  for (const File& file : files_ | std::views::values) {
+    std::ranges::copy(file.list_demands(), std::back_inserter(demands));
   }
   std::ranges::sort(demands, {},
                     [](const ByteDemand& demand) { return std::tie(demand.urgency, demand.deadline, demand.range); });
@@ -156,10 +197,8 @@ std::vector<ByteDemand> Download::list_demands() const {
 
 void Download::add_fragment(PeerId peer, std::int64_t offset, std::string_view content) {
   unreported_size_ += std::ssize(content);
-  if (const auto connection = connections_.find(peer); connection != connections_.end()) {
-    uploader_.credit_peer(connection->second->get_endpoint(), std::ssize(content));
-  }
-  if (!setup_.stored_pieces.contains(layout_->find_piece(offset))) {
+  membership_->record_download(peer, std::ssize(content));
+  if (!stored_pieces_.contains(layout_.find_piece(offset))) {
     assembler_->add_fragment(peer, offset, content, TimePoint::clock::now());
   }
 }
@@ -168,53 +207,57 @@ bool Download::add_leaves(std::int64_t group_offset, std::string_view hashes) {
   return assembler_->add_leaves(group_offset, hashes, TimePoint::clock::now());
 }
 
-void Download::on_peer_banned(PeerId peer) {
-  get_counter("playhead_swarm_banned_peers_total", "Peers that were proven to send corrupt bytes.").Increment();
-  if (const auto connection = connections_.find(peer); connection != connections_.end()) {
-    const lt::tcp::endpoint& endpoint = connection->second->get_endpoint();
-    log_warning("peer_banned", {{"address", endpoint.address().to_string()}, {"port", endpoint.port()}});
-    connection->second->ban();
+void Download::complete_reads() {
+  for (File& file : files_ | std::views::values) {
+    file.complete_reads(*assembler_);
   }
 }
 
 void Download::on_piece_assembled(PieceIndex piece, Bytes bytes) {
-  setup_.stored_pieces.insert(piece);
-  setup_.listener.post(&DownloadListener::on_piece_verified, piece, std::move(bytes));
-  uploader_.announce_piece(piece);
+  for (File& file : files_ | std::views::values) {
+    file.store_piece(piece, bytes);
+  }
+  update_stored_pieces();
   complete_reads();
 }
 
-void Download::complete_reads() {
-  std::erase_if(reads_, [this](const auto& entry) {
-    const auto& [demand, allow_unverified] = entry.second;
-    const Bytes bytes(assembler_->read_prefix(demand.range, allow_unverified));
-    const ByteRange range{demand.range.begin, demand.range.begin + std::ssize(bytes)};
-    const SourceChunk chunk{bytes, assembler_->get_verified().contains(range)};
-    if (chunk.bytes.empty() && !setup_.stored_pieces.contains(layout_->find_piece(demand.range.begin))) {
-      return false;
-    }
-    setup_.listener.post(&DownloadListener::on_read_completed, entry.first, chunk);
-    return true;
-  });
+void Download::on_peer_banned(PeerId peer) { membership_->ban_peer(peer); }
+
+SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
+  const std::vector<PieceRange> needed = torrent_ ? file.list_needed_pieces(*assembler_) : std::vector<PieceRange>();
+  SwarmHealth::Observation observation{.needs_bytes = !torrent_ || !needed.empty(),
+                                       .has_received = membership_->get_progress_count() != progress_count_};
+  for (const auto& connection : membership_->get_connections()) {
+    const bool is_holder =
+        !torrent_ || std::ranges::any_of(needed, std::bind_front(&ConnectionBase::has_any_piece, connection));
+    ++observation.peer_count;
+    observation.holder_count += is_holder ? 1 : 0;
+    observation.choking_holder_count += torrent_ && is_holder && connection->is_choking() ? 1 : 0;
+  }
+  return observation;
 }
 
-void Download::publish_status() {
-  const TimePoint now = TimePoint::clock::now();
+void Download::run_periodic_update() {
+  membership_->update(std::ranges::any_of(files_ | std::views::values, [](const File& file) {
+    return file.health.get_state() != SwarmState::connecting && file.health.get_state() != SwarmState::healthy;
+  }));
   const auto received_size = static_cast<double>(std::exchange(unreported_size_, 0));
-  if (received_size > 0 || (layout_ && !needs_bytes())) {
-    progress_time_ = now;
-  }
   get_counter("playhead_swarm_downloaded_bytes_total", "Payload received from peers.").Increment(received_size);
-  status_.peer_count = torrent_.status({}).num_peers;
-  status_.download_bytes_per_second =
-      std::lerp(status_.download_bytes_per_second, received_size / to_seconds(status_interval), 0.3);
-  status_.is_unavailable = now - progress_time_ > unavailability_timeout;
-  const SwarmState starved_state = status_.peer_count == 0 ? SwarmState::no_peers : SwarmState::dead;
-  status_.state = status_.is_unavailable ? starved_state : SwarmState::healthy;
-  status_.capacity_bytes_per_second = estimate_capacity();
-  peer_finder_->announce_if_needed(status_.is_unavailable, now);
-  setup_.listener.post(&DownloadListener::on_status, status_);
-  status_timer_.schedule(status_interval);
+  download_bytes_per_second_ =
+      std::lerp(download_bytes_per_second_, received_size / to_seconds(update_interval), rate_smoothing);
+  const auto& connections = membership_->get_connections();
+  SwarmStatus status{.peer_count = std::ssize(connections),
+                     .unchoked_peer_count = std::ranges::count(connections, false, &ConnectionBase::is_choking),
+                     .download_bytes_per_second = download_bytes_per_second_,
+                     .capacity_bytes_per_second = torrent_ ? estimate_capacity() : 0};
+  for (File& file : files_ | std::views::values) {
+    file.health.record_observation(observe_swarm(file), session_.get_loop().now());
+    status.state = file.health.get_state();
+    status.is_unavailable = status.state == SwarmState::no_peers || status.state == SwarmState::dead;
+    status.detail = status.state == SwarmState::healthy ? "" : membership_->describe_problems();
+    file.get_listener().post(&DownloadListener::on_status, status);
+  }
+  progress_count_ = membership_->get_progress_count();
 }
 
 }  // namespace playhead

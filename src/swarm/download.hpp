@@ -1,66 +1,47 @@
 #pragma once
 
-#include <map>
-
-#include <libtorrent/extensions.hpp>
-
-#include "core/error.hpp"
-#include "swarm/libtorrent/peer_finder.hpp"
-#include "swarm/libtorrent/plugin_connection.hpp"
-#include "swarm/libtorrent/session.hpp"
+#include "swarm/info_hashes.hpp"
 #include "swarm/network_timer.hpp"
-#include "swarm/swarm.hpp"
-#include "swarm/thread_bound.hpp"
-#include "swarm/uploader.hpp"
-#include "swarm/verification/piece_assembler.hpp"
+#include "swarm/open_file.hpp"
+#include "swarm/peer/peer_connection.hpp"
+#include "swarm/swarm_health.hpp"
 
 namespace playhead {
 
-using ReadId = StrongInteger<struct ReadIdTag>;
-
-/// Receives the results of a Download, on the host's loop.
-class DownloadListener {
- public:
-  virtual ~DownloadListener() = default;
-
-  virtual void on_metadata(TorrentLayout layout, Bytes metainfo) = 0;
-  virtual void on_failure(const Error& error) = 0;
-  virtual void on_piece_verified(PieceIndex piece, Bytes bytes) = 0;
-  /// `chunk` is empty if the read starts in a piece that the listener has.
-  virtual void on_read_completed(ReadId id, SourceChunk chunk) = 0;
-  virtual void on_status(SwarmStatus status) = 0;
-  /// Asks for stored bytes of one piece, to be passed to Download::upload_block().
-  virtual void on_upload_requested(ByteRange range) = 0;
-};
+class Session;
+class SwarmMembership;
+class TaskGroup;
 
 struct DownloadSetup {
-  TorrentDescription torrent;
-  lt::add_torrent_params params;
-  PieceSet stored_pieces;
-  ThreadBound<DownloadListener> listener;
+  InfoHashes hashes;
 };
 
-/// One film's membership in its swarm, on libtorrent's thread. It holds pieces only until they are verified, and then
-/// hands them to its listener. A subclass chooses the requests. Offsets are those of TorrentLayout.
-class Download : public lt::torrent_plugin, PieceAssembler::Listener, public std::enable_shared_from_this<Download> {
+/// Fetches the open files of one torrent over one set of connections, on the swarm's thread. It holds pieces only until
+/// they are verified, and then hands them to the files' listeners. A subclass chooses the requests. Offsets are those
+/// of the torrent.
+class Download : PieceAssembler::Listener, public std::enable_shared_from_this<Download> {
  public:
+  /// Unlike the other functions, it may be called on any thread.
   Download(Session& session, DownloadSetup setup);
+  ~Download() override;
 
-  /// Adds the torrent to the session, which owns this object from then until stop().
+  /// Joins the swarm. The object keeps itself alive until stop().
   void start();
   void stop();
+  /// See SwarmMembership::add_peer_sources().
+  void add_peer_sources(const lt::add_torrent_params& params);
+  void add_file(OpenFileId file, FileSetup setup);
+  void remove_file(OpenFileId file);
+
+  // These ignore a file that has been removed. All but the first require that its listener has the metadata.
+
   /// Tells that the listener no longer has `pieces`.
-  void forget_pieces(const PieceSet& pieces);
-
-  // These may be called once the listener has the metadata.
-  void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second);
-  void add_read(ReadId id, ByteDemand demand, bool allow_unverified);
-  void cancel_read(ReadId id);
+  void forget_pieces(OpenFileId file, const PieceSet& pieces);
+  void set_demands(OpenFileId file, std::vector<ByteDemand> demands, double playback_bytes_per_second);
+  void add_read(OpenFileId file, ReadId id, OpenFile::Read read);
+  void cancel_read(OpenFileId file, ReadId id);
   /// See Uploader::send_block().
-  void upload_block(const Bytes& bytes) { uploader_.send_block(bytes); }
-
-  void on_files_checked() override;
-  std::shared_ptr<lt::peer_plugin> new_connection(const lt::peer_connection_handle& connection) override;
+  void upload_block(OpenFileId file, const Bytes& bytes);
 
  protected:
   // The subclass is called only once the metadata is known, and may use the functions below from then on.
@@ -68,14 +49,16 @@ class Download : public lt::torrent_plugin, PieceAssembler::Listener, public std
   virtual void on_demands_changed() = 0;
   virtual double estimate_capacity() const = 0;
 
-  boost::asio::io_context& get_context() { return session_.get_context(); }
+  boost::asio::io_context& get_context();
   /// Returns the layout of the whole torrent.
-  const TorrentLayout& get_layout() const { return *layout_; }
+  const TorrentLayout& get_layout() const { return layout_; }
   const PieceAssembler& get_assembler() const { return *assembler_; }
   /// Counts the connections, including those that are still being made.
-  std::int64_t count_peers() const { return std::ssize(new_connections_) + std::ssize(connections_); }
-  double get_playback_bytes_per_second() const { return playback_bytes_per_second_; }
-  const PieceSet& get_stored_pieces() const { return setup_.stored_pieces; }
+  std::int64_t count_peers() const;
+  /// Returns the sum over the open files.
+  double get_playback_bytes_per_second() const;
+  /// Returns the pieces that every open file that overlaps them has.
+  const PieceSet& get_stored_pieces() const { return stored_pieces_; }
   /// Returns whether a demand or read other than speculation lacks verified bytes.
   bool needs_bytes() const;
   /// Returns the demands and reads, by urgency and then by deadline.
@@ -89,37 +72,38 @@ class Download : public lt::torrent_plugin, PieceAssembler::Listener, public std
   void complete_reads();
 
  private:
-  struct Read {
-    ByteDemand demand;
-    bool allow_unverified = false;
+  struct File : OpenFile {
+    SwarmHealth health;
   };
 
   void on_piece_assembled(PieceIndex piece, Bytes bytes) override;
   void on_peer_banned(PeerId peer) override;
 
-  void adopt_connections();
-  void add_plugin(lt::torrent_plugin& plugin);
-  void publish_metadata();
-  void publish_status();
+  void receive_info_section(const std::string& info_section);
+  void set_metadata(const lt::add_torrent_params& params);
+  /// Applies `change` to `file` if it is open, and tells the subclass.
+  void change_file(OpenFileId file, const std::function<void(OpenFile&)>& change);
+  void update_stored_pieces();
+  void read_block_for_upload(ByteRange range);
+  void run_periodic_update();
+  SwarmHealth::Observation observe_swarm(const OpenFile& file) const;
 
   Session& session_;
-  DownloadSetup setup_;
-  lt::torrent_handle torrent_;
-  std::optional<TorrentLayout> layout_;
+  InfoHashes hashes_;
+  std::shared_ptr<Download> self_;
+  std::map<OpenFileId, File> files_;
+  /// Null until the metadata is known.
+  std::shared_ptr<lt::torrent_info> torrent_;
+  TorrentLayout layout_;
   std::optional<PieceAssembler> assembler_;
-  /// The connections that the subclass does not know yet.
-  std::vector<std::shared_ptr<PluginConnection>> new_connections_;
-  std::map<PeerId, std::shared_ptr<PluginConnection>> connections_;
-  std::vector<ByteDemand> demands_;
-  double playback_bytes_per_second_ = 0;
-  std::map<ReadId, Read> reads_;
-  Uploader uploader_;
-  std::optional<PeerFinder> peer_finder_;
-  NetworkTimer status_timer_;
-  SwarmStatus status_;
+  PieceSet stored_pieces_;
+  /// The file whose listener is reading a block for a peer.
+  std::optional<OpenFileId> uploading_file_;
+  std::int64_t progress_count_ = 0;
   std::int64_t unreported_size_ = 0;
-  /// The latest time at which bytes arrived or none were needed.
-  TimePoint progress_time_ = TimePoint::clock::now();
+  double download_bytes_per_second_ = 0;
+  std::unique_ptr<SwarmMembership> membership_;
+  std::unique_ptr<TaskGroup> tasks_;
 };
 
 }  // namespace playhead

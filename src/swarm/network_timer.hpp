@@ -9,7 +9,7 @@
 
 namespace playhead {
 
-/// A timer on libtorrent's thread, whose own plugin ticks come only once a second. It never fires after destruction.
+/// A timer on the swarm's thread that can only be brought forward. It never fires after destruction.
 class NetworkTimer {
  public:
   NetworkTimer(boost::asio::io_context& context, std::function<void()> callback)

@@ -6,6 +6,10 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
   settings.push_back({"swarm.loopback_only", &options.loopback_only,
                       "Confines peers, trackers and web seeds to loopback, and turns off the public DHT, local "
                       "discovery and port mapping."});
+  settings.push_back(
+      {"swarm.allowed_networks", &options.allowed_networks,
+       "The private or local addresses and networks, such as \"192.168.1.0/24\", in which peers, trackers, "
+       "web seeds and DHT nodes may be. Otherwise only public addresses are contacted."});
   settings.push_back({.key = "swarm.scheduler",
                       .target = &options.scheduler,
                       .description = "Has no effect: there is one scheduler, and it also fetches from web seeds.",
@@ -20,8 +24,8 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
                       "How long the host keeps a film's peers and upload slots after the film was last used."});
   settings.push_back({"swarm.dht_bootstrap_nodes", &options.dht_bootstrap_nodes,
                       "The HOST:PORT of the nodes through which the DHT is joined. An empty list turns the DHT off."});
-  settings.push_back(
-      {"swarm.local_discovery", &options.local_discovery, "Finds peers on the local network by multicast."});
+  settings.push_back({"swarm.local_discovery", &options.local_discovery,
+                      "Finds peers on the local network by multicast, if swarm.allowed_networks is not empty."});
   settings.push_back({"swarm.port_mapping", &options.port_mapping,
                       "Asks the router to forward swarm.listen_port, with UPnP and NAT-PMP."});
 }

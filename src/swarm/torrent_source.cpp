@@ -12,24 +12,40 @@ namespace {
 constexpr std::int64_t maximum_read_size = 4 << 20;
 
 void add_to_gauges(const SwarmStatus& status, double factor) {
-  get_gauge("playhead_swarm_peers", "Connected peers, over all films.")
-      .Increment(factor * static_cast<double>(status.peer_count));
   get_gauge("playhead_swarm_unavailable_films", "Films whose swarm supplies none of the demanded bytes.")
       .Increment(status.is_unavailable ? factor : 0);
+  get_gauge("playhead_swarm_choked_films", "Films whose peers have the demanded bytes but give no upload slot.")
+      .Increment(status.state == SwarmState::choked ? factor : 0);
+}
+
+/// Returns the event that is logged when the swarm gets `status`.
+std::string_view get_log_event(const SwarmStatus& status) {
+  if (status.state == SwarmState::choked) {
+    return "swarm_choked";
+  }
+  return status.is_unavailable ? "swarm_unavailable" : "swarm_recovered";
+}
+
+void log_state_change(const FilmId& film, const SwarmStatus& previous, const SwarmStatus& status) {
+  if (const std::string_view event = get_log_event(status); event != get_log_event(previous)) {
+    const auto log = status.is_unavailable ? &log_warning : &log_info;
+    log(event, {{"film", film}, {"state", status.state}, {"peer_count", status.peer_count}, {"detail", status.detail}});
+  }
 }
 
 }  // namespace
 
-TorrentSource::TorrentSource(EventLoop& loop, FilmId film, FilmPieces& pieces)
-    : loop_(loop), film_(std::move(film)), pieces_(pieces), metadata_(loop) {}
+TorrentSource::TorrentSource(EventLoop& loop, FilmId film, bool is_film_file, FilmPieces& pieces)
+    : loop_(loop), film_(std::move(film)), is_film_file_(is_film_file), pieces_(pieces), metadata_(loop) {}
 
-TorrentSource::~TorrentSource() { add_to_gauges(status_, -1); }
+TorrentSource::~TorrentSource() { add_to_gauges(status_, is_film_file_ ? -1 : 0); }
 
-void TorrentSource::attach_download(ThreadBound<Download> download, Subscription membership) {
+void TorrentSource::attach_download(ThreadBound<Download> download, OpenFileId file, Subscription membership) {
+  file_ = file;
   download_ = std::move(download);
   membership_ = std::move(membership);
   store_subscription_ = pieces_.subscribe([this](const PieceSet& lost_pieces) {
-    download_->post(&Download::forget_pieces, lost_pieces);
+    download_->post(&Download::forget_pieces, file_, lost_pieces);
     forward_demands();
   });
 }
@@ -71,7 +87,8 @@ void TorrentSource::add_needed_pieces(PieceSet& pieces) const {
 void TorrentSource::forward_demands() {
   if (layout_ && !failure_) {
     const Urgency lowest_urgency = pieces_.is_under_eviction() ? Urgency::playback : Urgency::speculative;
-    download_->post(&Download::set_demands, list_demands(pieces_.is_backlogged() ? Urgency::waiting : lowest_urgency),
+    download_->post(&Download::set_demands, file_,
+                    list_demands(pieces_.is_backlogged() ? Urgency::waiting : lowest_urgency),
                     playback_bytes_per_second_);
   }
 }
@@ -123,10 +140,10 @@ Task<SourceChunk> TorrentSource::read_from_download(ByteDemand demand, bool allo
   reads_.emplace(id, PendingRead{demand.range, result});
   const ScopeExit on_exit([this, id] {
     if (reads_.erase(id) > 0) {
-      download_->post(&Download::cancel_read, id);
+      download_->post(&Download::cancel_read, file_, id);
     }
   });
-  download_->post(&Download::add_read, id, demand, allow_unverified);
+  download_->post(&Download::add_read, file_, id, OpenFile::Read{demand, allow_unverified});
   co_return co_await result.get(no_deadline, std::move(stop));
 }
 
@@ -197,7 +214,8 @@ void TorrentSource::on_failure(const Error& error) {
 }
 
 void TorrentSource::on_piece_verified(PieceIndex piece, Bytes bytes) {
-  if (!failure_) {
+  // Another file of the film may have added a piece that both overlap.
+  if (!failure_ && !pieces_.get_pieces().contains(piece)) {
     pieces_.add_piece(piece, std::move(bytes));
   }
   if (pieces_.is_backlogged()) {
@@ -212,14 +230,12 @@ void TorrentSource::on_read_completed(ReadId id, SourceChunk chunk) {
 }
 
 void TorrentSource::on_status(SwarmStatus status) {
-  if (status.is_unavailable && !status_.is_unavailable) {
-    log_warning("swarm_unavailable", {{"film", film_}, {"peer_count", status.peer_count}});
-  } else if (!status.is_unavailable && status_.is_unavailable) {
-    log_info("swarm_recovered", {{"film", film_}, {"peer_count", status.peer_count}});
+  if (is_film_file_) {
+    log_state_change(film_, status_, status);
+    add_to_gauges(status_, -1);
+    add_to_gauges(status, 1);
   }
-  add_to_gauges(status_, -1);
   status_ = std::move(status);
-  add_to_gauges(status_, 1);
   recent_reads_.back() = std::exchange(recent_reads_.front(), {});
 }
 
@@ -228,7 +244,7 @@ void TorrentSource::on_upload_requested(ByteRange range) { loop_.spawn(upload_bl
 Task<> TorrentSource::upload_block(std::shared_ptr<TorrentSource> self, ByteRange range) {
   SourceChunk chunk;
   // The uploader waits for a reply, also if the read throws.
-  const ScopeExit reply([&] { self->download_->post(&Download::upload_block, chunk.bytes); });
+  const ScopeExit reply([&] { self->download_->post(&Download::upload_block, self->file_, chunk.bytes); });
   chunk = co_await self->read_from_store(range);
 }
 

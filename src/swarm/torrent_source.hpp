@@ -10,13 +10,14 @@ class TorrentSource final : public FilmSource,
                             public DownloadListener,
                             public std::enable_shared_from_this<TorrentSource> {
  public:
-  TorrentSource(EventLoop& loop, FilmId film, FilmPieces& pieces);
+  /// Only the film's own file, not one beside it, counts in the log and the metrics.
+  TorrentSource(EventLoop& loop, FilmId film, bool is_film_file, FilmPieces& pieces);
   TorrentSource(const TorrentSource&) = delete;
   TorrentSource& operator=(const TorrentSource&) = delete;
   ~TorrentSource() override;
 
   /// `membership` is destroyed when the source leaves the swarm.
-  void attach_download(ThreadBound<Download> download, Subscription membership);
+  void attach_download(ThreadBound<Download> download, OpenFileId file, Subscription membership);
   bool has_failed() const { return failure_.has_value(); }
 
   Task<SourceMetadata> wait_for_metadata(std::stop_token stop) override;
@@ -51,8 +52,10 @@ class TorrentSource final : public FilmSource,
 
   EventLoop& loop_;
   FilmId film_;
+  bool is_film_file_;
   FilmPieces& pieces_;
   std::optional<ThreadBound<Download>> download_;
+  OpenFileId file_;
   Future<SourceMetadata> metadata_;
   std::optional<TorrentLayout> layout_;
   std::optional<Error> failure_;

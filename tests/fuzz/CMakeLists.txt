@@ -8,7 +8,7 @@ function(playhead_add_fuzzer name)
   target_link_libraries(${name}_fuzzer PRIVATE -fsanitize=fuzzer,address,undefined ${fuzzer_LIBRARIES})
 endfunction()
 
-playhead_add_fuzzer(swarm_wire SOURCES swarm/peer/wire.cpp LIBRARIES playhead_swarm_verification)
+playhead_add_fuzzer(swarm_wire SOURCES swarm/peer/wire.cpp swarm/transport/utp_packet.cpp LIBRARIES playhead_swarm_verification)
 playhead_add_fuzzer(credential SOURCES core/base64.cpp edge/tokens.cpp edge/viewing_id.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(media_index SOURCES media/media_index.cpp LIBRARIES playhead_media)
 playhead_add_fuzzer(rpc_frame SOURCES net/rpc/rpc_frame.cpp LIBRARIES playhead_net)

@@ -1,7 +1,6 @@
 #include "swarm/libtorrent/metainfo.hpp"
 
 #include <array>
-#include <regex>
 
 #include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -23,12 +22,6 @@ constexpr std::int64_t maximum_piece_size = 32 << 20;
 bool has_video_extension(lt::string_view name) {
   static constexpr std::array extensions{".mkv", ".webm", ".mp4", ".m4v", ".mov", ".avi", ".ts", ".m2ts", ".mpg"};
   return std::ranges::any_of(extensions, [name](const char* extension) { return boost::iends_with(name, extension); });
-}
-
-bool is_loopback_url(const std::string& url) {
-  const std::size_t scheme_end = url.find("://");
-  const std::size_t start = scheme_end + 3;
-  return scheme_end != std::string::npos && is_loopback_address(url.substr(start, url.find('/', start) - start));
 }
 
 }  // namespace
@@ -90,25 +83,6 @@ TorrentLayout make_torrent_layout(const lt::torrent_info& info) {
     }
   }
   return {info.piece_length(), {0, info.total_size()}, info.total_size(), padding};
-}
-
-void confine_to_loopback(lt::add_torrent_params& params) {
-  for (std::vector<std::string>* urls : {&params.trackers, &params.url_seeds, &params.http_seeds}) {
-    std::erase_if(*urls, std::not_fn(is_loopback_url));
-  }
-  params.tracker_tiers.clear();
-  params.dht_nodes.clear();
-  if (params.ti && !params.ti->nodes().empty()) {
-    // libtorrent resolves these nodes even with the DHT off, and has no function that removes them.
-    const auto info = params.ti->info_section();
-    const std::string metainfo = "d4:info" + std::string(info.begin(), info.end()) + "e";
-    params.ti = std::make_shared<lt::torrent_info>(metainfo, lt::from_span);
-  }
-}
-
-bool is_loopback_address(const std::string& address) {
-  static const std::regex pattern(R"((localhost|127(\.(25[0-5]|2[0-4]\d|1?\d?\d)){3})(:\d{1,5})?)");
-  return std::regex_match(address, pattern);
 }
 
 }  // namespace playhead

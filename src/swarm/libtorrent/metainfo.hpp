@@ -19,9 +19,4 @@ TorrentLayout make_layout(const lt::torrent_info& info, lt::file_index_t file);
 /// Returns the layout whose `file` spans all files.
 TorrentLayout make_torrent_layout(const lt::torrent_info& info);
 
-/// Removes the trackers, web seeds and DHT nodes outside loopback, so that not even their names are resolved.
-void confine_to_loopback(lt::add_torrent_params& params);
-/// `address` is "host" or "host:port".
-bool is_loopback_address(const std::string& address);
-
 }  // namespace playhead

@@ -3,10 +3,9 @@
 #include "core/time.hpp"
 #include "swarm/peer/wire.hpp"
 #include "swarm/peer_id.hpp"
+#include "swarm/transport/transport.hpp"
 
 namespace playhead {
-
-enum class Transport { tcp, utp, web_seed };
 
 struct PeerInfo {
   PeerId id;

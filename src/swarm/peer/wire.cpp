@@ -1,7 +1,6 @@
 #include "swarm/peer/wire.hpp"
 
-#include <boost/endian/buffers.hpp>
-#include <boost/endian/conversion.hpp>
+#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {
@@ -12,14 +11,13 @@ constexpr std::size_t root_size = 32;
 std::string encode_fields(std::initializer_list<std::int64_t> fields) {
   std::string result;
   for (const std::int64_t field : fields) {
-    const boost::endian::big_uint32_buf_t buffer(static_cast<std::uint32_t>(field));
-    result.append(buffer.data(), buffer.data() + field_size);
+    result += encode_integer<field_size>(field);
   }
   return result;
 }
 
 std::int64_t parse_field(std::string_view fields, std::size_t index) {
-  return boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(&fields[index * field_size]));
+  return parse_integer<field_size>(fields, index * field_size);
 }
 
 }  // namespace
@@ -34,11 +32,22 @@ std::string encode_hash_request(const LeafRequest& request) {
   return encode_message(MessageId::hash_request, {}, request.root + fields);
 }
 
+std::optional<PieceIndex> parse_piece_index(std::string_view body) {
+  return body.size() < field_size ? std::nullopt : std::optional(PieceIndex(parse_field(body, 0)));
+}
+
 std::optional<PieceMessage> parse_piece_message(std::string_view body) {
   if (body.size() < 2 * field_size) {
     return std::nullopt;
   }
   return PieceMessage{PieceIndex(parse_field(body, 0)), parse_field(body, 1), body.substr(2 * field_size)};
+}
+
+std::optional<RequestMessage> parse_request_message(std::string_view body) {
+  if (body.size() < 3 * field_size) {
+    return std::nullopt;
+  }
+  return RequestMessage{PieceIndex(parse_field(body, 0)), parse_field(body, 1), parse_field(body, 2)};
 }
 
 std::optional<HashesMessage> parse_hashes_message(std::string_view body) {
@@ -51,24 +60,9 @@ std::optional<HashesMessage> parse_hashes_message(std::string_view body) {
       fields.substr(4 * field_size)};
 }
 
-void MessageRenamer::rename_messages(std::span<char> stream) {
-  while (stream.size() > remaining_body_size_) {
-    char& byte = stream[remaining_body_size_];
-    stream = stream.subspan(std::exchange(remaining_body_size_, 0) + 1);
-    const auto value = static_cast<std::uint8_t>(byte);
-    if (prefix_size_ < field_size) {
-      length_ = length_ << 8 | value;
-      const bool is_keep_alive = ++prefix_size_ == field_size && length_ == 0;
-      prefix_size_ = is_keep_alive ? 0 : prefix_size_;
-      continue;
-    }
-    if (const MessageId id{value}; id == MessageId::piece || id == MessageId::hashes || id == MessageId::hash_reject) {
-      byte = static_cast<char>(value + renamed_id_offset);
-    }
-    remaining_body_size_ = std::exchange(length_, 0) - 1;
-    prefix_size_ = 0;
-  }
-  remaining_body_size_ -= stream.size();
+std::optional<std::string_view> find_extension_body(MessageId id, std::string_view body, ExtensionId extension) {
+  const bool is_match = id == MessageId::extended && body.starts_with(static_cast<char>(extension));
+  return is_match ? std::optional(body.substr(1)) : std::nullopt;
 }
 
 }  // namespace playhead

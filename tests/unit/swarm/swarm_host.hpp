@@ -2,7 +2,7 @@
 
 #include "core/future.hpp"
 #include "store/storage.hpp"
-#include "swarm/libtorrent_swarm.hpp"
+#include "swarm/bittorrent_swarm.hpp"
 
 namespace playhead {
 

@@ -49,21 +49,5 @@ TEST(IdentifyTorrent, NamesTheCauseOfARefusal) {
   }
 }
 
-TEST(ConfineToLoopback, KeepsOnlyLoopbackUrls) {
-  const std::vector<std::string> local{"http://127.0.0.1:80/announce", "udp://localhost:1", "http://127.9.8.7/"};
-  lt::add_torrent_params params;
-  params.trackers = {"http://tracker.invalid/", "http://127.0.0.1.invalid/",         "http://127.0.0.1:1@host.invalid/",
-                     "http://127.0.0.256/",     "http://host.invalid/://127.0.0.1/", "127.0.0.1"};
-  params.trackers.insert(params.trackers.end(), local.begin(), local.end());
-  params.url_seeds = params.trackers;
-  params.dht_nodes.emplace_back("node.invalid", 1);
-
-  confine_to_loopback(params);
-
-  EXPECT_THAT(params.trackers, testing::ElementsAreArray(local));
-  EXPECT_THAT(params.url_seeds, testing::ElementsAreArray(local));
-  EXPECT_TRUE(params.dht_nodes.empty());
-}
-
 }  // namespace
 }  // namespace playhead

@@ -1,7 +1,6 @@
 #include "swarm/peer/wire.hpp"
 
 #include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
 
 namespace playhead {
 namespace {
@@ -19,28 +18,6 @@ TEST(Wire, RefusesTruncatedMessages) {
   EXPECT_EQ(parse_hashes_message(body)->request, request);
   EXPECT_FALSE(parse_hashes_message(body.substr(0, body.size() - 1)));
   EXPECT_FALSE(parse_piece_message("1234567"));
-}
-
-RC_GTEST_PROP(MessageRenamer, ChangesOnlyTheIdsOfRepliesHoweverTheStreamIsSplit,
-              (const std::vector<std::string>& bodies)) {
-  std::string stream;
-  std::string expected;
-  for (const std::string& body : bodies) {
-    const std::string keep_alives(4 * *rc::gen::element(0, 1, 2), 0);
-    const auto [id, expected_id] =
-        *rc::gen::elementOf(std::map<int, int>{{4, 4}, {7, 0xe7}, {20, 20}, {22, 0xf6}, {23, 0xf7}});
-    stream += keep_alives + encode_message(static_cast<MessageId>(id), {}, body);
-    expected += keep_alives + encode_message(static_cast<MessageId>(expected_id), {}, body);
-  }
-
-  MessageRenamer renamer;
-  for (std::span<char> rest = stream; !rest.empty();) {
-    const std::size_t size = std::min(rest.size(), *rc::gen::inRange<std::size_t>(1, 40));
-    renamer.rename_messages(rest.first(size));
-    rest = rest.subspan(size);
-  }
-
-  RC_ASSERT(stream == expected);
 }
 
 }  // namespace

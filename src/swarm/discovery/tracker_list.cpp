@@ -1,0 +1,155 @@
+#include "swarm/discovery/tracker_list.hpp"
+
+#include <map>
+#include <set>
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t maximum_tracker_count = 200;
+// For a tracker that states none.
+constexpr Duration default_interval = 30min;
+constexpr Duration default_refill_interval = 1min;
+/// A tracker cannot ask for more frequent regular announces.
+constexpr Duration shortest_interval = 5s;
+
+std::string describe_tracker(const std::string& url) {
+  try {
+    return "tracker " + parse_authority(url).host;
+  } catch (const Error&) {
+    return "tracker";
+  }
+}
+
+}  // namespace
+
+TrackerList::TrackerList(EventLoop& loop, std::string info_hash, Announcer announcer)
+    : loop_(loop), info_hash_(std::move(info_hash)), announcer_(std::move(announcer)), announces_(loop) {}
+
+void TrackerList::add_tiers(const std::vector<std::vector<std::string>>& tiers) {
+  const auto first_known = trackers_.begin();
+  for (const std::vector<std::string>& urls : tiers) {
+    std::multimap<double, std::string> shuffled_urls;
+    for (const std::string& url : urls) {
+      shuffled_urls.emplace(loop_.draw_uniform(), url);
+    }
+    ++tier_count_;
+    for (const auto& [rank, url] : shuffled_urls) {
+      if (trackers_.size() < maximum_tracker_count && std::ranges::count(trackers_, url, &Tracker::url) == 0) {
+        trackers_.insert(first_known, {url, tier_count_});
+      }
+    }
+  }
+}
+
+void TrackerList::join(Listener& listener) {
+  listener_ = &listener;
+  request_peers();
+}
+
+void TrackerList::leave(Duration delay) {
+  listener_ = nullptr;
+  is_starved_ = false;
+  stop_time_ = loop_.now() + delay;
+}
+
+bool TrackerList::is_finished() const {
+  return listener_ == nullptr && std::ranges::none_of(trackers_, [](const Tracker& tracker) {
+           return tracker.is_pending || tracker.start_counters;
+         });
+}
+
+void TrackerList::request_peers() {
+  for (Tracker& tracker : trackers_) {
+    tracker.needs_peers = true;
+  }
+}
+
+void TrackerList::update() {
+  std::set<int> served_tiers;
+  for (auto tracker = trackers_.begin(); tracker != trackers_.end(); ++tracker) {
+    const bool is_first = served_tiers.insert(is_private_ ? 0 : tracker->tier).second;
+    const bool is_used = listener_ != nullptr && (is_first || (is_starved_ && !is_private_));
+    const bool is_dismissed = listener_ ? is_private_ && !is_first : loop_.now() >= stop_time_;
+    if (tracker->is_pending) {
+      continue;
+    }
+    if (is_dismissed && tracker->start_counters) {
+      start_announce(tracker, AnnounceEvent::stopped);
+    } else if (is_used && is_due(*tracker) && !tracker->start_counters) {
+      start_announce(tracker, AnnounceEvent::started);
+    } else if (is_used && is_due(*tracker)) {
+      const bool has_completed = counters_.left == 0 && tracker->start_counters->left > 0;
+      start_announce(tracker, has_completed ? AnnounceEvent::completed : AnnounceEvent::none);
+    }
+  }
+}
+
+bool TrackerList::is_due(const Tracker& tracker) const {
+  const TimePoint now = loop_.now();
+  return now >= tracker.allowed_time && (now >= tracker.due_time || (is_starved_ && now >= tracker.starved_time) ||
+                                         (tracker.needs_peers && now >= tracker.refill_time));
+}
+
+void TrackerList::start_announce(Position tracker, AnnounceEvent event) {
+  const TransferCounters start = tracker->start_counters.value_or(counters_);
+  const TransferCounters counters{counters_.uploaded - start.uploaded, counters_.downloaded - start.downloaded,
+                                  counters_.left};
+  const AnnounceRequest request{tracker->url, info_hash_, event, counters, tracker->tracker_id};
+  tracker->is_pending = true;
+  tracker->needs_peers = false;
+  if (!is_starved_) {
+    tracker->starved_backoff.reset();
+  }
+  tracker->starved_time = loop_.now() + std::max(tracker->starved_backoff.take_delay(loop_), shortest_interval);
+  if (event == AnnounceEvent::stopped) {
+    // Whatever the reply, a later membership begins anew.
+    const auto reset = [tracker](const auto& /*result*/) { *tracker = {tracker->url, tracker->tier}; };
+    announces_.start(announcer_(request, announces_.get_token()), reset, reset);
+    return;
+  }
+  announces_.start(announcer_(request, announces_.get_token()),
+                   std::bind_front(&TrackerList::record_reply, this, tracker, event, start),
+                   std::bind_front(&TrackerList::record_failure, this, tracker));
+}
+
+void TrackerList::record_reply(Position tracker, AnnounceEvent event, TransferCounters start_counters,
+                               const AnnounceReply& reply) {
+  const TimePoint now = loop_.now();
+  tracker->allowed_time = now + reply.minimum_interval.value_or(0s);
+  if (!reply.failure_reason.empty()) {
+    record_failure(tracker, Error(ErrorCode::forbidden, reply.failure_reason));
+    return;
+  }
+  start_counters.left = event == AnnounceEvent::completed ? 0 : start_counters.left;
+  tracker->is_pending = false;
+  tracker->start_counters = start_counters;
+  tracker->tracker_id = reply.tracker_id.empty() ? tracker->tracker_id : reply.tracker_id;
+  tracker->refill_time = now + std::max(reply.minimum_interval.value_or(default_refill_interval), shortest_interval);
+  tracker->due_time = now + std::max(reply.interval.value_or(default_interval), shortest_interval);
+  tracker->failure_backoff.reset();
+  if (listener_ == nullptr || (is_private_ && tracker != trackers_.begin())) {
+    return;
+  }
+  if (is_private_) {
+    if (const std::string previous_url = std::exchange(private_tracker_url_, tracker->url);
+        !previous_url.empty() && previous_url != tracker->url) {
+      listener_->on_tracker_change();
+    }
+  }
+  listener_->on_tracker_peers(reply.peers);
+}
+
+void TrackerList::record_failure(Position tracker, const Error& error) {
+  tracker->is_pending = false;
+  tracker->due_time = tracker->refill_time = loop_.now() + tracker->failure_backoff.take_delay(loop_);
+  const auto is_in_later_tier = [&](const Tracker& other) { return !is_private_ && other.tier != tracker->tier; };
+  trackers_.splice(std::find_if(std::next(tracker), trackers_.end(), is_in_later_tier), trackers_, tracker);
+  if (listener_) {
+    listener_->on_tracker_failure(
+        Error(error.get_code(), fmt::format("{}: {}", describe_tracker(tracker->url), error.what())));
+  }
+  update();
+}
+
+}  // namespace playhead

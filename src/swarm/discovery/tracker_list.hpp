@@ -1,0 +1,91 @@
+#pragma once
+
+#include <list>
+
+#include "core/exponential_backoff.hpp"
+#include "swarm/discovery/tracker_protocol.hpp"
+#include "swarm/transport/task_group.hpp"
+
+namespace playhead {
+
+/// Decides when a torrent announces to which of its trackers.
+///
+/// A public torrent uses one tracker of each tier (BEP 12), and all of them while it is starved. A private torrent uses
+/// one tracker at a time (BEP 27). A tracker that fails goes to the end of its tier, or of the whole list. No tracker
+/// is asked again within its `min interval`, except that `stopped` does not wait for it. The list outlives a membership
+/// in the swarm, so leaving and joining again soon costs no announce.
+class TrackerList {
+ public:
+  using Announcer = std::function<Task<AnnounceReply>(AnnounceRequest, std::stop_token)>;
+
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+
+    virtual void on_tracker_peers(const std::vector<Endpoint>& peers) = 0;
+    /// A private torrent has moved to another tracker, and must drop the peers that it has.
+    virtual void on_tracker_change() = 0;
+    virtual void on_tracker_failure(const Error& error) = 0;
+  };
+
+  TrackerList(EventLoop& loop, std::string info_hash, Announcer announcer);
+
+  /// Adds the unknown trackers of `tiers`, in tiers before the present ones.
+  void add_tiers(const std::vector<std::vector<std::string>>& tiers);
+  void set_private() { is_private_ = true; }
+  TransferCounters& get_counters() { return counters_; }
+
+  /// `listener` must stay valid until leave().
+  void join(Listener& listener);
+  /// The trackers are told after `delay`, unless join() comes first.
+  void leave(Duration delay);
+  /// Returns whether the torrent has left and has nothing more to announce.
+  bool is_finished() const;
+
+  /// Asks for more peers as soon as the trackers allow it.
+  void request_peers();
+  void set_starved(bool is_starved) { is_starved_ = is_starved; }
+  /// Sends the announces that are due. Call it periodically.
+  void update();
+
+ private:
+  struct Tracker {
+    std::string url;
+    int tier = 0;
+    bool is_pending = false;
+    /// The counters at the `started` event, while the tracker lists this host.
+    std::optional<TransferCounters> start_counters;
+    bool needs_peers = false;
+    std::string tracker_id;
+    /// The times from which an announce is allowed at all, is sent if starved, is sent if `needs_peers`, and is sent.
+    TimePoint allowed_time;
+    TimePoint starved_time;
+    TimePoint refill_time;
+    TimePoint due_time;
+    ExponentialBackoff starved_backoff{5s, 60s};
+    ExponentialBackoff failure_backoff{10s, 30min};
+  };
+  using Position = std::list<Tracker>::iterator;
+
+  bool is_due(const Tracker& tracker) const;
+  void start_announce(Position tracker, AnnounceEvent event);
+  void record_reply(Position tracker, AnnounceEvent event, TransferCounters start_counters, const AnnounceReply& reply);
+  void record_failure(Position tracker, const Error& error);
+
+  EventLoop& loop_;
+  std::string info_hash_;
+  Announcer announcer_;
+  /// In the order of preference.
+  std::list<Tracker> trackers_;
+  int tier_count_ = 0;
+  TransferCounters counters_;
+  Listener* listener_ = nullptr;
+  TimePoint stop_time_;
+  bool is_private_ = false;
+  bool is_starved_ = false;
+  /// The tracker that last supplied a private torrent's peers.
+  std::string private_tracker_url_;
+  TaskGroup announces_;
+};
+
+}  // namespace playhead

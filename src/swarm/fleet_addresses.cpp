@@ -1,0 +1,55 @@
+#include "swarm/fleet_addresses.hpp"
+
+#include "core/failure_policy.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration resolution_timeout = 1s;
+
+}  // namespace
+
+FleetAddresses::FleetAddresses(EventLoop& loop, std::function<void(std::set<Endpoint>)> on_change)
+    : loop_(loop), on_change_(std::move(on_change)) {}
+
+void FleetAddresses::set_addresses(std::vector<std::string> addresses) {
+  if (std::exchange(addresses_, std::move(addresses)) != addresses_ && resolution_ && resolution_->is_ready()) {
+    start_resolution();
+  }
+}
+
+void FleetAddresses::start_resolution() {
+  resolution_ = start_task(loop_, resolve_addresses());
+  deadline_ = loop_.now() + resolution_timeout;
+}
+
+Task<> FleetAddresses::resolve() {
+  if (!resolution_) {
+    start_resolution();
+  }
+  try {
+    co_await resolution_->get(deadline_);
+  } catch (const Error& error) {
+    report_failure("fleet_addresses_unresolved", error);
+  }
+}
+
+Task<> FleetAddresses::resolve_addresses() {
+  for (std::vector<std::string> addresses; addresses != addresses_;) {
+    addresses = addresses_;
+    std::set<Endpoint> endpoints;
+    for (const std::string& address : addresses) {
+      try {
+        if (!endpoints_.contains(address)) {
+          endpoints_[address] = co_await resolve_host(loop_, parse_authority(address), {});
+        }
+        endpoints.insert(endpoints_[address].begin(), endpoints_[address].end());
+      } catch (const Error& error) {
+        report_failure("fleet_addresses_unresolved", error);
+      }
+    }
+    on_change_(std::move(endpoints));
+  }
+}
+
+}  // namespace playhead

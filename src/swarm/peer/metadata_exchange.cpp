@@ -1,0 +1,156 @@
+#include "swarm/peer/metadata_exchange.hpp"
+
+#include <libtorrent/hasher.hpp>
+
+#include "core/hash.hpp"
+#include "swarm/libtorrent/bencoding.hpp"
+
+namespace playhead {
+namespace {
+
+enum MessageType : std::uint8_t { request_type, data_type, reject_type };
+
+constexpr std::int64_t maximum_metadata_size = 30 << 20;
+constexpr std::size_t maximum_request_count_per_peer = 2;
+/// A block is requested from this many peers at once, and from one more each `duplicate_delay` until it arrives.
+constexpr int initial_request_count = 3;
+constexpr Duration duplicate_delay = 500ms;
+constexpr Duration reject_delay = 2s;
+
+std::size_t count_blocks(std::size_t size) { return (size + block_size - 1) / block_size; }
+
+std::string encode_metadata_message(std::uint8_t extension_id, lt::entry header, MessageType type, std::int64_t index,
+                                    std::string_view content = {}) {
+  header["msg_type"] = static_cast<int>(type);
+  header["piece"] = index;
+  return encode_message(MessageId::extended, {}, (static_cast<char>(extension_id) + bencode(header)).append(content));
+}
+
+}  // namespace
+
+MetadataExchange::MetadataExchange(EventLoop& loop, InfoHashes hashes, std::function<void(std::string)> on_fetched)
+    : loop_(loop), hashes_(std::move(hashes)), on_fetched_(std::move(on_fetched)) {}
+
+void MetadataExchange::set_metadata(Bytes info_section) {
+  info_section_ = std::move(info_section);
+  for (Peer& peer : peers_) {
+    peer.assembly.reset();
+  }
+}
+
+void MetadataExchange::add_peer(const std::shared_ptr<WireConnection>& connection) {
+  Peer& peer = peers_.emplace_back(connection);
+  peer.subscription = connection->subscribe(std::bind_front(&MetadataExchange::handle_message, this, std::ref(peer)));
+}
+
+void MetadataExchange::update() {
+  std::erase_if(peers_, [](const Peer& peer) { return peer.connection->is_closed(); });
+  std::ranges::for_each(peers_, std::bind_front(&MetadataExchange::request_blocks, this));
+}
+
+void MetadataExchange::handle_message(Peer& peer, MessageId id, std::string_view body) {
+  handle_handshake(peer, find_extension_body(id, body, ExtensionId::handshake).value_or(""));
+  const std::string_view message = find_extension_body(id, body, ExtensionId::metadata).value_or("");
+  if (const lt::bdecode_node header = bdecode_dictionary(message); header && peer.extension_id != 0) {
+    const std::int64_t type = header.dict_find_int_value("msg_type", -1);
+    const std::int64_t index = header.dict_find_int_value("piece", -1);
+    if (type == request_type) {
+      send_block(peer, index);
+    } else if (peer.requested_blocks.erase(index) > 0) {
+      receive_block(peer, index, type == data_type ? message.substr(header.data_section().size()) : "");
+    }
+  }
+  request_blocks(peer);
+}
+
+void MetadataExchange::handle_handshake(Peer& peer, std::string_view body) {
+  const lt::bdecode_node handshake = bdecode_dictionary(body);
+  if (!handshake) {
+    return;
+  }
+  if (const lt::bdecode_node ids = handshake.dict_find_dict("m")) {
+    peer.extension_id = static_cast<std::uint8_t>(ids.dict_find_int_value("ut_metadata", peer.extension_id));
+  }
+  const std::int64_t size = handshake.dict_find_int_value("metadata_size");
+  if (info_section_.empty() && peer.metadata_size == 0 && size > 0 && size <= maximum_metadata_size) {
+    peer.metadata_size = size;
+    peer.assembly = shared_assemblies_[size].lock();
+    if (!peer.assembly) {
+      shared_assemblies_[size] = peer.assembly = std::make_shared<Assembly>(count_blocks(size));
+    }
+  }
+}
+
+void MetadataExchange::receive_block(Peer& peer, std::int64_t index, std::string_view content) {
+  if (content.size() != std::min<std::size_t>(block_size, peer.metadata_size - index * block_size)) {
+    peer.retry_time = loop_.now() + reject_delay;
+  } else if (const std::shared_ptr<Assembly> assembly = peer.assembly;
+             assembly && assembly->at(index).content.empty()) {
+    ++received_block_count_;
+    assembly->at(index) = {std::string(content), peer.connection->get_info().id};
+    check_assembly(assembly);
+  }
+}
+
+void MetadataExchange::check_assembly(const std::shared_ptr<Assembly>& assembly) {
+  if (std::ranges::any_of(*assembly, [](const Block& block) { return block.content.empty(); })) {
+    return;
+  }
+  std::string content;
+  PeerSet senders;
+  for (Block& block : *assembly) {
+    content += block.content;
+    senders.insert(std::exchange(block, {}).sender);
+  }
+  if ((hashes_.v1.empty() || lt::hasher(content).final().to_string() == hashes_.v1) &&
+      (hashes_.v2.empty() || compute_sha256(content) == hashes_.v2)) {
+    set_metadata(Bytes(content));
+    on_fetched_(std::move(content));
+    return;
+  }
+  for (Peer& peer : peers_) {
+    if (peer.assembly == assembly && senders.contains(peer.connection->get_info().id)) {
+      peer.assembly = std::make_shared<Assembly>(assembly->size());
+      if (senders.size() == 1) {
+        peer.connection->ban();
+      }
+    }
+  }
+}
+
+void MetadataExchange::request_blocks(Peer& peer) {
+  const TimePoint now = loop_.now();
+  if (!peer.assembly || peer.extension_id == 0 || now < peer.retry_time) {
+    return;
+  }
+  Assembly& blocks = *peer.assembly;
+  while (peer.requested_blocks.size() < maximum_request_count_per_peer) {
+    const auto get_rank = [&](const Block& block) {
+      const bool is_due = block.request_count < initial_request_count || now >= block.request_time + duplicate_delay;
+      const bool is_useful = is_due && block.content.empty() && !peer.requested_blocks.contains(&block - blocks.data());
+      return std::pair(!is_useful, block.request_count);
+    };
+    const auto block = std::ranges::min_element(blocks, {}, get_rank);
+    if (get_rank(*block).first) {
+      return;
+    }
+    ++block->request_count;
+    block->request_time = now;
+    peer.requested_blocks.insert(block - blocks.begin());
+    peer.connection->send_messages(
+        encode_metadata_message(peer.extension_id, {}, request_type, block - blocks.begin()));
+  }
+}
+
+void MetadataExchange::send_block(const Peer& peer, std::int64_t index) const {
+  if (index < 0 || std::cmp_greater_equal(index, count_blocks(info_section_.size()))) {
+    peer.connection->send_messages(encode_metadata_message(peer.extension_id, {}, reject_type, index));
+    return;
+  }
+  lt::entry header;
+  header["total_size"] = std::ssize(info_section_);
+  const std::string_view content = info_section_.view().substr(index * block_size, block_size);
+  peer.connection->send_messages(encode_metadata_message(peer.extension_id, header, data_type, index, content));
+}
+
+}  // namespace playhead

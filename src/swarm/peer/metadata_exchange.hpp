@@ -1,0 +1,67 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "core/bytes.hpp"
+#include "swarm/peer/wire_connection.hpp"
+
+namespace playhead {
+
+/// Fetches a torrent's info dictionary from its peers, and serves it to them (BEP 9).
+///
+/// The peers that state the same size share the work. If the result fails the info hash, each of its contributors must
+/// supply the whole dictionary alone, and is banned if that fails too.
+class MetadataExchange {
+ public:
+  /// Calls `on_fetched` at most once, and not after set_metadata().
+  MetadataExchange(EventLoop& loop, InfoHashes hashes, std::function<void(std::string)> on_fetched);
+
+  void set_metadata(Bytes info_section);
+  std::size_t get_metadata_size() const { return info_section_.size(); }
+  /// Counts the blocks that peers have sent.
+  std::int64_t get_received_block_count() const { return received_block_count_; }
+
+  void add_peer(const std::shared_ptr<WireConnection>& connection);
+  /// Call it periodically.
+  void update();
+
+ private:
+  struct Block {
+    std::string content;
+    PeerId sender;
+    int request_count = 0;
+    TimePoint request_time;
+  };
+  using Assembly = std::vector<Block>;
+
+  struct Peer {
+    std::shared_ptr<WireConnection> connection;
+    Subscription subscription;
+    /// The peer's id for the extension; 0 if it has none.
+    std::uint8_t extension_id = 0;
+    std::size_t metadata_size = 0;
+    std::shared_ptr<Assembly> assembly;
+    std::set<std::int64_t> requested_blocks;
+    /// After a reject.
+    TimePoint retry_time;
+  };
+
+  void handle_message(Peer& peer, MessageId id, std::string_view body);
+  void handle_handshake(Peer& peer, std::string_view body);
+  void receive_block(Peer& peer, std::int64_t index, std::string_view content);
+  void check_assembly(const std::shared_ptr<Assembly>& assembly);
+  void request_blocks(Peer& peer);
+  void send_block(const Peer& peer, std::int64_t index) const;
+
+  EventLoop& loop_;
+  InfoHashes hashes_;
+  std::function<void(std::string)> on_fetched_;
+  Bytes info_section_;
+  std::list<Peer> peers_;
+  /// By the size of the dictionary.
+  std::map<std::size_t, std::weak_ptr<Assembly>> shared_assemblies_;
+  std::int64_t received_block_count_ = 0;
+};
+
+}  // namespace playhead

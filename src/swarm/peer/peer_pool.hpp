@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+
+#include "core/exponential_backoff.hpp"
+#include "swarm/peer/wire_connection.hpp"
+#include "swarm/transport/task_group.hpp"
+
+namespace playhead {
+
+enum class PeerSource {
+  /// A tracker, or the magnet link itself.
+  torrent,
+  /// The DHT, peer exchange or local discovery, which a private torrent must not use.
+  network,
+};
+
+/// The connections of one torrent: at most one to each known peer. It dials a new peer at once, and a lost one again
+/// with a backoff.
+class PeerPool {
+ public:
+  struct Callbacks {
+    /// Must start the connection.
+    std::function<void(const std::shared_ptr<WireConnection>&)> on_connection;
+    /// Receives the address filter's refusal of a peer.
+    std::function<void(const Error&)> on_refusal;
+    /// Returns whether the host's limit of connections leaves room for another.
+    std::function<bool()> has_capacity;
+  };
+
+  PeerPool(Network& network, LocalPeer local, Callbacks callbacks);
+  PeerPool(const PeerPool&) = delete;
+  PeerPool& operator=(const PeerPool&) = delete;
+  ~PeerPool();
+
+  const LocalPeer& get_local_peer() const { return local_; }
+  void set_local_peer(LocalPeer local) { local_ = std::move(local); }
+  /// May include connections that have closed since the last update().
+  const std::vector<std::shared_ptr<WireConnection>>& get_connections() const { return connections_; }
+  /// Includes the peers that are being dialled.
+  std::int64_t count_connections() const { return std::ssize(connections_) + dial_count_; }
+  /// Returns the peers whose latest dial did not fail.
+  std::map<Endpoint, PeerSource> list_reachable_peers() const;
+
+  void add_peers(const std::vector<Endpoint>& peers, PeerSource source);
+  /// Forgets the peers of `source`, and closes their connections.
+  void remove_peers(PeerSource source);
+  /// Takes a peer that has connected to this host, unless it is banned or connected already.
+  void add_incoming_peer(GreetedPeer peer);
+  void ban_peer(PeerId peer);
+  /// Call it periodically. Peers that failed many times in a row are dialled
+  /// again only while `is_starved`.
+  void update(bool is_starved);
+
+ private:
+  struct Candidate {
+    PeerSource source;
+    /// Whether it is being dialled, or its connection is in `connections_`.
+    bool is_active = false;
+    int failure_count = 0;
+    ExponentialBackoff backoff{1s, 60s};
+    TimePoint dial_time;
+    TimePoint retry_time;
+  };
+
+  bool has_capacity() const;
+  void dial_if_due(const Endpoint& endpoint, Candidate& candidate);
+  /// Returns false if `peer` is connected already.
+  bool add_connection(GreetedPeer peer);
+  /// Schedules the next dial, after a failure or the end of a connection.
+  void release_candidate(const Endpoint& endpoint, bool has_connected);
+
+  Network& network_;
+  LocalPeer local_;
+  Callbacks callbacks_;
+  std::map<Endpoint, Candidate> candidates_;
+  std::vector<std::shared_ptr<WireConnection>> connections_;
+  std::int64_t dial_count_ = 0;
+  PeerSet banned_peers_;
+  TaskGroup dials_;
+};
+
+}  // namespace playhead

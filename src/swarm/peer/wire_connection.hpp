@@ -1,0 +1,78 @@
+#pragma once
+
+#include <deque>
+
+#include "swarm/peer/connection_base.hpp"
+#include "swarm/peer/handshake.hpp"
+
+namespace playhead {
+
+/// What this host states in its extension handshake (BEP 10).
+struct ExtensionOffer {
+  static constexpr std::size_t request_queue_limit = 2000;
+
+  std::uint16_t listen_port = 0;
+  /// 0 while unknown.
+  std::size_t metadata_size = 0;
+  bool offers_peer_exchange = true;
+};
+
+/// The peer protocol on one stream. It handles the messages that concern downloading, and passes all others to its
+/// subscribers. It closes the stream on a message that is too long, and when the peer falls silent.
+class WireConnection final : public ConnectionBase {
+ public:
+  using MessageCallback = std::function<void(MessageId id, std::string_view body)>;
+
+  WireConnection(EventLoop& loop, GreetedPeer peer);
+
+  /// Returns the id that a connection with `endpoint` has. The port of an incoming connection is arbitrary, so it does
+  /// not count.
+  static PeerId identify_peer(const Endpoint& endpoint, bool is_outgoing);
+
+  const GreetedPeer& get_peer() const { return peer_; }
+  /// Subscribe before start(), which passes on the messages that have arrived.
+  Subscription subscribe(MessageCallback callback) { return subscribers_.subscribe(std::move(callback)); }
+  void start(const ExtensionOffer& offer);
+  /// Call it periodically. It sends keep-alives and detects silence.
+  void check_liveness();
+
+  /// Sends encoded messages at once, after those that await flush().
+  void send_messages(std::string_view messages);
+  std::int64_t get_unsent_size() const { return peer_.stream->get_unsent_size(); }
+
+  void send_request(ByteRange range) override;
+  void send_cancel(ByteRange range) override;
+  void send_hash_request(const LeafRequest& request) override { output_ += encode_hash_request(request); }
+  void set_interested(bool is_interested) override;
+  void flush() override;
+
+ private:
+  void close_transport() override { peer_.stream->close(); }
+  /// Returns the size of the complete messages in `input`.
+  std::size_t read_messages(std::string_view input);
+  void handle_message(MessageId id, std::string_view body);
+  void handle_bitfield(std::string_view bits);
+  void handle_extension_handshake(std::string_view body);
+  /// `outstanding_size` bytes of `body` have yet to arrive.
+  void handle_piece(std::string_view body, std::size_t outstanding_size);
+  void handle_reject(const RequestMessage& message);
+
+  void queue_range_message(MessageId id, ByteRange range);
+  ByteRange extend_to_block_start(ByteRange range) const {
+    return {get_layout().find_block(range.begin).begin, range.end};
+  }
+  /// Returns `answered` and the requests that were extended to it, and forgets those if `is_final`.
+  std::vector<ByteRange> match_requests(ByteRange answered, bool is_final);
+
+  EventLoop& loop_;
+  GreetedPeer peer_;
+  CallbackList<MessageId, std::string_view> subscribers_;
+  std::string output_;
+  bool is_interested_ = true;
+  /// The unanswered requests that were sent from the start of their block, as the observer knows them.
+  std::deque<ByteRange> extended_requests_;
+  TimePoint send_time_;
+  TimePoint receive_time_;
+};
+
+}  // namespace playhead

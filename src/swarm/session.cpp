@@ -1,0 +1,158 @@
+#include "swarm/session.hpp"
+
+#include <ranges>
+
+#include "core/hash.hpp"
+#include "core/log.hpp"
+#include "core/scope_exit.hpp"
+#include "swarm/client_identity.hpp"
+#include "swarm/discovery/port_mapping.hpp"
+#include "swarm/transport/byte_order.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t remembered_peer_count = 20'000;
+constexpr std::int64_t maximum_connection_count = 4000;
+constexpr int maximum_incoming_handshake_count = 200;
+constexpr Duration update_interval = 5s;
+constexpr Duration port_mapping_lease = 30min;
+constexpr Duration shutdown_timeout = 1s;
+
+}  // namespace
+
+Session::Session(const SwarmOptions& options, EventLoop::Failpoint failpoint)
+    : loop_(1, std::chrono::steady_clock::now, std::nullopt, std::move(failpoint)),
+      network_(loop_, options, std::bind_front(&Session::accept_stream, this)),
+      requires_encryption_(options.require_encryption),
+      identity_{peer_id_prefix + encode_hex(generate_random_bytes(6)), parse_integer<4>(generate_random_bytes(4))},
+      upload_limiter_(static_cast<double>(options.upload_limit_bytes_per_s)),
+      remembered_peers_(remembered_peer_count),
+      tasks_(loop_) {
+  run_periodic_update();
+  start_discovery(options);
+  tasks_.run_periodically("swarm.update_session", update_interval, [this] { run_periodic_update(); });
+  thread_ = std::thread(&Session::run_loop, this);
+}
+
+Session::~Session() {
+  loop_.spawn(stop_after_last_announces());
+  thread_.join();
+  loop_.shut_down();
+}
+
+void Session::start_discovery(const SwarmOptions& options) {
+  if (!options.dht_bootstrap_nodes.empty()) {
+    std::vector<HostAndPort> nodes;
+    std::ranges::transform(options.dht_bootstrap_nodes, std::back_inserter(nodes), parse_authority);
+    dht_.emplace(network_, std::move(nodes));
+  }
+  if (options.port_mapping && !options.loopback_only) {
+    loop_.supervise("swarm.renew_port_mapping", [this] { return renew_port_mapping(); });
+  }
+  // Without an allowed network, the filter would refuse every peer that it finds.
+  if (options.local_discovery && !options.loopback_only && !options.allowed_networks.empty()) {
+    try {
+      local_discovery_.emplace(loop_, LocalDiscovery::get_standard_group(), network_.get_port());
+    } catch (const boost::system::system_error& error) {
+      report_failure("local_discovery_failed", error);
+    }
+  }
+}
+
+void Session::run_loop() {
+  ::pthread_setname_np(::pthread_self(), "swarm");
+  while (true) {
+    try {
+      loop_.run();
+      return;
+    } catch (const std::exception& exception) {
+      report_failure("swarm_callback_failed", exception);
+    }
+  }
+}
+
+void Session::run_periodic_update() {
+  std::erase_if(tracker_lists_, [](const auto& entry) {
+    entry.second->update();
+    return entry.second->is_finished();
+  });
+  network_.get_filter().set_interface_networks(list_interface_networks());
+}
+
+LocalPeer Session::describe_local_peer(const InfoHashes& hashes) const {
+  return {.peer_id = identity_.peer_id, .hashes = hashes, .requires_encryption = requires_encryption_};
+}
+
+PeerFinder::Services Session::get_discovery_services(const InfoHashes& hashes) {
+  std::shared_ptr<TrackerList>& trackers = tracker_lists_[hashes.get_primary()];
+  if (!trackers) {
+    trackers = std::make_shared<TrackerList>(loop_, hashes.get_primary(),
+                                             std::bind_front(&announce_to_tracker, std::ref(network_), identity_));
+  }
+  return {trackers, dht_ ? &*dht_ : nullptr, local_discovery_ ? &*local_discovery_ : nullptr};
+}
+
+Subscription Session::add_pool(PeerPool& pool) {
+  const std::string torrent = pool.get_local_peer().hashes.get_primary();
+  pools_[torrent] = &pool;
+  return Subscription([this, torrent] { pools_.erase(torrent); });
+}
+
+bool Session::has_connection_capacity() const {
+  std::int64_t count = 0;
+  for (const PeerPool* pool : pools_ | std::views::values) {
+    count += pool->count_connections();
+  }
+  return count < maximum_connection_count;
+}
+
+void Session::accept_stream(std::shared_ptr<ByteStream> stream, const Endpoint& endpoint, Transport transport) {
+  if (pools_.empty() || incoming_handshake_count_ >= maximum_incoming_handshake_count) {
+    stream->close();
+    return;
+  }
+  std::vector<LocalPeer> torrents;
+  for (const PeerPool* pool : pools_ | std::views::values) {
+    torrents.push_back(pool->get_local_peer());
+  }
+  ++incoming_handshake_count_;
+  tasks_.start(
+      answer_peer(loop_, std::make_shared<PeerStream>(std::move(stream), transport, Condition(loop_)), endpoint,
+                  std::move(torrents), tasks_.get_token()),
+      [this](GreetedPeer peer) {
+        --incoming_handshake_count_;
+        if (const auto pool = pools_.find(peer.torrent); pool != pools_.end()) {
+          pool->second->add_incoming_peer(std::move(peer));
+        }
+      },
+      [this, endpoint](const Error& error) {
+        --incoming_handshake_count_;
+        log_debug("peer_not_accepted", {{"address", format_endpoint(endpoint)}, {"message", error.what()}});
+      });
+}
+
+Task<> Session::renew_port_mapping() {
+  const std::uint16_t port = network_.get_port();
+  for (std::optional<bool> was_mapped;; co_await loop_.sleep_for(port_mapping_lease / 3)) {
+    const bool is_mapped = co_await run_blocking(loop_, [port] {
+      return map_port_by_nat_pmp(port, port_mapping_lease) || map_port_by_upnp(port, port_mapping_lease);
+    });
+    if (std::exchange(was_mapped, is_mapped) != is_mapped) {
+      log_info(is_mapped ? "swarm_port_mapped" : "swarm_port_not_mapped", {{"port", port}});
+    }
+  }
+}
+
+Task<> Session::stop_after_last_announces() {
+  const ScopeExit on_exit([this] { loop_.stop(); });
+  for (const auto& trackers : tracker_lists_ | std::views::values) {
+    trackers->leave(0s);
+  }
+  for (const TimePoint deadline = loop_.now() + shutdown_timeout; loop_.now() < deadline && !tracker_lists_.empty();) {
+    run_periodic_update();
+    co_await loop_.sleep_for(10ms);
+  }
+}
+
+}  // namespace playhead

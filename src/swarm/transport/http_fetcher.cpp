@@ -1,0 +1,252 @@
+#include "swarm/transport/http_fetcher.hpp"
+
+#include <map>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <curl/curl.h>
+
+#include "core/file.hpp"
+#include "core/future.hpp"
+#include "core/scope_exit.hpp"
+#include "swarm/client_identity.hpp"
+#include "swarm/transport/tcp_stream.hpp"
+
+namespace playhead {
+namespace {
+
+using Descriptor = boost::asio::posix::stream_descriptor;
+
+constexpr int maximum_redirect_count = 5;
+constexpr long connect_timeout_s = 10;
+constexpr long silence_timeout_s = 15;
+
+}  // namespace
+
+std::string escape_url_component(std::string_view text) {
+  const std::unique_ptr<char, decltype(&curl_free)> escaped(
+      curl_easy_escape(nullptr, std::string(text).c_str(), static_cast<int>(text.size())), &curl_free);
+  return escaped.get();
+}
+
+/// Runs libcurl's multi interface on the loop.
+class HttpFetcher::Driver {
+ public:
+  explicit Driver(EventLoop& loop) : loop_(loop) {
+    curl_multi_setopt(multi_.get(), CURLMOPT_SOCKETDATA, this);
+    curl_multi_setopt(multi_.get(), CURLMOPT_TIMERDATA, this);
+    curl_multi_setopt(
+        multi_.get(), CURLMOPT_SOCKETFUNCTION, +[](CURL*, int descriptor, int events, void* driver, void*) {
+          static_cast<Driver*>(driver)->watch_socket(descriptor, events);
+          return 0;
+        });
+    curl_multi_setopt(
+        multi_.get(), CURLMOPT_TIMERFUNCTION, +[](CURLM*, long delay_ms, void* driver) {
+          static_cast<Driver*>(driver)->set_timer(std::chrono::milliseconds(delay_ms));
+          return 0;
+        });
+  }
+
+  Task<CURLcode> perform(CURL* handle, std::stop_token stop) {
+    const Future<CURLcode> result(loop_);
+    results_.emplace(handle, result);
+    curl_multi_add_handle(multi_.get(), handle);
+    const ScopeExit on_exit([this, handle] {
+      curl_multi_remove_handle(multi_.get(), handle);
+      results_.erase(handle);
+    });
+    co_return co_await result.get(no_deadline, std::move(stop));
+  }
+
+ private:
+  void watch_socket(int descriptor, int events) {
+    watches_.erase(descriptor);
+    if (events == CURL_POLL_REMOVE) {
+      return;
+    }
+    // libcurl owns the descriptor, and closes it only after CURL_POLL_REMOVE.
+    const std::shared_ptr<Descriptor> watch(new Descriptor(loop_.get_io_context(), descriptor), [](Descriptor* owner) {
+      owner->release();
+      delete owner;
+    });
+    watches_[descriptor] = watch;
+    for (const int event : {CURL_POLL_IN, CURL_POLL_OUT}) {
+      if ((events & event) != 0) {
+        await_event(watch, event);
+      }
+    }
+  }
+
+  void await_event(const std::weak_ptr<Descriptor>& watch, int event) {
+    const bool is_input = event == CURL_POLL_IN;
+    watch.lock()->async_wait(is_input ? Descriptor::wait_read : Descriptor::wait_write,
+                             [this, watch, event, is_input](const boost::system::error_code& /*error*/) {
+                               if (!watch.expired()) {
+                                 const int descriptor = watch.lock()->native_handle();
+                                 run_action(descriptor, is_input ? CURL_CSELECT_IN : CURL_CSELECT_OUT);
+                               }
+                               if (!watch.expired()) {
+                                 await_event(watch, event);
+                               }
+                             });
+  }
+
+  void set_timer(Duration delay) {
+    timer_ = delay < 0s ? Subscription()
+                        : loop_.schedule(loop_.now() + delay, [this] { run_action(CURL_SOCKET_TIMEOUT, 0); });
+  }
+
+  void run_action(int descriptor, int events) {
+    int count = 0;
+    curl_multi_socket_action(multi_.get(), descriptor, events, &count);
+    while (const CURLMsg* message = curl_multi_info_read(multi_.get(), &count)) {
+      results_.at(message->easy_handle).set_value(message->data.result);
+    }
+  }
+
+  EventLoop& loop_;
+  std::map<CURL*, Future<CURLcode>> results_;
+  std::map<int, std::shared_ptr<Descriptor>> watches_;
+  Subscription timer_;
+  /// Last, because its destruction calls watch_socket() and set_timer().
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(), &curl_multi_cleanup};
+};
+
+/// One request, without redirects.
+class HttpFetcher::Transfer {
+ public:
+  Transfer(const HttpFetcher& fetcher, const std::string& url, std::optional<ByteRange> range,
+           const BodyReceiver& receive_body, std::stop_token stop)
+      : fetcher_(fetcher), range_(range), receive_body_(receive_body), stop_(std::move(stop)) {
+    CURL* handle = get_handle();
+    curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
+    curl_easy_setopt(handle, CURLOPT_USERAGENT, client_name);
+    // Through a proxy from the environment, the filter would see only the proxy's address.
+    curl_easy_setopt(handle, CURLOPT_PROXY, "");
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    // Otherwise a cancelled transfer blocks the loop until its DNS query ends.
+    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, connect_timeout_s);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, silence_timeout_s);
+    if (range) {
+      curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-{}", range->begin, range->end - 1).c_str());
+    } else {
+      curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
+    }
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, this);
+    curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &Transfer::open_socket);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, this);
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &Transfer::write_body);
+  }
+
+  CURL* get_handle() const { return handle_.get(); }
+
+  /// Returns null unless the response is a redirect.
+  const char* find_redirect() const {
+    char* location = nullptr;
+    curl_easy_getinfo(get_handle(), CURLINFO_REDIRECT_URL, &location);
+    return location;
+  }
+
+  void check_result(CURLcode code) const {
+    // One address of a name may be refused while another is used.
+    if (failure_ && (code == CURLE_WRITE_ERROR || code == CURLE_COULDNT_CONNECT)) {
+      std::rethrow_exception(failure_);
+    }
+    if (code != CURLE_OK) {
+      throw Error(ErrorCode::host_unreachable, curl_easy_strerror(code));
+    }
+    check_status();
+    if (range_ && received_size_ != range_->size()) {
+      throw Error(ErrorCode::host_unreachable, "the response is shorter than the requested range");
+    }
+  }
+
+ private:
+  static int open_socket(void* context, curlsocktype /*purpose*/, curl_sockaddr* address) {
+    Transfer& transfer = *static_cast<Transfer*>(context);
+    try {
+      Endpoint endpoint;
+      endpoint.resize(address->addrlen);
+      std::memcpy(endpoint.data(), &address->addr, address->addrlen);
+      transfer.fetcher_.filter_.check_endpoint(endpoint);
+      FileDescriptor socket(
+          check_system_call(::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol), "socket"));
+      if (!transfer.fetcher_.source_address_.is_unspecified()) {
+        bind_source_address(socket.get(), transfer.fetcher_.source_address_);
+      }
+      return socket.release();
+    } catch (const std::exception&) {
+      transfer.failure_ = std::current_exception();
+      return CURL_SOCKET_BAD;
+    }
+  }
+
+  static std::size_t write_body(char* data, std::size_t /*unit_size*/, std::size_t size, void* context) {
+    Transfer& transfer = *static_cast<Transfer*>(context);
+    try {
+      transfer.check_status();
+      transfer.received_size_ += static_cast<std::int64_t>(size);
+      if (transfer.range_ && transfer.received_size_ > transfer.range_->size()) {
+        throw Error(ErrorCode::host_unreachable, "the server does not support range requests");
+      }
+      if (!transfer.stop_.stop_requested()) {
+        transfer.receive_body_({data, size});
+      }
+      return size;
+    } catch (const std::exception&) {
+      transfer.failure_ = std::current_exception();
+      return transfer.get_status() / 100 == 3 ? size : CURL_WRITEFUNC_ERROR;
+    }
+  }
+
+  long get_status() const {
+    long status = 0;
+    curl_easy_getinfo(get_handle(), CURLINFO_RESPONSE_CODE, &status);
+    return status;
+  }
+
+  void check_status() const {
+    const long status = get_status();
+    if (status == 200 && range_ && range_->begin > 0) {
+      throw Error(ErrorCode::host_unreachable, "the server does not support range requests");
+    }
+    if (status != 200 && status != 206) {
+      throw Error(status == 404 || status == 410 ? ErrorCode::not_found : ErrorCode::host_unreachable,
+                  fmt::format("HTTP status {}", status));
+    }
+  }
+
+  const HttpFetcher& fetcher_;
+  std::optional<ByteRange> range_;
+  const BodyReceiver& receive_body_;
+  std::stop_token stop_;
+  std::int64_t received_size_ = 0;
+  std::exception_ptr failure_;
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), &curl_easy_cleanup};
+};
+
+HttpFetcher::HttpFetcher(EventLoop& loop, const AddressFilter& filter, IpAddress source_address)
+    : filter_(filter), source_address_(std::move(source_address)), driver_(std::make_unique<Driver>(loop)) {}
+
+HttpFetcher::~HttpFetcher() = default;
+
+Task<std::string> HttpFetcher::fetch(std::string url, std::optional<ByteRange> range, BodyReceiver receive_body,
+                                     std::stop_token stop) {
+  for (int redirect_count = 0; redirect_count <= maximum_redirect_count; ++redirect_count) {
+    filter_.check_host_name(parse_authority(url).host);
+    Transfer transfer(*this, url, range, receive_body, stop);
+    const CURLcode code = co_await driver_->perform(transfer.get_handle(), stop);
+    if (const char* location = transfer.find_redirect()) {
+      url = location;
+    } else {
+      transfer.check_result(code);
+      co_return url;
+    }
+  }
+  throw Error(ErrorCode::host_unreachable, fmt::format("more than {} redirects", maximum_redirect_count));
+}
+
+}  // namespace playhead

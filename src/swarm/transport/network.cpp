@@ -1,0 +1,160 @@
+#include "swarm/transport/network.hpp"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/v6_only.hpp>
+
+#include "core/error.hpp"
+#include "core/log.hpp"
+#include "swarm/transport/tcp_stream.hpp"
+
+namespace playhead {
+namespace {
+
+namespace ip = boost::asio::ip;
+using boost::system::error_code;
+
+/// A free TCP port may be in use for UDP.
+constexpr int maximum_bind_attempt_count = 10;
+constexpr int udp_buffer_size = 2 << 20;
+/// Longer datagrams are dropped. It bounds what a uTP peer can make this host buffer.
+constexpr std::size_t maximum_datagram_size = 9000;
+/// Accepting fails while the process has no free descriptor.
+constexpr Duration accept_retry_interval = 1s;
+
+IpAddress choose_local_address(EventLoop& loop, const SwarmOptions& options) {
+  if (options.loopback_only) {
+    // Clients keep one connection per address, so each host on a machine takes one of 127.254.0.0/16.
+    const auto host_number = static_cast<std::uint32_t>(loop.draw_uniform() * 0xffff);
+    return options.listen_port == 0 ? ip::address_v4(0x7ffe0000 + host_number) : ip::address_v4::loopback();
+  }
+  error_code error;
+  ip::udp::socket(loop.get_io_context()).open(ip::udp::v6(), error);
+  return error ? IpAddress(ip::address_v4::any()) : ip::address_v6::any();
+}
+
+template <typename Socket>
+void open_socket(Socket& socket, const typename Socket::endpoint_type& endpoint) {
+  socket.close();
+  socket.open(endpoint.protocol());
+  if (endpoint.address().is_v6()) {
+    socket.set_option(ip::v6_only(false));
+  }
+}
+
+}  // namespace
+
+Network::Network(EventLoop& loop, const SwarmOptions& options, Acceptor accept_stream)
+    : loop_(loop),
+      filter_(options),
+      accept_stream_(std::move(accept_stream)),
+      local_address_(choose_local_address(loop, options)),
+      listener_(loop.get_io_context()),
+      udp_socket_(loop.get_io_context()),
+      datagram_(maximum_datagram_size + 1, 0),
+      utp_(loop, *this,
+           [this](std::shared_ptr<ByteStream> stream, const Endpoint& peer) {
+             accept_stream_(std::move(stream), peer, Transport::utp);
+           }),
+      http_(loop, filter_, local_address_) {
+  for (int attempt = 1; port_ == 0; ++attempt) {
+    const auto port = static_cast<std::uint16_t>(attempt == 1 ? options.listen_port : 0);
+    try {
+      open_sockets(port);
+    } catch (const boost::system::system_error& error) {
+      if (attempt == maximum_bind_attempt_count) {
+        throw;
+      }
+      if (port != 0) {
+        log_warning(
+            "swarm_listen_failed",
+            {{"message", fmt::format("swarm.listen_port {} is replaced by a free port: {}", port, error.what())}});
+      }
+    }
+  }
+  log_info("swarm_listening", {{"address", format_endpoint(listener_.local_endpoint())}});
+  start_accept();
+  start_receive();
+}
+
+void Network::open_sockets(std::uint16_t port) {
+  open_socket(listener_, {local_address_, port});
+  listener_.set_option(ip::tcp::acceptor::reuse_address(true));
+  listener_.bind({local_address_, port});
+  listener_.listen();
+  const ip::udp::endpoint udp_endpoint(local_address_, listener_.local_endpoint().port());
+  open_socket(udp_socket_, udp_endpoint);
+  udp_socket_.bind(udp_endpoint);
+  udp_socket_.non_blocking(true);
+  udp_socket_.set_option(ip::udp::socket::receive_buffer_size(udp_buffer_size));
+  udp_socket_.set_option(ip::udp::socket::send_buffer_size(udp_buffer_size));
+  port_ = udp_endpoint.port();
+}
+
+void Network::start_accept() {
+  listener_.async_accept([this](const error_code& error, ip::tcp::socket socket) {
+    if (error == boost::asio::error::operation_aborted) {
+      return;
+    }
+    if (error) {
+      accept_timer_ = loop_.schedule(loop_.now() + accept_retry_interval, [this] { start_accept(); });
+      return;
+    }
+    start_accept();
+    error_code closed;
+    const Endpoint remote = socket.remote_endpoint(closed);
+    if (const Endpoint peer = normalize_endpoint(remote.address(), remote.port()); filter_.allows(peer)) {
+      accept_stream_(accept_tcp_stream(std::move(socket)), peer, Transport::tcp);
+    }
+  });
+}
+
+void Network::start_receive() {
+  udp_socket_.async_receive_from(
+      boost::asio::buffer(datagram_), datagram_sender_, [this](const error_code& error, std::size_t size) {
+        if (error == boost::asio::error::operation_aborted) {
+          return;
+        }
+        const Endpoint sender = normalize_endpoint(datagram_sender_.address(), datagram_sender_.port());
+        const std::string datagram = datagram_.substr(0, size);
+        start_receive();
+        if (!error && size <= maximum_datagram_size && filter_.allows(sender)) {
+          receivers_.notify(sender, datagram);
+        }
+      });
+}
+
+void Network::send_datagram(const Endpoint& receiver, std::string_view datagram) {
+  if (filter_.allows(receiver)) {
+    const bool needs_mapping = local_address_.is_v6() && receiver.address().is_v4();
+    const IpAddress address =
+        needs_mapping ? ip::make_address_v6(ip::v4_mapped, receiver.address().to_v4()) : receiver.address();
+    error_code error;
+    udp_socket_.send_to(boost::asio::buffer(datagram), {address, receiver.port()}, 0, error);
+  }
+}
+
+std::shared_ptr<ByteStream> Network::connect(const Endpoint& peer, Transport transport) {
+  filter_.check_endpoint(peer);
+  if (transport == Transport::utp) {
+    return utp_.connect(peer);
+  }
+  ip::tcp::socket socket(loop_.get_io_context());
+  open_socket(socket, peer);
+  if (!local_address_.is_unspecified()) {
+    bind_source_address(socket.native_handle(), local_address_);
+  }
+  return connect_tcp_stream(std::move(socket), peer);
+}
+
+Task<std::vector<Endpoint>> Network::resolve(HostAndPort name, std::stop_token stop) {
+  filter_.check_host_name(name.host);
+  std::vector<Endpoint> endpoints = co_await resolve_host(loop_, std::move(name), std::move(stop));
+  const Endpoint first = endpoints.at(0);
+  std::erase_if(endpoints, [this](const Endpoint& endpoint) { return !filter_.allows(endpoint); });
+  if (endpoints.empty()) {
+    filter_.check_endpoint(first);
+  }
+  co_return endpoints;
+}
+
+}  // namespace playhead
