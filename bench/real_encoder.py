@@ -8,25 +8,26 @@ A wait ends when the video and the audio of the first segment have arrived. That
 """
 
 import argparse
+import hashlib
 import json
 import os
 import random
 import statistics
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
 
-import requests
-
 from saved_film import harness
 
-RENDITIONS = ("720p", "audio-0")
-SEGMENT_DURATION_S = 2
-BUFFER_DURATION_S = 30
-HEARTBEAT_INTERVAL_S = 10
+# The import above puts the harness on the path.
+from realtime_player import Player, sleep_until
+
+RENDITION = "720p"
+WAIT_TIMEOUT_S = 60
 
 
 def generate_film(directory: Path) -> Path:
@@ -42,72 +43,33 @@ def generate_film(directory: Path) -> Path:
     return film
 
 
-def sleep_until(deadline: float) -> None:
-    time.sleep(max(0, deadline - time.monotonic()))
-
-
 @dataclass
 class Viewer:
-    """A player that fetches segments in order, plays them in real time and states its playhead."""
+    """Times the waits and the stalls of one player."""
 
-    host: harness.Host
-    film_id: str
-    viewing: harness.Viewing | None = None
+    player: Player
     waits_s: list[float] = field(default_factory=list)
     stall_s: float = 0
     active_s: float = 0
-    first_segments: dict[int, list[bytes]] = field(default_factory=dict)
+    first_indexes: set[int] = field(default_factory=set)
 
-    def seek_to_segment(self, index: int) -> None:
-        start_time, position_s = time.monotonic(), (index + 0.5) * SEGMENT_DURATION_S
-        if self.viewing:
-            self.viewing.seek(position_s)
-        else:
-            self.viewing = self.host.open_viewing(self.film_id, position_s, RENDITIONS[0])
-        self.first_segments[index] = [self.viewing.fetch_segment(index, rendition) for rendition in RENDITIONS]
+    def seek_and_play(self, position_s: float, get_end_time: Callable[[], float]) -> None:
+        """get_end_time is called when the first segment has arrived."""
+        start_time = time.monotonic()
+        (self.player.seek if self.waits_s else self.player.open_viewing)(position_s)
+        index = self.player.find_segment(position_s)
+        if not self.player.fetch_segment(index, start_time + WAIT_TIMEOUT_S):
+            raise TimeoutError(f"segment {index} did not arrive within {WAIT_TIMEOUT_S} s")
         self.waits_s.append(time.monotonic() - start_time)
-        self.active_s += self.waits_s[-1]
-
-    def play_until(self, first_index: int, end_time: float) -> None:
-        assert self.viewing
-        statement_time = time.monotonic()
-        self.active_s += max(0, end_time - statement_time)
-        # While the viewer plays, its position is the time since origin_time.
-        origin_time = statement_time - first_index * SEGMENT_DURATION_S
-        self.viewing.send_statement(state="playing", position_s=first_index * SEGMENT_DURATION_S)
-        index = first_index + 1
-        while (now := time.monotonic()) < end_time:
-            if now > statement_time + HEARTBEAT_INTERVAL_S:
-                statement_time = now
-                self.viewing.send_statement(position_s=now - origin_time)
-            due_time = origin_time + index * SEGMENT_DURATION_S
-            sleep_until(min(due_time - BUFFER_DURATION_S, end_time))
-            if not self._fetch_before(index, min(due_time, end_time)) and due_time < end_time:
-                self.viewing.send_statement(state="waiting", position_s=index * SEGMENT_DURATION_S)
-                self._fetch_before(index, end_time)
-                stall_s = time.monotonic() - due_time
-                self.stall_s += stall_s
-                origin_time += stall_s
-                self.viewing.send_statement(state="playing")
-            index += 1
-
-    def _fetch_before(self, index: int, deadline: float) -> bool:
-        assert self.viewing
-        pending = list(RENDITIONS)
-        while pending and (timeout_s := deadline - time.monotonic()) > 0:
-            with suppress(requests.RequestException):
-                if self.viewing.request_segment(index, pending[0], timeout_s=timeout_s).ok:
-                    pending.pop(0)
-                else:
-                    time.sleep(0.25)
-        return not pending
+        self.first_indexes.add(index)
+        self.stall_s += self.player.play_until(index, get_end_time())
+        self.active_s += time.monotonic() - start_time
 
 
 def run_one_viewer(host: harness.Host, film_id: str, targets: list[int]) -> list[Viewer]:
-    viewer = Viewer(host, film_id)
-    for index in targets:
-        viewer.seek_to_segment(index)
-        viewer.play_until(index, time.monotonic() + 5)
+    viewer = Viewer(Player(host, film_id, RENDITION))
+    for position_s in targets:
+        viewer.seek_and_play(position_s, lambda: time.monotonic() + 5)
     return [viewer]
 
 
@@ -115,11 +77,10 @@ def run_twelve_viewers(host: harness.Host, film_id: str, targets: list[int]) -> 
     start_time = time.monotonic()
 
     def run_viewer(group: int) -> Viewer:
-        viewer = Viewer(host, film_id)
+        viewer = Viewer(Player(host, film_id, RENDITION))
         sleep_until(start_time + 8 * group)
-        for count, index in enumerate(targets[group:12:3], 1):
-            viewer.seek_to_segment(index)
-            viewer.play_until(index, start_time + 8 * group + 30 * count)
+        for count, position_s in enumerate(targets[group:12:3], 1):
+            viewer.seek_and_play(position_s, lambda: start_time + 8 * group + 30 * count)
         return viewer
 
     with ThreadPoolExecutor(12) as pool:
@@ -142,10 +103,7 @@ def fetch_whole_source(host: harness.Host, film_id: str, swarm: harness.Swarm, s
 
 def summarize_viewers(viewers: list[Viewer], film: harness.Film) -> dict[str, float]:
     received = {
-        (index, *pair)
-        for viewer in viewers
-        for index, segments in viewer.first_segments.items()
-        for pair in zip(RENDITIONS, segments)
+        segment for viewer in viewers for segment in viewer.player.received if segment[1] in viewer.first_indexes
     }
     waits_s = [wait_s for viewer in viewers for wait_s in viewer.waits_s[1:]]
     stall_s = sum(viewer.stall_s for viewer in viewers)
@@ -158,7 +116,8 @@ def summarize_viewers(viewers: list[Viewer], film: harness.Film) -> dict[str, fl
         "stall_s": stall_s,
         "frozen_ratio": frozen_s / sum(viewer.active_s for viewer in viewers),
         "wrong_segment_count": sum(
-            content != film.compute_reference(rendition, index) for index, rendition, content in received
+            digest != hashlib.sha256(film.compute_reference(rendition, index)).hexdigest()
+            for rendition, index, digest in received
         ),
     }
 
@@ -182,7 +141,7 @@ def run_scenario(environment: harness.Environment, arguments: argparse.Namespace
     index_s = time.monotonic() - start_time
 
     # The targets are further apart than a viewer plays and the host encodes ahead.
-    candidates = range(80, int(duration_s / SEGMENT_DURATION_S) - 80, 77)
+    candidates = range(161, int(duration_s) - 159, 154)
     targets = random.Random(arguments.seed).sample(candidates, arguments.seek_count + 1 if is_cold else 12)
     if not is_cold:
         fetch_whole_source(host, film_id, swarm, os.path.getsize(path))
@@ -194,7 +153,7 @@ def run_scenario(environment: harness.Environment, arguments: argparse.Namespace
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("scenario", choices=["one-viewer", "twelve-viewers"])
-    parser.add_argument("--film", type=Path, help="a film with audio and 2 s segments, instead of the generated one")
+    parser.add_argument("--film", type=Path, help="a film to use instead of the generated one")
     parser.add_argument("--duration-s", type=float, default=3600, help="the duration of --film")
     parser.add_argument("--seek-count", type=int, default=20, help="for one-viewer")
     parser.add_argument("--seed", type=int, default=1)

@@ -15,10 +15,10 @@ from pathlib import Path
 
 from harness import Host, send_request, wait_until
 from harness.process import Json
+from realtime_player import Player
 
 from .options import Options
 from .peers import Peer, compute_floor_s, draw_peers, list_initial_seeders
-from .player import Player
 from .relay import HOST_ADDRESS
 from .source import Source
 from .swarm import RealSwarm, SimulatedSwarm, start_swarm
@@ -72,7 +72,7 @@ class Measurement:
     def measure_run(self) -> Json:
         first_s, *seek_targets_s, last_s = draw_targets(self.source, self.options.seek_count + 2, self.generator)
         film_id, index_s = self._add_film()
-        player = Player(self.host, film_id, self.source, self.options.rendition, self.options.tolerance_s)
+        player = Player(self.host, film_id, self.options.rendition, self.options.tolerance_s)
         time.sleep(self.options.open_delay_s)
         waits = [self._measure_wait(player, "open", first_s)]
         waits += [self._measure_wait(player, "seek", target_s) for target_s in seek_targets_s]

@@ -33,6 +33,11 @@ bool SegmentTimeline::matches_playlist(std::string_view playlist) const {
   std::vector<std::int32_t> first_frames{0};
   double end_s = 0;
   for (std::size_t offset = playlist.find(tag); offset != std::string_view::npos; offset = playlist.find(tag)) {
+    const SegmentIndex index(std::ssize(first_frames) - 1);
+    if (playlist.substr(0, offset).find("#EXT-X-PLAYHEAD-SEEK-POINT") != std::string_view::npos &&
+        !is_seek_point(index)) {
+      return false;
+    }
     playlist.remove_prefix(offset + tag.size());
     double duration_s = 0;
     std::from_chars(playlist.begin(), playlist.end(), duration_s);

@@ -30,7 +30,8 @@ class SegmentTimeline {
   }
   /// Returns the last seek point at or before `index`.
   SegmentIndex find_seek_point(SegmentIndex index) const;
-  /// Returns whether the #EXTINF durations of a media playlist are those of this timeline, to the nearest frame.
+  /// Returns whether the #EXTINF durations of a media playlist are those of this timeline, to the nearest frame, and
+  /// each segment that it marks as a seek point is one.
   bool matches_playlist(std::string_view playlist) const;
 
  private:

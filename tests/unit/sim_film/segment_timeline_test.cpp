@@ -25,5 +25,10 @@ TEST_F(SegmentTimelineTest, MatchesOnlyAPlaylistWithTheSameBoundaries) {
   EXPECT_FALSE(timeline.matches_playlist("#EXTINF:2.5,\n#EXTINF:2.5,\n"));
 }
 
+TEST_F(SegmentTimelineTest, RejectsASeekPointTagOnASegmentWithoutAKeyframe) {
+  EXPECT_TRUE(timeline.matches_playlist("#EXTINF:2.5,\n#EXTINF:2.5,\n#EXT-X-PLAYHEAD-SEEK-POINT\n#EXTINF:2,\n"));
+  EXPECT_FALSE(timeline.matches_playlist("#EXTINF:2.5,\n#EXT-X-PLAYHEAD-SEEK-POINT\n#EXTINF:2.5,\n#EXTINF:2,\n"));
+}
+
 }  // namespace
 }  // namespace playhead::sim

@@ -11,11 +11,10 @@ from itertools import accumulate, count
 import requests
 from harness import Host, Viewing, get_error_code, get_json, send_request
 
-from .source import TIME_TOLERANCE_S, Source
-
 BUFFER_S = 30
 SEGMENT_TIMEOUT_S = 10
 RETRY_DELAY_S = 0.25
+HEARTBEAT_INTERVAL_S = 10
 # Moves a stated position off a segment boundary, which the playlist rounds.
 BOUNDARY_OFFSET_S = 0.001
 
@@ -25,12 +24,13 @@ def sleep_until(deadline: float) -> None:
 
 
 class Player:
-    def __init__(self, host: Host, film_id: str, source: Source, rendition: str, tolerance_s: float) -> None:
+    def __init__(self, host: Host, film_id: str, rendition: str, tolerance_s: float = 0) -> None:
         # The (rendition, index, SHA-256) of each segment that arrived.
         self.received: set[tuple[str, int, str]] = set()
         self.refusal_counts: Counter[str] = Counter()
         self.segment_starts_s: list[float] = []
-        self._url, self._film_id, self._source = host.url, film_id, source
+        self._seek_points: list[int] = []
+        self._url, self._film_id = host.url, film_id
         self._headers = {"Authorization": f"Bearer {host.make_token('viewer')}"}
         self._renditions, self._tolerance_s = [rendition], tolerance_s
         self._viewing: Viewing
@@ -50,6 +50,7 @@ class Player:
         self._renditions[1:] = re.findall(r'TYPE=AUDIO,.*DEFAULT=YES.*URI="([^/]+)/', multivariant)[:1]
         playlist = self._viewing.request_path(f"{self._renditions[0]}/index.m3u8").text
         self.segment_starts_s = list(accumulate(map(float, re.findall(r"#EXTINF:([0-9.]+)", playlist)), initial=0.0))
+        self._seek_points = [int(index) for index in re.findall(r"#EXT-X-PLAYHEAD-SEEK-POINT\n.*\n(\d+)", playlist)]
         return position_s
 
     def seek(self, position_s: float) -> float:
@@ -69,9 +70,8 @@ class Player:
     def find_first_segment(self, position_s: float) -> int:
         """Return the first segment that position_s needs. `source` decodes only from a seek point on."""
         index = self.find_segment(position_s)
-        while self._renditions[0] == "source" and index > 0 and not self._is_seek_point(index):
-            index -= 1
-        return index
+        is_source = self._renditions[0] == "source"
+        return self._seek_points[bisect_right(self._seek_points, index) - 1] if is_source else index
 
     def fetch_segment(self, index: int, deadline: float) -> bool:
         """Return whether the video and the audio arrived before deadline."""
@@ -81,7 +81,11 @@ class Player:
         """Play from the start of segment first_index until end_time, and return the stalled seconds."""
         self._state_segment(first_index, "playing")
         origin_time, stall_s = time.monotonic() - self.segment_starts_s[first_index], 0.0
+        heartbeat_time = time.monotonic() + HEARTBEAT_INTERVAL_S
         for index in count(first_index + 1):
+            if time.monotonic() > heartbeat_time:
+                heartbeat_time = time.monotonic() + HEARTBEAT_INTERVAL_S
+                self._viewing.send_statement(position_s=time.monotonic() - origin_time - stall_s)
             due_time = origin_time + stall_s + self.segment_starts_s[index]
             sleep_until(min(due_time - BUFFER_S, end_time))
             if not self.fetch_segment(index, min(due_time, end_time)) and due_time < end_time:
@@ -95,10 +99,6 @@ class Player:
 
     def _describe_range(self, position_s: float) -> dict[str, float]:
         return {"min_s": position_s - self._tolerance_s, "max_s": position_s + self._tolerance_s}
-
-    def _is_seek_point(self, index: int) -> bool:
-        start_s = self.segment_starts_s[index]
-        return start_s - self._source.find_keyframe_time_s(start_s) < TIME_TOLERANCE_S
 
     def _state_segment(self, index: int, state: str) -> None:
         self._viewing.send_statement(position_s=self.segment_starts_s[index] + BOUNDARY_OFFSET_S, state=state)
