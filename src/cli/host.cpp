@@ -3,18 +3,22 @@
 #include <csignal>
 #include <thread>
 
+#include <boost/algorithm/string/split.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "cli/replace_process.hpp"
 #include "cli/roles/coordination.hpp"
 #include "cli/roles/production.hpp"
 #include "cli/secret_file.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
+#include "encoder_host/host_health.hpp"
 #include "net/rpc/socket_rpc.hpp"
+#include "store/segment_store.hpp"
 #include "swarm/bittorrent_swarm.hpp"
 #include "swarm/lingering_swarm.hpp"
 
@@ -62,7 +66,8 @@ class Host {
     loop_.shut_down();
   }
 
-  void run() {
+  /// Returns whether the host has stopped in order to restart.
+  bool run() {
     protect_fleet_addresses();
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::is_admin_request, &edge_),
@@ -70,6 +75,7 @@ class Host {
     log_info("listening", {{"address", server_.get_address().to_string()}, {"profile", info_.profile}});
     wait_for_signal();
     run_until_complete(loop_, serve_and_drain());
+    return is_restarting_;
   }
 
  private:
@@ -113,7 +119,7 @@ class Host {
   void handle_signal(int signal) {
     if (signal == SIGHUP) {
       reload_secrets();
-    } else if (termination_requested_.is_ready()) {
+    } else if (termination_requested_.is_ready() && !std::exchange(is_restarting_, false)) {
       loop_.stop();
     } else {
       termination_requested_.set_value();
@@ -130,9 +136,20 @@ class Host {
     }
   }
 
+  void handle_health_change() {
+    const std::optional<Error>& sickness = health_.get_sickness();
+    cluster_.set_sick(sickness.has_value());
+    if (sickness && sickness->get_code() == ErrorCode::profile_mismatch && !termination_requested_.is_ready()) {
+      log_warning("restarting_after_upgrade");
+      is_restarting_ = true;
+      termination_requested_.set_value();
+    }
+  }
+
   Json describe_host() const {
     Json description = cluster_.describe_host();
     description.update(coordination_.describe_host());
+    description["sickness"] = health_.get_sickness() ? Json(health_.get_sickness()->what()) : Json();
     return description;
   }
 
@@ -162,6 +179,7 @@ class Host {
   boost::asio::signal_set signals_{loop_.get_io_context(), SIGTERM, SIGINT, SIGHUP};
   Future<> started_{loop_};
   Future<> termination_requested_{loop_};
+  bool is_restarting_ = false;
 
   HttpServer server_{loop_, parse_host_port(config_.listen), config_.http};
   HostInfo info_ = describe_local_host(config_, server_.get_address());
@@ -176,12 +194,26 @@ class Host {
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
   Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
+  HostHealth health_{loop_,
+                     {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),
+                      std::bind_front(&Storage::check_disk, &storage_)},
+                     [this] { handle_health_change(); }};
+  Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
+  Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,
                                             production_.get_producer(), config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
 };
+
+[[noreturn]] void restart_program(const Config& config) {
+  std::vector<std::string> arguments;
+  boost::split(arguments, read_file("/proc/self/cmdline"), [](char character) { return character == '\0'; });
+  arguments.pop_back();
+  arguments.front() = config.encoder.worker_program.parent_path() / "playhead";
+  replace_process(std::move(arguments));
+}
 
 }  // namespace
 
@@ -194,7 +226,9 @@ void run_host(const Config& config) {
   get_system_disk().sync(config.data_directory / "..");
   const FileDescriptor lock = lock_data_directory(config.data_directory);
   create_secret_file(config.get_secret_path());
-  Host(config).run();
+  if (Host(config).run()) {
+    restart_program(config);
+  }
 }
 
 }  // namespace playhead

@@ -1,9 +1,9 @@
 #include <fcntl.h>
-#include <unistd.h>
 
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/host.hpp"
+#include "cli/replace_process.hpp"
 #include "cli/secret_file.hpp"
 #include "cli/settings_file.hpp"
 #include "edge/tokens.hpp"
@@ -123,10 +123,7 @@ void add_reference_command(CLI::App& app) {
   command->callback([command] {
     std::vector<std::string> arguments = command->remaining();
     arguments.insert(arguments.begin(), {EncoderOptions().worker_program, command->get_name()});
-    std::vector<char*> pointers(arguments.size() + 1);
-    std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
-    ::execv(pointers.front(), pointers.data());
-    throw_errno("cannot run " + arguments.front());
+    replace_process(std::move(arguments));
   });
 }
 

@@ -65,11 +65,11 @@ class Catalogue {
   virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
   virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;
 
-  /// If the film exists, it keeps its record and gains the trackers and web seeds of `torrent`. One that failed for a
-  /// retryable cause is indexed again.
+  /// If the film exists, it keeps its record and gains the trackers and web seeds of `torrent`. One that has failed is
+  /// indexed again.
   virtual Task<> add_film(FilmRecord record, TorrentDescription torrent) = 0;
   /// Replaces the record, and the torrent if one is given. Throws ErrorCode::not_found if the film has been removed.
-  Task<> update_film(FilmRecord record, std::optional<TorrentDescription> torrent) {
+  Task<> update_film(const FilmRecord& record, std::optional<TorrentDescription> torrent) {
     const auto replace = [record](FilmRecord& current) {
       current = record;
       return true;

@@ -11,7 +11,7 @@ constexpr std::size_t relay_rank_count = 4;
 
 std::optional<HostId> OwnerRouter::find_owner(const FilmId& film) const {
   const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
-  return record ? select_owner(*record) : std::nullopt;
+  return record ? std::optional(select_owner(*record)) : std::nullopt;
 }
 
 bool OwnerRouter::has_owner_changed(const FilmId& film) const {
@@ -30,18 +30,13 @@ void OwnerRouter::record_failure(const FilmId& film) {
   route.relay_rank = (route.relay_rank + 1) % relay_rank_count;
 }
 
-std::optional<HostId> OwnerRouter::select_owner(const FilmRecord& film) const {
+HostId OwnerRouter::select_owner(const FilmRecord& film) const {
   const std::optional<HostId> current = get_route(film.id).owner;
-  return current && membership_.is_reachable(*current) ? current : find_film_owner(membership_, film);
+  return current && membership_.is_reachable(*current) ? *current : find_film_owner(membership_, film);
 }
 
 Task<HostId> OwnerRouter::fetch_owner(FilmId film) const {
-  const std::shared_ptr<const FilmRecord> record = co_await fetch_ready_film(catalogue_, std::move(film));
-  const std::optional<HostId> owner = select_owner(*record);
-  if (!owner) {
-    throw make_no_owner_error(record->profile);
-  }
-  co_return *owner;
+  co_return select_owner(*co_await fetch_ready_film(catalogue_, std::move(film)));
 }
 
 std::optional<HostId> OwnerRouter::find_relay(const FilmId& film) const {

@@ -30,7 +30,7 @@ class OwnerRouter {
   }
 
   /// Keeps to the acknowledged owner while it is reachable, so that a returning host gets the film only by handover.
-  /// Returns nullopt if the film has no owner or is not in the catalogue.
+  /// Returns nullopt if the film is not in the catalogue.
   std::optional<HostId> find_owner(const FilmId& film) const;
   /// Returns whether a host other than the acknowledged owner ranks first for the film.
   bool has_owner_changed(const FilmId& film) const;
@@ -48,7 +48,7 @@ class OwnerRouter {
   };
 
   Route get_route(const FilmId& film) const { return routes_.contains(film) ? routes_.at(film) : Route(); }
-  std::optional<HostId> select_owner(const FilmRecord& film) const;
+  HostId select_owner(const FilmRecord& film) const;
   Task<HostId> fetch_owner(FilmId film) const;
   std::optional<HostId> find_relay(const FilmId& film) const;
 

@@ -1,31 +1,69 @@
 #include "coordination/ownership.hpp"
 
+#include <ranges>
+
 namespace playhead {
 
-std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
+namespace {
+
+/// Ranks only the hosts of `profile`, if it is given.
+std::vector<HostId> rank_healthy_hosts(const Membership& membership, const ProfileId* profile, std::string_view key,
                                        std::size_t count) {
-  const auto has_other_profile = [&](const HostId& host) { return membership.get_hosts().at(host).profile != profile; };
+  const auto is_sick = [&](const HostId& host) { return membership.get_hosts().at(host).is_sick; };
+  const auto has_other_profile = [&](const HostId& host) {
+    return profile && membership.get_hosts().at(host).profile != *profile;
+  };
   std::vector<HostId> hosts = membership.rank_hosts(key, count);
-  if (std::ranges::any_of(hosts, has_other_profile)) {
+  if (std::ranges::any_of(hosts, has_other_profile) || std::ranges::any_of(hosts, is_sick)) {
     hosts = membership.rank_hosts(key, membership.get_hosts().size());
     std::erase_if(hosts, has_other_profile);
+    if (!std::ranges::all_of(hosts, is_sick)) {
+      std::erase_if(hosts, is_sick);
+    }
     hosts.resize(std::min(hosts.size(), count));
   }
   return hosts;
 }
 
-std::optional<HostId> find_film_owner(const Membership& membership, const FilmRecord& film) {
+bool is_draining_or_sick(const HostInfo& host) { return host.is_draining || host.is_sick; }
+
+}  // namespace
+
+bool has_profile_host(const Membership& membership, const ProfileId& profile) {
+  return std::ranges::any_of(std::views::values(membership.get_hosts()),
+                             [&](const HostInfo& host) { return host.profile == profile; });
+}
+
+std::optional<ProfileId> find_successor_profile(const Membership& membership, const ProfileId& profile) {
+  std::map<ProfileId, std::size_t> host_counts;
+  for (const HostInfo& host : std::views::values(membership.get_hosts())) {
+    ++host_counts[host.profile];
+  }
+  const auto& [most_common, count] =
+      *std::ranges::max_element(host_counts, {}, [](const auto& entry) { return entry.second; });
+  const bool is_superseded =
+      !host_counts.contains(profile) || (most_common != profile && 2 * count > membership.get_hosts().size());
+  return is_superseded ? std::optional(most_common) : std::nullopt;
+}
+
+std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
+                                       std::size_t count) {
+  return has_profile_host(membership, profile) ? rank_healthy_hosts(membership, &profile, key, count)
+                                               : std::vector<HostId>();
+}
+
+HostId find_film_owner(const Membership& membership, const FilmRecord& film) {
   const std::vector<HostId> hosts = rank_profile_hosts(membership, film.profile, film.id.value, 1);
-  return hosts.empty() ? std::nullopt : std::optional(hosts.front());
+  return hosts.empty() ? rank_healthy_hosts(membership, nullptr, film.id.value, 1).front() : hosts.front();
 }
 
 bool is_host_leaving(const Membership& membership, const HostId& host) {
   const auto found = membership.get_hosts().find(host);
-  if (found == membership.get_hosts().end() || !found->second.is_draining) {
+  if (found == membership.get_hosts().end() || !is_draining_or_sick(found->second)) {
     return false;
   }
   const std::vector<HostId> successors = rank_profile_hosts(membership, found->second.profile, host.value, 1);
-  return !successors.empty() && !membership.get_hosts().at(successors.front()).is_draining;
+  return !successors.empty() && !is_draining_or_sick(membership.get_hosts().at(successors.front()));
 }
 
 Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, FilmId film) {
@@ -36,10 +74,12 @@ Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, F
   co_return record;
 }
 
-Error make_no_owner_error(const ProfileId& profile) {
+Error make_no_encoder_error(const ProfileId& profile, const std::vector<RenditionId>& available_renditions) {
   return {ErrorCode::over_capacity,
-          fmt::format("no reachable host has the film's encoder profile {}", profile),
-          {{"available_renditions", Json::array()}}};
+          fmt::format("no reachable host has the film's encoder profile {}; it moves to the fleet's profile once its "
+                      "source is available",
+                      profile),
+          {{"available_renditions", available_renditions}}};
 }
 
 }  // namespace playhead

@@ -7,21 +7,29 @@
 
 namespace playhead {
 
-/// Returns the first `count` hosts in the rendezvous order of `key` whose encoders make `profile`.
+/// Returns whether a registered host, reachable or not, makes `profile`.
+bool has_profile_host(const Membership& membership, const ProfileId& profile);
+
+/// Returns the profile to which a film of `profile` moves if it gets no encoder: the most common one if no host has
+/// `profile`, or else another one that more than half of the hosts have. So a film never moves back and forth.
+std::optional<ProfileId> find_successor_profile(const Membership& membership, const ProfileId& profile);
+
+/// Returns the first `count` hosts in the rendezvous order of `key` whose encoders make `profile`, leaving out sick
+/// hosts unless no other is left.
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count);
 
-/// Returns the host that indexes and plans the film and holds its swarm session, or nullopt if no reachable host has
-/// the film's profile.
-std::optional<HostId> find_film_owner(const Membership& membership, const FilmRecord& film);
+/// Returns the host that indexes and plans the film and holds its swarm session. It has the film's profile if a
+/// reachable host does.
+HostId find_film_owner(const Membership& membership, const FilmRecord& film);
 
-/// Returns whether `host` is draining, and another one can take its work.
+/// Returns whether `host` is draining or sick, and another one can take its work.
 bool is_host_leaving(const Membership& membership, const HostId& host);
 
 /// Returns the record of a film that is ready; throws ErrorCode::not_found.
 Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, FilmId film);
 
-/// Returns the error for a film without an owner. It is retryable, because a partition or a restart may be the cause.
-Error make_no_owner_error(const ProfileId& profile);
+/// Returns the refusal for a film whose profile no reachable host has. It is retryable, because the film may move.
+Error make_no_encoder_error(const ProfileId& profile, const std::vector<RenditionId>& available_renditions);
 
 }  // namespace playhead

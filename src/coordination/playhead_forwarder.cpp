@@ -9,10 +9,20 @@ bool has_changes(const PlayheadBatch& batch) {
   return !batch.playheads.empty() || !batch.released.empty() || !batch.closed.empty();
 }
 
+std::optional<ProfileId> find_profile(const Catalogue& catalogue, const FilmId& film) {
+  const std::shared_ptr<const FilmRecord> record = catalogue.find_film(film);
+  return record ? std::optional(record->profile) : std::nullopt;
+}
+
 }  // namespace
 
-PlayheadForwarder::PlayheadForwarder(EventLoop& loop, HostId local_host, Membership& membership, OwnerRouter& router)
-    : loop_(loop), local_host_(std::move(local_host)), router_(router) {
+PlayheadForwarder::PlayheadForwarder(EventLoop& loop, HostId local_host, Membership& membership, Catalogue& catalogue,
+                                     OwnerRouter& router)
+    : loop_(loop),
+      local_host_(std::move(local_host)),
+      catalogue_(catalogue),
+      router_(router),
+      catalogue_subscription_(catalogue.subscribe(std::bind_front(&PlayheadForwarder::handle_film_change, this))) {
   membership_subscription_ = membership.subscribe([this] {
     for (const auto& [film, forwarded] : films_) {
       if (router_.has_owner_changed(film)) {
@@ -54,10 +64,23 @@ void PlayheadForwarder::resend_playheads(const FilmId& film) {
 PlayheadForwarder::ForwardedFilm& PlayheadForwarder::open_film(const FilmId& film) {
   const auto [entry, is_new] = films_.try_emplace(film, Condition(loop_));
   if (is_new) {
+    entry->second.profile = find_profile(catalogue_, film);
     loop_.supervise("edge.forward_playheads", [this, film] { return forward_playheads(film); });
   }
   entry->second.has_work.notify_all();
   return entry->second;
+}
+
+void PlayheadForwarder::handle_film_change(const FilmId& film) {
+  if (!films_.contains(film)) {
+    return;
+  }
+  ForwardedFilm& forwarded = open_film(film);
+  const std::optional<ProfileId> previous_profile = std::exchange(forwarded.profile, find_profile(catalogue_, film));
+  if (previous_profile && previous_profile != forwarded.profile) {
+    forwarded.playheads.clear();
+    forwarded.pending = {};
+  }
 }
 
 Task<> PlayheadForwarder::forward_playheads(FilmId film) {

@@ -34,9 +34,8 @@ struct OwnerRequest {
 
 template <typename Body>
 struct RpcCodec<OwnerRequest<Body>> {
-  static RpcMessage encode(OwnerRequest<Body> request, TimePoint now) {
-    return {.body = Json::array(
-                {request.film, RpcCodec<Body>::encode(std::move(request.body), now).body, request.is_forwarded})};
+  static RpcMessage encode(const OwnerRequest<Body>& request, TimePoint now) {
+    return {.body = Json::array({request.film, RpcCodec<Body>::encode(request.body, now).body, request.is_forwarded})};
   }
   static OwnerRequest<Body> decode(const RpcMessage& message, TimePoint now) {
     const Json& fields = message.body;

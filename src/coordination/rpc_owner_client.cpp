@@ -16,7 +16,7 @@ RpcOwnerClient::RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership
     : loop_(loop),
       segments_(segments),
       router_(rpc, membership, catalogue),
-      forwarder_(loop, rpc.get_local_host(), membership, router_),
+      forwarder_(loop, rpc.get_local_host(), membership, catalogue, router_),
       poller_(loop, rpc, router_, forwarder_),
       relay_(loop, rpc, router_) {}
 

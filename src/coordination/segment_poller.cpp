@@ -10,7 +10,7 @@ constexpr Duration poll_timeout = poll_duration + 1s;
 /// Returns whether `code` is an owner's answer, as opposed to a failure to get one.
 bool is_refusal(ErrorCode code) {
   return code == ErrorCode::over_capacity || code == ErrorCode::swarm_unavailable || code == ErrorCode::disk_full ||
-         code == ErrorCode::profile_mismatch || code == ErrorCode::source_damaged;
+         code == ErrorCode::encoder_failed || code == ErrorCode::profile_mismatch || code == ErrorCode::source_damaged;
 }
 
 }  // namespace
@@ -43,7 +43,8 @@ Task<> SegmentPoller::poll_segment(PollKey key) {
       }
       continue;
     } catch (const Error& error) {
-      if (is_refusal(error.get_code())) {
+      const bool is_removed = error.get_code() == ErrorCode::not_found && !router_.find_owner(key.segment.track.film);
+      if (is_removed || is_refusal(error.get_code())) {
         poll.hosts.set_error(error);
         break;
       }

@@ -4,6 +4,7 @@
 #include "edge/film_api.hpp"
 #include "edge/health_api.hpp"
 #include "edge/library_api.hpp"
+#include "edge/link_upgrader.hpp"
 #include "edge/local_host.hpp"
 #include "edge/media_api.hpp"
 #include "edge/router.hpp"
@@ -35,15 +36,18 @@ struct Edge::Parts {
     using enum Role;
     using std::bind_front;
     const auto with_context = [this](auto handler) { return bind_front(handler, std::ref(film_context)); };
+    const auto with_upgrade = [this](auto handler) {
+      return bind_front(&LinkUpgrader::upgrade_or_handle, &link_upgrader, bind_front(handler, &media_api));
+    };
     const auto get_page = bind_front(&get_web_file, std::ref(host.loop), std::cref(host.options));
     const std::string viewing = "/v1/viewings/{viewing_id}";
     return {
-        {"GET", viewing + "/master.m3u8", anonymous, bind_front(&MediaApi::get_master_playlist, &media_api)},
+        {"GET", viewing + "/master.m3u8", anonymous, with_upgrade(&MediaApi::get_master_playlist)},
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
         {"GET", viewing + "/gap.vtt", anonymous, bind_front(&MediaApi::get_subtitle_gap, &media_api)},
-        {"GET", viewing + "/film.m3u", anonymous, bind_front(&MediaApi::get_link_file, &media_api)},
+        {"GET", viewing + "/film.m3u", anonymous, with_upgrade(&MediaApi::get_link_file)},
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
         {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
@@ -85,6 +89,8 @@ struct Edge::Parts {
   ViewingApi viewing_api{rpc,      host.membership, host.catalogue, host.secrets, host.options, host.generate_bytes,
                          viewings, generations,     seek_points};
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
+  LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
+                             host.indexes, host.secrets,    viewing_api};
   FilmApiContext film_context{
       host.loop,     host.rpc,    host.membership, host.catalogue,
       host.segments, host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};

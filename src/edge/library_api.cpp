@@ -142,8 +142,8 @@ Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& re
     co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", "private, max-age=86400"}}, *poster};
   }
   // The owner makes a lost poster again only if it is in the film's swarm anyway.
-  if (const auto owner = find_film_owner(context.membership, *film); owner && film->state == FilmState::ready) {
-    context.loop.spawn(request_backfill(context.rpc, *owner, {key}));
+  if (film->state == FilmState::ready) {
+    context.loop.spawn(request_backfill(context.rpc, find_film_owner(context.membership, *film), {key}));
   }
   throw Error(ErrorCode::not_found, fmt::format("film {} has no poster", film->id));
 }

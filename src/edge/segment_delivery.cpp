@@ -48,6 +48,10 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
       if (error.get_code() == ErrorCode::timeout) {
         break;
       }
+      if (error.get_code() == ErrorCode::profile_mismatch) {
+        // The owner's catalogue and this host's disagree about a move. The retry finds the viewing closed, or served.
+        throw Error(ErrorCode::hold_timeout, "the film is moving to another encoder profile");
+      }
       // Otherwise the generation that the request waited for has begun, or the viewing has expired.
       if (error.get_code() != ErrorCode::cancelled || request.disconnected.stop_requested()) {
         throw;

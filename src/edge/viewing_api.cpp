@@ -86,7 +86,8 @@ Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
     film = co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, options_.hold_timeout, request.disconnected);
   }
   if (film->profile != id.claims.profile) {
-    throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing");
+    throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing",
+                {{"reason", "profile_changed"}});
   }
   co_return ViewedFilm{std::move(id), std::move(film)};
 }

@@ -23,6 +23,7 @@ class ViewingApi {
              ByteGenerator generate_bytes, ViewingTable& viewings, GenerationRegister& generations,
              SeekPointFinder& seek_points);
 
+  ViewingId authenticate_viewing(const ApiRequest& request) const;
   /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
   /// another profile, whose segments a player must not mix with those that it has.
   Task<ViewedFilm> resolve_viewing(const ApiRequest& request) const;
@@ -38,7 +39,6 @@ class ViewingApi {
   std::string make_link_url(const ViewingId& id, std::string_view name, std::int64_t start_ms) const;
 
  private:
-  ViewingId authenticate_viewing(const ApiRequest& request) const;
   void refuse_if_in_minority(const ViewingId& id) const;
   bool should_move(const ViewingId& id) const;
   void limit_statement_rate(const ViewingId& id) const;

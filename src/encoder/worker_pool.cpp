@@ -15,13 +15,14 @@ constexpr Duration maximum_start_interval = 1s;
 
 }  // namespace
 
-WorkerPool::WorkerPool(EventLoop& loop, const std::filesystem::path& data_directory, const EncoderOptions& options)
+WorkerPool::WorkerPool(EventLoop& loop, const std::filesystem::path& data_directory, WorkerLauncher& launcher)
     : loop_(loop),
       lock_directory_(data_directory / "encoder-slots"),
-      options_(options),
-      slots_(options.budget),
+      launcher_(launcher),
+      options_(launcher.get_options()),
+      slots_(options_.budget),
       worker_started_(loop) {
-  for (std::size_t slot = 0; options.prestart_workers && slot < slots_.size(); ++slot) {
+  for (std::size_t slot = 0; options_.prestart_workers && slot < slots_.size(); ++slot) {
     start_supervision(slot);
   }
 }
@@ -58,6 +59,7 @@ Task<> WorkerPool::supervise_slot(std::size_t slot) {
     state.worker.reset();
     log_warning("worker_failed", {{"slot", slot}, {"reason", state.last_failure}});
     get_counter("playhead_worker_failures_total", "Encoder processes that exited, hung or did not start.").Increment();
+    launcher_.report_failure();
     const Duration lifetime = loop_.now() - start_time;
     if (lifetime > maximum_start_interval) {
       backoff.reset();
@@ -67,7 +69,7 @@ Task<> WorkerPool::supervise_slot(std::size_t slot) {
 }
 
 std::shared_ptr<WorkerProcess> WorkerPool::start_worker(std::size_t slot, const FileDescriptor& lock) {
-  ChildOptions command = make_worker_command(options_, "encode");
+  ChildOptions command = launcher_.make_command("encode");
   command.arguments.push_back(fmt::format("--slot={}", slot));
   command.descriptors[worker_slot_lock_descriptor] = lock.get();
   return std::make_shared<WorkerProcess>(loop_, options_, std::move(command));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "encoder/worker_process.hpp"
+#include "encoder/worker_launcher.hpp"
 
 namespace playhead {
 
@@ -11,8 +11,7 @@ namespace playhead {
 /// count against the budget of the host that restarts in its data directory.
 class WorkerPool {
  public:
-  /// `options` must outlive this object.
-  WorkerPool(EventLoop& loop, const std::filesystem::path& data_directory, const EncoderOptions& options);
+  WorkerPool(EventLoop& loop, const std::filesystem::path& data_directory, WorkerLauncher& launcher);
 
   /// Throws ErrorCode::encoder_failed if the slot has no process within the hang timeout.
   Task<std::shared_ptr<WorkerProcess>> acquire_worker(std::size_t slot, std::stop_token stop);
@@ -31,6 +30,7 @@ class WorkerPool {
 
   EventLoop& loop_;
   std::filesystem::path lock_directory_;
+  WorkerLauncher& launcher_;
   const EncoderOptions& options_;
   std::vector<Slot> slots_;
   Condition worker_started_;

@@ -5,6 +5,7 @@
 
 #include <sys/socket.h>
 
+#include "core/cpu_time.hpp"
 #include "core/descriptor_wait.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/scope_exit.hpp"
@@ -17,6 +18,8 @@ constexpr std::int64_t messages_per_yield = 64;
 constexpr std::size_t maximum_output_count = 1024;
 /// The hang timeout is counted in intervals, so that a host that was itself stopped counts only one of them.
 constexpr int hang_interval_count = 10;
+/// A starved job that advances by this fraction of itself per second still ends in time to be useful.
+constexpr double minimum_progress_per_second = 0.05;
 
 std::array<FileDescriptor, 2> make_socket_pair() {
   std::array<int, 2> sockets{};
@@ -60,20 +63,6 @@ void WorkerResult::require_outputs(std::vector<RenditionId> expected, const std:
   }
 }
 
-Error make_repeated_failure_error(const Error& last_failure) {
-  return {ErrorCode::source_damaged, fmt::format("workers failed {} times on the same source bytes: {}",
-                                                 maximum_worker_failure_count, last_failure.what())};
-}
-
-void throw_if_permanent(const Error& failure, std::size_t failure_count) {
-  if (failure.get_code() != ErrorCode::encoder_failed) {
-    throw Error(failure);
-  }
-  if (failure_count == maximum_worker_failure_count) {
-    throw make_repeated_failure_error(failure);
-  }
-}
-
 WorkerProcess::WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command)
     : WorkerProcess(loop, options, std::move(command), make_socket_pair()) {}
 
@@ -91,6 +80,7 @@ Task<WorkerResult> WorkerProcess::run_job(WorkerJob job, std::stop_token stop) {
     progress_ = 0;
     message_count_ = 0;
   });
+  runnable_ = {.initial_cpu_time = get_worker_cpu_time()};
   std::exception_ptr interruption;
   try {
     const LinkedStopSource stop_or_exit(stop, exit_.get_token());
@@ -113,12 +103,16 @@ Task<WorkerResult> WorkerProcess::run_job(WorkerJob job, std::stop_token stop) {
 void WorkerProcess::set_paused(bool is_paused) {
   if (!is_abandoning_ && std::exchange(is_paused_, is_paused) != is_paused) {
     child_.send_signal(is_paused ? SIGSTOP : SIGCONT);
+    resumed_at_ = loop_.now();
   }
 }
 
 Task<std::string> WorkerProcess::wait_for_exit() {
   const ExitStatus status = co_await child_.wait_for_exit(loop_);
   exit_.request_stop();
+  if (status.exit_code == identity_mismatch_exit_code) {
+    co_return "the installed worker has another encoder profile or protocol than the running host";
+  }
   co_return kill_reason_.empty() ? status.to_string() : kill_reason_;
 }
 
@@ -184,13 +178,38 @@ Task<WorkerMessage> WorkerProcess::receive_message(std::stop_token stop) {
       ++message_count_;
       co_return std::move(*message);
     }
+    const TimePoint wait_start = loop_.now();
     const bool is_ready = co_await wait_for_descriptor(loop_, channel_.get_descriptor(),
                                                        is_flushed ? Readiness::readable : Readiness::writable,
                                                        loop_.now() + options_.hang_timeout / hang_interval_count, stop);
     silent_interval_count = is_ready || is_paused_ ? 0 : silent_interval_count + 1;
     if (silent_interval_count == hang_interval_count) {
       kill(fmt::format("no progress for {} s", to_seconds(options_.hang_timeout)));
+    } else if (!is_paused_) {
+      record_runnable_time(
+          std::min(loop_.now() - std::max(wait_start, resumed_at_), options_.hang_timeout / hang_interval_count));
     }
+  }
+}
+
+Duration WorkerProcess::get_worker_cpu_time() const {
+  clockid_t clock{};
+  return ::clock_getcpuclockid(child_.get_pid(), &clock) == 0 ? get_cpu_time(clock) : Duration();
+}
+
+void WorkerProcess::record_runnable_time(Duration duration) {
+  runnable_.duration += duration;
+  // A worker that sleeps for its modelled cost uses no CPU time by design.
+  if (runnable_.duration <= options_.hang_timeout || options_.backend.simulated_cost == "sleep") {
+    return;
+  }
+  const RunnablePeriod period = std::exchange(runnable_, {{}, get_worker_cpu_time(), progress_});
+  const double duration_s = to_seconds(period.duration);
+  const double cpu_s = to_seconds(runnable_.initial_cpu_time - period.initial_cpu_time);
+  if (cpu_s < starvation_core_count * duration_s &&
+      progress_ - period.initial_progress < minimum_progress_per_second * duration_s) {
+    is_starved_ = true;
+    kill(fmt::format("almost no progress for {:.1f} s, in which it got {:.2f} s of CPU time", duration_s, cpu_s));
   }
 }
 
@@ -216,9 +235,12 @@ Task<> WorkerProcess::abandon_job() {
 
 Task<WorkerResult> WorkerProcess::diagnose_exit() {
   const std::string message = "the worker ended: " + co_await wait_for_exit();
-  const int signal = child_.wait_for_exit().signal;
+  const auto [exit_code, signal] = child_.wait_for_exit();
+  if (exit_code == identity_mismatch_exit_code && message_count_ == 0) {
+    throw Error(ErrorCode::profile_mismatch, message);
+  }
   const bool was_killed_externally = kill_reason_.empty() && (signal == SIGKILL || signal == SIGTERM);
-  if (was_killed_externally || message_count_ == 0) {
+  if (was_killed_externally || is_starved_ || message_count_ == 0) {
     throw Error(ErrorCode::encoder_failed, message);
   }
   co_return WorkerResult{.failure = Error(ErrorCode::encoder_failed, message)};

@@ -31,19 +31,16 @@ struct WorkerJob {
 struct WorkerResult {
   RenditionBytes outputs;
   Duration cpu_time{};
-  /// A failure that the source bytes may have caused: `source_damaged` or `unsupported_media` if the worker says so,
-  /// and `encoder_failed` if it crashed, hung, violated the protocol or failed otherwise.
+  /// A failure that the source bytes or the host may have caused: `source_damaged` or `unsupported_media` if the worker
+  /// says so, and `encoder_failed` if it crashed, hung, violated the protocol or failed otherwise.
   std::optional<Error> failure;
 
   /// Sets `failure`, if there is none, unless the outputs are all of `expected` and any of `optional`.
   void require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional = {});
 };
 
-/// A source on which workers end with `encoder_failed` this many times counts as damaged.
-inline constexpr std::size_t maximum_worker_failure_count = 3;
-Error make_repeated_failure_error(const Error& last_failure);
-/// Throws unless a job that has ended with WorkerResult::failure `failure_count` times is worth another attempt.
-void throw_if_permanent(const Error& failure, std::size_t failure_count);
+/// A worker that gets less than this part of a core, and so makes almost no progress, counts as hung.
+inline constexpr double starvation_core_count = 0.1;
 
 /// The host's end of one worker process, which runs one job at a time. Nothing that the worker sends or omits can
 /// block the loop, exhaust the host's memory or keep a job from ending.
@@ -53,7 +50,8 @@ class WorkerProcess {
   WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command);
 
   /// When it returns or throws, the worker is idle or has been reaped. Throws ErrorCode::cancelled, the source's
-  /// Error, or ErrorCode::encoder_failed if the worker could not start or was killed by another process.
+  /// Error, ErrorCode::profile_mismatch if the worker is not the one that the host expects, or
+  /// ErrorCode::encoder_failed if it could not start, was starved or was killed by another process.
   Task<WorkerResult> run_job(WorkerJob job, std::stop_token stop);
   /// Applies to the current job only, and not once it is being abandoned: a stopped worker could not confirm that.
   void set_paused(bool is_paused);
@@ -67,12 +65,22 @@ class WorkerProcess {
   bool has_exited() const { return exit_.stop_requested(); }
 
  private:
+  /// A period in which the worker was neither paused nor waiting for source bytes.
+  struct RunnablePeriod {
+    Duration duration{};
+    Duration initial_cpu_time{};
+    double initial_progress = 0;
+  };
+
+  Duration get_worker_cpu_time() const;
   WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command,
                 std::array<FileDescriptor, 2> sockets);
 
   Task<WorkerResult> serve_job(WorkerJob job, std::stop_token stop);
   Task<> serve_request(WorkerMessage message, const WorkerJob& job, std::stop_token stop);
   Task<WorkerMessage> receive_message(std::stop_token stop);
+  /// Kills the worker if it was starved for a hang timeout of the time in which it could run.
+  void record_runnable_time(Duration duration);
   Task<> abandon_job();
   Task<WorkerResult> diagnose_exit();
   void kill(const std::string& reason);
@@ -84,11 +92,14 @@ class WorkerProcess {
   std::stop_source exit_;
   /// Empty unless the host has killed the worker for misbehaving.
   std::string kill_reason_;
+  bool is_starved_ = false;
   double core_share_ = 0;
   double sent_core_share_ = 0;
 
   // The state of the current job.
   bool is_paused_ = false;
+  TimePoint resumed_at_;
+  RunnablePeriod runnable_;
   bool is_abandoning_ = false;
   double progress_ = 0;
   std::int64_t message_count_ = 0;

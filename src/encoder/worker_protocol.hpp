@@ -12,13 +12,22 @@ namespace playhead {
 inline constexpr int worker_channel_descriptor = 3;
 inline constexpr int worker_slot_lock_descriptor = 4;
 
+/// Raise it when a host and a worker of different releases would misunderstand each other.
+inline constexpr int worker_protocol_version = 2;
+/// A worker exits with this code, before it takes a job, unless its identity is the one that its host expects.
+inline constexpr int identity_mismatch_exit_code = 78;
+
+inline std::string format_worker_identity(const ProfileId& profile) {
+  return fmt::format("{}/{}", worker_protocol_version, profile);
+}
+
 /// The name under which an index worker sends the serialized MediaIndex.
 inline const RenditionId media_index_rendition = make_media_index_key({}, {}).track.rendition;
 
 /// A job begins with `job` and ends with `done` or `failed`. Between jobs a worker ignores every other message.
 enum class MessageType : std::uint32_t {
   // From the host.
-  job,         ///< An EncodeRequest, or the source size for an index worker.
+  job,         ///< An EncodeRequest, or the source size for an index worker, or the CPU time for a check.
   cancel,      ///< No body.
   core_share,  ///< The number of cores that the job would get if its CPU time were spent and not modelled.
   data,        ///< The payload answers the worker's latest request.

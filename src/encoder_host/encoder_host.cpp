@@ -173,9 +173,7 @@ void EncoderHost::offer_runs(const HostedFilm& film) {
       handover.locations.push_back({rpc_.get_local_host(), run.rendition, *cursor});
     }
   }
-  if (const std::optional<HostId> successor = find_film_owner(membership_, *film.record)) {
-    loop_.spawn(send_handover(*successor, {film.record->id, std::move(handover)}));
-  }
+  loop_.spawn(send_handover(find_film_owner(membership_, *film.record), {film.record->id, std::move(handover)}));
 }
 
 Task<> EncoderHost::send_handover(HostId successor, OwnerRequest<RunHandover> request) {

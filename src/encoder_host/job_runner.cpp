@@ -302,7 +302,10 @@ std::optional<Error> JobRunner::handle_failure(HostedFilm& film, const SegmentKe
   }
   const bool is_disk_full = error.get_code() == ErrorCode::disk_full;
   run->retry_at = loop_.now() + (is_disk_full ? disk_full_probe_interval : run->backoff.take_delay(loop_));
-  return is_disk_full ? std::optional(error) : std::nullopt;
+  if (error.get_origin() != FailureOrigin::host && error.get_code() != ErrorCode::profile_mismatch) {
+    return std::nullopt;
+  }
+  return is_disk_full ? error : Error(ErrorCode::encoder_failed, error.what());
 }
 
 /// Returns the version from which on the owner knows the result. It retries while the film's lease lasts.

@@ -13,35 +13,6 @@
 namespace playhead {
 namespace {
 
-/// Stops the restart loop on a segment whose verified source keeps crashing or hanging workers. A record expires,
-/// because the cause may have been the host's.
-class FailureRecords {
- public:
-  explicit FailureRecords(EventLoop& loop) : loop_(loop) {}
-
-  void record_failure(const SegmentKey& key, const Error& failure) {
-    Record& record = records_[key];
-    record.failures.push_back(failure);
-    record.expiry = loop_.schedule(loop_.now() + 10min, [this, key] { records_.erase(key); });
-  }
-
-  void throw_if_damaged(const SegmentKey& key) const {
-    const auto found = records_.find(key);
-    if (found != records_.end() && found->second.failures.size() >= maximum_worker_failure_count) {
-      throw make_repeated_failure_error(found->second.failures.back());
-    }
-  }
-
- private:
-  struct Record {
-    std::vector<Error> failures;
-    Subscription expiry;
-  };
-
-  EventLoop& loop_;
-  std::map<SegmentKey, Record> records_;
-};
-
 /// Core-seconds per film second of each rendition: a moving average over about 20 segments that starts at the table.
 class CostEstimates {
  public:
@@ -81,19 +52,17 @@ void require_job_outputs(WorkerResult& result, const std::vector<RenditionId>& r
 class WorkerSegmentProducer final : public SegmentProducer {
  public:
   WorkerSegmentProducer(EventLoop& loop, Rpc& rpc, SourceService& sources, FilmIndexes& indexes,
-                        SegmentService& segments, const std::filesystem::path& data_directory,
-                        const EncoderOptions& options, ProfileId profile)
+                        SegmentService& segments, const std::filesystem::path& data_directory, WorkerLauncher& launcher)
       : loop_(loop),
         rpc_(rpc),
         sources_(sources),
         indexes_(indexes),
         segments_(segments),
-        options_(options),
-        profile_(std::move(profile)),
-        core_count_(options.cores > 0 ? options.cores : static_cast<double>(list_allowed_cpus().size())),
-        pool_(loop, data_directory, options),
-        slots_(options.budget),
-        failures_(loop) {}
+        options_(launcher.get_options()),
+        profile_(launcher.get_profile()),
+        core_count_(options_.cores > 0 ? options_.cores : static_cast<double>(list_allowed_cpus().size())),
+        pool_(loop, data_directory, launcher),
+        slots_(options_.budget) {}
 
   std::size_t get_slot_count() const override { return slots_.size(); }
   double get_core_count() const override { return core_count_; }
@@ -199,8 +168,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
     const SegmentKey& key = job.request.key;
     const std::stop_token stop = job.cancellation.get_token();
     require_profile(profile_, key.track.profile);
-    failures_.throw_if_damaged(key);
-    const auto media = co_await indexes_.load_media_index(key.track.film, stop);
+    const auto media = co_await indexes_.load_media_index(key.track.film, key.track.profile, stop);
     const ByteRange range = media->segments.at(key.index.value).range;
     job.source = open_stream(job.request, media->source_size, range);
     job.worker = co_await pool_.acquire_worker(job.slot, stop);
@@ -261,12 +229,9 @@ class WorkerSegmentProducer final : public SegmentProducer {
       co_return false;
     }
     if (result.failure) {
-      if (result.failure->get_code() != ErrorCode::encoder_failed) {
-        throw Error(ErrorCode::source_damaged, result.failure->what());
-      }
-      failures_.record_failure(key, *result.failure);
-      failures_.throw_if_damaged(key);
-      throw Error(*result.failure);
+      // Only a decoder's rejection is evidence about the source. A crash or a hang may be this host's.
+      const bool is_rejected = result.failure->get_code() != ErrorCode::encoder_failed;
+      throw Error(is_rejected ? ErrorCode::source_damaged : ErrorCode::encoder_failed, result.failure->what());
     }
     log_debug("segment_verified", describe_segment(key));
     co_await publish_outputs(loop_, segments_, key, result.outputs);
@@ -310,7 +275,6 @@ class WorkerSegmentProducer final : public SegmentProducer {
   std::vector<Slot> slots_;
   /// The jobs that are being encoded, verified or published.
   std::list<Job> jobs_;
-  FailureRecords failures_;
   CallbackList<> on_waiting_change_;
 };
 
@@ -319,9 +283,8 @@ class WorkerSegmentProducer final : public SegmentProducer {
 std::unique_ptr<SegmentProducer> make_segment_producer(EventLoop& loop, Rpc& rpc, SourceService& sources,
                                                        FilmIndexes& indexes, SegmentService& segments,
                                                        const std::filesystem::path& data_directory,
-                                                       const EncoderOptions& options, ProfileId profile) {
-  return std::make_unique<WorkerSegmentProducer>(loop, rpc, sources, indexes, segments, data_directory, options,
-                                                 std::move(profile));
+                                                       WorkerLauncher& launcher) {
+  return std::make_unique<WorkerSegmentProducer>(loop, rpc, sources, indexes, segments, data_directory, launcher);
 }
 
 }  // namespace playhead

@@ -15,7 +15,10 @@ Task<WorkerResult> ExtractionWorker::run_job(WorkerJob job) {
   const Subscription permit = co_await permit_.acquire();
   idle_timer_ = {};
   if (!process_ || process_->has_exited()) {
-    process_ = std::make_shared<WorkerProcess>(loop_, options_, make_worker_command(options_, "extract"));
+    if (process_) {
+      launcher_.report_failure();
+    }
+    process_ = std::make_shared<WorkerProcess>(loop_, launcher_.get_options(), launcher_.make_command("extract"));
   }
   const ScopeExit start_idle_timer([this] {
     idle_timer_ =

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/semaphore.hpp"
-#include "encoder/worker_process.hpp"
+#include "encoder/worker_launcher.hpp"
 
 namespace playhead {
 
@@ -9,15 +9,14 @@ namespace playhead {
 /// starts with the first job, and exits when it has been idle for a while.
 class ExtractionWorker {
  public:
-  /// `options` must outlive this object.
-  ExtractionWorker(EventLoop& loop, const EncoderOptions& options) : loop_(loop), options_(options), permit_(loop, 1) {}
+  ExtractionWorker(EventLoop& loop, WorkerLauncher& launcher) : loop_(loop), launcher_(launcher), permit_(loop, 1) {}
 
   /// Runs jobs one at a time, in the order of the calls. See WorkerProcess::run_job().
   Task<WorkerResult> run_job(WorkerJob job);
 
  private:
   EventLoop& loop_;
-  const EncoderOptions& options_;
+  WorkerLauncher& launcher_;
   Semaphore permit_;
   std::shared_ptr<WorkerProcess> process_;
   Subscription idle_timer_;

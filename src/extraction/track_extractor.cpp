@@ -19,23 +19,26 @@ constexpr std::size_t maximum_backfill_count = 1024;
 }  // namespace
 
 TrackExtractor::TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-                               FilmIndexes& indexes, const EncoderOptions& options, ProfileId profile)
+                               FilmIndexes& indexes, WorkerLauncher& launcher)
     : loop_(loop),
       catalogue_(catalogue),
       segments_(segments),
       swarm_(swarm),
       indexes_(indexes),
-      profile_(std::move(profile)),
-      worker_(loop, options) {
+      launcher_(launcher),
+      worker_(loop, launcher) {
   rpc.register_method(extract_segment_method, std::bind_front(&TrackExtractor::handle_extract, this));
   rpc.register_method(backfill_segments_method, std::bind_front(&TrackExtractor::handle_backfill, this));
 }
 
 Task<Bytes> TrackExtractor::handle_extract(SegmentKey key, RpcContext context) {
-  const auto media = co_await indexes_.load_media_index(key.track.film, context.stop);
+  const auto media = co_await indexes_.load_media_index(key.track.film, key.track.profile, context.stop);
   const Rendition* track = media->info.find_rendition(key.track.rendition);
   if (track == nullptr || !track->is_optional()) {
     throw Error(ErrorCode::not_found, fmt::format("the film has no optional track {}", key.track.rendition));
+  }
+  if (key.track.profile != launcher_.get_profile()) {
+    indexes_.request_profile_move(key.track.film, key.track.profile);
   }
   const Duration delay = track->kind == RenditionKind::subtitles ? subtitle_deadline_delay : Duration();
   co_return co_await start_extraction(key, {.deadline = loop_.now() + delay}).get(no_deadline, context.stop);
@@ -87,8 +90,8 @@ Task<> TrackExtractor::run_extraction(SegmentKey key) {
 
 Task<Bytes> TrackExtractor::make_segment(SegmentKey key, Extraction& extraction) {
   const FilmId& film = key.track.film;
-  require_profile(profile_, key.track.profile);
-  const auto media = co_await indexes_.load_media_index(film, extraction.interruption.get_token());
+  require_profile(launcher_.get_profile(), key.track.profile);
+  const auto media = co_await indexes_.load_media_index(film, key.track.profile, extraction.interruption.get_token());
   std::shared_ptr<FilmSource> source = swarm_.find_source(film);
   if (!source) {
     source = swarm_.open_source(film, co_await catalogue_.load_torrent(film));
@@ -103,7 +106,7 @@ Task<Bytes> TrackExtractor::make_segment(SegmentKey key, Extraction& extraction)
       if (!result.failure) {
         co_return result.outputs.at(key.track.rendition);
       }
-      throw_if_permanent(*result.failure, ++failure_count);
+      co_await launcher_.throw_if_permanent(*result.failure, ++failure_count);
     } catch (const Error&) {
       if (!buffer->is_missing_bytes()) {
         throw;

@@ -12,9 +12,8 @@ namespace playhead {
 /// not. It runs on the film's owner, reads only verified bytes, and neither uses nor steers an encoder.
 class TrackExtractor {
  public:
-  /// `options` must outlive this object. `profile` is that of the workers.
   TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-                 FilmIndexes& indexes, const EncoderOptions& options, ProfileId profile);
+                 FilmIndexes& indexes, WorkerLauncher& launcher);
 
  private:
   struct Extraction {
@@ -39,7 +38,7 @@ class TrackExtractor {
   SegmentService& segments_;
   Swarm& swarm_;
   FilmIndexes& indexes_;
-  ProfileId profile_;
+  WorkerLauncher& launcher_;
   ExtractionWorker worker_;
   std::map<SegmentKey, Extraction> extractions_;
 };

@@ -98,7 +98,7 @@ PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
   } else {
     failure = error;
   }
-  placement_.set_failure(report.key, failure);
+  placement_.set_failure(report.key, report.host, failure);
   request_update();
   return placement_.get_version();
 }
@@ -188,6 +188,12 @@ void FilmOwner::prepare_run(const PlacedRun& placed) {
   const SegmentIndex unknown = saved_.find_first_unknown(placed.run.rendition, placement_.find_cursor(placed));
   if (placed.run.range.contains(unknown) && find_priority(placed.run.demands, unknown, horizon)) {
     saved_.request_listing(placed.run.rendition, {unknown, unknown + 1});
+  }
+  if (const SegmentIndex cursor = placement_.find_cursor(placed); placed.refusal) {
+    // The refusal names the renditions that are saved there.
+    for (const RenditionId& rendition : saved_.get_video_renditions()) {
+      saved_.request_listing(rendition, {cursor, cursor + 1});
+    }
   }
   if (placement_.find_cursor_priority(placed, horizon)) {
     download_.open_source();

@@ -35,6 +35,9 @@ Task<> HostSelector::widen_scope() {
         scope_ == Scope::neighbours ? hosts.front().value : std::to_string(host_.loop.draw_uniform());
     hosts = rank_profile_hosts(host_.membership, profile_, key, hosts_per_scope);
   }
+  if (scope_ == Scope::local && host_.membership.get_hosts().at(hosts.front()).profile != profile_) {
+    co_return;
+  }
   std::map<HostId, Future<HostLoad>> replies;
   for (const HostId& host : hosts) {
     if (!loads_.contains(host)) {

@@ -91,12 +91,12 @@ Task<Json> OwnerService::report_activity(OwnerRequest<NoMessage> request, RpcCon
 }
 
 Task<std::optional<HostId>> OwnerService::find_other_live_owner(std::shared_ptr<const FilmRecord> film) {
-  const std::optional<HostId> owner = find_film_owner(host_.membership, *film);
-  if (!owner || owner == host_.rpc.get_local_host()) {
+  const HostId owner = find_film_owner(host_.membership, *film);
+  if (owner == host_.rpc.get_local_host()) {
     co_return std::nullopt;
   }
   try {
-    co_await host_.rpc.call(*owner, get_load_method, {}, {owner_probe_timeout});
+    co_await host_.rpc.call(owner, get_load_method, {}, {owner_probe_timeout});
     co_return owner;
   } catch (const Error&) {
     co_return std::nullopt;
@@ -175,11 +175,11 @@ void OwnerService::reconcile_ownership() {
       remove_owner(film, {.name = "expiry"});
     } else if (owned.check_rank_at.value_or(no_deadline) <= now) {
       films_.at(film).check_rank_at.reset();
-      const std::optional<HostId> first_host = find_film_owner(host_.membership, *owned.owner->get_context().record);
-      if (first_host && first_host != host_.rpc.get_local_host()) {
+      const HostId first_host = find_film_owner(host_.membership, *owned.owner->get_context().record);
+      if (first_host != host_.rpc.get_local_host()) {
         films_.at(film).check_rank_at = now + reconciliation_interval;
         ++handover_count_;
-        host_.loop.spawn(hand_over_film(owned.owner, *first_host));
+        host_.loop.spawn(hand_over_film(owned.owner, first_host));
       }
     }
   }

@@ -15,6 +15,8 @@ constexpr std::int64_t unsaved_segment_limit = 5;
 constexpr Duration imminent_deadline_distance = 10s;
 constexpr std::int64_t imminent_segment_count = 3;
 constexpr Duration location_lifetime = 6s;
+/// Viewers are held for this long while a film moves to another profile, and then offered the saved renditions.
+constexpr Duration move_hold_time = 5s;
 constexpr Duration readmission_interval = 400ms;
 
 bool is_within_reach(SegmentIndex cursor, SegmentIndex index) {
@@ -103,9 +105,28 @@ RunHandover RunPlacement::make_handover() const {
   return handover;
 }
 
-void RunPlacement::set_failure(const SegmentKey& key, const std::optional<Error>& failure) {
-  if (PlacedRun* placed = find_run(runs_, key.track.rendition, key.index); placed != nullptr && placed->host) {
+void RunPlacement::set_failure(const SegmentKey& key, const HostId& host, const std::optional<Error>& failure) {
+  PlacedRun* placed = find_run(runs_, key.track.rendition, key.index);
+  if (placed == nullptr || placed->host != host) {
+    return;
+  }
+  const bool is_repeated = std::exchange(placed->failure, failure).has_value();
+  if (!failure) {
+    placed->refusal.reset();
+    placed->failure_backoff.reset();
+    return;
+  }
+  const std::vector<HostId> candidates = rank_profile_hosts(film_.membership, film_.record->profile, host.value, 2);
+  const bool can_move = film_.options.pool_encoders && std::ssize(candidates) > std::ranges::count(candidates, host);
+  if (is_repeated || (!can_move && failure->get_code() == ErrorCode::disk_full)) {
     placed->refusal = failure;
+  }
+  if (can_move) {
+    placed->cause = {.name = "fault", .detail = fmt::format("a job failed on host {}: {}", host, failure->what())};
+    placed->host.reset();
+    placed->has_lost_host = true;
+    placed->declining_hosts.insert(host);
+    placed->retry_at = film_.loop.now() + (is_repeated ? placed->failure_backoff.take_delay(film_.loop) : Duration());
   }
 }
 
@@ -192,7 +213,9 @@ void RunPlacement::release_lost_hosts() {
     if (!film_.membership.is_reachable(*placed.host)) {
       placed.cause = {.name = "fault", .detail = fmt::format("host {} is unreachable", *placed.host)};
     } else if (is_host_leaving(film_.membership, *placed.host)) {
-      placed.cause = {.name = "operator", .detail = fmt::format("host {} is draining", *placed.host)};
+      const bool is_sick = film_.membership.get_hosts().at(*placed.host).is_sick;
+      placed.cause = {.name = is_sick ? "fault" : "operator",
+                      .detail = fmt::format("host {} is {}", *placed.host, is_sick ? "sick" : "draining")};
     } else {
       continue;
     }
@@ -256,6 +279,11 @@ void RunPlacement::assign_host(PlacedRun& placed, const HostId& host) {
 }
 
 void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
+  placed.declining_hosts.clear();
+  placed.retry_at = film_.loop.now() + readmission_interval;
+  if (request_profile_move(placed)) {
+    return;
+  }
   const SegmentIndex cursor = find_cursor(placed);
   std::vector<RenditionId> available;
   for (const RenditionId& rendition : saved_.get_video_renditions()) {
@@ -271,11 +299,28 @@ void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
     get_counter("playhead_runs_refused_total", "Runs for which no encoder host had capacity when they were due.")
         .Increment();
   }
-  placed.refusal = Error(ErrorCode::over_capacity,
-                         fmt::format("no encoder host has the capacity for rendition {}", placed.run.rendition),
-                         {{"available_renditions", available}});
-  placed.declining_hosts.clear();
-  placed.retry_at = film_.loop.now() + readmission_interval;
+  if (placed.failure) {
+    placed.refusal = placed.failure;
+  } else if (rank_profile_hosts(film_.membership, film_.record->profile, film_.record->id.value, 1).empty()) {
+    placed.refusal = make_no_encoder_error(film_.record->profile, available);
+  } else {
+    placed.refusal = Error(ErrorCode::over_capacity,
+                           fmt::format("no encoder host has the capacity for rendition {}", placed.run.rendition),
+                           {{"available_renditions", available}});
+  }
+}
+
+bool RunPlacement::request_profile_move(const PlacedRun& placed) {
+  const auto& [film, profile] = std::tie(film_.record->id, film_.record->profile);
+  const bool has_host = has_profile_host(film_.membership, profile);
+  // A first refusal may only mean that a host was slow to state its load, and a failure is no lack of encoders.
+  if (!has_host || (placed.refusal && !placed.failure)) {
+    film_.indexes.request_profile_move(film, profile);
+  }
+  if (!has_host && !move_requested_at_) {
+    move_requested_at_ = film_.loop.now();
+  }
+  return !has_host && film_.loop.now() < *move_requested_at_ + move_hold_time;
 }
 
 void RunPlacement::handle_decline(const HostId& host, const RunId& id) {

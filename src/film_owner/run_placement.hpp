@@ -28,6 +28,9 @@ struct PlacedRun {
   bool has_lost_segments = false;
   std::set<HostId> declining_hosts;
   TimePoint retry_at;
+  /// The failure of the run's latest job.
+  std::optional<Error> failure;
+  ExponentialBackoff failure_backoff{500ms, 5s};
 };
 
 /// The runs of one film and their encoder hosts.
@@ -49,8 +52,9 @@ class RunPlacement {
   /// Runs that begin at the locations of `handover` continue on the same encoders.
   void adopt_runs(const RunHandover& handover);
   RunHandover make_handover() const;
-  /// Sets or clears the refusal of the run that contains `key`, for a failure at its host.
-  void set_failure(const SegmentKey& key, const std::optional<Error>& failure);
+  /// Records the outcome of a job at `host`. After a failure, the run that contains `key` moves if another host can
+  /// take it, and its viewers are refused with the cause if that is a full disk or the failure has repeated.
+  void set_failure(const SegmentKey& key, const HostId& host, const std::optional<Error>& failure);
 
   /// Returns the run whose cursor is at `index` or a few segments before it, or null.
   const PlacedRun* find_approaching_run(const RenditionId& rendition, SegmentIndex index) const;
@@ -75,6 +79,8 @@ class RunPlacement {
   Task<> place_runs(std::vector<SegmentKey> cursors);
   void assign_host(PlacedRun& placed, const HostId& host);
   void refuse_run(PlacedRun& placed, const HostSelector& selector);
+  /// Requests a move of the film if its profile is superseded. Returns whether the viewers should wait for that.
+  bool request_profile_move(const PlacedRun& placed);
   void handle_decline(const HostId& host, const RunId& id);
   void log_change(const std::string& action, const PlacedRun& placed, const PlacementCause& cause) const;
 
@@ -86,6 +92,7 @@ class RunPlacement {
   /// Where encoders were working at the last changes of the plan or the owner, with the time of each record.
   std::map<RunLocation, TimePoint> recent_locations_;
   std::int64_t created_run_count_ = 0;
+  std::optional<TimePoint> move_requested_at_;
   bool is_placing_ = false;
 };
 

@@ -16,7 +16,7 @@ constexpr Duration ranking_delay_per_film = 500us;
 }  // namespace
 
 FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-                         Swarm& swarm, SourceService& sources, const HostId& local_host, const EncoderOptions& options)
+                         Swarm& swarm, SourceService& sources, const HostId& local_host, WorkerLauncher& launcher)
     : loop_(loop),
       membership_(membership),
       catalogue_(catalogue),
@@ -24,7 +24,8 @@ FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& cat
       swarm_(swarm),
       local_host_(local_host),
       profile_(membership.get_hosts().at(local_host).profile),
-      builder_(loop, sources, local_host, options),
+      launcher_(launcher),
+      builder_(loop, sources, local_host, launcher),
       library_(loop, catalogue, profile_),
       queue_(loop, std::bind_front(&FilmIndexer::reconcile_film, this)),
       catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
@@ -46,7 +47,8 @@ Task<RenditionBytes> FilmIndexer::rebuild_objects(FilmRecord film, std::stop_tok
 
 void FilmIndexer::handle_film_change(const FilmId& film) {
   const auto record = catalogue_.find_film(film);
-  if (record && record->state == FilmState::indexing && record->profile == profile_) {
+  if (record && record->state != FilmState::ready &&
+      (record->state == FilmState::indexing || record->profile != profile_)) {
     unindexed_films_.insert(film);
   } else {
     unindexed_films_.erase(film);
@@ -63,8 +65,14 @@ void FilmIndexer::handle_membership_change() {
   }
 }
 
+bool FilmIndexer::is_indexable(const FilmRecord& film) const {
+  return film.profile == profile_ ? film.state == FilmState::indexing
+                                  : film.state != FilmState::ready && !has_profile_host(membership_, film.profile);
+}
+
 void FilmIndexer::update_queue(const FilmId& film) {
-  if (unindexed_films_.contains(film) && find_film_owner(membership_, *catalogue_.find_film(film)) == local_host_) {
+  const auto record = catalogue_.find_film(film);
+  if (record && is_indexable(*record) && find_film_owner(membership_, *record) == local_host_) {
     queue_.add_film(film);
   } else {
     queue_.remove_film(film);
@@ -133,6 +141,10 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     outcome.title = indexer.get_title();
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
+    if (error.get_origin() == FailureOrigin::host || error.get_code() == ErrorCode::profile_mismatch) {
+      launcher_.report_failure();
+      throw;
+    }
     if (is_retryable(error.get_code())) {
       throw;
     }
@@ -144,16 +156,22 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
 }
 
 Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
-  if (unindexed_films_.contains(film)) {
-    FilmRecord record = *catalogue_.find_film(film);
+  const auto store_outcome = [&](FilmRecord& record) {
+    if (!is_indexable(record)) {
+      return false;
+    }
+    record.profile = profile_;
     record.state = outcome.state;
-    record.info = std::move(outcome.info);
-    record.failure = std::move(outcome.failure);
+    record.info = outcome.info;
+    record.failure = outcome.failure;
     if (record.state == FilmState::ready) {
       record.title = record.has_custom_title ? record.title : outcome.title;
       record.is_file_undecided = false;
     }
-    co_await catalogue_.update_film(std::move(record), std::move(torrent));
+    return true;
+  };
+  if (unindexed_films_.contains(film)) {
+    co_await catalogue_.modify_film(film, store_outcome, torrent);
   }
 }
 

@@ -13,12 +13,12 @@ namespace playhead {
 
 /// Brings each film that this host owns from state `indexing` to `ready` or `failed`. Its only state is the catalogue,
 /// so the work resumes after a restart and follows a change of owner. A film is `ready` only once its index and init
-/// segments are durable.
+/// segments are durable. A film that is not `ready`, and whose profile no host has, is indexed under its owner's
+/// profile.
 class FilmIndexer {
  public:
-  /// `options` must outlive this object.
   FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-              SourceService& sources, const HostId& local_host, const EncoderOptions& options);
+              SourceService& sources, const HostId& local_host, WorkerLauncher& launcher);
 
   /// Makes and publishes the film's objects again, or joins the work in progress. That work outlasts `stop` by a
   /// minute, so that a retry finds it done.
@@ -35,6 +35,7 @@ class FilmIndexer {
 
   void handle_film_change(const FilmId& film);
   void handle_membership_change();
+  bool is_indexable(const FilmRecord& film) const;
   /// Keeps the film in the queue exactly while it is unindexed and this host owns it.
   void update_queue(const FilmId& film);
   /// Starts or cancels the film's indexing, as the queue and any rebuild require.
@@ -52,9 +53,10 @@ class FilmIndexer {
   Swarm& swarm_;
   HostId local_host_;
   ProfileId profile_;
+  WorkerLauncher& launcher_;
   IndexBuilder builder_;
   FilmLibrary library_;
-  /// The films in state `indexing` with this host's profile, whoever owns them.
+  /// The films in state `indexing`, and those that failed under another profile, whoever owns them.
   std::set<FilmId> unindexed_films_;
   std::map<FilmId, std::shared_ptr<Indexing>> indexings_;
   IndexingQueue queue_;

@@ -15,13 +15,16 @@ class FilmIndexes {
  public:
   virtual ~FilmIndexes() = default;
 
-  virtual Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, std::stop_token stop) = 0;
+  virtual Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, ProfileId profile,
+                                                                   std::stop_token stop) = 0;
   /// Returns `film` with its timeline complete. Throws ErrorCode::hold_timeout at `deadline`.
   virtual Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film,
                                                                 TimePoint /*deadline*/, std::stop_token /*stop*/) {
     co_return film;
   }
   virtual Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) = 0;
+  /// Reports that the film needs an encoder that no host of `profile` supplies; see ProfileMover.
+  virtual void request_profile_move(const FilmId& film, const ProfileId& profile) = 0;
 };
 
 }  // namespace playhead

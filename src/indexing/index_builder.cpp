@@ -28,11 +28,11 @@ FilmInfo validate_outputs(WorkerResult& result) {
 
 }  // namespace
 
-IndexBuilder::IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, const EncoderOptions& options)
+IndexBuilder::IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, WorkerLauncher& launcher)
     : loop_(loop),
       sources_(sources),
       local_host_(std::move(local_host)),
-      options_(options),
+      launcher_(launcher),
       process_permits_(loop, maximum_process_count) {}
 
 Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
@@ -46,7 +46,7 @@ Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_siz
     if (!result->failure) {
       co_return IndexedFilm{std::move(info), std::move(result->outputs)};
     }
-    throw_if_permanent(*result->failure, ++failure_count);
+    co_await launcher_.throw_if_permanent(*result->failure, ++failure_count);
   }
 }
 
@@ -54,7 +54,7 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
                                                                  const SidecarFiles& sidecars, std::stop_token stop) {
   std::stop_source stall;
   Subscription stall_timer;
-  SourceStream::Parameters parameters{film, source_size, {}, !options_.verified_reads_only};
+  SourceStream::Parameters parameters{film, source_size, {}, !launcher_.get_options().verified_reads_only};
   parameters.on_waiting_change = [&](bool is_waiting) {
     stall_timer =
         is_waiting ? loop_.schedule(loop_.now() + stall_timeout, [&] { stall.request_stop(); }) : Subscription();
@@ -86,10 +86,7 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
 
 Task<WorkerResult> IndexBuilder::run_process(WorkerJob job, std::stop_token stop) {
   const Subscription permit = co_await process_permits_.acquire();
-  WorkerProcess worker(loop_, options_, make_worker_command(options_, "index"));
-  WorkerResult result = co_await worker.run_job(std::move(job), stop);
-  co_await worker.terminate();
-  co_return result;
+  co_return co_await launcher_.run_single_job("index", std::move(job), std::move(stop));
 }
 
 }  // namespace playhead

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/semaphore.hpp"
+#include "encoder/worker_launcher.hpp"
 #include "source/source_stream.hpp"
 
 namespace playhead {
@@ -23,11 +24,10 @@ class IndexBuilder {
  public:
   static constexpr int maximum_process_count = 8;
 
-  /// `options` must outlive this object.
-  IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, const EncoderOptions& options);
+  IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, WorkerLauncher& launcher);
 
   /// The film's source must be open on this host. Neither the result nor a permanent failure (`unsupported_media`,
-  /// `source_damaged`) derives from an unverified byte.
+  /// `source_damaged`) derives from an unverified byte or from a sick host.
   Task<IndexedFilm> build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
                                 std::stop_token stop);
 
@@ -40,7 +40,7 @@ class IndexBuilder {
   EventLoop& loop_;
   SourceService& sources_;
   HostId local_host_;
-  const EncoderOptions& options_;
+  WorkerLauncher& launcher_;
   Semaphore process_permits_;
 };
 

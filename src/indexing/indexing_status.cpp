@@ -43,9 +43,7 @@ Task<IndexingStatuses> fetch_indexing_statuses(Rpc& rpc, const Membership& membe
   for (const auto& film : films) {
     if (film->state == FilmState::indexing) {
       statuses[film->id] = {"no_owner", 0, "no host that can index the film answers"};
-      if (const auto owner = find_film_owner(membership, *film)) {
-        films_by_owner[*owner].push_back(film->id);
-      }
+      films_by_owner[find_film_owner(membership, *film)].push_back(film->id);
     }
   }
   std::vector<Future<IndexingStatuses>> replies;

@@ -11,14 +11,20 @@ constexpr Duration rebuild_timeout = 5s;
 }  // namespace
 
 StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
-                                     SegmentService& segments, FilmIndexer& indexer)
-    : loop_(loop), rpc_(rpc), membership_(membership), catalogue_(catalogue), segments_(segments), indexer_(indexer) {
+                                     SegmentService& segments, FilmIndexer& indexer, ProfileMover& mover)
+    : loop_(loop),
+      rpc_(rpc),
+      membership_(membership),
+      catalogue_(catalogue),
+      segments_(segments),
+      indexer_(indexer),
+      mover_(mover) {
   rpc.register_method(rebuild_method, std::bind_front(&StoredFilmIndexes::handle_rebuild, this));
 }
 
-Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::load_media_index(FilmId film, std::stop_token stop) {
-  const std::shared_ptr<const FilmRecord> record = co_await fetch_record(film);
-  co_return co_await start_loading(make_media_index_key(film, record->profile)).get(no_deadline, std::move(stop));
+Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::load_media_index(FilmId film, ProfileId profile,
+                                                                            std::stop_token stop) {
+  co_return co_await start_loading(make_media_index_key(film, profile)).get(no_deadline, std::move(stop));
 }
 
 Future<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::start_loading(const SegmentKey& key) {
@@ -72,12 +78,9 @@ Task<Bytes> StoredFilmIndexes::fetch_object(SegmentKey key, std::stop_token stop
   if (auto bytes = co_await segments_.fetch(key, {})) {
     co_return std::move(*bytes);
   }
-  const auto owner = find_film_owner(membership_, *co_await fetch_record(key.track.film));
-  if (!owner) {
-    throw make_no_owner_error(key.track.profile);
-  }
+  const HostId owner = find_film_owner(membership_, *co_await fetch_record(key.track.film));
   const RpcCallOptions options{.timeout = rebuild_timeout, .stop = std::move(stop), .is_bulk = true};
-  co_return co_await rpc_.call(*owner, rebuild_method, key, options);
+  co_return co_await rpc_.call(owner, rebuild_method, key, options);
 }
 
 Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context) {
@@ -91,6 +94,10 @@ Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context
   if (record->profile != key.track.profile || (!has_init_segment && key.track.rendition != media_index_rendition)) {
     throw Error(ErrorCode::not_found, fmt::format("film {} has no init segment for rendition {} and profile {}",
                                                   key.track.film, key.track.rendition, key.track.profile));
+  }
+  if (record->profile != membership_.get_hosts().at(rpc_.get_local_host()).profile) {
+    mover_.request_move(record->id, record->profile);
+    throw make_no_encoder_error(record->profile, {});
   }
   const RenditionBytes outputs = co_await indexer_.rebuild_objects(*record, context.stop);
   co_return outputs.at(key.track.rendition);

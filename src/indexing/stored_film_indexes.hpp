@@ -3,6 +3,7 @@
 #include "core/lru_cache.hpp"
 #include "indexing/film_indexer.hpp"
 #include "indexing/film_indexes.hpp"
+#include "indexing/profile_mover.hpp"
 
 namespace playhead {
 
@@ -11,12 +12,16 @@ namespace playhead {
 class StoredFilmIndexes final : public FilmIndexes {
  public:
   StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-                    FilmIndexer& indexer);
+                    FilmIndexer& indexer, ProfileMover& mover);
 
-  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, std::stop_token stop) override;
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, ProfileId profile,
+                                                           std::stop_token stop) override;
   Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film, TimePoint deadline,
                                                         std::stop_token stop) override;
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override;
+  void request_profile_move(const FilmId& film, const ProfileId& profile) override {
+    mover_.request_move(film, profile);
+  }
 
  private:
   Future<std::shared_ptr<const MediaIndex>> start_loading(const SegmentKey& key);
@@ -32,6 +37,7 @@ class StoredFilmIndexes final : public FilmIndexes {
   Catalogue& catalogue_;
   SegmentService& segments_;
   FilmIndexer& indexer_;
+  ProfileMover& mover_;
   /// Failed loads are removed.
   LruCache<SegmentKey, Future<std::shared_ptr<const MediaIndex>>> cache_{16};
   /// Unlike an index, a timeline is small, so these outlast `cache_`.

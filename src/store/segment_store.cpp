@@ -43,9 +43,15 @@ Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Orig
     co_return;
   }
   const Subscription permit = co_await (origin == Origin::encoded ? encoded_writers_ : copy_writers_).acquire();
-  const Subscription reservation = co_await quota_.reserve(get_file_size(segment));
-  const bool is_track_durable = durable_tracks_.contains(key.track);
-  co_await run_blocking(loop_, [&] { files_.write_segment(key, segment, is_track_durable); });
+  Subscription reservation;
+  try {
+    reservation = co_await quota_.reserve(get_file_size(segment));
+    const bool is_track_durable = durable_tracks_.contains(key.track);
+    co_await run_blocking(loop_, [&] { files_.write_segment(key, segment, is_track_durable); });
+  } catch (const std::exception&) {
+    failure_callbacks_.notify();
+    throw;
+  }
   durable_tracks_.insert(key.track);
   table_.add_segment(key, get_file_size(segment));
   update_gauges();
@@ -205,6 +211,7 @@ Task<> SegmentStore::remove_segment(SegmentKey key, std::string reason) {
     log_unknown_version(error);
   } catch (const std::system_error& error) {
     report_failure("segment_not_removed", error, describe_segment(key));
+    failure_callbacks_.notify();
   }
 }
 

@@ -39,6 +39,11 @@ class SegmentStore : public QuotaConsumer {
     return damage_callbacks_.subscribe(std::move(on_damage));
   }
 
+  /// Calls `on_failure` after a segment could not be written or removed.
+  Subscription subscribe_failures(std::function<void()> on_failure) {
+    return failure_callbacks_.subscribe(std::move(on_failure));
+  }
+
   /// The table is incomplete until wait_until_loaded() returns.
   const SegmentTable& get_table() const { return table_; }
   Task<> wait_until_loaded() { co_await loaded_.get(); }
@@ -78,6 +83,7 @@ class SegmentStore : public QuotaConsumer {
   Semaphore encoded_writers_;
   Semaphore copy_writers_;
   CallbackList<const SegmentKey&> damage_callbacks_;
+  CallbackList<> failure_callbacks_;
   Subscription quota_registration_;
 };
 

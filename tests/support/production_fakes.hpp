@@ -108,7 +108,9 @@ struct FakeSegments final : SegmentService {
 };
 
 struct FakeIndexes final : FilmIndexes {
-  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, std::stop_token /*stop*/) override {
+  void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,
+                                                           std::stop_token /*stop*/) override {
     co_return media;
   }
   Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override { co_return Bytes(); }

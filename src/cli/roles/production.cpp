@@ -18,18 +18,21 @@ struct Production::Parts {
   Parts(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
         const std::filesystem::path& data_directory, EncoderOptions encoder_options)
       : options(std::move(encoder_options)),
+        launcher(loop, options, get_local_profile(rpc, membership)),
         sources(rpc, swarm),
-        indexer(loop, membership, catalogue, segments, swarm, sources, rpc.get_local_host(), options),
-        indexes(loop, rpc, membership, catalogue, segments, indexer),
-        extractor(loop, rpc, catalogue, segments, swarm, indexes, options, get_local_profile(rpc, membership)),
-        producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, options,
-                                       get_local_profile(rpc, membership))) {
+        indexer(loop, membership, catalogue, segments, swarm, sources, rpc.get_local_host(), launcher),
+        mover(loop, membership, catalogue, swarm),
+        indexes(loop, rpc, membership, catalogue, segments, indexer, mover),
+        extractor(loop, rpc, catalogue, segments, swarm, indexes, launcher),
+        producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, launcher)) {
     register_indexing_status_method(rpc, swarm);
   }
 
   EncoderOptions options;
+  WorkerLauncher launcher;
   SourceService sources;
   FilmIndexer indexer;
+  ProfileMover mover;
   StoredFilmIndexes indexes;
   TrackExtractor extractor;
   std::unique_ptr<SegmentProducer> producer;
@@ -45,5 +48,7 @@ Production::~Production() = default;
 SegmentProducer& Production::get_producer() { return *parts_->producer; }
 
 FilmIndexes& Production::get_indexes() { return parts_->indexes; }
+
+WorkerLauncher& Production::get_launcher() { return parts_->launcher; }
 
 }  // namespace playhead

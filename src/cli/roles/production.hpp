@@ -3,7 +3,7 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
-#include "encoder/encoder_options.hpp"
+#include "encoder/worker_launcher.hpp"
 #include "encoder_host/segment_producer.hpp"
 #include "indexing/film_indexes.hpp"
 #include "net/rpc/rpc.hpp"
@@ -21,6 +21,7 @@ class Production {
 
   SegmentProducer& get_producer();
   FilmIndexes& get_indexes();
+  WorkerLauncher& get_launcher();
 
  private:
   struct Parts;

@@ -47,7 +47,7 @@ Task<bool> StoredCatalogue::merge_torrent(FilmId film, CatalogueEntry known, Tor
       return std::nullopt;
     }
     FilmRecord record = *current->record;
-    if (record.state == FilmState::failed && is_retryable(Error::from_json(record.failure).get_code())) {
+    if (record.state == FilmState::failed) {
       record.state = FilmState::indexing;
       record.failure = {};
     }

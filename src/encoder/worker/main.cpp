@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <unistd.h>
 
+#include "core/cpu_time.hpp"
 #include "core/log.hpp"
 #include "encoder/worker/jobs.hpp"
 #include "encoder/worker/sandbox.hpp"
@@ -17,6 +18,7 @@ constexpr int nice_increment = 5;
 struct Arguments {
   BackendOptions backend;
   std::string log_level = "info";
+  std::string expected_identity;
   int slot = 0;
   std::string source_file;
   RenditionId rendition;
@@ -30,6 +32,10 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
   std::ignore = ::nice(nice_increment);
   try {
     const auto backend = make_backend(arguments.backend);
+    // An upgrade under a running host replaces this program or its libraries.
+    if (format_worker_identity(backend->get_profile()) != arguments.expected_identity) {
+      std::_Exit(identity_mismatch_exit_code);
+    }
     enter_sandbox();
     HostConnection host{FileDescriptor(worker_channel_descriptor)};
     serve(host, *backend);
@@ -38,6 +44,22 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
     log_error("worker_exited", {{"reason", failure.what()}});
     throw CLI::RuntimeError(EXIT_FAILURE);
   }
+}
+
+/// Uses the requested CPU time without sending a message, so the host's hang timeout ends it on a starved CPU.
+void serve_check(HostConnection& host, Backend& /*backend*/) {
+  const Duration end_time = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) + host.receive_job().get<Duration>();
+  while (get_cpu_time(CLOCK_PROCESS_CPUTIME_ID) < end_time) {
+  }
+  host.send_outputs({});
+}
+
+CLI::App* add_sandboxed_command(CLI::App& app, const std::string& name, const std::string& description,
+                                Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
+  CLI::App* command = app.add_subcommand(name, description + " for the host that started this process");
+  command->add_option("--identity", arguments.expected_identity, "The protocol and profile that the host expects")
+      ->required();
+  return command->callback([&arguments, serve] { run_sandboxed(arguments, serve); });
 }
 
 void add_reference_command(CLI::App& app, Arguments& arguments) {
@@ -58,17 +80,13 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
 }
 
 void add_host_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App* encode = app.add_subcommand("encode", "Encode segments for the host that started this process");
-  encode->add_option("--slot", arguments.slot, "The slot of the encoder budget, for logs");
-  encode->callback([&arguments] {
-    run_sandboxed(arguments,
-                  [&](HostConnection& host, Backend& backend) { serve_encode_jobs(host, backend, arguments.slot); });
-  });
-  app.add_subcommand("extract", "Make subtitle and audio segments for the host that started this process")
-      ->callback([&arguments] { run_sandboxed(arguments, serve_extraction_jobs); });
-  app.add_subcommand("index", "Index one film for the host that started this process")->callback([&arguments] {
-    run_sandboxed(arguments, serve_index_job);
-  });
+  add_sandboxed_command(
+      app, "encode", "Encode segments", arguments,
+      [&arguments](HostConnection& host, Backend& backend) { serve_encode_jobs(host, backend, arguments.slot); })
+      ->add_option("--slot", arguments.slot, "The slot of the encoder budget, for logs");
+  add_sandboxed_command(app, "extract", "Make subtitle and audio segments", arguments, serve_extraction_jobs);
+  add_sandboxed_command(app, "index", "Index one film", arguments, serve_index_job);
+  add_sandboxed_command(app, "check", "Test the sandbox and the CPU", arguments, serve_check);
   app.add_subcommand("profile", "Print the encoder profile")->callback([&arguments] {
     write_all(STDOUT_FILENO, make_backend(arguments.backend)->get_profile().value + "\n");
   });

@@ -1,12 +1,13 @@
 """The processes of one test."""
 
 import secrets
+import shutil
 from pathlib import Path
 from typing import Any, TypeVar
 
 from .cluster import Cluster, Etcd
 from .host import Host
-from .process import Json, Process
+from .process import Json, Process, get_binary
 from .swarm import Swarm
 
 ProcessT = TypeVar("ProcessT", bound=Process)
@@ -29,6 +30,15 @@ class Environment:
 
     def start_host(self, config: Json | None = None) -> Host:
         return self.start_process(Host(self.directory, self._make_name("host"), config or {}))
+
+    def start_installed_host(self, config: Json) -> Host:
+        """Start a host from a directory of its own, in which a test may replace the worker program."""
+        host = Host(self.directory, self._make_name("host"), config)
+        directory = self.directory / self._make_name("bin")
+        directory.mkdir()
+        host.command[0] = shutil.copy(get_binary("playhead"), directory)
+        host.get_worker_path().symlink_to(get_binary("playhead-worker"))
+        return self.start_process(host)
 
     def start_swarm(self, source_file: Path, **options: Any) -> Swarm:
         """options go to `playhead-sim swarm`, for example torrent_version="v2"."""

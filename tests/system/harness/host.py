@@ -94,6 +94,9 @@ class Host(Process):
         body = {"film_id": film_id, "position_s": position_s, "rendition": rendition}
         return Viewing(self.call_api("POST", "/v1/viewings", "viewer", json=body), position_s, rendition)
 
+    def get_worker_path(self) -> Path:
+        return Path(self.command[0]).with_name("playhead-worker")
+
     def list_encoders(self) -> list[psutil.Process]:
         encoders = []
         for child in self.list_children():

@@ -49,7 +49,7 @@ TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
       rpc(std::make_unique<ReplyCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
                                              fleet.payload_counts[number], fleet.reply_counts[number])),
       storage(loop, fleet.create_data_directory(number), fleet.store_options, disk),
-      cluster(loop, *rpc, storage, {.id = rpc->get_local_host(), .profile = ProfileId("profile")},
+      cluster(loop, *rpc, storage, {.id = rpc->get_local_host(), .profile = fleet.profile},
               fleet.get_data_directory(number), fleet.cluster_options,
               uses_etcd ? fleet.etcd.connect_client(loop) : nullptr) {}
 

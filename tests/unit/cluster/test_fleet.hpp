@@ -77,8 +77,9 @@ class TestFleet {
   VirtualTime time;
   VirtualNetwork network;
   FakeEtcd etcd{time.add_loop()};
-  /// These three apply to the hosts that start later.
+  /// These four apply to the hosts that start later.
   int port = 8080;
+  ProfileId profile{"profile"};
   StoreOptions store_options;
   ClusterOptions cluster_options;
   /// By sender, the number of replies whose payload is a segment.

@@ -19,7 +19,9 @@ FilmInfo make_film_info() {
 
 class ModelIndexes final : public FilmIndexes {
  public:
-  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, std::stop_token /*stop*/) override {
+  void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,
+                                                           std::stop_token /*stop*/) override {
     auto index = std::make_shared<MediaIndex>(make_film_info(), segment_count * source_bytes_per_segment);
     for (std::int64_t offset = 0; offset < index->source_size; offset += source_bytes_per_segment) {
       index->segments.push_back({{offset, offset + source_bytes_per_segment}});
@@ -79,7 +81,7 @@ void CoordinatedFleet::drain_host(int number) {
 
 int CoordinatedFleet::find_owner(const std::string& film) {
   const TestFleet::Host& host = cluster.hosts.begin()->second;
-  return find_host_number(*find_film_owner(host.membership, *host.catalogue.find_film(FilmId(film))));
+  return find_host_number(find_film_owner(host.membership, *host.catalogue.find_film(FilmId(film))));
 }
 
 int CoordinatedFleet::find_host_number(const HostId& host) const {

@@ -284,6 +284,36 @@ TEST_F(FleetTest, OwnerThatRestartsUnnoticedSupersedesItsOldEpoch) {
       cluster.run_task(edge, get_host(edge).coordination.get_owner_client().describe_film(FilmId("film")))["epoch"], 1);
 }
 
+TEST_F(FleetTest, SegmentThatCrashesEveryEncoderIsRetriedSlowlyAndNeverCountsAsDamaged) {
+  start_hosts(4);
+  encoders.failures[make_test_key(0)] = ErrorCode::encoder_failed;
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(50s);
+  std::set<HostId> tried_hosts;
+  for (const auto& begun : encoders.begun_segments) {
+    tried_hosts.insert(begun.host);
+  }
+  EXPECT_THAT(tried_hosts, SizeIs(4));
+  EXPECT_LE(std::ranges::count(encoders.begun_segments, make_test_key(0), &EncoderWorld::BegunSegment::key), 25);
+  EXPECT_THAT(viewer.refusals,
+              testing::AllOf(testing::Not(testing::IsEmpty()), Each(has_error_code(ErrorCode::encoder_failed))));
+  encoders.failures.clear();
+  advance_time(10s);
+  EXPECT_TRUE(viewer.is_playing());
+}
+
+TEST_F(FleetTest, SickOwnerHandsOverItsFilmAndRunsWithoutAStall) {
+  start_playback();
+  cluster.get_host(owner).cluster.set_sick(true);
+  advance_time(5s);
+  encoders.begun_segments.clear();
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
+  EXPECT_THAT(list_swarm_hosts(), testing::ElementsAre(testing::Ne(owner)));
+  EXPECT_EQ(std::ranges::count(encoders.begun_segments, cluster.get_host_id(owner), &EncoderWorld::BegunSegment::host),
+            0);
+}
+
 TEST_F(FleetTest, OnlyTheRunsOfAKilledEncoderHostMove) {
   start_playback();
   std::set<int> candidates = list_encoder_hosts();

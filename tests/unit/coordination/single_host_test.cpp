@@ -330,16 +330,30 @@ TEST_F(SingleHostTest, OperatorSeesWhyAViewerWaits) {
 }
 
 TEST_F(SingleHostTest, FilmWithoutAHostOfItsProfileIsRefusedAsRetryable) {
+  cluster.profile = ProfileId("other-profile");
   start_hosts(1);
-  Catalogue& catalogue = cluster.get_host(0).catalogue;
-  FilmRecord record = *catalogue.find_film(FilmId("film"));
-  record.profile = ProfileId("other-profile");
-  cluster.run_task(0, catalogue.update_film(record, {}));
+  save_segments(make_segment_range(0, 5));
   const ModelViewer& viewer = open_viewing(0, 0);
-  advance_time(100ms);
-  ASSERT_THAT(viewer.refusals, SizeIs(1));
+  advance_time(30s);
+  EXPECT_THAT(viewer.waits_s, SizeIs(1));
+  ASSERT_THAT(viewer.refusals, testing::Not(IsEmpty()));
   EXPECT_TRUE(is_retryable(viewer.refusals[0].get_code()));
-  EXPECT_THAT(viewer.refusals[0].what(), testing::HasSubstr("other-profile"));
+  EXPECT_THAT(viewer.refusals[0].what(), testing::HasSubstr("encoder profile profile"));
+  EXPECT_THAT(encoders.begun_segments, IsEmpty());
+}
+
+TEST_F(SingleHostTest, RemovalOfAWatchedFilmEndsItsCalls) {
+  start_hosts(1);
+  const ModelViewer& viewer = open_viewing(0, 0);
+  advance_time(5s);
+  cluster.remove_film(0, "film");
+  advance_time(1s);
+  testing::internal::CaptureStderr();
+  set_log_level("debug");
+  advance_time(3s);
+  set_log_level("error");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::Not(testing::HasSubstr("playhead_batch_failed")));
+  EXPECT_TRUE(viewer.is_playing());
 }
 
 TEST_F(SingleHostTest, VideoWithoutItsAudioIsNotSaved) {

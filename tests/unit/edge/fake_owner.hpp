@@ -61,7 +61,9 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
   Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {
     throw std::logic_error("unexpected call");
   }
-  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, std::stop_token /*stop*/) override {
+  void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,
+                                                           std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
 

@@ -26,8 +26,8 @@ struct ProducerTest : RealTimeTest {
     profile = query_encoder_profile(options);
     indexes.media = std::make_shared<MediaIndex>(film.media);
     source = owner.swarm.sources[film_id] = std::make_shared<FakeFilmSource>(loop, film.content);
-    producer = make_segment_producer(loop, *local.rpc, local.sources, indexes, segments, directory.get_path(), options,
-                                     profile);
+    producer = make_segment_producer(loop, *local.rpc, local.sources, indexes, segments, directory.get_path(),
+                                     launcher.emplace(loop, options, profile));
   }
 
   SegmentJob make_job(std::int64_t index) const {
@@ -82,6 +82,7 @@ struct ProducerTest : RealTimeTest {
   std::shared_ptr<FakeFilmSource> source;
   FakeIndexes indexes;
   FakeSegments segments;
+  std::optional<WorkerLauncher> launcher;
   std::unique_ptr<SegmentProducer> producer;
 };
 

@@ -82,18 +82,15 @@ TEST_F(VerificationTest, CrashesOnCorruptBytesDoNotMarkTheSourceAsDamaged) {
   expect_job_saves_reference(0);
 }
 
-TEST_F(VerificationTest, ThreeCrashesOnVerifiedBytesMarkOnlyThatSegmentAsDamaged) {
+TEST_F(VerificationTest, CrashesOnVerifiedBytesDoNotMarkTheSegmentAsDamaged) {
   start_producer();
   source->verify_range({0, get_range(0).size() / 2});
-  for (const ErrorCode code : {ErrorCode::encoder_failed, ErrorCode::encoder_failed, ErrorCode::source_damaged}) {
+  for (int attempt = 0; attempt < 4; ++attempt) {
     const auto job = start_blocked_job(0);
     ::kill(list_children().at(0), SIGABRT);
-    EXPECT_THAT([&] { wait_for(job.encoded); }, throws_error(code));
+    EXPECT_THAT([&] { wait_for(job.encoded); }, throws_error(ErrorCode::encoder_failed));
   }
-  source->verify_range(get_range(0));
-
-  EXPECT_THAT([&] { wait_for(start_job(0).saved); }, throws_error(ErrorCode::source_damaged));
-  expect_job_saves_reference(2);
+  expect_job_saves_reference(0);
 }
 
 TEST_F(VerificationTest, AJobKeepsItsProgressAndVerifiesAtTheNewOwner) {

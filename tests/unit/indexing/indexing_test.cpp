@@ -106,7 +106,7 @@ TEST_F(IndexingTest, AFileThatIsNoFilmFailsWithTheCause) {
   add_film(film, std::string(content.size(), 'x')).verify_range(whole_file);
 
   EXPECT_EQ(wait_until_indexed().failure.at("error"), "unsupported_media");
-  EXPECT_THAT([this] { run_until_complete(loop, production->get_indexes().load_media_index(film, {})); },
+  EXPECT_THAT([this] { run_until_complete(loop, production->get_indexes().load_media_index(film, profile, {})); },
               throws_error(ErrorCode::unsupported_media));
 }
 
@@ -162,7 +162,7 @@ TEST_F(IndexingTest, MakesLostObjectsAgain) {
 
   EXPECT_EQ(run_until_complete(loop, indexes.load_init_segment(track, {})), originals.at({track, init_segment_index}));
   EXPECT_TRUE(segments.saved == originals);
-  EXPECT_EQ(run_until_complete(loop, indexes.load_media_index(film, {}))->segments.size(), 6);
+  EXPECT_EQ(run_until_complete(loop, indexes.load_media_index(film, profile, {}))->segments.size(), 6);
   EXPECT_THAT([&] { run_until_complete(loop, indexes.load_init_segment({film, profile, RenditionId("9p")}, {})); },
               throws_error(ErrorCode::not_found));
 }

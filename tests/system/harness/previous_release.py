@@ -1,0 +1,121 @@
+"""Data directories that an earlier release wrote.
+
+To write the archive: PLAYHEAD_BIN_DIR=<that release's programs> python3 -m harness.previous_release, in tests/system.
+"""
+
+import json
+import shutil
+import tarfile
+import tempfile
+from contextlib import closing
+from dataclasses import dataclass
+from pathlib import Path
+
+from .cluster import Cluster, Etcd
+from .commands import get_output, run_on_host
+from .environment import Environment
+from .films import Film
+from .host import Host
+from .process import Json, run_command, wait_until
+
+ARCHIVE_PATH = Path(__file__).parents[1] / "data/release-0.1.0.tar.xz"
+HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "owner.prefetch_whole_film": False}
+RENDITION = "360p"
+SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}
+
+
+@dataclass
+class Deployment:
+    """A single host or a fleet of three, with the film "prepared" fully saved and the start of the film "partial"."""
+
+    directory: Path
+    hosts: list[Host]
+    # By film name, what GET /v1/films/{id} returned.
+    descriptions: Json
+
+    def get_film(self, name: str) -> Film:
+        return Film(self.directory.parent / f"{name}.mkv", "x264")
+
+    def read_segments(self, name: str) -> dict[tuple[str, int], bytes]:
+        """Return the content of the film's segment files by rendition and index, as the earlier release wrote them."""
+        paths = self.directory.glob(f"host-*/segments/{self.descriptions[name]['film_id']}/*/*/*.seg")
+        return {(path.parent.name, int(path.stem)): path.read_bytes()[24:] for path in paths}
+
+
+def start_upgraded_deployment(environment: Environment, kind: str) -> Deployment:
+    """Start this release on copies of the data directories of kind, "single" or "fleet"."""
+    with tarfile.open(ARCHIVE_PATH) as archive:
+        archive.extractall(environment.directory / "archive")
+    directory = environment.directory / "archive" / kind
+    config = dict(HOST_CONFIG)
+    if kind == "fleet":
+        etcd = Etcd(environment.directory, "etcd")
+        peer_url = etcd.command[etcd.command.index("--listen-peer-urls") + 1]
+        membership = [f"--initial-cluster=default={peer_url}", f"--initial-advertise-peer-urls={peer_url}"]
+        run_command(
+            "etcdctl", "snapshot", "restore", directory / "etcd.db", "--data-dir", etcd.data_directory, *membership
+        )
+        config["cluster.etcd"] = [environment.start_process(etcd).url]
+    copies = [
+        shutil.copytree(path, environment.directory / f"upgraded-{path.name}") for path in directory.glob("host-*")
+    ]
+    hosts = [environment.start_host(config | {"data_dir": path}) for path in copies]
+    if kind == "fleet":
+        Cluster(etcd, config, hosts).wait_until_converged()
+    return Deployment(directory, hosts, json.loads((directory / "films.json").read_text()))
+
+
+def write_film(path: Path, duration_s: int) -> None:
+    subtitles = path.with_suffix(".srt")
+    subtitles.write_text("1\n00:00:01,000 --> 00:00:03,000\nBonjour\n")
+    inputs = "-f lavfi -i testsrc2=size=64x36:rate=4 -f lavfi -i anullsrc".split()
+    options = f"-t {duration_s} -c:v libx264 -g 12 -pix_fmt yuv420p -c:a aac -c:s srt".split()
+    run_command(
+        "ffmpeg", "-v", "error", *inputs, "-i", subtitles, "-map", "0", "-map", "1", "-map", "2", *options, path
+    )
+    subtitles.unlink()
+
+
+def fill_deployment(environment: Environment, directory: Path) -> None:
+    cluster = environment.start_cluster(3, HOST_CONFIG) if directory.name == "fleet" else None
+    hosts = cluster.hosts if cluster else [environment.start_host(HOST_CONFIG)]
+    swarms = {
+        name: environment.start_swarm(directory.parent / f"{name}.mkv", **SWARM_OPTIONS)
+        for name in ("prepared", "partial")
+    }
+    film_ids = {name: hosts[0].add_film(swarm.torrent_path) for name, swarm in swarms.items()}
+    get_output(run_on_host(hosts[0], "prepare", film_ids["prepared"]))
+    viewing = hosts[0].open_viewing(film_ids["partial"], rendition=RENDITION)
+    for index in range(0, 40, 5):
+        viewing.send_statement(position_s=2 * index, state="playing")
+        viewing.fetch_segment(index + 5)
+    viewing.close()
+    wait_until(
+        lambda: any(host.list_events("ownership_ended", film=film_ids["partial"]) for host in hosts), "idle hosts"
+    )
+
+    directory.mkdir()
+    descriptions = {name: hosts[0].call_api("GET", f"/v1/films/{film_id}") for name, film_id in film_ids.items()}
+    (directory / "films.json").write_text(json.dumps(descriptions))
+    (directory / "export.jsonl").write_text(get_output(run_on_host(hosts[0], "catalogue", "export")))
+    for number, host in enumerate(hosts):
+        host.stop()
+        shutil.copytree(host.data_directory, directory / f"host-{number}")
+    if cluster:
+        run_command("etcdctl", "--endpoints", cluster.etcd.url, "snapshot", "save", directory / "etcd.db")
+
+
+def write_archive() -> None:
+    with tempfile.TemporaryDirectory() as name, closing(Environment(Path(name))) as environment:
+        content = environment.directory / "archive"
+        content.mkdir()
+        write_film(content / "prepared.mkv", 10)
+        write_film(content / "partial.mkv", 160)
+        for kind in ("single", "fleet"):
+            fill_deployment(environment, content / kind)
+        with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
+            archive.add(content, ".")
+
+
+if __name__ == "__main__":
+    write_archive()

@@ -1,0 +1,93 @@
+"""Hosts whose workers cannot start, whose CPU is starved or whose disk fails."""
+
+import signal
+import sys
+
+import psutil
+import pytest
+
+from harness import Cluster, Etcd, Process, get_binary, get_error_code, wait_until
+
+RENDITION = "360p"
+
+
+def get_sickness(host):
+    return next(entry for entry in host.call_api("GET", "/v1/hosts")["hosts"] if entry["host"] == host.address)[
+        "sickness"
+    ]
+
+
+def break_workers(host):
+    """Return a function that repairs the host."""
+    path = host.get_worker_path()
+    path.unlink()
+    for worker in host.list_encoders():
+        worker.send_signal(signal.SIGKILL)
+    return lambda: path.symlink_to(get_binary("playhead-worker"))
+
+
+def break_disk(host):
+    """Make the writes of segments and of the disk check fail. Return a function that repairs the host."""
+    paths = [host.data_directory / "segments", host.data_directory / "disk-check"]
+    paths[0].mkdir(exist_ok=True)
+    paths[0].rename(host.data_directory / "hidden")
+    paths[0].touch()
+    paths[1].mkdir()
+
+    def repair_disk():
+        paths[0].unlink()
+        (host.data_directory / "hidden").rename(paths[0])
+        paths[1].rmdir()
+
+    return repair_disk
+
+
+@pytest.mark.parametrize("break_host, cause", [(break_workers, "playhead-worker"), (break_disk, "disk-check")])
+def test_work_leaves_a_sick_host_and_returns_after_its_repair(environment, swarm, synthetic_film, break_host, cause):
+    etcd = environment.start_process(Etcd(environment.directory, "etcd"))
+    cluster = Cluster(etcd, {"cluster.etcd": [etcd.url], "encoder.simulated_cost": "skip"})
+    cluster.hosts = [environment.start_installed_host(cluster.config) for _ in range(3)]
+    cluster.wait_until_converged()
+    film_id = cluster.add_film(swarm.torrent_path)
+    owner = next(host for host in cluster.hosts if host.list_events("film_indexed"))
+    repair_host = break_host(owner)
+
+    viewing = cluster.hosts[0].open_viewing(film_id, 100)
+    assert viewing.fetch_segment(50) == synthetic_film.compute_reference(RENDITION, 50)
+    assert cause in wait_until(lambda: get_sickness(owner), "the host to be sick")
+    wait_until(lambda: owner.list_events("ownership_ended") or not owner.list_events("ownership_started"), "a handover")
+    dispatch_count = len(cluster.list_events("run_dispatched", host=owner.address))
+    viewing.seek(400)
+    assert viewing.fetch_segment(200) == synthetic_film.compute_reference(RENDITION, 200)
+    assert len(cluster.list_events("run_dispatched", host=owner.address)) == dispatch_count
+
+    ownership_count = len(owner.list_events("ownership_started"))
+    repair_host()
+    wait_until(lambda: get_sickness(owner) is None, "the host to recover")
+    wait_until(lambda: len(owner.list_events("ownership_started")) > ownership_count, "the film to return")
+
+
+def test_starved_cpu_gives_retryable_refusals_and_then_bytes(environment, swarm, synthetic_film):
+    host = environment.start_host({"encoder.hang_timeout_s": 1})
+    film_id = host.add_film(swarm.torrent_path)
+    core = psutil.Process().cpu_affinity()[:1]
+    # The workers inherit the affinity of the main thread, and their nice value gives them less than the busy processes.
+    for process in [psutil.Process(host.pid), *host.list_encoders()]:
+        process.cpu_affinity(core)
+    command = ["taskset", "-c", str(core[0]), sys.executable, "-c", "while True: pass"]
+    load = [environment.start_process(Process(command, environment.directory / "load.log")) for _ in range(12)]
+
+    viewing = host.open_viewing(film_id, rendition="1080p")
+
+    def has_failed_repeatedly():
+        response = viewing.request_segment(0)
+        assert response.status_code == 503, response.text
+        return get_error_code(response) == "encoder_failed" and len(host.list_events("job_failed")) > 3
+
+    wait_until(has_failed_repeatedly, "four failed jobs")
+    assert "no progress" in host.wait_for_event("host_sick")["cause"]["message"]
+    for process in load:
+        process.kill()
+    viewing.send_statement()
+    assert viewing.fetch_segment(0) == synthetic_film.compute_reference("1080p", 0)
+    host.wait_for_event("host_recovered")

@@ -1,0 +1,204 @@
+"""Upgrades: data that an earlier release wrote, a change of the encoder profile, and a worker replaced in place."""
+
+import itertools
+import json
+import re
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urljoin
+
+import pytest
+
+from harness import get_binary, run_command, send_request, wait_until
+from harness.commands import get_output, run_on_host, run_playhead
+from harness.previous_release import RENDITION, SWARM_OPTIONS, start_upgraded_deployment
+
+# The divisor is part of the simulated encoder's profile.
+NEW_PROFILE = {"encoder.simulated_byte_divisor": 2}
+
+
+def compute_new_reference(film, index):
+    options = ["--encoder", "simulated", "--simulated-byte-divisor", "2", "--rendition", RENDITION]
+    return run_command(get_binary("playhead"), "reference", film.path, *options, "--index", str(index))
+
+
+def find_segment_index(playlist, position_s):
+    durations = [float(duration) for duration in re.findall(r"#EXTINF:([\d.]+)", playlist)]
+    return sum(end_s <= position_s for end_s in itertools.accumulate(durations))
+
+
+def play_position(host, film_id, position_s):
+    """Return the index and bytes of the segment at position_s. Like a player, it reopens after a move of the film."""
+
+    def play_viewing():
+        viewing = host.open_viewing(film_id, position_s, RENDITION)
+        viewing.base_url = next(url for url in viewing.base_urls if url.startswith(host.url))
+
+        def request_until_answered(path, **options):
+            def attempt_request():
+                response = viewing.request_path(path, **options)
+                return [] if response.status_code == 503 else [response]
+
+            (response,) = wait_until(attempt_request, path)
+            assert response.ok or (response.status_code, response.json().get("reason")) == (410, "profile_changed")
+            return response
+
+        index = find_segment_index(request_until_answered(f"{RENDITION}/index.m3u8").text, position_s)
+        response = request_until_answered(f"{RENDITION}/{index}.m4s", params={"generation": viewing.generation})
+        viewing.close()
+        return response.ok and (index, response.content)
+
+    return wait_until(play_viewing, f"the segment at {position_s} s")
+
+
+def assert_saved_segments_are_served(deployment, name):
+    description = deployment.descriptions[name]
+    viewing = deployment.hosts[0].open_viewing(description["film_id"], 0, RENDITION)
+    viewing.send_statement(state="paused")
+    assert len(viewing.base_urls) == len(deployment.hosts)
+    for viewing.base_url in viewing.base_urls:
+        playlist = viewing.request_path(f"{RENDITION}/index.m3u8").text
+        assert playlist.count("#EXTINF:2.0") == description["segment_count"]
+        for (rendition, index), expected in deployment.read_segments(name).items():
+            if index >= 0:
+                assert viewing.fetch_segment(index, rendition) == expected, (rendition, index)
+            elif rendition != "index":
+                wait_until(
+                    lambda: viewing.request_path(f"{rendition}/init.mp4").content == expected, "the init segment"
+                )
+    viewing.close()
+
+
+@pytest.mark.parametrize("kind", ["single", "fleet"])
+def test_films_of_the_previous_release_play_after_an_upgrade(environment, kind):
+    deployment = start_upgraded_deployment(environment, kind)
+    hosts = deployment.hosts
+    for host in hosts:
+        for expected in deployment.descriptions.values():
+            film = host.call_api("GET", f"/v1/films/{expected['film_id']}")
+            for key in ("state", "title", "profile", "duration_s", "segment_count"):
+                assert film[key] == expected[key]
+        assert " 0 damaged" in get_output(run_playhead("verify", "--data-dir", host.data_directory))
+        assert {path.stat().st_mode & 0o077 for path in host.data_directory.glob("torrents/*")} == {0}
+    exported, expected_export = (
+        [(entry["film"], entry["metainfo_base64"]) for entry in map(json.loads, text.splitlines())]
+        for text in (
+            get_output(run_on_host(hosts[0], "catalogue", "export")),
+            (deployment.directory / "export.jsonl").read_text(),
+        )
+    )
+    assert exported == expected_export
+
+    assert len(deployment.read_segments("prepared")) == 3 * 5 + 3
+    assert_saved_segments_are_served(deployment, "prepared")
+    assert_saved_segments_are_served(deployment, "partial")
+
+    # The archive's tracker is gone, so the torrent is added again with this one.
+    film = deployment.get_film("partial")
+    film_id = hosts[0].post_torrent(environment.start_swarm(film.path, **SWARM_OPTIONS).torrent_path)
+    assert film_id == deployment.descriptions["partial"]["film_id"]
+    for position_s in (151, 1, 121):
+        for host in hosts:
+            index, content = play_position(host, film_id, position_s)
+            assert content == film.compute_reference(RENDITION, index)
+    assert_saved_segments_are_served(deployment, "prepared")
+    for event in ("segment_removed", "source_piece_lost", "catalogue_file_damaged", "etcd_value_ignored", "defect"):
+        assert not [entry for host in hosts for entry in host.list_events(event) if entry.get("reason") != "moved"]
+
+
+def test_film_keeps_its_profile_while_it_cannot_be_made_again(environment, synthetic_film):
+    swarm = environment.start_swarm(synthetic_film.path)
+    host = environment.start_host({"owner.prefetch_whole_film": False})
+    film_id = host.add_film(swarm.torrent_path)
+    first_segment = host.open_viewing(film_id).fetch_segment(0)
+    swarm.kill()
+    host.config |= NEW_PROFILE
+    host.restart()
+
+    viewing = host.open_viewing(film_id, 0, "720p")
+    wait_until(lambda: viewing.request_segment(0).json().get("available_renditions") == [RENDITION], "a refusal")
+    assert viewing.request_segment(0, RENDITION).content == first_segment
+
+    swarm.start()
+    host.post_torrent(swarm.torrent_path)
+    host.restart()
+    assert play_position(host, film_id, 301) == (150, compute_new_reference(synthetic_film, 150))
+    assert play_position(host, film_id, 0) == (0, compute_new_reference(synthetic_film, 0))
+
+
+def test_plain_link_from_before_an_upgrade_leads_to_the_new_profile(host, film_id, synthetic_film):
+    body = {"film_id": film_id, "rendition": RENDITION, "plain": True}
+    link = host.call_api("POST", "/v1/viewings", "viewer", json=body)["playlist_url"]
+    host.config |= NEW_PROFILE
+    host.restart()
+
+    playlist = send_request("GET", link)
+    assert playlist.text.startswith("#EXTM3U") and playlist.url != link
+    segment = send_request("GET", urljoin(playlist.url, f"{RENDITION}/100.m4s"))
+    assert segment.content == compute_new_reference(synthetic_film, 100)
+    assert send_request("GET", urljoin(link, f"{RENDITION}/100.m4s")).status_code == 410
+
+
+def test_held_request_ends_with_a_documented_status_when_its_film_is_moved(environment, swarm):
+    cluster = environment.start_cluster(1, {"owner.prefetch_whole_film": False})
+    film_id = cluster.add_film(swarm.torrent_path)
+    new_host = environment.start_host(cluster.config | NEW_PROFILE)
+    cluster.hosts.append(new_host)
+    cluster.wait_until_converged()
+    for worker in cluster.hosts[0].list_encoders():
+        worker.suspend()
+    viewing = cluster.hosts[0].open_viewing(film_id, 300)
+
+    with ThreadPoolExecutor() as executor:
+        held = executor.submit(viewing.request_segment, 150)
+        cluster.hosts[0].wait_for_event("run_dispatched")
+        get_output(run_on_host(new_host, "move-profile", film_id))
+        assert held.result().status_code in (410, 503)
+    wait_until(lambda: viewing.request_segment(150).status_code == 410, "the viewing to be closed")
+
+
+def test_film_that_was_not_indexed_yet_is_indexed_under_the_new_profile(environment, host, swarm, synthetic_film):
+    swarm.pause()
+    film_id = host.post_torrent(swarm.torrent_path)
+    host.stop()
+    swarm.resume()
+    host.config |= NEW_PROFILE
+    host.start()
+
+    assert host.wait_until_indexed(film_id)["state"] == "ready"
+    assert play_position(host, film_id, 0) == (0, compute_new_reference(synthetic_film, 0))
+
+
+def test_film_plays_at_every_step_of_a_rolling_upgrade(cluster, swarm, synthetic_film):
+    film_id = cluster.add_film(swarm.torrent_path)
+    for step, upgraded_host in enumerate(cluster.hosts):
+        upgraded_host.config |= NEW_PROFILE
+        upgraded_host.restart()
+        cluster.wait_until_converged()
+        for host in cluster.hosts:
+            index, content = play_position(host, film_id, 200 * step + 1)
+            is_last_step = upgraded_host is cluster.hosts[-1]
+            assert content == (
+                compute_new_reference(synthetic_film, index)
+                if is_last_step
+                else synthetic_film.compute_reference(RENDITION, index)
+            )
+    assert len(cluster.list_events("film_moved")) == 1
+
+
+def test_host_whose_worker_is_upgraded_saves_no_wrong_byte_and_restarts(environment, swarm, synthetic_film):
+    host = environment.start_installed_host({})
+    worker_path = host.get_worker_path()
+    film_id = host.add_film(swarm.torrent_path)
+    old_profile = host.call_api("GET", f"/v1/films/{film_id}")["profile"]
+
+    worker_path.unlink()
+    worker_path.write_text(f'#!/bin/bash\nexec "{get_binary("playhead-worker")}" "${{@/%divisor=1/divisor=2}}"\n')
+    worker_path.chmod(0o755)
+    for worker in host.list_encoders():
+        worker.send_signal(signal.SIGKILL)
+    host.open_viewing(film_id)
+    wait_until(lambda: len(host.list_events("listening")) == 2 and host.is_ready(), "the host to restart")
+
+    assert play_position(host, film_id, 0) == (0, compute_new_reference(synthetic_film, 0))
+    assert {path.stem for path in host.list_segment_files() if old_profile in path.parts} == {"-1"}
