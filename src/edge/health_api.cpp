@@ -1,11 +1,14 @@
 #include "edge/health_api.hpp"
 
+#include "indexing/indexing_status.hpp"
+
 namespace playhead {
 
 Task<HttpResponse> HealthApi::get_fleet_health(const ApiRequest& /*request*/) {
   HealthReport report = co_await collector_.get_fleet_report();
   add_catalogue_problems(report);
   report.sort_and_truncate();
+  co_await explain_indexing(report.problems);
   Json body = {{"counts", report.counts}, {"problems", Json::array()}, {"active_films", Json::array()}};
   for (const Problem& problem : report.problems) {
     body["problems"].push_back(add_title(problem));
@@ -50,7 +53,24 @@ void HealthApi::add_catalogue_problems(HealthReport& report) const {
     if (film->state == FilmState::failed) {
       report.add_problem({ProblemKind::film_failed, {}, id, film->failure.at("message")});
     } else if (film->state == FilmState::indexing) {
-      report.add_problem({ProblemKind::film_indexing, {}, id, "its index is being read"});
+      report.add_problem({ProblemKind::film_indexing, {}, id});
+    }
+  }
+}
+
+Task<> HealthApi::explain_indexing(std::vector<Problem>& problems) const {
+  std::vector<std::shared_ptr<const FilmRecord>> films;
+  for (const Problem& problem : problems) {
+    if (problem.kind == ProblemKind::film_indexing) {
+      films.push_back(catalogue_.find_film(problem.film));
+    }
+  }
+  const std::map<FilmId, IndexingStatus> statuses =
+      co_await fetch_indexing_statuses(rpc_, membership_, std::move(films));
+  for (Problem& problem : problems) {
+    if (const auto found = statuses.find(problem.film); found != statuses.end()) {
+      const IndexingStatus& status = found->second;
+      problem.cause = status.detail.empty() ? status.message : fmt::format("{}; {}", status.message, status.detail);
     }
   }
 }

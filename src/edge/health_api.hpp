@@ -13,7 +13,8 @@ class HealthApi {
   /// `describe_local_host` returns this host's entry in /v1/hosts.
   HealthApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
             std::function<Json()> describe_local_host)
-      : membership_(membership),
+      : rpc_(rpc),
+        membership_(membership),
         catalogue_(catalogue),
         segments_(segments),
         collector_(rpc, membership, std::move(describe_local_host)) {}
@@ -24,9 +25,11 @@ class HealthApi {
 
  private:
   void add_catalogue_problems(HealthReport& report) const;
+  Task<> explain_indexing(std::vector<Problem>& problems) const;
   /// `description` has the member "film".
   Json add_title(Json description) const;
 
+  Rpc& rpc_;
   Membership& membership_;
   Catalogue& catalogue_;
   SegmentService& segments_;

@@ -11,7 +11,7 @@ constexpr std::array problem_names{"etcd_unavailable", "host_lost",   "host_unre
 
 /// The causes of a wait, by the reasons of OwnerClient::explain_wait().
 const std::map<std::string, std::string, std::less<>> wait_causes{
-    {"downloading", "the swarm is still sending the source"},
+    {"downloading", "the source has not arrived from the swarm"},
     {"swarm_choked", "peers have the source, but give this host no upload slot"},
     {"queued", "no encoder has begun the segment"},
     {"over_capacity", "no host has encoder capacity"},

@@ -1,6 +1,8 @@
 #include "edge/media_api.hpp"
 
-#include "edge/link_file.hpp"
+#include <boost/algorithm/string/replace.hpp>
+
+#include "edge/stock_players.hpp"
 #include "media/playlist.hpp"
 
 namespace playhead {
@@ -24,13 +26,13 @@ const Rendition& get_requested_rendition(const ApiRequest& request, const Viewin
   return *rendition;
 }
 
-SegmentIndex parse_segment_name(const std::string& name, const Timeline& timeline, RenditionKind kind) {
+SegmentIndex parse_segment_name(const std::string& name, std::int64_t segment_count, RenditionKind kind) {
   const std::string stem = name.substr(0, name.find('.'));
   const std::optional<std::int64_t> index = parse_unsigned(stem);
   const bool has_extension = name == stem + ".m4s" || name == fmt::format("{}.{}", stem, get_segment_extension(kind));
-  if (!index || !has_extension || *index >= timeline.get_segment_count()) {
-    throw Error(ErrorCode::not_found, fmt::format("the film has no segment '{:.100}'; the last index is {}", name,
-                                                  timeline.get_segment_count() - 1));
+  if (!index || !has_extension || *index >= segment_count) {
+    throw Error(ErrorCode::not_found,
+                fmt::format("the film has no segment '{:.100}'; the last index is {}", name, segment_count - 1));
   }
   return SegmentIndex(*index);
 }
@@ -43,11 +45,22 @@ Generation parse_generation(const ApiRequest& request) {
   return Generation(*generation);
 }
 
-/// Releases of libavformat up to 2024 cannot seek in HLS with fMP4 segments. They can in DASH, which they detect by
-/// content.
-bool uses_libavformat(const ApiRequest& request) {
-  const std::string_view user_agent = get_header(request.http.headers, "user-agent");
-  return user_agent.starts_with("Lavf/") || user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
+std::int64_t get_start_ms(const ApiRequest& request) { return request.find_query_integer("start_ms").value_or(0); }
+
+PlainListing make_listing(const ApiRequest& request, const ViewingClaims& claims) {
+  return {claims.plain_rendition.value_or(RenditionId()), static_cast<double>(get_start_ms(request)) / 1000};
+}
+
+/// In a plain link, `name` stands for one segment or for those of a keyframe interval.
+SegmentRange parse_plain_name(const std::string& name, const Timeline& timeline, RenditionKind kind) {
+  if (kind != RenditionKind::video || !name.starts_with(interval_name_prefix)) {
+    const SegmentIndex index = parse_segment_name(name, timeline.get_segment_count(), kind);
+    return {index, index + 1};
+  }
+  const std::span<const SegmentIndex> seek_points = timeline.get_seek_points();
+  const std::int64_t number =
+      parse_segment_name(name.substr(interval_name_prefix.size()), std::ssize(seek_points), kind).value;
+  return {seek_points[number], number + 1 < std::ssize(seek_points) ? seek_points[number + 1] : timeline.get_end()};
 }
 
 /// Returns nullopt for anything but a single valid range, which a server may ignore (RFC 9110, section 14.2).
@@ -98,22 +111,24 @@ HttpResponse make_retry_redirect(const Error& error, const std::string& segment_
 
 Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  if (id.claims.plain_rendition && uses_libavformat(request)) {
-    co_return make_media_response(
-        request, "application/dash+xml",
-        Bytes(format_dash_manifest((co_await load_timeline(request, film))->info, *id.claims.plain_rendition)));
+  const PlayerTraits player = identify_player(request.http);
+  const PlainListing listing = make_listing(request, id.claims);
+  if (id.claims.plain_rendition && player.needs_dash) {
+    co_return make_media_response(request, "application/dash+xml",
+                                  Bytes(format_dash_manifest((co_await load_timeline(request, film))->info, listing)));
   }
   std::string playlist = format_master_playlist(film->info, id.claims.plain_rendition);
-  if (const std::optional<std::int64_t> start_ms = request.find_query_integer("start_ms")) {
-    playlist += fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", static_cast<double>(*start_ms) / 1000);
+  if (listing.start_s > 0 && player.ignores_start_tag) {
+    boost::replace_all(playlist, "/index.m3u8", fmt::format("/index.m3u8?start_ms={}", get_start_ms(request)));
+  } else if (listing.start_s > 0) {
+    playlist += fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", listing.start_s);
   }
   co_return make_media_response(request, playlist_type, Bytes(std::move(playlist)));
 }
 
 Task<HttpResponse> MediaApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  const std::string url =
-      viewing_api_.make_link_url(id, "master.m3u8", request.find_query_integer("start_ms").value_or(0));
+  const std::string url = viewing_api_.make_link_url(id, "master.m3u8", get_start_ms(request));
   HttpResponse response = make_media_response(request, "audio/x-mpegurl", Bytes(format_link_file(film->title, url)));
   response.headers["Content-Disposition"] =
       fmt::format("attachment; filename*=UTF-8''{}.m3u", encode_url_component(film->title));
@@ -124,7 +139,9 @@ Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const RenditionKind kind = get_requested_rendition(request, id.claims, film->info).kind;
   const auto complete = co_await load_timeline(request, film);
-  co_return make_media_response(request, playlist_type, Bytes(format_media_playlist(complete->info.timeline, kind)));
+  co_return make_media_response(
+      request, playlist_type,
+      Bytes(format_media_playlist(complete->info.timeline, kind, make_listing(request, id.claims))));
 }
 
 Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
@@ -144,27 +161,32 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
 }
 
 Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
-  const TimePoint deadline = loop_.now() + hold_timeout_;
+  const TimePoint deadline = loop_.now() + std::min(hold_timeout_, identify_player(request.http).max_hold);
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
-  const bool is_plain = id.claims.plain_rendition.has_value();
-  const Generation generation = is_plain ? first_generation : parse_generation(request);
+  const Generation generation = id.claims.plain_rendition ? first_generation : parse_generation(request);
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   const std::string& name = request.path_parameters.at("segment");
-  const SegmentKey key{{film->id, film->profile, rendition.id},
-                       parse_segment_name(name, film->info.timeline, rendition.kind)};
-  SegmentRequest segment{id, film, key, generation, deadline, request.disconnected};
+  SegmentRequest segment{id,         film,     {{film->id, film->profile, rendition.id}},
+                         generation, deadline, request.disconnected};
+  if (id.claims.plain_rendition) {
+    co_return co_await get_plain_segment(request, std::move(segment), rendition.kind);
+  }
+  segment.key.index = parse_segment_name(name, film->info.timeline.get_segment_count(), rendition.kind);
+  co_return make_media_response(request, get_content_type(rendition.kind), co_await delivery_.deliver_segment(segment));
+}
+
+Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind) {
+  const std::string& name = request.path_parameters.at("segment");
   try {
-    if (is_plain) {
-      segment.film = co_await indexes_.load_timeline(film, deadline, request.disconnected);
-    }
-    const Bytes bytes =
-        co_await (is_plain ? plain_links_.deliver_segment(segment) : delivery_.deliver_segment(segment));
+    segment.film = co_await indexes_.load_timeline(segment.film, segment.deadline, request.disconnected);
+    const SegmentRange range = parse_plain_name(name, segment.film->info.timeline, kind);
+    const Bytes bytes = co_await plain_links_.deliver_range(std::move(segment), range);
     if (bytes.empty()) {
       co_return HttpResponse{307, {{"Location", "../gap.vtt"}, {"Cache-Control", "no-store"}}};
     }
-    co_return make_media_response(request, get_content_type(rendition.kind), bytes);
+    co_return make_media_response(request, get_content_type(kind), bytes);
   } catch (const Error& error) {
-    if (!is_plain || error.get_code() != ErrorCode::hold_timeout) {
+    if (error.get_code() != ErrorCode::hold_timeout) {
       throw;
     }
     co_return make_retry_redirect(error, name);

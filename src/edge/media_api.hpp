@@ -32,6 +32,7 @@ class MediaApi {
   Task<HttpResponse> explain_wait(const ApiRequest& request);
 
  private:
+  Task<HttpResponse> get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind);
   /// Returns `film` with its timeline complete.
   Task<std::shared_ptr<const FilmRecord>> load_timeline(const ApiRequest& request,
                                                         std::shared_ptr<const FilmRecord> film) {

@@ -41,11 +41,19 @@ bool is_within_buffer(double position_s, double segment_start_s) {
 
 }  // namespace
 
-Task<Bytes> PlainLinkAdapter::deliver_segment(SegmentRequest request) {
+Task<Bytes> PlainLinkAdapter::deliver_range(SegmentRequest request, SegmentRange range) {
   const LinkedStopSource stop(request.disconnected, stopping_.get_token());
   request.disconnected = stop.get_token();
   try {
-    co_return co_await retry_until_deadline(request);
+    std::string content;
+    for (request.key.index = range.begin; request.key.index < range.end; ++request.key.index) {
+      const Bytes segment = co_await retry_until_deadline(request);
+      if (range.size() == 1) {
+        co_return segment;
+      }
+      content += segment.view();
+    }
+    co_return Bytes(std::move(content));
   } catch (const Error& error) {
     throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, error.what()) : error;
   }

@@ -79,22 +79,61 @@ MediaGroup build_media_group(const FilmInfo& info, RenditionKind kind, bool incl
   return group;
 }
 
-/// The unit is a second over the frame rate's numerator.
-std::string format_segment_timeline(const Timeline& timeline) {
-  std::string entries;
-  for (SegmentIndex index; index < timeline.get_end(); ++index) {
-    const std::int64_t frame_count = timeline.get_first_frame(index + 1) - timeline.get_first_frame(index);
-    fmt::format_to(std::back_inserter(entries), "<S d=\"{}\"/>\n", frame_count * timeline.frame_rate_denominator);
+/// The entries of one playlist. Entry `first_number` + i has the segments from boundaries[i] up to boundaries[i + 1].
+struct Entries {
+  std::string_view name_prefix;
+  std::int64_t first_number = 0;
+  std::vector<SegmentIndex> boundaries;
+};
+
+Entries list_entries(const Timeline& timeline, RenditionKind kind, const PlainListing& plain) {
+  const SegmentIndex start = timeline.find_segment(plain.start_s);
+  const SegmentIndex first = plain.has_intervals() ? timeline.find_preceding_seek_point(start) : start;
+  Entries entries{.first_number = first.value};
+  if (kind == RenditionKind::video && plain.has_intervals()) {
+    const std::span<const SegmentIndex> seek_points = timeline.get_seek_points();
+    const auto begin = std::ranges::lower_bound(seek_points, first);
+    entries = {interval_name_prefix, begin - seek_points.begin(), {begin, seek_points.end()}};
+  } else {
+    for (SegmentIndex index = first; index < timeline.get_end(); ++index) {
+      entries.boundaries.push_back(index);
+    }
   }
+  entries.boundaries.push_back(timeline.get_end());
   return entries;
 }
 
-std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition) {
+/// All playlists of a viewing have the same one.
+std::int64_t find_target_duration_s(const Timeline& timeline, const PlainListing& plain) {
+  const std::vector<SegmentIndex> boundaries = list_entries(timeline, RenditionKind::video, plain).boundaries;
+  std::int64_t target_s = minimum_target_duration_s;
+  for (std::size_t entry = 1; entry < boundaries.size(); ++entry) {
+    target_s = std::max(target_s, std::lround(timeline.get_segment_start_s(boundaries[entry]) -
+                                              timeline.get_segment_start_s(boundaries[entry - 1])));
+  }
+  return target_s;
+}
+
+/// The unit is a second over the frame rate's numerator.
+std::string format_segment_timeline(const Timeline& timeline, const std::vector<SegmentIndex>& boundaries) {
+  const auto get_time = [&](std::size_t entry) {
+    return timeline.get_first_frame(boundaries[entry]) * timeline.frame_rate_denominator;
+  };
+  std::string text;
+  for (std::size_t entry = 1; entry < boundaries.size(); ++entry) {
+    fmt::format_to(std::back_inserter(text), "<S{} d=\"{}\"/>\n",
+                   entry == 1 ? fmt::format(" t=\"{}\"", get_time(0)) : "", get_time(entry) - get_time(entry - 1));
+  }
+  return text;
+}
+
+std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition, const PlainListing& plain) {
+  const Entries entries = list_entries(timeline, rendition.kind, plain);
   const std::string language = find_language_tag(rendition.language);
   return fmt::format(
       R"(<AdaptationSet contentType="{0}" lang="{1}">
 <Representation id="{2}" mimeType="{0}/mp4" codecs="{3}" bandwidth="{4}">
-<SegmentTemplate initialization="{2}/init.mp4" media="{2}/$Number$.m4s" startNumber="0" timescale="{5}">
+<SegmentTemplate initialization="{2}/init.mp4" media="{2}/{7}$Number$.m4s" startNumber="{8}" timescale="{5}">
 <SegmentTimeline>
 {6}</SegmentTimeline>
 </SegmentTemplate>
@@ -102,7 +141,8 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
 </AdaptationSet>
 )",
       rendition.kind == RenditionKind::video ? "video" : "audio", language.empty() ? "und" : language, rendition.id,
-      rendition.codecs, get_peak_bit_rate(rendition), timeline.frame_rate_numerator, format_segment_timeline(timeline));
+      rendition.codecs, get_peak_bit_rate(rendition), timeline.frame_rate_numerator,
+      format_segment_timeline(timeline, entries.boundaries), entries.name_prefix, entries.first_number);
 }
 
 }  // namespace
@@ -128,28 +168,31 @@ std::string format_master_playlist(const FilmInfo& info, const std::optional<Ren
   return playlist;
 }
 
-std::string format_media_playlist(const Timeline& timeline, RenditionKind kind) {
-  std::string playlist =
-      fmt::format("{}#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n{}", playlist_header,
-                  std::max(std::lround(timeline.get_nominal_duration_s()), minimum_target_duration_s),
-                  kind == RenditionKind::subtitles ? "" : "#EXT-X-MAP:URI=\"init.mp4\"\n");
+std::string format_media_playlist(const Timeline& timeline, RenditionKind kind, const PlainListing& plain) {
+  const auto [name_prefix, first_number, boundaries] = list_entries(timeline, kind, plain);
+  std::string playlist = fmt::format(
+      "{}#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n{}", playlist_header,
+      find_target_duration_s(timeline, plain), kind == RenditionKind::subtitles ? "" : "#EXT-X-MAP:URI=\"init.mp4\"\n");
   // The durations are differences of rounded times, so that their sums do not drift.
   const auto get_start_s = [&](SegmentIndex index) {
     return std::round(timeline.get_segment_start_s(index) * 1e6) / 1e6;
   };
-  for (SegmentIndex index; index < timeline.get_end(); ++index) {
-    fmt::format_to(std::back_inserter(playlist), "{}#EXTINF:{:.6f},\n{}.{}\n",
-                   kind == RenditionKind::video && timeline.is_seek_point(index) ? "#EXT-X-PLAYHEAD-SEEK-POINT\n" : "",
-                   get_start_s(index + 1) - get_start_s(index), index, get_segment_extension(kind));
+  for (std::int64_t entry = 0; entry + 1 < std::ssize(boundaries); ++entry) {
+    const bool is_seek_point = kind == RenditionKind::video && timeline.is_seek_point(boundaries[entry]);
+    fmt::format_to(std::back_inserter(playlist), "{}#EXTINF:{:.6f},\n{}{}.{}\n",
+                   is_seek_point ? "#EXT-X-PLAYHEAD-SEEK-POINT\n" : "",
+                   get_start_s(boundaries[entry + 1]) - get_start_s(boundaries[entry]), name_prefix,
+                   first_number + entry, get_segment_extension(kind));
   }
   return playlist + "#EXT-X-ENDLIST\n";
 }
 
-std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video) {
+std::string format_dash_manifest(const FilmInfo& info, const PlainListing& plain) {
+  const SegmentIndex first = list_entries(info.timeline, RenditionKind::video, plain).boundaries.front();
   std::string adaptation_sets;
   for (const Rendition& rendition : info.renditions) {
-    if (rendition.id == video || rendition.kind == RenditionKind::audio) {
-      adaptation_sets += format_adaptation_set(info.timeline, rendition);
+    if (rendition.id == plain.video || rendition.kind == RenditionKind::audio) {
+      adaptation_sets += format_adaptation_set(info.timeline, rendition, plain);
     }
   }
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
@@ -159,7 +202,7 @@ std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video)
 {}</Period>
 </MPD>
 )",
-                     info.timeline.get_duration_s(), adaptation_sets);
+                     info.timeline.get_duration_s() - info.timeline.get_segment_start_s(first), adaptation_sets);
 }
 
 }  // namespace playhead

@@ -98,13 +98,16 @@ def test_player_loses_no_frame_when_a_hold_times_out(host, swarm, film_id, tmp_p
     assert len(frames.result()) == (DURATION_S - 50) * FRAME_RATE
 
 
-def test_link_file_starts_at_its_position(host, film_id):
+@pytest.mark.parametrize("play", PLAYERS)
+def test_link_file_starts_at_its_position(host, film_id, tmp_path, play):
     arguments = ["link", film_id, "--position-s", str(SEEK_TARGET_S), "--rendition", "360p"]
     link_file = get_output(run_on_host(host, *arguments, "--m3u", role="viewer"))
     header, title, link = link_file.splitlines()
     assert (header, title) == ("#EXTM3U", f"#EXTINF:-1,{host.wait_until_indexed(film_id)['title']}")
     assert send_request("GET", link.replace("master.m3u8", "film.m3u")).text == link_file
     assert f"#EXT-X-START:TIME-OFFSET={SEEK_TARGET_S}.000" in send_request("GET", link).text
+    assert len(play(link, 0, tmp_path)) == (DURATION_S - SEEK_TARGET_S) * FRAME_RATE
+    assert len(play(link, 4, tmp_path)) == (DURATION_S - SEEK_TARGET_S - 4) * FRAME_RATE
 
 
 @pytest.mark.parametrize("play", PLAYERS)

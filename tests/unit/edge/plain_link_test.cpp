@@ -79,6 +79,11 @@ TEST_F(PlainLinkTest, RetryableRefusalBecomesARedirectAfterTheHold) {
   EXPECT_EQ(response.headers.at("Location"), "100.m4s");
 }
 
+TEST_F(PlainLinkTest, ApplesPlayerIsRedirectedWithinTheTargetDuration) {
+  const HttpRequest request{"GET", viewing.path + "/360p/100.m4s", {{"user-agent", "AppleCoreMedia/1.0.0.22A3354"}}};
+  EXPECT_EQ(wait_for_response(start_request(0, request), 5500ms).status, 307);
+}
+
 TEST_F(PlainLinkTest, SurvivesExpiryAndRestartButNotClosing) {
   read_segments(1, 3);
   cluster.time.advance(10min);

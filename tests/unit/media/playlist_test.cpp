@@ -22,6 +22,17 @@ TEST(PlaylistTest, MasterStatesPeakAndMeanRates) {
                         "AUDIO=\"AUDIO\",SUBTITLES=\"SUBTITLES\"\n360p/index.m3u8\n"));
 }
 
+TEST(PlaylistTest, PlainLinkOfTheSourceListsKeyframeIntervalsFromItsStart) {
+  Timeline timeline{.frame_count = 24 * 15};
+  timeline.set_cuts({{0, 48, 96, 168, 240, 312}, {SegmentIndex(0), SegmentIndex(2), SegmentIndex(5)}});
+  const PlainListing plain{RenditionId("source"), 8};
+  EXPECT_THAT(format_media_playlist(timeline, RenditionKind::video, plain),
+              AllOf(HasSubstr("TARGETDURATION:9\n"), HasSubstr("#EXTINF:9.000000,\ninterval-1.m4s\n"),
+                    HasSubstr("#EXTINF:2.000000,\ninterval-2.m4s\n#EXT-X-ENDLIST"), Not(HasSubstr("interval-0"))));
+  EXPECT_THAT(format_media_playlist(timeline, RenditionKind::audio, plain),
+              AllOf(HasSubstr("TARGETDURATION:9\n"), HasSubstr("init.mp4\"\n#EXTINF:3.000000,\n2.m4s\n")));
+}
+
 TEST(PlaylistTest, TracksHaveDistinctNamesLanguageTagsAndFlags) {
   FilmInfo info = make_film_info("");
   for (Rendition track : std::vector<Rendition>{{.language = "eng"},
@@ -61,7 +72,7 @@ TEST(PlaylistTest, MasterOfASilentFilmNamesNoGroup) {
 TEST(PlaylistTest, TrackTextStaysText) {
   const FilmInfo info = make_film_info("日本\",URI=\"<{$x}\r\n#EXT");
   EXPECT_THAT(format_master_playlist(info, std::nullopt), HasSubstr(R"(NAME="日本',URI='<($x)  #EXT",DEFAULT=YES,)"));
-  EXPECT_THAT(format_dash_manifest(info, RenditionId("360p")), HasSubstr(R"(lang="und">)"));
+  EXPECT_THAT(format_dash_manifest(info, {RenditionId("360p")}), HasSubstr(R"(lang="und">)"));
 }
 
 TEST(PlaylistTest, MediaPlaylistListsExactDurations) {

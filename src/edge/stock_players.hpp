@@ -1,0 +1,23 @@
+#pragma once
+
+#include "core/event_loop.hpp"
+#include "net/http/http.hpp"
+
+namespace playhead {
+
+/// What a plain link must do differently for the player that a request's User-Agent names.
+struct PlayerTraits {
+  /// Releases of libavformat up to 2024 cannot seek in HLS with fMP4 segments. They can in DASH, which they detect by
+  /// content.
+  bool needs_dash = false;
+  /// A player that ignores EXT-X-START starts at a position only if its playlists do.
+  bool ignores_start_tag = false;
+  Duration max_hold = Duration::max();
+};
+
+PlayerTraits identify_player(const HttpRequest& request);
+
+/// Returns an .m3u file with one entry. `title` cannot add lines to it.
+std::string format_link_file(std::string title, const std::string& playlist_url);
+
+}  // namespace playhead
