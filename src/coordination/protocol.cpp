@@ -12,7 +12,8 @@ auto tie_batch(auto& batch) { return std::tie(batch.edge, batch.released, batch.
 auto tie_demand(auto& demand) { return std::tie(demand.range, demand.urgency, demand.rate, demand.is_established); }
 auto tie_run(auto& run) { return std::tie(run.id, run.rendition, run.range); }
 auto tie_assignments(auto& assignments) {
-  return std::tie(assignments.film, assignments.profile, assignments.version, assignments.plan.missing);
+  return std::tie(assignments.film, assignments.profile, assignments.version, assignments.plan.missing,
+                  assignments.plan.unfetched);
 }
 
 }  // namespace

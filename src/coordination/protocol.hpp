@@ -86,6 +86,8 @@ struct HostPlan {
   std::vector<Run> runs;
   /// The segments of `runs` that are known to be unsaved. The encoder host makes no others.
   std::map<RenditionId, SegmentSet> missing;
+  /// Those of the next few segments of `runs` whose source is known to be incomplete.
+  SegmentSet unfetched;
 
   bool operator==(const HostPlan&) const = default;
 };

@@ -108,6 +108,7 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, RunAssignments as
     runner_.record_cause(loop_.now());
   }
   film.missing = std::move(assignments.plan.missing);
+  film.unfetched = std::move(assignments.plan.unfetched);
   std::vector<RunId> declined;
   for (Run& run : assignments.plan.runs) {
     for (SegmentDemand& demand : run.demands) {

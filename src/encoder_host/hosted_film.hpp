@@ -14,8 +14,6 @@ struct HostedRun : Run {
   /// After a failure, the run begins no job before this time.
   TimePoint retry_at;
   ExponentialBackoff backoff{200ms, 2s};
-  /// See RunSnapshot.
-  bool has_stalled = false;
 };
 
 /// An encoder host's state for one film. It never offers a segment for encoding that is in progress, or that is saved
@@ -29,6 +27,7 @@ class HostedFilm {
   std::map<RunId, HostedRun> runs;
   /// See HostPlan.
   std::map<RenditionId, SegmentSet> missing;
+  SegmentSet unfetched;
   /// The jobs that have begun and whose results the owner has not acknowledged yet.
   std::int64_t unreported_job_count = 0;
   Subscription owner_monitor;

@@ -9,22 +9,8 @@
 namespace playhead {
 namespace {
 
-/// How long a run stays active after its last segment that had a deadline. It bridges a viewer's short pause.
-constexpr Duration run_activity_timeout = 8s;
-/// A minute, and the time that a worker may take to begin its job.
-constexpr Duration turn_count_window = 61s;
-/// On a slot with this many turns in the window, a run encodes twice as far ahead, so that it needs its next turn
-/// later.
-constexpr std::size_t frequent_turn_count = 4;
-constexpr Duration stall_timeout = 4s;
 constexpr Duration deadline_tolerance = 100ms;
 constexpr Duration disk_full_probe_interval = 2s;
-/// The priority of a job whose run has been cancelled. It is finished with spare capacity, or cancelled after
-/// `orphan_timeout`.
-constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 8)};
-constexpr Duration orphan_timeout = 2s;
-static_assert(orphan_timeout < settling_time, "P4 allows no discarded work in steady playback");
-static_assert(stall_timeout < settling_time, "a new wait must be able to displace a job that was already blocked");
 
 }  // namespace
 
@@ -37,11 +23,6 @@ JobRunner::JobRunner(EventLoop& loop, Rpc& rpc, SegmentProducer& producer, Durat
       films_(films),
       slots_(producer.get_slot_count()),
       producer_subscription_(producer.subscribe([this] { request_scheduling(); })) {}
-
-HostedRun* JobRunner::ActiveJob::find_own_run() const {
-  const auto run = film->runs.find(RunId(job.run_id));
-  return run == film->runs.end() ? nullptr : &run->second;
-}
 
 void JobRunner::request_scheduling() {
   if (!scheduling_timer_) {
@@ -72,24 +53,28 @@ RunLoad JobRunner::estimate_load(const HostedFilm& film, const Run& run) const {
   return costs_.estimate_load(film.record->info, run, loop_.now() + run_ahead_);
 }
 
-HostSnapshot JobRunner::take_snapshot() const {
+HostSnapshot JobRunner::take_slot_snapshot() const {
   const TimePoint now = loop_.now();
   HostSnapshot snapshot{.now = now,
                         .core_count = capacity_.estimate_core_count(producer_.get_core_count(), now),
                         .is_steady = now >= steady_from_};
-  for (const auto& [film_id, film] : films_) {
-    for (const auto& [id, run] : film.runs) {
-      std::optional<SegmentWork> next = find_next_work(film, run);
-      if (next || (run.active_until > snapshot.now && film.find_next_segment(run))) {
-        const RunLoad load = estimate_load(film, run);
-        snapshot.runs.push_back({id, std::move(next), run.has_stalled, load.is_established});
-      }
-    }
-  }
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     snapshot.slots.push_back(slots_[slot].state);
     if (slots_[slot].is_busy) {
       snapshot.slots.back().job = describe_job(slot);
+    }
+  }
+  return snapshot;
+}
+
+HostSnapshot JobRunner::take_snapshot() const {
+  HostSnapshot snapshot = take_slot_snapshot();
+  for (const auto& [film_id, film] : films_) {
+    for (const auto& [id, run] : film.runs) {
+      const std::optional<SegmentWork> next = find_next_work(film, run, get_run_horizon(snapshot, id, run_ahead_));
+      if (next || (run.active_until > snapshot.now && film.find_next_segment(run))) {
+        snapshot.runs.push_back({id, next, next && film.unfetched.contains(next->key.index)});
+      }
     }
   }
   return snapshot;
@@ -100,22 +85,17 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
   const SegmentJob& job = active.job;
   const SlotStatus status = producer_.get_slot_status(slot);
   const double cpu_s = costs_.estimate_segment_cpu_s(active.film->record->info, job.key);
+  const auto measure_age = [this](std::optional<TimePoint> start) { return start ? loop_.now() - *start : Duration(); };
   return {.work = {job.key, {job.urgency, job.deadline}, cpu_s},
           .progress = status.progress,
           .is_waiting_for_source = status.is_waiting_for_source,
-          .is_stalled =
-              status.is_waiting_for_source && !status.is_paused && loop_.now() > active.progressed_at + stall_timeout,
-          .is_paused = status.is_paused};
+          .is_paused = status.is_paused,
+          .blocked_for = measure_age(active.blocked_since),
+          .orphaned_for = measure_age(active.orphaned_since)};
 }
 
-TimePoint JobRunner::get_horizon(const RunId& run) const {
-  const bool needs_longer_turn = std::ranges::any_of(slots_, [&](const Slot& slot) {
-    return slot.state.run == run && slot.state.steady_turn_times.size() >= frequent_turn_count;
-  });
-  return loop_.now() + run_ahead_ + (needs_longer_turn ? run_ahead_ : Duration());
-}
-
-std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, const HostedRun& run) const {
+std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, const HostedRun& run,
+                                                     TimePoint horizon) const {
   const std::optional<SegmentKey> key = film.find_next_segment(run);
   // A cancelled segment counts as begun until its worker has abandoned it, and the run must not pass over it meanwhile.
   const auto is_abandoning_predecessor = [&](const Slot& slot) {
@@ -125,7 +105,7 @@ std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, con
   if (!key || run.retry_at > loop_.now() || std::ranges::any_of(slots_, is_abandoning_predecessor)) {
     return std::nullopt;
   }
-  const std::optional<Priority> priority = find_priority(run.demands, key->index, get_horizon(run.id));
+  const std::optional<Priority> priority = find_priority(run.demands, key->index, horizon);
   if (!priority) {
     return std::nullopt;
   }
@@ -134,15 +114,15 @@ std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, con
 
 void JobRunner::schedule_slots() {
   mark_active_runs();
-  update_priorities();
-  check_progress();
-  for (Slot& slot : slots_) {
-    std::erase_if(slot.state.steady_turn_times,
-                  [this](TimePoint time) { return time + turn_count_window < loop_.now(); });
-  }
+  update_jobs();
   HostSnapshot snapshot = take_snapshot();
   for (const SlotAssignment& assignment : assign_slots(snapshot)) {
     apply_assignment(snapshot, assignment);
+  }
+  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+    if (const auto& job = snapshot.slots[slot].job; job && should_cancel_job(snapshot, *job)) {
+      cancel_job(slot);
+    }
   }
   snapshot = take_snapshot();
   const std::vector<bool> is_paused = select_paused_slots(snapshot);
@@ -156,30 +136,32 @@ void JobRunner::schedule_slots() {
 }
 
 void JobRunner::mark_active_runs() {
+  const HostSnapshot snapshot = take_slot_snapshot();
   for (auto& [film_id, film] : films_) {
     for (auto& [id, run] : film.runs) {
-      if (const auto next = find_next_work(film, run); next && next->priority.urgency != Urgency::speculative) {
+      if (const auto next = find_next_work(film, run, get_run_horizon(snapshot, id, run_ahead_));
+          next && next->priority.urgency != Urgency::speculative) {
         run.active_until = loop_.now() + run_activity_timeout;
       }
     }
   }
 }
 
-void JobRunner::update_priorities() {
+void JobRunner::update_jobs() {
+  const auto update_start = [this](std::optional<TimePoint>& start, bool is_ongoing) {
+    start = is_ongoing ? std::optional(start.value_or(loop_.now())) : std::nullopt;
+  };
   for (auto& [key, active] : jobs_) {
-    HostedRun* run = active.film->find_run(key);
-    // After a backward seek, a new run may contain the old run's job without needing it yet. A run that survives the
-    // seek finishes its job, or it would have to go back to that segment.
-    const bool is_own_run = run != nullptr && run == active.find_own_run();
-    const TimePoint horizon = is_own_run ? no_deadline : loop_.now() + run_ahead_;
-    const Priority priority =
-        (run != nullptr ? find_priority(run->demands, key.index, horizon) : std::nullopt).value_or(orphan_priority);
-    if (is_own_run || priority != orphan_priority) {
-      active.needed_at = loop_.now();
-    }
     SegmentJob& job = active.job;
+    const std::optional<Priority> needed =
+        find_job_priority(active.film->find_run(key), RunId(job.run_id), key.index, loop_.now() + run_ahead_);
+    const SlotStatus status = producer_.get_slot_status(active.slot);
+    update_start(active.orphaned_since, !needed);
+    update_start(active.blocked_since, status.is_waiting_for_source && !status.is_paused);
+
     // Each renewal shifts the deadlines by its transmission delay, which is not worth a message to the source host.
-    if (job.urgency != priority.urgency || job.source_host != active.film->owner ||
+    if (const Priority priority = needed.value_or(orphan_priority);
+        job.urgency != priority.urgency || job.source_host != active.film->owner ||
         std::chrono::abs(job.deadline - priority.deadline) > deadline_tolerance) {
       job.urgency = priority.urgency;
       job.deadline = priority.deadline;
@@ -189,40 +171,21 @@ void JobRunner::update_priorities() {
   }
 }
 
-void JobRunner::check_progress() {
-  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
-    if (!slots_[slot].is_busy) {
-      continue;
-    }
-    ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
-    if (const SlotStatus status = producer_.get_slot_status(slot); status.is_paused || !status.is_waiting_for_source) {
-      active.progressed_at = loop_.now();
-    }
-    if (loop_.now() > active.needed_at + orphan_timeout) {
-      cancel_job(slot);
-    }
-  }
-}
-
 void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment) {
   Slot& slot = slots_[assignment.slot];
   if (slot.is_cancelled) {
     return;
   }
-  const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
-  if (std::exchange(slot.state.run, assignment.run) != assignment.run && snapshot.is_steady) {
-    slot.state.steady_turn_times.push_back(snapshot.now);
-    slot.state.alternated_at = snapshot.now;
-  }
-  if (assignment.is_alternation) {
-    slot.state.alternated_at = snapshot.now;
-    get_counter("playhead_encoder_alternations_total", "Turns that runs took on an encoder because none was free.")
+  if (slot.state.run != assignment.run && std::ranges::count(snapshot.runs, slot.state.run, &RunSnapshot::id) > 0) {
+    get_counter("playhead_encoder_alternations_total", "Context switches between runs because no encoder was free.")
         .Increment();
   }
+  record_assignment(snapshot, assignment.run, slot.state);
   if (slot.is_busy) {
     cancel_job(assignment.slot);
     return;
   }
+  const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
   HostedFilm* film = &films_.at(work.key.track.film);
   const SegmentJob job{work.key,
                        list_audio_and_subtitle_renditions(film->record->info),
@@ -234,20 +197,14 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   slot.is_busy = true;
   film->mark_begun(work.key);
   ++film->unreported_job_count;
-  jobs_[work.key] = {film, job, assignment.slot, snapshot.now, snapshot.now};
+  jobs_[work.key] = {film, job, assignment.slot};
   loop_.spawn(finish_job(work.key, producer_.start_job(assignment.slot, job)));
 }
 
 void JobRunner::cancel_job(std::size_t slot) {
-  if (std::exchange(slots_[slot].is_cancelled, true)) {
-    return;
+  if (!std::exchange(slots_[slot].is_cancelled, true)) {
+    producer_.cancel_job(slot);
   }
-  const SegmentKey& key = *slots_[slot].state.last_key;
-  if (HostedRun* run = jobs_.at(key).find_own_run(); run != nullptr && describe_job(slot).is_stalled) {
-    run->has_stalled = true;
-    log_info("job_stalled", describe_segment(key));
-  }
-  producer_.cancel_job(slot);
 }
 
 Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started) {
@@ -258,7 +215,6 @@ Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started
   try {
     is_finished = co_await wait_until_saved(jobs_.at(key).slot, std::move(started));
     if (HostedRun* run = film->find_run(key)) {
-      run->has_stalled = false;
       run->backoff.reset();
     }
   } catch (const std::exception& exception) {

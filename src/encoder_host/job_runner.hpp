@@ -5,6 +5,7 @@
 #include "encoder_host/segment_producer.hpp"
 #include "planner/admission.hpp"
 #include "planner/capacity_estimator.hpp"
+#include "planner/slot_scheduler.hpp"
 
 namespace playhead {
 
@@ -30,13 +31,9 @@ class JobRunner {
     HostedFilm* film = nullptr;
     SegmentJob job;
     std::size_t slot = 0;
-    /// When the job was last seen not to be waiting for source bytes.
-    TimePoint progressed_at;
-    /// When a run last had a demand for the segment.
-    TimePoint needed_at;
-
-    /// Returns the run that started the job, or null if it has been cancelled.
-    HostedRun* find_own_run() const;
+    /// See JobSnapshot.
+    std::optional<TimePoint> blocked_since;
+    std::optional<TimePoint> orphaned_since;
   };
 
   struct Slot {
@@ -46,15 +43,15 @@ class JobRunner {
     bool is_cancelled = false;
   };
 
+  /// Leaves `runs` empty.
+  HostSnapshot take_slot_snapshot() const;
   HostSnapshot take_snapshot() const;
   JobSnapshot describe_job(std::size_t slot) const;
-  /// Returns the latest playback deadline of a segment that `run` may begin now.
-  TimePoint get_horizon(const RunId& run) const;
-  std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run) const;
+  /// Ignores playback deadlines after `horizon`.
+  std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run, TimePoint horizon) const;
 
   void schedule_slots();
-  void update_priorities();
-  void check_progress();
+  void update_jobs();
   void apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment);
   void cancel_job(std::size_t slot);
 

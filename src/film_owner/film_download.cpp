@@ -119,6 +119,10 @@ bool FilmDownload::is_fetched(SegmentIndex index) const {
   return index.value < std::ssize(map_.ranges) && map_.is_fetched(index);
 }
 
+bool FilmDownload::lacks_source(SegmentIndex index) const {
+  return index.value < std::ssize(map_.ranges) && !map_.ranges[index.value].empty() && !is_fetched(index);
+}
+
 Task<> FilmDownload::load_source() {
   const FilmId& film = film_.record->id;
   const ScopeExit on_exit([this] { is_opening_ = false; });

@@ -27,6 +27,8 @@ class FilmDownload {
   /// As of the last refresh_targets().
   bool is_fetched(SegmentIndex index) const;
   const SwarmStatus& get_swarm_status() const { return status_; }
+  /// False also if the segment's source range is unknown.
+  bool lacks_source(SegmentIndex index) const;
   std::int64_t get_peer_count() const { return status_.peer_count; }
   /// Throws ErrorCode::swarm_unavailable if no peer supplies bytes and the source of segment `index` is incomplete.
   void check_availability(SegmentIndex index) const;

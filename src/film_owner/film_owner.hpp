@@ -48,7 +48,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   FilmContext film_;
   FilmDemand demand_{film_};
   SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
-  RunPlacement placement_{film_, saved_};
+  RunPlacement placement_{film_, saved_, [this](SegmentIndex index) { return download_.lacks_source(index); }};
   FilmDownload download_{film_};
   SegmentWaiters waiters_{film_, saved_, placement_, download_};
   TimePoint last_demand_at_;

@@ -34,8 +34,11 @@ auto* find_run(auto& runs, const RenditionId& rendition, SegmentIndex index) {
 
 }  // namespace
 
-RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved)
-    : film_(film), saved_(saved), links_(film, std::bind_front(&RunPlacement::handle_decline, this)) {}
+RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQuery lacks_source)
+    : film_(film),
+      saved_(saved),
+      lacks_source_(std::move(lacks_source)),
+      links_(film, std::bind_front(&RunPlacement::handle_decline, this)) {}
 
 void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
                                     const PlacementCause& cause) {
@@ -233,6 +236,13 @@ void RunPlacement::send_assignments() {
       SegmentSet& missing = plan.missing[placed.run.rendition];
       for (const SegmentRange range : saved_.find_missing(placed.run.rendition, placed.run.range)) {
         missing.insert(range);
+      }
+      SegmentIndex index = find_cursor(placed);
+      for (std::int64_t count = 0; count < unsaved_segment_limit && index < placed.run.range.end; ++count) {
+        if (lacks_source_(index)) {
+          plan.unfetched.insert(index);
+        }
+        index = saved_.get_finished(placed.run.rendition).find_first_missing(index + 1);
       }
     }
   }

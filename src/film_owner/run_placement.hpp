@@ -39,7 +39,10 @@ struct PlacedRun {
 /// Each such change is logged with its cause. A run gets its host when its first unsaved segment is due.
 class RunPlacement {
  public:
-  RunPlacement(FilmContext& film, const SavedSegments& saved);
+  /// Returns whether the source of a segment is known to be incomplete.
+  using SourceQuery = std::function<bool(SegmentIndex)>;
+
+  RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQuery lacks_source);
 
   void replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
                         const PlacementCause& cause);
@@ -86,6 +89,7 @@ class RunPlacement {
 
   FilmContext& film_;
   const SavedSegments& saved_;
+  SourceQuery lacks_source_;
   EncoderLinks links_;
   /// Ordered by rendition and range.
   std::vector<PlacedRun> runs_;

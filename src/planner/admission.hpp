@@ -6,6 +6,10 @@
 
 namespace playhead {
 
+/// How long a run counts in its host's load after its last segment that had a deadline. It bridges a viewer's short
+/// pause.
+inline constexpr Duration run_activity_timeout = 8s;
+
 /// What a run asks of a host.
 struct RunLoad {
   /// The cores that keep up with its fastest playhead.

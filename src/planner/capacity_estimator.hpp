@@ -1,6 +1,6 @@
 #pragma once
 
-#include "planner/slot_scheduler.hpp"
+#include "planner/host_snapshot.hpp"
 
 namespace playhead {
 

@@ -3,49 +3,75 @@
 namespace playhead {
 namespace {
 
-/// A run without a slot asks for a turn when its playhead is this close.
-constexpr Duration low_lead = 14s;
-/// A turn lasts until the run is this far ahead of the run that takes over, and at least `minimum_turn`.
-constexpr Duration turn_lead_difference = 8s;
-constexpr Duration minimum_turn = 10s;
-/// Promise P4.
-constexpr std::size_t maximum_steady_turns_per_minute = 6;
-/// With less slack than this, a run cannot lend its slot for a waiting viewer's first segment.
-constexpr Duration endangered_slack = 2s;
-/// With less slack than this, a job cannot lend its cores either.
-constexpr Duration critical_slack = 400ms;
-/// A viewer that has not stated `waiting` this long after a deadline is not stalled by that segment.
+/// Work with at most this laxity is urgent.
+constexpr Duration low_laxity = 2s;
+/// A waiting viewer's laxity is the rest of `wait_target`, from `low_laxity` down to `minimum_wait_laxity`. So a
+/// playing viewer who is about to stall precedes a new wait, but starves no wait.
+constexpr Duration wait_target = 3s;
+constexpr Duration minimum_wait_laxity = 500ms;
+/// A viewer that has not stated `waiting` this long after a deadline is not stalled, so the segment gets
+/// `overdue_laxity`.
 constexpr Duration overdue_limit = 1500ms;
-/// After waiting this long, a viewer who was watching no longer gives way to endangered runs.
-constexpr Duration starvation_limit = 2s;
+constexpr Duration overdue_laxity = 3s;
+/// The laxity of speculative work and of blocked jobs.
+constexpr Duration idle_laxity = 1h;
+
+/// The least difference in laxity for which a context switch or a pause is worth its cost.
+constexpr Duration minimum_laxity_gain = 1s;
+/// A run below `low_buffer_laxity` takes the slot of one at `full_buffer_laxity`, after `minimum_time_slice`.
+constexpr Duration low_buffer_laxity = 13s;
+constexpr Duration full_buffer_laxity = 35s;
+constexpr Duration minimum_time_slice = 10s;
+/// A job is paused for one whose laxity is this many times smaller.
+constexpr int pause_laxity_ratio = 9;
+
+constexpr std::size_t maximum_steady_switch_count = 6;
+constexpr std::size_t frequent_switch_count = 4;
+/// P4's minute, and the time that a worker may take to begin its job.
+constexpr Duration switch_count_window = 61s;
+
+constexpr Duration orphan_timeout = 2s;
+constexpr Duration blocked_timeout = 3s;
+constexpr Duration early_wait_duration = 1s;
+static_assert(std::max(orphan_timeout, early_wait_duration + blocked_timeout) < settling_time,
+              "no job is cancelled in steady playback");
+
 /// Covers the variation of CPU time between segments.
 constexpr double cost_margin = 1.3;
 constexpr double threads_per_job = 4;
 
-/// The order in which runs get slots.
-enum class Tier { endangered, waiting, low_lead, ample_lead, speculative };
-
-/// What taking a slot costs, cheapest first.
-enum class Claim {
-  own_slot,
-  free_at_successor,
-  free_with_same_film,
-  free,
-  from_speculative_work,
-  from_same_track,
-  between_segments,
-  from_running_job,
-  from_blocked_job,
-};
-
-/// Returns the cores that a job gets when all slots are busy. Its serial part lets it use only half of its threads.
-double get_core_share(const HostSnapshot& host) {
-  return std::min(host.core_count / static_cast<double>(host.slots.size()), threads_per_job / 2);
+/// Returns the time for `cpu_s` when all slots are busy. The serial part lets a job use only half of its threads.
+Duration estimate_duration(const HostSnapshot& host, double cpu_s) {
+  const double core_share = std::min(host.core_count / static_cast<double>(host.slots.size()), threads_per_job / 2);
+  return from_seconds(cost_margin * cpu_s / core_share);
 }
 
-/// Returns how long `work` can be delayed if it then gets an equal share of the cores.
-Duration compute_slack(const HostSnapshot& host, const SegmentWork& work) {
-  return work.priority.deadline - host.now - from_seconds(work.cpu_s * cost_margin / get_core_share(host));
+Duration compute_laxity(const HostSnapshot& host, const SegmentWork& work, double progress = 0) {
+  const Duration lead = work.priority.deadline - host.now;
+  switch (work.priority.urgency) {
+    case Urgency::waiting:
+      return std::clamp(wait_target + lead, minimum_wait_laxity, low_laxity);
+    case Urgency::playback:
+      return lead < -overdue_limit ? overdue_laxity : lead - estimate_duration(host, work.cpu_s * (1 - progress));
+    case Urgency::speculative:
+      return idle_laxity;
+  }
+}
+
+std::size_t count_steady_switches(const HostSnapshot& host, const SlotSnapshot& slot) {
+  return std::ranges::count_if(slot.steady_switch_times,
+                               [&](TimePoint time) { return time + switch_count_window >= host.now; });
+}
+
+/// A blocked job holds its slot until a statement allows its cancellation. So on an oversubscribed host a job begins
+/// without its source only early in a wait, while there is time to cancel it, or just before its viewer stalls.
+bool has_runnable_work(const HostSnapshot& host, const RunSnapshot& run) {
+  if (!run.next || !run.lacks_source || !host.is_oversubscribed()) {
+    return run.next.has_value();
+  }
+  const auto& [urgency, deadline] = run.next->priority;
+  return urgency == Urgency::waiting ? host.now <= deadline + early_wait_duration
+                                     : compute_laxity(host, *run.next) <= low_laxity;
 }
 
 /// A job does not count if a viewer waits for an earlier segment of its run, which was lost or discarded.
@@ -56,242 +82,213 @@ bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
   });
 }
 
-/// Returns the time that the runs without a job take for their segments that are due at about the same time as `work`.
-Duration compute_queue_delay(const HostSnapshot& host, const SegmentWork& work) {
-  double cpu_s = 0;
-  for (const RunSnapshot& run : host.runs) {
-    if (run.next && run.next->key != work.key && run.next->priority.urgency == Urgency::playback &&
-        run.next->priority.deadline < work.priority.deadline + endangered_slack && !has_job(host, run)) {
-      cpu_s += run.next->cpu_s;
-    }
-  }
-  return from_seconds(cpu_s / get_core_share(host) / static_cast<double>(host.slots.size()));
-}
-
-Tier classify_work(const HostSnapshot& host, const SegmentWork& work) {
-  if (work.priority.urgency != Urgency::playback) {
-    return work.priority.urgency == Urgency::waiting ? Tier::waiting : Tier::speculative;
-  }
-  const Duration lead = work.priority.deadline - host.now;
-  if (lead > -overdue_limit && compute_slack(host, work) < endangered_slack + compute_queue_delay(host, work)) {
-    return Tier::endangered;
-  }
-  return lead < low_lead ? Tier::low_lead : Tier::ample_lead;
-}
-
-Tier classify_run(const HostSnapshot& host, const RunSnapshot& run) {
-  const Priority& priority = run.next->priority;
-  const bool is_starving =
-      run.is_established && priority.urgency == Urgency::waiting && priority.deadline + starvation_limit < host.now;
-  return std::max(is_starving ? Tier::endangered : classify_work(host, *run.next),
-                  run.has_stalled ? Tier::low_lead : Tier::endangered);
-}
-
-/// The work that loses a slot when another run takes it.
-struct Occupant {
-  Tier tier = Tier::ample_lead;
-  TimePoint deadline = no_deadline;
+struct ReadyRun {
+  RunId id;
+  SegmentWork work;
+  Duration laxity{};
+  /// Whether a viewer waits for this run or for one that is queued behind it.
+  bool is_awaited = false;
 };
 
-std::optional<Occupant> find_occupant(const HostSnapshot& host, const SlotSnapshot& slot) {
-  const auto holder = std::ranges::find(host.runs, slot.run, &RunSnapshot::id);
-  if (!slot.job && holder == host.runs.end()) {
-    return std::nullopt;
-  }
-  const std::optional<SegmentWork> work = slot.job ? slot.job->work : holder->next;
-  return work ? Occupant{classify_work(host, *work), work->priority.deadline} : Occupant{};
-}
-
-Claim claim_free_slot(const SlotSnapshot& slot, const SegmentKey& key) {
-  if (!slot.last_key || slot.last_key->track.film != key.track.film) {
-    return Claim::free;
-  }
-  return *slot.last_key == SegmentKey{key.track, key.index - 1} ? Claim::free_at_successor : Claim::free_with_same_film;
-}
-
-Claim claim_for_waiting_viewer(const SlotSnapshot& slot, const Occupant& occupant, const SegmentKey& key) {
-  // Viewers who watch together seek together, so a run of the same track is the likeliest to be cancelled next.
-  if (occupant.tier == Tier::ample_lead && slot.last_key && slot.last_key->track == key.track) {
-    return Claim::from_same_track;
-  }
-  return slot.job ? Claim::from_running_job : Claim::between_segments;
-}
-
-bool has_turns_left(const SlotSnapshot& slot) {
-  return slot.steady_turn_times.size() < maximum_steady_turns_per_minute;
-}
-
-/// Returns whether P4 allows another run to take `slot`. A stalled job is a fault of its swarm, and so a cause.
-bool may_change_run(const HostSnapshot& host, const SlotSnapshot& slot) {
-  return !host.is_steady || (has_turns_left(slot) && (!slot.job || slot.job->is_stalled));
-}
-
-/// Returns whether the job of a run that is further ahead than `occupant` ends in time for `work` to take its slot. The
-/// further ahead the displaced run is, the later it needs a turn itself.
-bool can_await_longer_lead(const HostSnapshot& host, const Occupant& occupant, const SegmentWork& work) {
-  const Duration slack = compute_slack(host, work) - compute_queue_delay(host, work);
-  return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) {
-    if (!slot.job || slot.job->is_waiting_for_source || !has_turns_left(slot)) {
-      return false;
-    }
-    const auto& [key, priority, cpu_s] = slot.job->work;
-    return priority.urgency == Urgency::playback && priority.deadline > occupant.deadline &&
-           from_seconds(cpu_s * (1 - slot.job->progress) / get_core_share(host)) < slack;
-  });
-}
-
-bool may_take_turn(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
-                   const RunSnapshot& run) {
-  const Tier tier = classify_run(host, run);
-  const TimePoint deadline = run.next->priority.deadline;
-  // Each turn makes the next one longer, so that the limit is not reached when a run needs a turn most.
-  const Duration lead_difference = turn_lead_difference * (2 + std::ssize(slot.steady_turn_times)) / 2;
-  if (tier == Tier::endangered) {
-    // Runs that are equally far ahead swap as late as possible, or repositioning would take the CPU that builds a lead.
-    const bool can_wait = compute_slack(host, *run.next) > endangered_slack / 2 + compute_queue_delay(host, *run.next);
-    return occupant.tier == Tier::waiting || occupant.deadline < host.now - overdue_limit ||
-           (occupant.deadline > deadline + (can_wait ? lead_difference / 2 : Duration()) &&
-            !can_await_longer_lead(host, occupant, *run.next));
-  }
-  return tier == Tier::low_lead && host.runs.size() > host.slots.size() &&
-         slot.alternated_at <= host.now - minimum_turn &&
-         occupant.deadline >= std::max(deadline, host.now) + lead_difference;
-}
-
-bool may_cancel_blocked_job(const HostSnapshot& host, const SlotSnapshot& slot, const Occupant& occupant,
-                            const RunSnapshot& run) {
-  const Tier tier = classify_run(host, run);
-  if (slot.job->is_stalled && slot.job->work.key.track.film == run.next->key.track.film) {
-    // The run would most likely block on the same swarm, so only a new wait or a playing viewer may try.
-    const Priority& priority = run.next->priority;
-    return tier <= Tier::waiting &&
-           (priority.urgency == Urgency::playback || priority.deadline + settling_time > host.now);
-  }
-  if (slot.job->is_stalled) {
-    // The swarm may only be serving earlier deadlines, so steady playback discards the job as late as possible. A run
-    // that has stalled itself never gets a higher tier.
-    const bool is_turn_due = tier == Tier::low_lead && slot.alternated_at <= host.now - minimum_turn;
-    return tier <= Tier::waiting || (is_turn_due && (run.has_stalled || !host.is_steady));
-  }
-  return slot.job->is_waiting_for_source && occupant.tier == Tier::waiting && tier == Tier::endangered &&
-         compute_slack(host, *run.next) < critical_slack;
-}
-
-std::optional<Claim> claim_slot(const HostSnapshot& host, const SlotSnapshot& slot, const RunSnapshot& run) {
-  const Tier tier = classify_run(host, run);
-  const std::optional<Occupant> occupant = find_occupant(host, slot);
-  if (slot.run == run.id) {
-    return Claim::own_slot;
-  }
-  if (!may_change_run(host, slot)) {
-    return std::nullopt;
-  }
-  if (!occupant) {
-    return claim_free_slot(slot, run.next->key);
-  }
-  if (occupant->tier == Tier::speculative && tier != Tier::speculative && (!slot.job || tier <= Tier::waiting)) {
-    return Claim::from_speculative_work;
-  }
-  if (tier == Tier::waiting && occupant->tier > Tier::waiting) {
-    return claim_for_waiting_viewer(slot, *occupant, run.next->key);
-  }
-  if (slot.job) {
-    return may_cancel_blocked_job(host, slot, *occupant, run) ? std::optional(Claim::from_blocked_job) : std::nullopt;
-  }
-  return may_take_turn(host, slot, *occupant, run) ? std::optional(Claim::between_segments) : std::nullopt;
-}
-
-/// Returns the runs that are ready for a slot, the most urgent first.
-std::vector<const RunSnapshot*> list_ready_runs(const HostSnapshot& host) {
-  std::vector<const RunSnapshot*> runs;
+/// Returns the runs that could begin a job, by ascending laxity. Each laxity leaves time for the runs after it.
+std::vector<ReadyRun> list_ready_runs(const HostSnapshot& host) {
+  std::vector<ReadyRun> runs;
   for (const RunSnapshot& run : host.runs) {
-    if (run.next && !has_job(host, run)) {
-      runs.push_back(&run);
+    if (has_runnable_work(host, run) && !has_job(host, run)) {
+      runs.push_back(
+          {run.id, *run.next, compute_laxity(host, *run.next), run.next->priority.urgency == Urgency::waiting});
     }
   }
-  std::ranges::sort(runs, {}, [&](const RunSnapshot* run) {
-    return std::tuple(classify_run(host, *run), run->next->priority.deadline, run->id);
-  });
+  std::ranges::sort(runs, {},
+                    [](const ReadyRun& run) { return std::tie(run.laxity, run.work.priority.deadline, run.id); });
+  for (std::size_t count = runs.size(); count > 1; --count) {
+    ReadyRun& earlier = runs[count - 2];
+    const Duration queue_delay = estimate_duration(host, earlier.work.cpu_s) / std::ssize(host.slots);
+    earlier.laxity = std::min(earlier.laxity, runs[count - 1].laxity - queue_delay);
+    earlier.is_awaited = earlier.is_awaited || runs[count - 1].is_awaited;
+  }
   return runs;
 }
 
-/// The order in which jobs get cores.
-enum class CpuClass { immediate, soon, run_ahead, speculative };
+/// The run that loses a slot when another takes it.
+struct PreemptionVictim {
+  /// That of its whole segment, because a job loses its progress.
+  Duration laxity = full_buffer_laxity;
+  /// The segment that it would begin now.
+  std::optional<SegmentWork> next;
+};
 
-/// Pausing keeps a job's progress. Losing the slot does not, so find_occupant() counts the whole segment.
-CpuClass classify_job(const HostSnapshot& host, const JobSnapshot& job) {
-  SegmentWork work = job.work;
-  work.cpu_s *= 1 - job.progress;
-  switch (classify_work(host, work)) {
-    case Tier::waiting:
-      return CpuClass::immediate;
-    case Tier::endangered:
-      return compute_slack(host, work) < critical_slack ? CpuClass::immediate : CpuClass::soon;
-    case Tier::low_lead:
-      return CpuClass::soon;
-    case Tier::ample_lead:
-      return CpuClass::run_ahead;
-    case Tier::speculative:
-      return CpuClass::speculative;
+/// Returns nullopt if `slot` is free.
+std::optional<PreemptionVictim> find_victim(const HostSnapshot& host, const SlotSnapshot& slot) {
+  if (slot.job) {
+    const bool is_blocked = slot.job->blocked_for > blocked_timeout && host.is_oversubscribed();
+    return PreemptionVictim{is_blocked ? idle_laxity : compute_laxity(host, slot.job->work)};
   }
+  const auto run = std::ranges::find(host.runs, slot.run, &RunSnapshot::id);
+  if (run == host.runs.end()) {
+    return std::nullopt;
+  }
+  return has_runnable_work(host, *run) ? PreemptionVictim{compute_laxity(host, *run->next), run->next}
+                                       : PreemptionVictim{};
+}
+
+/// Returns how long a run that lets `victim` begin waits for a segment boundary that is at least as good: the end of
+/// `victim`, or of a job with more laxity. Steady playback has few context switches to spend, and so takes no margin.
+Duration estimate_time_to_next_boundary(const HostSnapshot& host, const SegmentWork& victim) {
+  double cpu_s = victim.cpu_s;
+  for (const SlotSnapshot& slot : host.slots) {
+    if (slot.job && !slot.job->is_waiting_for_source &&
+        count_steady_switches(host, slot) < maximum_steady_switch_count &&
+        compute_laxity(host, slot.job->work) > compute_laxity(host, victim)) {
+      cpu_s = std::min(cpu_s, slot.job->work.cpu_s * (1 - slot.job->progress));
+    }
+  }
+  return estimate_duration(host, host.is_steady ? cpu_s / cost_margin : cpu_s);
+}
+
+/// Decides between `run` and a `victim` that is between segments. Unless a viewer waits, the switch comes as late as
+/// possible, so that time slices grow with the buffers.
+bool should_switch(const HostSnapshot& host, const ReadyRun& run, const SlotSnapshot& slot,
+                   const PreemptionVictim& victim) {
+  if (run.is_awaited || (victim.next && victim.next->priority.urgency == Urgency::waiting)) {
+    return run.laxity < victim.laxity;
+  }
+  if (victim.laxity >= full_buffer_laxity) {
+    return run.laxity <= (slot.time_slice_start <= host.now - minimum_time_slice ? low_buffer_laxity : low_laxity);
+  }
+  return run.laxity + minimum_laxity_gain < victim.laxity &&
+         run.laxity < estimate_time_to_next_boundary(host, *victim.next);
+}
+
+bool may_take_slot(const HostSnapshot& host, const ReadyRun& run, const SlotSnapshot& slot) {
+  if (slot.run == run.id) {
+    return true;
+  }
+  if (host.is_steady && (slot.job || count_steady_switches(host, slot) >= maximum_steady_switch_count)) {
+    return false;
+  }
+  const std::optional<PreemptionVictim> victim = find_victim(host, slot);
+  if (!victim) {
+    return true;
+  }
+  if (victim->laxity == idle_laxity) {
+    return slot.job ? run.laxity <= low_laxity : run.work.priority.urgency != Urgency::speculative;
+  }
+  return host.is_oversubscribed() &&
+         (slot.job ? run.work.priority.urgency == Urgency::waiting && victim->laxity > low_laxity
+                   : should_switch(host, run, slot, *victim));
+}
+
+/// Orders the slots that a run may take, the cheapest first.
+struct PreemptionCost {
+  bool is_context_switch = false;
+  /// The negated laxity of the victim.
+  Duration victim_urgency{};
+  /// Whether the slot's worker must reposition, and whether it must also open another film.
+  bool needs_reposition = false;
+  bool changes_film = false;
+
+  auto operator<=>(const PreemptionCost&) const = default;
+};
+
+PreemptionCost compute_preemption_cost(const HostSnapshot& host, const ReadyRun& run, const SlotSnapshot& slot) {
+  const auto& [track, index] = run.work.key;
+  const std::optional<PreemptionVictim> victim = find_victim(host, slot);
+  // A victim between segments loses no work, which is worth as much as `low_buffer_laxity`.
+  const Duration victim_urgency =
+      victim ? -victim->laxity - (slot.job ? Duration() : low_buffer_laxity) : Duration::min();
+  return {slot.run != run.id, victim_urgency, slot.last_key != SegmentKey{track, index - 1},
+          !slot.last_key || slot.last_key->track.film != track.film};
 }
 
 }  // namespace
 
 std::vector<SlotAssignment> assign_slots(const HostSnapshot& host) {
   std::vector<SlotAssignment> assignments;
-  for (const RunSnapshot* run : list_ready_runs(host)) {
-    // Among equal claims, the occupant with the latest deadline gives way.
-    std::vector<std::tuple<Claim, Duration, std::size_t>> options;
+  for (const ReadyRun& run : list_ready_runs(host)) {
+    std::vector<std::size_t> candidates;
     for (std::size_t index = 0; index < host.slots.size(); ++index) {
-      const auto claim = claim_slot(host, host.slots[index], *run);
-      if (claim && std::ranges::count(assignments, index, &SlotAssignment::slot) == 0) {
-        const TimePoint deadline = find_occupant(host, host.slots[index]).value_or(Occupant{}).deadline;
-        options.emplace_back(*claim, -deadline.time_since_epoch(), index);
+      if (std::ranges::count(assignments, index, &SlotAssignment::slot) == 0 &&
+          may_take_slot(host, run, host.slots[index])) {
+        candidates.push_back(index);
       }
     }
-    if (!options.empty()) {
-      const auto [claim, order, index] = std::ranges::min(options);
-      const bool is_alternation = claim >= Claim::between_segments && classify_run(host, *run) != Tier::waiting;
-      assignments.push_back({index, run->id, is_alternation});
+    if (!candidates.empty()) {
+      const auto get_cost = [&](std::size_t index) { return compute_preemption_cost(host, run, host.slots[index]); };
+      assignments.push_back({std::ranges::min(candidates, {}, get_cost), run.id});
     }
   }
   return assignments;
 }
 
+void record_assignment(const HostSnapshot& host, const RunId& run, SlotSnapshot& slot) {
+  if (std::exchange(slot.run, run) == run) {
+    return;
+  }
+  slot.time_slice_start = host.now;
+  if (host.is_steady) {
+    std::vector<TimePoint>& times = slot.steady_switch_times;
+    times.erase(times.begin(), times.end() - static_cast<std::ptrdiff_t>(count_steady_switches(host, slot)));
+    times.push_back(host.now);
+  }
+}
+
+bool should_cancel_job(const HostSnapshot& host, const JobSnapshot& job) {
+  return job.orphaned_for > orphan_timeout ||
+         (job.blocked_for > blocked_timeout && host.is_oversubscribed() && !host.is_steady);
+}
+
 std::vector<bool> select_paused_slots(const HostSnapshot& host) {
-  // A run that needs a turn gets it only at a segment boundary, so the jobs in progress then share its urgency.
-  const std::vector<const RunSnapshot*> ready_runs = list_ready_runs(host);
-  const Tier queued_tier = ready_runs.empty() ? Tier::speculative : classify_run(host, *ready_runs.front());
-  const auto get_class = [&](const JobSnapshot& job) {
-    const CpuClass own_class = queued_tier <= Tier::waiting ? CpuClass::immediate : classify_job(host, job);
-    return queued_tier == Tier::low_lead ? std::min(own_class, CpuClass::soon) : own_class;
+  // A ready run gets a slot only when a job ends, so the jobs inherit its laxity.
+  const std::vector<ReadyRun> ready_runs = list_ready_runs(host);
+  const Duration queued_laxity = ready_runs.empty() ? idle_laxity : ready_runs.front().laxity;
+  const auto get_laxity = [&](const JobSnapshot& job) {
+    const bool is_awaited = job.work.priority.urgency == Urgency::waiting || queued_laxity <= low_laxity;
+    return is_awaited ? Duration() : std::clamp(compute_laxity(host, job.work, job.progress), {}, queued_laxity);
+  };
+  const auto takes_cores_from = [&](const JobSnapshot& job, const JobSnapshot& victim) {
+    if (!job.is_waiting_for_source) {
+      return get_laxity(victim) > pause_laxity_ratio * get_laxity(job) + minimum_laxity_gain;
+    }
+    // Source bytes arrive in bursts, and a job with a long buffer is not worth resuming between those of a wait.
+    return job.work.priority.urgency == Urgency::waiting && job.blocked_for <= blocked_timeout &&
+           get_laxity(victim) > low_buffer_laxity;
   };
 
   std::vector<bool> is_paused;
   for (const SlotSnapshot& slot : host.slots) {
-    const auto takes_precedence = [&](const SlotSnapshot& other) {
-      if (!slot.job || !other.job || other.job->is_stalled || get_class(*other.job) >= get_class(*slot.job)) {
-        return false;
-      }
-      // Source bytes arrive in bursts, and run-ahead is not worth resuming between those of an immediate job.
-      return !other.job->is_waiting_for_source ||
-             (get_class(*other.job) == CpuClass::immediate && get_class(*slot.job) >= CpuClass::run_ahead);
-    };
-    const auto preceding_count = static_cast<double>(std::ranges::count_if(host.slots, takes_precedence));
+    const auto preceding_count = static_cast<double>(std::ranges::count_if(host.slots, [&](const SlotSnapshot& other) {
+      return slot.job && other.job && takes_cores_from(*other.job, *slot.job);
+    }));
     is_paused.push_back(preceding_count > 0 && (preceding_count + 1) * threads_per_job > host.core_count);
   }
   return is_paused;
 }
 
+TimePoint get_run_horizon(const HostSnapshot& host, const RunId& run, Duration run_ahead) {
+  const bool needs_longer_time_slice = std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) {
+    return slot.run == run && count_steady_switches(host, slot) >= frequent_switch_count;
+  });
+  return host.now + (needs_longer_time_slice ? 2 * run_ahead : run_ahead);
+}
+
 bool is_run_urgent(const HostSnapshot& host, const RunId& run) {
-  const auto is_urgent = [&](const SegmentWork& work) { return classify_work(host, work) <= Tier::waiting; };
+  const auto is_urgent = [&](const SegmentWork& work) { return compute_laxity(host, work) <= low_laxity; };
   return std::ranges::any_of(
              host.slots,
              [&](const SlotSnapshot& slot) { return slot.run == run && slot.job && is_urgent(slot.job->work); }) ||
          std::ranges::any_of(host.runs, [&](const RunSnapshot& other) {
            return other.id == run && other.next && is_urgent(*other.next);
          });
+}
+
+std::optional<Priority> find_job_priority(const Run* run, const RunId& started_by, SegmentIndex index,
+                                          TimePoint horizon) {
+  if (run == nullptr) {
+    return std::nullopt;
+  }
+  return run->id == started_by ? find_priority(run->demands, index, no_deadline).value_or(orphan_priority)
+                               : find_priority(run->demands, index, horizon);
 }
 
 }  // namespace playhead

@@ -1,86 +1,54 @@
 #pragma once
 
-#include "core/segment_key.hpp"
-#include "planner/run_plan.hpp"
+#include "planner/host_snapshot.hpp"
 
+// Least-laxity-first scheduling of an encoder host's slots and cores. The laxity of a segment is the time until its
+// deadline, less the time that its encoding takes. A waiting viewer's deadline is its statement plus a
+// target, and speculative work is an idle class.
+//
+// Pure least-laxity-first would switch between runs of equal laxity after every segment. Here a run takes another's
+// slot only if that run's buffer is full, or at the last segment boundary before its own laxity is used up.
 namespace playhead {
 
 /// Playback on a host is steady once no statement has changed its runs for this long. P4 allows 5 s; the rest is the
 /// margin for the latency from the viewer to the worker.
 inline constexpr Duration settling_time = 4250ms;
 
-/// A segment that is to be encoded or is in progress.
-struct SegmentWork {
-  SegmentKey key;
-  Priority priority;
-  double cpu_s = 0;
-};
-
-struct RunSnapshot {
-  RunId id;
-  /// The run's next segment; absent while the run is far enough ahead.
-  std::optional<SegmentWork> next;
-  /// The run's last job was cancelled when it had stalled. Until one succeeds, the run gets only ordinary turns.
-  bool has_stalled = false;
-  /// See RunLoad.
-  bool is_established = false;
-};
-
-struct JobSnapshot {
-  SegmentWork work;
-  /// The fraction of `work` that is done.
-  double progress = 0;
-  bool is_waiting_for_source = false;
-  /// No source byte has reached the job for several seconds.
-  bool is_stalled = false;
-  bool is_paused = false;
-};
-
-struct SlotSnapshot {
-  /// The run that the slot was last assigned to.
-  RunId run;
-  /// The segment that the slot began last.
-  std::optional<SegmentKey> last_key;
-  /// When a run last took the slot for its turn, or for any reason in steady playback.
-  TimePoint alternated_at = TimePoint::min();
-  std::optional<JobSnapshot> job;
-  /// When the slot changed runs in steady playback, within the last minute.
-  std::vector<TimePoint> steady_turn_times;
-};
-
-/// An encoder host at one instant.
-struct HostSnapshot {
-  TimePoint now;
-  double core_count = 0;
-  /// The runs that have work now or within seconds. No other run holds a slot.
-  std::vector<RunSnapshot> runs;
-  std::vector<SlotSnapshot> slots;
-  /// See settling_time.
-  bool is_steady = false;
-};
-
 struct SlotAssignment {
   std::size_t slot = 0;
   RunId run;
-  bool is_alternation = false;
 
   bool operator==(const SlotAssignment&) const = default;
 };
 
 /// Returns the runs that begin their next segment, each on a slot of its own. A job on such a slot is to be cancelled.
 ///
-/// A run keeps its slot while there are no more runs than slots. Otherwise runs take turns at segment boundaries, at
-/// most once in 10 s on a slot unless a viewer is about to stall. A waiting viewer takes a slot at once from a run that
-/// has slack, and from one that has none only if it was already watching and has waited 2 s.
-///
-/// In steady playback no slot changes runs more than six times a minute, and only a stalled job is cancelled.
+/// A run keeps its slot unless the host is oversubscribed or the run's work is speculative. In steady playback no job
+/// is cancelled, and no slot has more than six context switches a minute.
 std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
+/// Gives `slot` to `run`, and counts the context switch if that is one.
+void record_assignment(const HostSnapshot& host, const RunId& run, SlotSnapshot& slot);
 
-/// Returns for each slot whether its job is paused to leave the cores to more urgent jobs. A job that would miss its
-/// deadline is never paused.
+/// Returns whether `job` is to be cancelled although no run is assigned to its slot: no run has needed it for 2 s, or
+/// it has been blocked for 3 s on an oversubscribed host whose playback is not steady.
+bool should_cancel_job(const HostSnapshot& host, const JobSnapshot& job);
+/// Returns for each slot whether its job is paused to leave the cores to jobs with less laxity.
 std::vector<bool> select_paused_slots(const HostSnapshot& host);
 
+/// Returns the latest playback deadline of a segment that `run` may begin. It is `run_ahead` after `host.now`, or twice
+/// that on a slot with frequent context switches, so that the run needs its next time slice later.
+TimePoint get_run_horizon(const HostSnapshot& host, const RunId& run, Duration run_ahead);
 /// Returns whether a viewer waits for `run` or will catch up with it within seconds.
 bool is_run_urgent(const HostSnapshot& host, const RunId& run);
+
+/// Returns the priority of the job for `index` that `started_by` began, or nullopt if it is an orphan. `run` contains
+/// `index` or is null.
+///
+/// After a backward seek, a new run may contain the old run's job without needing it by `horizon`. A run that survives
+/// the seek finishes its own job, or it would have to go back to that segment.
+std::optional<Priority> find_job_priority(const Run* run, const RunId& started_by, SegmentIndex index,
+                                          TimePoint horizon);
+/// An orphan is finished with spare capacity.
+inline constexpr Priority orphan_priority{Urgency::speculative, TimePoint(Duration::max() / 8)};
 
 }  // namespace playhead

@@ -15,7 +15,11 @@ class ModelSource final : public FilmSource {
     demands = std::move(new_demands);
     playback_bytes_per_second = bytes_per_second;
   }
-  SwarmStatus get_status() const override { return {.is_unavailable = is_swarm_dead_}; }
+  SwarmStatus get_status() const override {
+    SwarmStatus status{.is_unavailable = is_swarm_dead_};
+    status.verified.insert({0, is_swarm_dead_ ? 0 : std::numeric_limits<std::int64_t>::max()});
+    return status;
+  }
 
   Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");

@@ -92,7 +92,7 @@ TEST_F(SingleHostTest, SwitchEncodesFromTheTakeoverPosition) {
   EXPECT_EQ(encoders.list_starts().back().key.index, SegmentIndex(13));
 }
 
-TEST_F(SingleHostTest, RunsBeyondTheBudgetTakeLongTurns) {
+TEST_F(SingleHostTest, RunsBeyondTheBudgetGetLongTimeSlices) {
   start_hosts(1);
   for (int index = 0; index < 8; ++index) {
     open_viewing(0, 800 * index, index % 2 == 0 ? "480p" : "360p");
@@ -110,14 +110,14 @@ TEST_F(SingleHostTest, RunsBeyondTheBudgetTakeLongTurns) {
   EXPECT_EQ(encoders.count_duplicates(), 0);
 }
 
-TEST_F(SingleHostTest, HostShortOfCpuKeepsTheLimitOfSixTurnsPerMinute) {
+TEST_F(SingleHostTest, HostShortOfCpuKeepsTheLimitOfSixContextSwitchesPerMinute) {
   encoders.available_core_count = 2.5;
   start_hosts(1);
   for (int index = 0; index < 8; ++index) {
     open_viewing(0, 800 * index, index % 2 == 0 ? "480p" : "360p");
     advance_time(4s);
   }
-  std::map<std::size_t, std::vector<TimePoint>> steady_turn_times;
+  std::map<std::size_t, std::vector<TimePoint>> steady_switch_times;
   TimePoint last_wait_at = cluster.time.now();
   for (int step = 0; step < 3000; ++step) {
     const TimePoint step_start = cluster.time.now();
@@ -126,16 +126,16 @@ TEST_F(SingleHostTest, HostShortOfCpuKeepsTheLimitOfSixTurnsPerMinute) {
       last_wait_at = step_start;
     }
     for (const auto& start : encoders.list_starts(std::max(step_start + 1ns, last_wait_at + 10s))) {
-      std::vector<TimePoint>& times = steady_turn_times[start.slot];
+      std::vector<TimePoint>& times = steady_switch_times[start.slot];
       std::erase_if(times, [&](TimePoint time) { return time + 60s <= start.time; });
       times.push_back(start.time);
       ASSERT_THAT(times, SizeIs(Le(6)));
     }
   }
-  EXPECT_THAT(steady_turn_times, SizeIs(3));
+  EXPECT_THAT(steady_switch_times, SizeIs(3));
 }
 
-TEST_F(SingleHostTest, SixSimultaneousOpensSettleIntoLongTurnsWithoutStalls) {
+TEST_F(SingleHostTest, SixSimultaneousOpensSettleIntoLongTimeSlicesWithoutStalls) {
   start_hosts(1);
   for (int index = 0; index < 6; ++index) {
     open_viewing(0, 800 * index, index < 5 ? "720p" : "480p");
@@ -216,18 +216,26 @@ TEST_F(SingleHostTest, BlockedJobOfAnEndedViewingIsCancelledWithinThreeSeconds) 
   EXPECT_THAT(encoders.cancellation_times, SizeIs(1));
 }
 
-TEST_F(SingleHostTest, RunIsNotDemotedForTheStalledJobOfItsPredecessor) {
-  start_hosts(1);
-  save_segments(make_segment_range(500, 510));
+TEST_F(SingleHostTest, SwarmThatDiesInSteadyPlaybackTakesNoSlotFromOtherFilms) {
+  encoders.slot_count = 1;
+  start_hosts(1, {"film", "other"});
+  const ModelViewer& other_viewer = open_viewing(0, 0, "360p", "other");
+  advance_time(20s);
+  const ModelViewer& viewer = open_viewing(0, 0, "360p");
+  advance_time(60s);
+  // Unlike a real source, the model also loses the bytes that it had, so no job of the film may be in progress.
+  for (const char* film : {"film", "other"}) {
+    cluster.time.advance_until([&] { return encoders.begun_segments.back().key.track.film == FilmId(film); }, 60s);
+  }
   is_swarm_dead[FilmId("film")] = true;
-  ModelViewer& viewer = open_viewing(0, 3000);
-  advance_time(6s);
-  set_log_level("info");
-  testing::internal::CaptureStderr();
-  viewer.seek_to(1000);
-  advance_time(5s);
-  EXPECT_THAT(encoders.cancellation_times, SizeIs(1));
-  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::Not(testing::HasSubstr("job_stalled")));
+  const TimePoint died_at = cluster.time.now();
+  advance_time(120s);
+  EXPECT_THAT(other_viewer, is_playing_without_stalls());
+  ASSERT_FALSE(viewer.is_playing());
+  const TimePoint stalled_at = viewer.change_times.back();
+  for (const TimePoint time : encoders.cancellation_times) {
+    EXPECT_TRUE(time < died_at || (time >= stalled_at && time < stalled_at + 5s)) << to_seconds(time - stalled_at);
+  }
 }
 
 TEST_F(SingleHostTest, HostAdmitsOnlyWhatItsAvailableCpuSustains) {

@@ -93,23 +93,17 @@ INSTANTIATE_TEST_SUITE_P(Seeds, SteadyPlaybackTest, testing::Combine(testing::Ra
 
 TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
   PlaybackScenario scenario(1, 4);
-  scenario.encoders.cancellation_latency = 200ms;
-  scenario.open_viewing(0, 0, "360p");
-  ModelViewer& closing_viewer = scenario.open_viewing(0, 0, "480p");
-  scenario.advance_time(30s);
+  scenario.encoders.cancellation_latency = 1s;
   scenario.open_viewing(0, 0, "1080p");
-  scenario.advance_time(16s);
-  // Its run keeps a slot without a job, which the close frees during the cancellation.
-  closing_viewer.state_playback(PlaybackState::paused);
-  scenario.advance_time(4s);
+  scenario.advance_time(10s);
   for (const std::size_t count = scenario.encoders.begun_segments.size();
-       scenario.encoders.begun_segments.size() == count ||
-       scenario.encoders.begun_segments.back().key.track.rendition != RenditionId("1080p");) {
+       scenario.encoders.begun_segments.size() == count;) {
     scenario.advance_time(10ms);
   }
+  // The third wait displaces the job. The first run ends, which frees its slot during the cancellation.
+  scenario.open_viewing(0, 7198, "360p");
+  scenario.open_viewing(0, 0, "480p");
   scenario.open_viewing(0, 3000, "1080p");
-  scenario.advance_time(20ms);
-  closing_viewer.close_viewing();
   scenario.advance_time(40s);
   ASSERT_THAT(scenario.encoders.cancellation_times, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(scenario.encoders.count_reversals(), 0);

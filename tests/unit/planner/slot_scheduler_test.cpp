@@ -41,8 +41,9 @@ HostSnapshot draw_host() {
   std::ranges::generate(jobs, draw_job);
   HostSnapshot host = make_busy_host(jobs);
   for (SlotSnapshot& slot : host.slots) {
-    slot.alternated_at = start - 1s * draw_between(0, 20);
-    slot.job->is_waiting_for_source = slot.job->work.priority.urgency != Urgency::waiting && draw_between(0, 1) == 0;
+    slot.time_slice_start = start - 1s * draw_between(0, 20);
+    slot.job->is_waiting_for_source = draw_between(0, 1) == 0;
+    slot.job->blocked_for = slot.job->is_waiting_for_source ? 1s * draw_between(0, 8) : 0s;
     if (draw_between(0, 1) == 0) {
       slot.job.reset();
     }
@@ -55,10 +56,13 @@ HostSnapshot draw_host() {
   }
   for (int count = draw_between(0, 4); count > 0; --count) {
     const auto [urgency, lead] = draw_job();
-    host.runs.push_back({RunId(fmt::format("new-{}", count)), make_work("new", urgency, lead)});
+    host.runs.push_back(
+        {RunId(fmt::format("new-{}", count)), make_work("new", urgency, lead), draw_between(0, 3) == 0});
   }
   return host;
 }
+
+bool is_blocked(const JobSnapshot& job) { return job.blocked_for > 3s; }
 
 RC_GTEST_PROP(SlotSchedulerProperty, EachSlotOfTheBudgetAndEachRunIsAssignedAtMostOnce, ()) {
   const HostSnapshot host = draw_host();
@@ -83,10 +87,11 @@ RC_GTEST_PROP(SlotSchedulerProperty, WithinTheBudgetOnlySpeculativeWorkLosesItsS
   }
 }
 
-RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkIsDiscardedOnlyForAWaitingViewer, ()) {
+RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkThatProgressesIsDiscardedOnlyForAWaitingViewer, ()) {
   const HostSnapshot host = draw_host();
   for (const SlotAssignment& assignment : assign_slots(host)) {
-    if (const auto& job = host.slots[assignment.slot].job; job && job->work.priority.urgency != Urgency::speculative) {
+    if (const auto& job = host.slots[assignment.slot].job;
+        job && job->work.priority.urgency != Urgency::speculative && !is_blocked(*job)) {
       RC_ASSERT(std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next->priority.urgency ==
                 Urgency::waiting);
       RC_ASSERT(job->work.priority.urgency == Urgency::playback);
@@ -95,16 +100,19 @@ RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkIsDiscardedOnlyForAWaitingViewer,
   }
 }
 
-RC_GTEST_PROP(SlotSchedulerProperty, SteadyPlaybackChangesRunsOnlyBetweenSegmentsAndWithinTheTurnLimit, ()) {
+RC_GTEST_PROP(SlotSchedulerProperty, SteadyPlaybackChangesRunsOnlyBetweenSegmentsAndWithinTheSwitchLimit, ()) {
   HostSnapshot host = draw_host();
   host.is_steady = true;
   for (SlotSnapshot& slot : host.slots) {
-    slot.steady_turn_times.assign(draw_between(4, 6), start);
+    slot.steady_switch_times.assign(draw_between(4, 6), start);
   }
   for (const SlotAssignment& assignment : assign_slots(host)) {
     const SlotSnapshot& slot = host.slots[assignment.slot];
     RC_ASSERT(!slot.job.has_value());
-    RC_ASSERT(slot.run == assignment.run || slot.steady_turn_times.size() < 6U);
+    RC_ASSERT(slot.run == assignment.run || slot.steady_switch_times.size() < 6U);
+  }
+  for (const SlotSnapshot& slot : host.slots) {
+    RC_ASSERT(!slot.job || !should_cancel_job(host, *slot.job));
   }
 }
 
@@ -121,7 +129,9 @@ void advance_host(HostSnapshot& host, Duration step) {
   for (const SlotAssignment& assignment : assign_slots(host)) {
     SlotSnapshot& slot = host.slots[assignment.slot];
     SegmentWork& next = *std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next;
-    slot = {assignment.run, next.key, assignment.is_alternation ? host.now : slot.alternated_at, JobSnapshot{next}};
+    record_assignment(host, assignment.run, slot);
+    slot.last_key = next.key;
+    slot.job = JobSnapshot{next};
     next.priority.deadline += 2s;
     ++next.key.index;
   }
@@ -165,21 +175,46 @@ RC_GTEST_PROP(SlotSchedulerProperty, NoAdmittedRunStarvesBesideAViewerWhoAlwaysW
   }
 }
 
-TEST(SlotSchedulerTest, SteadyPlaybackDiscardsAStalledJobOnlyForARunThatIsAboutToStall) {
-  const auto takes_slot = [](bool is_steady, Duration lead) {
-    HostSnapshot host = make_busy_host({{Urgency::playback, 30s}});
-    host.is_steady = is_steady;
-    host.slots[0].job->is_waiting_for_source = true;
-    host.slots[0].job->is_stalled = true;
-    host.runs.push_back({RunId("new"), make_work("new", Urgency::playback, lead)});
-    return !assign_slots(host).empty();
-  };
-  EXPECT_TRUE(takes_slot(false, 10s));
-  EXPECT_FALSE(takes_slot(true, 10s));
-  EXPECT_TRUE(takes_slot(true, 1s));
+TEST(SlotSchedulerTest, BlockedJobIsCancelledOnlyAfterACauseAndForAnotherRun) {
+  HostSnapshot host = make_busy_host({{Urgency::playback, 30s}});
+  host.slots[0].job->is_waiting_for_source = true;
+  host.slots[0].job->blocked_for = 4s;
+  EXPECT_FALSE(should_cancel_job(host, *host.slots[0].job));
+  host.runs.push_back({RunId("new"), make_work("new", Urgency::playback, 1s)});
+  EXPECT_TRUE(should_cancel_job(host, *host.slots[0].job));
+  host.is_steady = true;
+  EXPECT_FALSE(should_cancel_job(host, *host.slots[0].job));
+  EXPECT_THAT(assign_slots(host), IsEmpty());
 }
 
-TEST(SlotSchedulerTest, WaitingViewerTakesTheSlotWithTheMostSlack) {
+TEST(SlotSchedulerTest, OversubscribedHostBeginsAJobWithoutSourceOnlyEarlyInAWaitOrJustBeforeAStall) {
+  const auto gets_slot = [](Urgency urgency, Duration lead) {
+    const RunId run("lacking");
+    return !assign_slots({start, 4, {{run, make_work("film", urgency, lead), true}, {RunId("ahead")}}, {{run}}})
+                .empty();
+  };
+  EXPECT_TRUE(gets_slot(Urgency::waiting, -1s));
+  EXPECT_FALSE(gets_slot(Urgency::waiting, -2s));
+  EXPECT_TRUE(gets_slot(Urgency::playback, 2s));
+  EXPECT_FALSE(gets_slot(Urgency::playback, 10s));
+}
+
+TEST(SlotSchedulerTest, RunsOfEqualLaxityDoNotThrash) {
+  HostSnapshot host{
+      start,
+      4,
+      {{RunId("a"), make_work("a", Urgency::playback, 2s)}, {RunId("b"), make_work("b", Urgency::playback, 2s)}},
+      {{RunId("a")}}};
+  int switch_count = 0;
+  while (host.now < start + 60s) {
+    const RunId previous = host.slots[0].run;
+    advance_host(host, 20ms);
+    switch_count += host.slots[0].run != previous ? 1 : 0;
+  }
+  EXPECT_THAT(switch_count, testing::AllOf(testing::Gt(0), testing::Le(6)));
+}
+
+TEST(SlotSchedulerTest, WaitingViewerTakesTheSlotWithTheMostLaxity) {
   HostSnapshot host = make_busy_host({{Urgency::playback, 8s}, {Urgency::playback, 30s}, {Urgency::playback, 20s}});
   host.runs.push_back({RunId("new"), make_work("new", Urgency::waiting, {})});
   EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{1, RunId("new")}));
@@ -192,25 +227,24 @@ TEST(SlotSchedulerTest, AwaitedSegmentPreemptsALaterJobOfItsRun) {
   EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("0")}));
 }
 
-TEST(SlotSchedulerTest, EndangeredRunsDoNotStarveAStalledViewer) {
-  HostSnapshot host{
-      start,
-      4,
-      {{RunId("playing"), make_work("playing", Urgency::playback, 2s)},
-       {.id = RunId("stalled"), .next = make_work("stalled", Urgency::waiting, -1s), .is_established = true}},
-      {{RunId("playing")}}};
+TEST(SlotSchedulerTest, RunsWithLowLaxityDoNotStarveAStalledViewer) {
+  HostSnapshot host{start,
+                    4,
+                    {{RunId("playing"), make_work("playing", Urgency::playback, 2s)},
+                     {RunId("stalled"), make_work("stalled", Urgency::waiting, {})}},
+                    {{RunId("playing")}}};
   EXPECT_EQ(assign_slots(host).at(0).run, RunId("playing"));
   host.runs[1].next->priority.deadline = start - 3s;
   EXPECT_EQ(assign_slots(host).at(0).run, RunId("stalled"));
 }
 
-TEST(SlotSchedulerTest, EndangeredRunAwaitsTheSlotThatIsFurthestAheadWhileItHasSlack) {
+TEST(SlotSchedulerTest, RunWaitsForTheSlotThatIsFurthestAheadWhileItHasLaxity) {
   HostSnapshot host = make_busy_host({{Urgency::playback, 6s}, {Urgency::playback, 20s}});
   host.slots[0].job.reset();
-  host.runs.push_back({RunId("endangered"), make_work("endangered", Urgency::playback, 2s)});
+  host.runs.push_back({RunId("queued"), make_work("queued", Urgency::playback, 2s)});
   EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("0")}));
   host.runs.back().next->priority.deadline = start + 1s;
-  EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("endangered"), true}));
+  EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{0, RunId("queued")}));
 }
 
 TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {
@@ -219,7 +253,7 @@ TEST(SlotSchedulerTest, DueGapDisplacesNoRun) {
   EXPECT_THAT(assign_slots(host), IsEmpty());
 }
 
-TEST(SlotSchedulerTest, OnlyJobsWithSlackPauseForAWaitingViewer) {
+TEST(SlotSchedulerTest, OnlyJobsWithLaxityPauseForAWaitingViewer) {
   HostSnapshot host = make_busy_host(
       {{Urgency::waiting, 0s}, {Urgency::playback, 1s}, {Urgency::playback, 8s}, {Urgency::playback, 30s}});
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false, true, true));
@@ -235,41 +269,6 @@ TEST(SlotSchedulerTest, NoJobPausesWhileAnUrgentRunHasNoSlot) {
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, true));
   host.runs.push_back({RunId("queued"), host.slots[0].job->work});
   EXPECT_THAT(select_paused_slots(host), ElementsAre(false, false));
-}
-
-TEST(AdmissionTest, EstablishedViewersHaveReservedCapacity) {
-  const HostLoad load{.core_count = 4, .slot_count = 3, .committed_core_count = 3, .run_count = 3};
-  EXPECT_FALSE(load.can_admit({.core_count = 0.55}));
-  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .is_established = true}));
-  EXPECT_FALSE(load.can_admit({.core_count = 1, .is_established = true}));
-}
-
-TEST(AdmissionTest, PoolAdmitsANewcomerToAFreeSlotOrAtLowLoad) {
-  const auto can_admit_newcomer = [](const HostLoad& first, const HostLoad& second) {
-    return can_pool_admit({{HostId("first"), first}, {HostId("second"), second}}, {.core_count = 1});
-  };
-  EXPECT_TRUE(can_admit_newcomer({4, 3, 3, 3}, {4, 3, 2, 2}));
-  EXPECT_FALSE(can_admit_newcomer({4, 3, 3.5, 4}, {4, 3, 2, 2}));
-  EXPECT_TRUE(can_admit_newcomer({4, 3, 1.8, 4}, {4, 3, 1.8, 4}));
-  EXPECT_FALSE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
-}
-
-TEST(AdmissionTest, FreeSlotIsPreferredOnlyWithHeadroom) {
-  const HostLoad with_free_slot{.core_count = 3.5, .slot_count = 3, .committed_core_count = 2, .run_count = 2};
-  const HostLoad with_cheap_runs{.core_count = 3.5, .slot_count = 3, .committed_core_count = 1.2, .run_count = 3};
-  EXPECT_TRUE(with_free_slot.is_less_loaded_than(with_cheap_runs, {.core_count = 0.55}));
-  EXPECT_TRUE(with_cheap_runs.is_less_loaded_than(with_free_slot, {.core_count = 1, .is_established = true}));
-}
-
-TEST(AdmissionTest, UnavailableCoresCauseTheRefusalOfNewcomersOnly) {
-  const HostLoad load{
-      .core_count = 4, .slot_count = 3, .committed_core_count = 2, .run_count = 2, .unavailable_core_count = 1};
-  EXPECT_FALSE(load.can_admit({.core_count = 1}));
-  EXPECT_TRUE(load.can_admit({.core_count = 1, .is_established = true}));
-}
-
-TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
-  EXPECT_TRUE((HostLoad{.core_count = 1, .slot_count = 1}.can_admit({.core_count = 2})));
 }
 
 }  // namespace

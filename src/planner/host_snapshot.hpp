@@ -1,0 +1,60 @@
+#pragma once
+
+#include "core/segment_key.hpp"
+#include "planner/run_plan.hpp"
+
+namespace playhead {
+
+/// A segment that is to be encoded or is in progress.
+struct SegmentWork {
+  SegmentKey key;
+  Priority priority;
+  double cpu_s = 0;
+};
+
+struct RunSnapshot {
+  RunId id;
+  /// The run's next segment; absent while its buffer is full.
+  std::optional<SegmentWork> next;
+  /// Whether a job for `next` could block on the swarm.
+  bool lacks_source = false;
+};
+
+struct JobSnapshot {
+  SegmentWork work;
+  /// The fraction of `work` that is done.
+  double progress = 0;
+  bool is_waiting_for_source = false;
+  bool is_paused = false;
+  /// For how long the job has received no source byte while it was waiting for one.
+  Duration blocked_for{};
+  /// For how long no run has needed the segment.
+  Duration orphaned_for{};
+};
+
+struct SlotSnapshot {
+  /// The run that the slot was last assigned to.
+  RunId run;
+  /// The segment that the slot began last.
+  std::optional<SegmentKey> last_key;
+  /// When `run` got the slot.
+  TimePoint time_slice_start = TimePoint::min();
+  std::optional<JobSnapshot> job;
+  /// The times of the slot's latest context switches in steady playback, the oldest first.
+  std::vector<TimePoint> steady_switch_times;
+};
+
+/// An encoder host at one instant.
+struct HostSnapshot {
+  TimePoint now;
+  double core_count = 0;
+  /// The runs that have work now or within seconds. No other run holds a slot.
+  std::vector<RunSnapshot> runs;
+  std::vector<SlotSnapshot> slots;
+  /// Whether `settling_time` has passed since the last change of the host's runs.
+  bool is_steady = false;
+
+  bool is_oversubscribed() const { return runs.size() > slots.size(); }
+};
+
+}  // namespace playhead

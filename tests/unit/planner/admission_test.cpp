@@ -1,0 +1,44 @@
+#include "planner/admission.hpp"
+
+#include <gtest/gtest.h>
+
+namespace playhead {
+namespace {
+
+TEST(AdmissionTest, EstablishedViewersHaveReservedCapacity) {
+  const HostLoad load{.core_count = 4, .slot_count = 3, .committed_core_count = 3, .run_count = 3};
+  EXPECT_FALSE(load.can_admit({.core_count = 0.55}));
+  EXPECT_TRUE(load.can_admit({.core_count = 0.55, .is_established = true}));
+  EXPECT_FALSE(load.can_admit({.core_count = 1, .is_established = true}));
+}
+
+TEST(AdmissionTest, PoolAdmitsANewcomerToAFreeSlotOrAtLowLoad) {
+  const auto can_admit_newcomer = [](const HostLoad& first, const HostLoad& second) {
+    return can_pool_admit({{HostId("first"), first}, {HostId("second"), second}}, {.core_count = 1});
+  };
+  EXPECT_TRUE(can_admit_newcomer({4, 3, 3, 3}, {4, 3, 2, 2}));
+  EXPECT_FALSE(can_admit_newcomer({4, 3, 3.5, 4}, {4, 3, 2, 2}));
+  EXPECT_TRUE(can_admit_newcomer({4, 3, 1.8, 4}, {4, 3, 1.8, 4}));
+  EXPECT_FALSE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
+}
+
+TEST(AdmissionTest, FreeSlotIsPreferredOnlyWithHeadroom) {
+  const HostLoad with_free_slot{.core_count = 3.5, .slot_count = 3, .committed_core_count = 2, .run_count = 2};
+  const HostLoad with_cheap_runs{.core_count = 3.5, .slot_count = 3, .committed_core_count = 1.2, .run_count = 3};
+  EXPECT_TRUE(with_free_slot.is_less_loaded_than(with_cheap_runs, {.core_count = 0.55}));
+  EXPECT_TRUE(with_cheap_runs.is_less_loaded_than(with_free_slot, {.core_count = 1, .is_established = true}));
+}
+
+TEST(AdmissionTest, UnavailableCoresCauseTheRefusalOfNewcomersOnly) {
+  const HostLoad load{
+      .core_count = 4, .slot_count = 3, .committed_core_count = 2, .run_count = 2, .unavailable_core_count = 1};
+  EXPECT_FALSE(load.can_admit({.core_count = 1}));
+  EXPECT_TRUE(load.can_admit({.core_count = 1, .is_established = true}));
+}
+
+TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
+  EXPECT_TRUE((HostLoad{.core_count = 1, .slot_count = 1}.can_admit({.core_count = 2})));
+}
+
+}  // namespace
+}  // namespace playhead
