@@ -50,6 +50,10 @@ class FilmEncoder {
   /// Together with video, an optional track is omitted if it needs bytes that the other renditions have not read.
   virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                         EncodeMonitor& monitor) = 0;
+  /// Returns a JPEG file, from an image beside the film or from a frame.
+  virtual Bytes make_poster(EncodeMonitor& /*monitor*/) {
+    throw Error(ErrorCode::unsupported_media, "this back end makes no posters");
+  }
 };
 
 /// An encoder implementation. It runs only in worker processes and tools.

@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::int64_t maximum_buffered_size = 256 << 20;
 constexpr std::int64_t maximum_fetch_size = 8 << 20;
-/// A larger file, such as bitmap subtitles, is fetched only for a viewer, and only with the swarm's spare capacity.
-constexpr std::int64_t maximum_small_file_size = 4 << 20;
 constexpr std::int64_t maximum_prefetch_range_count = 4096;
 
 [[noreturn]] void throw_missing_bytes() { throw Error(ErrorCode::cancelled, "the job's source has not been fetched"); }
@@ -64,7 +62,8 @@ Task<> SourceBuffer::fetch_missing_bytes(ByteDemand precedence, std::stop_token 
 
 Task<Bytes> SourceBuffer::fetch_file(int file_index, ByteDemand precedence, std::stop_token stop) {
   const auto file = swarm_.open_file(film_, co_await catalogue_.load_torrent(film_), file_index);
-  if ((co_await file->wait_for_metadata(stop)).size > maximum_small_file_size &&
+  // A large file, such as bitmap subtitles, must not take the swarm from the picture.
+  if ((co_await file->wait_for_metadata(stop)).size > maximum_small_sidecar_size &&
       std::exchange(precedence.urgency, Urgency::speculative) == Urgency::speculative) {
     throw Error(ErrorCode::not_planned, fmt::format("no viewer has asked for the large file {}", file_index));
   }

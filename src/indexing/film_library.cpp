@@ -73,17 +73,22 @@ Task<> FilmLibrary::add_other_episodes(TorrentDescription torrent) {
 
 Task<std::vector<TorrentVideo>> FilmLibrary::list_videos(FilmId film) {
   const Release release = co_await inspect_release(co_await catalogue_.load_torrent(film));
-  std::vector<TorrentVideo> videos;
+  std::map<int, std::shared_ptr<const FilmRecord>> records;
   for (const ReleaseFile& file : release.contents.files) {
     const bool is_main_film = release.main_film_file && release.main_film_file->index == file.index;
-    const auto record =
+    records[file.index] =
         catalogue_.find_film(release.contents.make_film_id(is_main_film ? std::nullopt : std::optional(file.index)));
-    if (record) {
-      videos.push_back({file.index, file.path, file.size, record->title, record->id});
-    } else if (videos.size() < maximum_listed_video_count && guess_file_kind(file) == FileKind::video) {
-      videos.push_back({file.index, file.path, file.size, make_film_title(release.contents, file, false)});
-    }
   }
+  std::vector<TorrentVideo> videos;
+  co_await run_blocking(loop_, [&] {
+    for (const ReleaseFile& file : release.contents.files) {
+      if (const auto& record = records.at(file.index)) {
+        videos.push_back({file.index, file.path, file.size, record->title, record->id});
+      } else if (videos.size() < maximum_listed_video_count && guess_file_kind(file) == FileKind::video) {
+        videos.push_back({file.index, file.path, file.size, make_film_title(release.contents, file, false)});
+      }
+    }
+  });
   std::ranges::sort(videos, {}, &TorrentVideo::path);
   co_return videos;
 }

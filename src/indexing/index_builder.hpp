@@ -12,7 +12,7 @@ struct IndexedFilm {
   RenditionBytes outputs;
 };
 
-/// The subtitle files beside a film, with the content of those that an index worker reads, by file index.
+/// The files beside a film, with the content of those that an index worker reads, by file index.
 struct SidecarFiles {
   std::vector<Sidecar> sidecars;
   std::map<int, Bytes> contents;

@@ -9,8 +9,6 @@
 namespace playhead {
 namespace {
 
-constexpr Duration close_poll_interval = 5ms;
-
 bool is_unplayable(const Error& error) {
   return error.get_code() == ErrorCode::unsupported_media || error.get_code() == ErrorCode::source_damaged;
 }
@@ -27,10 +25,8 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
   for (const ReleaseFile& file : candidates) {
     try {
       IndexedFilm indexed = co_await index_file(contents, file, stop);
-      if (file.index != contents.source_file->index) {
-        torrent_.file_index = file.index;
-        is_torrent_changed_ = true;
-      }
+      is_torrent_changed_ = is_torrent_changed_ || file.index != contents.source_file->index;
+      torrent_ = describe_file(contents, file);
       title_ = co_await run_blocking(loop_, [&] {
         const bool is_main_film = film_.id == contents.make_film_id(std::nullopt);
         return apply_title_tag(make_film_title(contents, file, is_main_film), indexed.info.title);
@@ -40,6 +36,7 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
       if (!is_unplayable(error) || contents.files.size() == 1) {
         throw;
       }
+      log_info("file_unplayable", {{"film", film_.id}, {"file_index", file.index}, {"reason", error.what()}});
       first_failure = first_failure.value_or(
           Error(error.get_code(), fmt::format("{}: {}", file.path.filename().string(), error.what())));
     }
@@ -55,9 +52,6 @@ Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
     is_torrent_changed_ = true;
   }
   TorrentContents contents = co_await run_blocking(loop_, [this] { return inspect_torrent(torrent_); });
-  if (is_magnet) {
-    source_file_index_ = contents.source_file.value().index;
-  }
   try {
     if (is_magnet && film_.is_file_undecided) {
       co_await library_.add_other_episodes(torrent_);
@@ -77,9 +71,11 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
   if (film_.is_file_undecided && guess_file_kind(file) == FileKind::archive) {
     throw Error(ErrorCode::unsupported_media, "a film inside an archive cannot be streamed");
   }
-  co_await open_source(file.index, stop);
-  const std::int64_t source_size = (co_await source_->wait_for_metadata(stop)).size;
+  const std::int64_t source_size = co_await open_source(describe_file(contents, file), stop);
   SidecarFiles sidecars{co_await run_blocking(loop_, [&] { return find_sidecars(contents.files, file); })};
+  if (const auto poster_index = co_await run_blocking(loop_, [&] { return find_poster_file(contents.files, file); })) {
+    sidecars.sidecars.push_back({.file_index = *poster_index, .is_poster = true});
+  }
   for (const Sidecar& sidecar : sidecars.sidecars) {
     if (sidecar.data_file_index) {
       sidecars.contents[sidecar.file_index] = co_await read_whole_file(
@@ -89,22 +85,15 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
   co_return co_await builder_.build_index(film_.id, source_size, sidecars, stop);
 }
 
-Task<> TorrentIndexer::open_source(int file_index, std::stop_token stop) {
-  if (std::exchange(source_file_index_, file_index) == file_index) {
-    co_return;
-  }
-  // Keeps the peers connected meanwhile.
-  const auto other_file = source_ ? swarm_.open_file(film_.id, torrent_, file_index) : nullptr;
-  if (other_file) {
-    co_await other_file->wait_for_metadata(stop);
-  }
-  source_.reset();
-  // Cancelled reads, also those of an earlier attempt, keep the source of another file open for a moment.
-  while (film_.is_file_undecided && swarm_.find_source(film_.id)) {
-    co_await loop_.sleep_for(close_poll_interval, stop);
-  }
-  source_ = swarm_.open_source(film_.id, {torrent_.metainfo, torrent_.magnet, file_index});
-  co_await source_->wait_for_metadata(stop);
+TorrentDescription TorrentIndexer::describe_file(const TorrentContents& contents, const ReleaseFile& file) const {
+  return {torrent_.metainfo, torrent_.magnet,
+          file.index == contents.source_file->index ? torrent_.file_index : file.index};
+}
+
+Task<std::int64_t> TorrentIndexer::open_source(const TorrentDescription& torrent, std::stop_token stop) {
+  // The previous source keeps the peers connected meanwhile.
+  const auto previous_source = std::exchange(source_, swarm_.open_source(film_.id, torrent));
+  co_return (co_await source_->wait_for_metadata(stop)).size;
 }
 
 }  // namespace playhead

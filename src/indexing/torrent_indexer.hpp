@@ -31,8 +31,10 @@ class TorrentIndexer {
  private:
   Task<TorrentContents> fetch_contents(std::stop_token stop);
   Task<IndexedFilm> index_file(const TorrentContents& contents, const ReleaseFile& file, std::stop_token stop);
-  /// Makes `file_index` the file of the film's source.
-  Task<> open_source(int file_index, std::stop_token stop);
+  /// Returns the torrent that is stored if `file` is the film.
+  TorrentDescription describe_file(const TorrentContents& contents, const ReleaseFile& file) const;
+  /// Returns the size of the file.
+  Task<std::int64_t> open_source(const TorrentDescription& torrent, std::stop_token stop);
 
   EventLoop& loop_;
   Swarm& swarm_;
@@ -43,7 +45,6 @@ class TorrentIndexer {
   bool is_torrent_changed_ = false;
   std::string title_;
   std::shared_ptr<FilmSource> source_;
-  std::optional<int> source_file_index_;
 };
 
 }  // namespace playhead

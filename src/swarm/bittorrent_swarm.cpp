@@ -21,6 +21,10 @@ class BitTorrentSwarm final : public Swarm {
         fleet_addresses_(loop, std::bind_front(&BitTorrentSwarm::protect_endpoints, this)) {}
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
+    std::erase_if(file_indexes_, [this](const auto& entry) { return !find_source(entry.first); });
+    if (std::exchange(file_indexes_[film], torrent.file_index) != torrent.file_index) {
+      sources_.erase({film, std::nullopt});
+    }
     return open_source({film, std::nullopt}, torrent);
   }
 
@@ -147,6 +151,8 @@ class BitTorrentSwarm final : public Swarm {
   std::optional<Session> session_;
   FleetAddresses fleet_addresses_;
   std::map<SourceKey, std::weak_ptr<TorrentSource>> sources_;
+  /// The `file_index` with which open_source() has opened each film.
+  std::map<FilmId, std::optional<int>> file_indexes_;
   /// By InfoHashes::get_primary().
   std::map<std::string, OpenTorrent> torrents_;
   OpenFileId last_file_id_;

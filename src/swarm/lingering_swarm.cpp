@@ -15,10 +15,10 @@ class LingeringSwarm final : public Swarm {
       : loop_(loop), swarm_(std::move(swarm)), linger_time_(linger_time) {}
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
-    if (auto handle = find_source(film)) {
+    std::shared_ptr<FilmSource> source = swarm_->open_source(film, torrent);
+    if (auto handle = find_source(film); handle == source) {
       return handle;
     }
-    std::shared_ptr<FilmSource> source = swarm_->open_source(film, torrent);
     stop_lingering(film);
     std::erase_if(handles_, [](const auto& entry) { return entry.second.expired(); });
     FilmSource* pointer = source.get();

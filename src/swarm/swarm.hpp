@@ -95,6 +95,7 @@ class Swarm {
 
   /// Joins the film's swarm, or returns the source that is already open. The host leaves the swarm when the last
   /// reference is dropped; verified pieces stay on disk.
+  /// A source that was opened with another `file_index` stops being the film's.
   virtual std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) = 0;
   /// Like open_source(), for any file of the film's torrent. All open files of a torrent share its connections. The
   /// file's pieces are stored with those of `film`.

@@ -39,7 +39,7 @@ def list_films(host, **parameters):
 
 
 def make_small_film(path, *options):
-    arguments = "-v error -f lavfi -i color=red:s=320x180:d=4 -preset ultrafast".split()
+    arguments = "-v error -f lavfi -i color=red:s=320x180:d=8 -preset ultrafast".split()
     run_command("ffmpeg", *arguments, *options, path)
     return path.read_bytes()
 
@@ -95,7 +95,7 @@ def test_the_title_comes_from_the_tag_until_it_is_changed(environment, host, tmp
     with seed_release(environment, "grp-ao.720p", {"film.mkv": content}) as release:
         film_id = host.add_film(release.torrent_path)
         for query in ("amelie's", "AME\u0301LIES oya"):
-            assert list_films(host, query=query) == [("Amélie’s Øya", 4)]
+            assert list_films(host, query=query) == [("Amélie’s Øya", 8)]
 
         get_output(run_on_host(host, "rename", film_id, " New\ntitle "))
         assert get_error_code(host.send_request("PATCH", f"/v1/films/{film_id}", json={"title": " "})) == "bad_request"
@@ -112,3 +112,24 @@ def test_a_film_that_is_indexing_says_why_on_every_host(cluster):
         wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["indexing"]["reason"] == "no_peers", "a reason")
         assert host.call_api("GET", "/v1/films?state=indexing")["films"][0]["indexing"]["reason"] == "no_peers"
         assert list_films(host, state="ready") == []
+
+
+@pytest.mark.parametrize("image, expected", [("none", "red"), ("damaged", "red"), ("blue", "blue")])
+def test_the_poster_comes_from_the_torrent_or_from_a_bright_frame(environment, tmp_path, image, expected):
+    host = environment.start_host({"encoder.backend": "x264"})
+    files = {"film.mkv": make_small_film(tmp_path / "film.mkv", "-g", "25", "-vf", "drawbox=t=fill:enable='lt(t,1)'")}
+    if image != "none":
+        png = run_command(*"ffmpeg -v error -f lavfi -i color=blue:s=1000x1500 -frames 1 -c png -f image2 -".split())
+        files["poster.jpg"] = png if image == "blue" else png[:30]
+    with seed_release(environment, "release", files) as release:
+        film = host.wait_until_indexed(host.post_torrent(release.torrent_path))
+        response = wait_until(lambda: host.send_request("GET", film["poster_url"], "viewer"), "the poster")
+
+    assert response.headers["Content-Type"] == "image/jpeg"
+    (tmp_path / "poster.jpg").write_bytes(response.content)
+    pixels = run_command(
+        "ffmpeg", "-v", "error", "-i", tmp_path / "poster.jpg", *"-pix_fmt rgb24 -f rawvideo -".split()
+    )
+    expected_size, expected_color = {"red": (320 * 180, (255, 0, 0)), "blue": (426 * 640, (0, 0, 255))}[expected]
+    assert len(pixels) == 3 * expected_size
+    assert tuple(pixels[:3]) == pytest.approx(expected_color, abs=8)

@@ -1,6 +1,7 @@
 #include "cli/roles/production.hpp"
 
 #include "encoder_host/worker_segment_producer.hpp"
+#include "extraction/initial_backfill.hpp"
 #include "extraction/track_extractor.hpp"
 #include "indexing/indexing_status.hpp"
 #include "indexing/stored_film_indexes.hpp"
@@ -26,6 +27,10 @@ struct Production::Parts {
         extractor(loop, rpc, catalogue, segments, swarm, indexes, launcher),
         producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, launcher)) {
     register_indexing_status_method(rpc, swarm);
+    // The simulated back end makes no posters, and omits no track.
+    if (options.backend.name != "simulated") {
+      initial_backfill = backfill_indexed_films(rpc, catalogue, swarm);
+    }
   }
 
   EncoderOptions options;
@@ -36,6 +41,7 @@ struct Production::Parts {
   StoredFilmIndexes indexes;
   TrackExtractor extractor;
   std::unique_ptr<SegmentProducer> producer;
+  Subscription initial_backfill;
 };
 
 Production::Production(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,

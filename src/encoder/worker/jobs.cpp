@@ -86,7 +86,10 @@ void serve_extraction_jobs(HostConnection& host, Backend& backend) {
   while (true) {
     const auto request = host.receive_job().get<EncodeRequest>();
     try {
-      host.send_outputs(films.prepare_encoder(request).encode_segment(request.key.index, request.renditions, host));
+      FilmEncoder& encoder = films.prepare_encoder(request);
+      host.send_outputs(request.key.track.rendition == poster_rendition
+                            ? RenditionBytes{{poster_rendition, encoder.make_poster(host)}}
+                            : encoder.encode_segment(request.key.index, request.renditions, host));
     } catch (const std::exception& failure) {
       host.send_failure(failure);
     }

@@ -2,7 +2,7 @@
 
 #include "encoder/backend.hpp"
 #include "encoder/x264/fragment_muxer.hpp"
-#include "encoder/x264/frame_filter.hpp"
+#include "encoder/x264/frame_converter.hpp"
 #include "media/film_info.hpp"
 
 namespace playhead {
@@ -24,16 +24,14 @@ class VideoEncoder {
   void report_progress() const;
 
  private:
-  std::string describe_filters(const AVFrame& frame) const;
   void encode_filtered_frame(Frame frame);
   void write_packets(const AVFrame* frame);
 
   const Interval<std::int64_t> frames_;
-  const Orientation orientation_;
   EncodeMonitor& monitor_;
   CodecContext encoder_;
   FragmentMuxer muxer_;
-  FrameFilter filter_;
+  FrameConverter converter_;
   std::int64_t input_frame_count_ = 0;
   std::int64_t filtered_frame_count_ = 0;
   std::int64_t packet_count_ = 0;

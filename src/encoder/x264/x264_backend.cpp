@@ -12,6 +12,7 @@ extern "C" {
 #include "encoder/x264/audio_encoder.hpp"
 #include "encoder/x264/codec.hpp"
 #include "encoder/x264/frame_selector.hpp"
+#include "encoder/x264/poster.hpp"
 #include "encoder/x264/settings.hpp"
 #include "encoder/x264/subtitle_encoder.hpp"
 #include "encoder/x264/video_encoder.hpp"
@@ -24,6 +25,7 @@ class X264FilmEncoder final : public FilmEncoder {
  public:
   X264FilmEncoder(const MediaIndex& media, SourceReader& source, ContainerState state)
       : media_(media),
+        source_(source),
         layout_(std::move(state.layout)),
         cache_(source, std::move(state.header_blocks)),
         demuxer_(cache_, layout_),
@@ -60,6 +62,13 @@ class X264FilmEncoder final : public FilmEncoder {
       outputs[id] = video.get();
     }
     return outputs;
+  }
+
+  Bytes make_poster(EncodeMonitor& monitor) override {
+    cache_.clear();
+    const std::optional<int>& file_index = layout_.poster_file_index;
+    const auto poster = file_index ? make_poster_from_image(source_.load_file(*file_index).view()) : std::nullopt;
+    return poster ? *poster : make_poster_from_film(demuxer_, layout_, media_.info, monitor);
   }
 
  private:
@@ -123,6 +132,7 @@ class X264FilmEncoder final : public FilmEncoder {
   }
 
   const MediaIndex& media_;
+  SourceReader& source_;
   const SourceLayout layout_;
   BlockCache cache_;
   Demuxer demuxer_;

@@ -84,6 +84,7 @@ struct SourceLayout {
   /// The frame numbers that the video covers. Before and after them, the nearest frame is shown.
   Interval<std::int64_t> video_frames{0, std::numeric_limits<int>::max()};
   std::map<RenditionId, SourceTrack> tracks;
+  std::optional<int> poster_file_index;
   /// Both are sorted.
   std::vector<TimestampJump> timestamp_jumps;
   std::vector<RoundingThreshold> rounding_thresholds;
@@ -103,7 +104,8 @@ struct SourceLayout {
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, frames_per_second, frame_step,
-                                                video_frames, tracks, timestamp_jumps, rounding_thresholds)
+                                                video_frames, tracks, timestamp_jumps, rounding_thresholds,
+                                                poster_file_index)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

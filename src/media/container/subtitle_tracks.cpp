@@ -47,7 +47,9 @@ void append_sidecar_tracks(Tracks& tracks, const Sidecar& sidecar, SourceReader&
 Tracks list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source) {
   Tracks tracks = list_embedded_tracks(demuxer);
   for (const Sidecar& sidecar : source.list_sidecars()) {
-    append_sidecar_tracks(tracks, sidecar, source);
+    if (!sidecar.is_poster) {
+      append_sidecar_tracks(tracks, sidecar, source);
+    }
   }
   tracks.resize(std::min(tracks.size(), maximum_tracks_per_kind));
   bool has_default = false;

@@ -155,7 +155,7 @@ std::optional<int> find_poster_file(const ReleaseFiles& files, const ReleaseFile
        {stem + " poster", std::string("poster"), std::string("cover"), std::string("folder"), stem}) {
     for (const ReleaseFile& file : files) {
       const bool is_above_film = film.path.string().starts_with((file.path.parent_path() / "").string());
-      if (is_above_film && file.size <= maximum_sidecar_size && guess_file_kind(file) == FileKind::image &&
+      if (is_above_film && file.size <= maximum_small_sidecar_size && guess_file_kind(file) == FileKind::image &&
           fold_stem(file) == name) {
         return file.index;
       }

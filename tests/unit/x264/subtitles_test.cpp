@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base64.hpp"
+#include "media/container/indexer.hpp"
 #include "media/playlist.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/x264/test_film.hpp"
@@ -227,6 +228,17 @@ TEST(SubtitlesTest, BitmapTracksBecomeImages) {
   for (const char* file_name : {"pgs.mkv", "vobsub.mkv", "dvb.ts"}) {
     SCOPED_TRACE(file_name);
     IndexedFilm film(workspace.get_path(file_name));
+    expect_rectangle_cues(workspace, film);
+  }
+
+  workspace.run_command(
+      "mkdir pgs vobsub && cp plain.mkv cues.sup pgs && cp plain.mkv vobsub && "
+      "mkvextract -q vobsub.mkv tracks 1:vobsub/cues");
+  for (const std::string directory : {"pgs", "vobsub"}) {
+    SCOPED_TRACE(directory);
+    IndexedFilm film(workspace.get_path(directory + "/plain.mkv"));
+    film.source.scan_directory();
+    film.media = build_media_index(film.source);
     expect_rectangle_cues(workspace, film);
   }
 }

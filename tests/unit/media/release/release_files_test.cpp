@@ -38,7 +38,7 @@ std::vector<std::string> describe_sidecars(const std::vector<std::string>& paths
   }
   const ReleaseFiles files = make_files(sizes);
   std::vector<std::string> descriptions;
-  for (const auto& [file_index, data_file_index, track] : find_sidecars(files, files.front())) {
+  for (const auto& [file_index, data_file_index, track, is_poster] : find_sidecars(files, files.front())) {
     descriptions.push_back(fmt::format("{} {}{}{}{}", files[file_index].path.filename().string(), track.language,
                                        track.is_forced ? " forced" : "", track.is_hearing_impaired ? " sdh" : "",
                                        track.is_bitmap ? " bitmap" : ""));

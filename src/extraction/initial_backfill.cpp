@@ -1,0 +1,32 @@
+#include "extraction/initial_backfill.hpp"
+
+#include "extraction/extraction_protocol.hpp"
+
+namespace playhead {
+namespace {
+
+/// `source` keeps the host in the swarm until the extractions have begun.
+Task<> backfill_film(Rpc& rpc, std::shared_ptr<const FilmRecord> film,
+                     [[maybe_unused]] std::shared_ptr<FilmSource> source) {
+  std::vector keys{make_poster_key(film->id, film->profile)};
+  for (const Rendition& track : film->info.renditions) {
+    if (track.kind == RenditionKind::subtitles) {
+      keys.push_back({{film->id, film->profile, track.id}, SegmentIndex(0)});
+    }
+  }
+  co_await request_backfill(rpc, rpc.get_local_host(), std::move(keys));
+}
+
+}  // namespace
+
+Subscription backfill_indexed_films(Rpc& rpc, Catalogue& catalogue, Swarm& swarm) {
+  return catalogue.subscribe([&rpc, &catalogue, &swarm](const FilmId& film) {
+    const auto record = catalogue.find_film(film);
+    // The indexer keeps the source open until the record has changed.
+    if (auto source = record && record->state == FilmState::ready ? swarm.find_source(film) : nullptr) {
+      rpc.get_loop().spawn(backfill_film(rpc, record, std::move(source)));
+    }
+  });
+}
+
+}  // namespace playhead

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "net/rpc/rpc.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// While the result lives, each film that this host has just indexed gets its poster and its first subtitle segments,
+/// which also fetches the subtitle files beside it before a viewer needs them.
+Subscription backfill_indexed_films(Rpc& rpc, Catalogue& catalogue, Swarm& swarm);
+
+}  // namespace playhead
