@@ -45,7 +45,8 @@ Subtitle decode_subtitle(AVCodecContext& decoder, const AVPacket& packet) {
   return has_subtitle != 0 ? std::move(subtitle) : nullptr;
 }
 
-std::vector<Cue> decode_text_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms) {
+std::vector<Cue> decode_text_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms,
+                                  std::string_view language) {
   std::vector<Cue> cues;
   for (const SharedPacket& packet : input.packets) {
     const double begin_s = get_packet_time_s(*packet).value_or(-INFINITY) - input.start_s;
@@ -58,7 +59,8 @@ std::vector<Cue> decode_text_cues(AVCodecContext& decoder, const CuePackets& inp
       for (int field = 0; field < ass_field_count; ++field) {
         event.remove_prefix(event.find(',') + 1);
       }
-      const Cue cue{time_ms, "", translate_ass_text(convert_to_utf8(event), decoder.codec_id == AV_CODEC_ID_ASS)};
+      const Cue cue{time_ms, "",
+                    translate_ass_text(convert_to_utf8(event, language), decoder.codec_id == AV_CODEC_ID_ASS)};
       // Typesetters draw a border or a glow by repeating a text on several layers.
       if (!cue.text.payload.empty() && std::ranges::find(cues, cue) == cues.end()) {
         cues.push_back(cue);
@@ -120,8 +122,9 @@ SubtitleEncoder::SubtitleEncoder(const FilmInfo& info, const SourceLayout& layou
 
 Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& rendition) {
   const SourceTrack& track = layout_.tracks.at(rendition);
+  const std::string& language = info_.find_rendition(rendition)->language;
   const TimeWindow window{info_.timeline.get_segment_start_s(index), info_.timeline.get_segment_start_s(index + 1)};
-  const CuePackets input = track.file_index ? sidecar_cues_.read_packets(track, window)
+  const CuePackets input = track.file_index ? sidecar_cues_.read_packets(track, language, window)
                                             : embedded_cues_.read_packets(track.stream_index, index);
   std::string output(empty_webvtt_segment);
   if (!input.packets.empty()) {
@@ -131,7 +134,7 @@ Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& ren
     const Rendition& video = info_.renditions.front();
     for (const Cue& cue : is_bitmap_stream(*input.stream)
                               ? decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height)
-                              : decode_text_cues(*decoder, input, visible_ms)) {
+                              : decode_text_cues(*decoder, input, visible_ms, language)) {
       output += format_cue(cue);
     }
   }

@@ -116,11 +116,11 @@ struct SidecarCues::ParsedTrack {
   std::vector<Packet> packets;
 };
 
-CuePackets SidecarCues::read_packets(const SourceTrack& track, TimeWindow window) {
+CuePackets SidecarCues::read_packets(const SourceTrack& track, std::string_view language, TimeWindow window) {
   const std::pair key(*track.file_index, track.stream_index);
   auto parsed = tracks_.find(key).value_or(nullptr);
   if (!parsed) {
-    parsed = parse_track(track);
+    parsed = parse_track(track, language);
     std::int64_t size = 0;
     for (const Packet& packet : parsed->packets) {
       size += packet->size + packet_overhead_size;
@@ -140,7 +140,8 @@ CuePackets SidecarCues::read_packets(const SourceTrack& track, TimeWindow window
   return result;
 }
 
-std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const SourceTrack& track) const {
+std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const SourceTrack& track,
+                                                                         std::string_view language) const {
   const Bytes content = source_.load_file(*track.file_index);
   auto parsed = std::make_shared<ParsedTrack>();
   if (track.data_file_index) {
@@ -148,7 +149,7 @@ std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const S
   } else if (content.view().starts_with(pgs_signature)) {
     parsed->read_file(content.view(), frames_per_second_);
   } else {
-    parsed->read_file(convert_to_utf8(content.view()), frames_per_second_);
+    parsed->read_file(convert_to_utf8(content.view(), language), frames_per_second_);
   }
   return parsed;
 }

@@ -15,12 +15,12 @@ class SidecarCues {
 
   /// `window` is in film time. The result is valid until the next call. Throws ErrorCode::source_damaged if the file is
   /// in no subtitle format.
-  CuePackets read_packets(const SourceTrack& track, TimeWindow window);
+  CuePackets read_packets(const SourceTrack& track, std::string_view language, TimeWindow window);
 
  private:
   struct ParsedTrack;
 
-  std::shared_ptr<const ParsedTrack> parse_track(const SourceTrack& track) const;
+  std::shared_ptr<const ParsedTrack> parse_track(const SourceTrack& track, std::string_view language) const;
 
   SourceReader& source_;
   double frames_per_second_;

@@ -1,35 +1,102 @@
 #include "media/subtitles/text_encoding.hpp"
 
+#include <algorithm>
+#include <map>
 #include <memory>
+#include <set>
 
 #include <uchardet.h>
 #include <unicode/unistr.h>
 
+#include "media/language.hpp"
+
 namespace playhead {
 namespace {
 
-/// Subtitles that are labelled ISO 8859-1 use this superset's quotation marks, dashes and ellipsis.
-constexpr const char* default_encoding = "windows-1252";
+/// Also the superset of ISO 8859-1 whose quotation marks, dashes and ellipsis subtitles use.
+constexpr const char* western_encoding = "WINDOWS-1252";
+/// With fewer bytes outside ASCII, or fewer distinct ones, the detector cannot tell the Latin encodings apart.
+constexpr std::size_t minimum_evidence_size = 200;
+constexpr std::size_t minimum_evidence_variety = 6;
 
 std::string detect_encoding(std::string_view text) {
   const std::unique_ptr<uchardet, decltype(&uchardet_delete)> detector(uchardet_new(), uchardet_delete);
   uchardet_handle_data(detector.get(), text.data(), text.size());
   uchardet_data_end(detector.get());
-  const std::string_view encoding = uchardet_get_charset(detector.get());
-  return std::string(encoding.empty() || encoding == "ISO-8859-1" ? default_encoding : encoding);
+  return uchardet_get_charset(detector.get());
+}
+
+/// Returns the encoding in which Windows saves text in the language, or an empty string for an unknown language.
+std::string find_code_page(std::string_view language) {
+  static const std::map<std::string_view, std::set<std::string_view>> languages_by_encoding{
+      {"WINDOWS-1250", {"bs", "cs", "hr", "hu", "pl", "ro", "sk", "sl", "sq", "sr"}},
+      {"WINDOWS-1251", {"be", "bg", "mk", "ru", "uk"}},
+      {"WINDOWS-1253", {"el"}},
+      {"WINDOWS-1254", {"az", "tr"}},
+      {"WINDOWS-1255", {"he"}},
+      {"WINDOWS-1256", {"ar", "fa", "ur"}},
+      {"WINDOWS-1257", {"et", "lt", "lv"}},
+      {"WINDOWS-1258", {"vi"}},
+      {"WINDOWS-874", {"th"}},
+      {"WINDOWS-949", {"ko"}},
+      {"SHIFT_JIS", {"ja"}},
+      {"GB18030", {"zh"}}};
+  const std::string tag = find_language_tag(language);
+  for (const auto& [encoding, languages] : languages_by_encoding) {
+    if (languages.contains(tag.substr(0, tag.find('-')))) {
+      return std::string(encoding);
+    }
+  }
+  return tag.empty() ? "" : western_encoding;
+}
+
+std::string choose_encoding(std::string_view text, std::string_view language) {
+  static const std::set<std::string_view> common_latin_encodings{"ISO-8859-2", "ISO-8859-9", "WINDOWS-1250"};
+  static const std::set<std::string_view> other_latin_encodings{
+      "",           "IBM852",     "ISO-8859-1", "ISO-8859-10",       "ISO-8859-13",  "ISO-8859-15",  "ISO-8859-16",
+      "ISO-8859-3", "ISO-8859-4", "VISCII",     "MAC-CENTRALEUROPE", "WINDOWS-1252", "WINDOWS-1257", "WINDOWS-1258"};
+  std::string evidence;
+  std::ranges::copy_if(text, std::back_inserter(evidence), [](unsigned char byte) { return byte > 0x7F; });
+  const bool is_reliable = evidence.size() >= minimum_evidence_size &&
+                           std::set(evidence.begin(), evidence.end()).size() >= minimum_evidence_variety;
+  std::string encoding = detect_encoding(text);
+  if (!is_reliable && (common_latin_encodings.contains(encoding) || other_latin_encodings.contains(encoding))) {
+    if (std::string code_page = find_code_page(language); !code_page.empty()) {
+      return code_page;
+    }
+    return common_latin_encodings.contains(encoding) ? encoding : western_encoding;
+  }
+  // Supersets, and the nearest to those that ICU lacks.
+  static const std::map<std::string, std::string> substitutes{{"", western_encoding},
+                                                              {"ISO-8859-1", western_encoding},
+                                                              {"ISO-8859-9", "WINDOWS-1254"},
+                                                              {"ISO-8859-16", "WINDOWS-1250"},
+                                                              {"UHC", "WINDOWS-949"}};
+  return substitutes.contains(encoding) ? substitutes.at(encoding) : encoding;
 }
 
 /// iconv is no choice here: it loads its converters from files, which the sandbox denies.
-std::string decode_text(std::string_view text, const std::string& encoding) {
-  std::string utf8;
-  return icu::UnicodeString(text.data(), static_cast<std::int32_t>(text.size()), encoding.c_str()).toUTF8String(utf8);
+icu::UnicodeString decode_text(std::string_view text, const std::string& encoding) {
+  return {text.data(), static_cast<std::int32_t>(text.size()), encoding.c_str()};
+}
+
+bool is_mostly_utf8(const icu::UnicodeString& decoded_as_utf8) {
+  constexpr int valid_characters_per_error = 10;
+  const std::u16string_view units(decoded_as_utf8.getBuffer(), decoded_as_utf8.length());
+  return valid_characters_per_error * std::ranges::count(units, u'\uFFFD') <=
+         std::ranges::count_if(units, [](char16_t unit) { return unit > 0x7F; });
 }
 
 }  // namespace
 
-std::string convert_to_utf8(std::string_view text) {
-  std::string utf8 = decode_text(text, "UTF-8");
-  return utf8 == text ? utf8 : decode_text(text, detect_encoding(text));
+std::string convert_to_utf8(std::string_view text, std::string_view language) {
+  const icu::UnicodeString decoded = decode_text(text, "UTF-8");
+  std::string utf8;
+  const bool is_valid = decoded.toUTF8String(utf8) == text;
+  std::string converted;
+  return is_valid || is_mostly_utf8(decoded)
+             ? utf8
+             : decode_text(text, choose_encoding(text, language)).toUTF8String(converted);
 }
 
 }  // namespace playhead

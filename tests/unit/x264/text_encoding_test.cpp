@@ -1,0 +1,43 @@
+#include "media/subtitles/text_encoding.hpp"
+
+#include <gtest/gtest.h>
+#include <unicode/unistr.h>
+
+namespace playhead {
+namespace {
+
+std::string encode_text(const char* text, const char* encoding) {
+  std::string bytes(10'000, '\0');
+  bytes.resize(icu::UnicodeString::fromUTF8(text).extract(0, INT32_MAX, bytes.data(), bytes.size(), encoding));
+  return bytes;
+}
+
+TEST(TextEncodingTest, TheLanguageDecidesForAShortText) {
+  for (const auto& [text, encoding, language] : {std::tuple("Où ?", "cp1252", ""),
+                                                 {"It’s over…", "cp1252", "eng"},
+                                                 {"Dziękuję", "cp1250", "pol"},
+                                                 {"Příliš žluťoučký", "cp1250", "cze"},
+                                                 {"你好", "gbk", "chi"},
+                                                 {"안녕하세요", "euc-kr", "kor"}}) {
+    EXPECT_EQ(convert_to_utf8(encode_text(text, encoding), language), text);
+  }
+}
+
+TEST(TextEncodingTest, TheContentOverridesAWrongLanguage) {
+  const char* text = "Я не знаю, где он.";
+  for (const char* encoding : {"cp1251", "koi8-r", "utf-16"}) {
+    EXPECT_EQ(convert_to_utf8(encode_text(text, encoding), "eng"), text) << encoding;
+  }
+}
+
+TEST(TextEncodingTest, KoreanIsDetectedWithoutALanguage) {
+  const char* text = "안녕하세요, 오늘은 날씨가 정말 좋네요. 우리 같이 산책하러 갈까요?";
+  EXPECT_EQ(convert_to_utf8(encode_text(text, "euc-kr"), ""), text);
+}
+
+TEST(TextEncodingTest, OneDamagedByteDoesNotChangeTheEncoding) {
+  EXPECT_EQ(convert_to_utf8("Я не знаю, где он.\xFF", ""), "Я не знаю, где он.\uFFFD");
+}
+
+}  // namespace
+}  // namespace playhead
