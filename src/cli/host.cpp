@@ -17,6 +17,7 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
+#include "extraction/worker_remuxer.hpp"
 #include "net/rpc/socket_rpc.hpp"
 #include "store/segment_store.hpp"
 #include "swarm/bittorrent_swarm.hpp"
@@ -201,8 +202,9 @@ class Host {
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
+  WorkerRemuxer remuxer_{rpc_, catalogue_, segments_, *swarm_, indexes_, production_.get_launcher()};
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,
-                                            production_.get_producer(), config_.coordination);
+                                            production_.get_producer(), remuxer_, config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
 };

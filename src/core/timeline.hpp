@@ -8,6 +8,9 @@
 
 namespace playhead {
 
+/// The film's own video, remuxed. It needs no encoder, and its segments decode only from a seek point on.
+inline const RenditionId source_rendition{"source"};
+
 /// The frames at which a film's segments begin.
 struct TimelineCuts {
   /// Ascending, from 0.
@@ -63,6 +66,11 @@ struct Timeline {
   bool is_seek_point(SegmentIndex index) const;
   /// Returns the last seek point at or before `index`; the first segment if there is none.
   SegmentIndex find_preceding_seek_point(SegmentIndex index) const;
+
+  /// Returns the first segment of `rendition` that a player needs in order to show segment `index`.
+  SegmentIndex find_decoding_start(const RenditionId& rendition, SegmentIndex index) const {
+    return rendition == source_rendition ? find_preceding_seek_point(index) : index;
+  }
 
   bool operator==(const Timeline&) const = default;
 };

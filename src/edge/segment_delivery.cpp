@@ -19,7 +19,8 @@ void require_planned(const SegmentRequest& request, const FilmInfo& info, const 
   const double position_s = playhead.get_position_s(now);
   const SegmentIndex first =
       info.timeline.find_segment(std::max(playhead.statement.position_s, position_s - heartbeat_tolerance_s)) - 1;
-  if (request.key.index < first || request.key.index > info.timeline.find_segment(position_s + hold_window_s)) {
+  if (request.key.index < info.timeline.find_decoding_start(rendition, first) ||
+      request.key.index > info.timeline.find_segment(position_s + hold_window_s)) {
     throw Error(ErrorCode::not_planned,
                 fmt::format("segment {} is not saved, and is behind the playhead at {:.1f} s or over {} s ahead of it",
                             request.key.index, position_s, hold_window_s));

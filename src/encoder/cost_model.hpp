@@ -14,10 +14,13 @@ struct RenditionCost {
   std::int64_t output_bits_per_second = 0;
 };
 
-/// A video rendition below the standard ladder counts as 360p.
+/// A video rendition below the standard ladder counts as 360p. The cost of `source_rendition` is that of its audio.
 inline const RenditionCost& get_rendition_cost(const RenditionId& rendition) {
-  static constexpr auto costs = std::to_array<RenditionCost>(
-      {{"1080p", 1.0, 5'000'000}, {"720p", 0.55, 2'800'000}, {"480p", 0.35, 1'400'000}, {"360p", 0.25, 800'000}});
+  static constexpr auto costs = std::to_array<RenditionCost>({{"source", 0.03},
+                                                              {"1080p", 1.0, 5'000'000},
+                                                              {"720p", 0.55, 2'800'000},
+                                                              {"480p", 0.35, 1'400'000},
+                                                              {"360p", 0.25, 800'000}});
   const auto* found = std::ranges::find(costs, rendition.value, &RenditionCost::rendition);
   return found == costs.end() ? costs.back() : *found;
 }
@@ -44,6 +47,9 @@ inline SegmentCost compute_segment_cost(const MediaIndex& media, const Rendition
   const double factor = 0.7 + 0.6 * std::ldexp(static_cast<double>(random), -64);
   const double duration_s = media.info.timeline.get_segment_duration_s(index);
   const double encode_s = get_rendition_cost(rendition).cpu_s_per_film_s * duration_s * factor;
+  if (rendition == source_rendition) {
+    return {.serial_s = encode_s};
+  }
   return {.start_s = 0.1,
           .preroll_s = 0.08 * source.preroll_s,
           .serial_s = encode_s * serial_fraction,

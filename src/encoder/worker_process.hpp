@@ -37,6 +37,9 @@ struct WorkerResult {
 
   /// Sets `failure`, if there is none, unless the outputs are all of `expected` and any of `optional`.
   void require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional = {});
+  /// The same for the renditions of `request`, whose optional tracks may be omitted unless they are all that it asks
+  /// for.
+  void require_outputs(const EncodeRequest& request, const FilmInfo& info);
 };
 
 /// A worker that gets less than this part of a core, and so makes almost no progress, counts as hung.

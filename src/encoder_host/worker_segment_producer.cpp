@@ -41,14 +41,6 @@ void count_job(const std::string& outcome) {
 
 SourceRoute get_route(const SegmentJob& job) { return {job.source_host, job.urgency, job.deadline}; }
 
-void require_job_outputs(WorkerResult& result, const std::vector<RenditionId>& renditions, const FilmInfo& info) {
-  std::vector<RenditionId> optional;
-  std::vector<RenditionId> required;
-  std::ranges::partition_copy(renditions, std::back_inserter(optional), std::back_inserter(required),
-                              [&info](const RenditionId& id) { return info.is_optional_track(id); });
-  result.require_outputs(required, optional);
-}
-
 class WorkerSegmentProducer final : public SegmentProducer {
  public:
   WorkerSegmentProducer(EventLoop& loop, Rpc& rpc, SourceService& sources, FilmIndexes& indexes,
@@ -182,7 +174,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
     request.renditions.push_back(key.track.rendition);
     update_workers();
     WorkerResult result = co_await job.worker->run_job({request, job.source, media}, stop);
-    require_job_outputs(result, request.renditions, media->info);
+    result.require_outputs(request, media->info);
     if (is_successor && !result.failure) {
       costs_.record_cost(key.track.rendition,
                          to_seconds(result.cpu_time) / media->info.timeline.get_segment_duration_s(key.index));

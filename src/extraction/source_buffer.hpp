@@ -23,6 +23,14 @@ class SourceBuffer final : public SourceFeed {
 
   /// Whether a job has ended for lack of bytes since the last fetch_missing_bytes() that returned.
   bool is_missing_bytes() const { return missing_range_ || missing_file_index_; }
+  /// Waits for all of `demand.range`.
+  Task<> fetch_range(ByteDemand demand, std::stop_token stop) {
+    while (!demand.range.empty()) {
+      missing_range_ = demand.range;
+      co_await fetch_missing_bytes(demand, stop);
+      demand.range.begin += std::ssize(chunks_.at(demand.range.begin));
+    }
+  }
   /// Waits for at least the first of the missing bytes. The range of `precedence` is ignored.
   Task<> fetch_missing_bytes(ByteDemand precedence, std::stop_token stop);
 

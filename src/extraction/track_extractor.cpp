@@ -26,7 +26,7 @@ TrackExtractor::TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, 
       swarm_(swarm),
       indexes_(indexes),
       launcher_(launcher),
-      worker_(loop, launcher) {
+      worker_(loop, launcher, "extract") {
   rpc.register_method(extract_segment_method, std::bind_front(&TrackExtractor::handle_extract, this));
   rpc.register_method(backfill_segments_method, std::bind_front(&TrackExtractor::handle_backfill, this));
 }
@@ -97,22 +97,9 @@ Task<Bytes> TrackExtractor::make_segment(SegmentKey key, Extraction& extraction)
     source = swarm_.open_source(film, co_await catalogue_.load_torrent(film));
   }
   const auto buffer = std::make_shared<SourceBuffer>(swarm_, catalogue_, film, source);
-  const EncodeRequest request{key, {key.track.rendition}};
-  for (std::size_t failure_count = 0;; co_await fill_buffer(*buffer, extraction)) {
-    try {
-      WorkerResult result =
-          co_await worker_.run_job({request, buffer, media, std::bind_front(&SourceBuffer::get_file, buffer)});
-      result.require_outputs(request.renditions);
-      if (!result.failure) {
-        co_return result.outputs.at(key.track.rendition);
-      }
-      co_await launcher_.throw_if_permanent(*result.failure, ++failure_count);
-    } catch (const Error&) {
-      if (!buffer->is_missing_bytes()) {
-        throw;
-      }
-    }
-  }
+  const RenditionBytes outputs = co_await worker_.make_outputs({key, {key.track.rendition}}, media, buffer,
+                                                               [&] { return fill_buffer(*buffer, extraction); });
+  co_return outputs.at(key.track.rendition);
 }
 
 Task<> TrackExtractor::fill_buffer(SourceBuffer& buffer, const Extraction& extraction) {

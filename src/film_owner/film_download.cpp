@@ -79,6 +79,7 @@ void FilmDownload::refresh_status() {
     status_ = source_->get_status();
     map_.unit_size = status_.unit_size;
     map_.unit_offset = status_.unit_offset;
+    map_.get_supply_fraction = status_.get_supply_fraction;
     map_.verified = status_.verified;
     map_.capacity_bytes_per_second = status_.capacity_bytes_per_second;
   }

@@ -34,6 +34,7 @@ void FilmOwner::start_planning() {
 void FilmOwner::stop_planning() {
   film_.stop.request_stop();
   update_timer_ = {};
+  remux_.cancel_jobs();
 }
 
 void FilmOwner::cancel_runs(const PlacementCause& cause) {
@@ -179,6 +180,7 @@ void FilmOwner::update_plan() {
   if (download_.is_open()) {
     download_.set_run_demands(placement_.get_runs(), saved_);
     placement_.dispatch_runs();
+    remux_.update_jobs();
   }
   waiters_.answer_polls();
 }

@@ -50,7 +50,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
   RunPlacement placement_{film_, saved_, [this](SegmentIndex index) { return download_.lacks_source(index); }};
   FilmDownload download_{film_};
-  SegmentWaiters waiters_{film_, saved_, placement_, download_};
+  RemuxRunner remux_{film_, saved_, placement_};
+  SegmentWaiters waiters_{film_, saved_, placement_, remux_, download_};
   TimePoint last_demand_at_;
   TimePoint earliest_update_at_;
   Subscription update_timer_;

@@ -4,6 +4,7 @@
 #include "coordination/coordination_options.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/run_costs.hpp"
+#include "extraction/remuxer.hpp"
 #include "indexing/film_indexes.hpp"
 #include "net/rpc/rpc.hpp"
 #include "swarm/swarm.hpp"
@@ -19,6 +20,7 @@ struct OwnerDependencies {
   SegmentService& segments;
   Swarm& swarm;
   FilmIndexes& indexes;
+  Remuxer& remuxer;
   RunCosts costs;
   CoordinationOptions options;
 

@@ -158,7 +158,7 @@ std::optional<Priority> RunPlacement::find_cursor_priority(const PlacedRun& plac
 std::vector<SegmentKey> RunPlacement::list_unplaced_cursors() const {
   std::multimap<std::pair<bool, Priority>, SegmentKey> candidates;
   for (const PlacedRun& placed : runs_) {
-    if (placed.host || placed.retry_at > film_.loop.now()) {
+    if (placed.host || placed.run.rendition == source_rendition || placed.retry_at > film_.loop.now()) {
       continue;
     }
     if (const auto priority = find_cursor_priority(placed, film_.get_encoding_horizon())) {
@@ -299,8 +299,10 @@ void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
   for (const RenditionId& rendition : saved_.get_video_renditions()) {
     const PlacedRun* other = find_approaching_run(rendition, cursor);
     const RunLoad load{film_.costs.estimate_cost(*film_.record->info.find_rendition(rendition))};
-    if (rendition != placed.run.rendition && (saved_.get_finished(rendition).contains(cursor) ||
-                                              (other != nullptr && other->host) || selector.can_admit(load))) {
+    if (rendition != placed.run.rendition &&
+        (saved_.get_finished(rendition).contains(cursor) || (other != nullptr && other->host) ||
+         (rendition == source_rendition && has_profile_host(film_.membership, film_.record->profile)) ||
+         selector.can_admit(load))) {
       available.push_back(rendition);
     }
   }

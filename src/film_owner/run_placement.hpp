@@ -20,7 +20,7 @@ struct PlacedRun {
   Run run;
   /// The cause of the run's creation, or of the loss of its last host.
   PlacementCause cause;
-  /// Absent until the run is due.
+  /// Absent until the run is due, and for `source_rendition`, which the owner makes itself.
   std::optional<HostId> host;
   /// Why the run makes no progress, for the viewers who wait for it.
   std::optional<Error> refusal;

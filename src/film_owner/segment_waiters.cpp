@@ -27,7 +27,7 @@ std::string_view SegmentWaiters::find_wait_reason(const SegmentKey& key) const {
     return get_error_name(error.get_code());
   }
   if (const PlacedRun* placed = placement_.find_approaching_run(key.track.rendition, key.index);
-      placed == nullptr || !placed->host) {
+      placed == nullptr || (!placed->host && key.track.rendition != source_rendition)) {
     return "queued";
   }
   if (download_.is_fetched(key.index)) {
@@ -40,8 +40,10 @@ PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
   if (PollReply hosts = saved_.find_encoder_hosts(key)) {
     return hosts;
   }
-  if (const std::optional<Error> refusal = placement_.find_refusal(key)) {
-    throw Error(*refusal);
+  for (const std::optional<Error>& refusal : {placement_.find_refusal(key), remux_.find_refusal(key)}) {
+    if (refusal) {
+      throw Error(*refusal);
+    }
   }
   download_.check_availability(key.index);
   return std::nullopt;

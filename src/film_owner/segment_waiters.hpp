@@ -1,6 +1,7 @@
 #pragma once
 
 #include "film_owner/film_download.hpp"
+#include "film_owner/remux_runner.hpp"
 
 namespace playhead {
 
@@ -8,8 +9,8 @@ namespace playhead {
 class SegmentWaiters {
  public:
   SegmentWaiters(const FilmContext& film, const SavedSegments& saved, const RunPlacement& placement,
-                 const FilmDownload& download)
-      : film_(film), saved_(saved), placement_(placement), download_(download) {}
+                 const RemuxRunner& remux, const FilmDownload& download)
+      : film_(film), saved_(saved), placement_(placement), remux_(remux), download_(download) {}
 
   /// Returns the hosts that have `key` besides its replica hosts once it is saved. Throws the reason why it will not be
   /// saved soon, or ErrorCode::timeout after `poll_duration`.
@@ -35,6 +36,7 @@ class SegmentWaiters {
   const FilmContext& film_;
   const SavedSegments& saved_;
   const RunPlacement& placement_;
+  const RemuxRunner& remux_;
   const FilmDownload& download_;
   std::map<SegmentKey, Poll> polls_;
 };

@@ -35,6 +35,8 @@ struct Rendition {
   bool is_commentary = false;
   /// The cues of these subtitles are images.
   bool is_bitmap = false;
+  /// A bound on the bit rate of any one segment; 0 if it is `peak_bit_rate_factor` times `bits_per_second`.
+  std::int64_t peak_bits_per_second = 0;
 
   /// Whether playback can begin without this track. A video segment is saved with the default audio, but never waits
   /// for an optional track.
@@ -42,7 +44,7 @@ struct Rendition {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rendition, id, kind, bits_per_second, codecs, width, height, language,
                                                 name, is_default, is_forced, is_hearing_impaired, is_visual_impaired,
-                                                is_commentary, is_bitmap)
+                                                is_commentary, is_bitmap, peak_bits_per_second)
 
 struct Chapter {
   double start_s = 0;
@@ -53,7 +55,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Chapter, start_s, title)
 /// What every host knows about an indexed film. It is small, because the catalogue holds it.
 struct FilmInfo {
   Timeline timeline;
-  /// Video from the highest quality to the lowest, then audio, then subtitles.
+  /// The ladder from the highest quality to the lowest, then `source_rendition`, then audio, then subtitles.
   std::vector<Rendition> renditions;
   std::vector<Chapter> chapters;
   /// The file's title tag; empty if it has none.

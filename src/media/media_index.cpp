@@ -71,6 +71,7 @@ void validate_renditions(const std::vector<Rendition>& renditions) {
     require_valid(is_valid_id(rendition.id.value) && ids.insert(rendition.id).second, "rendition id");
     require_valid(is_valid_codec_string(rendition.codecs), "codec string");
     require_between(rendition.bits_per_second, 0, 100'000'000, "bit rate");
+    require_between(rendition.peak_bits_per_second, 0, maximum_peak_bit_rate, "peak bit rate");
     require_between(rendition.width, 0, maximum_frame_dimension, "width");
     require_between(rendition.height, 0, maximum_frame_dimension, "height");
     require_between(rendition.language.size(), 0, maximum_label_size, "language");

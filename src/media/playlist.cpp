@@ -9,7 +9,8 @@
 namespace playhead {
 namespace {
 
-constexpr std::string_view playlist_header = "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n";
+constexpr std::string_view playlist_header = "#EXTM3U\n#EXT-X-VERSION:7\n";
+constexpr std::string_view independent_segments_tag = "#EXT-X-INDEPENDENT-SEGMENTS\n";
 
 /// Apple's players give up on a segment after about one target duration, so it is not less than a typical cold wait.
 constexpr std::int64_t minimum_target_duration_s = 6;
@@ -30,7 +31,8 @@ std::int64_t get_peak_bit_rate(const Rendition& rendition) {
   if (rendition.kind == RenditionKind::subtitles) {
     return rendition.is_bitmap ? bitmap_peak_bits_per_second : text_peak_bits_per_second;
   }
-  return std::llround(static_cast<double>(rendition.bits_per_second) * peak_bit_rate_factor);
+  return std::max<std::int64_t>(rendition.peak_bits_per_second,
+                                std::llround(static_cast<double>(rendition.bits_per_second) * peak_bit_rate_factor));
 }
 
 /// Returns the attributes by which a player chooses among tracks by itself, each with a leading comma.
@@ -152,7 +154,9 @@ std::string_view get_segment_extension(RenditionKind kind) { return kind == Rend
 std::string format_master_playlist(const FilmInfo& info, const std::optional<RenditionId>& only_video) {
   const MediaGroup audio = build_media_group(info, RenditionKind::audio, false);
   const MediaGroup subtitles = build_media_group(info, RenditionKind::subtitles, !only_video);
-  std::string playlist = fmt::format("{}{}{}", playlist_header, audio.tags, subtitles.tags);
+  const bool has_source = info.find_rendition(source_rendition) != nullptr && !only_video;
+  std::string playlist =
+      fmt::format("{}{}{}{}", playlist_header, has_source ? "" : independent_segments_tag, audio.tags, subtitles.tags);
   for (const Rendition& video : info.renditions) {
     if (video.kind == RenditionKind::video && only_video.value_or(video.id) == video.id) {
       playlist += fmt::format(

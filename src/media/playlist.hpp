@@ -19,7 +19,7 @@ struct PlainListing {
   /// The segments that end before this position are omitted.
   double start_s = 0;
 
-  bool has_intervals() const { return video.value == "source"; }
+  bool has_intervals() const { return video == source_rendition; }
 };
 
 /// Returns "m4s", or "vtt" for subtitles.

@@ -59,10 +59,14 @@ std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendit
     const bool is_playing = key.state == PlaybackState::playing;
     const SegmentIndex first = key.awaited.begin;
     if (const SegmentIndex awaited = saved.find_first_missing(first); key.awaited.contains(awaited)) {
-      demands.push_back(
-          {{awaited, awaited + 1}, Urgency::waiting, earliest.stated_at, key.rate, key.is_established, timeline_});
+      demands.push_back({{awaited, std::max(awaited, key.needed) + 1},
+                         Urgency::waiting,
+                         earliest.stated_at,
+                         key.rate,
+                         key.is_established,
+                         timeline_});
     }
-    const SegmentIndex end = is_playing ? timeline_.get_end() : timeline_.find_end_after(first + 1, run_ahead_);
+    const SegmentIndex end = is_playing ? timeline_.get_end() : timeline_.find_end_after(key.needed + 1, run_ahead_);
     const Urgency urgency = key.state == PlaybackState::paused ? Urgency::speculative : Urgency::playback;
     demands.push_back({{first, end}, urgency, earliest.first_deadline, key.rate, key.is_established, timeline_});
   }
@@ -96,18 +100,21 @@ void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
   const double position_s = std::max(statement.position_s, entry.playhead.get_position_s(now) - heartbeat_tolerance_s);
   const bool is_switching = statement.needed_from_s >= position_s;
   const double needed_s = is_switching ? *statement.needed_from_s : position_s;
-  const SegmentIndex first = timeline_.find_segment(needed_s);
+  const SegmentIndex needed = timeline_.find_segment(needed_s);
+  const SegmentIndex first = timeline_.find_decoding_start(statement.rendition, needed);
   const double first_start_s = timeline_.get_segment_start_s(first);
 
   GroupKey key{statement.rendition,
-               {first, is_switching ? first + 1 : first},
+               {first, is_switching ? needed + 1 : first},
+               needed,
                statement.state,
                rate,
                statement.state != PlaybackState::waiting || entry.was_established};
   GroupMember member{stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
   if (statement.state == PlaybackState::waiting) {
     key.awaited.end = timeline_.find_segment(needed_s + awaited_duration_s) + 1;
-    member.first_deadline = stated_at + expected_wait;
+    member.first_deadline =
+        stated_at + expected_wait - from_seconds((timeline_.get_segment_start_s(needed) - first_start_s) / rate);
   }
   entry.group = groups_.try_emplace(key).first;
   entry.member = entry.group->second.insert(member);

@@ -41,6 +41,8 @@ class PlayheadTable {
     RenditionId rendition;
     /// Begins at the first segment that is needed. The viewer waits for the first of these that is not saved.
     SegmentRange awaited;
+    /// The first segment that is shown. In `source_rendition`, the viewer waits for all that lead up to it.
+    SegmentIndex needed;
     PlaybackState state = PlaybackState::waiting;
     double rate = 1;
     bool is_established = false;

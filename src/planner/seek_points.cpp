@@ -15,6 +15,8 @@ constexpr double distance_weight = 0.004;
 /// The assumed throughput over the bitrate, while it is unknown, and the least that is assumed at all.
 constexpr double default_throughput_ratio = 2;
 constexpr double minimum_throughput_ratio = 1.25;
+/// Peers come and go, so a piece that none has at present does not take for ever.
+constexpr double minimum_supply_fraction = 0.05;
 /// A job's start, and the cores that a waiting viewer's job uses.
 constexpr double job_start_s = 0.1;
 constexpr double job_core_count = 2.4;
@@ -53,7 +55,9 @@ StartDelay estimate_start_delay(SegmentIndex first, const SourceMap& source, con
     const double fraction = progress.in_progress.contains(index) ? in_progress_fraction : 1;
     const ByteRange units = source.get_unit_range(index);
     for (const ByteRange gap : source.verified.find_gaps({std::max(units.begin, offset), units.end})) {
-      downloaded_s += fraction * static_cast<double>(gap.size()) / bytes_per_second;
+      const double supply =
+          source.get_supply_fraction ? std::max(source.get_supply_fraction(gap), minimum_supply_fraction) : 1;
+      downloaded_s += fraction * static_cast<double>(gap.size()) / (supply * bytes_per_second);
     }
     offset = std::max(offset, units.end);
     encoded_s += fraction * progress.cost * timeline.get_segment_duration_s(index) / job_core_count;

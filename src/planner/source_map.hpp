@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/interval_set.hpp"
 #include "core/timeline.hpp"
 
@@ -18,6 +20,8 @@ struct SourceMap {
   ByteSet verified;
   /// The swarm's throughput; 0 while unknown.
   double capacity_bytes_per_second = 0;
+  /// Returns the fraction of that throughput whose peers have a range. Unset if all of them have everything.
+  std::function<double(ByteRange)> get_supply_fraction;
 
   double get_playback_bytes_per_second() const { return static_cast<double>(file_size) / timeline.get_duration_s(); }
   bool is_fetched(SegmentIndex index) const {

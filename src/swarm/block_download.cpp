@@ -37,6 +37,30 @@ double BlockDownload::estimate_capacity() const {
   return rate;
 }
 
+std::function<double(ByteRange)> BlockDownload::describe_supply() const {
+  using PartialPeers = std::vector<std::pair<double, std::vector<bool>>>;
+  const auto peers = std::make_shared<PartialPeers>();
+  const double capacity = estimate_capacity();
+  for (const PeerState* state : states_) {
+    if (!state->is_seed && state->queue.is_measured() && capacity > 0) {
+      peers->emplace_back(state->queue.get_bytes_per_second() / capacity, state->pieces);
+    }
+  }
+  if (peers->empty()) {
+    return {};
+  }
+  return [peers, layout = get_layout()](ByteRange range) {
+    const PieceRange pieces = layout.find_pieces(range);
+    double missing_fraction = 0;
+    for (const auto& [fraction, has_piece] : *peers) {
+      for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
+        missing_fraction += piece.value < std::ssize(has_piece) && has_piece[piece.value] ? 0 : fraction;
+      }
+    }
+    return 1 - missing_fraction / static_cast<double>(std::max(pieces.size(), 1L));
+  };
+}
+
 void BlockDownload::on_fragment(PeerLink& link, std::int64_t offset, std::string_view content) {
   add_fragment(link.get_id(), offset, content);
 }

@@ -14,6 +14,7 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   void on_peer_connected(std::shared_ptr<PeerConnection> connection) override;
   void on_demands_changed() override;
   double estimate_capacity() const override;
+  std::function<double(ByteRange)> describe_supply() const override;
 
   void on_fragment(PeerLink& link, std::int64_t offset, std::string_view content) override;
   bool on_hashes(const HashesMessage& message) override;

@@ -249,7 +249,8 @@ void Download::run_periodic_update() {
   SwarmStatus status{.peer_count = std::ssize(connections),
                      .unchoked_peer_count = std::ranges::count(connections, false, &ConnectionBase::is_choking),
                      .download_bytes_per_second = download_bytes_per_second_,
-                     .capacity_bytes_per_second = torrent_ ? estimate_capacity() : 0};
+                     .capacity_bytes_per_second = torrent_ ? estimate_capacity() : 0,
+                     .get_supply_fraction = torrent_ ? describe_supply() : nullptr};
   for (File& file : files_ | std::views::values) {
     file.health.record_observation(observe_swarm(file), session_.get_loop().now());
     status.state = file.health.get_state();

@@ -48,6 +48,8 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   virtual void on_peer_connected(std::shared_ptr<PeerConnection> connection) = 0;
   virtual void on_demands_changed() = 0;
   virtual double estimate_capacity() const = 0;
+  /// Returns SwarmStatus::get_supply_fraction for torrent offsets. Any thread may call the result.
+  virtual std::function<double(ByteRange)> describe_supply() const = 0;
 
   boost::asio::io_context& get_context();
   /// Returns the layout of the whole torrent.

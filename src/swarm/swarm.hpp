@@ -63,6 +63,9 @@ struct SwarmStatus {
   std::int64_t unit_size = 0;
   /// The number of bytes of the file's first unit that precede the file.
   std::int64_t unit_offset = 0;
+  /// Returns the fraction of `capacity_bytes_per_second` whose peers have a range, averaged over its pieces. It is
+  /// unset while every peer is a seed.
+  std::function<double(ByteRange)> get_supply_fraction;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SwarmStatus, state, detail, peer_count, unchoked_peer_count,
                                    download_bytes_per_second, capacity_bytes_per_second, is_unavailable, verified)

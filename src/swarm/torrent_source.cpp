@@ -188,6 +188,11 @@ SwarmStatus TorrentSource::get_status() const {
   SwarmStatus status = status_;
   if (layout_) {
     status.unit_size = layout_->has_hash_trees ? block_size : layout_->piece_size;
+    if (status.get_supply_fraction) {
+      status.get_supply_fraction = [get_fraction = status.get_supply_fraction, layout = *layout_](ByteRange range) {
+        return get_fraction(layout.to_torrent_range(range));
+      };
+    }
     status.unit_offset = layout_->file.begin % status.unit_size;
     for (const PieceRange pieces : pieces_.get_pieces()) {
       status.verified.insert(layout_->to_file_range(layout_->get_range(pieces)));

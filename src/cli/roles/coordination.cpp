@@ -14,7 +14,8 @@ constexpr Duration drain_poll_interval = 50ms;
 
 struct Coordination::Roles {
   Roles(EventLoop& loop, Rpc& transport, Membership& fleet, Catalogue& catalogue, SegmentService& segments,
-        Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, const CoordinationOptions& options)
+        Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
+        const CoordinationOptions& options)
       : membership(fleet),
         encoder_budget(producer.get_slot_count()),
         rpc(transport, fleet),
@@ -26,6 +27,7 @@ struct Coordination::Roles {
                        segments,
                        swarm,
                        indexes,
+                       remuxer,
                        {std::bind_front(&SegmentProducer::estimate_cost, &producer)},
                        options}),
         owner_client(loop, rpc, fleet, catalogue, segments) {}
@@ -40,8 +42,9 @@ struct Coordination::Roles {
 
 Coordination::Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
                            SegmentService& segments, Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer,
-                           const CoordinationOptions& options)
-    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, swarm, indexes, producer, options)) {}
+                           Remuxer& remuxer, const CoordinationOptions& options)
+    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, swarm, indexes, producer, remuxer,
+                                     options)) {}
 
 Coordination::~Coordination() = default;
 

@@ -6,6 +6,7 @@
 #include "coordination/coordination_options.hpp"
 #include "coordination/owner_client.hpp"
 #include "encoder_host/segment_producer.hpp"
+#include "extraction/remuxer.hpp"
 #include "indexing/film_indexes.hpp"
 #include "net/rpc/rpc.hpp"
 #include "swarm/swarm.hpp"
@@ -17,7 +18,8 @@ namespace playhead {
 class Coordination {
  public:
   Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-               Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, const CoordinationOptions& options);
+               Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
+               const CoordinationOptions& options);
   Coordination(const Coordination&) = delete;
   Coordination& operator=(const Coordination&) = delete;
   ~Coordination();

@@ -11,7 +11,7 @@ namespace playhead {
 namespace {
 
 /// Part of the profile. Raise it when the output changes.
-constexpr int output_version = 2;
+constexpr int output_version = 3;
 constexpr std::size_t init_segment_size = 768;
 constexpr std::int64_t minimum_segment_size = 16;
 constexpr std::int64_t read_size = 256 << 10;
@@ -110,6 +110,12 @@ class SimulatedFilmEncoder final : public FilmEncoder {
   }
 
   std::size_t get_output_size(const Rendition& rendition, SegmentIndex index) const {
+    if (rendition.id == source_rendition) {
+      // The segment's own part of the source, without the pre-roll.
+      const std::int64_t begin =
+          index.value == 0 ? media_.segments.front().range.begin : media_.segments[index.value - 1].range.end;
+      return std::max((media_.segments[index.value].range.end - begin) / state_->byte_divisor, minimum_segment_size);
+    }
     const std::int64_t bits_per_second = rendition.kind == RenditionKind::video
                                              ? get_rendition_cost(rendition.id).output_bits_per_second
                                              : rendition.bits_per_second;

@@ -85,6 +85,7 @@ void add_host_commands(CLI::App& app, Arguments& arguments) {
       [&arguments](HostConnection& host, Backend& backend) { serve_encode_jobs(host, backend, arguments.slot); })
       ->add_option("--slot", arguments.slot, "The slot of the encoder budget, for logs");
   add_sandboxed_command(app, "extract", "Make subtitle and audio segments", arguments, serve_extraction_jobs);
+  add_sandboxed_command(app, "remux", "Make segments of the source rendition", arguments, serve_extraction_jobs);
   add_sandboxed_command(app, "index", "Index one film", arguments, serve_index_job);
   add_sandboxed_command(app, "check", "Test the sandbox and the CPU", arguments, serve_check);
   app.add_subcommand("profile", "Print the encoder profile")->callback([&arguments] {

@@ -16,14 +16,20 @@ Bytes close_output_buffer(AVFormatContext& format) {
 }  // namespace
 
 FragmentMuxer::FragmentMuxer(const AVCodecContext& encoder, SegmentIndex index)
-    : encoder_time_base_(encoder.time_base) {
+    : FragmentMuxer(encoder.time_base, index, [&encoder](AVStream& stream) {
+        check_libav_call(avcodec_parameters_from_context(stream.codecpar, &encoder), "describe the output stream");
+      }) {}
+
+FragmentMuxer::FragmentMuxer(AVRational time_base, SegmentIndex index,
+                             const std::function<void(AVStream&)>& describe_stream)
+    : time_base_(time_base) {
   AVFormatContext* format = nullptr;
   check_libav_call(avformat_alloc_output_context2(&format, nullptr, "mp4", nullptr), "create the MP4 muxer");
   format_.reset(format);
   set_libav_options(format, fmt::format("{},fragment_index={}", muxer_options, index + 1));
   AVStream* stream = avformat_new_stream(format, nullptr);
-  stream->time_base = encoder.time_base;
-  check_libav_call(avcodec_parameters_from_context(stream->codecpar, &encoder), "describe the output stream");
+  stream->time_base = time_base;
+  describe_stream(*stream);
   check_libav_call(avio_open_dyn_buf(&format->pb), "allocate an output buffer");
   check_libav_call(avformat_write_header(format, nullptr), "write the init segment");
   init_segment_ = close_output_buffer(*format);
@@ -31,7 +37,7 @@ FragmentMuxer::FragmentMuxer(const AVCodecContext& encoder, SegmentIndex index)
 }
 
 void FragmentMuxer::write_packet(AVPacket& packet) {
-  av_packet_rescale_ts(&packet, encoder_time_base_, format_->streams[0]->time_base);
+  av_packet_rescale_ts(&packet, time_base_, format_->streams[0]->time_base);
   check_libav_call(av_write_frame(format_.get(), &packet), "write a packet");
 }
 

@@ -14,14 +14,6 @@ const char* get_input_matrix_name(const AVFrame& frame) {
   return frame.width < 1280 && frame.height <= 576 ? "bt601" : "bt709";
 }
 
-bool is_interlaced(const AVFrame& frame) {
-#ifdef AV_FRAME_FLAG_INTERLACED
-  return (frame.flags & AV_FRAME_FLAG_INTERLACED) != 0;
-#else
-  return frame.interlaced_frame != 0;
-#endif
-}
-
 }  // namespace
 
 FrameConverter::FrameConverter(int width, int height, Orientation orientation, std::function<void(Frame)> on_output)

@@ -16,6 +16,7 @@ extern "C" {
 #include "encoder/x264/settings.hpp"
 #include "encoder/x264/subtitle_encoder.hpp"
 #include "encoder/x264/video_encoder.hpp"
+#include "encoder/x264/video_remuxer.hpp"
 #include "media/ladder.hpp"
 
 namespace playhead {
@@ -40,11 +41,15 @@ class X264FilmEncoder final : public FilmEncoder {
     }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
-    // x264 finishes its last frames while the companions wait for the bytes after the video.
+    // x264 finishes its last frames while the audio waits for the bytes after the video.
     std::map<RenditionId, std::future<Bytes>> pending_video;
     for (const Rendition& rendition : select_renditions(renditions, RenditionKind::video)) {
       pending_video[rendition.id] =
-          std::async(std::launch::async, &VideoEncoder::finish_segment, submit_frames(segment, rendition, monitor));
+          rendition.id == source_rendition
+              ? std::async(std::launch::deferred,
+                           [bytes = remux_video_segment(segment, rendition, monitor)] { return bytes; })
+              : std::async(std::launch::async, &VideoEncoder::finish_segment,
+                           submit_frames(segment, rendition, monitor));
     }
     RenditionBytes outputs;
     std::vector<Rendition> optional_tracks;
@@ -178,7 +183,9 @@ class X264Backend final : public Backend {
   RenditionBytes make_init_segments(const MediaIndex& index) override {
     RenditionBytes segments;
     for (const Rendition& rendition : index.info.renditions) {
-      if (rendition.kind != RenditionKind::subtitles) {
+      if (rendition.id == source_rendition) {
+        segments[rendition.id] = make_remuxed_init_segment(index);
+      } else if (rendition.kind != RenditionKind::subtitles) {
         const CodecContext encoder = rendition.kind == RenditionKind::video
                                          ? open_x264_encoder(rendition, index.info.timeline)
                                          : open_aac_encoder(rendition, aac_options);

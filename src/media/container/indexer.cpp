@@ -4,6 +4,7 @@
 #include "media/container/film_timeline.hpp"
 #include "media/container/index_scan.hpp"
 #include "media/container/segment_sources.hpp"
+#include "media/container/source_rendition.hpp"
 #include "media/container/subtitle_tracks.hpp"
 #include "media/container/tracks.hpp"
 
@@ -75,6 +76,9 @@ MediaIndex build_media_index(SourceReader& source) {
   Demuxer& demuxer = *opened_demuxer;
   const auto [timeline, audio_renditions] = measure_film(demuxer, state.layout);
   info.timeline = timeline;
+  if (const std::optional<Rendition> remuxed = describe_source_rendition(demuxer, state.layout, timeline)) {
+    info.renditions.push_back(*remuxed);
+  }
   info.renditions.insert(info.renditions.end(), audio_renditions.begin(), audio_renditions.end());
   info.chapters = list_chapters(demuxer, state.layout, info.timeline);
   info.title = get_title(demuxer);

@@ -52,6 +52,14 @@ Orientation get_orientation(const AVStream& stream) {
   return std::abs(b) > std::abs(a) ? Orientation{true, c < 0, b < 0} : Orientation{false, a < 0, d < 0};
 }
 
+bool is_interlaced(const AVFrame& frame) {
+#ifdef AV_FRAME_FLAG_INTERLACED
+  return (frame.flags & AV_FRAME_FLAG_INTERLACED) != 0;
+#else
+  return frame.interlaced_frame != 0;
+#endif
+}
+
 std::string remove_invalid_utf8(std::string_view text) {
   const auto* position = reinterpret_cast<const std::uint8_t*>(text.data());
   const std::uint8_t* end = position + text.size();

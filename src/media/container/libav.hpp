@@ -59,6 +59,8 @@ struct Orientation {
 
 Orientation get_orientation(const AVStream& stream);
 
+bool is_interlaced(const AVFrame& frame);
+
 std::string remove_invalid_utf8(std::string_view text);
 
 }  // namespace playhead

@@ -1,6 +1,7 @@
 #include "coordination_test.hpp"
 
 #include "coordination/ownership.hpp"
+#include "media/timeline_cutter.hpp"
 
 namespace playhead {
 namespace {
@@ -28,6 +29,17 @@ class ModelIndexes final : public FilmIndexes {
     }
     co_return index;
   }
+  Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film, TimePoint /*deadline*/,
+                                                        std::stop_token /*stop*/) override {
+    if (film->info.find_rendition(source_rendition) == nullptr) {
+      co_return film;
+    }
+    std::vector<std::int64_t> keyframes(segment_count / 4);
+    std::ranges::generate(keyframes, [frame = -192L]() mutable { return frame += 192; });
+    auto complete = std::make_shared<FilmRecord>(*film);
+    complete->info.timeline.set_cuts(cut_timeline(film->info.timeline, keyframes));
+    co_return complete;
+  }
   Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
@@ -39,8 +51,9 @@ CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
     : loop(base.loop),
       swarm(fleet.is_swarm_dead),
       producer(loop, base.rpc->get_local_host(), base.segments, fleet.encoders),
+      remuxer(loop, base.segments, fleet.is_swarm_dead),
       coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer,
-                   fleet.options) {}
+                   remuxer, fleet.options) {}
 
 CoordinatedFleet::CoordinatedFleet(std::uint64_t seed) : cluster(seed), indexes_(std::make_unique<ModelIndexes>()) {
   encoders.can_read_source = [this](const SegmentJob& job) {
@@ -56,7 +69,10 @@ void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& fi
     hosts_.try_emplace(number, *this, host);
   }
   for (const std::string& film : films) {
-    const FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"), make_film_info()};
+    FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"), make_film_info()};
+    if (has_source_rendition) {
+      record.info.renditions.insert(record.info.renditions.end() - 1, {source_rendition});
+    }
     cluster.run_task(0, cluster.get_host(0).catalogue.add_film(record, make_test_torrent(film)));
   }
   advance_time(2s);

@@ -4,6 +4,7 @@
 
 #include "cli/roles/coordination.hpp"
 #include "model_producer.hpp"
+#include "model_remuxer.hpp"
 #include "model_swarm.hpp"
 #include "model_viewer.hpp"
 #include "support/error_matchers.hpp"
@@ -24,6 +25,7 @@ class CoordinatedFleet {
     EventLoop& loop;
     ModelSwarm swarm;
     ModelProducer producer;
+    ModelRemuxer remuxer;
     Coordination coordination;
   };
 
@@ -50,6 +52,8 @@ class CoordinatedFleet {
   TestFleet cluster;
   EncoderWorld encoders;
   CoordinationOptions options;
+  /// For the films that are added afterwards. Every fourth of their segments is a seek point.
+  bool has_source_rendition = false;
   std::map<FilmId, bool> is_swarm_dead;
   std::list<ModelViewer> viewers;
 

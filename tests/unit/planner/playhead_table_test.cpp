@@ -54,6 +54,22 @@ TEST_F(PlayheadTableTest, DeadlinesFollowAnUnevenTimeline) {
   EXPECT_EQ(*uneven_table.list_positions(rendition, start + 3s).begin(), make_segment_range(2, 3));
 }
 
+TEST_F(PlayheadTableTest, ExactSeekInTheSourceAwaitsEverySegmentFromTheSeekPoint) {
+  Timeline timeline{.frame_count = 288};
+  timeline.set_cuts({{0, 48, 96, 144, 192, 240}, {SegmentIndex(0), SegmentIndex(1)}});
+  PlayheadTable source_table(timeline, 40s);
+  Statement statement = make_statement(1, 6.5, PlaybackState::waiting);
+  statement.rendition = source_rendition;
+  source_table.apply_statement(ViewerKey("viewer"), {statement, start}, start);
+  const auto get_source_priority = [&](std::int64_t index) {
+    return find_priority(source_table.list_demands(source_rendition, saved), SegmentIndex(index), no_deadline);
+  };
+  EXPECT_EQ(get_source_priority(0), std::nullopt);
+  EXPECT_EQ(get_source_priority(1), (Priority{Urgency::waiting, start}));
+  EXPECT_EQ(get_source_priority(3)->urgency, Urgency::waiting);
+  EXPECT_EQ(get_source_priority(4), (Priority{Urgency::playback, start + 3s}));
+}
+
 TEST_F(PlayheadTableTest, HeartbeatChangesThePlayheadOnlyBeyondOneSecondOfTotalDrift) {
   apply_statement(make_statement(1, 0));
   const std::vector<SegmentDemand> demands = list_demands();

@@ -61,6 +61,12 @@ TEST_F(SeekPointTest, SavedSegmentThatAStallFollowsLosesToAStartWithoutOne) {
   EXPECT_EQ(select_index(), 105);
 }
 
+TEST_F(SeekPointTest, AvoidsAPieceThatTheFastPeersLack) {
+  const std::int64_t rare_offset = source.ranges[105].begin;
+  source.get_supply_fraction = [rare_offset](ByteRange range) { return range.contains(rare_offset) ? 0.4 : 1; };
+  EXPECT_NE(select_index(), 105);
+}
+
 TEST_F(SeekPointTest, NearestWinsWhenAllAreEquallyFast) {
   source.verified.insert({0, source.file_size});
   EXPECT_EQ(select_index(), 99);

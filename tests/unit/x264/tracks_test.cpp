@@ -22,9 +22,9 @@ TEST(TracksTest, ListsAudioTracksAndChapters) {
 
   const FilmInfo& info = film.media.info;
   EXPECT_EQ(Json(info.chapters), Json(std::vector<Chapter>{{0, "Opening <b>"}, {2.5, "終"}}));
-  ASSERT_EQ(info.renditions.size(), 3);
-  EXPECT_FALSE(info.renditions[1].is_default);
-  const Rendition& second = info.renditions[2];
+  ASSERT_EQ(info.renditions.size(), 4);
+  EXPECT_FALSE(info.renditions[2].is_default);
+  const Rendition& second = info.renditions[3];
   EXPECT_EQ(std::tie(second.id.value, second.language, second.name, second.is_default),
             std::tuple("audio-1", "fra", "Silence", true));
   const auto segments = film.play_through();

@@ -1,0 +1,93 @@
+#include <gmock/gmock.h>
+
+#include "test_film.hpp"
+
+namespace playhead {
+namespace {
+
+struct SourceKind {
+  std::string name;
+  FilmRecipe recipe;
+  /// A regular expression; empty if the film must have no source rendition.
+  std::string codecs;
+};
+
+void PrintTo(const SourceKind& kind, std::ostream* stream) { *stream << kind.name; }
+
+const std::string irregular_keyframes = " -g 250 -force_key_frames 0,1.3,6.1,7.2";
+const std::string h264 = "-c:v libx264 -preset veryfast -sc_threshold 0 -x264-params b-adapt=0" + irregular_keyframes;
+const std::string hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=61:scenecut=0";
+
+const std::vector<SourceKind> source_kinds{
+    {"MatroskaH264", {"film.mkv", h264}, "avc1.6400[0-9a-f]{2}"},
+    {"Mp4H264", {"film.mp4", h264}, "avc1.6400[0-9a-f]{2}"},
+    {"NtscRate", {"film.mkv", h264, "-c:a aac", "24000/1001"}, "avc1.*"},
+    {"FiftyFramesPerSecond", {"film.mkv", h264, "-c:a aac", "50"}, "avc1.*"},
+    {"MatroskaOpenGopHevc", {"film.mkv", hevc}, "hvc1.1.6.L[0-9]+.90"},
+    {"Mp4OpenGopHevc10Bit", {"film.mp4", hevc + " -pix_fmt yuv420p10le"}, "hvc1.2.4.L[0-9]+.90"},
+    {"Vp9",
+     {"film.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8" + irregular_keyframes, "-c:a libopus"},
+     "vp09.00.30.08"},
+    {"Av1", {"film.mkv", "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 70"}, "av01.0.0[0-9]M.08"},
+    {"TransportStream", {"film.ts", h264}},
+    {"Mpeg4", {"film.mkv", "-c:v mpeg4 -g 48"}},
+    {"H264With10Bits", {"film.mkv", h264 + " -pix_fmt yuv420p10le"}},
+    {"H264With444", {"film.mkv", h264 + " -pix_fmt yuv444p"}},
+    {"OpenGopH264", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params open-gop=1"}},
+    {"Interlaced", {"film.mkv", h264 + " -flags +ildct+ilme"}},
+    {"Hdr", {"film.mkv", hevc + " -pix_fmt yuv420p10le -color_trc smpte2084"}},
+};
+
+class SourceRenditionTest : public testing::TestWithParam<SourceKind> {};
+
+TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEverySeekPoint) {
+  const FilmWorkspace workspace;
+  IndexedFilm film(workspace.generate_film(GetParam().recipe));
+  const Rendition* rendition = film.media.info.find_rendition(source_rendition);
+  ASSERT_EQ(rendition != nullptr, !GetParam().codecs.empty());
+  if (rendition == nullptr) {
+    return;
+  }
+  EXPECT_THAT(rendition->codecs, testing::MatchesRegex(GetParam().codecs));
+
+  const Timeline& timeline = film.media.info.timeline;
+  const auto encoder = film.open_encoder();
+  EncodeMonitor monitor;
+  std::vector<RenditionBytes> segments;
+  for (SegmentIndex index; index < timeline.get_end(); ++index) {
+    segments.push_back(encoder->encode_segment(index, {source_rendition, audio_rendition}, monitor));
+    const Bytes& bytes = segments.back().at(source_rendition);
+    EXPECT_TRUE(film.open_encoder()->encode_segment(index, {source_rendition}, monitor).at(source_rendition) == bytes);
+    EXPECT_LE(8.0 * static_cast<double>(bytes.size()) / std::max(timeline.get_segment_duration_s(index), 1.0),
+              1.1 * static_cast<double>(rendition->peak_bits_per_second));
+  }
+  const std::string joined = film.join_segments(segments, source_rendition);
+  const std::vector<int> barcodes = workspace.decode_source_barcodes(GetParam().recipe.file_name, "null");
+  EXPECT_EQ(workspace.decode_barcodes(joined), barcodes);
+
+  std::vector<double> times_s = workspace.list_packet_times_s(joined);
+  std::ranges::sort(times_s);
+  ASSERT_EQ(times_s.size(), barcodes.size());
+  const double frames_per_second =
+      std::round(static_cast<double>(barcodes.size()) / timeline.get_duration_s() * timeline.get_frame_time_s(1)) /
+      timeline.get_frame_time_s(1);
+  for (std::size_t index = 0; index < times_s.size(); ++index) {
+    ASSERT_NEAR(times_s[index] - times_s[0], static_cast<double>(index) / frames_per_second, 1e-5) << index;
+  }
+  for (const SegmentIndex point : timeline.get_seek_points()) {
+    const std::vector<int> sought = workspace.decode_barcodes(
+        film.join_segments({segments.begin() + point.value, segments.end()}, source_rendition));
+    // The index of an MP4 file misses the leading frames of an open GOP, which a decoder that starts there drops.
+    const double tolerance =
+        GetParam().name.starts_with("Mp4OpenGop") ? 4 : frames_per_second * timeline.get_frame_time_s(1) - 1 + 1e-6;
+    EXPECT_NEAR(sought.at(0), timeline.get_segment_start_s(point) * frames_per_second, tolerance) << point.value;
+    EXPECT_EQ(sought.back(), barcodes.back());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, SourceRenditionTest, testing::ValuesIn(source_kinds),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+
+}  // namespace playhead
