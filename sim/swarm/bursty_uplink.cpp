@@ -12,6 +12,9 @@ constexpr double reserved_credit_s = 1;
 constexpr int max_tick_count = 20;
 constexpr std::int64_t min_send_buffer_size = 10 << 10;
 constexpr std::int64_t max_send_buffer_size = 500 << 10;
+/// The limit also pays for the TCP/IP header of each packet, and for that of acknowledging each batch of requests.
+constexpr double header_size = 40;
+constexpr std::int64_t tcp_mss = 1460;
 
 }  // namespace
 
@@ -27,6 +30,8 @@ BurstyUplink::BurstyUplink(EventLoop& loop, SwarmState& swarm, const PeerProfile
 
 void BurstyUplink::push(PeerSocket& socket, std::string header, ByteRange content) {
   Connection& connection = get_connection(socket);
+  const TimePoint now = get_loop().now();
+  credit_ -= now - std::exchange(connection.request_time, now) > 1ms ? header_size : 0;
   connection.queued_uploads.push_back({&socket, std::move(header), content});
   flush_connection(connection);
 }
@@ -72,6 +77,7 @@ void BurstyUplink::flush_connection(Connection& connection) {
     if (unsent_size == 0) {
       return;
     }
+    credit_ -= header_size * static_cast<double>(count_units(unsent_size, tcp_mss));
     connection.quota -= unsent_size;
     connection.buffered_size -= unsent_size;
     connection.meter.current_size += unsent_size;
@@ -147,7 +153,7 @@ void BurstyUplink::distribute_credit() {
   const TimePoint now = get_loop().now();
   const double rate = get_rate(now);
   credit_ = std::min(credit_ + rate * to_seconds(tick_interval), rate * max_credit_s);
-  const double share = credit_ / static_cast<double>(waiting.size());
+  const double share = std::max(0.0, credit_) / static_cast<double>(waiting.size());
   for (Connection* connection : waiting) {
     QuotaRequest& request = *connection->quota_request;
     const std::int64_t size = std::min(static_cast<std::int64_t>(share), request.size - request.assigned_size);

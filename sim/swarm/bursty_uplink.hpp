@@ -40,6 +40,7 @@ class BurstyUplink final : public Uplink {
     /// Null for a leecher, which always has requests queued.
     const PeerSocket* socket = nullptr;
     RateMeter meter;
+    TimePoint request_time;
     std::deque<Upload> queued_uploads;
     std::deque<Upload> send_buffer;
     std::int64_t buffered_size = 0;

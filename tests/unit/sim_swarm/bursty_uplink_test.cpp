@@ -26,7 +26,7 @@ class BurstyUplinkTest : public PeerTest {
 TEST_F(BurstyUplinkTest, SendsItsMeanRateAtTicksAndSavesQuotaWhileIdle) {
   Client client = open_session();
   const std::vector<double> times_s = download_blocks(client, 600);
-  EXPECT_NEAR(600 * block_size / times_s.back(), 100'000, 5000);
+  EXPECT_NEAR(600 * block_size / times_s.back(), 97'300, 2000);
   std::vector<double> pauses_s;
   for (std::size_t index = 100; index < times_s.size(); ++index) {
     if (const double pause_s = times_s[index] - times_s[index - 1]; pause_s > 0.1) {
