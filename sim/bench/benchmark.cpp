@@ -16,8 +16,6 @@ constexpr std::size_t max_concurrent_index_count = 32;
 /// Hosts outlive the workload by this much, so that no viewer of another part sees them end.
 constexpr Duration shutdown_delay = 500ms;
 constexpr Duration progress_interval = 20s;
-/// The section, key and value of each setting that keeps a host out of the swarm of a film without viewers.
-constexpr std::array settings_against_idle_fetching{std::tuple("swarm", "linger_s", "0")};
 
 FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload& workload) {
   FleetOptions fleet = options.fleet;
@@ -25,13 +23,8 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   fleet.log_directory = options.output_directory / "logs";
   fleet.allows_partitions = std::ranges::count(workload.faults, FaultType::partition, &Fault::type) > 0;
   fleet.settings.insert(fleet.settings.begin(), {"log_level=debug", "encoder.backend=simulated"});
-  // Another build may not have a key, and then has nothing to turn off.
-  const std::string known_keys = capture_output({{fleet.playhead_binary, "config"}});
-  for (const auto& [section, key, value] : settings_against_idle_fetching) {
-    if (known_keys.find(fmt::format("\n#{} = ", key)) != std::string::npos) {
-      fleet.settings.insert(fleet.settings.begin(), fmt::format("{}.{}={}", section, key, value));
-    }
-  }
+  // No host may stay in the swarm of a film without viewers, or fetch from it.
+  fleet.optional_settings = {"swarm.linger_s=0", "source.keep=false"};
   if (options.scale) {
     fleet.settings.insert(fleet.settings.begin(),
                           {"encoder.simulated_cost=sleep", "encoder.prestart_workers=false", "http.thread_count=0",

@@ -64,6 +64,15 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
     options_.secret_file = directory_ / "secret";
     write_file(options_.secret_file, encode_hex(generate_random_bytes(32)));
   }
+  if (options_.split.is_enabled() &&
+      !boost::asio::ip::make_address(options_.split.resolve_bind_address()).is_loopback()) {
+    options_.optional_settings.emplace_back("swarm.allowed_networks=0.0.0.0/0");
+  }
+  std::erase_if(options_.optional_settings, [this](const std::string& setting) {
+    return !ChildProcess({.arguments = {options_.playhead_binary, "config", "--set", setting}, .descriptors = {}})
+                .wait_for_exit()
+                .is_success();
+  });
   admin_.emplace(loop, make_token("admin"));
   if (options_.allows_partitions) {
     relay_.emplace();
@@ -134,9 +143,10 @@ void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, std
   if (boost::asio::ip::make_address(bind_address.host).is_loopback()) {
     settings.emplace_back("swarm.loopback_only=true");
   } else {
-    settings.insert(settings.end(), {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false",
-                                     "swarm.port_mapping=false", "swarm.allowed_networks=0.0.0.0/0"});
+    settings.insert(settings.end(),
+                    {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false", "swarm.port_mapping=false"});
   }
+  settings.insert(settings.end(), options_.optional_settings.begin(), options_.optional_settings.end());
   settings.insert(settings.end(), options_.settings.begin(), options_.settings.end());
   ChildOptions child{.arguments = {options_.playhead_binary, "serve"}, .cpus = std::move(cpus)};
   for (const std::string& setting : settings) {

@@ -20,6 +20,8 @@ struct FleetOptions {
   bool allows_partitions = false;
   /// Each is "key=value" for `playhead serve --set`.
   std::vector<std::string> settings;
+  /// Settings that are left out if `playhead_binary` rejects them, as an older build does. `settings` override them.
+  std::vector<std::string> optional_settings;
   /// A new secret is generated if empty.
   std::filesystem::path secret_file;
   Split split;
