@@ -6,7 +6,6 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "core/unicode.hpp"
 
 namespace playhead {
 namespace {
@@ -138,9 +137,9 @@ PageSelector::PageSelector(const ApiRequest& request, std::int64_t default_limit
   std::erase(words_, "");
 }
 
-bool PageSelector::select_item(const std::string& text) {
-  const std::string folded = words_.empty() ? "" : fold_text(text);
-  if (!std::ranges::all_of(words_, [&](const std::string& word) { return boost::contains(folded, word); })) {
+bool PageSelector::select_folded_item(std::string_view folded) {
+  if (!std::ranges::all_of(words_,
+                           [&](const std::string& word) { return folded.find(word) != std::string_view::npos; })) {
     return false;
   }
   const std::int64_t index = match_count_++;

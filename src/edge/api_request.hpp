@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/unicode.hpp"
 #include "edge/tokens.hpp"
 #include "net/http/http.hpp"
 #include "net/url.hpp"
@@ -67,7 +68,10 @@ class PageSelector {
 
   /// Call it for each item in order. Returns whether the item is on the page. `text` matches if it contains each word
   /// of the query, as fold_text() compares them.
-  bool select_item(const std::string& text);
+  bool select_item(const std::string& text) { return select_folded_item(has_query() ? fold_text(text) : ""); }
+  /// The same for the result of fold_text(), which only matters if has_query().
+  bool select_folded_item(std::string_view folded);
+  bool has_query() const { return !words_.empty(); }
   std::int64_t get_match_count() const { return match_count_; }
 
  private:

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
@@ -20,6 +22,8 @@ struct FilmApiContext {
   const EdgeOptions& options;
   /// The encoder profile of this host.
   ProfileId local_profile;
+  /// The results of fold_text(). Folding 10,000 titles would block the loop for 25 ms at each search.
+  std::unordered_map<std::string, std::string> folded_titles;
 };
 
 /// Waits while the film is being indexed. Throws ErrorCode::hold_timeout, ErrorCode::not_found, or the error with which

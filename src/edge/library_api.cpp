@@ -80,6 +80,18 @@ std::optional<FilmState> parse_state_filter(const ApiRequest& request) {
   return name.get<FilmState>();
 }
 
+std::string_view fold_title(FilmApiContext& context, const std::string& title) {
+  // Removed and renamed films leave their titles behind.
+  if (context.folded_titles.size() > 2 * context.catalogue.get_films().size()) {
+    context.folded_titles.clear();
+  }
+  const auto [entry, is_new] = context.folded_titles.try_emplace(title);
+  if (is_new) {
+    entry->second = fold_text(title);
+  }
+  return entry->second;
+}
+
 FilmLibrary make_library(const FilmApiContext& context) {
   return {context.loop, context.catalogue, context.local_profile};
 }
@@ -99,7 +111,7 @@ Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request
   std::vector<std::shared_ptr<const FilmRecord>> films;
   for (const auto& film : context.catalogue.get_films_by_title()) {
     if ((!request.claims.film || request.claims.film == film->id) && state.value_or(film->state) == film->state &&
-        page.select_item(film->title)) {
+        page.select_folded_item(page.has_query() ? fold_title(context, film->title) : "")) {
       films.push_back(film);
     }
   }
