@@ -1,11 +1,13 @@
 """Fixtures of the system tests, and the checks of their processes' logs."""
 
 import re
+import shutil
 from contextlib import closing
 
 import pytest
 
 from harness import Environment, make_sample_film, make_synthetic_film
+from harness.seeders import write_torrent
 
 REPORTED_LOG_LINE_COUNT = 40
 SANITIZER_REPORT = re.compile(r"^.*(?:(?:Address|Leak|Thread|UndefinedBehavior)Sanitizer|: runtime error: )", re.M)
@@ -37,6 +39,12 @@ def sample_film(tmp_path_factory):
 @pytest.fixture
 def swarm(environment, synthetic_film):
     return environment.start_swarm(synthetic_film.path)
+
+
+@pytest.fixture
+def torrent_path(tmp_path, synthetic_film):
+    """A torrent without trackers, beside a copy of synthetic_film."""
+    return write_torrent(shutil.copy(synthetic_film.path, tmp_path / "film.mkv"))
 
 
 @pytest.fixture

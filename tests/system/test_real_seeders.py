@@ -1,4 +1,4 @@
-"""A film plays from a magnet link when a stock BitTorrent client is the only seeder."""
+"""A film plays when a stock BitTorrent client is its only peer."""
 
 import shutil
 from urllib.parse import quote
@@ -6,14 +6,18 @@ from urllib.parse import quote
 import libtorrent
 import pytest
 
+from harness import make_synthetic_film, wait_until
+from harness.libtorrent_peer import LibtorrentPeer, edit_torrent
 from harness.seeders import (
     Aria2Seeder,
     LibtorrentSeeder,
+    TransmissionLeecher,
     TransmissionSeeder,
     find_free_port,
     run_tracker,
     write_torrent,
 )
+from harness.swarm_servers import answer_announces, run_http_server, run_lossy_udp_relay
 
 
 @pytest.fixture
@@ -27,8 +31,12 @@ def release(tmp_path, synthetic_film):
     return directory
 
 
+def make_magnet(torrent_path):
+    return libtorrent.make_magnet_uri(libtorrent.torrent_info(str(torrent_path)))
+
+
 def assert_film_plays(environment, host, film, seeder_type, torrent_path, tracker_scheme):
-    magnet = libtorrent.make_magnet_uri(libtorrent.torrent_info(str(torrent_path)))
+    magnet = make_magnet(torrent_path)
     port = find_free_port()
     environment.start_process(seeder_type(torrent_path, port))
     with run_tracker(tracker_scheme, port) as tracker_url:
@@ -53,3 +61,87 @@ def test_film_plays_from_one_seeder(
 @pytest.mark.parametrize("flags", [libtorrent.create_torrent.v2_only, 0], ids=["v2", "hybrid"])
 def test_film_plays_from_a_torrent_with_hash_trees(environment, host, synthetic_film, release, flags):
     assert_film_plays(environment, host, synthetic_film, LibtorrentSeeder, write_torrent(release, flags), "http")
+
+
+def add_film_with_peer(host, magnet, endpoint, query=""):
+    """Return the film's id once it is indexed."""
+    body = {"magnet": f"{magnet}&x.pe={endpoint[0]}:{endpoint[1]}"}
+    film_id = host.call_api("POST", "/v1/films" + query, json=body)["film_id"]
+    assert host.wait_until_indexed(film_id)["state"] == "ready"
+    return film_id
+
+
+def test_film_plays_from_transmission_over_a_lossy_utp_link(environment, host, synthetic_film, release):
+    torrent_path, port = write_torrent(release), find_free_port()
+    magnet = make_magnet(torrent_path)
+    environment.start_process(TransmissionSeeder(torrent_path, port))
+    with run_lossy_udp_relay(("127.0.0.1", port), 0.02) as relay:
+        viewing = host.open_viewing(add_film_with_peer(host, magnet, relay), 400)
+
+        assert viewing.fetch_segment(200) == synthetic_film.compute_reference("360p", 200)
+
+
+def test_two_episodes_share_one_connection(environment, tmp_path):
+    host = environment.start_host({"swarm.listen_port": find_free_port()})
+    (tmp_path / "season").mkdir()
+    episodes = [make_synthetic_film(tmp_path / "season" / f"{seed}.mkv", seed=seed) for seed in (1, 2)]
+    torrent_path = write_torrent(tmp_path / "season")
+    files = libtorrent.torrent_info(str(torrent_path)).files()
+    episodes.sort(key=lambda film: [files.file_name(0), files.file_name(1)].index(film.path.name))
+    seeder = LibtorrentPeer(torrent_path, upload_rate_limit=1_000_000)
+
+    viewings = [
+        host.open_viewing(add_film_with_peer(host, make_magnet(torrent_path), seeder.endpoint, f"?file_index={index}"), 400)
+        for index in (0, 1)
+    ]
+
+    for viewing, episode in zip(viewings, episodes):
+        assert viewing.fetch_segment(200) == episode.compute_reference("360p", 200)
+    assert len(seeder.torrent.get_peer_info()) == 1
+    assert not host.list_events("swarm_unavailable")
+
+
+def test_a_downloading_transmission_supplies_right_bytes(environment, host, synthetic_film, torrent_path):
+    """Transmission keeps the blocks of an incomplete file in its write cache."""
+    (torrent_path.parent / "leecher").mkdir()
+    port = find_free_port()
+    leecher_torrent_path = shutil.copy(torrent_path, torrent_path.parent / "leecher" / "film.torrent")
+    environment.start_process(TransmissionLeecher(leecher_torrent_path, port))
+    with torrent_path.with_suffix(".mkv").open("r+b") as film:
+        film.seek(synthetic_film.path.stat().st_size // 4)
+        film.write(b"a piece that nobody has")
+    supplier = LibtorrentPeer(torrent_path, enable_outgoing_utp=False)
+    supplier.torrent.connect_peer(("127.0.0.1", port))
+    wait_until(lambda: supplier.torrent.status().total_payload_upload >= supplier.torrent.status().total_done, "upload")
+    del supplier
+
+    with run_http_server(answer_announces([("127.0.0.1", port)])) as tracker:
+        film_id = host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
+        viewing = host.open_viewing(film_id, 400)
+        for index in range(200, 205):
+            assert viewing.fetch_segment(index) == synthetic_film.compute_reference("360p", index)
+
+    assert not host.list_events("peer_banned")
+    assert "playhead_swarm_hash_failures_total" not in host.send_request("GET", "/metrics").text
+
+
+def test_a_choking_swarm_is_not_reported_as_dead(host, synthetic_film, torrent_path):
+    seeder = LibtorrentPeer(torrent_path, allowed_fast_set_size=0, unchoke_interval=1, optimistic_unchoke_interval=1)
+    with run_http_server(answer_announces([seeder.endpoint])) as tracker:
+        film_id = host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
+        seeder.session.apply_settings({"unchoke_slots_limit": 0})
+        choked = libtorrent.peer_info.choked
+        wait_until(lambda: all(peer.flags & choked for peer in seeder.torrent.get_peer_info()), "the choke")
+        viewing = host.open_viewing(film_id, 401)
+
+        def find_reason():
+            reason = viewing.request_path("status").json().get("reason", "")
+            return reason if reason.startswith("swarm_") else None
+
+        assert wait_until(find_reason, "the state of the swarm") == "swarm_choked"
+        assert host.call_api("GET", f"/v1/films/{film_id}/activity")["swarm"]["state"] == "choked"
+        assert "playhead_swarm_choked_films 1" in host.send_request("GET", "/metrics").text
+
+        seeder.session.apply_settings({"unchoke_slots_limit": 8})
+        assert viewing.fetch_segment(200) == synthetic_film.compute_reference("360p", 200)
+    assert not host.list_events("swarm_unavailable")

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import libtorrent
 
-from .process import Process
+from .process import Json, Process
 
 LOOPBACK = "127.0.0.1"
 ANNOUNCE_INTERVAL_S = 5
@@ -96,6 +96,7 @@ class Aria2Seeder(Seeder):
 
 class TransmissionSeeder(Seeder):
     READY_TEXT = "Verification is done"
+    SETTINGS: Json = {}
 
     def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
         settings = {
@@ -106,11 +107,18 @@ class TransmissionSeeder(Seeder):
             "watch-dir": str(torrent_path.parent),
             "watch-dir-enabled": True,
             **{f"{feature}-enabled": False for feature in ("dht", "lpd", "port-forwarding", "rpc")},
+            **self.SETTINGS,
         }
         config_directory = torrent_path.with_name("transmission")
         config_directory.mkdir()
         (config_directory / "settings.json").write_text(json.dumps(settings))
         return ["transmission-daemon", "--foreground", "--log-debug", "--config-dir", config_directory]
+
+
+class TransmissionLeecher(TransmissionSeeder):
+    """Keeps what it downloads in its write cache, and uploads so slowly that a host's requests are short."""
+
+    SETTINGS = {"cache-size-mb": 256, "speed-limit-up": 150, "speed-limit-up-enabled": True}
 
 
 class LibtorrentSeeder(Seeder):

@@ -4,6 +4,8 @@
 #include <libtorrent/torrent_status.hpp>
 
 #include "seeder.hpp"
+#include "swarm/libtorrent/bencoding.hpp"
+#include "swarm/transport/byte_order.hpp"
 #include "swarm_host.hpp"
 
 namespace playhead {
@@ -29,6 +31,15 @@ class ConnectivityTest : public testing::Test {
   /// Returns whether the film arrives. The host stays in the swarm.
   bool fetch_film(const std::string& magnet) {
     source = host.emplace(data.get_path(), options).open_source({.magnet = magnet});
+    return host->read_range(*source, whole_film) == film;
+  }
+
+  bool fetch_film_from_incoming_peer(const LibtorrentPeer& seeder) {
+    const std::uint16_t port = find_free_port();
+    options.listen_port = port;
+    source = host.emplace(data.get_path(), options).open_source({torrent.get_metainfo()});
+    host->wait_for_metadata(*source);
+    seeder.get_torrent().connect_peer({lt::address_v4::loopback(), port});
     return host->read_range(*source, whole_film) == film;
   }
 
@@ -110,17 +121,111 @@ TEST_F(ConnectivityTest, RemembersThePeersOfASwarmThatItLeft) {
 }
 
 TEST_F(ConnectivityTest, FetchesFromAPeerThatConnectsToTheHost) {
-  const std::uint16_t port = find_free_port();
-  options.listen_port = port;
+  settings.set_bool(Pack::enable_outgoing_utp, false);
   settings.set_int(Pack::out_enc_policy, Pack::pe_forced);
   settings.set_int(Pack::allowed_enc_level, Pack::pe_rc4);
+
+  EXPECT_TRUE(fetch_film_from_incoming_peer(LibtorrentPeer(torrent, torrent.get_directory(), settings)));
+}
+
+TEST_F(ConnectivityTest, FetchesOverUtpWithEncryptionFromAPeerThatConnectsToTheHost) {
+  options.require_encryption = true;
+  settings.set_bool(Pack::enable_outgoing_tcp, false);
+  settings.set_int(Pack::out_enc_policy, Pack::pe_forced);
   const LibtorrentPeer seeder(torrent, torrent.get_directory(), settings);
-  source = host.emplace(data.get_path(), options).open_source({torrent.get_metainfo()});
+
+  EXPECT_TRUE(fetch_film_from_incoming_peer(seeder));
+  EXPECT_TRUE(get_only_peer(seeder).flags & lt::peer_info::utp_socket);
+  EXPECT_TRUE(get_only_peer(seeder).flags & lt::peer_info::rc4_encrypted);
+}
+
+TEST_F(ConnectivityTest, ConnectsAgainToAPeerThatClosedTheConnection) {
+  const LibtorrentPeer seeder(torrent, torrent.get_directory());
+  source = host.emplace(data.get_path(), options).open_source({.magnet = seeder.get_magnet()});
   host->wait_for_metadata(*source);
 
-  seeder.get_torrent().connect_peer({lt::address_v4::loopback(), port});
+  seeder.get_torrent().pause();
+  host->wait_until([&] { return seeder.get_torrent().status().num_peers == 0; });
+  seeder.get_torrent().resume();
 
   EXPECT_TRUE(host->read_range(*source, whole_film) == film);
+}
+
+TEST_F(ConnectivityTest, TakesAFreePortIfTheConfiguredOneIsInUse) {
+  LibtorrentPeer seeder(torrent, torrent.get_directory());
+  options.listen_port = seeder.get_session().listen_port();
+
+  EXPECT_TRUE(fetch_film(seeder.get_magnet()));
+}
+
+TEST_F(ConnectivityTest, SendsNothingToARefusedNodeThatTheDhtNames) {
+  lt::io_context context;
+  lt::udp::socket node(context, {lt::address_v4::loopback(), 0});
+  lt::udp::socket refused_node(context, {lt::address_v4::loopback(), 0});
+  lt::udp::socket allowed_node(context, {lt::address_v4::loopback(), 0});
+  options.dht_bootstrap_nodes = {fmt::format("127.0.0.1:{}", node.local_endpoint().port())};
+  host.emplace(data.get_path(), options);
+  host->get_swarm().set_fleet_addresses({fmt::format("localhost:{}", refused_node.local_endpoint().port())});
+  source = host->open_source({torrent.get_metainfo()});
+  source->set_demands({{whole_film, Urgency::waiting}}, 400'000);
+  host->wait_until([&] { return node.available() > 0; });
+  std::string query(1500, 0);
+  lt::udp::endpoint sender;
+  node.receive_from(boost::asio::buffer(query), sender);
+
+  lt::entry reply;
+  reply["t"] = std::string(find_string(bdecode_dictionary(query), "t"));
+  reply["r"]["id"] = std::string(20, 'a');
+  for (const lt::udp::socket* other : {&refused_node, &allowed_node}) {
+    reply["r"]["nodes"].string() += std::string(20, 'b') + encode_integer<4>(0x7f000001) + encode_integer<2>(other->local_endpoint().port());
+  }
+  node.send_to(boost::asio::buffer(bencode(reply)), sender);
+
+  host->wait_until([&] { return allowed_node.available() > 0 && source->get_status().is_unavailable; });
+  EXPECT_EQ(refused_node.available(), 0);
+}
+
+TEST_F(ConnectivityTest, APrivateTorrentDoesNotUseTheDht) {
+  lt::io_context context;
+  const lt::udp::socket node(context, {lt::address_v4::loopback(), 0});
+  options.dht_bootstrap_nodes = {fmt::format("127.0.0.1:{}", node.local_endpoint().port())};
+  lt::entry metainfo(bdecode_dictionary(torrent.get_metainfo().view()));
+  metainfo["info"]["private"] = 1;
+
+  source = host.emplace(data.get_path(), options).open_source({Bytes(bencode(metainfo))});
+  source->set_demands({{whole_film, Urgency::waiting}}, 400'000);
+
+  host->wait_until([&] { return source->get_status().state == SwarmState::no_peers; });
+  EXPECT_EQ(node.available(), 0);
+}
+
+TEST_F(ConnectivityTest, GoesOnAfterEachPeriodicTaskHasFailed) {
+  const LibtorrentPeer seeder(torrent, torrent.get_directory());
+  std::map<std::string, std::atomic<int>> resume_counts;
+  for (const char* task : {"swarm.update_session", "swarm.update_torrent"}) {
+    resume_counts[task] = 0;
+  }
+  host.emplace(data.get_path(), options, StoreOptions(), [&resume_counts](const std::string& task) {
+    if (++resume_counts.at(task) == 1) {
+      throw std::runtime_error("injected failure");
+    }
+  });
+
+  source = host->open_source({.magnet = seeder.get_magnet()});
+
+  host->wait_until([&] { return resume_counts.at("swarm.update_session") > 1; });
+  EXPECT_NO_THROW(host->wait_until([&] { return source->get_status().peer_count == 1; }));
+  source.reset();
+  host.reset();
+}
+
+TEST_F(ConnectivityTest, UploadsOverTcp) {
+  settings.set_bool(Pack::enable_outgoing_utp, false);
+  const LibtorrentPeer leecher = connect_leecher();
+
+  host->wait_until([&] { return leecher.get_torrent().status().is_seeding; });
+
+  EXPECT_EQ(leecher.get_torrent().status().total_failed_bytes, 0);
 }
 
 TEST_F(ConnectivityTest, UploadsNoFasterThanTheLimit) {

@@ -63,6 +63,36 @@ TEST_P(FilmSourceTest, ServesTwoFilesOfOneTorrentAtOnce) {
   EXPECT_TRUE(host.read_range(*film_source, {0, 100}) == film.substr(0, 100));
 }
 
+TEST_P(FilmSourceTest, ReadsOtherFilesOverTheFilmsConnectionAndStoresThemWithIt) {
+  SwarmHost host(data.get_path(), options);
+  const FilmId film_id = identify_torrent(magnet);
+  const auto film_source = host.open_source(magnet);
+  const auto notes_source = host.get_swarm().open_file(film_id, magnet, torrent.find_file_index("a.txt"));
+  const auto extras_source = host.get_swarm().open_file(film_id, magnet, torrent.find_file_index("z.zip"));
+
+  EXPECT_TRUE(host.read_range(*extras_source, {0, 4'000'000}) == extras);
+  EXPECT_TRUE(host.read_range(*notes_source, whole_film) == notes);
+  EXPECT_TRUE(host.read_range(*film_source, whole_film) == film);
+  EXPECT_EQ(seeder.get_torrent().status().num_peers, 1);
+  EXPECT_THAT(list_file_names(data.get_path() / "source"), testing::ElementsAre(film_id.value));
+
+  host.get_swarm().remove_film(film_id);
+  EXPECT_THAT([&] { host.read_range(*notes_source, whole_film); }, throws_error(ErrorCode::not_found));
+}
+
+TEST_P(FilmSourceTest, AFileThatClosesOrFailsLeavesTheOthersOpen) {
+  SwarmHost host(data.get_path(), options);
+  auto notes_source = host.open_source({.magnet = magnet.magnet, .file_index = torrent.find_file_index("a.txt")});
+  const auto film_source = host.open_source(magnet);
+  const auto missing_source = host.get_swarm().open_file(identify_torrent(magnet), magnet, 99);
+
+  EXPECT_THAT([&] { host.wait_for_metadata(*missing_source); }, throws_error(ErrorCode::invalid_torrent));
+  EXPECT_TRUE(host.read_range(*notes_source, whole_film) == notes);
+  notes_source.reset();
+
+  EXPECT_TRUE(host.read_range(*film_source, whole_film) == film);
+}
+
 TEST_P(FilmSourceTest, FetchesDemandedRangesWithoutARead) {
   SwarmHost host(data.get_path(), options);
   const auto source = host.open_source(magnet);

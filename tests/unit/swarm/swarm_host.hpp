@@ -9,10 +9,10 @@ namespace playhead {
 /// A loopback-only Swarm with its loop and storage, driven by blocking calls that are cancelled after a timeout.
 class SwarmHost {
  public:
-  SwarmHost(const std::filesystem::path& data_directory, SwarmOptions options, StoreOptions store_options = {})
+  SwarmHost(const std::filesystem::path& data_directory, SwarmOptions options, StoreOptions store_options = {}, EventLoop::Failpoint failpoint = {})
       : storage_(loop_, data_directory, store_options) {
     options.loopback_only = true;
-    swarm_ = make_swarm(loop_, storage_.get_quota(), data_directory, options);
+    swarm_ = make_swarm(loop_, storage_.get_quota(), data_directory, options, std::move(failpoint));
   }
   SwarmHost(const SwarmHost&) = delete;
   SwarmHost& operator=(const SwarmHost&) = delete;

@@ -1,0 +1,84 @@
+"""Whom a torrent can make a host contact. Every address here is a loopback server of the test."""
+
+from urllib.parse import urlsplit
+
+import psutil
+import pytest
+
+from harness import Host, wait_until
+from harness.libtorrent_peer import LibtorrentPeer, edit_torrent
+from harness.swarm_servers import answer_announces, redirect_to, run_http_server
+
+
+@pytest.fixture
+def service():
+    """Stands for a private service."""
+    with run_http_server(lambda _request: (200, {}, b"private")) as server:
+        yield server
+
+
+def start_unconfined_host(environment, config=None):
+    """Start a host with the default address filter, but without the features that would leave loopback."""
+    features = {"swarm.dht_bootstrap_nodes": [], "swarm.local_discovery": False, "swarm.port_mapping": False}
+    host = Host(environment.directory, "host", features | (config or {}))
+    host.command.remove("--loopback-only")
+    return environment.start_process(host)
+
+
+def get_endpoint(server):
+    return urlsplit(server.url).hostname, urlsplit(server.url).port
+
+
+@pytest.mark.parametrize("route", ["address", "name", "redirect"])
+def test_trackers_web_seeds_and_peers_cannot_reach_a_loopback_service(environment, torrent_path, service, route):
+    host = start_unconfined_host(environment)
+    with (
+        run_http_server(answer_announces([get_endpoint(service)]), "127.1.0.1") as tracker,
+        run_http_server(redirect_to(service.url), "127.1.0.1") as redirector,
+    ):
+        urls = {"address": service.url, "name": service.url.replace("127.0.0.1", "localhost")}
+        url = urls.get(route, redirector.url)
+        tiers = [[tracker.url + "/announce"], [url + "/announce"]]
+        host.post_torrent(edit_torrent(torrent_path, "added", {"announce-list": tiers, "url-list": url + "/"}))
+        detail = host.wait_for_event("swarm_unavailable").get("detail", "")
+
+    assert service.connection_count == 0
+    assert detail.count("swarm.allowed_networks does not list it") == 3, detail
+
+
+def test_a_seeder_in_an_allowed_network_is_used(environment, torrent_path, service):
+    host = start_unconfined_host(environment, {"swarm.allowed_networks": ["127.0.0.2/31"]})
+    seeder = LibtorrentPeer(torrent_path, "127.0.0.2")
+    with run_http_server(answer_announces([get_endpoint(service), seeder.endpoint]), "127.0.0.3") as tracker:
+        host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
+
+    assert service.connection_count == 0
+
+
+@pytest.mark.parametrize("target", ["etcd", "host"])
+def test_the_fleet_is_not_contacted_even_in_an_allowed_network(environment, torrent_path, target):
+    cluster = environment.start_cluster(2)
+    url = cluster.etcd.url if target == "etcd" else cluster.hosts[1].url
+
+    cluster.hosts[0].post_torrent(edit_torrent(torrent_path, "added", {"announce": url + "/announce"}))
+
+    failures = wait_until(
+        lambda: [event for host in cluster.hosts for event in host.list_events("tracker_failed")], "the refusal"
+    )
+    assert failures[0]["message"].endswith("is not contacted: it is the address of etcd or of a host's API")
+
+
+def test_the_documented_swarm_plays_and_only_the_documented_ports_listen(environment, synthetic_film, swarm):
+    host = start_unconfined_host(environment)
+
+    viewing = host.open_viewing(host.add_film(swarm.torrent_path))
+
+    assert viewing.fetch_segment(0) == synthetic_film.compute_reference("360p", 0)
+    swarm_port = int(host.wait_for_event("swarm_listening")["address"].rpartition(":")[2])
+    sockets = [entry for entry in psutil.Process(host.pid).connections() if entry.status in ("LISTEN", "NONE")]
+    assert sorted(entry.laddr.port for entry in sockets) == sorted([urlsplit(host.url).port, swarm_port, swarm_port])
+
+
+def test_an_invalid_network_is_named_at_the_start(environment):
+    with pytest.raises(AssertionError, match="swarm.allowed_networks: .*192.168.1.0/33"):
+        environment.start_host({"swarm.allowed_networks": ["192.168.1.0/33"]})

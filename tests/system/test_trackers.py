@@ -1,0 +1,58 @@
+"""What a host tells trackers, and which of them it asks."""
+
+import time
+
+from harness import wait_until
+from harness.libtorrent_peer import LibtorrentPeer, edit_torrent
+from harness.swarm_servers import answer_announces, run_http_server
+
+
+def test_the_last_announce_has_the_true_counters(environment, synthetic_film, torrent_path):
+    host = environment.start_host({"owner.prefetch_whole_film": True})
+    seeder = LibtorrentPeer(torrent_path)
+    size = synthetic_film.path.stat().st_size
+    with run_http_server(answer_announces([seeder.endpoint], min_interval=900)) as tracker:
+        host.open_viewing(host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"})))
+        wait_until(lambda: len(list(host.data_directory.rglob("*.piece"))) * 256 * 1024 >= size, "the whole film")
+        host.stop()
+
+    started, stopped = tracker.list_announces()
+    assert (started["event"], started["downloaded"], started["left"]) == ("started", "0", str(size))
+    assert (stopped["event"], stopped["uploaded"], stopped["left"]) == ("stopped", "0", "0")
+    assert size <= int(stopped["downloaded"]) <= 1.1 * size
+
+
+def test_a_swarm_without_peers_obeys_the_minimum_interval(host, torrent_path):
+    with run_http_server(answer_announces([], min_interval=900)) as tracker:
+        host.post_torrent(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
+        host.wait_for_event("swarm_unavailable")
+        time.sleep(6)
+
+        assert [announce["event"] for announce in tracker.list_announces()] == ["started"]
+
+
+def test_a_private_torrent_uses_only_its_first_working_tracker(host, torrent_path):
+    private_path = edit_torrent(torrent_path, "private", {}, is_private=True)
+    seeder = LibtorrentPeer(private_path)
+    with (
+        run_http_server(answer_announces([], failure_reason="unknown passkey")) as refusing,
+        run_http_server(answer_announces([seeder.endpoint])) as working,
+        run_http_server(answer_announces([seeder.endpoint])) as backup,
+    ):
+        tiers = [[tracker.url + "/secret-passkey/announce"] for tracker in (refusing, working, backup)]
+        host.add_film(edit_torrent(private_path, "added", {"announce-list": tiers}))
+
+        assert [len(tracker.targets) for tracker in (refusing, working, backup)] == [1, 1, 0]
+    assert host.wait_for_event("tracker_failed")["message"] == "tracker 127.0.0.1: unknown passkey"
+    assert "secret-passkey" not in host.read_log()
+
+
+def test_a_tracker_that_is_added_to_an_open_film_is_used(host, torrent_path):
+    seeder = LibtorrentPeer(torrent_path)
+    with run_http_server(answer_announces([])) as empty, run_http_server(answer_announces([seeder.endpoint])) as new:
+        host.post_torrent(edit_torrent(torrent_path, "first", {"announce": empty.url + "/announce"}))
+        wait_until(lambda: empty.targets, "the first announce")
+
+        host.add_film(edit_torrent(torrent_path, "second", {"announce": new.url + "/announce"}))
+
+        assert "stopped" not in [announce.get("event") for announce in empty.list_announces()]

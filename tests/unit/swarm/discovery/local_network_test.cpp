@@ -1,0 +1,86 @@
+#include <future>
+#include <thread>
+
+#include <boost/asio/io_context.hpp>
+#include <gmock/gmock.h>
+
+#include "core/future.hpp"
+#include "net/http/http_server.hpp"
+#include "swarm/discovery/local_discovery.hpp"
+#include "swarm/discovery/port_mapping.hpp"
+#include "swarm/transport/byte_order.hpp"
+
+// Loopback servers stand for the multicast group and the router.
+namespace playhead {
+namespace {
+
+namespace ip = boost::asio::ip;
+
+/// Returns an address that no other test uses, since the ports are fixed.
+IpAddress make_private_loopback_address() { return ip::address_v4(0x7f800000 + ::getpid()); }
+
+TEST(LocalDiscovery, ReportsThePeersOfOtherClientsButNotItself) {
+  EventLoop loop;
+  const Endpoint group(make_private_loopback_address(), 6771);
+  LocalDiscovery other(loop, group, 1111);
+  // The socket that was bound last receives the unicast datagrams.
+  LocalDiscovery discovery(loop, group, 2222);
+  std::vector<std::pair<std::string, std::uint16_t>> peers;
+  const Subscription subscription = discovery.subscribe([&](const std::string& info_hash, const Endpoint& peer) {
+    peers.emplace_back(info_hash, peer.port());
+    loop.stop();
+  });
+
+  discovery.announce(std::string(20, 'a'));
+  other.announce(std::string(20, 'b'));
+  const Subscription timeout = loop.schedule(loop.now() + 30s, [&loop] { loop.stop(); });
+  loop.run();
+
+  EXPECT_THAT(peers, testing::ElementsAre(std::pair(std::string(20, 'b'), 1111)));
+}
+
+TEST(PortMapping, MapsTcpAndUdpByNatPmp) {
+  boost::asio::io_context context;
+  ip::udp::socket router(context, {make_private_loopback_address(), 5351});
+  auto is_mapped = std::async([] { return map_port_by_nat_pmp(6881, 1h, make_private_loopback_address().to_string()); });
+
+  for (const char protocol : {2, 1}) {
+    std::string request(12, 0);
+    ip::udp::endpoint client;
+    while (request[1] != protocol) {
+      router.receive_from(boost::asio::buffer(request), client);
+    }
+    EXPECT_EQ(request.substr(4), encode_integer<2>(6881) + encode_integer<2>(6881) + encode_integer<4>(3600));
+    router.send_to(boost::asio::buffer(encode_integer<2>(128 + protocol) + encode_integer<6>(0) + request.substr(4)), client);
+  }
+
+  EXPECT_TRUE(is_mapped.get());
+}
+
+TEST(PortMapping, MapsTcpAndUdpByUpnp) {
+  EventLoop loop;
+  HttpServer router(loop, {"127.0.0.1", 0}, {.thread_count = 1});
+  std::vector<std::string> calls;
+  router.start({.handle_request = [&calls](HttpRequest request, std::stop_token) -> Task<HttpResponse> {
+                  if (request.target == "/control") {
+                    calls.emplace_back(request.body);
+                  }
+                  co_return HttpResponse{.body = Bytes(
+                      "<root><service><serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>"
+                      "<controlURL>/control</controlURL></service></root>")};
+                },
+                .allows_upload = [](const HttpRequest&) { return false; }});
+  const std::string url = fmt::format("http://{}/root.xml", router.get_address().to_string());
+
+  EXPECT_TRUE(run_until_complete(loop, run_blocking(loop, [&url] { return map_port_by_upnp(6881, 1h, url); })));
+
+  const auto maps = [](const std::string& protocol) {
+    return testing::ContainsRegex("ExternalPort>6881<.*Protocol>" + protocol + "<.*InternalPort>6881<.*Client>127.0.0.1<.*Duration>3600<");
+  };
+  EXPECT_THAT(calls, testing::ElementsAre(maps("TCP"), maps("UDP")));
+  router.stop();
+  loop.shut_down();
+}
+
+}  // namespace
+}  // namespace playhead

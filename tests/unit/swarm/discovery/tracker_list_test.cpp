@@ -1,0 +1,158 @@
+#include "swarm/discovery/tracker_list.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/error_matchers.hpp"
+#include "support/virtual_time.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+/// A tracker's URL is its name. Every tracker works unless it is in `failing_trackers`.
+class TrackerListTest : public testing::Test, TrackerList::Listener {
+ protected:
+  ~TrackerListTest() override { loop.shut_down(); }
+
+  void join(const std::vector<std::vector<std::string>>& tiers = {}) {
+    trackers.add_tiers(tiers);
+    trackers.join(*this);
+  }
+
+  /// Returns the announces of the next `duration`, as "name:event".
+  std::vector<std::string> advance(Duration duration) {
+    for (const TimePoint end = time.now() + duration; time.now() < end; time.advance(500ms)) {
+      trackers.update();
+    }
+    return std::exchange(announces_, {});
+  }
+
+  VirtualTime time;
+  EventLoop& loop = time.add_loop();
+  TrackerList trackers{loop, "hash", std::bind_front(&TrackerListTest::announce, this)};
+  AnnounceReply reply{.interval = 30min, .minimum_interval = 15min};
+  std::set<std::string> failing_trackers;
+  TransferCounters reported_counters;
+  int change_count = 0;
+
+ private:
+  Task<AnnounceReply> announce(AnnounceRequest request, std::stop_token stop) {
+    const std::array events{"", "completed", "started", "stopped"};
+    announces_.push_back(request.url + ":" + events.at(static_cast<std::size_t>(request.event)));
+    reported_counters = request.counters;
+    co_await loop.sleep_for(100ms, std::move(stop));
+    if (failing_trackers.contains(request.url)) {
+      throw Error(ErrorCode::timeout, "no reply");
+    }
+    co_return reply;
+  }
+
+  void on_tracker_peers(const std::vector<Endpoint>& /*peers*/) override {}
+  void on_tracker_change() override { ++change_count; }
+  void on_tracker_failure(const Error& /*error*/) override {}
+
+  std::vector<std::string> announces_;
+};
+
+TEST_F(TrackerListTest, AnnouncesAtTheIntervalAndNeverWithinTheMinimumInterval) {
+  join({{"a"}});
+  EXPECT_THAT(advance(30min), ElementsAre("a:started"));
+  EXPECT_THAT(advance(2s), ElementsAre("a:"));
+
+  trackers.set_starved(true);
+  trackers.request_peers();
+
+  EXPECT_THAT(advance(15min - 3s), IsEmpty());
+  EXPECT_THAT(advance(3s), ElementsAre("a:"));
+}
+
+TEST_F(TrackerListTest, BacksOffToAMinuteWhileStarvedWithoutAMinimumInterval) {
+  reply.minimum_interval.reset();
+  trackers.set_starved(true);
+  join({{"a"}});
+
+  EXPECT_EQ(advance(6s).size(), 2);
+  advance(2min);
+  EXPECT_THAT(advance(10min).size(), testing::AllOf(testing::Ge(10), testing::Le(20)));
+}
+
+TEST_F(TrackerListTest, JoiningAgainSoonCostsNoAnnounce) {
+  join({{"a"}});
+  advance(3s);
+
+  trackers.leave(1min);
+  EXPECT_THAT(advance(10s), IsEmpty());
+  join({{"a"}});
+  EXPECT_THAT(advance(2min), IsEmpty());
+
+  trackers.leave(1min);
+  EXPECT_FALSE(trackers.is_finished());
+  EXPECT_THAT(advance(62s), ElementsAre("a:stopped"));
+  EXPECT_TRUE(trackers.is_finished());
+}
+
+TEST_F(TrackerListTest, CountsFromTheStartedEventAndReportsCompletionOnce) {
+  trackers.get_counters() = {.uploaded = 1, .downloaded = 2, .left = 100};
+  join({{"a"}});
+  advance(1s);
+  EXPECT_EQ(reported_counters, TransferCounters(0, 0, 100));
+
+  trackers.get_counters() = {.uploaded = 31, .downloaded = 102, .left = 0};
+
+  EXPECT_THAT(advance(61min), ElementsAre("a:completed", "a:"));
+  EXPECT_EQ(reported_counters, TransferCounters(30, 100, 0));
+}
+
+TEST_F(TrackerListTest, APublicTorrentUsesOneTrackerOfEachTierUntilItStarves) {
+  failing_trackers = {"b1", "b2"};
+  join({{"a1", "a2"}, {"b1", "b2", "b3"}});
+
+  const std::vector<std::string> first_announces = advance(5s);
+  const bool is_a1_first = std::ranges::count(first_announces, "a1:started") > 0;
+  EXPECT_THAT(advance(31min), UnorderedElementsAre(is_a1_first ? "a1:" : "a2:", "b3:"));
+
+  trackers.set_starved(true);
+  EXPECT_THAT(advance(1s), UnorderedElementsAre(is_a1_first ? "a2:started" : "a1:started", "b1:started", "b2:started"));
+}
+
+TEST_F(TrackerListTest, APrivateTorrentChangesItsTrackerOnlyAfterAFailure) {
+  trackers.set_private();
+  trackers.set_starved(true);
+  join({{"a"}, {"b"}, {"c"}});
+  EXPECT_THAT(advance(16min), ElementsAre("a:started", "a:"));
+  EXPECT_EQ(change_count, 0);
+
+  failing_trackers = {"a"};
+  EXPECT_THAT(advance(15min), ElementsAre("a:", "b:started", "a:stopped"));
+  EXPECT_EQ(change_count, 1);
+
+  failing_trackers = {};
+  EXPECT_THAT(advance(15min), ElementsAre("b:"));
+}
+
+TEST_F(TrackerListTest, BacksOffWhileEveryTrackerFails) {
+  failing_trackers = {"a", "b"};
+  join({{"a", "b"}});
+
+  EXPECT_EQ(advance(4s).size(), 2);
+  EXPECT_LE(advance(1h).size(), 2 * 12);
+}
+
+TEST(ParseHttpAnnounceReply, ReadsEveryFormOfThePeerList) {
+  const auto list_peers = [](const std::string& body) {
+    std::vector<std::string> peers;
+    std::ranges::transform(parse_http_announce_reply(body).peers, std::back_inserter(peers), format_endpoint);
+    return peers;
+  };
+
+  EXPECT_THAT(list_peers("d5:peers8:ABCD\x01\x02xx6:peers618:" + std::string(15, 0) + "\x01\x01\x03" + "e"),
+              ElementsAre("65.66.67.68:258", "[::1]:259"));
+  EXPECT_THAT(list_peers("d5:peersld2:ip7:1.2.3.44:porti5eed2:ip4:name4:porti6eei7eee"), ElementsAre("1.2.3.4:5"));
+  EXPECT_THAT([] { parse_http_announce_reply("<html>"); }, throws_error(ErrorCode::protocol_mismatch));
+}
+
+}  // namespace
+}  // namespace playhead
