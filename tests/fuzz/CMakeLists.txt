@@ -8,7 +8,13 @@ function(playhead_add_fuzzer name)
   target_link_libraries(${name}_fuzzer PRIVATE -fsanitize=fuzzer,address,undefined ${fuzzer_LIBRARIES})
 endfunction()
 
-playhead_add_fuzzer(swarm_wire SOURCES swarm/peer/wire.cpp swarm/transport/utp_packet.cpp LIBRARIES playhead_swarm_verification)
+playhead_add_fuzzer(swarm_wire SOURCES swarm/peer/connection_base.cpp swarm/peer/handshake.cpp
+                    swarm/peer/metadata_exchange.cpp swarm/peer/peer_stream.cpp swarm/peer/stream_encryption.cpp
+                    swarm/peer/uploader.cpp swarm/peer/wire.cpp swarm/peer/wire_connection.cpp
+                    LIBRARIES playhead_swarm playhead_test_support)
+playhead_add_fuzzer(swarm_datagram SOURCES swarm/discovery/dht_message.cpp swarm/discovery/tracker_protocol.cpp
+                    swarm/transport/endpoint.cpp swarm/transport/ledbat.cpp swarm/transport/utp_packet.cpp
+                    swarm/transport/utp_stream.cpp LIBRARIES playhead_swarm playhead_test_support)
 playhead_add_fuzzer(credential SOURCES core/base64.cpp edge/tokens.cpp edge/viewing_id.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(media_index SOURCES media/media_index.cpp LIBRARIES playhead_media)
 playhead_add_fuzzer(rpc_frame SOURCES net/rpc/rpc_frame.cpp LIBRARIES playhead_net)

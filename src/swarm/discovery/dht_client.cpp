@@ -5,13 +5,13 @@
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
+#include "swarm/discovery/dht_message.hpp"
 #include "swarm/libtorrent/bencoding.hpp"
 #include "swarm/transport/network.hpp"
 
 namespace playhead {
 namespace {
 
-constexpr std::size_t id_size = 20;
 /// Kademlia's k: a lookup ends when this many closest nodes have replied, and announces to them.
 constexpr std::size_t bucket_size = 8;
 /// A node that is silent for this long no longer counts among the closest, although its reply is still used.
@@ -132,22 +132,16 @@ class DhtClient::Lookup {
     if (found == nodes_.end() || found->second.has_replied || found->second.deadline == no_deadline) {
       return;
     }
-    const lt::bdecode_node message = bdecode_dictionary(datagram);
-    const bool is_reply = message && find_string(message, "t") == transaction_id_;
-    const lt::bdecode_node reply = is_reply ? message.dict_find_dict("r") : lt::bdecode_node();
-    const std::string_view id = reply ? find_string(reply, "id") : "";
-    if (id.size() != id_size) {
+    const std::optional<DhtReply> reply = parse_dht_reply(datagram, version_);
+    if (!reply || reply->transaction_id != transaction_id_) {
       return;
     }
-    found->second = {compute_distance(id), found->second.deadline, true, std::string(find_string(reply, "token"))};
-    cache_node(sender, id);
-    std::string_view nodes = find_string(reply, version_ == IpVersion::v4 ? "nodes" : "nodes6");
-    for (const std::size_t size = id_size + get_compact_size(version_); nodes.size() >= size;
-         nodes.remove_prefix(size)) {
-      add_node(parse_compact_endpoints(nodes.substr(id_size, size - id_size), version_).at(0),
-               nodes.substr(0, id_size));
+    found->second = {compute_distance(reply->node_id), found->second.deadline, true, reply->token};
+    cache_node(sender, reply->node_id);
+    for (const auto& [endpoint, id] : reply->nodes) {
+      add_node(endpoint, id);
     }
-    report_peers(reply.dict_find_list("values"));
+    on_peers_(reply->peers);
     arrival_.notify_all();
   }
 
@@ -157,16 +151,6 @@ class DhtClient::Lookup {
       cache_.erase(std::next(cache_.begin(), static_cast<std::ptrdiff_t>(index)));
     }
     cache_[endpoint] = id;
-  }
-
-  void report_peers(const lt::bdecode_node& values) const {
-    std::vector<Endpoint> peers;
-    for (int index = 0; values && index < values.list_size(); ++index) {
-      if (const lt::bdecode_node value = values.list_at(index); value.type() == lt::bdecode_node::string_t) {
-        std::ranges::copy(parse_compact_endpoints(get_string(value), version_), std::back_inserter(peers));
-      }
-    }
-    on_peers_(peers);
   }
 
   Network& network_;
@@ -183,7 +167,7 @@ class DhtClient::Lookup {
 };
 
 DhtClient::DhtClient(Network& network, std::vector<HostAndPort> bootstrap_nodes)
-    : network_(network), node_id_(generate_random_bytes(id_size)), bootstrap_nodes_(std::move(bootstrap_nodes)) {}
+    : network_(network), node_id_(generate_random_bytes(DhtReply::id_size)), bootstrap_nodes_(std::move(bootstrap_nodes)) {}
 
 Task<int> DhtClient::find_peers(std::string info_hash, IpVersion version, std::vector<HostAndPort> extra_nodes,
                                 PeerCallback on_peers, std::stop_token stop) {

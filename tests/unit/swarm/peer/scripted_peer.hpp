@@ -4,7 +4,21 @@
 
 namespace playhead {
 
-/// The other end of a WireConnection, which a test writes for.
+/// A ByteStream whose input a test writes, and whose output it reads.
+struct ScriptedStream final : ByteStream {
+  void deliver_bytes(std::string bytes) const {
+    if (is_open()) {
+      get_observer().on_data(bytes);
+    }
+  }
+  void send(std::string_view bytes) override { output += bytes; }
+  std::int64_t get_unsent_size() override { return std::ssize(output); }
+  void close() override { clear_observer(); }
+
+  std::string output;
+};
+
+/// The other end of a WireConnection.
 class ScriptedPeer {
  public:
   ScriptedPeer(EventLoop& loop, const std::string& peer_id, std::uint16_t port = 1)
@@ -15,25 +29,12 @@ class ScriptedPeer {
                               .peer_id = peer_id,
                               .has_fast_extension = true})) {}
 
-  void send_bytes(std::string bytes) { stream_->deliver_bytes(bytes); }
+  void send_bytes(std::string bytes) { stream_->deliver_bytes(std::move(bytes)); }
   /// Returns what the connection has sent since the last call.
   std::string take_received_bytes() { return std::exchange(stream_->output, {}); }
 
  private:
-  struct Stream final : ByteStream {
-    void deliver_bytes(std::span<char> bytes) const {
-      if (is_open()) {
-        get_observer().on_data(bytes);
-      }
-    }
-    void send(std::string_view bytes) override { output += bytes; }
-    std::int64_t get_unsent_size() override { return std::ssize(output); }
-    void close() override { clear_observer(); }
-
-    std::string output;
-  };
-
-  std::shared_ptr<Stream> stream_ = std::make_shared<Stream>();
+  std::shared_ptr<ScriptedStream> stream_ = std::make_shared<ScriptedStream>();
 
  public:
   std::shared_ptr<WireConnection> connection;
