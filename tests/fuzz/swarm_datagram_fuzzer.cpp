@@ -1,5 +1,4 @@
-#include <fuzzer/FuzzedDataProvider.h>
-
+#include "input_chunks.hpp"
 #include "support/virtual_time.hpp"
 #include "swarm/discovery/dht_message.hpp"
 #include "swarm/discovery/tracker_protocol.hpp"
@@ -24,7 +23,7 @@ struct EchoServer final : DatagramSocket, ByteStream::Observer {
 };
 
 /// Makes the ids and sequence numbers plausible, so that the packets reach the stream.
-void fuzz_utp(FuzzedDataProvider& input) {
+void fuzz_utp(const std::string& input) {
   VirtualTime time;
   EchoServer server;
   std::shared_ptr<ByteStream> stream;
@@ -33,14 +32,13 @@ void fuzz_utp(FuzzedDataProvider& input) {
     server.stream = stream.get();
     stream->set_observer(server);
   });
-  while (input.remaining_bytes() > 0) {
-    const std::string datagram = input.ConsumeRandomLengthString();
+  for (const std::string& datagram : split_input(input)) {
     if (std::optional<UtpPacket> packet = UtpPacket::parse(datagram)) {
       packet->connection_id = packet->type == UtpPacket::Type::syn ? 0 : 1;
       packet->acknowledged = server.last_sequence - packet->acknowledged;
       server.receivers.notify({}, packet->encode());
     }
-    time.advance(input.ConsumeIntegral<std::uint8_t>() * 10ms);
+    time.advance(static_cast<std::uint8_t>(datagram.back()) * 10ms);
   }
   stream.reset();
 }
@@ -50,14 +48,13 @@ void fuzz_utp(FuzzedDataProvider& input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace playhead;
-  const std::string_view datagram(reinterpret_cast<const char*>(data), size);
+  const std::string datagram(data, data + size);
   parse_dht_reply(datagram, IpVersion::v4);
   parse_dht_reply(datagram, IpVersion::v6);
   try {
     parse_http_announce_reply(datagram);
   } catch (const Error&) {
-    FuzzedDataProvider input(data, size);
-    fuzz_utp(input);
+    fuzz_utp(datagram);
   }
   return 0;
 }

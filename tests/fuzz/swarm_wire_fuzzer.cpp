@@ -1,8 +1,8 @@
-#include <fuzzer/FuzzedDataProvider.h>
-
+#include "input_chunks.hpp"
 #include "support/virtual_time.hpp"
 #include "swarm/peer/metadata_exchange.hpp"
 #include "swarm/peer/uploader.hpp"
+#include "swarm/transport/byte_order.hpp"
 #include "unit/swarm/peer/scripted_peer.hpp"
 
 namespace playhead {
@@ -40,8 +40,8 @@ void fuzz_handshake(EventLoop& loop, const std::string& input) {
   loop.shut_down();
 }
 
-/// Sends raw bytes and framed messages to everything that reads a connection.
-void fuzz_messages(VirtualTime& time, EventLoop& loop, FuzzedDataProvider& input) {
+/// Sends each chunk of `input` to everything that reads a connection: as a message, or as raw bytes after an "r".
+void fuzz_messages(VirtualTime& time, EventLoop& loop, const std::string& input) {
   PieceSet stored_pieces;
   stored_pieces.insert(layout.find_pieces(layout.file));
   UploadLimiter limiter(1e9);
@@ -51,7 +51,7 @@ void fuzz_messages(VirtualTime& time, EventLoop& loop, FuzzedDataProvider& input
   });
   uploader.set_layout(layout);
   MetadataExchange exchange(loop, hashes, [](const std::string& /*metadata*/) { std::abort(); });
-  if (input.ConsumeBool()) {
+  if (input.starts_with('m')) {
     exchange.set_metadata(Bytes("metadata"));
   }
   CheckingObserver observer;
@@ -62,10 +62,8 @@ void fuzz_messages(VirtualTime& time, EventLoop& loop, FuzzedDataProvider& input
   peer.connection->set_layout(layout);
   peer.connection->set_observer(observer);
   peer.connection->send_request({3, 8});
-  while (input.remaining_bytes() > 0) {
-    const auto id = input.ConsumeIntegralInRange<std::uint8_t>(0, 25);
-    const std::string body = input.ConsumeRandomLengthString();
-    peer.send_bytes(id == 25 ? body : encode_message(MessageId{id}, {}, body));
+  for (const std::string& chunk : split_input(input)) {
+    peer.send_bytes(chunk.starts_with('r') ? chunk.substr(1) : encode_integer<4>(chunk.size()) + chunk);
     peer.take_received_bytes();
     uploader.update();
     exchange.update();
@@ -77,13 +75,10 @@ void fuzz_messages(VirtualTime& time, EventLoop& loop, FuzzedDataProvider& input
 }  // namespace playhead
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  FuzzedDataProvider input(data, size);
+  const std::string input(data, data + size);
   playhead::VirtualTime time;
   playhead::EventLoop& loop = time.add_loop();
-  if (input.ConsumeBool()) {
-    playhead::fuzz_handshake(loop, input.ConsumeRemainingBytesAsString());
-  } else {
-    playhead::fuzz_messages(time, loop, input);
-  }
+  playhead::fuzz_messages(time, loop, input);
+  playhead::fuzz_handshake(loop, input);
   return 0;
 }

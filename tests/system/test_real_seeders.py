@@ -91,7 +91,9 @@ def test_two_episodes_share_one_connection(environment, tmp_path):
     seeder = LibtorrentPeer(torrent_path, upload_rate_limit=1_000_000)
 
     viewings = [
-        host.open_viewing(add_film_with_peer(host, make_magnet(torrent_path), seeder.endpoint, f"?file_index={index}"), 400)
+        host.open_viewing(
+            add_film_with_peer(host, make_magnet(torrent_path), seeder.endpoint, f"?file_index={index}"), 400
+        )
         for index in (0, 1)
     ]
 
@@ -113,7 +115,7 @@ def test_a_downloading_transmission_supplies_right_bytes(environment, host, synt
     supplier = LibtorrentPeer(torrent_path, enable_outgoing_utp=False)
     supplier.torrent.connect_peer(("127.0.0.1", port))
     wait_until(lambda: supplier.torrent.status().total_payload_upload >= supplier.torrent.status().total_done, "upload")
-    del supplier
+    supplier.session.pause()
 
     with run_http_server(answer_announces([("127.0.0.1", port)])) as tracker:
         film_id = host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))

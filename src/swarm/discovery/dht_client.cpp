@@ -167,7 +167,9 @@ class DhtClient::Lookup {
 };
 
 DhtClient::DhtClient(Network& network, std::vector<HostAndPort> bootstrap_nodes)
-    : network_(network), node_id_(generate_random_bytes(DhtReply::id_size)), bootstrap_nodes_(std::move(bootstrap_nodes)) {}
+    : network_(network),
+      node_id_(generate_random_bytes(DhtReply::id_size)),
+      bootstrap_nodes_(std::move(bootstrap_nodes)) {}
 
 Task<int> DhtClient::find_peers(std::string info_hash, IpVersion version, std::vector<HostAndPort> extra_nodes,
                                 PeerCallback on_peers, std::stop_token stop) {

@@ -9,7 +9,8 @@ namespace playhead {
 /// A loopback-only Swarm with its loop and storage, driven by blocking calls that are cancelled after a timeout.
 class SwarmHost {
  public:
-  SwarmHost(const std::filesystem::path& data_directory, SwarmOptions options, StoreOptions store_options = {}, EventLoop::Failpoint failpoint = {})
+  SwarmHost(const std::filesystem::path& data_directory, SwarmOptions options, StoreOptions store_options = {},
+            EventLoop::Failpoint failpoint = {})
       : storage_(loop_, data_directory, store_options) {
     options.loopback_only = true;
     swarm_ = make_swarm(loop_, storage_.get_quota(), data_directory, options, std::move(failpoint));

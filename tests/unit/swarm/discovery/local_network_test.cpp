@@ -42,40 +42,45 @@ TEST(LocalDiscovery, ReportsThePeersOfOtherClientsButNotItself) {
 TEST(PortMapping, MapsTcpAndUdpByNatPmp) {
   boost::asio::io_context context;
   ip::udp::socket router(context, {make_private_loopback_address(), 5351});
-  auto is_mapped = std::async([] { return map_port_by_nat_pmp(6881, 1h, make_private_loopback_address().to_string()); });
+  auto is_mapped =
+      std::async([] { return map_port_by_nat_pmp(6881, 1h, make_private_loopback_address().to_string()); });
 
-  for (const char protocol : {2, 1}) {
+  for (const int protocol : {2, 1}) {
     std::string request(12, 0);
     ip::udp::endpoint client;
     while (request[1] != protocol) {
       router.receive_from(boost::asio::buffer(request), client);
     }
     EXPECT_EQ(request.substr(4), encode_integer<2>(6881) + encode_integer<2>(6881) + encode_integer<4>(3600));
-    router.send_to(boost::asio::buffer(encode_integer<2>(128 + protocol) + encode_integer<6>(0) + request.substr(4)), client);
+    router.send_to(boost::asio::buffer(encode_integer<2>(128 + protocol) + encode_integer<6>(0) + request.substr(4)),
+                   client);
   }
 
   EXPECT_TRUE(is_mapped.get());
+}
+
+Task<HttpResponse> answer_upnp_request(std::vector<std::string>& calls, HttpRequest request, std::stop_token /*stop*/) {
+  if (request.target == "/control") {
+    calls.push_back(request.body);
+  }
+  co_return HttpResponse{
+      .body = Bytes("<root><service><serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>"
+                    "<controlURL>/control</controlURL></service></root>")};
 }
 
 TEST(PortMapping, MapsTcpAndUdpByUpnp) {
   EventLoop loop;
   HttpServer router(loop, {"127.0.0.1", 0}, {.thread_count = 1});
   std::vector<std::string> calls;
-  router.start({.handle_request = [&calls](HttpRequest request, std::stop_token) -> Task<HttpResponse> {
-                  if (request.target == "/control") {
-                    calls.emplace_back(request.body);
-                  }
-                  co_return HttpResponse{.body = Bytes(
-                      "<root><service><serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>"
-                      "<controlURL>/control</controlURL></service></root>")};
-                },
+  router.start({.handle_request = std::bind_front(&answer_upnp_request, std::ref(calls)),
                 .allows_upload = [](const HttpRequest&) { return false; }});
   const std::string url = fmt::format("http://{}/root.xml", router.get_address().to_string());
 
   EXPECT_TRUE(run_until_complete(loop, run_blocking(loop, [&url] { return map_port_by_upnp(6881, 1h, url); })));
 
   const auto maps = [](const std::string& protocol) {
-    return testing::ContainsRegex("ExternalPort>6881<.*Protocol>" + protocol + "<.*InternalPort>6881<.*Client>127.0.0.1<.*Duration>3600<");
+    return testing::ContainsRegex("ExternalPort>6881<.*Protocol>" + protocol +
+                                  "<.*InternalPort>6881<.*Client>127.0.0.1<.*Duration>3600<");
   };
   EXPECT_THAT(calls, testing::ElementsAre(maps("TCP"), maps("UDP")));
   router.stop();

@@ -19,7 +19,8 @@ class MetadataExchangeTest : public testing::Test {
     ScriptedPeer& peer = peers_.emplace_back(ScriptedPeer(loop, "peer", peers_.size() + 1), content).first;
     exchange.add_peer(peer.connection);
     peer.connection->start({});
-    send_extended(peer, ExtensionId::handshake, fmt::format("d1:md11:ut_metadatai7ee13:metadata_sizei{}ee", content.size()));
+    send_extended(peer, ExtensionId::handshake,
+                  fmt::format("d1:md11:ut_metadatai7ee13:metadata_sizei{}ee", content.size()));
     return peer;
   }
 
@@ -29,7 +30,8 @@ class MetadataExchangeTest : public testing::Test {
     for (int round = 0; round < 20; ++round) {
       for (auto& [peer, content] : peers_) {
         const std::string received = &peer == silent_peer ? "" : peer.take_received_bytes();
-        for (std::sregex_iterator match(received.begin(), received.end(), request); match != std::sregex_iterator(); ++match) {
+        for (std::sregex_iterator match(received.begin(), received.end(), request); match != std::sregex_iterator();
+             ++match) {
           const std::string block = content.substr(std::stoi(match->str(1)) * block_size, block_size);
           send_extended(peer, ExtensionId::metadata, fmt::format("d8:msg_typei1e5:piecei{}ee{}", match->str(1), block));
         }
@@ -47,7 +49,8 @@ class MetadataExchangeTest : public testing::Test {
   EventLoop& loop = time.add_loop();
   const std::string metadata = generate_content(5 * block_size + 1);
   std::string fetched;
-  MetadataExchange exchange{loop, {.v2 = compute_sha256(metadata)}, [this](const std::string& bytes) { fetched += bytes; }};
+  MetadataExchange exchange{
+      loop, {.v2 = compute_sha256(metadata)}, [this](const std::string& bytes) { fetched += bytes; }};
 
  private:
   std::list<std::pair<ScriptedPeer, std::string>> peers_;
@@ -79,7 +82,8 @@ TEST_F(MetadataExchangeTest, ServesItsBlocksAndRejectsOthers) {
   ScriptedPeer& peer = add_peer(metadata);
 
   send_extended(peer, ExtensionId::metadata, "d8:msg_typei0e5:piecei5ee");
-  EXPECT_TRUE(peer.take_received_bytes().ends_with("d8:msg_typei1e5:piecei5e10:total_sizei81921ee" + metadata.substr(81920)));
+  EXPECT_TRUE(
+      peer.take_received_bytes().ends_with("d8:msg_typei1e5:piecei5e10:total_sizei81921ee" + metadata.substr(81920)));
   send_extended(peer, ExtensionId::metadata, "d8:msg_typei0e5:piecei6ee");
   EXPECT_TRUE(peer.take_received_bytes().ends_with("d8:msg_typei2e5:piecei6ee"));
 }

@@ -47,20 +47,23 @@ struct ObservedConnection : PeerConnection::Observer {
 RC_GTEST_PROP(WireConnection, ReportsTheSameEventsHoweverTheStreamIsSplit, ()) {
   ObservedConnection observed;
   observed.start_observing();
-  const std::string stream = encode_message(MessageId::bitfield, {}, "\x40") + encode_integer<4>(0) +
-                             encode_message(MessageId::unchoke) + encode_message(MessageId::piece, {1, 2}, "content") +
-                             encode_message(MessageId{99}, {}, "unknown") + encode_message(MessageId::reject, {0, 5, 6}) +
-                             encode_message(MessageId::choke);
+  const std::string stream = encode_message(MessageId::bitfield, {}, std::string(1, 0b0100'0000)) +
+                             encode_integer<4>(0) + encode_message(MessageId::unchoke) +
+                             encode_message(MessageId::piece, {1, 2}, "content") +
+                             encode_message(MessageId{99}, {}, "unknown") +
+                             encode_message(MessageId::reject, {0, 5, 6}) + encode_message(MessageId::choke);
 
   for (std::size_t offset = 0, size = 0; offset < stream.size(); offset += size) {
     size = *rc::gen::inRange<std::size_t>(1, 20);
     observed.peer.send_bytes(stream.substr(offset, size));
   }
 
-  RC_ASSERT(observed.events == std::vector<std::string>({"have 1 true", "unchoke", "content at 65538", "reject 5-11", "choke"}));
+  RC_ASSERT(observed.events ==
+            std::vector<std::string>({"have 1 true", "unchoke", "content at 65538", "reject 5-11", "choke"}));
 }
 
-RC_GTEST_PROP(WireConnection, ReportsNoPieceBeyondTheTorrentWhateverThePeerSends, (const std::vector<std::string>& bodies)) {
+RC_GTEST_PROP(WireConnection, ReportsNoPieceBeyondTheTorrentWhateverThePeerSends,
+              (const std::vector<std::string>& bodies)) {
   ObservedConnection observed;
   observed.start_observing();
 
@@ -87,8 +90,8 @@ TEST(WireConnection, ReportsEachPacketOfAnAnswer) {
 TEST(WireConnection, ReplaysTheStateFromBeforeTheMetadata) {
   ObservedConnection observed;
   observed.peer.send_bytes(encode_message(MessageId::have, {3}) + encode_message(MessageId::have, {10}) +
-                           encode_message(MessageId::allowed_fast, {4}) + encode_message(MessageId::allowed_fast, {11}) +
-                           encode_message(MessageId::unchoke));
+                           encode_message(MessageId::allowed_fast, {4}) +
+                           encode_message(MessageId::allowed_fast, {11}) + encode_message(MessageId::unchoke));
 
   observed.start_observing();
 

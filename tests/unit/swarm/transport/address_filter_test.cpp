@@ -13,7 +13,9 @@ namespace ip = boost::asio::ip;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-Endpoint make_endpoint(const std::string& address, std::uint16_t port = 6881) { return {ip::make_address(address), port}; }
+Endpoint make_endpoint(const std::string& address, std::uint16_t port = 6881) {
+  return {ip::make_address(address), port};
+}
 
 TEST(AddressFilter, AllowsPublicAddresses) {
   const AddressFilter filter({});
@@ -28,9 +30,10 @@ TEST(AddressFilter, RefusesPrivateAndLocalAddressesInEveryNotationAndNamesTheSet
   const AddressFilter filter({});
 
   for (const char* address :
-       {"0.1.2.3", "10.0.0.1", "100.64.0.1", "127.0.0.1", "127.0.0.53", "127.2.0.1", "169.254.0.1", "172.16.0.1",
-        "172.31.255.255", "192.168.1.1", "198.18.0.1", "255.255.255.255", "::1", "fe80::1", "fd00::1", "::ffff:10.0.0.1",
-        "::10.0.0.1", "64:ff9b::10.0.0.1", "2002:a00:1::1", "2001::a00:1"}) {
+       {"0.1.2.3",       "10.0.0.1",   "100.64.0.1",     "127.0.0.1",       "127.0.0.53", "127.2.0.1",
+        "169.254.0.1",   "172.16.0.1", "172.31.255.255", "192.168.1.1",     "198.18.0.1", "255.255.255.255",
+        "::1",           "fe80::1",    "fd00::1",        "::ffff:10.0.0.1", "::10.0.0.1", "64:ff9b::10.0.0.1",
+        "2002:a00:1::1", "2001::a00:1"}) {
     EXPECT_THAT([&] { filter.check_endpoint(make_endpoint(address)); },
                 ThrowsMessage<Error>(HasSubstr("swarm.allowed_networks")))
         << address;
@@ -63,9 +66,10 @@ TEST(AddressFilter, NoSettingAllowsTheFleetsServicesOrAnAddressThatIsNotUnicast)
   filter.set_interface_networks({IpNetwork::parse("10.0.0.7/8")});
   filter.set_fleet_endpoints({make_endpoint("10.0.0.1", 2379), make_endpoint("0.0.0.0", 8080)});
 
-  for (const Endpoint& endpoint : {make_endpoint("10.0.0.1", 2379), make_endpoint("::ffff:10.0.0.1", 2379),
-                                   make_endpoint("10.0.0.7", 8080), make_endpoint("127.3.0.1", 8080), make_endpoint("0.0.0.0"),
-                                   make_endpoint("::"), make_endpoint("224.0.0.1"), make_endpoint("11.0.0.1", 0)}) {
+  for (const Endpoint& endpoint :
+       {make_endpoint("10.0.0.1", 2379), make_endpoint("::ffff:10.0.0.1", 2379), make_endpoint("10.0.0.7", 8080),
+        make_endpoint("127.3.0.1", 8080), make_endpoint("0.0.0.0"), make_endpoint("::"), make_endpoint("224.0.0.1"),
+        make_endpoint("11.0.0.1", 0)}) {
     EXPECT_FALSE(filter.allows(endpoint)) << endpoint;
   }
   EXPECT_TRUE(filter.allows(make_endpoint("10.0.0.1")));

@@ -28,12 +28,14 @@ class Side final : public DatagramSocket, public ByteStream::Observer {
   }
 
   void send_datagram(const Endpoint& /*receiver*/, std::string_view datagram) override {
-    queue_end_ = std::max(queue_end_, loop_.now()) + from_seconds(static_cast<double>(datagram.size()) / link_.bytes_per_second);
+    queue_end_ =
+        std::max(queue_end_, loop_.now()) + from_seconds(static_cast<double>(datagram.size()) / link_.bytes_per_second);
     queueing_delay = queue_end_ - loop_.now();
     const int copy_count = loop_.draw_uniform() < link_.duplicate_ratio ? 2 : 1;
     for (int copy = 0; copy < copy_count && loop_.draw_uniform() >= link_.loss_ratio; ++copy) {
       const TimePoint arrival = queue_end_ + 25ms + from_seconds(to_seconds(link_.jitter) * loop_.draw_uniform());
-      deliveries_.push_back(loop_.schedule(arrival, [this, bytes = std::string(datagram)] { other_.receivers_.notify({}, bytes); }));
+      deliveries_.push_back(
+          loop_.schedule(arrival, [this, bytes = std::string(datagram)] { other_.receivers_.notify({}, bytes); }));
     }
   }
   Subscription receive_datagrams(Receiver receiver) override { return receivers_.subscribe(std::move(receiver)); }
@@ -51,7 +53,8 @@ class Side final : public DatagramSocket, public ByteStream::Observer {
   CallbackList<const Endpoint&, std::string_view> receivers_;
 
  public:
-  UtpMultiplexer multiplexer{loop_, *this, [this](auto accepted, const Endpoint&) { attach_stream(std::move(accepted)); }};
+  UtpMultiplexer multiplexer{loop_, *this,
+                             [this](auto accepted, const Endpoint&) { attach_stream(std::move(accepted)); }};
   std::shared_ptr<ByteStream> stream;
   bool is_connected = false;
   bool is_closed = false;
@@ -98,7 +101,8 @@ TEST(UtpStream, FillsALinkWithoutFloodingItsQueueAndWrapsItsSequenceNumbers) {
     ASSERT_LT(connection.client.queueing_delay, 200ms);
   }
 
-  ASSERT_TRUE(connection.time.advance_until([&] { return connection.server.received.size() == 80 * block.size(); }, 1s));
+  ASSERT_TRUE(
+      connection.time.advance_until([&] { return connection.server.received.size() == 80 * block.size(); }, 1s));
   EXPECT_TRUE(connection.server.received.ends_with(block));
   EXPECT_LT(connection.time.now() - start, 43s);
 }
