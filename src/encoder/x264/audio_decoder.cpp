@@ -66,8 +66,12 @@ std::vector<Frame> decode_packets(const AVStream& stream, std::span<const Packet
   open_codec(*decoder);
   std::vector<Frame> frames;
   for (const Packet& packet : packets) {
+    const Packet timed_packet(av_packet_clone(packet.get()));
+    if ((packet->flags & estimated_time_flag) != 0) {
+      timed_packet->pts = timed_packet->dts = AV_NOPTS_VALUE;
+    }
     // A damaged packet yields no frame.
-    avcodec_send_packet(decoder.get(), packet.get());
+    avcodec_send_packet(decoder.get(), timed_packet.get());
     for (Frame frame(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
       frame->time_base = packet->time_base;
       if (frame->ch_layout.order == AV_CHANNEL_ORDER_UNSPEC) {
@@ -129,6 +133,12 @@ std::vector<StereoSample> decode_audio(const SegmentContext& segment, const Sour
     const double duration_s = 1.0 * frame->nb_samples / frame->sample_rate;
     frames.push_back({std::move(frame), counted_time_s, shift_s});
     counted_time_s += duration_s;
+  }
+  // The frames before the first timestamp are counted back from it.
+  const auto first_timed =
+      std::ranges::find_if(frames, [](const TimedFrame& timed) { return timed.shift_s.has_value(); });
+  if (first_timed != frames.end()) {
+    frames.front().shift_s = first_timed->shift_s;
   }
   std::optional<double> shift_s;
   for (std::span remaining = frames; !remaining.empty(); remaining = remaining.subspan(1)) {

@@ -1,6 +1,7 @@
 #include "media/container/audio_packets.hpp"
 
 #include "media/container/backward_seek.hpp"
+#include "media/container/cluster_tail.hpp"
 
 namespace playhead {
 namespace {
@@ -36,21 +37,30 @@ class AudioPacketReader {
     BackwardSeek seek(demuxer_, layout_, stream_, demuxer_.has_packet_index() ? begin_s : seek_time_s);
     std::optional<double> found_time_s;
     double limit_s = seek.get_time_s() - search_duration_s_;
-    while (true) {
+    for (bool is_first_position = true;; is_first_position = false) {
       Packet packet = read_timestamped_packet(std::max(seek_time_s - seek.get_time_s(), 0.0));
       const auto time_s = packet ? get_packet_time_s(*packet) : std::nullopt;
       if (time_s != std::exchange(found_time_s, time_s)) {
         limit_s = seek.get_time_s() - search_duration_s_;
       }
       if ((time_s && *time_s <= std::max(begin_s, extent.first.time_s + timestamp_tolerance_s)) ||
-          seek.get_time_s() < limit_s || !seek.step_back()) {
+          seek.get_time_s() < limit_s || seek.is_at_start()) {
         return packet;
       }
+      if (is_first_position && enter_cluster_tail(begin_s, seek_time_s)) {
+        return read_packet(search_duration_s_);
+      }
+      seek.step_back();
     }
   }
 
   /// Returns the next packet of the track, or null at the end of the file or after `duration_s` of video without one.
   Packet read_packet(double duration_s) {
+    if (!tail_packets_.empty()) {
+      Packet packet = std::move(tail_packets_.back());
+      tail_packets_.pop_back();
+      return packet;
+    }
     std::optional<double> limit_s;
     int late_frame_count = 0;
     while (Packet packet = demuxer_.read_packet()) {
@@ -74,6 +84,15 @@ class AudioPacketReader {
   static constexpr double timestamp_tolerance_s = 1e-6;
 
  private:
+  bool enter_cluster_tail(double begin_s, double seek_time_s) {
+    if (demuxer_.get_container() == Container::matroska && !demuxer_.get_keyframes().empty()) {
+      const SeekPoint& keyframe = find_seek_point(demuxer_.get_keyframes(), seek_time_s);
+      tail_packets_ = read_cluster_tail(demuxer_, layout_, stream_, keyframe, begin_s);
+      std::ranges::reverse(tail_packets_);
+    }
+    return !tail_packets_.empty();
+  }
+
   Packet read_timestamped_packet(double extra_duration_s = 0) {
     Packet packet = read_packet(search_duration_s_ + extra_duration_s);
     while (packet && !get_packet_time_s(*packet)) {
@@ -87,6 +106,8 @@ class AudioPacketReader {
   const SourceTrack& track_;
   const AVStream& stream_;
   double search_duration_s_ = std::numeric_limits<double>::infinity();
+  /// The packets that precede the demuxer's position, the first one last.
+  std::vector<Packet> tail_packets_;
 };
 
 }  // namespace

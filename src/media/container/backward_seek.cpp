@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "media/container/cluster_tail.hpp"
+
 namespace playhead {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr std::int64_t search_tolerance_bytes = 4 * BlockCache::block_size;
 /// After this many probes, every second one bisects, which bounds the search on a very uneven bit rate.
 constexpr int interpolated_probe_count = 6;
 constexpr double unindexed_prefetch_duration_s = 2.5;
-/// Covers a lace of 8 AC-3 frames and the warm-up of the audio decoder and encoder.
-constexpr double cluster_tail_duration_s = 0.4;
 
 SeekPoint probe_offset(Demuxer& demuxer, const AVStream& stream, std::int64_t offset, double end_s) {
   const std::int64_t actual_offset = demuxer.seek_to_offset(offset);
@@ -123,8 +123,8 @@ bool BackwardSeek::enter_preceding_cluster() {
   }
   const SeekPoint& current = find_seek_point(demuxer_.get_keyframes(), time_s_);
   const SeekPoint& previous = *std::prev(&current);
-  const double fraction = std::min(cluster_tail_duration_s / (current.time_s - previous.time_s), 1.0);
-  const std::int64_t tail_size = std::llround(fraction * static_cast<double>(current.offset - previous.offset));
+  const std::int64_t tail_size =
+      estimate_cluster_tail(demuxer_.get_keyframes(), current, cluster_tail_duration_s).size();
   BlockCache& source = demuxer_.get_source();
   source.prefetch_range(current.offset - tail_size, tail_size);
   const ByteRange cluster = find_last_cluster(source, {previous.offset, current.offset});

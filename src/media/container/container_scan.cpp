@@ -95,6 +95,20 @@ ByteRange find_last_cluster(BlockCache& source, ByteRange clusters) {
   return cluster;
 }
 
+ByteRange find_last_blocks(BlockCache& source, ByteRange tail) {
+  for (std::int64_t candidate = tail.begin; candidate < tail.end; ++candidate) {
+    std::int64_t offset = candidate;
+    while (offset < tail.end && is_block(source, offset)) {
+      offset = skip_element(source, offset);
+    }
+    if (offset == tail.end) {
+      // The first link of the chain may be payload that looks like a block header.
+      return {skip_element(source, candidate), tail.end};
+    }
+  }
+  return {};
+}
+
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix) {
   constexpr char element_id = '\x86';
   const std::string_view header = source.read_block_suffix(0);
@@ -161,18 +175,9 @@ Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t ta
   while (content.contains(first_block) && !is_block(source, first_block)) {
     first_block = skip_element(source, first_block);
   }
-  for (std::int64_t candidate = std::max(cluster.end - tail_size, first_block + void_header_size);
-       candidate < cluster.end; ++candidate) {
-    std::int64_t offset = candidate;
-    while (offset < cluster.end && is_block(source, offset)) {
-      offset = skip_element(source, offset);
-    }
-    if (offset == cluster.end) {
-      // The first link of the chain may be payload that looks like a block header.
-      return hide_elements({first_block, skip_element(source, candidate)});
-    }
-  }
-  return {};
+  const ByteRange blocks =
+      find_last_blocks(source, {std::max(cluster.end - tail_size, first_block + void_header_size), cluster.end});
+  return blocks.empty() ? Overlay() : hide_elements({first_block, blocks.begin});
 }
 
 }  // namespace playhead

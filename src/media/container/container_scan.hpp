@@ -20,6 +20,9 @@ std::int64_t find_pack(BlockCache& source, std::int64_t offset);
 /// Returns the last of the consecutive Matroska clusters that begin in `clusters`, reading only their headers.
 ByteRange find_last_cluster(BlockCache& source, ByteRange clusters);
 
+/// Returns the whole Matroska blocks at the end of `tail`, which must end where a cluster does. It reads only `tail`.
+ByteRange find_last_blocks(BlockCache& source, ByteRange tail);
+
 /// Returns the first Matroska codec id in the header that begins with `prefix`, or an empty string.
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix);
 
@@ -35,7 +38,7 @@ struct Overlay {
 Overlay hide_mp4_boxes(ByteRange boxes);
 /// Hides the fonts and pictures that are attached to the header of a Matroska file.
 Overlay hide_attachments(BlockCache& source);
-/// Makes the Matroska element that occupies `block` the only block of a cluster.
+/// Makes the Matroska elements that occupy `block` the only blocks of a cluster.
 Overlay make_cluster_header(ByteRange block);
 /// Hides the blocks of the Matroska cluster that occupies `cluster`, except those in about its last `tail_size` bytes.
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size);

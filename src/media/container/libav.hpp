@@ -41,6 +41,9 @@ inline double to_source_time_s(std::int64_t timestamp, const AVStream& stream) {
   return static_cast<double>(timestamp) * av_q2d(stream.time_base);
 }
 
+/// In AVPacket::flags: the timestamps are right only to within a few milliseconds.
+inline constexpr int estimated_time_flag = 1 << 16;
+
 /// Returns the source time of `packet`: its presentation time, or its decoding time if the container has no other.
 std::optional<double> get_packet_time_s(const AVPacket& packet);
 

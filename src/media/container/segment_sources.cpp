@@ -2,6 +2,7 @@
 
 #include "media/container/audio_packets.hpp"
 #include "media/container/backward_seek.hpp"
+#include "media/container/cluster_tail.hpp"
 
 namespace playhead {
 namespace {
@@ -104,6 +105,10 @@ std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const 
         range = demuxer.get_container() == Container::mp4
                     ? include_audio(range, stream, layout.get_segment_window(timeline, index))
                     : ByteRange{range.begin, offsets.get_end_offset(end_number + lookahead_count)};
+        const double preroll_s = layout.get_segment_window(timeline, index).begin_s - keyframe.time_s;
+        if (demuxer.get_container() == Container::matroska && preroll_s < cluster_tail_duration_s) {
+          range.begin = estimate_cluster_tail(keyframes, keyframe, cluster_tail_duration_s).begin;
+        }
       }
     }
     segment.range.begin = std::clamp(range.begin, 0L, source_size);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "media/container/block_cache.hpp"
 #include "media/container/indexer.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/x264/test_film.hpp"
@@ -46,20 +47,45 @@ TEST(AttachmentsTest, IndexingSkipsThem) {
   EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).size(), 72);
 }
 
-TEST(LacedAudioTest, ASeekToAKeyframeSkipsMostOfThePrecedingCluster) {
-  const FilmWorkspace workspace;
-  workspace.generate_film({.video_options = FilmRecipe().video_options + " -qp 5",
-                           .audio_options = "-c:a ac3",
-                           .video_filter = "noise=alls=9:allf=t"});
-  workspace.run_command("mkvmerge -q -o laced.mkv film.mkv");
-  IndexedFilm film(workspace.get_path("laced.mkv"));
-  RecordingReader reader(film.source);
-  film.encode_segment(*film.backend->open_film(film.media, reader), 2);
+class LacedAudioTest : public testing::TestWithParam<std::string> {};
 
-  const ByteRange cluster{film.media.segments[1].range.begin, film.media.segments[2].range.begin};
-  EXPECT_TRUE(reader.read_bytes.contains(cluster.begin));
-  EXPECT_GT(count_bytes(reader.requested_bytes.find_gaps(cluster)), cluster.size() * 2 / 3);
+TEST_P(LacedAudioTest, ASeekPointReadsOnlyItsPredictedRangeAndItsAudioJoinsWithoutAClick) {
+  const FilmWorkspace workspace;
+  workspace.generate_film(
+      {.video_options = "-c:v libx264 -preset veryfast -qp 15 -g 250 -sc_threshold 0 -force_key_frames 0,3.3,8.5,15.1",
+       .audio_options = GetParam(),
+       .video_filter = "noise=alls=9:allf=t",
+       .duration_s = 18});
+  workspace.run_command("mkvmerge -q -o laced.mkv film.mkv");
+  for (const std::string name : {"film.mkv", "laced.mkv"}) {
+    IndexedFilm film(workspace.get_path(name));
+    ASSERT_EQ(film.media.info.timeline.get_seek_points().size(), 4);
+    for (const SegmentIndex point : film.media.info.timeline.get_seek_points().subspan(1)) {
+      RecordingReader reader(film.source);
+      film.encode_segment(*film.backend->open_film(film.media, reader), point.value);
+      const ByteRange predicted = film.media.segments[point.value].range;
+      EXPECT_GE(reader.requested_bytes.begin()->begin, predicted.begin - BlockCache::block_size) << name << point.value;
+      EXPECT_LT(predicted.size(), film.source.get_size() * 2.6 / 18) << name << point.value;
+    }
+    const std::vector<float> samples =
+        workspace.decode_samples(film.join_segments(film.play_through_and_seek(), audio_rendition));
+    // A tone is smooth, so a slip of one sample at a join would show in its second difference.
+    const auto measure_curvature = [&samples](std::size_t begin, std::size_t end) {
+      float peak = 0;
+      for (std::size_t index = begin; index < end; ++index) {
+        peak = std::max(peak, std::abs(samples[index + 1] - 2 * samples[index] + samples[index - 1]));
+      }
+      return peak;
+    };
+    for (const SegmentIndex point : film.media.info.timeline.get_seek_points().subspan(1)) {
+      const auto join = static_cast<std::size_t>(48000 * film.media.info.timeline.get_segment_start_s(point));
+      EXPECT_LT(measure_curvature(join - 3000, join + 20000), 1.5 * measure_curvature(join + 24000, join + 48000))
+          << name << point.value;
+    }
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Codecs, LacedAudioTest, testing::Values("-c:a ac3", "-c:a aac"));
 
 }  // namespace
 }  // namespace playhead

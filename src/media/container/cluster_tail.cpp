@@ -1,0 +1,90 @@
+#include "media/container/cluster_tail.hpp"
+
+#include "media/container/container_scan.hpp"
+
+namespace playhead {
+namespace {
+
+/// The rounding errors of the timestamps in a lace add up.
+constexpr double timestamp_tolerance_s = 0.004;
+/// Bounds the search for the audio packet that follows a tail.
+constexpr int maximum_following_packet_count = 200;
+
+/// Returns the timestamp at which `packets` end, if all have one duration. Only the first of a lace may have a time.
+std::optional<std::int64_t> extrapolate_end(std::span<const Packet> packets) {
+  const auto last_timed = std::find_if(packets.rbegin(), packets.rend(),
+                                       [](const Packet& packet) { return packet->pts != AV_NOPTS_VALUE; });
+  const std::int64_t last_index = packets.rend() - last_timed - 1;
+  if (last_index < 1 || packets.front()->pts == AV_NOPTS_VALUE) {
+    return std::nullopt;
+  }
+  return packets.front()->pts + av_rescale((*last_timed)->pts - packets.front()->pts, std::ssize(packets), last_index);
+}
+
+/// Returns the audio of `blocks` and the first packet after them. It infers the cluster's timestamp from the audio, and
+/// returns none unless that puts the video of `blocks` on the frame grid, shortly before `end_s`.
+std::vector<Packet> read_blocks(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream, ByteRange blocks,
+                                double end_s) {
+  demuxer.seek_to_block(blocks);
+  std::vector<Packet> packets;
+  std::optional<double> video_time_s;
+  for (int following_count = 0; packets.empty() || packets.back()->pos < blocks.end;) {
+    Packet packet = demuxer.read_packet();
+    if (!packet || (packet->pos >= blocks.end && ++following_count > maximum_following_packet_count)) {
+      return {};
+    }
+    if (packet->stream_index == stream.index) {
+      packets.push_back(std::move(packet));
+    } else if (packet->stream_index == demuxer.get_video_stream().index && packet->pos < blocks.end) {
+      video_time_s = get_packet_time_s(*packet);
+    }
+  }
+  const std::span tail = std::span(packets).first(packets.size() - 1);
+  const std::optional<std::int64_t> tail_end = extrapolate_end(tail);
+  if (!tail_end || !video_time_s || packets.back()->pts == AV_NOPTS_VALUE) {
+    return {};
+  }
+  const std::int64_t shift = packets.back()->pts - *tail_end;
+  const double before_end_s = end_s - *video_time_s - to_source_time_s(shift, stream);
+  if (before_end_s <= 0 || before_end_s > 2 * cluster_tail_duration_s ||
+      std::abs(std::remainder(before_end_s, 1 / layout.frames_per_second)) > timestamp_tolerance_s) {
+    return {};
+  }
+  for (const Packet& packet : tail) {
+    packet->pts = packet->dts = packet->pts == AV_NOPTS_VALUE ? packet->pts : packet->pts + shift;
+    packet->flags |= estimated_time_flag;
+  }
+  return packets;
+}
+
+}  // namespace
+
+ByteRange estimate_cluster_tail(const std::vector<SeekPoint>& keyframes, const SeekPoint& keyframe, double duration_s) {
+  if (&keyframe == keyframes.data()) {
+    return {keyframe.offset, keyframe.offset};
+  }
+  const SeekPoint& previous = *std::prev(&keyframe);
+  const double fraction = std::min(duration_s / (keyframe.time_s - previous.time_s), 1.0);
+  return {keyframe.offset - std::llround(fraction * static_cast<double>(keyframe.offset - previous.offset)),
+          keyframe.offset};
+}
+
+std::vector<Packet> read_cluster_tail(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
+                                      const SeekPoint& keyframe, double begin_s) {
+  BlockCache& source = demuxer.get_source();
+  for (const double duration_s : {cluster_tail_duration_s, 2 * cluster_tail_duration_s, 4 * cluster_tail_duration_s}) {
+    const ByteRange tail = estimate_cluster_tail(demuxer.get_keyframes(), keyframe, duration_s);
+    source.prefetch_range(tail.begin, tail.size());
+    // A short cluster may lie between the tail's first blocks and the keyframe.
+    const ByteRange blocks =
+        find_last_blocks(source, {tail.begin, std::min(find_cluster(source, tail.begin), tail.end)});
+    std::vector<Packet> packets =
+        blocks.empty() ? std::vector<Packet>() : read_blocks(demuxer, layout, stream, blocks, keyframe.time_s);
+    if (!packets.empty() && get_packet_time_s(*packets.front()) <= begin_s) {
+      return packets;
+    }
+  }
+  return {};
+}
+
+}  // namespace playhead
