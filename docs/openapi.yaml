@@ -150,7 +150,10 @@ paths:
     parameters: *film
     post:
       summary: Encode a whole film with spare capacity
-      description: Repeat the request to read the progress. The work stops a minute after the last one.
+      description: >-
+        The fleet goes on until the film is complete, also after restarts; meanwhile the film has the member
+        `preparation`. Repeat the request to read the progress. It fails with `disk_full` if the film does not fit, and
+        with `source_damaged` once only damaged segments are missing. A failure is reported once.
       security: *admin
       requestBody:
         content:
@@ -162,7 +165,7 @@ paths:
             example: {renditions: [360p]}
       responses:
         "200":
-          description: The progress in segments.
+          description: The progress in stored segments.
           content:
             application/json:
               schema:
@@ -170,7 +173,16 @@ paths:
                 required: [saved_count, total_count]
                 properties: {saved_count: {type: integer}, total_count: {type: integer}}
         default: *error
-
+    delete:
+      summary: Cancel the film's preparation
+      security: *admin
+      responses:
+        "200":
+          description: What is saved stays.
+          content:
+            application/json:
+              schema: {type: object, required: [film_id], properties: {film_id: {type: string}}}
+        default: *error
   /v1/films/{film_id}/profile:
     parameters: *film
     put:
@@ -543,6 +555,13 @@ components:
         title: {type: string}
         profile: {type: string}
         failure: {$ref: "#/components/schemas/Error"}
+        preparation:
+          type: object
+          description: Present while the film is being prepared, or after that has failed.
+          required: [renditions, failure]
+          properties:
+            renditions: {type: array, items: {type: string}, description: Empty for every video rendition.}
+            failure: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Error"}]}
         indexing:
           type: object
           description: Why the film is still in state `indexing`.

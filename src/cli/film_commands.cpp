@@ -101,12 +101,20 @@ void remove_films(const ApiCommand& command) {
 
 void prepare_film(const ApiCommand& command) {
   const std::string film = command.get_argument("FILM");
+  const std::string path = get_film_path(film) + "/prepare";
+  if (command.has_argument("--cancel")) {
+    command.call_api({"DELETE", path});
+    return;
+  }
   wait_until_indexed(command, film);
+  if (!command.call_api({.target = get_film_path(film)}).value("/preparation/failure"_json_pointer, Json()).is_null()) {
+    command.call_api({"DELETE", path});
+  }
   const std::string body = dump_json({{"renditions", command.get_argument<std::vector<std::string>>("--rendition")}});
   for (Json previous;; std::this_thread::sleep_for(poll_interval)) {
     Json progress;
     try {
-      progress = command.call_api({"POST", get_film_path(film) + "/prepare", {}, body});
+      progress = command.call_api({"POST", path, {}, body});
     } catch (const Error& error) {
       // Preparing takes hours, during which hosts restart.
       if (!is_retryable(error.get_code()) || error.get_code() == ErrorCode::disk_full) {
@@ -122,7 +130,7 @@ void prepare_film(const ApiCommand& command) {
       fmt::print(stderr, "{} segments{}", format_progress_bar(progress.at("saved_count"), progress.at("total_count")),
                  is_finished || ::isatty(STDERR_FILENO) == 0 ? '\n' : '\r');
     }
-    if (is_finished) {
+    if (is_finished || command.has_argument("--detach")) {
       fmt::print("{}", command.has_argument("--json") ? dump_json(progress) + "\n" : "");
       return;
     }
@@ -174,6 +182,8 @@ void add_film_commands(CLI::App& app) {
   CLI::App& prepare =
       add_json_flag(ApiCommand::add_to(app, "prepare", "Fetch and encode a film with spare capacity", prepare_film));
   prepare.add_option("FILM")->description("The film id")->required();
+  prepare.add_flag("--detach")->description("Return at once; the fleet goes on, as it does after Ctrl-C");
+  prepare.add_flag("--cancel")->description("Stop preparing the film; what is saved stays");
   prepare.add_option("--rendition")->description("A video rendition; all by default")->type_name("NAME")->take_all();
 
   CLI::App& move =

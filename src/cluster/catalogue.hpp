@@ -17,6 +17,15 @@ NLOHMANN_JSON_SERIALIZE_ENUM(FilmState, {{FilmState::indexing, "indexing"},
                                          {FilmState::ready, "ready"},
                                          {FilmState::failed, "failed"}})
 
+/// An operator's request to encode a whole film. It stays in the film's record until it is complete or cancelled.
+struct Preparation {
+  /// Empty for every video rendition.
+  std::vector<RenditionId> renditions;
+  /// Once the work has stopped, the cause as Error::to_json().
+  Json failure;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Preparation, renditions, failure)
+
 struct FilmRecord {
   FilmId id;
   std::string title;
@@ -31,9 +40,10 @@ struct FilmRecord {
   bool has_custom_title = false;
   /// Indexing has yet to choose the film among the torrent's files, and to store it as the torrent's `file_index`.
   bool is_file_undecided = false;
+  std::optional<Preparation> preparation;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
-                                                is_file_undecided)
+                                                is_file_undecided, preparation)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {

@@ -36,7 +36,8 @@ class OwnerClient {
   /// Returns the owner's view for the operator: playheads, runs, saved segments and swarm status.
   virtual Task<Json> describe_film(FilmId film) = 0;
   /// Starts or renews the encoding of all of `renditions` with spare capacity, and returns {"saved_count",
-  /// "total_count"}. The work stops when it has not been renewed for a minute.
+  /// "total_count"}. The work stops when it has not been renewed for a minute. Throws ErrorCode::disk_full if the film
+  /// does not fit, and ErrorCode::source_damaged once only damaged segments are missing.
   virtual Task<Json> prepare_film(FilmId film, std::vector<RenditionId> renditions) = 0;
 };
 

@@ -62,6 +62,7 @@ struct Edge::Parts {
         {"DELETE", "/v1/films/{film_id}", admin, with_context(&remove_film)},
         {"GET", "/v1/films/{film_id}/activity", admin, with_context(&get_film_activity)},
         {"POST", "/v1/films/{film_id}/prepare", admin, with_context(&prepare_film)},
+        {"DELETE", "/v1/films/{film_id}/prepare", admin, with_context(&cancel_preparation)},
         {"PUT", "/v1/films/{film_id}/profile", admin, with_context(&set_film_profile)},
         {"GET", "/v1/catalogue", admin, with_context(&export_catalogue)},
         {"POST", "/v1/catalogue", admin, with_context(&restore_catalogue)},

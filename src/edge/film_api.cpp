@@ -17,6 +17,23 @@ Task<std::shared_ptr<const FilmRecord>> fetch_existing_film(Catalogue& catalogue
   co_return film;
 }
 
+bool erase_preparation(FilmRecord& film) { return std::exchange(film.preparation, std::nullopt).has_value(); }
+
+/// Returns whether the film's preparation lacked one of `renditions`.
+bool extend_preparation(const std::vector<RenditionId>& renditions, FilmRecord& film) {
+  if (!film.preparation) {
+    film.preparation = {renditions};
+    return true;
+  }
+  std::vector<RenditionId>& current = film.preparation->renditions;
+  std::set<RenditionId> merged;
+  if (!current.empty() && !renditions.empty()) {
+    merged.insert(current.begin(), current.end());
+    merged.insert(renditions.begin(), renditions.end());
+  }
+  return std::exchange(current, {merged.begin(), merged.end()}).size() != merged.size();
+}
+
 }  // namespace
 
 Task<std::shared_ptr<const FilmRecord>> wait_for_ready_film(EventLoop& loop, Catalogue& catalogue, FilmId id,
@@ -87,7 +104,22 @@ Task<HttpResponse> prepare_film(FilmApiContext& context, const ApiRequest& reque
       renditions.push_back(parse_video_rendition(film->info, name));
     }
   }
-  co_return make_json_response(co_await context.owners.prepare_film(film->id, renditions));
+  if (film->preparation && !film->preparation->failure.is_null()) {
+    co_await context.catalogue.modify_film(film->id, &erase_preparation, std::nullopt);
+    throw Error::from_json(film->preparation->failure);
+  }
+  const Json progress = co_await context.owners.prepare_film(film->id, renditions);
+  FilmRecord known = *film;
+  if (progress.at("saved_count") != progress.at("total_count") && extend_preparation(renditions, known)) {
+    co_await context.catalogue.modify_film(film->id, std::bind_front(&extend_preparation, renditions), std::nullopt);
+  }
+  co_return make_json_response(progress);
+}
+
+Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await fetch_requested_film(context, request);
+  co_await context.catalogue.modify_film(film->id, &erase_preparation, std::nullopt);
+  co_return make_json_response({{"film_id", film->id}});
 }
 
 Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& request) {

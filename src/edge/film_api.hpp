@@ -41,6 +41,7 @@ RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name)
 Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> prepare_film(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> export_catalogue(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> restore_catalogue(FilmApiContext& context, const ApiRequest& request);

@@ -17,6 +17,9 @@ constexpr std::int64_t max_page_size = 1000;
 
 Json describe_film_record(const FilmRecord& film) {
   Json description = {{"film_id", film.id}, {"state", film.state}, {"title", film.title}, {"profile", film.profile}};
+  if (film.preparation) {
+    description["preparation"] = film.preparation;
+  }
   if (film.state == FilmState::failed) {
     description["failure"] = film.failure;
   }

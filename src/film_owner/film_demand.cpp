@@ -6,6 +6,9 @@ namespace playhead {
 namespace {
 
 constexpr Duration preparation_lease = 60s;
+/// Each part of a preparation is a run, which another idle host can take. All read the source from the owner.
+constexpr std::int64_t maximum_preparation_part_count = 4;
+constexpr std::int64_t minimum_preparation_part_size = 64;
 /// A check visits every playhead.
 constexpr Duration expiry_check_interval = 2s;
 /// Orders preparation after the speculative demands of paused viewers, whose deadlines are real times.
@@ -33,8 +36,20 @@ void FilmDemand::apply_batch(const PlayheadBatch& batch) {
 }
 
 void FilmDemand::renew_preparation(const RenditionId& rendition) {
+  if (preparations_.empty()) {
+    const std::int64_t host_count = film_.options.pool_encoders ? std::ssize(film_.membership.get_hosts()) : 1;
+    preparation_part_count_ =
+        std::clamp(std::min(host_count, film_.timeline.get_segment_count() / minimum_preparation_part_size), 1L,
+                   maximum_preparation_part_count);
+  }
   if (preparations_.insert_or_assign(rendition, film_.loop.now() + preparation_lease).second) {
     record_cause({rendition}, {.name = "operator", .detail = "preparation was requested"});
+  }
+}
+
+void FilmDemand::cancel_preparations(const std::string& detail) {
+  for (const auto& [rendition, expires_at] : std::exchange(preparations_, {})) {
+    record_cause({rendition}, {.name = "operator", .detail = detail});
   }
 }
 
@@ -75,8 +90,11 @@ std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
 
 std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
   std::vector<SegmentDemand> demands = playheads_.list_demands(rendition, saved);
-  if (preparations_.contains(rendition)) {
-    demands.push_back({{SegmentIndex(0), film_.timeline.get_end()},
+  const auto get_part_start = [this](std::int64_t part) {
+    return SegmentIndex(film_.timeline.get_segment_count() * part / preparation_part_count_);
+  };
+  for (std::int64_t part = 0; preparations_.contains(rendition) && part < preparation_part_count_; ++part) {
+    demands.push_back({{get_part_start(part), get_part_start(part + 1)},
                        Urgency::speculative,
                        preparation_order,
                        1,

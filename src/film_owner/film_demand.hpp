@@ -15,6 +15,7 @@ class FilmDemand {
   void apply_batch(const PlayheadBatch& batch);
   /// Demands all of `rendition` with spare capacity, for a minute.
   void renew_preparation(const RenditionId& rendition);
+  void cancel_preparations(const std::string& detail);
   void expire_leases();
   /// Records that saved segments of `rendition`, of which `lost_index` is one, no longer exist.
   void record_loss(const RenditionId& rendition, SegmentIndex lost_index);
@@ -45,6 +46,8 @@ class FilmDemand {
   TimePoint next_expiry_check_;
   /// When the preparation of each rendition expires.
   std::map<RenditionId, TimePoint> preparations_;
+  /// The number of runs into which the preparation of a rendition is divided.
+  std::int64_t preparation_part_count_ = 1;
   std::map<RenditionId, PlacementCause> causes_;
   /// Whether one of `causes_` is a loss.
   bool has_loss_ = false;

@@ -115,28 +115,6 @@ NoMessage FilmOwner::adopt_runs(const RunHandover& handover) {
   return {};
 }
 
-Json FilmOwner::prepare_film(std::vector<RenditionId> renditions) {
-  const std::vector<RenditionId>& video_renditions = saved_.get_video_renditions();
-  if (renditions.empty()) {
-    renditions = video_renditions;
-  }
-  for (const RenditionId& rendition : renditions) {
-    if (std::ranges::count(video_renditions, rendition) == 0) {
-      throw Error(ErrorCode::bad_request, fmt::format("the film has no video rendition {}", rendition));
-    }
-  }
-  std::int64_t saved_count = 0;
-  for (const RenditionId& rendition : renditions) {
-    demand_.renew_preparation(rendition);
-    saved_.request_listing(rendition, {SegmentIndex(0), film_.timeline.get_end()});
-    for (const SegmentRange finished : saved_.get_finished(rendition)) {
-      saved_count += finished.size();
-    }
-  }
-  request_update();
-  return {{"saved_count", saved_count}, {"total_count", film_.timeline.get_segment_count() * std::ssize(renditions)}};
-}
-
 bool FilmOwner::is_idle() const {
   return !demand_.has_leases() && waiters_.empty() && film_.loop.now() >= last_demand_at_ + idle_timeout;
 }

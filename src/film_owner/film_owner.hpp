@@ -1,6 +1,6 @@
 #pragma once
 
-#include "film_owner/film_demand.hpp"
+#include "film_owner/film_preparation.hpp"
 #include "film_owner/segment_waiters.hpp"
 
 namespace playhead {
@@ -25,8 +25,10 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   Task<std::optional<SegmentIndex>> find_seek_point(SeekQuery query);
   PlanVersion report_segment(const SegmentReport& report);
   NoMessage adopt_runs(const RunHandover& handover);
-  /// Prepares every video rendition if `renditions` is empty.
-  Json prepare_film(std::vector<RenditionId> renditions);
+  Task<Json> prepare_film(std::vector<RenditionId> renditions) {
+    return preparation_.renew_preparation(std::move(renditions));
+  }
+  void cancel_preparation() { preparation_.cancel_preparation(); }
 
   /// Returns whether nothing has asked for the film for several seconds.
   bool is_idle() const;
@@ -52,6 +54,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   FilmDownload download_{film_};
   RemuxRunner remux_{film_, saved_, placement_};
   SegmentWaiters waiters_{film_, saved_, placement_, remux_, download_};
+  FilmPreparation preparation_{film_, demand_, saved_, placement_};
   TimePoint last_demand_at_;
   TimePoint earliest_update_at_;
   Subscription update_timer_;

@@ -109,6 +109,7 @@ void OwnerService::add_owner(const std::shared_ptr<const FilmRecord>& film) {
   }
   const auto owner = std::make_shared<FilmOwner>(host_, film);
   films_[film->id] = {owner, host_.loop.now() + takeover_grace_period};
+  films_[film->id].has_preparation = film->preparation.has_value();
   owner->start_planning();
   log_info("ownership_started", {{"film", film->id}});
   film_added_.notify_all();
@@ -146,6 +147,9 @@ void OwnerService::handle_catalogue_change(const FilmId& film) {
   const std::shared_ptr<const FilmRecord> record = host_.catalogue.find_film(film);
   if (owned != films_.end() && (!record || record->profile != owned->second.owner->get_context().record->profile)) {
     remove_owner(film, {.name = "operator", .detail = "the film was removed or moved to another profile"});
+  } else if (owned != films_.end() && std::exchange(owned->second.has_preparation, record->preparation.has_value()) &&
+             !record->preparation) {
+    owned->second.owner->cancel_preparation();
   }
 }
 

@@ -22,6 +22,8 @@ class OwnerService {
     std::shared_ptr<FilmOwner> owner;
     /// Set while it is to be checked that this host ranks first.
     std::optional<TimePoint> check_rank_at;
+    /// Whether the film's record had a preparation at its last change.
+    bool has_preparation = false;
   };
 
   /// `handler` is invoked with a FilmOwner and a Body, and returns a Reply or a Task<Reply>.

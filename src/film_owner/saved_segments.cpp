@@ -176,15 +176,38 @@ Task<> SavedSegments::list_block(RenditionId rendition, SegmentRange block) {
 }
 
 Task<> SavedSegments::erase_lost_segments(RenditionId rendition, SegmentIndex lost_index, TimePoint lost_at) {
-  Track& track = tracks_.at(rendition);
   const SegmentRange block = list_blocks({lost_index, lost_index + 1}, listing_block_size).at(0);
   SegmentSet listed = co_await query_block(rendition, block);
   listed.erase(lost_index);
+  erase_unlisted_segments(rendition, block, listed, lost_at, lost_index);
+}
+
+Task<SavedSegments::Inventory> SavedSegments::take_inventory(RenditionId rendition) {
+  const SegmentRange range{SegmentIndex(0), film_.timeline.get_end()};
+  const TimePoint listed_at = film_.loop.now();
+  Inventory inventory{co_await query_block(rendition, range)};
+  Track& track = tracks_.at(rendition);
+  for (const auto& [index, origin] : track.origins) {
+    inventory.lost_after_encoding.emplace(index, origin.saved_at);
+  }
+  erase_unlisted_segments(rendition, range, inventory.stored, listed_at, std::nullopt);
+  std::erase_if(inventory.lost_after_encoding,
+                [&track](const auto& entry) { return track.finished.contains(entry.first); });
+  for (const SegmentRange stored : inventory.stored) {
+    track.finished.insert(stored);
+  }
+  track.known.insert(range);
+  co_return inventory;
+}
+
+void SavedSegments::erase_unlisted_segments(const RenditionId& rendition, SegmentRange range, const SegmentSet& listed,
+                                            TimePoint listed_at, std::optional<SegmentIndex> lost_index) {
+  Track& track = tracks_.at(rendition);
   std::vector<SegmentIndex> lost;
-  for (SegmentIndex index = block.begin; index < block.end; ++index) {
+  for (SegmentIndex index = range.begin; index < range.end; ++index) {
     const auto origin = track.origins.find(index);
     const bool is_new = origin != track.origins.end() &&
-                        origin->second.saved_at > (index == lost_index ? lost_at : lost_at - replication_allowance);
+                        origin->second.saved_at > (index == lost_index ? listed_at : listed_at - replication_allowance);
     if (track.finished.contains(index) && !listed.contains(index) && !is_new && !track.damaged.contains(index)) {
       track.finished.erase(index);
       track.origins.erase(index);

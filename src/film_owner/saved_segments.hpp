@@ -39,6 +39,13 @@ class SavedSegments {
   /// Returns the bytes of `key` if any host still has them. Otherwise a segment of an optional track is extracted; any
   /// other no longer counts as saved, nor do the others that its block has lost.
   Task<std::optional<Bytes>> recover_segment(SegmentKey key);
+  struct Inventory {
+    SegmentSet stored;
+    /// The lost segments that this owner had had encoded, each with the time at which it was saved.
+    std::map<SegmentIndex, TimePoint> lost_after_encoding;
+  };
+  /// Asks the replica hosts about all of a video rendition. The segments that they have lost no longer count as saved.
+  Task<Inventory> take_inventory(RenditionId rendition);
   /// Causes the missing segments to be listed again, because another owner may have had them encoded.
   void invalidate_listings();
 
@@ -65,6 +72,9 @@ class SavedSegments {
   std::vector<TrackKey> list_job_tracks(const RenditionId& rendition) const;
   Task<SegmentSet> query_block(RenditionId rendition, SegmentRange block);
   Task<> list_block(RenditionId rendition, SegmentRange block);
+  /// Erases the segments of `range` that `listed`, which was requested at `listed_at`, proves lost.
+  void erase_unlisted_segments(const RenditionId& rendition, SegmentRange range, const SegmentSet& listed,
+                               TimePoint listed_at, std::optional<SegmentIndex> lost_index);
   Task<> erase_lost_segments(RenditionId rendition, SegmentIndex lost_index, TimePoint lost_at);
 
   FilmContext& film_;

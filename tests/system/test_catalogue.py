@@ -20,6 +20,15 @@ def test_list_command_pages_through_every_film_once_in_order(host):
     assert [(row[-1], row[0]) for row in rows] == sorted(films)
 
 
+def test_adding_a_film_again_gives_its_open_swarm_the_new_tracker(environment, host, synthetic_film):
+    dead_swarm = environment.start_swarm(synthetic_film.path)
+    dead_swarm.kill()
+    film_id = host.post_torrent(dead_swarm.torrent_path)
+    wait_until(lambda: host.list_events("swarm_unavailable"), "the host to find no peer")
+
+    assert host.add_film(environment.start_swarm(synthetic_film.path).torrent_path) == film_id
+
+
 def test_film_holds_a_swarm_connection_only_while_it_has_demand(environment, synthetic_film):
     cluster = environment.start_cluster(config={"swarm.linger_s": 2})
     torrent_path = write_torrent(shutil.copyfile(synthetic_film.path, environment.directory / "film.mkv"))

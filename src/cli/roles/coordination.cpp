@@ -1,6 +1,7 @@
 #include "cli/roles/coordination.hpp"
 
 #include "cluster/monitored_rpc.hpp"
+#include "coordination/preparation_runner.hpp"
 #include "coordination/rpc_owner_client.hpp"
 #include "encoder_host/encoder_host.hpp"
 #include "film_owner/owner_service.hpp"
@@ -30,7 +31,8 @@ struct Coordination::Roles {
                        remuxer,
                        {std::bind_front(&SegmentProducer::estimate_cost, &producer)},
                        options}),
-        owner_client(loop, rpc, fleet, catalogue, segments) {}
+        owner_client(loop, rpc, fleet, catalogue, segments),
+        preparations(loop, rpc.get_local_host(), fleet, catalogue, owner_client) {}
 
   Membership& membership;
   std::size_t encoder_budget;
@@ -38,6 +40,7 @@ struct Coordination::Roles {
   EncoderHost encoder_host;
   OwnerService owner_service;
   RpcOwnerClient owner_client;
+  PreparationRunner preparations;
 };
 
 Coordination::Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,

@@ -314,6 +314,28 @@ TEST_F(FleetTest, SickOwnerHandsOverItsFilmAndRunsWithoutAStall) {
             0);
 }
 
+TEST_F(FleetTest, RecordedPreparationSpreadsOverIdleHostsAndOutlivesItsOwner) {
+  start_hosts(4);
+  const int first_owner = find_owner();
+  const int other = (first_owner + 1) % 4;
+  Catalogue& catalogue = cluster.get_host(other).catalogue;
+  FilmRecord record = *catalogue.find_film(FilmId("film"));
+  record.preparation = {{RenditionId("360p")}};
+  cluster.time.inject_task_failure("owner.run_preparations");
+  cluster.run_task(other, catalogue.update_film(record, {}));
+  advance_time(30s);
+  EXPECT_THAT(list_encoder_hosts(), SizeIs(testing::Ge(3)));
+
+  kill_host(first_owner);
+  EXPECT_TRUE(cluster.time.advance_until([&] { return !catalogue.find_film(record.id)->preparation; }, 20min));
+  SegmentKey key = make_test_key(0);
+  key.track.rendition = RenditionId("360p");
+  const SegmentRange all_segments = make_segment_range(0, 3600);
+  EXPECT_TRUE(cluster.run_task(other, cluster.get_host(other).segments.list_saved(key.track, all_segments))
+                  .contains(all_segments));
+  EXPECT_FALSE(cluster.time.has_pending_task_failures());
+}
+
 TEST_F(FleetTest, OnlyTheRunsOfAKilledEncoderHostMove) {
   start_playback();
   std::set<int> candidates = list_encoder_hosts();

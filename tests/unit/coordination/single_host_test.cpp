@@ -416,6 +416,36 @@ TEST_F(SingleHostTest, PreparationUsesSpareCapacityOnlyAndExpires) {
               throws_error(ErrorCode::bad_request));
 }
 
+TEST_F(SingleHostTest, PreparationCountsWhatIsStoredAndFailsIfTheFilmDoesNotFit) {
+  cluster.store_options.quota_bytes = 100 * 1024;
+  start_hosts(1);
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  const auto prepare_film = [&] {
+    for (int poll = 0; poll < 60; ++poll) {
+      EXPECT_LE(cluster.run_task(0, client.prepare_film(FilmId("film"), {RenditionId("360p")})).at("saved_count"), 50);
+      advance_time(1s);
+    }
+  };
+  EXPECT_THAT(prepare_film, testing::ThrowsMessage<Error>(testing::HasSubstr("store.quota_bytes")));
+  advance_time(3s);
+  EXPECT_THAT(get_host(0).coordination.describe_placement()["runs"], IsEmpty());
+}
+
+TEST_F(SingleHostTest, PreparationsOnDeadSwarmsDoNotBlockAnother) {
+  start_hosts(1, {"dead-1", "dead-2", "film"});
+  Catalogue& catalogue = cluster.get_host(0).catalogue;
+  for (const auto& [film, record] : Catalogue::Films(catalogue.get_films())) {
+    is_swarm_dead[film] = film.value != "film";
+    FilmRecord prepared = *record;
+    prepared.preparation = {{RenditionId("360p")}};
+    cluster.run_task(0, catalogue.update_film(prepared, {}));
+  }
+  advance_time(30s);
+  EXPECT_THAT(list_swarm_hosts(), IsEmpty());
+  advance_time(90s);
+  EXPECT_THAT(encoders.encode_counts, SizeIs(testing::Gt(10)));
+}
+
 TEST_F(SingleHostTest, DescriptionShowsPlayheadsRunsAndSavedSegments) {
   start_hosts(1);
   const ModelViewer& viewer = open_viewing(0, 100);

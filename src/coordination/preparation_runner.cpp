@@ -1,0 +1,111 @@
+#include "coordination/preparation_runner.hpp"
+
+#include "coordination/ownership.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+/// A second film keeps the encoders busy while the first waits for its swarm.
+constexpr std::size_t maximum_progressing_count = 2;
+constexpr std::size_t maximum_film_count = 32;
+constexpr Duration stall_timeout = 1min;
+constexpr Duration renewal_interval = 2s;
+/// Each pass may rank the fleet for every waiting film.
+constexpr Duration delay_per_film = 2ms;
+
+bool ends_preparation(const Error& error) {
+  return error.get_code() == ErrorCode::disk_full || error.get_code() == ErrorCode::bad_request ||
+         error.get_origin() == FailureOrigin::source;
+}
+
+}  // namespace
+
+PreparationRunner::PreparationRunner(EventLoop& loop, HostId local_host, Membership& membership, Catalogue& catalogue,
+                                     OwnerClient& owners)
+    : loop_(loop),
+      local_host_(std::move(local_host)),
+      membership_(membership),
+      catalogue_(catalogue),
+      owners_(owners),
+      catalogue_subscription_(catalogue.subscribe(std::bind_front(&PreparationRunner::handle_film_change, this))) {
+  for (const auto& [film, record] : catalogue.get_films()) {
+    handle_film_change(film);
+  }
+  loop.supervise("owner.run_preparations", [this] { return run_preparations(); });
+}
+
+void PreparationRunner::handle_film_change(const FilmId& film) {
+  const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+  if (record && record->state == FilmState::ready && record->preparation && record->preparation->failure.is_null()) {
+    films_.try_emplace(film);
+    film_added_.notify_all();
+  } else {
+    films_.erase(film);
+  }
+}
+
+std::vector<std::shared_ptr<const FilmRecord>> PreparationRunner::select_films() const {
+  std::vector<std::shared_ptr<const FilmRecord>> selected;
+  std::size_t progressing_count = 0;
+  for (const auto& [film, progress] : films_) {
+    if (progressing_count == maximum_progressing_count || selected.size() == maximum_film_count) {
+      break;
+    }
+    if (auto record = catalogue_.find_film(film); find_film_owner(membership_, *record) == local_host_) {
+      selected.push_back(std::move(record));
+      progressing_count += progress.changed_at > loop_.now() - stall_timeout ? 1 : 0;
+    }
+  }
+  return selected;
+}
+
+Task<> PreparationRunner::run_preparations() {
+  while (true) {
+    if (films_.empty()) {
+      co_await film_added_.wait();
+    }
+    // After a start, this also lets the membership and the catalogue catch up.
+    co_await loop_.sleep_for(renewal_interval + delay_per_film * std::ssize(films_));
+    for (const auto& film : select_films()) {
+      try {
+        co_await renew_preparation(film);
+      } catch (const Error& error) {
+        log_debug("preparation_not_renewed", {{"film", film->id}, {"cause", error.to_json()}});
+      }
+    }
+  }
+}
+
+Task<> PreparationRunner::renew_preparation(std::shared_ptr<const FilmRecord> film) {
+  const std::vector<RenditionId>& renditions = film->preparation->renditions;
+  std::optional<Preparation> outcome;
+  try {
+    const Json progress = co_await owners_.prepare_film(film->id, renditions);
+    const std::int64_t saved_count = progress.at("saved_count");
+    if (const auto known = films_.find(film->id); known != films_.end() && (known->second.saved_count != saved_count ||
+                                                                            known->second.changed_at == no_deadline)) {
+      known->second = {saved_count, loop_.now()};
+    }
+    if (saved_count != progress.at("total_count")) {
+      co_return;
+    }
+    log_info("film_prepared", {{"film", film->id}});
+  } catch (const Error& error) {
+    if (!ends_preparation(error)) {
+      throw;
+    }
+    outcome = {renditions, error.to_json()};
+    log_warning("preparation_failed", {{"film", film->id}, {"cause", error.to_json()}});
+  }
+  const auto store_outcome = [&](FilmRecord& record) {
+    if (!record.preparation || record.preparation->renditions != renditions || record.profile != film->profile) {
+      return false;
+    }
+    record.preparation = outcome;
+    return true;
+  };
+  co_await catalogue_.modify_film(film->id, store_outcome, std::nullopt);
+}
+
+}  // namespace playhead

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/catalogue.hpp"
+#include "cluster/membership.hpp"
+#include "coordination/owner_client.hpp"
+#include "core/future.hpp"
+
+namespace playhead {
+
+/// Carries out the preparations of the films that this host owns, a few at a time. Its only state is the catalogue, so
+/// the work outlives the command, resumes after a restart and follows a change of owner.
+class PreparationRunner {
+ public:
+  PreparationRunner(EventLoop& loop, HostId local_host, Membership& membership, Catalogue& catalogue,
+                    OwnerClient& owners);
+
+ private:
+  struct Progress {
+    std::int64_t saved_count = 0;
+    TimePoint changed_at = no_deadline;
+  };
+
+  /// Returns the first owned films. One that makes no progress, as on a dead swarm, lets another start.
+  std::vector<std::shared_ptr<const FilmRecord>> select_films() const;
+  void handle_film_change(const FilmId& film);
+  Task<> run_preparations();
+  Task<> renew_preparation(std::shared_ptr<const FilmRecord> film);
+
+  EventLoop& loop_;
+  HostId local_host_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  OwnerClient& owners_;
+  /// The ready films with a preparation that has not failed, whoever owns them.
+  std::map<FilmId, Progress> films_;
+  Condition film_added_{loop_};
+  Subscription catalogue_subscription_;
+};
+
+}  // namespace playhead

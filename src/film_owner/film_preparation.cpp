@@ -1,0 +1,102 @@
+#include "film_owner/film_preparation.hpp"
+
+namespace playhead {
+namespace {
+
+/// An inventory asks two hosts about each shard, so a long film's is taken less often.
+constexpr Duration inventory_interval_per_segment = 2ms;
+constexpr Duration failure_lifetime = 5s;
+
+}  // namespace
+
+FilmPreparation::FilmPreparation(FilmContext& film, FilmDemand& demand, SavedSegments& saved,
+                                 const RunPlacement& placement)
+    : film_(film),
+      demand_(demand),
+      saved_(saved),
+      placement_(placement),
+      membership_subscription_(film.membership.subscribe([this] { stable_since_ = film_.loop.now(); })) {}
+
+Task<Json> FilmPreparation::renew_preparation(std::vector<RenditionId> renditions) {
+  const std::vector<RenditionId>& video_renditions = saved_.get_video_renditions();
+  if (renditions.empty()) {
+    renditions = video_renditions;
+  }
+  for (const RenditionId& rendition : renditions) {
+    if (std::ranges::count(video_renditions, rendition) == 0) {
+      throw Error(ErrorCode::bad_request, fmt::format("the film has no video rendition {}", rendition));
+    }
+  }
+  const Subscription lock = co_await mutex_.acquire();
+  if (failure_) {
+    throw Error(*failure_);
+  }
+  if (progress_.empty()) {
+    stable_since_ = film_.loop.now();
+  }
+  std::int64_t stored_count = 0;
+  try {
+    for (const RenditionId& rendition : renditions) {
+      co_await update_progress(rendition);
+      stored_count += progress_[rendition].stored_count;
+    }
+  } catch (const Error& error) {
+    cancel_preparation();
+    failure_ = error;
+    failure_timer_ = film_.loop.schedule(film_.loop.now() + failure_lifetime, [this] { failure_.reset(); });
+    throw;
+  }
+  std::ranges::for_each(renditions, std::bind_front(&FilmDemand::renew_preparation, &demand_));
+  film_.request_update();
+  co_return Json{{"saved_count", stored_count},
+                 {"total_count", film_.timeline.get_segment_count() * std::ssize(renditions)}};
+}
+
+void FilmPreparation::cancel_preparation() {
+  demand_.cancel_preparations("preparation was cancelled or has failed");
+  film_.request_update();
+  progress_.clear();
+  failure_.reset();
+}
+
+Task<> FilmPreparation::update_progress(RenditionId rendition) {
+  for (const PlacedRun& placed : placement_.get_runs()) {
+    if (placed.run.rendition == rendition && placed.refusal && placed.refusal->get_code() == ErrorCode::disk_full) {
+      throw Error(*placed.refusal);
+    }
+  }
+  const SegmentRange range{SegmentIndex(0), film_.timeline.get_end()};
+  // A count that claims completion is never an old one.
+  if (film_.loop.now() < progress_[rendition].next_inventory_time && !saved_.get_finished(rendition).contains(range)) {
+    co_return;
+  }
+  const SavedSegments::Inventory inventory = co_await saved_.take_inventory(rendition);
+  Progress& progress = progress_[rendition];
+  progress.next_inventory_time = film_.loop.now() + inventory_interval_per_segment * range.size();
+  progress.stored_count = 0;
+  for (const SegmentRange stored : inventory.stored) {
+    progress.stored_count += stored.size();
+  }
+  require_no_eviction(progress, inventory);
+  if (saved_.get_finished(rendition).contains(range)) {
+    for (const SegmentRange gap : inventory.stored.find_gaps(range)) {
+      // It throws for a damaged segment.
+      saved_.find_encoder_hosts({film_.make_track(rendition), gap.begin});
+    }
+  }
+}
+
+/// Eviction takes the least recently used segment, so it takes one of this preparation only if there is no room for
+/// all.
+void FilmPreparation::require_no_eviction(Progress& progress, const SavedSegments::Inventory& inventory) const {
+  for (const auto& [index, saved_at] : inventory.lost_after_encoding) {
+    if (saved_at >= stable_since_ || progress.lost_once.contains(index)) {
+      throw Error(ErrorCode::disk_full, fmt::format("the film does not fit: {} of its prepared segments were evicted "
+                                                    "to keep within store.quota_bytes or the file system's free space",
+                                                    inventory.lost_after_encoding.size()));
+    }
+    progress.lost_once.insert(index);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/semaphore.hpp"
+#include "film_owner/film_demand.hpp"
+
+namespace playhead {
+
+/// Has whole renditions of a film encoded, and reports how much of them the replica hosts really store.
+class FilmPreparation {
+ public:
+  FilmPreparation(FilmContext& film, FilmDemand& demand, SavedSegments& saved, const RunPlacement& placement);
+
+  /// See OwnerClient::prepare_film().
+  Task<Json> renew_preparation(std::vector<RenditionId> renditions);
+  void cancel_preparation();
+
+ private:
+  struct Progress {
+    std::int64_t stored_count = 0;
+    TimePoint next_inventory_time;
+    /// The segments that have been encoded again because a host may have failed.
+    SegmentSet lost_once;
+  };
+
+  /// Throws the reason why `rendition` cannot be completed.
+  Task<> update_progress(RenditionId rendition);
+  void require_no_eviction(Progress& progress, const SavedSegments::Inventory& inventory) const;
+
+  FilmContext& film_;
+  FilmDemand& demand_;
+  SavedSegments& saved_;
+  const RunPlacement& placement_;
+  Semaphore mutex_{film_.loop, 1};
+  std::map<RenditionId, Progress> progress_;
+  /// Segments that were saved before this time may have been lost for another reason than a lack of space.
+  TimePoint stable_since_ = no_deadline;
+  /// Repeated until `failure_timer_` ends, so that every caller learns of it.
+  std::optional<Error> failure_;
+  Subscription failure_timer_;
+  Subscription membership_subscription_;
+};
+
+}  // namespace playhead

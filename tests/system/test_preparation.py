@@ -1,0 +1,50 @@
+"""`playhead prepare` as a job of the fleet."""
+
+from harness import wait_until
+from harness.commands import get_output, run_on_host
+
+RENDITION = "360p"
+
+
+def get_preparation(host, film_id):
+    return host.call_api("GET", f"/v1/films/{film_id}").get("preparation")
+
+
+def count_stored_segments(host):
+    return sum(path.parent.name == RENDITION and path.stem != "-1" for path in host.list_segment_files())
+
+
+def test_preparation_outlives_the_command_and_a_restart(environment, synthetic_film):
+    host = environment.start_host({"encoder.simulated_byte_divisor": 100})
+    film_id = host.add_film(environment.start_swarm(synthetic_film.path, throughput_ratio=500).torrent_path)
+    get_output(run_on_host(host, "prepare", film_id, "--rendition", RENDITION, "--detach"))
+    assert get_preparation(host, film_id) == {"renditions": [RENDITION], "failure": None}
+    host.kill()
+    host.config["encoder.simulated_cost"] = "skip"
+    host.start()
+
+    wait_until(lambda: get_preparation(host, film_id) is None, "the preparation to end")
+    assert count_stored_segments(host) == 300
+
+
+def test_cancelled_preparation_stops(host, film_id):
+    get_output(run_on_host(host, "prepare", film_id, "--rendition", RENDITION, "--detach"))
+    host.wait_for_event("segment_begun")
+    get_output(run_on_host(host, "prepare", film_id, "--cancel"))
+    wait_until(lambda: not host.call_api("GET", "/v1/placement")["runs"], "the runs to end", 20)
+    assert get_preparation(host, film_id) is None
+
+
+def test_preparation_fails_with_the_cause_if_the_film_does_not_fit(environment, synthetic_film):
+    host = environment.start_host({"store.quota_bytes": 30_000_000, "encoder.simulated_cost": "skip"})
+    film_id = host.add_film(environment.start_swarm(synthetic_film.path, throughput_ratio=500).torrent_path)
+
+    result = run_on_host(host, "prepare", film_id, "--rendition", RENDITION)
+
+    assert result.returncode != 0 and "store.quota_bytes" in result.stderr
+    assert "300 of 300" not in result.stderr
+
+    host.config["store.quota_bytes"] = 0
+    host.restart()
+    assert "300 of 300" in run_on_host(host, "prepare", film_id, "--rendition", RENDITION).stderr
+    assert count_stored_segments(host) == 300
