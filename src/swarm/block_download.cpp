@@ -7,8 +7,11 @@ namespace {
 
 /// Until they are measured, the peers are assumed to share this rate, which is about that of a film.
 constexpr double assumed_swarm_rate = 500'000;
-/// A peer whose next packet is this long overdue is disconnected.
+/// When a peer's next packet is this long overdue, the host looks for other peers, and then disconnects it.
+constexpr double replacement_timeout_s = 0.5;
 constexpr double silence_timeout_s = 30;
+/// If more of the seeds have no slot for the host, others compete for the slots that it has too.
+constexpr double contended_seed_share = 0.25;
 /// The bounds of the time between planning rounds.
 constexpr Duration minimum_interval = 15ms;
 constexpr Duration idle_interval = 500ms;
@@ -131,15 +134,28 @@ void BlockDownload::schedule_requests() {
   complete_reads();
 }
 
+bool BlockDownload::has_contended_seeds() const {
+  auto seeds = links_ | std::views::filter([](const auto& link) { return link->is_seed() && !link->is_closed(); });
+  const auto full_count =
+      std::ranges::count_if(seeds, [this](const auto& link) { return link->lacks_free_slots(now_); });
+  return static_cast<double>(full_count) > contended_seed_share * static_cast<double>(std::ranges::distance(seeds));
+}
+
 void BlockDownload::collect_unchoked_peers() {
   states_.clear();
   unchoked_links_.clear();
+  const bool is_contended = has_contended_seeds();
   for (const auto& link : links_) {
+    link->set_contended(is_contended);
     const PeerState* state = link->find_state(now_);
     if (!state) {
       continue;
     }
-    if (state->queue.make_forecast(now_).overdue_s > silence_timeout_s) {
+    const double overdue_s = state->queue.make_forecast(now_).overdue_s;
+    if (link->record_silence(overdue_s > replacement_timeout_s)) {
+      request_peers();
+    }
+    if (overdue_s > silence_timeout_s) {
       link->get_connection().close();
     } else {
       states_.push_back(state);

@@ -24,6 +24,7 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   const PeerSet* find_allowed_peers(std::int64_t offset) const override;
 
   void schedule_requests();
+  bool has_contended_seeds() const;
   void collect_unchoked_peers();
   std::vector<FetchRange> list_fetches() const;
   void request_hashes(std::span<const FetchRange> fetches);

@@ -170,6 +170,8 @@ void Download::upload_block(OpenFileId file, const Bytes& bytes) {
 
 boost::asio::io_context& Download::get_context() { return session_.get_loop().get_io_context(); }
 
+void Download::request_peers() { membership_->request_peers(); }
+
 std::int64_t Download::count_peers() const { return membership_->count_connections(); }
 
 double Download::get_playback_bytes_per_second() const {

@@ -72,6 +72,8 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   bool add_leaves(std::int64_t group_offset, std::string_view hashes);
   /// Completes the reads whose first byte has arrived.
   void complete_reads();
+  /// See SwarmMembership::request_peers().
+  void request_peers();
 
  private:
   struct File : OpenFile {

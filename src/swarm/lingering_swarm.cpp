@@ -8,6 +8,8 @@ namespace {
 
 /// Each source holds up to a few hundred connections.
 constexpr std::size_t maximum_lingering_count = 4;
+constexpr std::int64_t film_start_size = 32 << 20;
+constexpr double typical_bytes_per_second = 500'000;
 
 class LingeringSwarm final : public Swarm {
  public:
@@ -63,7 +65,7 @@ class LingeringSwarm final : public Swarm {
     if (linger_time_ <= 0s || is_removed || source->get_status().verified.empty()) {
       return;
     }
-    source->set_demands({}, 0);
+    source->set_demands({{{0, film_start_size}, Urgency::speculative}}, typical_bytes_per_second);
     if (lingering_.size() >= maximum_lingering_count) {
       lingering_.pop_front();
     }

@@ -6,7 +6,8 @@ namespace playhead {
 
 /// Returns a Swarm that stays in a film's swarm for `linger_time` after the last reference to its source is dropped,
 /// because upload slots and rate estimates take up to a minute to gain again. Only the few latest sources linger, and
-/// only those that have verified bytes. They fetch nothing, and find_source() does not return them.
+/// only those that have verified bytes. They fetch the start of the film, which most viewers need first, because
+/// seeders take their slots from idle peers. find_source() does not return them.
 std::unique_ptr<Swarm> make_lingering_swarm(EventLoop& loop, std::unique_ptr<Swarm> swarm, Duration linger_time);
 
 }  // namespace playhead

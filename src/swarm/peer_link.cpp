@@ -23,6 +23,10 @@ const PeerState* PeerLink::find_state(TimePoint now) const {
   return !is_closed() && now >= accept_time_ ? &state_ : nullptr;
 }
 
+bool PeerLink::lacks_free_slots(TimePoint now) const {
+  return accept_time_ == no_deadline && now - choke_time_ > maximum_uncontended_unchoke_delay;
+}
+
 bool PeerLink::serves_hashes(PieceIndex piece, TimePoint now) const {
   return connection_->get_info().has_protocol_v2 && state_.has_piece(piece) && now >= hash_backoff_end_;
 }
@@ -46,14 +50,13 @@ void PeerLink::cancel_request(ByteRange range) {
 void PeerLink::on_choke() {
   accept_time_ = no_deadline;
   state_.queue.clear();
-  state_.is_contended = true;
+  choke_time_ = TimePoint::clock::now();
 }
 
 void PeerLink::on_unchoke() {
   accept_time_ = {};
   state_.request_limit = connection_->get_info().request_queue_limit;
   state_.requires_aligned_requests = connection_->get_info().requires_aligned_requests;
-  state_.is_contended |= TimePoint::clock::now() - connect_time_ > maximum_uncontended_unchoke_delay;
 }
 
 void PeerLink::on_have(PieceIndex piece, bool is_held) {

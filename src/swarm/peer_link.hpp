@@ -25,12 +25,18 @@ class PeerLink final : PeerConnection::Observer {
   bool is_closed() const { return connection_->is_closed(); }
   /// Returns null unless the peer accepts requests.
   const PeerState* find_state(TimePoint now) const;
+  bool is_seed() const { return state_.is_seed; }
+  /// Returns whether the peer has been choking for longer than one with a free upload slot would.
+  bool lacks_free_slots(TimePoint now) const;
+  void set_contended(bool is_contended) { state_.is_contended = is_contended; }
   /// Returns whether the peer speaks v2, holds `piece`, and has not just left many hash requests in a row unanswered.
   bool serves_hashes(PieceIndex piece, TimePoint now) const;
 
   // Both queue a message, which PeerConnection::flush() sends.
   void send_request(const PlannedRequest& request, TimePoint now);
   void cancel_request(ByteRange range);
+  /// Returns whether the peer has just become silent.
+  bool record_silence(bool is_silent) { return !std::exchange(is_silent_, is_silent) && is_silent; }
   void record_hash_timeout(TimePoint now);
 
  private:
@@ -48,7 +54,8 @@ class PeerLink final : PeerConnection::Observer {
   PeerState state_;
   /// When the peer accepts requests again, after a choke or a reject.
   TimePoint accept_time_ = no_deadline;
-  TimePoint connect_time_ = TimePoint::clock::now();
+  TimePoint choke_time_ = TimePoint::clock::now();
+  bool is_silent_ = false;
   int hash_timeout_count_ = 0;
   TimePoint hash_backoff_end_;
 };

@@ -47,6 +47,8 @@ class SwarmMembership {
   /// See Uploader::send_block().
   void upload_block(const Bytes& bytes);
   void ban_peer(PeerId peer);
+  /// Asks the trackers for peers as soon as they allow it.
+  void request_peers() { finder_.get_trackers().request_peers(); }
 
  private:
   void add_wire_connection(const std::shared_ptr<WireConnection>& connection);

@@ -160,7 +160,7 @@ class RequestPlanner {
     const auto slowest =
         std::ranges::find_if(rates, [&needed_rate](double rate) { return (needed_rate -= rate) <= 0; });
     const auto is_slow = [slowest](const Peer& peer) {
-      return peer.state->queue.is_measured() && peer.forecast.bytes_per_second < *slowest;
+      return peer.state->queue.is_measured() && !peer.state->is_contended && peer.forecast.bytes_per_second < *slowest;
     };
     return slowest != rates.end() && std::erase_if(peers_, is_slow) > 0;
   }

@@ -61,12 +61,15 @@ class LingeringSwarmTest : public testing::Test {
   std::unique_ptr<Swarm> swarm = make_lingering_swarm(time.add_loop(), std::unique_ptr<Swarm>(inner), 60s);
 };
 
-TEST_F(LingeringSwarmTest, KeepsAnUnusedSourceWithoutDemandsUntilTheLingerTime) {
-  swarm->open_source(film, {})->set_demands({{{0, 1}}}, 1);
+TEST_F(LingeringSwarmTest, KeepsAnUnusedSourceOnTheFilmsStartUntilTheLingerTime) {
+  swarm->open_source(film, {})->set_demands({{{100, 200}}}, 1);
 
   time.advance(59s);
   ASSERT_TRUE(is_member(film));
-  EXPECT_TRUE(inner->sources[film].lock()->demands.empty());
+  const std::vector<ByteDemand> demands = inner->sources[film].lock()->demands;
+  ASSERT_EQ(demands.size(), 1U);
+  EXPECT_EQ(demands[0].range.begin, 0);
+  EXPECT_EQ(demands[0].urgency, Urgency::speculative);
   EXPECT_EQ(swarm->find_source(film), nullptr);
 
   time.advance(2s);

@@ -67,12 +67,15 @@ class LibtorrentPeer final : public ModelPeer {
   void send_answers(Connection& connection) {
     const bool is_competitor = &connection != connections_.data();
     while (true) {
+      // Quota is requested when the first answer has been read, for the larger of that and the others.
+      double first_size = connection.buffered_size;
       while ((is_competitor || !requests_.empty()) &&
              connection.buffered_size < std::max(minimum_watermark, connection.last_second_size / 2)) {
         connection.buffered_size += is_competitor ? competitor_request_size : static_cast<double>(buffer_request());
+        first_size = first_size > 0 ? first_size : connection.buffered_size;
       }
       if (connection.buffered_size > 0) {
-        request_quota(connection);
+        request_quota(connection, std::max(first_size, connection.buffered_size - first_size));
       }
       const double size = std::min(connection.buffered_size, connection.quota);
       if (size == 0) {
@@ -86,8 +89,8 @@ class LibtorrentPeer final : public ModelPeer {
     }
   }
 
-  void request_quota(Connection& connection) {
-    const double size = std::ceil(std::max(connection.buffered_size, connection.mean_rate) - connection.quota);
+  void request_quota(Connection& connection, double buffered_size) {
+    const double size = std::ceil(std::max(buffered_size, connection.mean_rate) - connection.quota);
     if (connection.awaited_quota > 0 || size <= 0) {
       return;
     }

@@ -23,7 +23,7 @@ class ModelClock {
   std::multimap<TimePoint, std::function<void()>> events_;
 };
 
-/// How a peer limits its upload. docs/swarm.md describes the real clients.
+/// How a peer limits its upload. docs/scheduler.md describes the real clients.
 enum class ModelClient { paced, libtorrent, transmission, aria2 };
 
 struct ModelPeerProfile {

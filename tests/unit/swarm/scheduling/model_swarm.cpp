@@ -18,6 +18,7 @@ ModelSwarm::ModelSwarm(const std::vector<ModelPeerProfile>& profiles, std::int64
     const RequestQueue queue(500'000 / static_cast<double>(profiles.size()), profile.latency);
     states_.push_back({PeerId(index), queue, !profile.is_partial, even_pieces});
     states_.back().requires_aligned_requests = profile.requires_aligned_requests;
+    states_.back().is_contended = profile.competitor_count > 0;
     peers_.push_back(ModelPeer::create(profile, clock_, seed * 1000 + index,
                                        std::bind_front(&ModelSwarm::record_progress, this, index)));
   }
