@@ -61,7 +61,8 @@ A queue of latency plus a margin collapses on a peer that sends in bursts, as Tr
 empties the queue, the measured rate falls, and the next queue is shorter. Adding 1.5 times the peer's recent worst
 lateness makes the queue grow instead. A unit test holds this.
 
-Cancels were not built. A peer has on average less than one request beyond the one that it is sending.
+Cancels were not built at first: an even peer has on average less than one request beyond the one that it is sending.
+Real clients later changed both conclusions; see [bursty-peers.md](bursty-peers.md).
 
 ## Large pieces that only some peers hold
 
