@@ -301,6 +301,7 @@ class Benchmark {
   ViewerEnvironment viewers_{.recorder = recorder_,
                              .films = films_.get_viewed_films(),
                              .viewer_token = fleet_.make_token("viewer"),
+                             .find_best_floor_s = std::bind_front(&FilmLibrary::find_best_floor_s, &films_),
                              .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_)};
   std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;

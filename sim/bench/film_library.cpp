@@ -98,15 +98,35 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
   }
 }
 
+double FilmLibrary::compute_floor_s(const Film& film, const RenditionId& rendition, SegmentIndex index) const {
+  const ByteRange range = film.reference->get_source_range({index, index + 1});
+  const double download_s = std::min(swarms_.compute_download_floor_s(*film.swarm, range), workload_.duration_s);
+  return std::max(download_s, film.reference->compute_encode_floor_s(rendition, index));
+}
+
+std::optional<double> FilmLibrary::find_best_floor_s(std::size_t film_index, const RenditionId& rendition,
+                                                     Interval<double> range_s) const {
+  const ViewedFilm& viewed = viewed_films_[film_index];
+  const SegmentIndex last = viewed.timeline.find_segment(range_s.end);
+  std::optional<double> best_s;
+  for (SegmentIndex index = viewed.timeline.find_segment(range_s.begin); films_[film_index].swarm && index <= last;
+       ++index) {
+    if (viewed.timeline.is_seek_point(index) && viewed.timeline.get_segment_start_s(index) >= range_s.begin) {
+      const double floor_s =
+          viewed.is_presaved(rendition, index) ? 0 : compute_floor_s(films_[film_index], rendition, index);
+      best_s = std::min(floor_s, best_s.value_or(floor_s));
+    }
+  }
+  return best_s;
+}
+
 std::function<Json()> FilmLibrary::observe_swarm(std::size_t film_index, const RenditionId& rendition,
                                                  SegmentIndex index) const {
   const Film& film = films_[film_index];
   if (!film.swarm || viewed_films_[film_index].is_presaved(rendition, index)) {
     return [] { return Json::object(); };
   }
-  const ByteRange range = film.reference->get_source_range({index, index + 1});
-  const double download_s = std::min(swarms_.compute_download_floor_s(*film.swarm, range), workload_.duration_s);
-  const double floor_s = std::max(download_s, film.reference->compute_encode_floor_s(rendition, index));
+  const double floor_s = compute_floor_s(film, rendition, index);
   return [this, swarm = *film.swarm, floor_s, before = swarms_.get_counters(*film.swarm)] {
     const SwarmCounters after = swarms_.get_counters(swarm);
     return Json{{"floor_s", floor_s},

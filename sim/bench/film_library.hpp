@@ -21,7 +21,9 @@ class FilmLibrary {
   SwarmNetwork& get_swarms() { return swarms_; }
   /// Returns nullopt if another part runs the film's swarm.
   std::optional<SwarmIndex> find_swarm(std::size_t film_index) const { return films_[film_index].swarm; }
-  /// Implements ViewerContext::observe_swarm.
+  /// These implement the members of ViewerEnvironment.
+  std::optional<double> find_best_floor_s(std::size_t film_index, const RenditionId& rendition,
+                                          Interval<double> range_s) const;
   std::function<Json()> observe_swarm(std::size_t film_index, const RenditionId& rendition, SegmentIndex index) const;
 
  private:
@@ -32,6 +34,7 @@ class FilmLibrary {
     std::optional<SwarmIndex> swarm;
   };
 
+  double compute_floor_s(const Film& film, const RenditionId& rendition, SegmentIndex index) const;
   bool needs_film(std::size_t film_index) const;
 
   const Workload& workload_;

@@ -43,6 +43,9 @@ void classify_wait(const Wait& wait, DurationsByClass& classes) {
   if (!wait.is_presaved) {
     classes["initially_unsaved"].push_back(wait.wait_s);
   }
+  if (wait.best_floor_s) {
+    classes["best_floor"].push_back(*wait.best_floor_s);
+  }
   if (wait.floor_s) {
     classes["floor"].push_back(*wait.floor_s);
     classes["excess"].push_back(wait.wait_s - *wait.floor_s);

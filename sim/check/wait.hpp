@@ -32,11 +32,14 @@ struct Wait {
   std::optional<double> refusal_s;
   /// Absent for a warm wait, and in a split run if another part has the film's swarm.
   std::optional<double> floor_s;
+  /// For a cold wait with a tolerance, the least floor among the seek points within it.
+  std::optional<double> best_floor_s;
   /// Empty for a warm wait.
   std::map<std::string, double> stages_s;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wait, viewer_id, kind, film, film_name, rendition, index, start_time, wait_s,
-                                   is_served, is_presaved, is_cold, has_corrupt_peers, refusal_s, floor_s, stages_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Wait, viewer_id, kind, film, film_name, rendition, index, start_time,
+                                                wait_s, is_served, is_presaved, is_cold, has_corrupt_peers, refusal_s,
+                                                floor_s, best_floor_s, stages_s)
 
 /// Returns the members "waits", "wait_stages" and "unserved_count" of a summary.
 Json summarize_waits(const std::vector<Wait>& waits);

@@ -86,6 +86,7 @@ class WaitFigures : public Observer {
     wait.is_cold = !wait.is_presaved && segments_[key][save].value_or(infinite_time) > start_time;
     if (wait.is_cold) {
       wait.floor_s = event.fields.value("floor_s", std::optional<double>());
+      wait.best_floor_s = event.fields.value("best_floor_s", std::optional<double>());
       split_wait(wait, segments_[key]);
     }
     context.waits.push_back(std::move(wait));

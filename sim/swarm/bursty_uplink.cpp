@@ -14,7 +14,7 @@ constexpr std::int64_t min_send_buffer_size = 10 << 10;
 constexpr std::int64_t max_send_buffer_size = 500 << 10;
 /// The limit also pays for the TCP/IP header of each packet, and for that of acknowledging each batch of requests.
 constexpr double header_size = 40;
-constexpr std::int64_t tcp_mss = 1460;
+constexpr double max_packet_size = 1460;
 
 }  // namespace
 
@@ -77,7 +77,7 @@ void BurstyUplink::flush_connection(Connection& connection) {
     if (unsent_size == 0) {
       return;
     }
-    credit_ -= header_size * static_cast<double>(count_units(unsent_size, tcp_mss));
+    credit_ -= header_size * std::ceil(static_cast<double>(unsent_size) / max_packet_size);
     connection.quota -= unsent_size;
     connection.buffered_size -= unsent_size;
     connection.meter.current_size += unsent_size;

@@ -139,6 +139,10 @@ void Player::restart_fetching(const Action& action) {
               {"film", film_.id},
               {"rendition", rendition_}}};
     observe_awaited_segment();
+    if (action.tolerance_s > 0) {
+      wait_->fields["best_floor_s"] = context_.find_best_floor_s(
+          spec_.film_index, rendition_, {position_s_ - action.tolerance_s, position_s_ + action.tolerance_s});
+    }
   }
   heartbeat_timer_ = {};
   if (action.tolerance_s == 0) {

@@ -23,6 +23,9 @@ struct ViewerEnvironment {
   const std::vector<ViewedFilm>& films;
   std::vector<std::string> host_urls;
   std::string viewer_token;
+  /// Returns the least floor among the seek points from `begin` to `end` seconds, if there is one and the swarm is
+  /// local.
+  std::function<std::optional<double>(std::size_t film_index, const RenditionId&, Interval<double>)> find_best_floor_s;
   /// Called when a wait begins. The result is called when it ends, and returns the swarm's members of the `wait` event.
   std::function<std::function<Json()>(std::size_t film_index, const RenditionId&, SegmentIndex)> observe_swarm;
 };

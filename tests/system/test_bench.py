@@ -86,37 +86,62 @@ def test_run_with_every_action_and_fault_can_be_checked_again_and_pooled(bench_c
     assert pooled["waits"]["all"]["count"] == 8
 
 
+def make_release_film(**fields):
+    swarm = {"peer_count": 50, "throughput_ratio": 20}
+    return {"id": "film", "seed": 1, "duration_s": 200, "size_bytes": 100_000_000, "swarm": swarm, **fields}
+
+
+def run_one_viewer(directory, film, actions, options=(), **fields):
+    """Return the summary of a run without violations."""
+    viewers = [{"id": "viewer", "film": "film", "actions": actions}]
+    workload = {"name": "release", "seed": 1, "duration_s": 16, "hosts": {"count": 1}, "films": [film], **fields}
+    path, output_directory = directory / "workload.json", directory / "output"
+    path.write_text(json.dumps(workload | {"viewers": viewers}))
+    run_command(
+        SIMULATOR, "bench", path, "--scaled", "--work-dir", directory, "--output-dir", output_directory, *options
+    )
+    return json.loads((output_directory / "summary.json").read_text())
+
+
 @pytest.mark.parametrize("uses_other_binary", [False, True])
 def test_approximate_seeks_in_a_release_with_presaved_source_need_no_swarm(tmp_path, uses_other_binary):
-    film = {
-        "id": "film",
-        "seed": 1,
-        "duration_s": 200,
-        "size_bytes": 100_000_000,
-        "keyframe_interval_s": [1, 10],
-        "swarm": {"peer_count": 50, "throughput_ratio": 10},
-        "presaved": [{"rendition": "480p", "from_s": 0, "to_s": 200}],
-    }
+    film = make_release_film(keyframe_interval_s=[1, 10], presaved=[{"rendition": "480p", "from_s": 0, "to_s": 200}])
     actions = [
         {"at_s": 0, "type": "open", "position_s": 50, "rendition": "360p", "tolerance_s": 15},
-        {"at_s": 5, "type": "seek", "position_s": 150, "tolerance_s": 15},
+        {"at_s": 8, "type": "seek", "position_s": 150, "tolerance_s": 15},
     ]
-    workload = {"name": "release", "seed": 1, "duration_s": 10, "hosts": {"count": 1}, "has_presaved_source": True}
-    path = tmp_path / "workload.json"
-    path.write_text(
-        json.dumps(workload | {"films": [film], "viewers": [{"id": "v", "film": "film", "actions": actions}]})
-    )
-    options = ["--scaled", "--work-dir", tmp_path / "work", "--output-dir", tmp_path / "output"]
-    if uses_other_binary:
-        (tmp_path / "other").symlink_to(SIMULATOR.parent)
-        options += ["--playhead-binary", tmp_path / "other/playhead"]
-    run_command(SIMULATOR, "bench", path, *options)
+    (tmp_path / "other").symlink_to(SIMULATOR.parent)
+    options = ["--playhead-binary", tmp_path / "other/playhead"] if uses_other_binary else []
+    summary = run_one_viewer(tmp_path, film, actions, options, has_presaved_source=True)
 
-    summary = json.loads((tmp_path / "output/summary.json").read_text())
+    assert "not_found" not in summary["request_error_counts"]
     assert bool(summary["reference_binary"]) == uses_other_binary
     assert [summary["waits"][name]["count"] for name in ("open", "all")] == [1, 1]
     assert summary["checked_segment_count"] > 2
     assert summary["swarm"]["downloaded_bytes"] == 0
+
+
+def test_source_is_fetched_from_a_seek_point_on(tmp_path):
+    film = make_release_film(keyframe_interval_s=[10, 10], has_source_rendition=True)
+    actions = [
+        {"at_s": 0, "type": "open", "position_s": 59, "rendition": "source"},
+        {"at_s": 8, "type": "seek", "position_s": 157},
+    ]
+    run_one_viewer(tmp_path, film, actions)
+
+    events = [json.loads(line) for line in (tmp_path / "output/history.jsonl").read_text().splitlines()]
+    waits = [event for event in events if event["event"] == "wait"]
+    assert [wait["is_served"] for wait in waits] == [True, True]
+    for wait in waits:
+        indexes = [
+            event["index"]
+            for event in events
+            if event.get("purpose") == "play"
+            and event["status"] == 200
+            and wait["start_time"] < event["time"] <= wait["end_time"]
+        ]
+        assert len(indexes) >= 4
+        assert indexes == list(range(indexes[0], wait["index"] + 1))
 
 
 @pytest.mark.parametrize("has_start_time", [False, True])

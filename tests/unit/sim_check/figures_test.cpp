@@ -12,7 +12,7 @@ using FiguresTest = HistoryFixture;
 TEST_F(FiguresTest, ClassifiesWaitsByWhatWasSavedWhenTheViewerActed) {
   presave_segments(1);
   add_wait(1, 0.125);
-  add_wait(10, 2, {{"index", 5}, {"floor_s", 1.5}});
+  add_wait(10, 2, {{"index", 5}, {"floor_s", 1.5}, {"best_floor_s", 1.25}});
   save_segment(11, 5);
   add_wait(11.5, 0.25, {{"index", 5}});
   add_wait(20, 3, {{"index", 6}, {"kind", "open"}});
@@ -23,6 +23,7 @@ TEST_F(FiguresTest, ClassifiesWaitsByWhatWasSavedWhenTheViewerActed) {
                                            {"cold", 1, 2},
                                            {"initially_unsaved", 2, 2},
                                            {"open", 1, 3},
+                                           {"best_floor", 1, 1.25},
                                            {"excess", 1, 0.5}}) {
     EXPECT_EQ(waits.at(name).at("count"), count) << name;
     EXPECT_EQ(waits.at(name).at("max_s"), max_s) << name;
