@@ -570,7 +570,7 @@ components:
             reason: {enum: [queued, connecting, no_peers, choked, dead, downloading, no_owner]}
             peer_count: {type: integer}
             message: {type: string}
-            detail: {type: string, description: Why peers may be missing. Often empty.}
+            detail: {type: string, description: Why peers may be missing. Empty for a viewer token.}
         duration_s: {type: number}
         segment_duration_s: {type: number}
         segment_count: {type: integer}

@@ -13,18 +13,24 @@ namespace playhead {
 namespace {
 
 constexpr Duration poll_interval = 500ms;
+constexpr Duration indexing_poll_interval = 100ms;
 
 std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
 
-/// Throws the cause if indexing fails.
+/// Prints why peers are missing, and throws the cause if indexing fails.
 void wait_until_indexed(const ApiCommand& command, const std::string& film) {
-  for (;; std::this_thread::sleep_for(poll_interval)) {
+  for (std::string printed_detail;; std::this_thread::sleep_for(indexing_poll_interval)) {
     const Json description = command.call_api({.target = get_film_path(film)});
     if (description.at("state") == "failed") {
       throw Error::from_json(description.at("failure"));
     }
     if (description.at("state") == "ready") {
       return;
+    }
+    const std::string detail = description.value("/indexing/detail"_json_pointer, "");
+    if (description.value("/indexing/reason"_json_pointer, "") != "connecting" && !detail.empty() &&
+        std::exchange(printed_detail, detail) != detail) {
+      fmt::print(stderr, "waiting for peers: {}\n", remove_control_characters(detail));
     }
   }
 }

@@ -43,13 +43,17 @@ Json describe_film_record(const FilmRecord& film) {
   return description;
 }
 
-Task<Json> describe_films(FilmApiContext& context, std::vector<std::shared_ptr<const FilmRecord>> films) {
+Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::shared_ptr<const FilmRecord>> films) {
   const auto statuses = co_await fetch_indexing_statuses(context.rpc, context.membership, films);
   Json descriptions = Json::array();
   for (const auto& film : films) {
     descriptions.push_back(describe_film_record(*film));
     if (statuses.contains(film->id)) {
       descriptions.back()["indexing"] = statuses.at(film->id);
+      if (role != Role::admin) {
+        // It names trackers and private addresses.
+        descriptions.back()["indexing"]["detail"] = "";
+      }
     }
   }
   co_return descriptions;
@@ -118,13 +122,13 @@ Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request
       films.push_back(film);
     }
   }
-  Json descriptions = co_await describe_films(context, std::move(films));
+  Json descriptions = co_await describe_films(context, request.claims.role, std::move(films));
   co_return make_json_response({{"films", std::move(descriptions)}, {"total_count", page.get_match_count()}});
 }
 
 Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) {
   const std::vector films{co_await fetch_requested_film(context, request)};
-  co_return make_json_response((co_await describe_films(context, films)).front());
+  co_return make_json_response((co_await describe_films(context, request.claims.role, films)).front());
 }
 
 Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request) {

@@ -21,22 +21,22 @@ class BitTorrentSwarm final : public Swarm {
         fleet_addresses_(loop, std::bind_front(&BitTorrentSwarm::protect_endpoints, this)) {}
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
-    std::erase_if(file_indexes_, [this](const auto& entry) { return !find_source(entry.first); });
-    if (std::exchange(file_indexes_[film], torrent.file_index) != torrent.file_index) {
-      sources_.erase({film, std::nullopt});
+    for (OpenSource& entry : get_entries(film)) {
+      if (entry.role == Role::film && entry.file_index != torrent.file_index) {
+        entry.role = Role::replaced_film;
+      }
     }
-    return open_source({film, std::nullopt}, torrent);
+    update_torrent(film, torrent);
+    return open_source(film, torrent, Role::film);
   }
 
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
                                         int file_index) override {
-    TorrentDescription file = torrent;
-    file.file_index = file_index;
-    return open_source({film, file_index}, file);
+    return open_source(film, {torrent.metainfo, torrent.magnet, file_index}, Role::other_file);
   }
 
   void update_torrent(const FilmId& film, const TorrentDescription& torrent) override {
-    if (!list_sources(film).empty()) {
+    if (!get_entries(film).empty()) {
       loop_.spawn(add_peer_sources(torrent));
     }
   }
@@ -46,46 +46,54 @@ class BitTorrentSwarm final : public Swarm {
   }
 
   std::shared_ptr<FilmSource> find_source(const FilmId& film) override {
-    const auto found = sources_.find({film, std::nullopt});
-    return found == sources_.end() ? nullptr : found->second.lock();
+    const auto entries = get_entries(film);
+    const auto found = std::ranges::find(entries, Role::film, &OpenSource::role);
+    return found == entries.end() ? nullptr : found->source.lock();
   }
 
   void remove_film(const FilmId& film) override {
-    for (const auto& source : list_sources(film)) {
-      source->on_failure(Error(ErrorCode::not_found, fmt::format("film {} was removed", film)));
+    for (const OpenSource& entry : get_entries(film)) {
+      entry.source.lock()->on_failure(Error(ErrorCode::not_found, fmt::format("film {} was removed", film)));
     }
-    std::erase_if(sources_, [&film](const auto& entry) { return entry.first.first == film; });
+    sources_.erase(film);
     loop_.spawn(store_.get_film(film).remove_all());
   }
 
  private:
-  /// A film, and the index of a file that was opened with open_file().
-  using SourceKey = std::pair<FilmId, std::optional<int>>;
+  enum class Role { film, replaced_film, other_file };
+
+  struct OpenSource {
+    Role role;
+    std::optional<int> file_index;
+    std::weak_ptr<TorrentSource> source;
+  };
 
   struct OpenTorrent {
     ThreadBound<Download> download;
     int file_count = 0;
   };
 
-  std::shared_ptr<FilmSource> open_source(const SourceKey& key, const TorrentDescription& torrent) {
-    std::erase_if(sources_, [](const auto& entry) { return entry.second.expired(); });
-    std::shared_ptr<TorrentSource> source = sources_[key].lock();
-    if (!source) {
-      sources_[key] = source =
-          std::make_shared<TorrentSource>(loop_, key.first, !key.second, store_.get_film(key.first));
-      loop_.spawn(join_swarm(source, key.first, torrent));
+  /// Returns the sources of `film` that are in use.
+  std::span<OpenSource> get_entries(const FilmId& film) {
+    const auto found = sources_.find(film);
+    if (found == sources_.end()) {
+      return {};
     }
-    return source;
+    std::erase_if(found->second, [](const OpenSource& entry) { return entry.source.expired(); });
+    return found->second;
   }
 
-  std::vector<std::shared_ptr<TorrentSource>> list_sources(const FilmId& film) const {
-    std::vector<std::shared_ptr<TorrentSource>> sources;
-    for (auto entry = sources_.lower_bound({film, std::nullopt}); entry != sources_.end() && entry->first.first == film;
-         ++entry) {
-      sources.push_back(entry->second.lock());
+  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent, Role role) {
+    for (const OpenSource& entry : get_entries(film)) {
+      if (entry.role == role && entry.file_index == torrent.file_index) {
+        return entry.source.lock();
+      }
     }
-    std::erase(sources, nullptr);
-    return sources;
+    std::erase_if(sources_, [this](const auto& entry) { return get_entries(entry.first).empty(); });
+    auto source = std::make_shared<TorrentSource>(loop_, film, role == Role::film, store_.get_film(film));
+    sources_[film].push_back({role, torrent.file_index, source});
+    loop_.spawn(join_swarm(source, film, torrent));
+    return source;
   }
 
   Task<lt::add_torrent_params> parse_in_background(const TorrentDescription& torrent) {
@@ -150,9 +158,7 @@ class BitTorrentSwarm final : public Swarm {
   PieceStore store_;
   std::optional<Session> session_;
   FleetAddresses fleet_addresses_;
-  std::map<SourceKey, std::weak_ptr<TorrentSource>> sources_;
-  /// The `file_index` with which open_source() has opened each film.
-  std::map<FilmId, std::optional<int>> file_indexes_;
+  std::map<FilmId, std::vector<OpenSource>> sources_;
   /// By InfoHashes::get_primary().
   std::map<std::string, OpenTorrent> torrents_;
   OpenFileId last_file_id_;

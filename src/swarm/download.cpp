@@ -147,7 +147,7 @@ void Download::update_stored_pieces() {
   for (const PieceRange missing : stored_pieces_.find_gaps(layout_.find_pieces(layout_.file))) {
     missing_size += count_content_bytes(layout_, layout_.get_range(missing));
   }
-  membership_->set_missing_size(missing_size);
+  membership_->get_counters().left = missing_size;
 }
 
 void Download::read_block_for_upload(ByteRange range) {
@@ -216,10 +216,14 @@ void Download::complete_reads() {
 }
 
 void Download::on_piece_assembled(PieceIndex piece, Bytes bytes) {
+  bool is_stored = false;
   for (File& file : files_ | std::views::values) {
-    file.store_piece(piece, bytes);
+    is_stored |= file.store_piece(piece, bytes);
   }
-  update_stored_pieces();
+  if (is_stored) {
+    stored_pieces_.insert(piece);
+    membership_->get_counters().left -= std::ssize(bytes);
+  }
   complete_reads();
 }
 
@@ -240,9 +244,10 @@ SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
 }
 
 void Download::run_periodic_update() {
-  membership_->update(std::ranges::any_of(files_ | std::views::values, [](const File& file) {
-    return file.health.get_state() != SwarmState::connecting && file.health.get_state() != SwarmState::healthy;
-  }));
+  membership_->update(
+      !torrent_ || needs_bytes(), std::ranges::any_of(files_ | std::views::values, [](const File& file) {
+        return file.health.get_state() != SwarmState::connecting && file.health.get_state() != SwarmState::healthy;
+      }));
   const auto received_size = static_cast<double>(std::exchange(unreported_size_, 0));
   get_counter("playhead_swarm_downloaded_bytes_total", "Payload received from peers.").Increment(received_size);
   download_bytes_per_second_ =
@@ -261,6 +266,10 @@ void Download::run_periodic_update() {
     file.get_listener().post(&DownloadListener::on_status, status);
   }
   progress_count_ = membership_->get_progress_count();
+  if (torrent_) {
+    // Restarts the subclass's planning if a round has thrown.
+    on_demands_changed();
+  }
 }
 
 }  // namespace playhead

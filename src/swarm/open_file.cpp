@@ -41,9 +41,11 @@ std::vector<ByteDemand> OpenFile::list_demands() const {
 std::vector<PieceRange> OpenFile::list_needed_pieces(const PieceAssembler& assembler) const {
   std::vector<PieceRange> needed;
   for (const ByteDemand& demand : list_demands()) {
+    if (demand.urgency == Urgency::speculative) {
+      continue;
+    }
     for (const PieceRange pieces : setup_.stored_pieces.find_gaps(layout_.find_pieces(demand.range))) {
-      if (demand.urgency != Urgency::speculative &&
-          !assembler.get_verified().contains(demand.range.intersect(layout_.get_range(pieces)))) {
+      if (!assembler.get_verified().contains(demand.range.intersect(layout_.get_range(pieces)))) {
         needed.push_back(pieces);
       }
     }
@@ -51,11 +53,13 @@ std::vector<PieceRange> OpenFile::list_needed_pieces(const PieceAssembler& assem
   return needed;
 }
 
-void OpenFile::store_piece(PieceIndex piece, const Bytes& bytes) {
-  if (get_pieces().contains(piece) && !setup_.stored_pieces.contains(piece)) {
-    setup_.stored_pieces.insert(piece);
-    setup_.listener.post(&DownloadListener::on_piece_verified, piece, bytes);
+bool OpenFile::store_piece(PieceIndex piece, const Bytes& bytes) {
+  if (!get_pieces().contains(piece) || setup_.stored_pieces.contains(piece)) {
+    return false;
   }
+  setup_.stored_pieces.insert(piece);
+  setup_.listener.post(&DownloadListener::on_piece_verified, piece, bytes);
+  return true;
 }
 
 void OpenFile::complete_reads(const PieceAssembler& assembler) {

@@ -65,8 +65,8 @@ class OpenFile {
   std::vector<ByteDemand> list_demands() const;
   /// Returns the pieces in which a demand other than speculation lacks verified bytes.
   std::vector<PieceRange> list_needed_pieces(const PieceAssembler& assembler) const;
-  /// Ignores a piece that the file does not need.
-  void store_piece(PieceIndex piece, const Bytes& bytes);
+  /// Returns false if the file has the piece or does not overlap it.
+  bool store_piece(PieceIndex piece, const Bytes& bytes);
   /// Completes the reads whose first byte has arrived.
   void complete_reads(const PieceAssembler& assembler);
 

@@ -12,6 +12,8 @@
 namespace playhead {
 namespace {
 
+/// For DNS and port mapping.
+constexpr std::size_t blocking_thread_count = 6;
 constexpr std::size_t remembered_peer_count = 20'000;
 constexpr std::int64_t maximum_connection_count = 4000;
 constexpr int maximum_incoming_handshake_count = 200;
@@ -22,7 +24,7 @@ constexpr Duration shutdown_timeout = 1s;
 }  // namespace
 
 Session::Session(const SwarmOptions& options, EventLoop::Failpoint failpoint)
-    : loop_(1, std::chrono::steady_clock::now, std::nullopt, std::move(failpoint)),
+    : loop_(blocking_thread_count, std::chrono::steady_clock::now, std::nullopt, std::move(failpoint)),
       network_(loop_, options, std::bind_front(&Session::accept_stream, this)),
       requires_encryption_(options.require_encryption),
       identity_{peer_id_prefix + encode_hex(generate_random_bytes(6)), parse_integer<4>(generate_random_bytes(4))},

@@ -10,7 +10,7 @@
 namespace playhead {
 namespace {
 
-/// A torrent without any connection this long after joining asks all of its trackers.
+/// From this long after joining, a torrent that needs bytes and has no connection is starved at once.
 constexpr Duration first_peer_timeout = 1s;
 
 prometheus::Gauge& get_peer_gauge() { return get_gauge("playhead_swarm_peers", "Connected peers, over all films."); }
@@ -35,8 +35,8 @@ SwarmMembership::SwarmMembership(Session& session, const InfoHashes& hashes, con
       pool_registration_(session.add_pool(pool_)),
       finder_(session.get_loop(), session.get_discovery_services(hashes), pool_,
               std::bind_front(&SwarmMembership::record_problem, this, "tracker_failed")) {
-  // Trackers take 0 for a seed, and give it no seeds.
-  set_missing_size(block_size);
+  // The size is unknown before the metadata, and trackers give no seeds to a peer that states 0.
+  get_counters().left = block_size;
 }
 
 SwarmMembership::~SwarmMembership() {
@@ -86,11 +86,12 @@ void SwarmMembership::add_peer_sources(const lt::add_torrent_params& params) {
   }
 }
 
-void SwarmMembership::update(bool is_starved) {
+void SwarmMembership::update(bool needs_bytes, bool is_starved) {
   std::erase_if(connections_, std::mem_fn(&PeerConnection::is_closed));
   const auto peer_count = static_cast<double>(connections_.size());
   get_peer_gauge().Increment(peer_count - std::exchange(reported_peer_count_, peer_count));
-  is_starved = is_starved || (connections_.empty() && session_.get_loop().now() > join_time_ + first_peer_timeout);
+  is_starved = is_starved ||
+               (needs_bytes && connections_.empty() && session_.get_loop().now() > join_time_ + first_peer_timeout);
   pool_.update(is_starved);
   finder_.update(is_starved);
   metadata_exchange_.update();
@@ -101,7 +102,7 @@ void SwarmMembership::update(bool is_starved) {
 }
 
 std::int64_t SwarmMembership::get_progress_count() const {
-  return finder_.get_trackers().get_counters().downloaded + metadata_exchange_.get_received_block_count();
+  return get_counters().downloaded + metadata_exchange_.get_received_block_count();
 }
 
 std::string SwarmMembership::describe_problems() const {
@@ -112,13 +113,13 @@ std::string SwarmMembership::describe_problems() const {
 }
 
 void SwarmMembership::record_download(PeerId peer, std::int64_t size) {
-  finder_.get_trackers().get_counters().downloaded += size;
+  get_counters().downloaded += size;
   uploader_.credit_peer(peer, size);
 }
 
 void SwarmMembership::upload_block(const Bytes& bytes) {
   const std::int64_t size = uploader_.send_block(bytes);
-  finder_.get_trackers().get_counters().uploaded += size;
+  get_counters().uploaded += size;
   get_counter("playhead_swarm_uploaded_bytes_total", "Payload sent to peers.").Increment(static_cast<double>(size));
 }
 

@@ -30,8 +30,8 @@ class SwarmMembership {
   /// Starts to use the trackers, web seeds, DHT nodes and peers of `params`. If the metadata is known, call
   /// set_metadata() first: the torrent may be private.
   void add_peer_sources(const lt::add_torrent_params& params);
-  /// Call it periodically. `is_starved` tells that bytes are needed and none arrive.
-  void update(bool is_starved);
+  /// Call it periodically. `is_starved` tells that bytes have been needed for some time and none arrive.
+  void update(bool needs_bytes, bool is_starved);
 
   /// May include connections that have closed since the last update().
   const std::vector<std::shared_ptr<ConnectionBase>>& get_connections() const { return connections_; }
@@ -42,7 +42,8 @@ class SwarmMembership {
   /// Returns the latest failures of trackers and web seeds, and the latest address that the filter refused.
   std::string describe_problems() const;
 
-  void set_missing_size(std::int64_t size) { finder_.get_trackers().get_counters().left = size; }
+  /// The caller keeps `left` up to date.
+  TransferCounters& get_counters() const { return finder_.get_trackers().get_counters(); }
   void record_download(PeerId peer, std::int64_t size);
   /// See Uploader::send_block().
   void upload_block(const Bytes& bytes);

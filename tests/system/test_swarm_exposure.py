@@ -5,7 +5,7 @@ from urllib.parse import urlsplit
 import psutil
 import pytest
 
-from harness import Host, wait_until
+from harness import Host, Process, get_binary, wait_until
 from harness.libtorrent_peer import LibtorrentPeer, edit_torrent
 from harness.swarm_servers import answer_announces, redirect_to, run_http_server
 
@@ -44,6 +44,17 @@ def test_trackers_web_seeds_and_peers_cannot_reach_a_loopback_service(environmen
 
     assert service.connection_count == 0
     assert detail.count("swarm.allowed_networks does not list it") == 3, detail
+
+
+def test_the_operator_but_no_viewer_learns_of_a_refusal(environment, torrent_path, service):
+    host = start_unconfined_host(environment)
+    torrent = edit_torrent(torrent_path, "added", {"announce": service.url + "/announce"})
+    command = ["env", f"PLAYHEAD_TOKEN={host.make_token('admin')}", get_binary("playhead"), "add", torrent, "--wait"]
+
+    add = environment.start_process(Process([*command, "--server", host.url], environment.directory / "add.log"))
+
+    wait_until(lambda: "swarm.allowed_networks" in add.read_log(), "the refusal")
+    assert host.call_api("GET", "/v1/films", "viewer")["films"][0]["indexing"]["detail"] == ""
 
 
 def test_a_seeder_in_an_allowed_network_is_used(environment, torrent_path, service):

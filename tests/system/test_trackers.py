@@ -47,6 +47,16 @@ def test_a_private_torrent_uses_only_its_first_working_tracker(host, torrent_pat
     assert "secret-passkey" not in host.read_log()
 
 
+def test_a_tracker_that_is_added_to_an_idle_film_is_used(host, torrent_path):
+    seeder = LibtorrentPeer(torrent_path)
+    with run_http_server(answer_announces([seeder.endpoint])) as old, run_http_server(answer_announces([])) as new:
+        host.add_film(edit_torrent(torrent_path, "first", {"announce": old.url + "/announce"}))
+
+        host.open_viewing(host.add_film(edit_torrent(torrent_path, "second", {"announce": new.url + "/announce"})), 400)
+
+        wait_until(lambda: new.targets, "an announce to the new tracker")
+
+
 def test_a_tracker_that_is_added_to_an_open_film_is_used(host, torrent_path):
     seeder = LibtorrentPeer(torrent_path)
     with run_http_server(answer_announces([])) as empty, run_http_server(answer_announces([seeder.endpoint])) as new:

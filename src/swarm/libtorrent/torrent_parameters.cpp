@@ -3,6 +3,7 @@
 #include <map>
 #include <ranges>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <libtorrent/write_resume_data.hpp>
 
 #include "swarm/libtorrent/metainfo.hpp"
@@ -24,7 +25,10 @@ InfoHashes convert_info_hashes(const lt::info_hash_t& hashes) {
 std::vector<std::vector<std::string>> list_tracker_tiers(const lt::add_torrent_params& params) {
   std::map<int, std::vector<std::string>> tiers;
   for (std::size_t index = 0; index < params.trackers.size(); ++index) {
-    tiers[params.tracker_tiers.at(index)].push_back(params.trackers[index]);
+    const std::string& url = params.trackers[index];
+    if (boost::istarts_with(url, "http") || boost::istarts_with(url, "udp://")) {
+      tiers[params.tracker_tiers.at(index)].push_back(url);
+    }
   }
   const auto urls = tiers | std::views::values;
   return {urls.begin(), urls.end()};

@@ -13,6 +13,7 @@ namespace playhead {
 lt::add_torrent_params parse_torrent_with_peers(const TorrentDescription& torrent);
 
 InfoHashes convert_info_hashes(const lt::info_hash_t& hashes);
+/// Leaves out other schemes than HTTP, HTTPS and UDP, such as the WebSocket trackers of WebTorrent.
 std::vector<std::vector<std::string>> list_tracker_tiers(const lt::add_torrent_params& params);
 
 std::shared_ptr<lt::torrent_info> parse_info_section(std::string_view info_section);

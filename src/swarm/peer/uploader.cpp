@@ -24,17 +24,15 @@ class Uploader::Peer final : public UnchokeCandidate {
   bool has_requests() const { return !is_closed() && !requests_.empty(); }
   bool is_congested() const { return connection_->get_unsent_size() > 0; }
 
-  /// Leaves out the pieces that the peer has, so a seed never takes this host for another and drops it.
-  void announce_pieces() {
+  /// Announces every stored piece the first time, and `new_pieces` afterwards. It leaves out those that the peer has,
+  /// so a seed never takes this host for another and drops it.
+  void announce_pieces(const PieceSet& new_pieces) {
     std::string messages;
-    for (const PieceRange stored : uploader_.stored_pieces_) {
-      for (const PieceRange pieces : announced_pieces_.find_gaps(stored)) {
-        for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
-          if (!connection_->has_any_piece({piece, piece + 1})) {
-            messages += encode_message(MessageId::have, {piece.value});
-          }
+    for (const PieceRange pieces : std::exchange(has_announced_, true) ? new_pieces : uploader_.stored_pieces_) {
+      for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
+        if (!connection_->has_any_piece({piece, piece + 1})) {
+          messages += encode_message(MessageId::have, {piece.value});
         }
-        announced_pieces_.insert(pieces);
       }
     }
     if (!messages.empty()) {
@@ -103,7 +101,7 @@ class Uploader::Peer final : public UnchokeCandidate {
   Uploader& uploader_;
   Subscription subscription_;
   std::list<RequestMessage> requests_;
-  PieceSet announced_pieces_;
+  bool has_announced_ = false;
   bool is_interested_ = false;
   bool is_unchoked_ = false;
 };
@@ -126,10 +124,17 @@ void Uploader::credit_peer(PeerId peer, std::int64_t received_size) {
 
 void Uploader::update() {
   std::erase_if(peers_, [](const auto& entry) { return entry.second->is_closed(); });
-  if (layout_ && limiter_.allows_uploads()) {
-    std::ranges::for_each(peers_ | std::views::values, &Peer::announce_pieces);
-    choose_unchoked_peers();
+  if (!layout_ || !limiter_.allows_uploads()) {
+    return;
   }
+  PieceSet new_pieces = stored_pieces_;
+  for (const PieceRange announced : std::exchange(announced_pieces_, stored_pieces_)) {
+    new_pieces.erase(announced);
+  }
+  for (const auto& peer : peers_ | std::views::values) {
+    peer->announce_pieces(new_pieces);
+  }
+  choose_unchoked_peers();
 }
 
 void Uploader::choose_unchoked_peers() {

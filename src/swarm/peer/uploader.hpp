@@ -39,6 +39,8 @@ class Uploader {
   BlockReader read_block_;
   std::optional<TorrentLayout> layout_;
   std::multimap<PeerId, std::shared_ptr<Peer>> peers_;
+  /// The stored pieces at the last update().
+  PieceSet announced_pieces_;
   /// Sends the block that is being read, and returns its size.
   std::function<std::int64_t(const Bytes&)> pending_reply_;
   TimePoint next_block_time_;

@@ -62,16 +62,23 @@ Task<std::vector<Endpoint>> resolve_host(EventLoop& loop, HostAndPort name, std:
     co_return std::vector{normalize_endpoint(address, name.port)};
   }
   const Future<std::vector<Endpoint>> result(loop);
-  ip::tcp::resolver resolver(loop.get_io_context());
-  resolver.async_resolve(name.host, "", [result, name](const boost::system::error_code& error, const auto& entries) {
-    if (error) {
-      result.set_error({ErrorCode::host_unreachable, fmt::format("cannot resolve {}: {}", name.host, error.message())});
+  // Asio's asynchronous resolver has one thread, on which a tracker with a dead name server would delay all others.
+  loop.post_blocking([&loop, result, name, stop] {
+    if (stop.stop_requested()) {
+      return;
     }
+    boost::system::error_code error;
     std::vector<Endpoint> endpoints;
-    for (const auto& entry : entries) {
+    for (const auto& entry : ip::tcp::resolver(loop.get_io_context()).resolve(name.host, "", error)) {
       endpoints.push_back(normalize_endpoint(entry.endpoint().address(), name.port));
     }
-    result.set_value(std::move(endpoints));
+    loop.post([result, name, error, endpoints] {
+      if (error) {
+        result.set_error(
+            {ErrorCode::host_unreachable, fmt::format("cannot resolve {}: {}", name.host, error.message())});
+      }
+      result.set_value(endpoints);
+    });
   });
   co_return co_await result.get(no_deadline, std::move(stop));
 }

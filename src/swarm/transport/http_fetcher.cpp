@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include <boost/algorithm/string/replace.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <curl/curl.h>
@@ -20,6 +21,9 @@ using Descriptor = boost::asio::posix::stream_descriptor;
 constexpr int maximum_redirect_count = 5;
 constexpr long connect_timeout_s = 10;
 constexpr long silence_timeout_s = 15;
+/// For a request without a range.
+constexpr long total_timeout_s = 30;
+constexpr std::int64_t maximum_redirect_body_size = 64 << 10;
 
 }  // namespace
 
@@ -119,7 +123,7 @@ class HttpFetcher::Transfer {
            const BodyReceiver& receive_body, std::stop_token stop)
       : fetcher_(fetcher), range_(range), receive_body_(receive_body), stop_(std::move(stop)) {
     CURL* handle = get_handle();
-    curl_easy_setopt(handle, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(handle, CURLOPT_URL, boost::replace_all_copy(url, " ", "%20").c_str());
     curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
     curl_easy_setopt(handle, CURLOPT_USERAGENT, client_name);
     // Through a proxy from the environment, the filter would see only the proxy's address.
@@ -134,6 +138,7 @@ class HttpFetcher::Transfer {
       curl_easy_setopt(handle, CURLOPT_RANGE, fmt::format("{}-{}", range->begin, range->end - 1).c_str());
     } else {
       curl_easy_setopt(handle, CURLOPT_ACCEPT_ENCODING, "");
+      curl_easy_setopt(handle, CURLOPT_TIMEOUT, total_timeout_s);
     }
     curl_easy_setopt(handle, CURLOPT_OPENSOCKETDATA, this);
     curl_easy_setopt(handle, CURLOPT_OPENSOCKETFUNCTION, &Transfer::open_socket);
@@ -186,9 +191,12 @@ class HttpFetcher::Transfer {
 
   static std::size_t write_body(char* data, std::size_t /*unit_size*/, std::size_t size, void* context) {
     Transfer& transfer = *static_cast<Transfer*>(context);
+    transfer.received_size_ += static_cast<std::int64_t>(size);
+    if (transfer.get_status() / 100 == 3 && transfer.received_size_ <= maximum_redirect_body_size) {
+      return size;
+    }
     try {
       transfer.check_status();
-      transfer.received_size_ += static_cast<std::int64_t>(size);
       if (transfer.range_ && transfer.received_size_ > transfer.range_->size()) {
         throw Error(ErrorCode::host_unreachable, "the server does not support range requests");
       }
@@ -198,7 +206,7 @@ class HttpFetcher::Transfer {
       return size;
     } catch (const std::exception&) {
       transfer.failure_ = std::current_exception();
-      return transfer.get_status() / 100 == 3 ? size : CURL_WRITEFUNC_ERROR;
+      return CURL_WRITEFUNC_ERROR;
     }
   }
 
