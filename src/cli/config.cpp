@@ -21,6 +21,7 @@ Settings Config::get_settings() {
   declare_settings(store, settings);
   declare_settings(cluster, settings);
   declare_settings(swarm, settings);
+  declare_settings(source, settings);
   declare_settings(encoder, settings);
   declare_settings(coordination, settings);
   declare_settings(edge, settings);

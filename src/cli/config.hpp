@@ -5,6 +5,7 @@
 #include "edge/edge.hpp"
 #include "encoder/encoder_options.hpp"
 #include "net/http/http_server.hpp"
+#include "source/source_options.hpp"
 #include "store/storage.hpp"
 #include "swarm/swarm_options.hpp"
 
@@ -23,6 +24,7 @@ struct Config {
   StoreOptions store;
   ClusterOptions cluster;
   SwarmOptions swarm;
+  SourceOptions source;
   EncoderOptions encoder;
   CoordinationOptions coordination;
   EdgeOptions edge;

@@ -18,6 +18,7 @@
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
 #include "extraction/worker_remuxer.hpp"
+#include "indexing/source_prefetcher.hpp"
 #include "net/rpc/socket_rpc.hpp"
 #include "store/segment_store.hpp"
 #include "swarm/bittorrent_swarm.hpp"
@@ -83,6 +84,10 @@ class Host {
   Task<> serve_and_drain() {
     co_await cluster_.start();
     started_.set_value();
+    if (config_.source.keep && config_.coordination.prefetch_whole_film) {
+      prefetcher_.emplace(loop_, info_.id, membership_, catalogue_, segments_, indexes_, replicating_swarm_,
+                          config_.source);
+    }
     co_await termination_requested_.get();
     log_info("drain_begun");
     co_await cluster_.begin_drain();
@@ -160,18 +165,18 @@ class Host {
     for (const auto& [id, host] : membership_.get_hosts()) {
       addresses.push_back(id.value);
     }
-    swarm_->set_fleet_addresses(std::move(addresses));
+    swarm_.set_fleet_addresses(std::move(addresses));
   }
 
   void update_source(const FilmId& film) {
     if (!catalogue_.find_film(film)) {
-      swarm_->remove_film(film);
-    } else if (swarm_->find_source(film)) {
+      swarm_.remove_film(film);
+    } else if (swarm_.find_source(film)) {
       loop_.spawn(update_trackers(film));
     }
   }
 
-  Task<> update_trackers(FilmId film) { swarm_->update_torrent(film, co_await catalogue_.load_torrent(film)); }
+  Task<> update_trackers(FilmId film) { swarm_.update_torrent(film, co_await catalogue_.load_torrent(film)); }
 
   const Config& config_;
   const std::filesystem::path& directory_ = config_.data_directory;
@@ -190,11 +195,13 @@ class Host {
   Membership& membership_ = cluster_.get_membership();
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
-  std::unique_ptr<Swarm> swarm_ = make_lingering_swarm(
+  std::unique_ptr<Swarm> bittorrent_ = make_lingering_swarm(
       loop_, make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm), config_.swarm.linger_time);
+  ReplicatingSwarm replicating_swarm_{loop_, *bittorrent_, segments_, storage_.get_quota(), config_.source};
+  Swarm& swarm_ = config_.source.keep ? replicating_swarm_ : *bittorrent_;
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
   Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
-  Production production_{loop_, rpc_, membership_, catalogue_, segments_, *swarm_, directory_, config_.encoder};
+  Production production_{loop_, rpc_, membership_, catalogue_, segments_, swarm_, directory_, config_.encoder};
   HostHealth health_{loop_,
                      {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),
                       std::bind_front(&Storage::check_disk, &storage_)},
@@ -202,8 +209,9 @@ class Host {
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
-  WorkerRemuxer remuxer_{rpc_, catalogue_, segments_, *swarm_, indexes_, production_.get_launcher()};
-  Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, *swarm_, indexes_,
+  WorkerRemuxer remuxer_{rpc_, catalogue_, segments_, swarm_, indexes_, production_.get_launcher()};
+  std::optional<SourcePrefetcher> prefetcher_;
+  Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, swarm_, indexes_,
                                             production_.get_producer(), remuxer_, config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};

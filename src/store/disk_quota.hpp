@@ -7,7 +7,7 @@
 
 namespace playhead {
 
-/// A store whose files count against the host's disk quota: segments, or source pieces.
+/// A store whose files count against the host's disk quota: segments, source pieces or source chunks.
 class QuotaConsumer {
  public:
   virtual ~QuotaConsumer() = default;
@@ -20,7 +20,7 @@ class QuotaConsumer {
 /// Keeps the sum of its consumers within the quota.
 class DiskQuota {
  public:
-  enum class Content { source_pieces, segments };
+  enum class Content { source_pieces, source_chunks, segments };
 
   virtual ~DiskQuota() = default;
 
@@ -28,6 +28,8 @@ class DiskQuota {
   /// Evicts until `size` more bytes fit, and reserves them until the result is destroyed, by which time they count in
   /// get_used_bytes(). Throws ErrorCode::disk_full.
   virtual Task<Subscription> reserve(std::int64_t size) = 0;
+  /// Returns whether source that no viewer has asked for may be stored, which then causes no eviction.
+  virtual bool has_spare_space() const = 0;
 };
 
 }  // namespace playhead

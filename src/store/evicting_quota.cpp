@@ -1,5 +1,7 @@
 #include "store/evicting_quota.hpp"
 
+#include "store/source_chunks.hpp"
+
 namespace playhead {
 namespace {
 
@@ -34,7 +36,8 @@ std::int64_t EvictingQuota::get_used_bytes(Content content) const {
 }
 
 std::int64_t EvictingQuota::get_used_bytes() const {
-  return get_used_bytes(Content::source_pieces) + get_used_bytes(Content::segments);
+  return get_used_bytes(Content::source_pieces) + get_used_bytes(Content::source_chunks) +
+         get_used_bytes(Content::segments);
 }
 
 Task<> EvictingQuota::update_limit() {
@@ -52,11 +55,7 @@ Task<> EvictingQuota::make_room(std::int64_t size) {
   const Subscription lock = co_await eviction_mutex_.acquire();
   co_await update_limit();
   for (bool can_evict = size <= get_limit_bytes(); can_evict && size > get_free_bytes();) {
-    const auto [first, second] = get_used_bytes(Content::source_pieces) > get_limit_bytes() / 5
-                                     ? std::pair(Content::source_pieces, Content::segments)
-                                     : std::pair(Content::segments, Content::source_pieces);
-    const std::int64_t missing_bytes = size - get_free_bytes();
-    can_evict = co_await evict_content(first, missing_bytes) || co_await evict_content(second, missing_bytes);
+    can_evict = co_await evict_content(size - get_free_bytes());
   }
   if (size > get_free_bytes()) {
     throw Error(
@@ -72,8 +71,23 @@ std::string EvictingQuota::describe_limit() const {
                            file_system_limit_bytes_);
 }
 
-Task<bool> EvictingQuota::evict_content(Content content, std::int64_t size) {
-  co_return consumers_.contains(content) && co_await consumers_.at(content)->evict(size) > 0;
+Task<bool> EvictingQuota::evict_content(std::int64_t size) {
+  using enum Content;
+  for (const bool is_last_resort : {false, true}) {
+    for (const Content content : {source_pieces, source_chunks, segments}) {
+      const bool is_in_share = content != segments && get_used_bytes(content) <= get_limit_bytes() / 5;
+      if (is_in_share == is_last_resort && consumers_.contains(content) &&
+          co_await consumers_.at(content)->evict(size) > 0) {
+        co_return true;
+      }
+    }
+  }
+  co_return false;
+}
+
+bool EvictingQuota::has_spare_space() const {
+  return get_free_bytes() > get_limit_bytes() / 10 + source_chunk_size &&
+         get_used_bytes(Content::source_chunks) < get_limit_bytes() / 2;
 }
 
 }  // namespace playhead

@@ -8,8 +8,9 @@
 namespace playhead {
 
 /// Keeps used and reserved bytes within the limit: the configured quota, or the space that the file system really has
-/// for them less a reserve, whichever is lower. Source pieces cost no encoder time, so they are evicted first while
-/// they exceed a fifth of the limit; below that, segments go first, so that a full store leaves room for prefetch.
+/// for them less a reserve, whichever is lower. Source costs no encoder time, so pieces and then chunks are evicted
+/// first while they exceed a fifth of the limit each. Below that, segments go first, so that a full store keeps room
+/// for source.
 class EvictingQuota : public DiskQuota {
  public:
   /// Returns the free space of the file system. It is called on a thread that may block.
@@ -20,21 +21,22 @@ class EvictingQuota : public DiskQuota {
 
   Subscription add_consumer(Content content, QuotaConsumer& consumer) override;
   Task<Subscription> reserve(std::int64_t size) override;
+  /// True while a tenth of the limit is free and source chunks use less than half of it.
+  bool has_spare_space() const override;
 
   /// Measures the file system again.
   Task<> update_limit();
   std::int64_t get_limit_bytes() const { return std::min(quota_bytes_, file_system_limit_bytes_); }
-  /// Names the limit and its value, for the operator.
-  std::string describe_limit() const;
   /// Returns what can be written without an eviction. It is negative after the limit has shrunk.
   std::int64_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_ - get_used_bytes(); }
 
  private:
   std::int64_t get_used_bytes() const;
   std::int64_t get_used_bytes(Content content) const;
+  std::string describe_limit() const;
   Task<> make_room(std::int64_t size);
   /// Returns whether anything was freed.
-  Task<bool> evict_content(Content content, std::int64_t size);
+  Task<bool> evict_content(std::int64_t size);
 
   EventLoop& loop_;
   std::int64_t quota_bytes_;

@@ -1,12 +1,14 @@
 #include "store/segment_files.hpp"
 
 #include <charconv>
+#include <set>
 
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include "core/error.hpp"
 #include "store/file_names.hpp"
+#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace fs = std::filesystem;
@@ -46,19 +48,28 @@ std::optional<ChecksummedBytes> SegmentFiles::read_segment(const SegmentKey& key
 
 void SegmentFiles::remove_segment(const SegmentKey& key) const { disk_->remove(get_path(key)); }
 
-void SegmentFiles::remove_film(const FilmId& film) const { disk_->remove(get_root() / check_file_name(film.value)); }
+void SegmentFiles::remove_film(const FilmId& film) const {
+  for (const fs::path& root : list_roots()) {
+    disk_->remove(root / check_file_name(film.value));
+  }
+}
 
 std::vector<FilmId> SegmentFiles::list_films() const {
-  const std::vector<std::string> names = list_file_names(get_root());
+  std::set<std::string> names;
+  for (const fs::path& root : list_roots()) {
+    std::ranges::copy(list_file_names(root), std::inserter(names, names.end()));
+  }
   return {names.begin(), names.end()};
 }
 
 std::vector<TrackKey> SegmentFiles::list_tracks(const FilmId& film) const {
   std::vector<TrackKey> tracks;
-  const fs::path directory = get_root() / check_file_name(film.value);
-  for (const std::string& profile : list_file_names(directory)) {
-    for (const std::string& rendition : list_file_names(directory / profile)) {
-      tracks.push_back({film, ProfileId(profile), RenditionId(rendition)});
+  for (const fs::path& root : list_roots()) {
+    const fs::path directory = root / check_file_name(film.value);
+    for (const std::string& profile : list_file_names(directory)) {
+      for (const std::string& rendition : list_file_names(directory / profile)) {
+        tracks.push_back({film, ProfileId(profile), RenditionId(rendition)});
+      }
     }
   }
   return tracks;
@@ -66,7 +77,7 @@ std::vector<TrackKey> SegmentFiles::list_tracks(const FilmId& film) const {
 
 std::vector<SegmentFiles::FileStatus> SegmentFiles::list_segments(const TrackKey& track) const {
   std::vector<FileStatus> files;
-  const std::string directory = get_root() / get_relative_path(track) / "";
+  const std::string directory = get_root(track) / get_relative_path(track) / "";
   for (const std::string& name : list_file_names(directory)) {
     struct stat status{};
     if (const auto index = parse_file_name(name); index && ::stat((directory + name).c_str(), &status) == 0) {
@@ -77,13 +88,13 @@ std::vector<SegmentFiles::FileStatus> SegmentFiles::list_segments(const TrackKey
 }
 
 void SegmentFiles::clean_track(const TrackKey& track) const {
-  const fs::path directory = get_root() / get_relative_path(track);
+  const fs::path directory = get_root(track) / get_relative_path(track);
   for (const std::string& name : list_file_names(directory)) {
     if (name.ends_with(temporary_file_extension)) {
       disk_->remove(directory / name);
     }
   }
-  for (fs::path empty = directory; empty != get_root() && ::rmdir(empty.c_str()) == 0;) {
+  for (fs::path empty = directory; empty != get_root(track) && ::rmdir(empty.c_str()) == 0;) {
     empty = empty.parent_path();
   }
 }
@@ -109,7 +120,13 @@ StoreVerification SegmentFiles::verify_segments() const {
   return result;
 }
 
-fs::path SegmentFiles::get_path(const SegmentKey& key) const { return get_root() / get_relative_path(key); }
+fs::path SegmentFiles::get_path(const SegmentKey& key) const { return get_root(key.track) / get_relative_path(key); }
+
+std::array<fs::path, 2> SegmentFiles::list_roots() const {
+  return {data_directory_ / "segments", data_directory_ / "source-replicas"};
+}
+
+fs::path SegmentFiles::get_root(const TrackKey& track) const { return list_roots().at(is_source_track(track) ? 1 : 0); }
 
 void presave_segment(const fs::path& data_directory, const SegmentKey& key, Bytes bytes) {
   UnsyncedDisk disk;

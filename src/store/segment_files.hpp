@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "core/segment_key.hpp"
@@ -19,9 +20,9 @@ struct StoreVerification {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreVerification, segment_count, size_bytes, damaged, unknown_version)
 
-/// The files segments/<film>/<profile>/<rendition>/<index>.seg of a data directory. Every function blocks and needs no
-/// loop. A key whose names are not plain file names is refused with ErrorCode::bad_request, and a file of a later
-/// format version with UnknownVersionError.
+/// The files segments/<film>/<profile>/<rendition>/<index>.seg of a data directory, and those of source chunks below
+/// source-replicas/. Every function blocks and needs no loop. A key whose names are not plain file names is refused
+/// with ErrorCode::bad_request, and a file of a later format version with UnknownVersionError.
 class SegmentFiles {
  public:
   struct FileStatus {
@@ -53,7 +54,8 @@ class SegmentFiles {
   std::filesystem::path get_path(const SegmentKey& key) const;
 
  private:
-  std::filesystem::path get_root() const { return data_directory_ / "segments"; }
+  std::filesystem::path get_root(const TrackKey& track) const;
+  std::array<std::filesystem::path, 2> list_roots() const;
 
   std::filesystem::path data_directory_;
   Disk* disk_;

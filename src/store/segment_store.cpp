@@ -8,7 +8,10 @@ namespace playhead {
 namespace {
 
 void log_removal(const SegmentKey& key, const std::string& reason) {
-  log_info("segment_removed", describe_segment(key, {{"reason", reason}}));
+  log_info(get_event_name(key, "removed"), describe_segment(key, {{"reason", reason}}));
+  if (get_object_kind(key.track) != ObjectKind::segment) {
+    return;
+  }
   get_counter("playhead_store_removed_segments_total", "Segments removed from this host's disk.", {{"reason", reason}})
       .Increment();
 }
@@ -24,6 +27,10 @@ Json describe_segment(const SegmentKey& key, Json fields) {
   return fields;
 }
 
+std::string get_event_name(const SegmentKey& key, std::string_view action) {
+  return fmt::format("{}_{}", get_object_kind(key.track) == ObjectKind::segment ? "segment" : "source_chunk", action);
+}
+
 SegmentStore::SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota)
     : loop_(loop),
       files_(std::move(files)),
@@ -31,8 +38,7 @@ SegmentStore::SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota
       loaded_(loop),
       unlocked_(loop),
       encoded_writers_(loop, 2),
-      copy_writers_(loop, 1),
-      quota_registration_(quota.add_consumer(DiskQuota::Content::segments, *this)) {
+      copy_writers_(loop, 1) {
   update_gauges();
   loop_.supervise("store.load_table", [this] { return load_table(); });
 }
@@ -43,6 +49,9 @@ Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Orig
     co_return;
   }
   const Subscription permit = co_await (origin == Origin::encoded ? encoded_writers_ : copy_writers_).acquire();
+  if (!has_room_for(key.track)) {
+    throw Error(ErrorCode::disk_full, "the store has no spare space for source chunks");
+  }
   Subscription reservation;
   try {
     reservation = co_await quota_.reserve(get_file_size(segment));
@@ -55,7 +64,8 @@ Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Orig
   durable_tracks_.insert(key.track);
   table_.add_segment(key, get_file_size(segment));
   update_gauges();
-  log_debug("segment_saved", describe_segment(key, {{"origin", origin == Origin::encoded ? "encoded" : "copy"}}));
+  log_debug(get_event_name(key, "saved"),
+            describe_segment(key, {{"origin", origin == Origin::encoded ? "encoded" : "copy"}}));
 }
 
 Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key) {
@@ -103,11 +113,11 @@ Task<> SegmentStore::remove_film(FilmId film) {
   });
 }
 
-Task<std::int64_t> SegmentStore::evict(std::int64_t size) {
+Task<std::int64_t> SegmentStore::evict(ObjectKind kind, std::int64_t size) {
   co_await wait_until_loaded();
   std::int64_t freed_bytes = 0;
-  for (auto attempt_count = table_.get_segment_count(); freed_bytes < size && attempt_count > 0; --attempt_count) {
-    const auto key = table_.select_for_eviction();
+  for (auto attempt_count = table_.get_count(kind); freed_bytes < size && attempt_count > 0; --attempt_count) {
+    const auto key = table_.select_for_eviction(kind);
     if (!key) {
       break;
     }
@@ -132,7 +142,8 @@ Task<> SegmentStore::load_table() {
   }
   loaded_.set_value();
   loaded_films_.clear();
-  log_info("store_loaded", {{"segment_count", table_.get_segment_count()}, {"duration_s", loop_.now() - start_time}});
+  log_info("store_loaded",
+           {{"segment_count", table_.get_count(ObjectKind::segment)}, {"duration_s", loop_.now() - start_time}});
 }
 
 Task<> SegmentStore::load_film(FilmId film) {
@@ -222,9 +233,11 @@ void SegmentStore::unlist_segment(const SegmentKey& key) {
 
 void SegmentStore::update_gauges() const {
   get_gauge("playhead_store_segments", "Segments on this host's disk.")
-      .Set(static_cast<double>(table_.get_segment_count()));
+      .Set(static_cast<double>(table_.get_count(ObjectKind::segment)));
   get_gauge("playhead_store_segment_bytes", "The size of the segments on this host's disk.")
-      .Set(static_cast<double>(table_.get_used_bytes()));
+      .Set(static_cast<double>(get_used_bytes()));
+  get_gauge("playhead_store_source_chunk_bytes", "The size of the replicas of source on this host's disk.")
+      .Set(static_cast<double>(table_.get_used_bytes(ObjectKind::source_chunk)));
 }
 
 }  // namespace playhead

@@ -12,11 +12,14 @@ namespace playhead {
 /// Returns the log fields "film", "rendition" and "index" of `key`, and `fields`.
 Json describe_segment(const SegmentKey& key, Json fields = Json::object());
 
-/// The segments on this host's disk. A segment is listed only once it is durable, and returned only after its checksum
-/// has been verified on the very bytes that are returned. Each removal is logged.
+/// Returns "segment_<action>" or "source_chunk_<action>".
+std::string get_event_name(const SegmentKey& key, std::string_view action);
+
+/// The segments and source chunks on this host's disk. A segment is listed only once it is durable, and returned only
+/// after its checksum has been verified on the very bytes that are returned. Each removal is logged.
 ///
 /// The table loads film by film in the background, and out of turn for a film that a call names.
-class SegmentStore : public QuotaConsumer {
+class SegmentStore {
  public:
   enum class Origin { encoded, copy };
 
@@ -48,10 +51,29 @@ class SegmentStore : public QuotaConsumer {
   const SegmentTable& get_table() const { return table_; }
   Task<> wait_until_loaded() { co_await loaded_.get(); }
 
-  std::int64_t get_used_bytes() const override { return table_.get_used_bytes(); }
-  Task<std::int64_t> evict(std::int64_t size) override;
+  /// A source chunk is stored only in spare space.
+  bool has_room_for(const TrackKey& track) const {
+    return get_object_kind(track) == ObjectKind::segment || quota_.has_spare_space();
+  }
+  /// Returns the size of the segments.
+  std::int64_t get_used_bytes() const { return table_.get_used_bytes(ObjectKind::segment); }
 
  private:
+  class Consumer final : public QuotaConsumer {
+   public:
+    Consumer(SegmentStore& store, ObjectKind kind, DiskQuota::Content content)
+        : store_(store), kind_(kind), registration_(store.quota_.add_consumer(content, *this)) {}
+
+    std::int64_t get_used_bytes() const override { return store_.table_.get_used_bytes(kind_); }
+    Task<std::int64_t> evict(std::int64_t size) override { return store_.evict(kind_, size); }
+
+   private:
+    SegmentStore& store_;
+    ObjectKind kind_;
+    Subscription registration_;
+  };
+
+  Task<std::int64_t> evict(ObjectKind kind, std::int64_t size);
   bool is_loaded(const FilmId& film) const { return loaded_.is_ready() || loaded_films_.contains(film); }
   Task<> load_table();
   Task<> load_film(FilmId film);
@@ -84,7 +106,8 @@ class SegmentStore : public QuotaConsumer {
   Semaphore copy_writers_;
   CallbackList<const SegmentKey&> damage_callbacks_;
   CallbackList<> failure_callbacks_;
-  Subscription quota_registration_;
+  Consumer segments_{*this, ObjectKind::segment, DiskQuota::Content::segments};
+  Consumer source_chunks_{*this, ObjectKind::source_chunk, DiskQuota::Content::source_chunks};
 };
 
 }  // namespace playhead

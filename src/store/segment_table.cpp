@@ -1,16 +1,24 @@
 #include "store/segment_table.hpp"
 
+#include "store/source_chunks.hpp"
+
 namespace playhead {
 
+ObjectKind get_object_kind(const TrackKey& track) {
+  return is_source_track(track) ? ObjectKind::source_chunk : ObjectKind::segment;
+}
+
 void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::int64_t use_time_ns) {
+  auto& [use_order, used_bytes] = get_pool(get_object_kind(key.track));
   auto& [track, segments] = *tracks_.try_emplace(key.track).first;
-  segments.emplace(key.index, use_order_.emplace(use_time_ns, Entry{&track, key.index, size}));
-  used_bytes_ += size;
+  segments.emplace(key.index, use_order.emplace(use_time_ns, Entry{&track, key.index, size}));
+  used_bytes += size;
 }
 
 void SegmentTable::remove_segment(const SegmentKey& key) {
+  auto& [use_order, used_bytes] = get_pool(get_object_kind(key.track));
   auto& segments = tracks_.at(key.track);
-  used_bytes_ -= use_order_.extract(segments.at(key.index)).mapped().size;
+  used_bytes -= use_order.extract(segments.at(key.index)).mapped().size;
   segments.erase(key.index);
   if (segments.empty()) {
     tracks_.erase(key.track);
@@ -19,8 +27,9 @@ void SegmentTable::remove_segment(const SegmentKey& key) {
 
 void SegmentTable::mark_used(const SegmentKey& key) {
   if (contains(key)) {
+    UseOrder& use_order = get_pool(get_object_kind(key.track)).use_order;
     auto& entry = tracks_.at(key.track).at(key.index);
-    entry = use_order_.emplace_hint(use_order_.end(), next_use_time_++, use_order_.extract(entry).mapped());
+    entry = use_order.emplace_hint(use_order.end(), next_use_time_++, use_order.extract(entry).mapped());
   }
 }
 
@@ -28,9 +37,10 @@ Subscription SegmentTable::protect_range(const TrackKey& track, SegmentRange ran
   return Subscription([this, entry = protected_ranges_.emplace(track, range)] { protected_ranges_.erase(entry); });
 }
 
-std::optional<SegmentKey> SegmentTable::select_for_eviction() {
-  for (std::size_t remaining_count = use_order_.size(); remaining_count > 0; --remaining_count) {
-    const Entry& oldest = use_order_.begin()->second;
+std::optional<SegmentKey> SegmentTable::select_for_eviction(ObjectKind kind) {
+  const UseOrder& use_order = get_pool(kind).use_order;
+  for (std::size_t remaining_count = use_order.size(); remaining_count > 0; --remaining_count) {
+    const Entry& oldest = use_order.begin()->second;
     SegmentKey key{*oldest.track, oldest.index};
     mark_used(key);
     if (!is_protected(key)) {

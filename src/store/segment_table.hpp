@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "core/interval_set.hpp"
@@ -8,7 +9,11 @@
 
 namespace playhead {
 
-/// The segments of a store, in memory, with their sizes and their order of eviction.
+enum class ObjectKind { segment, source_chunk };
+
+ObjectKind get_object_kind(const TrackKey& track);
+
+/// The segments and source chunks of a store, in memory, with their sizes and the order of eviction of each kind.
 class SegmentTable {
  public:
   /// Adds a segment as the most recently used.
@@ -21,15 +26,15 @@ class SegmentTable {
   Subscription protect_range(const TrackKey& track, SegmentRange range);
   /// Returns the least recently used segment that is neither protected nor made once per film. That segment and those
   /// passed over are marked as used.
-  std::optional<SegmentKey> select_for_eviction();
+  std::optional<SegmentKey> select_for_eviction(ObjectKind kind);
 
   bool contains(const SegmentKey& key) const { return get_size(key).has_value(); }
   std::optional<std::int64_t> get_size(const SegmentKey& key) const;
   SegmentSet list_segments(const TrackKey& track, SegmentRange range) const;
   /// Returns the lowest key at or after `start`.
   std::optional<SegmentKey> find_next(const SegmentKey& start) const;
-  std::size_t get_segment_count() const { return use_order_.size(); }
-  std::int64_t get_used_bytes() const { return used_bytes_; }
+  std::size_t get_count(ObjectKind kind) const { return get_pool(kind).use_order.size(); }
+  std::int64_t get_used_bytes(ObjectKind kind) const { return get_pool(kind).used_bytes; }
 
  private:
   struct Entry {
@@ -39,12 +44,18 @@ class SegmentTable {
   };
   using UseOrder = std::multimap<std::int64_t, Entry>;
 
+  struct Pool {
+    UseOrder use_order;
+    std::int64_t used_bytes = 0;
+  };
+
+  Pool& get_pool(ObjectKind kind) { return pools_.at(static_cast<std::size_t>(kind)); }
+  const Pool& get_pool(ObjectKind kind) const { return pools_.at(static_cast<std::size_t>(kind)); }
   bool is_protected(const SegmentKey& key) const;
 
-  UseOrder use_order_;
+  std::array<Pool, 2> pools_;
   std::map<TrackKey, std::map<SegmentIndex, UseOrder::iterator>> tracks_;
   std::multimap<TrackKey, SegmentRange> protected_ranges_;
-  std::int64_t used_bytes_ = 0;
   /// A counter that starts above any Unix time in nanoseconds of this century.
   std::int64_t next_use_time_ = std::numeric_limits<std::int64_t>::max() / 2;
 };

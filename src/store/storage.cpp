@@ -15,7 +15,7 @@ constexpr Duration measurement_interval = 10s;
 
 void declare_settings(StoreOptions& options, Settings& settings) {
   settings.push_back({"store.quota_bytes", &options.quota_bytes,
-                      "The disk space for segments and source pieces together; 0 is unlimited. The file system's free "
+                      "The disk space for segments and source together; 0 is unlimited. The file system's free "
                       "space, less a reserve, limits it too. Beyond it, the least recently used data that no playhead "
                       "needs is evicted."});
 }
@@ -56,14 +56,13 @@ Task<> Storage::check_disk() {
 }
 
 Json Storage::describe_store() const {
-  return {{"segment_count", segment_store_->get_table().get_segment_count()},
+  return {{"segment_count", segment_store_->get_table().get_count(ObjectKind::segment)},
           {"used_bytes", segment_store_->get_used_bytes()},
+          {"source_chunk_bytes", segment_store_->get_table().get_used_bytes(ObjectKind::source_chunk)},
           {"quota_bytes", quota_->get_limit_bytes()},
           {"free_bytes", std::max<std::int64_t>(quota_->get_free_bytes(), 0)},
           {"state", state_}};
 }
-
-std::string Storage::describe_limit() const { return quota_->describe_limit(); }
 
 void Storage::set_state(const std::string& state) {
   state_ = state;
@@ -76,9 +75,8 @@ Task<> Storage::measure_periodically() {
   co_await segment_store_->wait_until_loaded();
   while (true) {
     co_await quota_->update_limit();
-    get_gauge(
-        "playhead_store_quota_bytes",
-        "The space for segments and source pieces: the lower of the configured quota and what the file system leaves.")
+    get_gauge("playhead_store_quota_bytes",
+              "The space for segments and source: the lower of the configured quota and what the file system leaves.")
         .Set(static_cast<double>(quota_->get_limit_bytes()));
     co_await loop_.sleep_for(measurement_interval);
   }

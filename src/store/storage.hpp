@@ -31,10 +31,9 @@ class Storage {
   /// Writes, syncs, reads and removes a file of a segment's size, and updates the state. Throws ErrorCode::disk_full
   /// or std::system_error. Calls must not overlap.
   Task<> check_disk();
-  /// Returns {"segment_count", "used_bytes", "quota_bytes", "free_bytes", "state": "ok", "full" or "failing"}.
+  /// Returns {"segment_count", "used_bytes", "source_chunk_bytes", "quota_bytes", "free_bytes", "state": "ok", "full"
+  /// or "failing"}.
   Json describe_store() const;
-  /// Names what limits the store's size, for the operator.
-  std::string describe_limit() const;
 
  private:
   void set_state(const std::string& state);

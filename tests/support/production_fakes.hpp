@@ -57,7 +57,7 @@ class FakeFilmSource final : public FilmSource {
     }
     co_return true;
   }
-  SwarmStatus get_status() const override { return {}; }
+  SwarmStatus get_status() const override { return {.peer_count = 1, .verified = verified_}; }
 
   /// Those of every call to read() and verify().
   std::vector<ByteDemand> demands;
@@ -99,7 +99,14 @@ struct FakeSegments final : SegmentService {
   Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> /*holders*/) override {
     co_return saved.contains(key) ? std::optional(saved.at(key)) : std::nullopt;
   }
-  Task<SegmentSet> list_saved(TrackKey /*track*/, SegmentRange /*range*/) override { co_return SegmentSet(); }
+  Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) override {
+    SegmentSet listed;
+    for (auto entry = saved.lower_bound({track, range.begin}); entry != saved.lower_bound({track, range.end});
+         ++entry) {
+      listed.insert(entry->first.index);
+    }
+    co_return listed;
+  }
   Subscription protect_range(TrackKey /*track*/, SegmentRange /*range*/) override { return {}; }
 
   bool is_full = false;

@@ -26,8 +26,11 @@ FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Lo
 
 Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
   const ChecksummedBytes segment = co_await run_blocking(loop_, [&] { return attach_checksum(key, bytes); });
-  co_await local_.save_segment(key, segment, SegmentStore::Origin::encoded);
-  local_.cache_segment(key, segment);
+  const bool is_segment = get_object_kind(key.track) == ObjectKind::segment;
+  co_await local_.save_segment(key, segment, is_segment ? SegmentStore::Origin::encoded : SegmentStore::Origin::copy);
+  if (is_segment) {
+    local_.cache_segment(key, segment);
+  }
   replicator_.replicate_segment(key);
 }
 

@@ -7,8 +7,14 @@
 namespace playhead {
 namespace {
 
-void count_transfer(const std::string& direction, const Bytes& bytes) {
+void count_transfer(const SegmentKey& key, const std::string& direction, const Bytes& bytes) {
   const prometheus::Labels labels{{"direction", direction}};
+  if (get_object_kind(key.track) == ObjectKind::source_chunk) {
+    get_counter("playhead_source_chunk_transfer_bytes_total",
+                "The size of the source chunks transferred between hosts.", labels)
+        .Increment(static_cast<double>(bytes.size()));
+    return;
+  }
   get_counter("playhead_segment_transfers_total", "Segments transferred between hosts.", labels).Increment();
   get_counter("playhead_segment_transfer_bytes_total", "The size of the segments transferred between hosts.", labels)
       .Increment(static_cast<double>(bytes.size()));
@@ -27,8 +33,8 @@ std::vector<SegmentKey> ShardSegments::list_keys() const {
 }
 
 SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment) {
-  log_debug("segment_sent", describe_segment(key));
-  count_transfer("sent", segment.bytes);
+  log_debug(get_event_name(key, "sent"), describe_segment(key));
+  count_transfer(key, "sent", segment.bytes);
   return {{.checksum = segment.checksum}, segment.bytes};
 }
 
@@ -38,10 +44,10 @@ Task<OptionalSegment> receive_segment(EventLoop& loop, SegmentKey key, SegmentRe
   }
   const ChecksummedBytes segment = co_await run_blocking(loop, [&] { return attach_checksum(key, reply.payload); });
   if (segment.checksum != reply.body.checksum) {
-    log_warning("segment_transfer_damaged", describe_segment(key));
+    log_warning(get_event_name(key, "transfer_damaged"), describe_segment(key));
     co_return std::nullopt;
   }
-  count_transfer("received", segment.bytes);
+  count_transfer(key, "received", segment.bytes);
   co_return segment;
 }
 

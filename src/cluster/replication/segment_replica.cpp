@@ -114,18 +114,29 @@ void SegmentReplica::remove_from_backlog(const HostId& provider, const SegmentKe
   }
 }
 
+std::size_t SegmentReplica::get_backlog_shard_count() const {
+  return std::ranges::count_if(
+      backlog_, [this](const auto& entry) { return local_.get_store().has_room_for(entry.first.track); });
+}
+
 Task<> SegmentReplica::repair_backlog() {
   auto& gauge = get_gauge("playhead_repair_backlog_spans", "Shards with segments that this host has yet to copy.");
   ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
   // Each failure moves on to another shard and, after a round of all shards, to another provider.
   for (std::int64_t failure_count = 0;;) {
-    gauge.Set(static_cast<double>(backlog_.size()));
+    gauge.Set(static_cast<double>(get_backlog_shard_count()));
     if (backlog_.empty()) {
       co_await backlog_grown_.wait();
       continue;
     }
     const auto [round, position] = std::div(failure_count, std::ssize(backlog_));
     const auto& [shard, offers] = *std::next(backlog_.begin(), position);
+    if (!local_.get_store().has_room_for(shard.track)) {
+      if (++failure_count % std::ssize(backlog_) == 0) {
+        co_await loop_.sleep_for(maximum_retry_delay);
+      }
+      continue;
+    }
     const auto& [provider, segments] = *std::next(offers.begin(), round % std::ssize(offers));
     if (co_await copy_segment(provider, {shard.track, segments.begin()->begin}, false)) {
       backoff.reset();
@@ -146,6 +157,10 @@ Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is
     return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key);
   };
   if (is_needed() && hosts_.get_hosts().contains(provider)) {
+    // The offer stays in the backlog, through which other hosts find the provider's copy.
+    if (!local_.get_store().has_room_for(key.track)) {
+      co_return false;
+    }
     const auto reply = co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, true});
     // A reply without a checksum says that the provider has lost the segment.
     if (!reply || (reply->body.checksum && is_needed() && !co_await save_copy(key, *reply, is_urgent))) {
@@ -168,6 +183,9 @@ Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is
   } catch (const std::exception& exception) {
     log_debug("segment_copy_failed", describe_segment(key, {{"reason", exception.what()}}));
     co_return Error::from_exception(exception).get_code() == ErrorCode::not_found;
+  }
+  if (get_object_kind(key.track) == ObjectKind::source_chunk) {
+    co_return true;
   }
   get_counter("playhead_segment_copies_total", "Segments that this host has copied as their replica.",
               {{"cause", is_urgent ? "handover" : "repair"}})

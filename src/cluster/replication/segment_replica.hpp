@@ -17,7 +17,8 @@ class SegmentReplica {
   std::vector<HostId> find_providers(const SegmentKey& key) const;
   /// Returns the segments of `range` that this host has, or that a reachable host has offered.
   Task<SegmentSet> list_known_segments(TrackKey track, SegmentRange range);
-  std::size_t get_backlog_shard_count() const { return backlog_.size(); }
+  /// Leaves out the source chunks for which this host has no room.
+  std::size_t get_backlog_shard_count() const;
 
  private:
   Task<OfferReply> answer_offer(OfferRequest request, RpcContext context);

@@ -1,7 +1,9 @@
 """One proxy host."""
 
 import json
+import subprocess
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -13,10 +15,17 @@ from .process import Json, Process, find_free_address, get_binary, run_command, 
 from .viewing import Viewing
 
 
+@cache
+def has_setting(program: Path, assignment: str) -> bool:
+    """The benchmarks also run earlier releases."""
+    return subprocess.run([program, "config", "--set", assignment], capture_output=True).returncode == 0
+
+
 class Host(Process):
     """A `playhead serve --loopback-only` process, which keeps its address and data directory across restarts.
 
-    config maps dotted TOML keys to values. It is written at each start, so changes apply after a restart.
+    config maps dotted TOML keys to values, or to None for the default. It is written at each start, so changes apply
+    after a restart.
     """
 
     def __init__(self, directory: Path, name: str, config: Json) -> None:
@@ -26,6 +35,8 @@ class Host(Process):
             "secret_file": directory / "secret",
             "log_level": "debug",
             "encoder.backend": "simulated",
+            # A background download would race with the tests of cold waits and dead swarms.
+            "source.keep": False if has_setting(get_binary("playhead"), "source.keep=false") else None,
             **config,
         }
         self.address: str = self.config["listen"]
@@ -39,9 +50,8 @@ class Host(Process):
         )
 
     def spawn(self) -> None:
-        lines = [
-            f"{key} = {json.dumps(value, default=str, ensure_ascii=False)}\n" for key, value in self.config.items()
-        ]
+        settings = {key: value for key, value in self.config.items() if value is not None}
+        lines = [f"{key} = {json.dumps(value, default=str, ensure_ascii=False)}\n" for key, value in settings.items()]
         self.config_path.write_text("".join(lines))
         super().spawn()
 

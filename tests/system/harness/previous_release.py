@@ -19,7 +19,7 @@ from .host import Host
 from .process import Json, run_command, wait_until
 
 ARCHIVE_PATH = Path(__file__).parents[1] / "data/release-0.1.0.tar.xz"
-HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "owner.prefetch_whole_film": False}
+HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "source.keep": None}
 RENDITION = "360p"
 SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}
 
@@ -77,8 +77,9 @@ def write_film(path: Path, duration_s: int) -> None:
 
 
 def fill_deployment(environment: Environment, directory: Path) -> None:
-    cluster = environment.start_cluster(3, HOST_CONFIG) if directory.name == "fleet" else None
-    hosts = cluster.hosts if cluster else [environment.start_host(HOST_CONFIG)]
+    config = HOST_CONFIG | {"owner.prefetch_whole_film": False}
+    cluster = environment.start_cluster(3, config) if directory.name == "fleet" else None
+    hosts = cluster.hosts if cluster else [environment.start_host(config)]
     swarms = {
         name: environment.start_swarm(directory.parent / f"{name}.mkv", **SWARM_OPTIONS)
         for name in ("prepared", "partial")

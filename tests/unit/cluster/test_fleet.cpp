@@ -41,7 +41,7 @@ TorrentDescription make_test_torrent(const std::string& film, std::size_t size, 
   return {Bytes(fmt::format("d8:announce{}:{}4:infod6:lengthi{}e4:name{}:{}12:piece lengthi16384e6:pieces{}:{}ee",
                             tracker.size(), tracker, 16384 * piece_count, film.size(), film, 20 * piece_count,
                             std::string(20 * piece_count, '\n'))),
-          "magnet:?dn=" + film, 0};
+          "", 0};
 }
 
 TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)

@@ -2,6 +2,7 @@
 
 #include "core/log.hpp"
 #include "store/file_names.hpp"
+#include "store/source_chunks.hpp"
 #include "store/storage.hpp"
 #include "support/error_matchers.hpp"
 #include "support/power_loss_disk.hpp"
@@ -196,6 +197,28 @@ TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToAFifthOfTheQuotaBeforeSegments)
   process.save_segments({0, 1, 2, 3, 4});
   EXPECT_EQ(pieces.used_bytes, file_size);
   EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2, 3, 4));
+}
+
+TEST_F(SegmentStoreTest, SourceChunksTakeOnlySpareSpaceAndKeepAFifthOfTheQuota) {
+  StoreProcess process(directory, 21 * source_chunk_size);
+  const TrackKey track = make_source_track(key.track.film, 0, 1);
+  const auto save_object = [&](const SegmentKey& saved_key) {
+    const Bytes bytes(std::string(source_chunk_size, 'x'));
+    process.time.run_task(process.loop, process.store.save_segment(saved_key, attach_checksum(saved_key, bytes),
+                                                                   SegmentStore::Origin::copy));
+  };
+  const auto count_chunks = [&] { return process.store.get_table().get_count(ObjectKind::source_chunk); };
+  for (std::int64_t index = 0; process.store.has_room_for(track); ++index) {
+    save_object({track, SegmentIndex(index)});
+  }
+  EXPECT_EQ(count_chunks(), 11);
+
+  for (std::int64_t index = 0; index < 30; ++index) {
+    save_object(make_test_key(index));
+  }
+  EXPECT_EQ(count_chunks(), 4);
+  EXPECT_THAT([&] { save_object({track, SegmentIndex(50)}); }, throws_error(ErrorCode::disk_full));
+  EXPECT_EQ(process.list_indexes().size(), 16);
 }
 
 TEST_F(SegmentStoreTest, FileOfALaterVersionIsNeitherReadNorReplacedNorEvicted) {

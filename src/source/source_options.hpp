@@ -1,0 +1,14 @@
+#pragma once
+
+#include "core/settings.hpp"
+
+namespace playhead {
+
+struct SourceOptions {
+  bool keep = true;
+  std::int64_t bytes_per_second = 5'000'000;
+};
+
+void declare_settings(SourceOptions& options, Settings& settings);
+
+}  // namespace playhead
