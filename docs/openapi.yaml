@@ -423,6 +423,10 @@ paths:
                   reason: {type: string, description: "`ready`, `downloading`, `swarm_choked`, `encoding`, `queued` or an error code."}
                   peer_count: {type: integer}
                   throughput_ratio: {type: [number, "null"], description: The swarm's throughput over the bitrate.}
+                  available_renditions:
+                    type: array
+                    items: {type: string}
+                    description: Present if the encoder cannot keep up with the stated rendition and rate. These can.
         default: *error
 
   /v1/viewings/{viewing_id}/master.m3u8:

@@ -136,8 +136,7 @@ stall briefly, about as often as before.
 | With every tenth segment missing, 14 viewers used up the turns of idle slots and stalled twice. | Review of the single check | After four turns in a minute a slot's run may encode 80 s ahead: no stall. Exempting idle slots would break the audit's count. |
 | A cancelled worker was resumed, then paused again by an update for another job, and killed for not responding. | 3 of 4,500 seeks | A worker ignores pauses while it abandons a job. |
 
-Still open: admission charges a run its full rate even if most of its segments are saved, so on that film at 720p a lone
-host refuses some of 12 viewers who need less than one core together.
+Admission then still charged a mostly saved run its full rate; see [fair-share](fair-share.md).
 
 ## Hosts that lose CPU to other work
 

@@ -92,6 +92,7 @@ void add_token_command(CLI::App& app) {
   struct Arguments {
     std::string role;
     std::optional<std::string> film;
+    std::optional<std::string> member;
     double lifetime_s = 24 * 3600;
     bool prints_key = false;
   };
@@ -103,6 +104,10 @@ void add_token_command(CLI::App& app) {
       ->check(CLI::IsMember({"admin", "viewer"}));
   config->add_key_option("--secret-file", "secret_file", "FILE");
   command.add_option("--film", arguments->film, "Limit a viewer token to this film")->type_name("FILM_ID");
+  command
+      .add_option("--member", arguments->member,
+                  "The sub claim: tokens with the same one have one share of the encoders")
+      ->type_name("NAME");
   command.add_option("--lifetime-s", arguments->lifetime_s, "Seconds until the token expires")
       ->check(CLI::Range(1.0, 1e9))
       ->capture_default_str();
@@ -110,7 +115,7 @@ void add_token_command(CLI::App& app) {
   command.callback([arguments, config] {
     const Secrets secrets = read_secret_file(config->load_config().get_secret_path());
     const TokenClaims claims{arguments->role == "admin" ? Role::admin : Role::viewer,
-                             std::optional<FilmId>(arguments->film)};
+                             std::optional<FilmId>(arguments->film), arguments->member};
     fmt::print("{}\n", arguments->prints_key ? get_token_key(secrets, claims.role)
                                              : issue_token(secrets, claims, from_seconds(arguments->lifetime_s)));
   });

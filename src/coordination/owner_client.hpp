@@ -3,7 +3,7 @@
 #include "core/bytes.hpp"
 #include "core/event_loop.hpp"
 #include "core/segment_key.hpp"
-#include "core/statement.hpp"
+#include "planner/playhead.hpp"
 #include "planner/seek_points.hpp"
 
 namespace playhead {
@@ -13,10 +13,9 @@ class OwnerClient {
  public:
   virtual ~OwnerClient() = default;
 
-  /// Forwards `statement`, which the viewer made at `stated_at`, until the owner acknowledges it, and renews it until
+  /// Forwards `playhead` until the owner acknowledges it, and renews it until
   /// it is released or closed. Heartbeats and duplicates may be passed; an older statement changes nothing.
-  virtual void set_playhead(const FilmId& film, const ViewerKey& viewer, const Statement& statement,
-                            TimePoint stated_at) = 0;
+  virtual void set_playhead(const FilmId& film, const ViewerKey& viewer, const Playhead& playhead) = 0;
   /// Stops renewing a playhead that has expired here. It lives on if another edge renews it.
   virtual void release_playhead(const FilmId& film, const ViewerKey& viewer) = 0;
   /// Ends the playhead at the owner, whichever edges renew it.

@@ -9,11 +9,13 @@ auto tie_statement(auto& statement) {
   return std::tie(generation, sequence, position_s, state, rate, rendition, needed_from_s);
 }
 auto tie_batch(auto& batch) { return std::tie(batch.edge, batch.released, batch.closed); }
-auto tie_demand(auto& demand) { return std::tie(demand.range, demand.urgency, demand.rate, demand.is_established); }
-auto tie_run(auto& run) { return std::tie(run.id, run.rendition, run.range); }
+auto tie_demand(auto& demand) {
+  return std::tie(demand.range, demand.urgency, demand.rate, demand.is_established, demand.member);
+}
+auto tie_run(auto& run) { return std::tie(run.id, run.rendition, run.range, run.unsaved_fraction); }
 auto tie_assignments(auto& assignments) {
   return std::tie(assignments.film, assignments.profile, assignments.version, assignments.plan.missing,
-                  assignments.plan.unfetched);
+                  assignments.plan.unfetched, assignments.plan.remote_shares);
 }
 
 }  // namespace
@@ -24,7 +26,7 @@ RpcMessage RpcCodec<PlayheadBatches>::encode(const PlayheadBatches& batches, Tim
   for (const PlayheadBatch& batch : batches) {
     Json playheads = Json::array();
     for (const auto& [viewer, playhead] : batch.playheads) {
-      playheads.push_back({viewer, now - playhead.stated_at, tie_statement(playhead.statement)});
+      playheads.push_back({viewer, now - playhead.stated_at, tie_statement(playhead.statement), playhead.member});
     }
     body.push_back(Json::array({tie_batch(batch), std::move(playheads)}));
   }
@@ -40,6 +42,7 @@ PlayheadBatches RpcCodec<PlayheadBatches>::decode(const RpcMessage& message, Tim
       Playhead& playhead = batch.playheads[entry.at(0).get<ViewerKey>()];
       playhead.stated_at = now - entry.at(1).get<Duration>();
       unpack_array(entry.at(2), tie_statement(playhead.statement));
+      entry.at(3).get_to(playhead.member);
     }
   }
   return batches;

@@ -5,7 +5,7 @@
 #include "core/exponential_backoff.hpp"
 #include "core/segment_key.hpp"
 #include "net/rpc/rpc.hpp"
-#include "planner/admission.hpp"
+#include "planner/fair_share.hpp"
 #include "planner/playhead.hpp"
 #include "planner/run_plan.hpp"
 #include "planner/seek_points.hpp"
@@ -88,6 +88,8 @@ struct HostPlan {
   std::map<RenditionId, SegmentSet> missing;
   /// Those of the next few segments of `runs` whose source is known to be incomplete.
   SegmentSet unfetched;
+  /// For each run to which others may have to yield; see HostChoice.
+  std::map<RunId, MemberShares> remote_shares;
 
   bool operator==(const HostPlan&) const = default;
 };
@@ -107,13 +109,24 @@ struct RpcCodec<RunAssignments> {
   static RunAssignments decode(const RpcMessage& message, TimePoint now);
 };
 
+/// An encoder host's estimates for one film.
+struct EncodingCosts {
+  /// Core-seconds per film second.
+  std::map<RenditionId, double> by_rendition;
+  double core_count = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodingCosts, by_rendition, core_count)
+
 /// All runs of a superseded epoch are declined, unless the encoder host regards the caller as the film's owner.
 struct AssignmentReply {
   std::vector<RunId> declined;
   /// Set for such a caller, which is to send the runs again with a higher epoch.
   std::optional<std::int64_t> epoch_to_exceed;
+  /// The accepted runs that get only spare capacity.
+  std::vector<RunId> throttled;
+  std::optional<EncodingCosts> costs;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AssignmentReply, declined, epoch_to_exceed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AssignmentReply, declined, epoch_to_exceed, throttled, costs)
 
 struct SegmentReport {
   SegmentKey key;

@@ -12,9 +12,8 @@ class RpcOwnerClient final : public OwnerClient {
  public:
   RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments);
 
-  void set_playhead(const FilmId& film, const ViewerKey& viewer, const Statement& statement,
-                    TimePoint stated_at) override {
-    forwarder_.set_playhead(film, viewer, {statement, stated_at});
+  void set_playhead(const FilmId& film, const ViewerKey& viewer, const Playhead& playhead) override {
+    forwarder_.set_playhead(film, viewer, playhead);
   }
   void release_playhead(const FilmId& film, const ViewerKey& viewer) override {
     forwarder_.release_playhead(film, viewer);

@@ -20,7 +20,7 @@ void declare_settings(EdgeOptions& options, Settings& settings) {
         "How many saved segments after a requested one are copied into this host's cache.", 0, 16},
        {"edge.max_torrent_bytes", &options.max_torrent_bytes, "The size limit of a .torrent file.", 1},
        {"edge.max_viewings_per_token", &options.max_viewings_per_token,
-        "How many open viewings of one bearer token a host accepts.", 1},
+        "How many open viewings of one member (a token's sub claim, or else the token) a host accepts.", 1},
        {"edge.max_statements_per_second", &options.max_statements_per_second,
         "How many statements of one viewing a host accepts per second.", 1},
        {"edge.max_held_requests", &options.max_held_requests,

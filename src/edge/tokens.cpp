@@ -11,6 +11,8 @@ namespace {
 constexpr const char* signing_algorithm = "HS256";
 constexpr const char* expiry_claim = "exp";
 constexpr const char* film_claim = "film";
+constexpr const char* subject_claim = "sub";
+constexpr std::size_t member_digest_size = 9;
 
 std::vector<std::string> list_token_keys(const Secrets& secrets, Role role) {
   return secrets.derive_keys(role == Role::admin ? "admin-token" : "viewer-token");
@@ -34,6 +36,9 @@ TokenClaims decode_claims(std::string_view token, const std::string& key, Role r
     TokenClaims claims{role};
     if (decoded.has_claim(film_claim)) {
       claims.film = FilmId(decoded.payload().get_claim_value<std::string>(film_claim));
+    }
+    if (const Json subject = decoded.payload().create_json_obj().value(subject_claim, Json()); !subject.is_null()) {
+      claims.subject = subject.is_string() ? subject.get<std::string>() : dump_json(subject);
     }
     return claims;
   } catch (const std::exception& exception) {
@@ -62,6 +67,9 @@ std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Durat
   if (claims.film) {
     token.add_claim(film_claim, claims.film->value);
   }
+  if (claims.subject) {
+    token.add_claim(subject_claim, *claims.subject);
+  }
   return token.signature();
 }
 
@@ -74,6 +82,11 @@ TokenClaims verify_token(const Secrets& secrets, std::string_view token) {
     }
   }
   throw Error(ErrorCode::unauthorized, "invalid bearer token: it is not signed with HS256 by a key of this fleet");
+}
+
+MemberId identify_member(const TokenClaims& claims, std::string_view token) {
+  const std::string name = claims.subject ? "sub " + *claims.subject : std::string(token);
+  return MemberId(encode_base64url(compute_sha256(name).substr(0, member_digest_size)));
 }
 
 }  // namespace playhead

@@ -5,6 +5,7 @@
 #include "core/ids.hpp"
 #include "core/time.hpp"
 #include "net/secrets.hpp"
+#include "planner/member_id.hpp"
 
 namespace playhead {
 
@@ -15,6 +16,8 @@ struct TokenClaims {
   Role role = Role::anonymous;
   /// The only film that a viewer token may list and open.
   std::optional<FilmId> film;
+  /// The `sub` claim, which names the member. A value that is no string is its JSON text.
+  std::optional<std::string> subject;
 };
 
 /// Uses the URL-safe alphabet, without padding.
@@ -30,5 +33,8 @@ std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Durat
 
 /// Throws ErrorCode::unauthorized with the cause.
 TokenClaims verify_token(const Secrets& secrets, std::string_view token);
+
+/// `claims` are those of `token`.
+MemberId identify_member(const TokenClaims& claims, std::string_view token);
 
 }  // namespace playhead

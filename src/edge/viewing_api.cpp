@@ -120,14 +120,14 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   if (is_plain) {
     assignment.hosts.resize(1);
   }
-  const ViewingId id = sign_viewing_id(
-      secrets_, {.nonce = encode_base64url(generate_bytes_(12)),
-                 .film = film_id,
-                 .profile = film->profile,
-                 .hosts = assignment.hosts,
-                 .token_digest = encode_base64url(compute_sha256(get_bearer_token(request.http)).substr(0, 9)),
-                 .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
-                 .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
+  const ViewingId id =
+      sign_viewing_id(secrets_, {.nonce = encode_base64url(generate_bytes_(12)),
+                                 .film = film_id,
+                                 .profile = film->profile,
+                                 .hosts = assignment.hosts,
+                                 .member = identify_member(request.claims, get_bearer_token(request.http)),
+                                 .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
+                                 .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
   co_await generations_.open(id, statement, assignment.restate_token);
   log_statement(id, statement);
   const std::vector<std::string> base_urls = list_base_urls(id);

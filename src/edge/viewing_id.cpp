@@ -15,7 +15,7 @@ constexpr std::size_t signature_length = 32;
 constexpr std::size_t viewer_key_size = 16;
 
 auto tie_claims(ViewingClaims& claims) {
-  return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.token_digest, claims.plain_rendition,
+  return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.member, claims.plain_rendition,
                   claims.resumable_until_s);
 }
 

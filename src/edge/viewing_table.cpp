@@ -117,14 +117,16 @@ void ViewingTable::forward_statements(Viewing& viewing) const {
 }
 
 void ViewingTable::send_to_owner(const Viewing& viewing) const {
-  owners_.set_playhead(viewing.id.claims.film, viewing.id.key, viewing.playhead.statement, viewing.playhead.stated_at);
+  owners_.set_playhead(viewing.id.claims.film, viewing.id.key,
+                       {viewing.playhead.statement, viewing.playhead.stated_at, viewing.id.claims.member});
 }
 
 std::shared_ptr<Viewing> ViewingTable::create_viewing(const ViewingId& id) {
-  std::int64_t& open_count = open_counts_by_token_[id.claims.token_digest];
+  std::int64_t& open_count = open_counts_by_member_[id.claims.member];
   if (open_count >= options_.max_viewings_per_token) {
     throw Error(ErrorCode::limit_exceeded,
-                fmt::format("the token already has {} open viewings (edge.max_viewings_per_token)", open_count));
+                fmt::format("the token or its sub claim already has {} open viewings (edge.max_viewings_per_token)",
+                            open_count));
   }
   ++open_count;
   const auto viewing = viewings_[id.key] = std::make_shared<Viewing>(id, loop_.now());
@@ -150,8 +152,8 @@ void ViewingTable::expire_viewing(const ViewerKey& key) {
 void ViewingTable::end_viewing(Viewing& viewing) {
   viewing.is_attached = false;
   end_generation(viewing);
-  if (--open_counts_by_token_[viewing.id.claims.token_digest] == 0) {
-    open_counts_by_token_.erase(viewing.id.claims.token_digest);
+  if (--open_counts_by_member_[viewing.id.claims.member] == 0) {
+    open_counts_by_member_.erase(viewing.id.claims.member);
   }
 }
 

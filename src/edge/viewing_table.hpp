@@ -64,7 +64,7 @@ class ViewingTable {
   std::string issue_restate_token() const;
 
   /// Raises the replica to `playhead` if that is newer, and returns it. Returns null if there is no replica and
-  /// `restate_token` is not fresh. Throws ErrorCode::limit_exceeded if the bearer token has too many viewings.
+  /// `restate_token` is not fresh. Throws ErrorCode::limit_exceeded if its member has too many viewings.
   std::shared_ptr<Viewing> merge_statement(const ViewingId& id, const Playhead& playhead,
                                            std::string_view restate_token);
   void close_viewing(const ViewingId& id);
@@ -85,7 +85,7 @@ class ViewingTable {
   std::string incarnation_;
   TimePoint started_at_;
   std::map<ViewerKey, std::shared_ptr<Viewing>> viewings_;
-  std::map<std::string, std::int64_t> open_counts_by_token_;
+  std::map<MemberId, std::int64_t> open_counts_by_member_;
   mutable LruCache<ViewerKey, bool> closed_keys_;
 };
 

@@ -40,7 +40,8 @@ EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Cata
       membership_(membership),
       catalogue_(catalogue),
       indexes_(indexes),
-      runner_(loop, rpc, producer, run_ahead, films_) {
+      runner_(loop, rpc, producer, run_ahead, films_),
+      admission_(loop, producer, runner_, run_ahead, films_) {
   rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) { return get_load(); });
   rpc.register_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
   update_gauges({});
@@ -58,7 +59,7 @@ std::vector<Json> EncoderHost::describe_runs() const {
 }
 
 HostLoad EncoderHost::get_load() const {
-  HostLoad load = runner_.get_load();
+  HostLoad load = admission_.get_load();
   if (is_host_leaving(membership_, rpc_.get_local_host())) {
     load.slot_count = 0;
   }
@@ -98,6 +99,13 @@ AssignmentReply EncoderHost::apply_assignments(RunAssignments assignments, const
   film.lease_expires_at = loop_.now() + run_lease;
   film.set_version(version);
   AssignmentReply reply{replace_runs(film, std::move(assignments))};
+  admission_.update_throttles();
+  for (const auto& [id, run] : film.runs) {
+    if (run.is_throttled()) {
+      reply.throttled.push_back(id);
+    }
+  }
+  reply.costs = admission_.describe_costs(film);
   film.owner_monitor = film.runs.empty() ? Subscription() : membership_.monitor_host(film.owner);
   return reply;
 }
@@ -114,7 +122,10 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, RunAssignments as
     for (SegmentDemand& demand : run.demands) {
       demand.timeline = film.record->info.timeline;
     }
-    if (film.runs.contains(run.id) || get_load().can_admit(runner_.estimate_load(film, run))) {
+    const auto shares = assignments.plan.remote_shares.find(run.id);
+    if (film.runs.contains(run.id) ||
+        (!is_host_leaving(membership_, rpc_.get_local_host()) &&
+         admission_.admit_run(film, run, shares == assignments.plan.remote_shares.end() ? nullptr : &shares->second))) {
       accept_run(film, std::move(run));
     } else {
       declined.push_back(run.id);
@@ -126,7 +137,7 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, RunAssignments as
 /// Demands change only for a cause. A new run is no evidence of one, as it may have become due or been refused before.
 void EncoderHost::accept_run(HostedFilm& film, Run run) {
   const auto [entry, is_new] = film.runs.try_emplace(run.id);
-  if (!is_new && !has_same_demands(entry->second, run)) {
+  if (!is_new && !has_same_demands(entry->second.get_requested_run(), run)) {
     runner_.record_cause(loop_.now());
   }
   for (const SegmentDemand& demand : run.demands) {
@@ -134,7 +145,7 @@ void EncoderHost::accept_run(HostedFilm& film, Run run) {
       runner_.record_cause(demand.first_deadline);
     }
   }
-  static_cast<Run&>(entry->second) = std::move(run);
+  entry->second.set_requested_run(std::move(run), loop_.now());
   runner_.mark_active_runs();
 }
 
@@ -163,6 +174,7 @@ void EncoderHost::update_films() {
   std::erase_if(films_, [&](const auto& entry) {
     return entry.second.lease_expires_at <= now && entry.second.unreported_job_count == 0;
   });
+  admission_.update_throttles();
   runner_.request_scheduling();
   update_gauges(get_load());
 }

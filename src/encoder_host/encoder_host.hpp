@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordination/ownership.hpp"
-#include "encoder_host/job_runner.hpp"
+#include "encoder_host/admission_controller.hpp"
 #include "indexing/film_indexes.hpp"
 
 namespace playhead {
@@ -37,6 +37,7 @@ class EncoderHost {
   HostedFilms films_;
   Condition films_changed_{loop_};
   JobRunner runner_;
+  AdmissionController admission_;
 };
 
 }  // namespace playhead

@@ -4,13 +4,11 @@
 
 #include "cluster/catalogue.hpp"
 #include "coordination/protocol.hpp"
+#include "planner/accepted_run.hpp"
 
 namespace playhead {
 
-/// A run that an encoder host has accepted.
-struct HostedRun : Run {
-  /// Until this time the run holds its slot and counts in the host's load, even if it has no work.
-  TimePoint active_until;
+struct HostedRun : AcceptedRun {
   /// After a failure, the run begins no job before this time.
   TimePoint retry_at;
   ExponentialBackoff backoff{200ms, 2s};

@@ -35,25 +35,7 @@ void JobRunner::request_scheduling() {
 
 void JobRunner::record_cause(TimePoint time) { steady_from_ = std::max(steady_from_, time + settling_time); }
 
-HostLoad JobRunner::get_load() const {
-  const HostSnapshot snapshot = take_snapshot();
-  HostLoad load{producer_.get_core_count(), std::ssize(slots_)};
-  load.unavailable_core_count = load.core_count - snapshot.core_count;
-  for (const auto& [film_id, film] : films_) {
-    for (const auto& [id, run] : film.runs) {
-      if (run.active_until > snapshot.now && film.find_cursor(run)) {
-        load.add_run(estimate_load(film, run), is_run_urgent(snapshot, id));
-      }
-    }
-  }
-  return load;
-}
-
-RunLoad JobRunner::estimate_load(const HostedFilm& film, const Run& run) const {
-  return costs_.estimate_load(film.record->info, run, loop_.now() + run_ahead_);
-}
-
-HostSnapshot JobRunner::take_slot_snapshot() const {
+HostSnapshot JobRunner::take_snapshot() const {
   const TimePoint now = loop_.now();
   HostSnapshot snapshot{.now = now,
                         .core_count = capacity_.estimate_core_count(producer_.get_core_count(), now),
@@ -64,11 +46,6 @@ HostSnapshot JobRunner::take_slot_snapshot() const {
       snapshot.slots.back().job = describe_job(slot);
     }
   }
-  return snapshot;
-}
-
-HostSnapshot JobRunner::take_snapshot() const {
-  HostSnapshot snapshot = take_slot_snapshot();
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film.runs) {
       const std::optional<SegmentWork> next = find_next_work(film, run, get_run_horizon(snapshot, id, run_ahead_));
@@ -84,7 +61,7 @@ JobSnapshot JobRunner::describe_job(std::size_t slot) const {
   const ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
   const SegmentJob& job = active.job;
   const SlotStatus status = producer_.get_slot_status(slot);
-  const double cpu_s = costs_.estimate_segment_cpu_s(active.film->record->info, job.key);
+  const double cpu_s = costs_.estimate_segment_cpu_s(*active.film->record, job.key);
   const auto measure_age = [this](std::optional<TimePoint> start) { return start ? loop_.now() - *start : Duration(); };
   return {.work = {job.key, {job.urgency, job.deadline}, cpu_s},
           .progress = status.progress,
@@ -105,11 +82,11 @@ std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, con
   if (!key || run.retry_at > loop_.now() || std::ranges::any_of(slots_, is_abandoning_predecessor)) {
     return std::nullopt;
   }
-  const std::optional<Priority> priority = find_priority(run.demands, key->index, horizon);
+  const std::optional<Priority> priority = run.find_segment_priority(key->index, horizon);
   if (!priority) {
     return std::nullopt;
   }
-  return SegmentWork{*key, *priority, costs_.estimate_segment_cpu_s(film.record->info, *key)};
+  return SegmentWork{*key, *priority, costs_.estimate_segment_cpu_s(*film.record, *key)};
 }
 
 void JobRunner::schedule_slots() {
@@ -136,12 +113,13 @@ void JobRunner::schedule_slots() {
 }
 
 void JobRunner::mark_active_runs() {
-  const HostSnapshot snapshot = take_slot_snapshot();
   for (auto& [film_id, film] : films_) {
     for (auto& [id, run] : film.runs) {
-      if (const auto next = find_next_work(film, run, get_run_horizon(snapshot, id, run_ahead_));
+      // A run that has got further ahead than `run_ahead_` will need its capacity again.
+      const Duration lead = run.active_until > loop_.now() ? get_longest_run_ahead(run_ahead_) : run_ahead_;
+      if (const auto next = find_next_work(film, run, loop_.now() + lead);
           next && next->priority.urgency != Urgency::speculative) {
-        run.active_until = loop_.now() + run_activity_timeout;
+        run.mark_active(loop_.now());
       }
     }
   }

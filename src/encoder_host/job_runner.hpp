@@ -3,7 +3,6 @@
 #include "coordination/run_costs.hpp"
 #include "encoder_host/hosted_film.hpp"
 #include "encoder_host/segment_producer.hpp"
-#include "planner/admission.hpp"
 #include "planner/capacity_estimator.hpp"
 #include "planner/slot_scheduler.hpp"
 
@@ -22,8 +21,7 @@ class JobRunner {
   void record_cause(TimePoint time);
   /// Counts the runs that have work in the load. Call it after a change of the runs.
   void mark_active_runs();
-  HostLoad get_load() const;
-  RunLoad estimate_load(const HostedFilm& film, const Run& run) const;
+  HostSnapshot take_snapshot() const;
 
  private:
   /// A job from its start until it is saved.
@@ -43,9 +41,6 @@ class JobRunner {
     bool is_cancelled = false;
   };
 
-  /// Leaves `runs` empty.
-  HostSnapshot take_slot_snapshot() const;
-  HostSnapshot take_snapshot() const;
   JobSnapshot describe_job(std::size_t slot) const;
   /// Ignores playback deadlines after `horizon`.
   std::optional<SegmentWork> find_next_work(const HostedFilm& film, const HostedRun& run, TimePoint horizon) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/catalogue.hpp"
 #include "core/byte_demand.hpp"
 #include "core/future.hpp"
 #include "core/segment_key.hpp"
@@ -51,8 +52,8 @@ class SegmentProducer {
   virtual std::size_t get_slot_count() const = 0;
   /// The number of cores that the workers share.
   virtual double get_core_count() const = 0;
-  /// Returns the expected core-seconds per film second of the video `rendition` on this host.
-  virtual double estimate_cost(const Rendition& rendition) const = 0;
+  /// Returns the expected core-seconds per film second of the video `rendition` of `film` on this host.
+  virtual double estimate_cost(const FilmRecord& film, const RenditionId& rendition) const = 0;
 
   /// `slot` must be free. A job for the successor of the slot's previous segment costs no reposition.
   virtual StartedJob start_job(std::size_t slot, SegmentJob job) = 0;

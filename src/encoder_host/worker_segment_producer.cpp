@@ -7,31 +7,21 @@
 #include "encoder/cost_model.hpp"
 #include "encoder/worker_pool.hpp"
 #include "extraction/extraction_protocol.hpp"
+#include "planner/cost_estimator.hpp"
 #include "source/source_stream.hpp"
 #include "store/segment_store.hpp"
 
 namespace playhead {
 namespace {
 
-/// Core-seconds per film second of each rendition: a moving average over about 20 segments that starts at the table.
-class CostEstimates {
- public:
-  double estimate_cost(const RenditionId& rendition) const {
-    const auto found = averages_.find(rendition);
-    return found == averages_.end() ? get_rendition_cost(rendition).cpu_s_per_film_s : found->second;
-  }
-
-  void record_cost(const RenditionId& rendition, double cost) {
-    const double average = estimate_cost(rendition);
-    averages_[rendition] = std::lerp(average, std::min(cost, maximum_cost), 0.05);
-  }
-
- private:
-  /// Bounds the effect of one pathological segment.
-  static constexpr double maximum_cost = 10;
-
-  std::map<RenditionId, double> averages_;
-};
+/// Returns the core-seconds per film second that `rendition` is expected to take before it has been measured. Decoding
+/// and scaling a source beyond 1080p adds to every rendition alike: at 2160p, twice the cost of a 1080p encoder.
+double get_nominal_cost(const FilmInfo& film, const RenditionId& rendition) {
+  constexpr double full_hd_pixel_count = 1920 * 1080;
+  constexpr double cost_per_extra_picture = 2.0 / 3;
+  const double extra_pictures = std::max(static_cast<double>(film.source_pixel_count) / full_hd_pixel_count - 1, 0.0);
+  return get_rendition_cost(rendition).cpu_s_per_film_s + cost_per_extra_picture * extra_pictures;
+}
 
 void count_job(const std::string& outcome) {
   get_counter("playhead_encoder_jobs_total", "Segment jobs by outcome: saved, discarded or an error code.",
@@ -58,7 +48,9 @@ class WorkerSegmentProducer final : public SegmentProducer {
 
   std::size_t get_slot_count() const override { return slots_.size(); }
   double get_core_count() const override { return core_count_; }
-  double estimate_cost(const Rendition& rendition) const override { return costs_.estimate_cost(rendition.id); }
+  double estimate_cost(const FilmRecord& film, const RenditionId& rendition) const override {
+    return costs_.estimate_cost(film.id, rendition, get_nominal_cost(film.info, rendition));
+  }
 
   StartedJob start_job(std::size_t slot, SegmentJob request) override {
     if (slots_.at(slot).job) {
@@ -176,7 +168,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
     WorkerResult result = co_await job.worker->run_job({request, job.source, media}, stop);
     result.require_outputs(request, media->info);
     if (is_successor && !result.failure) {
-      costs_.record_cost(key.track.rendition,
+      costs_.record_cost(key.track.film, key.track.rendition, get_nominal_cost(media->info, key.track.rendition),
                          to_seconds(result.cpu_time) / media->info.timeline.get_segment_duration_s(key.index));
     }
     co_return result;
@@ -262,7 +254,7 @@ class WorkerSegmentProducer final : public SegmentProducer {
   const EncoderOptions& options_;
   ProfileId profile_;
   double core_count_;
-  CostEstimates costs_;
+  CostEstimator costs_;
   WorkerPool pool_;
   std::vector<Slot> slots_;
   /// The jobs that are being encoded, verified or published.

@@ -35,9 +35,8 @@ void EncoderLinks::open_link(const HostId& host) {
 Task<> EncoderLinks::send_assignments(HostId host, RunAssignments assignments) {
   bool is_delivered = true;
   try {
-    for (const RunId& run : co_await call_set_runs(host, assignments)) {
-      on_declined_(host, run);
-    }
+    const AssignmentReply reply = co_await call_set_runs(host, assignments);
+    on_reply_(host, reply);
   } catch (const Error&) {
     is_delivered = false;
   }
@@ -54,12 +53,11 @@ Task<> EncoderLinks::send_assignments(HostId host, RunAssignments assignments) {
   }
 }
 
-/// Returns the runs that the host has declined.
-Task<std::vector<RunId>> EncoderLinks::call_set_runs(HostId host, RunAssignments assignments) {
+Task<AssignmentReply> EncoderLinks::call_set_runs(HostId host, RunAssignments assignments) {
   while (true) {
     const AssignmentReply reply = co_await film_.rpc.call(host, set_runs_method, assignments);
     if (!reply.epoch_to_exceed || film_.stop.stop_requested()) {
-      co_return reply.declined;
+      co_return reply;
     }
     version_.epoch = std::max(version_.epoch, *reply.epoch_to_exceed + 1);
     assignments.version.epoch = version_.epoch;

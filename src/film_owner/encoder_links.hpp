@@ -9,10 +9,10 @@ namespace playhead {
 /// all runs of its host, so any later one repairs a loss.
 class EncoderLinks {
  public:
-  using DeclineHandler = std::function<void(const HostId&, const RunId&)>;
+  using ReplyHandler = std::function<void(const HostId&, const AssignmentReply&)>;
 
-  EncoderLinks(FilmContext& film, DeclineHandler on_declined)
-      : film_(film), on_declined_(std::move(on_declined)), version_{.epoch = 1, .session = film.session} {}
+  EncoderLinks(FilmContext& film, ReplyHandler on_reply)
+      : film_(film), on_reply_(std::move(on_reply)), version_{.epoch = 1, .session = film.session} {}
 
   /// Sends the assignments that have changed or are due for renewal. A host that is not listed loses its runs.
   void synchronize_hosts(std::map<HostId, HostPlan> plans);
@@ -33,10 +33,10 @@ class EncoderLinks {
 
   void open_link(const HostId& host);
   Task<> send_assignments(HostId host, RunAssignments assignments);
-  Task<std::vector<RunId>> call_set_runs(HostId host, RunAssignments assignments);
+  Task<AssignmentReply> call_set_runs(HostId host, RunAssignments assignments);
 
   FilmContext& film_;
-  DeclineHandler on_declined_;
+  ReplyHandler on_reply_;
   PlanVersion version_;
   std::map<HostId, Link> links_;
 };

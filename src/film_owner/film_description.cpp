@@ -15,9 +15,13 @@ SegmentKey find_awaited_segment(const FilmContext& film, const Playhead& playhea
 }  // namespace
 
 Json explain_wait(const FilmOwner& owner, const SegmentKey& key) {
-  return {{"reason", owner.get_waiters().find_wait_reason(key)},
-          {"peer_count", owner.get_download().get_peer_count()},
-          {"throughput_ratio", owner.get_download().get_throughput_ratio()}};
+  Json explanation = {{"reason", owner.get_waiters().find_wait_reason(key)},
+                      {"peer_count", owner.get_download().get_peer_count()},
+                      {"throughput_ratio", owner.get_download().get_throughput_ratio()}};
+  if (const auto renditions = owner.get_placement().list_faster_renditions(key); !renditions.empty()) {
+    explanation["available_renditions"] = renditions;
+  }
+  return explanation;
 }
 
 Json describe_film(const FilmOwner& owner) {

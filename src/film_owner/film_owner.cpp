@@ -78,7 +78,7 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
   co_await saved_.wait_for_listing(query.rendition, range, deadline);
   const RenditionProgress progress{saved_.get_finished(query.rendition),
                                    placement_.list_imminent_segments(query.rendition),
-                                   film_.costs.estimate_cost(*film_.record->info.find_rendition(query.rendition))};
+                                   placement_.get_admission().estimate_cost(query.rendition)};
   // A film that is saved wherever its viewers go needs no swarm.
   if (const std::optional<SegmentIndex> point = find_saved_seek_point(query, timeline, progress.saved)) {
     co_return point;

@@ -50,7 +50,10 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   FilmContext film_;
   FilmDemand demand_{film_};
   SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
-  RunPlacement placement_{film_, saved_, [this](SegmentIndex index) { return download_.lacks_source(index); }};
+  RunPlacement placement_{film_,
+                          saved_,
+                          {[this](SegmentIndex index) { return download_.lacks_source(index); },
+                           [this] { return download_.get_throughput_ratio(); }}};
   FilmDownload download_{film_};
   RemuxRunner remux_{film_, saved_, placement_};
   SegmentWaiters waiters_{film_, saved_, placement_, remux_, download_};

@@ -13,18 +13,24 @@ constexpr Duration load_reply_timeout = 100ms;
 
 }  // namespace
 
-Task<std::optional<HostId>> HostSelector::select_host(RunLoad run, std::set<HostId> excluded) {
-  const Scope widest_scope = host_.options.pool_encoders ? Scope::sample : Scope::local;
+Task<std::optional<HostChoice>> HostSelector::select_host(RunLoad run, std::set<HostId> excluded) {
   std::optional<HostId> selected = find_least_loaded_host(loads_, run, excluded);
-  while (scope_ != widest_scope &&
+  while (scope_ != get_widest_scope() &&
          !(selected && is_host_sufficient(loads_.at(*selected), run, scope_ == Scope::local))) {
     co_await widen_scope();
     selected = find_least_loaded_host(loads_, run, excluded);
   }
-  if (selected) {
-    loads_.at(*selected).add_run(run, true);
+  const std::optional<HostChoice> choice = selected ? HostChoice{*selected} : find_yielding_host(loads_, run, excluded);
+  if (choice) {
+    loads_.at(choice->host).add_run(run, true);
   }
-  co_return selected;
+  co_return choice;
+}
+
+Task<> HostSelector::load_pool() {
+  while (scope_ != get_widest_scope()) {
+    co_await widen_scope();
+  }
 }
 
 Task<> HostSelector::widen_scope() {

@@ -18,6 +18,17 @@ constexpr Duration location_lifetime = 6s;
 /// Viewers are held for this long while a film moves to another profile, and then offered the saved renditions.
 constexpr Duration move_hold_time = 5s;
 constexpr Duration readmission_interval = 400ms;
+/// A changed statement causes the replacement of a throttled run only for this long.
+constexpr Duration cause_lifetime = 1s;
+/// A run loads the swarm if it is due within the run-ahead and this margin, and lacks source within the lookahead.
+constexpr Duration swarm_load_margin = 10s;
+constexpr Duration swarm_load_lookahead = 2min;
+
+/// Ignores the ranges and deadlines, which each plan clips to the run's cursor.
+bool has_same_playback(const Run& first, const Run& second) {
+  const auto get_playback = [](const SegmentDemand& demand) { return std::pair(demand.urgency, demand.rate); };
+  return std::ranges::equal(first.demands, second.demands, {}, get_playback, get_playback);
+}
 
 bool is_within_reach(SegmentIndex cursor, SegmentIndex index) {
   return SegmentRange{cursor, cursor + unsaved_segment_limit}.contains(index);
@@ -34,11 +45,11 @@ auto* find_run(auto& runs, const RenditionId& rendition, SegmentIndex index) {
 
 }  // namespace
 
-RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQuery lacks_source)
+RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceState source)
     : film_(film),
       saved_(saved),
-      lacks_source_(std::move(lacks_source)),
-      links_(film, std::bind_front(&RunPlacement::handle_decline, this)) {}
+      admission_(film, saved, std::move(source)),
+      links_(film, std::bind_front(&RunPlacement::handle_reply, this)) {}
 
 void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
                                     const PlacementCause& cause) {
@@ -53,25 +64,29 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
   }
 
   std::vector<PlacedRun> planned;
-  const auto make_run_id = [this] { return RunId(fmt::format("{}-{}", film_.session, ++created_run_count_)); };
   for (Run& run : plan_runs(rendition, previous_runs, demands, saved_.get_finished(rendition), film_.timeline.get_end(),
-                            make_run_id)) {
+                            [this] { return make_run_id(); })) {
     if (auto kept = previous.extract(run.id); kept.empty()) {
-      log_change("created", planned.emplace_back(std::move(run), cause), cause);
+      log_placement_change(film_, "created", planned.emplace_back(std::move(run), cause), cause);
     } else if (kept.mapped().has_lost_segments) {
-      log_change("cancelled", kept.mapped(), cause);
+      log_placement_change(film_, "cancelled", kept.mapped(), cause);
       run.id = make_run_id();
-      log_change("created", planned.emplace_back(std::move(run), cause, kept.mapped().host), cause);
-    } else if (PlacedRun& placed = planned.emplace_back(std::move(kept.mapped()));
-               std::exchange(placed.run, run).range != run.range) {
-      log_change("resized", placed, cause);
+      log_placement_change(film_, "created", planned.emplace_back(std::move(run), cause, kept.mapped().host), cause);
+    } else {
+      PlacedRun& placed = planned.emplace_back(std::move(kept.mapped()));
+      if (!has_same_playback(placed.run, run)) {
+        placed.demand_change = {cause, film_.loop.now()};
+      }
+      if (std::exchange(placed.run, run).range != run.range) {
+        log_placement_change(film_, "resized", placed, cause);
+      }
     }
   }
   runs_.insert(runs_.erase(replaced.begin(), replaced.end()), std::move_iterator(planned.begin()),
                std::move_iterator(planned.end()));
   for (const auto& [id, placed] : previous) {
     if (placed.run.range.contains(find_cursor(placed))) {
-      log_change("cancelled", placed, cause);
+      log_placement_change(film_, "cancelled", placed, cause);
     }
   }
 }
@@ -86,6 +101,7 @@ void RunPlacement::record_loss(const RenditionId& rendition, const std::vector<S
 
 void RunPlacement::dispatch_runs() {
   release_lost_hosts();
+  replace_throttled_runs();
   send_assignments();
   if (std::vector<SegmentKey> cursors = list_unplaced_cursors();
       !cursors.empty() && !std::exchange(is_placing_, true)) {
@@ -158,7 +174,7 @@ std::optional<Priority> RunPlacement::find_cursor_priority(const PlacedRun& plac
 std::vector<SegmentKey> RunPlacement::list_unplaced_cursors() const {
   std::multimap<std::pair<bool, Priority>, SegmentKey> candidates;
   for (const PlacedRun& placed : runs_) {
-    if (placed.host || placed.run.rendition == source_rendition || placed.retry_at > film_.loop.now()) {
+    if (placed.has_capacity() || placed.run.rendition == source_rendition || placed.retry_at > film_.loop.now()) {
       continue;
     }
     if (const auto priority = find_cursor_priority(placed, film_.get_encoding_horizon())) {
@@ -168,6 +184,22 @@ std::vector<SegmentKey> RunPlacement::list_unplaced_cursors() const {
   }
   const auto cursors = std::views::values(candidates);
   return {cursors.begin(), cursors.end()};
+}
+
+std::vector<RenditionId> RunPlacement::list_faster_renditions(const SegmentKey& key) const {
+  const PlacedRun* placed = find_approaching_run(key.track.rendition, key.index);
+  if (placed == nullptr || !placed->host) {
+    return {};
+  }
+  const double rate = admission_.estimate_load(placed->run).rate;
+  std::vector<RenditionId> renditions;
+  if (!admission_.can_keep_up(key.track.rendition, rate)) {
+    std::ranges::copy_if(saved_.get_video_renditions(), std::back_inserter(renditions),
+                         [&](const RenditionId& rendition) {
+                           return rendition == source_rendition || admission_.can_keep_up(rendition, rate);
+                         });
+  }
+  return renditions;
 }
 
 const PlacedRun* RunPlacement::find_approaching_run(const RenditionId& rendition, SegmentIndex index) const {
@@ -232,17 +264,9 @@ void RunPlacement::send_assignments() {
   for (const PlacedRun& placed : runs_) {
     if (placed.host) {
       HostPlan& plan = plans[*placed.host];
-      plan.runs.push_back(placed.run);
-      SegmentSet& missing = plan.missing[placed.run.rendition];
-      for (const SegmentRange range : saved_.find_missing(placed.run.rendition, placed.run.range)) {
-        missing.insert(range);
-      }
-      SegmentIndex index = find_cursor(placed);
-      for (std::int64_t count = 0; count < unsaved_segment_limit && index < placed.run.range.end; ++count) {
-        if (lacks_source_(index)) {
-          plan.unfetched.insert(index);
-        }
-        index = saved_.get_finished(placed.run.rendition).find_first_missing(index + 1);
+      admission_.add_to_plan(placed.run, plan);
+      if (placed.remote_shares) {
+        plan.remote_shares[placed.run.id] = *placed.remote_shares;
       }
     }
   }
@@ -252,57 +276,99 @@ void RunPlacement::send_assignments() {
 Task<> RunPlacement::place_runs(std::vector<SegmentKey> cursors) {
   const ScopeExit on_exit([this] { is_placing_ = false; });
   HostSelector selector(film_, film_.record->profile);
+  const std::vector<SwarmLoad> swarm_loads = list_swarm_loads();
   for (const auto& [track, index] : cursors) {
     // The plan may change while other hosts are asked for their load.
     const auto find_unplaced_run = [&] {
       PlacedRun* placed = find_run(runs_, track.rendition, index);
-      return placed != nullptr && !placed->host && find_cursor(*placed) == index ? placed : nullptr;
+      return placed != nullptr && !placed->has_capacity() && find_cursor(*placed) == index ? placed : nullptr;
     };
     const PlacedRun* candidate = find_unplaced_run();
     if (!candidate) {
       continue;
     }
-    std::optional<HostId> host = candidate->refusal ? std::nullopt : find_adjacent_host(*candidate);
-    if (!host) {
-      const RunLoad load = film_.costs.estimate_load(film_.record->info, candidate->run, film_.get_encoding_horizon());
-      host = co_await selector.select_host(load, candidate->declining_hosts);
+    const bool has_swarm_capacity = admission_.can_swarm_supply(candidate->run, swarm_loads);
+    std::optional<HostChoice> choice;
+    if (candidate->is_throttled) {
+      co_await selector.load_pool();
+    } else if (const auto adjacent = candidate->refusal ? std::nullopt : find_adjacent_host(*candidate)) {
+      choice = {*adjacent};
+    } else if (has_swarm_capacity) {
+      RunLoad load = admission_.estimate_load(candidate->run);
+      load.is_established = load.is_established && !candidate->replaces_throttled_run;
+      choice = co_await selector.select_host(load, candidate->declining_hosts);
     }
     if (PlacedRun* placed = find_unplaced_run()) {
-      host ? assign_host(*placed, *host) : refuse_run(*placed, selector);
+      choice ? assign_host(*placed, *std::move(choice)) : refuse_run(*placed, has_swarm_capacity ? &selector : nullptr);
     }
     film_.request_update();
   }
   film_.request_update();
 }
 
-void RunPlacement::assign_host(PlacedRun& placed, const HostId& host) {
-  placed.host = host;
+std::vector<SwarmLoad> RunPlacement::list_swarm_loads() const {
+  std::vector<SwarmLoad> loads;
+  for (const PlacedRun& placed : runs_) {
+    const auto priority = placed.has_capacity() || placed.run.rendition == source_rendition
+                              ? find_cursor_priority(placed, film_.get_encoding_horizon() + swarm_load_margin)
+                              : std::nullopt;
+    if (priority && priority->urgency != Urgency::speculative) {
+      if (const std::optional<SwarmLoad> load = admission_.estimate_swarm_load(placed.run, swarm_load_lookahead)) {
+        loads.push_back(*load);
+      }
+    }
+  }
+  return loads;
+}
+
+void RunPlacement::replace_throttled_runs() {
+  for (PlacedRun& placed : runs_) {
+    if (placed.host && placed.is_throttled && placed.demand_change &&
+        film_.loop.now() < placed.demand_change->second + cause_lifetime) {
+      const PlacementCause cause = placed.demand_change->first;
+      log_placement_change(film_, "cancelled", placed, cause);
+      placed = {.run = std::move(placed.run), .cause = cause, .replaces_throttled_run = true};
+      placed.run.id = make_run_id();
+      log_placement_change(film_, "created", placed, cause);
+    }
+  }
+}
+
+RunId RunPlacement::make_run_id() { return RunId(fmt::format("{}-{}", film_.session, ++created_run_count_)); }
+
+void RunPlacement::assign_host(PlacedRun& placed, HostChoice choice) {
+  placed.host = choice.host;
+  placed.remote_shares = std::move(choice.remote_shares);
+  placed.is_throttled = false;
   placed.refusal.reset();
   if (placed.has_lost_host) {
-    log_change("moved", placed, placed.cause);
+    log_placement_change(film_, "moved", placed, placed.cause);
   } else {
-    log_info("run_dispatched", {{"run_id", placed.run.id}, {"host", host}, {"cause", placed.cause.name}});
+    log_info("run_dispatched", {{"run_id", placed.run.id}, {"host", choice.host}, {"cause", placed.cause.name}});
   }
   get_counter("playhead_run_starts_total", "Runs that were given an encoder host, by the cause of the run.",
               {{"cause", placed.cause.name}})
       .Increment();
 }
 
-void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
+void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector* selector) {
   placed.declining_hosts.clear();
   placed.retry_at = film_.loop.now() + readmission_interval;
   if (request_profile_move(placed)) {
     return;
   }
   const SegmentIndex cursor = find_cursor(placed);
+  const RunLoad requested = admission_.estimate_load(placed.run);
   std::vector<RenditionId> available;
   for (const RenditionId& rendition : saved_.get_video_renditions()) {
     const PlacedRun* other = find_approaching_run(rendition, cursor);
-    const RunLoad load{film_.costs.estimate_cost(*film_.record->info.find_rendition(rendition))};
-    if (rendition != placed.run.rendition &&
-        (saved_.get_finished(rendition).contains(cursor) || (other != nullptr && other->host) ||
-         (rendition == source_rendition && has_profile_host(film_.membership, film_.record->profile)) ||
-         selector.can_admit(load))) {
+    const RunLoad load{admission_.estimate_cost(rendition) * requested.rate, false, requested.rate, requested.member};
+    const bool has_encoder =
+        selector != nullptr &&
+        (rendition == source_rendition ? has_profile_host(film_.membership, film_.record->profile)
+                                       : admission_.can_keep_up(rendition, load.rate) && selector->can_admit(load));
+    if (rendition != placed.run.rendition && (saved_.get_finished(rendition).contains(cursor) ||
+                                              (other != nullptr && other->has_capacity()) || has_encoder)) {
       available.push_back(rendition);
     }
   }
@@ -316,9 +382,11 @@ void RunPlacement::refuse_run(PlacedRun& placed, const HostSelector& selector) {
   } else if (rank_profile_hosts(film_.membership, film_.record->profile, film_.record->id.value, 1).empty()) {
     placed.refusal = make_no_encoder_error(film_.record->profile, available);
   } else {
-    placed.refusal = Error(ErrorCode::over_capacity,
-                           fmt::format("no encoder host has the capacity for rendition {}", placed.run.rendition),
-                           {{"available_renditions", available}});
+    placed.refusal =
+        Error(ErrorCode::over_capacity,
+              selector ? fmt::format("no encoder host has the capacity for rendition {}", placed.run.rendition)
+                       : std::string("the film's swarm is too slow for a further position"),
+              {{"available_renditions", available}});
   }
 }
 
@@ -335,32 +403,25 @@ bool RunPlacement::request_profile_move(const PlacedRun& placed) {
   return !has_host && film_.loop.now() < *move_requested_at_ + move_hold_time;
 }
 
-void RunPlacement::handle_decline(const HostId& host, const RunId& id) {
-  const auto placed = std::ranges::find_if(runs_, [&](const PlacedRun& other) { return other.run.id == id; });
-  if (placed != runs_.end() && placed->host == host) {
-    placed->host.reset();
-    placed->declining_hosts.insert(host);
-    film_.request_update();
+void RunPlacement::handle_reply(const HostId& host, const AssignmentReply& reply) {
+  if (reply.costs) {
+    admission_.record_costs(*reply.costs);
   }
-}
-
-void RunPlacement::log_change(const std::string& action, const PlacedRun& placed, const PlacementCause& cause) const {
-  Json fields = describe_run(film_.record->id, placed.run);
-  fields.update(
-      {{"action", action}, {"host", placed.host.value_or(film_.rpc.get_local_host())}, {"cause", cause.name}});
-  if (cause.viewer) {
-    fields["viewer"] = *cause.viewer;
+  for (PlacedRun& placed : runs_) {
+    if (placed.host != host) {
+      continue;
+    }
+    const bool is_throttled = std::ranges::count(reply.throttled, placed.run.id) > 0;
+    if (std::exchange(placed.is_throttled, is_throttled) != is_throttled) {
+      placed.refusal.reset();
+      film_.request_update();
+    }
+    if (std::ranges::count(reply.declined, placed.run.id) > 0) {
+      placed.host.reset();
+      placed.declining_hosts.insert(host);
+      film_.request_update();
+    }
   }
-  if (!cause.detail.empty()) {
-    fields["detail"] = cause.detail;
-  }
-  if (cause.lost_index) {
-    fields["lost_index"] = *cause.lost_index;
-  }
-  log_info("placement_changed", fields);
-  get_counter("playhead_placement_changes_total", "Runs that were created, resized, moved or cancelled, by cause.",
-              {{"action", action}, {"cause", cause.name}})
-      .Increment();
 }
 
 }  // namespace playhead

@@ -1,48 +1,19 @@
 #pragma once
 
 #include "film_owner/encoder_links.hpp"
-#include "film_owner/host_selector.hpp"
-#include "film_owner/saved_segments.hpp"
+#include "film_owner/placed_run.hpp"
+#include "film_owner/run_admission.hpp"
 
 namespace playhead {
-
-/// Why the placement changes.
-struct PlacementCause {
-  /// "open", "statement", "close", "expiry", "fault" or "operator".
-  std::string name;
-  std::optional<ViewerKey> viewer;
-  std::string detail;
-  /// For the loss of saved segments, the first of them.
-  std::optional<SegmentIndex> lost_index;
-};
-
-struct PlacedRun {
-  Run run;
-  /// The cause of the run's creation, or of the loss of its last host.
-  PlacementCause cause;
-  /// Absent until the run is due, and for `source_rendition`, which the owner makes itself.
-  std::optional<HostId> host;
-  /// Why the run makes no progress, for the viewers who wait for it.
-  std::optional<Error> refusal;
-  bool has_lost_host = false;
-  bool has_lost_segments = false;
-  std::set<HostId> declining_hosts;
-  TimePoint retry_at;
-  /// The failure of the run's latest job.
-  std::optional<Error> failure;
-  ExponentialBackoff failure_backoff{500ms, 5s};
-};
 
 /// The runs of one film and their encoder hosts.
 ///
 /// Only replan_rendition() creates, resizes or cancels a run, and only the failure or draining of its host moves one.
+/// A throttled run is replaced when its own demands change, so that it can get another host.
 /// Each such change is logged with its cause. A run gets its host when its first unsaved segment is due.
 class RunPlacement {
  public:
-  /// Returns whether the source of a segment is known to be incomplete.
-  using SourceQuery = std::function<bool(SegmentIndex)>;
-
-  RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQuery lacks_source);
+  RunPlacement(FilmContext& film, const SavedSegments& saved, SourceState source);
 
   void replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
                         const PlacementCause& cause);
@@ -70,6 +41,9 @@ class RunPlacement {
   SegmentIndex find_cursor(const PlacedRun& placed) const {
     return placed.run.find_cursor(saved_.get_finished(placed.run.rendition));
   }
+  /// If the encoder of `key` cannot keep up with its viewers, returns the video renditions whose encoders could.
+  std::vector<RenditionId> list_faster_renditions(const SegmentKey& key) const;
+  const RunAdmission& get_admission() const { return admission_; }
   const std::vector<PlacedRun>& get_runs() const { return runs_; }
   const PlanVersion& get_version() const { return links_.get_version(); }
 
@@ -80,16 +54,19 @@ class RunPlacement {
   void release_lost_hosts();
   void send_assignments();
   Task<> place_runs(std::vector<SegmentKey> cursors);
-  void assign_host(PlacedRun& placed, const HostId& host);
-  void refuse_run(PlacedRun& placed, const HostSelector& selector);
+  std::vector<SwarmLoad> list_swarm_loads() const;
+  void replace_throttled_runs();
+  RunId make_run_id();
+  void assign_host(PlacedRun& placed, HostChoice choice);
+  /// `selector` is null if the swarm is what lacks the capacity.
+  void refuse_run(PlacedRun& placed, const HostSelector* selector);
   /// Requests a move of the film if its profile is superseded. Returns whether the viewers should wait for that.
   bool request_profile_move(const PlacedRun& placed);
-  void handle_decline(const HostId& host, const RunId& id);
-  void log_change(const std::string& action, const PlacedRun& placed, const PlacementCause& cause) const;
+  void handle_reply(const HostId& host, const AssignmentReply& reply);
 
   FilmContext& film_;
   const SavedSegments& saved_;
-  SourceQuery lacks_source_;
+  RunAdmission admission_;
   EncoderLinks links_;
   /// Ordered by rendition and range.
   std::vector<PlacedRun> runs_;

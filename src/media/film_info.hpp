@@ -60,6 +60,8 @@ struct FilmInfo {
   std::vector<Chapter> chapters;
   /// The file's title tag; empty if it has none.
   std::string title;
+  /// The size of the source's picture; 0 if it is unknown.
+  std::int64_t source_pixel_count = 0;
 
   const Rendition* find_rendition(const RenditionId& id) const {
     const auto found = std::ranges::find(renditions, id, &Rendition::id);
@@ -70,6 +72,6 @@ struct FilmInfo {
     return rendition != nullptr && rendition->is_optional();
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title, source_pixel_count)
 
 }  // namespace playhead

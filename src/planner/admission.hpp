@@ -2,13 +2,13 @@
 
 #include <map>
 
-#include "planner/segment_demand.hpp"
+#include "core/json.hpp"
+#include "planner/run_plan.hpp"
 
 namespace playhead {
 
-/// How long a run counts in its host's load after its last segment that had a deadline. It bridges a viewer's short
-/// pause.
-inline constexpr Duration run_activity_timeout = 8s;
+/// The serial part of encoding limits one run to this many cores.
+inline constexpr double maximum_cores_per_run = 2.4;
 
 /// What a run asks of a host.
 struct RunLoad {
@@ -16,10 +16,16 @@ struct RunLoad {
   double core_count = 0;
   /// Whether one of its viewers is already watching.
   bool is_established = false;
+  /// The playback rate of the fastest playheads, and their member.
+  double rate = 1;
+  MemberId member;
 };
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunLoad, core_count, is_established, rate, member)
 
 /// `cost` is in core-seconds per film second. Playheads that reach the run after `horizon` do not count.
-RunLoad estimate_run_load(std::span<const SegmentDemand> demands, double cost, TimePoint horizon);
+RunLoad estimate_run_load(const Run& run, double cost, TimePoint horizon);
+/// Returns the fraction of `range` that is not `saved`.
+double compute_unsaved_fraction(const SegmentSet& saved, SegmentRange range);
 
 /// An encoder host's capacity and what its active runs take of it.
 struct HostLoad {
@@ -32,8 +38,12 @@ struct HostLoad {
   /// The part of `core_count` that the encoders have not been getting. Being an estimate, it never causes the refusal
   /// of a viewer who is already watching.
   double unavailable_core_count = 0;
+  /// Ordered by the time at which their load last rose.
+  std::vector<RunLoad> runs;
 
   double get_available_core_count() const { return core_count - unavailable_core_count; }
+  /// Returns the load under which the runs still build up a lead: `core_count`, unless other work takes the CPU.
+  double get_sustainable_core_count() const;
   bool has_free_slot() const { return run_count < slot_count; }
   /// Returns whether the host can keep up with `run` besides its own. A part of the CPU is reserved for viewers who are
   /// already watching, and a host with no run admits any.
@@ -48,10 +58,21 @@ struct HostLoad {
   void add_run(const RunLoad& run, bool is_urgent);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLoad, core_count, slot_count, committed_core_count, run_count, urgent_run_count,
-                                   unavailable_core_count)
+                                   unavailable_core_count, runs)
 
-/// Returns whether a pool of hosts has room for `run`. Under overload, newcomers would take each gap that a seek leaves
-/// on a host, until no host had room for a switch, so their limit applies to the pool as a whole.
+/// Returns whether a pool of hosts has room for `run`. Under overload, new viewings would take each gap that a seek
+/// leaves on a host, until no host had room for a switch, so their limit applies to the pool as a whole.
 bool can_pool_admit(const std::map<HostId, HostLoad>& pool, const RunLoad& run);
+
+/// A run that needs source bytes from the swarm at `position_s`.
+struct SwarmLoad {
+  double position_s = 0;
+  RunLoad run;
+};
+
+/// Returns whether a swarm that delivers `throughput_ratio` times the film's bitrate can supply `claimant` besides the
+/// viewers who are watching `admitted`. Runs at nearly the same position share their bytes. A viewer who is watching is
+/// never refused, and of another member's runs only the first counts.
+bool can_swarm_admit(double throughput_ratio, std::vector<SwarmLoad> admitted, const SwarmLoad& claimant);
 
 }  // namespace playhead

@@ -5,10 +5,8 @@
 namespace playhead {
 namespace {
 
-/// The encoders of an undisturbed host use at least this fraction of its cores. The admission limits allow for the
-/// rest.
-constexpr double expected_utilization = 0.82;
 constexpr double averaging_time_s = 20;
+constexpr double urgency_averaging_time_s = 10;
 /// The configured core count weighs as much as a measurement of this length.
 constexpr double prior_weight_s = 0.5;
 /// A longer time between snapshots means that the host itself was stopped.
@@ -42,13 +40,21 @@ void CapacityEstimator::record_snapshot(const HostSnapshot& host) {
 
 double CapacityEstimator::estimate_core_count(double configured_core_count, TimePoint now) const {
   const double weight = get_sample_weight(now);
-  const double core_s = weight * saturated_cpu_s_ / expected_utilization + prior_weight_s * configured_core_count;
+  const double core_s =
+      weight * saturated_cpu_s_ / expected_encoder_utilization + prior_weight_s * configured_core_count;
   return std::clamp(core_s / (weight * saturated_s_ + prior_weight_s), minimum_core_fraction * configured_core_count,
                     configured_core_count);
 }
 
 double CapacityEstimator::get_sample_weight(TimePoint now) const {
   return std::exp(-to_seconds(now - recorded_at_) / averaging_time_s);
+}
+
+double UrgencyAverage::record_count(std::int64_t urgent_run_count, TimePoint now) {
+  const Duration elapsed = std::min(now - std::exchange(recorded_at_, now), maximum_sample_duration);
+  mean_ = std::lerp(static_cast<double>(urgent_run_count), mean_,
+                    std::exp(-to_seconds(elapsed) / urgency_averaging_time_s));
+  return mean_;
 }
 
 }  // namespace playhead

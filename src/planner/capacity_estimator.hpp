@@ -4,6 +4,10 @@
 
 namespace playhead {
 
+/// The encoders of an undisturbed host use at least this fraction of its cores. The admission limits allow for the
+/// rest.
+inline constexpr double expected_encoder_utilization = 0.82;
+
 /// Estimates how many of a host's cores its encoders can use, from the rate at which they work while every slot is
 /// encoding. The estimate falls within seconds when the proxy, the kernel or other processes take the CPU, and returns
 /// to the configured core count when there has been no such measurement for about two minutes.
@@ -28,6 +32,17 @@ class CapacityEstimator {
   /// The exponentially weighted sums of the time in which every slot was encoding, and of the work done in it.
   double saturated_s_ = 0;
   double saturated_cpu_s_ = 0;
+};
+
+/// An exponentially weighted mean of the number of urgent runs over about 10 s.
+class UrgencyAverage {
+ public:
+  /// Records the count since the previous call, and returns the mean.
+  double record_count(std::int64_t urgent_run_count, TimePoint now);
+
+ private:
+  TimePoint recorded_at_;
+  double mean_ = 0;
 };
 
 }  // namespace playhead

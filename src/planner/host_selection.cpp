@@ -17,6 +17,30 @@ std::optional<HostId> find_least_loaded_host(const std::map<HostId, HostLoad>& p
   return selected;
 }
 
+std::optional<HostChoice> find_yielding_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
+                                             const std::set<HostId>& excluded) {
+  MemberShares pool_shares;
+  for (const auto& [host, load] : pool) {
+    add_member_shares(load, pool_shares);
+  }
+  std::optional<HostChoice> choice;
+  std::size_t lowest_count = 0;
+  for (const auto& [host, load] : pool) {
+    MemberShares remote_shares{{run.member, {}}};
+    add_member_shares(load, remote_shares);
+    for (auto& [member, share] : remote_shares) {
+      share = {pool_shares[member].core_count - share.core_count,
+               pool_shares[member].stream_count - share.stream_count};
+    }
+    const auto yielding = excluded.contains(host) ? std::nullopt : select_yielding_runs(load, remote_shares, run);
+    if (yielding && (!choice || yielding->size() < lowest_count)) {
+      choice = {host, std::move(remote_shares)};
+      lowest_count = yielding->size();
+    }
+  }
+  return choice;
+}
+
 bool is_host_sufficient(const HostLoad& load, const RunLoad& run, bool is_local) {
   return is_local ? load.has_spare_cores(run) : load.has_free_slot() && load.has_headroom(run);
 }

@@ -3,12 +3,22 @@
 #include <optional>
 #include <set>
 
-#include "planner/admission.hpp"
+#include "planner/fair_share.hpp"
 
 namespace playhead {
 
 /// Returns the host of `pool` that admits `run` and is the least loaded, leaving out `excluded`.
 std::optional<HostId> find_least_loaded_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
+                                             const std::set<HostId>& excluded);
+
+struct HostChoice {
+  HostId host;
+  /// Set if runs of `host` may have to yield: the shares on the other hosts of the members concerned.
+  std::optional<MemberShares> remote_shares;
+};
+
+/// Returns the host of `pool` where the fewest runs yield to `run`, leaving out `excluded`.
+std::optional<HostChoice> find_yielding_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
                                              const std::set<HostId>& excluded);
 
 /// Returns whether a host with `load` suits `run` well enough that no further host is asked. The owner's own host

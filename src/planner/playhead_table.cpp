@@ -28,7 +28,7 @@ std::vector<RenditionId> PlayheadTable::apply_statement(const ViewerKey& viewer,
     renditions = remove_from_group(entry);
   }
   add_to_group(entry, now);
-  if (entry.is_earliest_member()) {
+  if (entry.affects_demands()) {
     renditions.push_back(playhead.statement.rendition);
   }
   return renditions;
@@ -54,8 +54,8 @@ auto PlayheadTable::find_groups(const RenditionId& rendition) const {
 
 std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
   std::vector<SegmentDemand> demands;
-  for (const auto& [key, members] : find_groups(rendition)) {
-    const GroupMember& earliest = *members.begin();
+  for (const auto& [key, group] : find_groups(rendition)) {
+    const Timing& earliest = *group.timings.begin();
     const bool is_playing = key.state == PlaybackState::playing;
     const SegmentIndex first = key.awaited.begin;
     if (const SegmentIndex awaited = saved.find_first_missing(first); key.awaited.contains(awaited)) {
@@ -64,24 +64,26 @@ std::vector<SegmentDemand> PlayheadTable::list_demands(const RenditionId& rendit
                          earliest.stated_at,
                          key.rate,
                          key.is_established,
-                         timeline_});
+                         timeline_,
+                         group.get_member()});
     }
     const SegmentIndex end = is_playing ? timeline_.get_end() : timeline_.find_end_after(key.needed + 1, run_ahead_);
     const Urgency urgency = key.state == PlaybackState::paused ? Urgency::speculative : Urgency::playback;
-    demands.push_back({{first, end}, urgency, earliest.first_deadline, key.rate, key.is_established, timeline_});
+    demands.push_back(
+        {{first, end}, urgency, earliest.first_deadline, key.rate, key.is_established, timeline_, group.get_member()});
   }
   return demands;
 }
 
 SegmentSet PlayheadTable::list_positions(const RenditionId& rendition, TimePoint now) const {
   SegmentSet positions;
-  for (const auto& [key, members] : find_groups(rendition)) {
-    const auto find_position = [&](const GroupMember& member) {
+  for (const auto& [key, group] : find_groups(rendition)) {
+    const auto find_position = [&](const Timing& timing) {
       const double advance_s =
-          key.state == PlaybackState::playing ? key.rate * to_seconds(now - member.first_deadline) : 0;
+          key.state == PlaybackState::playing ? key.rate * to_seconds(now - timing.first_deadline) : 0;
       return timeline_.find_segment(timeline_.get_segment_start_s(key.awaited.begin) + std::max(advance_s, 0.0));
     };
-    positions.insert({find_position(*members.rbegin()), find_position(*members.begin()) + 1});
+    positions.insert({find_position(*group.timings.rbegin()), find_position(*group.timings.begin()) + 1});
   }
   return positions;
 }
@@ -95,7 +97,7 @@ std::vector<std::pair<ViewerKey, Playhead>> PlayheadTable::list_playheads(std::s
 }
 
 void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
-  const auto& [statement, stated_at] = entry.playhead;
+  const auto& [statement, stated_at, member] = entry.playhead;
   const double rate = std::max(statement.rate, minimum_rate);
   const double position_s = std::max(statement.position_s, entry.playhead.get_position_s(now) - heartbeat_tolerance_s);
   const bool is_switching = statement.needed_from_s >= position_s;
@@ -110,21 +112,25 @@ void PlayheadTable::add_to_group(Entry& entry, TimePoint now) {
                statement.state,
                rate,
                statement.state != PlaybackState::waiting || entry.was_established};
-  GroupMember member{stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
+  Timing timing{stated_at + from_seconds((first_start_s - statement.position_s) / rate), stated_at};
   if (statement.state == PlaybackState::waiting) {
     key.awaited.end = timeline_.find_segment(needed_s + awaited_duration_s) + 1;
-    member.first_deadline =
+    timing.first_deadline =
         stated_at + expected_wait - from_seconds((timeline_.get_segment_start_s(needed) - first_start_s) / rate);
   }
   entry.group = groups_.try_emplace(key).first;
-  entry.member = entry.group->second.insert(member);
+  entry.timing = entry.group->second.timings.insert(timing);
+  ++entry.group->second.playhead_counts[member];
 }
 
 std::vector<RenditionId> PlayheadTable::remove_from_group(const Entry& entry) {
-  auto& [key, members] = *entry.group;
-  std::vector<RenditionId> renditions(entry.is_earliest_member() ? 1 : 0, key.rendition);
-  members.erase(entry.member);
-  if (members.empty()) {
+  auto& [key, group] = *entry.group;
+  std::vector<RenditionId> renditions(entry.affects_demands() ? 1 : 0, key.rendition);
+  group.timings.erase(entry.timing);
+  if (--group.playhead_counts.at(entry.playhead.member) == 0) {
+    group.playhead_counts.erase(entry.playhead.member);
+  }
+  if (group.timings.empty()) {
     groups_.erase(entry.group);
   }
   return renditions;

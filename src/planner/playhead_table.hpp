@@ -50,25 +50,34 @@ class PlayheadTable {
     auto operator<=>(const GroupKey&) const = default;
   };
 
-  struct GroupMember {
+  struct Timing {
     /// When playback reaches the start of the first needed segment.
     TimePoint first_deadline;
     TimePoint stated_at;
 
-    auto operator<=>(const GroupMember&) const = default;
+    auto operator<=>(const Timing&) const = default;
   };
 
-  using Groups = std::map<GroupKey, std::multiset<GroupMember>>;
+  struct Group {
+    std::multiset<Timing> timings;
+    std::map<MemberId, std::int64_t> playhead_counts;
+
+    MemberId get_member() const { return playhead_counts.size() == 1 ? playhead_counts.begin()->first : MemberId(); }
+  };
+  using Groups = std::map<GroupKey, Group>;
 
   struct Entry {
-    /// Only a group's earliest member determines its demands.
-    bool is_earliest_member() const { return member == group->second.begin(); }
+    /// A group's demands depend only on its earliest playhead, and on whether it has one member or several.
+    bool affects_demands() const {
+      const auto& [timings, playhead_counts] = group->second;
+      return timing == timings.begin() || (playhead_counts.size() == 2 && playhead_counts.at(playhead.member) == 1);
+    }
 
     Playhead playhead;
     /// Whether an earlier statement had a state other than `waiting`.
     bool was_established = false;
     Groups::iterator group;
-    Groups::mapped_type::iterator member;
+    std::multiset<Timing>::iterator timing;
   };
 
   auto find_groups(const RenditionId& rendition) const;

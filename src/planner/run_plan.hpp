@@ -15,6 +15,8 @@ struct Run {
   SegmentRange range;
   /// When the segments of `range` are needed, also by playheads that are still before it.
   std::vector<SegmentDemand> demands;
+  /// The part of the segments within the run-ahead of the cursor that need encoding. The owner sets it for admission.
+  double unsaved_fraction = 1;
 
   /// Returns the first segment that is not `saved`. The run has ended if that is outside `range`.
   SegmentIndex find_cursor(const SegmentSet& saved) const { return saved.find_first_missing(range.begin); }

@@ -12,6 +12,25 @@ bool is_dominated(const SegmentDemand& weaker, const SegmentDemand& stronger) {
          is_no_later_at(weaker.range.begin) && is_no_later_at(weaker.range.end - 1);
 }
 
+/// A demand is redundant beside a stronger one that is throttled only together with it, or beside two stronger ones
+/// that are throttled separately.
+bool is_redundant(const SegmentDemand& demand, std::span<const SegmentDemand> others) {
+  const auto are_throttled_together = [](const SegmentDemand& first, const SegmentDemand& second) {
+    return first.member == second.member && first.rate == second.rate;
+  };
+  const SegmentDemand* stronger = nullptr;
+  for (const SegmentDemand& other : others) {
+    if (&other == &demand || !is_dominated(demand, other)) {
+      continue;
+    }
+    if (are_throttled_together(demand, other) || (stronger && !are_throttled_together(*stronger, other))) {
+      return true;
+    }
+    stronger = &other;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<Priority> find_priority(std::span<const SegmentDemand> demands, SegmentIndex index, TimePoint horizon) {
@@ -32,9 +51,12 @@ std::vector<SegmentDemand> reduce_demands(std::span<const SegmentDemand> demands
     const SegmentRange range = demand.range.intersect(bounds);
     demand.first_deadline = demand.get_deadline(range.begin);
     demand.range = range;
-    if (!range.empty() && std::ranges::none_of(reduced, [&](const auto& kept) { return is_dominated(demand, kept); })) {
-      std::erase_if(reduced, [&](const auto& kept) { return is_dominated(kept, demand); });
-      reduced.push_back(demand);
+    if (range.empty() || is_redundant(demand, reduced)) {
+      continue;
+    }
+    reduced.push_back(std::move(demand));
+    for (auto kept = reduced.begin(); kept != reduced.end();) {
+      kept = is_redundant(*kept, reduced) ? reduced.erase(kept) : kept + 1;
     }
   }
   return reduced;

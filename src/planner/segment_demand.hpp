@@ -6,6 +6,7 @@
 
 #include "core/byte_demand.hpp"
 #include "core/timeline.hpp"
+#include "planner/member_id.hpp"
 
 namespace playhead {
 
@@ -20,6 +21,7 @@ struct SegmentDemand {
   /// Whether the viewer is watching or was until this wait, and so has precedence under overload.
   bool is_established = false;
   Timeline timeline;
+  MemberId member;
 
   TimePoint get_deadline(SegmentIndex index) const {
     // Each term is rounded by itself, so that a later `range.begin` gives exactly the same deadlines.
@@ -43,8 +45,9 @@ struct Priority {
 /// Returns the highest priority that `demands` give to `index`, ignoring playback deadlines after `horizon`.
 std::optional<Priority> find_priority(std::span<const SegmentDemand> demands, SegmentIndex index, TimePoint horizon);
 
-/// Returns the parts of `demands` within `bounds`, without those that another one outranks for all of their segments.
-/// find_priority() gives the same results for them, and their count does not grow with the number of viewers.
+/// Returns the parts of `demands` within `bounds`, without those that others outrank for all of their segments.
+/// find_priority() gives the same results for them, even after the demands of any one member and rate are throttled,
+/// and their count does not grow with the number of viewers.
 std::vector<SegmentDemand> reduce_demands(std::span<const SegmentDemand> demands, SegmentRange bounds);
 
 }  // namespace playhead

@@ -269,7 +269,7 @@ TimePoint get_run_horizon(const HostSnapshot& host, const RunId& run, Duration r
   const bool needs_longer_time_slice = std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) {
     return slot.run == run && count_steady_switches(host, slot) >= frequent_switch_count;
   });
-  return host.now + (needs_longer_time_slice ? 2 * run_ahead : run_ahead);
+  return host.now + (needs_longer_time_slice ? get_longest_run_ahead(run_ahead) : run_ahead);
 }
 
 bool is_run_urgent(const HostSnapshot& host, const RunId& run) {

@@ -35,6 +35,7 @@ bool should_cancel_job(const HostSnapshot& host, const JobSnapshot& job);
 /// Returns for each slot whether its job is paused to leave the cores to jobs with less laxity.
 std::vector<bool> select_paused_slots(const HostSnapshot& host);
 
+constexpr Duration get_longest_run_ahead(Duration run_ahead) { return 2 * run_ahead; }
 /// Returns the latest playback deadline of a segment that `run` may begin. It is `run_ahead` after `host.now`, or twice
 /// that on a slot with frequent context switches, so that the run needs its next time slice later.
 TimePoint get_run_horizon(const HostSnapshot& host, const RunId& run, Duration run_ahead);

@@ -69,6 +69,8 @@ MediaIndex build_media_index(SourceReader& source) {
   open_demuxer(opened_demuxer, cache, state);
   reader.stop_read_ahead();
   FilmInfo info{.renditions = list_video_renditions(*opened_demuxer)};
+  const AVCodecParameters& video = *opened_demuxer->get_video_stream().codecpar;
+  info.source_pixel_count = std::int64_t{video.width} * video.height;
   if (needs_index_scan(*opened_demuxer)) {
     state.layout.scanned_entries = scan_index(*opened_demuxer);
     open_demuxer(opened_demuxer, cache, state);

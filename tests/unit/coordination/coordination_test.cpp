@@ -49,7 +49,7 @@ class ModelIndexes final : public FilmIndexes {
 
 CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
     : loop(base.loop),
-      swarm(fleet.is_swarm_dead),
+      swarm(fleet.is_swarm_dead, fleet.swarm_throughput_ratio),
       producer(loop, base.rpc->get_local_host(), base.segments, fleet.encoders),
       remuxer(loop, base.segments, fleet.is_swarm_dead),
       coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer,
@@ -119,10 +119,10 @@ std::vector<int> CoordinatedFleet::list_swarm_hosts(const std::string& film) {
 }
 
 ModelViewer& CoordinatedFleet::open_viewing(int edge, double position_s, const std::string& rendition,
-                                            const std::string& film) {
+                                            const std::string& film, const std::string& member) {
   return viewers.emplace_back(get_host(edge).loop, get_host(edge).coordination.get_owner_client(),
                               cluster.get_host(edge).segments, ViewerKey(fmt::format("viewer-{}", viewers.size())),
-                              FilmId(film), rendition, position_s);
+                              FilmId(film), rendition, position_s, member);
 }
 
 void CoordinatedFleet::save_segments(SegmentRange range, const std::vector<std::string>& renditions) {

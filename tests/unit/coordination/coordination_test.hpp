@@ -45,7 +45,7 @@ class CoordinatedFleet {
   std::vector<int> list_swarm_hosts(const std::string& film = "film");
 
   ModelViewer& open_viewing(int edge, double position_s, const std::string& rendition = "720p",
-                            const std::string& film = "film");
+                            const std::string& film = "film", const std::string& member = "club");
   void save_segments(SegmentRange range, const std::vector<std::string>& renditions = {"720p", "audio-0"});
   void advance_time(Duration duration) { cluster.time.advance(duration); }
 
@@ -55,6 +55,8 @@ class CoordinatedFleet {
   /// For the films that are added afterwards. Every fourth of their segments is a seek point.
   bool has_source_rendition = false;
   std::map<FilmId, bool> is_swarm_dead;
+  /// If set, every swarm reports this multiple of the bitrate and no verified bytes.
+  std::optional<double> swarm_throughput_ratio;
   std::list<ModelViewer> viewers;
 
  private:

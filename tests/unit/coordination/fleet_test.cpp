@@ -33,7 +33,8 @@ class FleetTest : public CoordinationTest {
     owner = find_owner("premiere");
     for (int index = 0; index < 1000; ++index) {
       get_host(owner).coordination.get_owner_client().set_playhead(
-          FilmId("premiere"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")}, cluster.time.now());
+          FilmId("premiere"), ViewerKey(std::to_string(index)),
+          {{.rendition = RenditionId("720p")}, cluster.time.now()});
     }
     return find_host_number(cluster.get_host(0).membership.rank_hosts("premiere/relay/0", 1).front());
   }
@@ -168,8 +169,8 @@ TEST_F(FleetTest, RelayMergesTheStatementsOfAllEdgesAndLosesNone) {
     for (int index = first_index; index < first_index + 900; ++index) {
       get_host(index % edge_count)
           .coordination.get_owner_client()
-          .set_playhead(FilmId("film"), ViewerKey(std::to_string(index)), {.rendition = RenditionId("720p")},
-                        cluster.time.now());
+          .set_playhead(FilmId("film"), ViewerKey(std::to_string(index)),
+                        {{.rendition = RenditionId("720p")}, cluster.time.now()});
       advance_time(1ms);
     }
     advance_time(100ms);
@@ -209,7 +210,7 @@ TEST_F(FleetTest, SecondEdgeWithAnOlderStatementCausesNoDithering) {
   ModelViewer& viewer = viewers.front();
   OwnerClient& other_client = get_host(owner).coordination.get_owner_client();
   other_client.set_playhead(FilmId("film"), viewer.get_key(),
-                            {.generation = Generation(1), .rendition = RenditionId("720p")}, cluster.time.now());
+                            {{.generation = Generation(1), .rendition = RenditionId("720p")}, cluster.time.now()});
   const TimePoint seek_at = cluster.time.now();
   viewer.seek_to(5000);
   advance_time(60s);

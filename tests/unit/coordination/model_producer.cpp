@@ -34,8 +34,12 @@ std::int64_t EncoderWorld::count_reversals() const {
   });
 }
 
-double ModelProducer::estimate_cost(const Rendition& rendition) const {
-  return get_rendition_cost(rendition.id).cpu_s_per_film_s;
+double ModelProducer::estimate_cost(const FilmRecord& film, const RenditionId& rendition) const {
+  return get_cost(film.id, rendition);
+}
+
+double ModelProducer::get_cost(const FilmId& film, const RenditionId& rendition) const {
+  return get_rendition_cost(rendition).cpu_s_per_film_s + world_.decoding_costs[film];
 }
 
 SegmentProducer::StartedJob ModelProducer::start_job(std::size_t slot, SegmentJob job) {
@@ -43,7 +47,7 @@ SegmentProducer::StartedJob ModelProducer::start_job(std::size_t slot, SegmentJo
   const bool is_start = slots_[slot].job.key != SegmentKey{job.key.track, job.key.index - 1};
   world_.begun_segments.push_back({host_, slot, job.key, is_start, loop_.now(), job.run_id});
   const double cpu_s =
-      estimate_cost({job.key.track.rendition}) * segment_duration_s + (is_start ? reposition_cpu_s : 0);
+      get_cost(job.key.track.film, job.key.track.rendition) * segment_duration_s + (is_start ? reposition_cpu_s : 0);
   slots_[slot] = {std::move(job), StartedJob{Future<Duration>(loop_), Future<bool>(loop_)}, cpu_s};
   if (!timer_) {
     timer_ = loop_.schedule(loop_.now() + time_step, [this] { advance_jobs(); });

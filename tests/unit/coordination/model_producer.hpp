@@ -24,6 +24,8 @@ struct EncoderWorld {
   double available_core_count = 4;
   /// How long a worker takes to abandon a cancelled job.
   Duration cancellation_latency = 10ms;
+  /// Added to the cost of each rendition of a film, as by a source beyond 1080p.
+  std::map<FilmId, double> decoding_costs;
   std::vector<BegunSegment> begun_segments;
   std::vector<TimePoint> cancellation_times;
   std::map<SegmentKey, int> encode_counts;
@@ -45,7 +47,7 @@ class ModelProducer final : public SegmentProducer {
 
   std::size_t get_slot_count() const override { return slots_.size(); }
   double get_core_count() const override { return 4; }
-  double estimate_cost(const Rendition& rendition) const override;
+  double estimate_cost(const FilmRecord& film, const RenditionId& rendition) const override;
 
   StartedJob start_job(std::size_t slot, SegmentJob job) override;
   void update_job(std::size_t slot, SegmentJob job) override;
@@ -66,6 +68,7 @@ class ModelProducer final : public SegmentProducer {
     TimePoint abandon_at = no_deadline;
   };
 
+  double get_cost(const FilmId& film, const RenditionId& rendition) const;
   void advance_jobs();
   void finish_job(Slot& slot, std::optional<ErrorCode> failure);
   Task<> publish_outputs(SegmentJob job, Future<bool> saved);

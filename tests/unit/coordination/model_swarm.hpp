@@ -9,15 +9,17 @@ namespace playhead {
 /// A source that records its demands. ModelProducer needs only that it is open.
 class ModelSource final : public FilmSource {
  public:
-  explicit ModelSource(const bool& is_swarm_dead) : is_swarm_dead_(is_swarm_dead) {}
+  ModelSource(const bool& is_swarm_dead, const std::optional<double>& throughput_ratio)
+      : is_swarm_dead_(is_swarm_dead), throughput_ratio_(throughput_ratio) {}
 
   void set_demands(std::vector<ByteDemand> new_demands, double bytes_per_second) override {
     demands = std::move(new_demands);
     playback_bytes_per_second = bytes_per_second;
   }
   SwarmStatus get_status() const override {
-    SwarmStatus status{.is_unavailable = is_swarm_dead_};
-    status.verified.insert({0, is_swarm_dead_ ? 0 : std::numeric_limits<std::int64_t>::max()});
+    SwarmStatus status{.capacity_bytes_per_second = throughput_ratio_.value_or(0) * playback_bytes_per_second,
+                       .is_unavailable = is_swarm_dead_};
+    status.verified.insert({0, is_swarm_dead_ || throughput_ratio_ ? 0 : std::numeric_limits<std::int64_t>::max()});
     return status;
   }
 
@@ -37,16 +39,18 @@ class ModelSource final : public FilmSource {
 
  private:
   const bool& is_swarm_dead_;
+  const std::optional<double>& throughput_ratio_;
 };
 
 class ModelSwarm final : public Swarm {
  public:
-  explicit ModelSwarm(std::map<FilmId, bool>& is_swarm_dead) : is_swarm_dead_(is_swarm_dead) {}
+  ModelSwarm(std::map<FilmId, bool>& is_swarm_dead, const std::optional<double>& throughput_ratio)
+      : is_swarm_dead_(is_swarm_dead), throughput_ratio_(throughput_ratio) {}
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& /*torrent*/) override {
     std::shared_ptr<ModelSource> source = sources[film].lock();
     if (!source) {
-      source = std::make_shared<ModelSource>(is_swarm_dead_[film]);
+      source = std::make_shared<ModelSource>(is_swarm_dead_[film], throughput_ratio_);
       sources[film] = source;
     }
     return source;
@@ -64,6 +68,7 @@ class ModelSwarm final : public Swarm {
 
  private:
   std::map<FilmId, bool>& is_swarm_dead_;
+  const std::optional<double>& throughput_ratio_;
 };
 
 }  // namespace playhead

@@ -14,9 +14,10 @@ constexpr Duration time_step = 100ms;
 }  // namespace
 
 ModelViewer::ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film,
-                         const std::string& rendition, double position_s)
+                         const std::string& rendition, double position_s, const std::string& member)
     : loop_(loop), client_(client), segments_(segments), key_(std::move(key)), film_(std::move(film)) {
   playhead_.statement.rendition = RenditionId(rendition);
+  playhead_.member = MemberId(member);
   seek_to(position_s);
   run_periodic_update();
 }
@@ -35,6 +36,13 @@ void ModelViewer::switch_rendition(const std::string& rendition) {
 }
 
 void ModelViewer::state_playback(PlaybackState state) { send_statement(state, get_position_s()); }
+
+void ModelViewer::set_rate(double rate) {
+  const double position_s = get_position_s();
+  playhead_.statement.rate = rate;
+  change_times.push_back(loop_.now());
+  send_statement(get_state(), position_s);
+}
 
 void ModelViewer::close_viewing() {
   stop_activity();
@@ -62,7 +70,7 @@ void ModelViewer::send_statement(PlaybackState state, double position_s) {
   }
   playhead_.statement.position_s = position_s;
   playhead_.stated_at = loop_.now();
-  client_.set_playhead(film_, key_, playhead_.statement, playhead_.stated_at);
+  client_.set_playhead(film_, key_, playhead_);
 }
 
 void ModelViewer::run_periodic_update() {

@@ -12,11 +12,12 @@ namespace playhead {
 class ModelViewer {
  public:
   ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& segments, ViewerKey key, FilmId film,
-              const std::string& rendition, double position_s);
+              const std::string& rendition, double position_s, const std::string& member);
 
   void seek_to(double position_s);
   void switch_rendition(const std::string& rendition);
   void state_playback(PlaybackState state);
+  void set_rate(double rate);
   void close_viewing();
   /// Stops all activity without telling the edge.
   void stop_activity();

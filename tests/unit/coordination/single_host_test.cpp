@@ -118,14 +118,14 @@ TEST_F(SingleHostTest, HostShortOfCpuKeepsTheLimitOfSixContextSwitchesPerMinute)
     advance_time(4s);
   }
   std::map<std::size_t, std::vector<TimePoint>> steady_switch_times;
-  TimePoint last_wait_at = cluster.time.now();
+  TimePoint last_change_at = cluster.time.now();
   for (int step = 0; step < 3000; ++step) {
     const TimePoint step_start = cluster.time.now();
     advance_time(100ms);
-    if (!std::ranges::all_of(viewers, &ModelViewer::is_playing)) {
-      last_wait_at = step_start;
+    for (const ModelViewer& viewer : viewers) {
+      last_change_at = std::max(last_change_at, viewer.change_times.back());
     }
-    for (const auto& start : encoders.list_starts(std::max(step_start + 1ns, last_wait_at + 10s))) {
+    for (const auto& start : encoders.list_starts(std::max(step_start + 1ns, last_change_at + 10s))) {
       std::vector<TimePoint>& times = steady_switch_times[start.slot];
       std::erase_if(times, [&](TimePoint time) { return time + 60s <= start.time; });
       times.push_back(start.time);

@@ -57,6 +57,26 @@ class PlaybackScenario : public CoordinatedFleet {
     return std::ranges::count_if(encoders.cancellation_times, [this](TimePoint time) { return is_steady(time); });
   }
 
+  /// Each viewer that is not paused plays at least nine tenths of the next 20 s, or waits throughout and is told why.
+  void expect_every_viewer_served_or_refused() {
+    std::map<ViewerKey, double> positions_s;
+    for (ModelViewer& viewer : viewers) {
+      positions_s[viewer.get_key()] = viewer.get_position_s();
+      viewer.refusals.clear();
+    }
+    advance_time(20s);
+    for (const ModelViewer& viewer : viewers) {
+      const double played_s = viewer.get_position_s() - positions_s.at(viewer.get_key());
+      if (played_s == 0 && viewer.get_state() == PlaybackState::waiting) {
+        EXPECT_THAT(viewer.refusals, testing::AllOf(testing::Not(testing::IsEmpty()),
+                                                    testing::Each(has_error_code(ErrorCode::over_capacity))))
+            << viewer.get_key().value;
+      } else if (viewer.get_state() != PlaybackState::paused) {
+        EXPECT_GE(played_s, 18) << viewer.get_key().value;
+      }
+    }
+  }
+
  private:
   int draw_below(int limit) { return static_cast<int>(random_() % limit); }
   double draw_position_s() { return draw_below(6600); }
@@ -87,7 +107,7 @@ TEST_P(SteadyPlaybackTest, RunsGoForwardAlternateAtMostSixTimesPerMinuteAndDisca
   EXPECT_LE(scenario.count_peak_alternations(), 6);
   EXPECT_EQ(scenario.count_steady_cancellations(), 0);
   EXPECT_EQ(scenario.encoders.count_reversals(), 0);
-  EXPECT_GE(std::ranges::count_if(scenario.viewers, &ModelViewer::is_playing), 1);
+  scenario.expect_every_viewer_served_or_refused();
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyPlaybackTest, testing::Combine(testing::Range(0, 40), testing::Values(4.0, 3.0)));
 

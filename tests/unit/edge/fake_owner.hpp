@@ -12,6 +12,7 @@ namespace playhead {
 struct OwnerState {
   /// Every statement that an edge has passed on.
   std::vector<Statement> statements;
+  std::set<MemberId> members;
   std::set<ViewerKey> released_viewers;
   std::set<ViewerKey> closed_viewers;
   std::set<std::int64_t> produced_indexes;
@@ -25,9 +26,9 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
  public:
   FakeOwner(EventLoop& loop, OwnerState& state) : loop_(loop), state_(state) {}
 
-  void set_playhead(const FilmId& /*film*/, const ViewerKey& /*viewer*/, const Statement& statement,
-                    TimePoint /*stated_at*/) override {
-    state_.statements.push_back(statement);
+  void set_playhead(const FilmId& /*film*/, const ViewerKey& /*viewer*/, const Playhead& playhead) override {
+    state_.statements.push_back(playhead.statement);
+    state_.members.insert(playhead.member);
   }
   void release_playhead(const FilmId& /*film*/, const ViewerKey& viewer) override {
     state_.released_viewers.insert(viewer);

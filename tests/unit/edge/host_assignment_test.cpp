@@ -61,6 +61,13 @@ TEST_F(HostAssignmentTest, SimultaneousOpensGatherNoViewersReplicasOrProbesOnOne
   }
 }
 
+TEST_F(HostAssignmentTest, OwnerLearnsTheMemberFromWhicheverHostGetsTheStatement) {
+  start_hosts(3);
+  TestViewing viewing = open_viewing();
+  ASSERT_EQ(send_statement(viewing, viewing.hosts[2]), "ok");
+  EXPECT_THAT(owner.members, ElementsAre(testing::Ne(MemberId())));
+}
+
 TEST_F(HostAssignmentTest, FleetOfTwoUsesOneHost) {
   start_hosts(2);
   TestViewing viewing = open_viewing();

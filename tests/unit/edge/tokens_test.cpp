@@ -28,6 +28,17 @@ TEST(TokensTest, MalformedTokenIsUnauthorizedEvenIfItIsSigned) {
   }
 }
 
+TEST(TokensTest, MemberIsTheSubjectOrElseTheToken) {
+  const auto identify = [](const std::string& token) { return identify_member(verify_token(secrets, token), token); };
+  const auto issue_for = [](std::optional<std::string> subject) {
+    return issue_token(secrets, {.role = Role::viewer, .subject = std::move(subject)}, 1h);
+  };
+  EXPECT_EQ(identify(issue_for("17")), identify(issue_for("17")));
+  EXPECT_EQ(identify(issue_for("17")), identify(sign_token(R"({"alg":"HS256"})", R"({"exp":99999999999,"sub":17})")));
+  EXPECT_NE(identify(issue_for("17")), identify(issue_for("18")));
+  EXPECT_NE(identify(issue_for(std::nullopt)), identify(issue_for(std::nullopt)));
+}
+
 TEST(TokensTest, OldViewingIdCannotBeResumed) {
   const ViewingId id = sign_viewing_id(secrets, {.resumable_until_s = 1});
   EXPECT_THAT([&] { verify_viewing_id(secrets, id.text); }, throws_error(ErrorCode::viewing_closed));

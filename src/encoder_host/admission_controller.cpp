@@ -1,0 +1,92 @@
+#include "encoder_host/admission_controller.hpp"
+
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+
+AdmissionController::AdmissionController(EventLoop& loop, SegmentProducer& producer, const JobRunner& runner,
+                                         Duration run_ahead, HostedFilms& films)
+    : loop_(loop),
+      producer_(producer),
+      runner_(runner),
+      costs_{std::bind_front(&SegmentProducer::estimate_cost, &producer)},
+      run_ahead_(run_ahead),
+      films_(films) {}
+
+bool AdmissionController::admit_run(const HostedFilm& film, const Run& run, const MemberShares* remote_shares) {
+  const MeasuredLoad measured = measure_load();
+  const RunLoad load = estimate_load(film, run, run_ahead_);
+  if (measured.load.can_admit(load)) {
+    return true;
+  }
+  const auto yielding = remote_shares ? select_yielding_runs(measured.load, *remote_shares, load) : std::nullopt;
+  for (const std::size_t index : yielding.value_or(std::vector<std::size_t>())) {
+    throttle_run(measured, index);
+  }
+  return yielding.has_value();
+}
+
+void AdmissionController::update_throttles() {
+  const MeasuredLoad measured = measure_load();
+  const double mean_urgent_run_count = urgency_.record_count(measured.load.urgent_run_count, loop_.now());
+  if (const std::optional<std::size_t> index = find_excess_run(measured.load, mean_urgent_run_count)) {
+    throttle_run(measured, *index);
+    return;
+  }
+  for (auto& [film_id, film] : films_) {
+    for (auto& [id, run] : film.runs) {
+      if (run.is_throttled() && measure_load(&run).load.has_headroom(
+                                    estimate_load(film, run.get_requested_run(), get_longest_run_ahead(run_ahead_)))) {
+        run.end_throttling(loop_.now());
+        log_info("run_unthrottled", {{"run_id", id}});
+      }
+    }
+  }
+}
+
+EncodingCosts AdmissionController::describe_costs(const HostedFilm& film) const {
+  EncodingCosts costs{.core_count = producer_.get_core_count()};
+  for (const Rendition& rendition : film.record->info.renditions) {
+    if (rendition.kind == RenditionKind::video) {
+      costs.by_rendition[rendition.id] = costs_.estimate_cost(*film.record, rendition.id);
+    }
+  }
+  return costs;
+}
+
+AdmissionController::MeasuredLoad AdmissionController::measure_load(const HostedRun* excluded) const {
+  const HostSnapshot snapshot = runner_.take_snapshot();
+  std::multimap<TimePoint, std::pair<HostedRun*, RunLoad>> active_runs;
+  for (auto& [film_id, film] : films_) {
+    for (auto& [id, run] : film.runs) {
+      if (&run == excluded || run.active_until <= snapshot.now || !film.find_cursor(run)) {
+        continue;
+      }
+      if (const RunLoad load = estimate_load(film, run, get_longest_run_ahead(run_ahead_));
+          load.core_count > 0 || !run.is_throttled()) {
+        active_runs.emplace(run.load_rose_at, std::pair(&run, load));
+      }
+    }
+  }
+  MeasuredLoad measured{{producer_.get_core_count(), std::ssize(snapshot.slots)}};
+  measured.load.unavailable_core_count = measured.load.core_count - snapshot.core_count;
+  for (const auto& [time, entry] : active_runs) {
+    measured.load.add_run(entry.second, is_run_urgent(snapshot, entry.first->id));
+    measured.runs.push_back(entry.first);
+  }
+  return measured;
+}
+
+RunLoad AdmissionController::estimate_load(const HostedFilm& film, const Run& run, Duration run_ahead) const {
+  return estimate_run_load(run, costs_.estimate_cost(*film.record, run.rendition), loop_.now() + run_ahead);
+}
+
+void AdmissionController::throttle_run(const MeasuredLoad& measured, std::size_t index) {
+  const RunLoad& load = measured.load.runs.at(index);
+  measured.runs.at(index)->throttle(load);
+  log_warning("run_throttled", {{"run_id", measured.runs[index]->id}, {"member", load.member}, {"rate", load.rate}});
+  get_counter("playhead_runs_throttled_total", "Runs that yielded their capacity to others.").Increment();
+}
+
+}  // namespace playhead

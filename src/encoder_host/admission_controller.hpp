@@ -1,0 +1,42 @@
+#pragma once
+
+#include "encoder_host/job_runner.hpp"
+#include "planner/fair_share.hpp"
+
+namespace playhead {
+
+/// Knows this host's load, and carries out the decisions of admission and of the fair share for the runs of `films`.
+class AdmissionController {
+ public:
+  AdmissionController(EventLoop& loop, SegmentProducer& producer, const JobRunner& runner, Duration run_ahead,
+                      HostedFilms& films);
+
+  HostLoad get_load() const { return measure_load().load; }
+  /// Returns whether the host admits `run`. With `remote_shares`, other runs are throttled for it if they must yield.
+  bool admit_run(const HostedFilm& film, const Run& run, const MemberShares* remote_shares);
+  /// Throttles runs while the load exceeds the cores, and ends the throttling of those for which there is room.
+  void update_throttles();
+  EncodingCosts describe_costs(const HostedFilm& film) const;
+
+ private:
+  struct MeasuredLoad {
+    HostLoad load;
+    /// Parallel to `load.runs`.
+    std::vector<HostedRun*> runs;
+  };
+
+  /// Leaves out `excluded`.
+  MeasuredLoad measure_load(const HostedRun* excluded = nullptr) const;
+  RunLoad estimate_load(const HostedFilm& film, const Run& run, Duration run_ahead) const;
+  static void throttle_run(const MeasuredLoad& measured, std::size_t index);
+
+  EventLoop& loop_;
+  SegmentProducer& producer_;
+  const JobRunner& runner_;
+  RunCosts costs_;
+  Duration run_ahead_;
+  HostedFilms& films_;
+  UrgencyAverage urgency_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,28 @@
+#include "film_owner/placed_run.hpp"
+
+#include "coordination/protocol.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+
+void log_placement_change(const FilmContext& film, const std::string& action, const PlacedRun& placed,
+                          const PlacementCause& cause) {
+  Json fields = describe_run(film.record->id, placed.run);
+  fields.update({{"action", action}, {"host", placed.host.value_or(film.rpc.get_local_host())}, {"cause", cause.name}});
+  if (cause.viewer) {
+    fields["viewer"] = *cause.viewer;
+  }
+  if (!cause.detail.empty()) {
+    fields["detail"] = cause.detail;
+  }
+  if (cause.lost_index) {
+    fields["lost_index"] = *cause.lost_index;
+  }
+  log_info("placement_changed", fields);
+  get_counter("playhead_placement_changes_total", "Runs that were created, resized, moved or cancelled, by cause.",
+              {{"action", action}, {"cause", cause.name}})
+      .Increment();
+}
+
+}  // namespace playhead

@@ -1,0 +1,73 @@
+#include "film_owner/run_admission.hpp"
+
+namespace playhead {
+namespace {
+
+/// Covers the segments that an encoder may begin before its next assignment arrives.
+constexpr Duration source_lookahead = 10s;
+
+}  // namespace
+
+double RunAdmission::estimate_cost(const RenditionId& rendition) const {
+  return measured_costs_ && measured_costs_->by_rendition.contains(rendition)
+             ? measured_costs_->by_rendition.at(rendition)
+             : film_.costs.estimate_cost(*film_.record, rendition);
+}
+
+bool RunAdmission::can_keep_up(const RenditionId& rendition, double rate) const {
+  const double core_count = measured_costs_ ? measured_costs_->core_count : maximum_cores_per_run;
+  return estimate_cost(rendition) * rate <= std::min(core_count, maximum_cores_per_run);
+}
+
+RunLoad RunAdmission::estimate_load(const Run& run) const {
+  return estimate_run_load(measure_run(run), estimate_cost(run.rendition), film_.get_encoding_horizon());
+}
+
+void RunAdmission::add_to_plan(const Run& run, HostPlan& plan) const {
+  plan.runs.push_back(measure_run(run));
+  SegmentSet& missing = plan.missing[run.rendition];
+  for (const SegmentRange range : saved_.find_missing(run.rendition, run.range)) {
+    missing.insert(range);
+  }
+  for (const SegmentRange range : list_unfetched_segments(run, source_lookahead)) {
+    plan.unfetched.insert(range);
+  }
+}
+
+std::optional<SwarmLoad> RunAdmission::estimate_swarm_load(const Run& run, Duration duration) const {
+  if (list_unfetched_segments(run, duration).empty()) {
+    return std::nullopt;
+  }
+  const SegmentIndex cursor = run.find_cursor(saved_.get_finished(run.rendition));
+  return SwarmLoad{film_.timeline.get_segment_start_s(cursor), estimate_load(run)};
+}
+
+bool RunAdmission::can_swarm_supply(const Run& run, const std::vector<SwarmLoad>& admitted) const {
+  const std::optional<double> throughput_ratio = source_.get_throughput_ratio();
+  const auto claimant =
+      throughput_ratio && !admitted.empty() ? estimate_swarm_load(run, film_.options.run_ahead) : std::nullopt;
+  return !claimant || can_swarm_admit(*throughput_ratio, admitted, *claimant);
+}
+
+Run RunAdmission::measure_run(Run run) const {
+  const SegmentSet& saved = saved_.get_finished(run.rendition);
+  const SegmentIndex cursor = run.find_cursor(saved);
+  run.unsaved_fraction =
+      compute_unsaved_fraction(saved, {cursor, film_.timeline.find_end_after(cursor, film_.options.run_ahead)});
+  return run;
+}
+
+SegmentSet RunAdmission::list_unfetched_segments(const Run& run, Duration duration) const {
+  const SegmentSet& saved = saved_.get_finished(run.rendition);
+  const SegmentIndex cursor = run.find_cursor(saved);
+  const SegmentIndex end = std::min(film_.timeline.find_end_after(cursor, duration), run.range.end);
+  SegmentSet unfetched;
+  for (SegmentIndex index = cursor; index < end; index = saved.find_first_missing(index + 1)) {
+    if (source_.lacks_source(index)) {
+      unfetched.insert(index);
+    }
+  }
+  return unfetched;
+}
+
+}  // namespace playhead

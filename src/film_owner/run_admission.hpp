@@ -1,0 +1,49 @@
+#pragma once
+
+#include "coordination/protocol.hpp"
+#include "film_owner/host_selector.hpp"
+#include "film_owner/saved_segments.hpp"
+
+namespace playhead {
+
+/// What the owner knows about the film's swarm.
+struct SourceState {
+  /// Returns whether the source of a segment is known to be incomplete.
+  std::function<bool(SegmentIndex)> lacks_source;
+  /// Returns the swarm's throughput over the film's bitrate, or nullopt while it is unknown.
+  std::function<std::optional<double>()> get_throughput_ratio;
+};
+
+/// Estimates what one film's runs take of the encoders and of the swarm.
+class RunAdmission {
+ public:
+  RunAdmission(const FilmContext& film, const SavedSegments& saved, SourceState source)
+      : film_(film), saved_(saved), source_(std::move(source)) {}
+
+  /// Prefers `costs`, which a host that encodes the film has measured, to this host's estimates.
+  void record_costs(EncodingCosts costs) { measured_costs_ = std::move(costs); }
+  /// Returns the core-seconds per film second.
+  double estimate_cost(const RenditionId& rendition) const;
+  /// Returns whether one encoder makes `rendition` at `rate` film seconds per second.
+  bool can_keep_up(const RenditionId& rendition, double rate) const;
+  RunLoad estimate_load(const Run& run) const;
+
+  /// Adds `run` to `plan`, with what its encoder host needs to know about its segments.
+  void add_to_plan(const Run& run, HostPlan& plan) const;
+  /// Returns what `run` takes of the swarm, or nullopt if the source of its next `duration` is complete.
+  std::optional<SwarmLoad> estimate_swarm_load(const Run& run, Duration duration) const;
+  bool can_swarm_supply(const Run& run, const std::vector<SwarmLoad>& admitted) const;
+
+ private:
+  /// Returns `run` with its `unsaved_fraction`.
+  Run measure_run(Run run) const;
+  /// Returns the unsaved segments in the `duration` from the cursor of `run` whose source is incomplete.
+  SegmentSet list_unfetched_segments(const Run& run, Duration duration) const;
+
+  const FilmContext& film_;
+  const SavedSegments& saved_;
+  SourceState source_;
+  std::optional<EncodingCosts> measured_costs_;
+};
+
+}  // namespace playhead
