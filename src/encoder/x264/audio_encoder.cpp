@@ -1,5 +1,8 @@
 #include "encoder/x264/audio_encoder.hpp"
 
+#include <random>
+#include <ranges>
+
 #include "encoder/x264/audio_decoder.hpp"
 #include "encoder/x264/codec.hpp"
 #include "encoder/x264/fragment_muxer.hpp"
@@ -12,8 +15,10 @@ namespace {
 /// The frames that let the encoder's rate control settle. Their packets are discarded.
 constexpr int priming_frame_count = 7;
 constexpr int crossfade_sample_count = 512;
-/// That of a tone with an amplitude of 0.4. The fast coder saturates from about 0.45.
-constexpr float loud_mean_square = 0.08F;
+/// That of a tone with an amplitude of 0.3. The encoder saturates from about 0.45.
+constexpr float loud_mean_square = 0.045F;
+/// The peak amplitude of the dither relative to the root mean square of a frame, which puts it 49 dB below.
+constexpr float dither_level = 0.006F;
 
 /// Rounds down, because a player that seeks to a segment's first video frame would otherwise also need the preceding
 /// audio segment. Only the film's end is rounded up.
@@ -27,6 +32,26 @@ std::int64_t get_first_sample(const Timeline& timeline, SegmentIndex index) {
 SampleRange add_join_margins(SampleRange samples) {
   return {samples.begin - leading_aac_frame_count * aac_frame_size,
           samples.end + trailing_aac_frame_count * aac_frame_size};
+}
+
+/// FFmpeg's AAC encoder refines its quantizer until it has spent its bits. On a loud, pure tone the quantizer then
+/// saturates, unless faint noise takes those bits. The noise depends only on the frame and its position.
+void dither_loud_frames(std::span<StereoSample> samples, std::int64_t first_sample) {
+  for (std::int64_t offset = 0; offset < std::ssize(samples); offset += aac_frame_size) {
+    const std::span frame = samples.subspan(offset, aac_frame_size);
+    float mean_square = 0;
+    for (const auto& [left, right] : frame) {
+      mean_square += std::max(left * left, right * right) / aac_frame_size;
+    }
+    if (mean_square <= loud_mean_square) {
+      continue;
+    }
+    const float scale = dither_level * std::sqrt(mean_square) * 0x1p-31F;
+    std::mt19937 random(first_sample + offset);
+    for (float& value : frame | std::views::join) {
+      value += scale * static_cast<float>(static_cast<std::int32_t>(random()));
+    }
+  }
 }
 
 /// Returns `samples` with their join margins. The end fades into what the next segment decodes there, which differs in
@@ -46,15 +71,8 @@ std::vector<StereoSample> read_samples(const SegmentContext& segment, const Sour
                    std::lerp(tail[index][1], join[index][1], weight)};
   }
   limit_peaks(output);
+  dither_loud_frames(output, add_join_margins(samples).begin);
   return output;
-}
-
-bool has_loud_frame(const std::vector<StereoSample>& samples) {
-  std::vector<float> energies(samples.size() / aac_frame_size);
-  for (std::size_t index = 0; const auto& [left, right] : samples) {
-    energies[index++ / aac_frame_size] += std::max(left * left, right * right);
-  }
-  return std::ranges::max(energies) > loud_mean_square * aac_frame_size;
 }
 
 /// Returns the frame at `offset` in `samples`. Before their beginning it mirrors them, which gives priming frames of
@@ -76,14 +94,14 @@ Frame make_audio_frame(const std::vector<StereoSample>& samples, std::int64_t of
 
 }  // namespace
 
-CodecContext open_aac_encoder(const Rendition& rendition, const char* options) {
+CodecContext open_aac_encoder(const Rendition& rendition) {
   CodecContext encoder = allocate_encoder("aac");
   encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
   encoder->sample_rate = audio_sample_rate;
   encoder->time_base = {1, audio_sample_rate};
   encoder->bit_rate = rendition.bits_per_second;
   av_channel_layout_default(&encoder->ch_layout, 2);
-  open_codec(*encoder, options);
+  open_codec(*encoder, aac_options);
   return encoder;
 }
 
@@ -91,7 +109,7 @@ Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendi
   const SampleRange range{get_first_sample(segment.timeline, segment.index),
                           get_first_sample(segment.timeline, segment.index + 1)};
   const std::vector<StereoSample> samples = read_samples(segment, segment.layout.tracks.at(rendition.id), range);
-  const CodecContext encoder = open_aac_encoder(rendition, has_loud_frame(samples) ? loud_aac_options : aac_options);
+  const CodecContext encoder = open_aac_encoder(rendition);
   FragmentMuxer muxer(*encoder, segment.index);
   const auto write_packet = [&](Packet packet) {
     if (range.contains(packet->pts)) {

@@ -4,7 +4,7 @@
 
 namespace playhead {
 
-CodecContext open_aac_encoder(const Rendition& rendition, const char* options);
+CodecContext open_aac_encoder(const Rendition& rendition);
 
 /// Returns the AAC frames that end during `segment`. Adjacent segments encode identical samples around their join, so
 /// they play without a click although each has its own decoder and encoder.

@@ -10,16 +10,17 @@ inline constexpr int x264_backend_revision = 6;
 /// The output depends on thread counts, so they never follow the number of cores.
 inline constexpr int codec_thread_count = 4;
 
+/// x264's constant rate factor, unless a segment would exceed its rendition's bit rate.
+inline constexpr double base_rate_factor = 20;
+
 /// VBV is not deterministic with threads. With B-frames, FFmpeg-based players show the video two frames late.
-/// See journal/x264-settings.md.
+/// The zone makes the first frame no better than the last one of the preceding segment. See journal/x264-settings.md.
 inline constexpr const char* x264_options =
     "preset=superfast,x264-params=sliced-threads=0:lookahead-threads=1:cpu-independent=1:keyint=infinite:scenecut=0:"
-    "stitchable=1:force-cfr=1:bframes=0:rc-lookahead=6:mbtree=1";
+    "stitchable=1:force-cfr=1:bframes=0:rc-lookahead=6:mbtree=1:subme=2:aq-strength=0.7:zones=0\\,0\\,b=0.8";
 
-/// The fast coder is the more accurate one, but its quantizer saturates on very loud tones. Noise substitution would
-/// make joins audible. See journal/audio-joins.md.
+/// The fast coder is the more accurate one. Noise substitution would make joins audible. See journal/audio-joins.md.
 inline constexpr const char* aac_options = "aac_coder=fast,aac_pns=0";
-inline constexpr const char* loud_aac_options = "aac_coder=twoloop,aac_pns=0";
 
 inline constexpr const char* scaler_flags = "bicubic+bitexact+accurate_rnd";
 

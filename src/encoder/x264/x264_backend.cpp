@@ -11,12 +11,12 @@ extern "C" {
 #include "encoder/backend.hpp"
 #include "encoder/x264/audio_encoder.hpp"
 #include "encoder/x264/codec.hpp"
-#include "encoder/x264/frame_selector.hpp"
+#include "encoder/x264/fragment_muxer.hpp"
 #include "encoder/x264/poster.hpp"
 #include "encoder/x264/settings.hpp"
 #include "encoder/x264/subtitle_encoder.hpp"
-#include "encoder/x264/video_encoder.hpp"
 #include "encoder/x264/video_remuxer.hpp"
+#include "encoder/x264/video_transcoder.hpp"
 #include "media/ladder.hpp"
 
 namespace playhead {
@@ -48,8 +48,7 @@ class X264FilmEncoder final : public FilmEncoder {
           rendition.id == source_rendition
               ? std::async(std::launch::deferred,
                            [bytes = remux_video_segment(segment, rendition, monitor)] { return bytes; })
-              : std::async(std::launch::async, &VideoEncoder::finish_segment,
-                           submit_frames(segment, rendition, monitor));
+              : transcoder_.start_segment(segment, rendition, monitor);
     }
     RenditionBytes outputs;
     std::vector<Rendition> optional_tracks;
@@ -108,52 +107,23 @@ class X264FilmEncoder final : public FilmEncoder {
     return selected;
   }
 
-  std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
-                                              EncodeMonitor& monitor) {
-    if (std::exchange(next_index_, segment.index + 1) != segment.index) {
-      decoder_.reset();
-    }
-    // Only a new parallel decoder decides whether the segment is damaged, so that the mode never depends on history.
-    for (DecodingPlan plan;;) {
-      const bool is_continued = decoder_ != nullptr;
-      try {
-        return submit_frames(segment, rendition, plan, monitor);
-      } catch (const IrreproducibleFrame& failure) {
-        plan = is_continued ? plan : DecodingPlan{DecodingMode::concealing, failure.damaged_keyframe_offset};
-      }
-    }
-  }
-
-  std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
-                                              DecodingPlan plan, EncodeMonitor& monitor) {
-    auto encoder = std::make_unique<VideoEncoder>(rendition, segment.timeline, segment.index,
-                                                  get_orientation(demuxer_.get_video_stream()), monitor);
-    FrameSelector selector(segment, plan, std::move(decoder_), [&encoder] { encoder->report_progress(); });
-    for (auto [frame_index, end] = segment.get_frames(); frame_index < end; ++frame_index) {
-      encoder->add_frame(selector.select_frame(frame_index));
-    }
-    decoder_ = selector.release_decoder();
-    return encoder;
-  }
-
   const MediaIndex& media_;
   SourceReader& source_;
   const SourceLayout layout_;
   BlockCache cache_;
   Demuxer demuxer_;
   SubtitleEncoder subtitles_;
-  /// The decoder that segment `next_index_` may continue.
-  std::unique_ptr<VideoDecoder> decoder_;
-  SegmentIndex next_index_;
+  VideoTranscoder transcoder_;
 };
 
 /// Returns a segment of one black frame. x264 writes its version and all its parameters into it.
 Bytes encode_sample_segment() {
   const Frame frame = make_black_frame();
   EncodeMonitor monitor;
-  VideoEncoder encoder(build_video_ladder(frame->width, frame->height).front(), {.frame_count = 1}, {}, {}, monitor);
+  const Timeline timeline{.frame_count = 1};
+  VideoEncoder encoder(build_video_ladder(frame->width, frame->height).front(), timeline, {}, {}, {}, monitor);
   encoder.add_frame(*frame);
-  return encoder.finish_segment();
+  return encoder.finish_segment().segment;
 }
 
 class X264Backend final : public Backend {
@@ -169,7 +139,6 @@ class X264Backend final : public Backend {
                               codec_thread_count,
                               x264_options,
                               aac_options,
-                              loud_aac_options,
                               scaler_flags,
                               muxer_options,
                               av_version_info(),
@@ -188,7 +157,7 @@ class X264Backend final : public Backend {
       } else if (rendition.kind != RenditionKind::subtitles) {
         const CodecContext encoder = rendition.kind == RenditionKind::video
                                          ? open_x264_encoder(rendition, index.info.timeline)
-                                         : open_aac_encoder(rendition, aac_options);
+                                         : open_aac_encoder(rendition);
         segments[rendition.id] = FragmentMuxer(*encoder, {}).get_init_segment();
       }
     }

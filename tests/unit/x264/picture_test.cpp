@@ -72,6 +72,30 @@ TEST_F(PictureTest, RotatedVideoIsUpright) {
   EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).at(19), 19);
 }
 
+TEST_F(PictureTest, EveryDisplayMatrixGivesTheOrientationThatFfmpegShows) {
+  const auto path = workspace.generate_film({"film.mp4", "-c:v libx264 -movflags faststart", "-an", "24",
+                                             "geq='30+120*gt(X,W/2)+60*gt(Y,H/2)':128:128", 0.5});
+  const std::string original = read_file(path);
+  for (int bits = 0; bits < 8; ++bits) {
+    const int x = (bits & 1) != 0 ? -1 : 1;
+    const int y = (bits & 2) != 0 ? -1 : 1;
+    const auto matrix = (bits & 4) != 0 ? std::array{0, y, 0, x, 0} : std::array{x, 0, 0, 0, y};
+    std::string content = original;
+    for (std::size_t offset = content.find("tkhd") + 44; const int value : matrix) {
+      content.replace(offset, 2, {static_cast<char>(value >> 8), static_cast<char>(value)});
+      offset += 4;
+    }
+    write_file(path, content);
+    const std::string filter = "scale=2:2:flags=area,format=gray";
+    const std::string expected =
+        workspace.run_command(fmt::format("ffmpeg -v error -i film.mp4 -frames 1 -vf {} -f rawvideo -", filter));
+    const auto* begin = reinterpret_cast<const std::uint8_t*>(expected.data());
+    EXPECT_THAT(read_pixels(path, filter),
+                testing::Pointwise(testing::DoubleNear(10), std::vector<double>(begin, begin + expected.size())))
+        << bits;
+  }
+}
+
 TEST_F(PictureTest, AnEditListCutsTheFirstFrames) {
   workspace.generate_film({.file_name = "film.mp4", .duration_s = 5});
   workspace.run_command("ffmpeg -v error -ss 1.5 -i film.mp4 -c copy cut.mp4");

@@ -32,6 +32,37 @@ TEST(TracksTest, ListsAudioTracksAndChapters) {
   EXPECT_LT(find_peak(workspace.decode_samples(film.join_segments(segments, second.id)), 0, 3.9), 0.001);
 }
 
+TEST(TracksTest, TheDefaultAudioIsTheMainTrack) {
+  const FilmWorkspace workspace;
+  for (const char* first_track : {"-disposition:a:0 default+comment", "-disposition:a:0 default+visual_impaired",
+                                  "-disposition:a:0 default -metadata:s:a:0 title='Director Commentary'"}) {
+    const IndexedFilm film(workspace.generate_film(
+        {.audio_options = fmt::format("-map 0 -map 1 -map 1 -c:a ac3 -disposition:a:1 0 {}", first_track),
+         .duration_s = 1}));
+    EXPECT_FALSE(film.media.info.find_rendition(audio_rendition)->is_default) << first_track;
+    EXPECT_TRUE(film.media.info.find_rendition(RenditionId("audio-1"))->is_default) << first_track;
+  }
+}
+
+TEST(AudioTest, TheDownmixKeepsTheLevelOfDialogueAndDoesNotClip) {
+  const FilmWorkspace workspace;
+  const auto decode_left_channel = [&](const std::string& channels) {
+    IndexedFilm film(workspace.generate_film(
+        {.audio_options = fmt::format("-c:a flac -af 'pan=7.1|{}'", channels), .duration_s = 5}));
+    write_file(workspace.get_path("audio.mp4"), film.join_segments(film.play_through_and_seek(), audio_rendition));
+    return workspace.decode_source_samples("audio.mp4", "pan=mono|c0=c0");
+  };
+  // The centre goes to both sides at half its power.
+  EXPECT_NEAR(find_peak(decode_left_channel("FC=c0"), 1, 4), 0.4 * std::sqrt(0.5), 0.01);
+  // These add up to 2.5 times full scale.
+  const std::vector<float> loud = decode_left_channel("FL=2*c0|FC=2*c0|SL=2*c0|BL=2*c0");
+  EXPECT_THAT(find_peak(loud, 0, 4.9), testing::AllOf(testing::Gt(0.7), testing::Lt(1)));
+  // The AAC encoder's rate control takes 0.3 s to settle after the silence before the film.
+  for (std::size_t index = 15000; index + 6000 < loud.size(); ++index) {
+    ASSERT_NEAR(loud[index], 0.8 * compute_tone(static_cast<double>(index) / 48000), 0.08) << index;
+  }
+}
+
 TEST(AudioTest, GapsBecomeSilenceAtTheirOwnTimes) {
   const FilmWorkspace workspace;
   IndexedFilm film(workspace.generate_film(
