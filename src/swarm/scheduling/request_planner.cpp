@@ -38,6 +38,12 @@ constexpr double maximum_jitter_margin_s = 0.08;
 constexpr double jitter_margin_wait_fraction = 0.2;
 /// Urgent bytes may arrive this long after the earliest possible end of the wait.
 constexpr double finish_tolerance_s = 0.02;
+/// An encoder is assumed to need this long, and to read at this multiple of the playback rate.
+constexpr double encoder_delay_s = 0.3;
+constexpr double encoder_speed = 5;
+/// The holders of a wait's last piece return to the padding of other pieces if it falls behind, so not all of it
+/// counts.
+constexpr double reserved_padding_share = 0.6;
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
@@ -74,10 +80,7 @@ class RequestPlanner {
  public:
   RequestPlanner(const DownloadProgress& progress, const TorrentLayout& layout, double playback_bytes_per_second,
                  TimePoint now)
-      : progress_(progress),
-        layout_(layout),
-        minimum_spare_rate_(minimum_spare_rate_ratio * playback_bytes_per_second),
-        now_(now) {}
+      : progress_(progress), layout_(layout), playback_bytes_per_second_(playback_bytes_per_second), now_(now) {}
 
   RequestPlan plan(std::span<const PeerState* const> states, std::span<const FetchRange> fetches) {
     forecast_peers(states);
@@ -93,6 +96,7 @@ class RequestPlanner {
     }
     forecast_pieces();
     order_padding();
+    advance_last_piece();
     for (Peer& peer : peers_) {
       fill_queue(peer);
     }
@@ -156,7 +160,8 @@ class RequestPlanner {
       return peer.state->has_piece(piece) ? peer.forecast.bytes_per_second : 0;
     });
     std::ranges::sort(rates, std::greater());
-    double needed_rate = std::max(minimum_spare_rate_, spare_rate_share * std::reduce(rates.begin(), rates.end()));
+    double needed_rate = std::max(minimum_spare_rate_ratio * playback_bytes_per_second_,
+                                  spare_rate_share * std::reduce(rates.begin(), rates.end()));
     const auto slowest =
         std::ranges::find_if(rates, [&needed_rate](double rate) { return (needed_rate -= rate) <= 0; });
     const auto is_slow = [slowest](const Peer& peer) {
@@ -207,6 +212,37 @@ class RequestPlanner {
     const auto first = std::ranges::find_if(block_ranges_, is_padding);
     std::ranges::sort(first, std::find_if_not(first, block_ranges_.end(), is_padding), {},
                       [](const PendingBlockRange& block) { return std::pair(-block.piece->finish_s, block.range); });
+  }
+
+  /// Peers without the last piece of a wait would idle while the others fetch it. So its holders turn to it as soon as
+  /// those peers alone can finish the rest in time for the encoder.
+  void advance_last_piece() {
+    const std::span urgent(block_ranges_.begin(), std::ranges::find_if_not(block_ranges_, &FetchRange::is_urgent));
+    if (urgent.empty() || playback_bytes_per_second_ <= 0) {
+      return;
+    }
+    const PieceIndex last = std::ranges::max(urgent, {}, &PendingBlockRange::piece_index).piece_index;
+    const auto is_excluded = [last](const Peer& peer) {
+      return !peer.state->has_piece(last) && last.value > 0 && peer.state->has_piece(last - 1);
+    };
+    const double rate = compute_free_supply(is_excluded).get_total_rate();
+    double other_reads_s = 0;
+    double other_padding_s = 0;
+    double encoding_s = encoder_delay_s;
+    for (const PendingBlockRange& block : urgent) {
+      const auto size = static_cast<double>(block.range.size());
+      const bool is_read = block.fetch_class == FetchClass::urgent;
+      if (block.piece_index != last) {
+        (is_read ? other_reads_s : other_padding_s) += rate > 0 ? size / rate : infinity;
+      } else if (is_read) {
+        encoding_s += size / (encoder_speed * playback_bytes_per_second_);
+      }
+    }
+    if (other_reads_s + std::max(reserved_padding_share * other_padding_s, encoding_s) < pieces_[last].finish_s) {
+      std::ranges::sort(urgent, {}, [last](const PendingBlockRange& block) {
+        return std::tuple(block.piece_index != last, block.fetch_class, block.range);
+      });
+    }
   }
 
   void fill_queue(Peer& peer) {
@@ -287,7 +323,7 @@ class RequestPlanner {
 
   const DownloadProgress& progress_;
   const TorrentLayout& layout_;
-  double minimum_spare_rate_;
+  double playback_bytes_per_second_;
   TimePoint now_;
   /// The peers that are not overdue, earliest free first.
   std::vector<Peer> peers_;

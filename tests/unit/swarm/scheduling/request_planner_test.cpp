@@ -53,6 +53,16 @@ TEST(RequestPlanner, DeliversAWaitInOrderDespiteDelayedPeers) {
   EXPECT_GT(swarm.get_received().find_first_missing(target.begin) - target.begin, 300'000);
 }
 
+TEST(RequestPlanner, LeavesEarlierPiecesToPeersThatLackTheLastOne) {
+  constexpr std::int64_t piece_size = 2 << 20;
+  ModelSwarm swarm({{0.6 * swarm_rate}, {.bytes_per_second = 0.4 * swarm_rate, .is_partial = true}}, piece_size);
+  swarm.seek({0, piece_size});
+  swarm.run({}, 1s);
+
+  // In file order, the first piece would take 2 s and the second 3.3 s more.
+  EXPECT_LT(swarm.seek({10 * piece_size, 12 * piece_size}), 5);
+}
+
 TEST(RequestPlanner, RequestsTheBytesOfASilentPeerElsewhere) {
   ModelSwarm swarm(std::vector<ModelPeerProfile>(20, {swarm_rate / 20}));
   swarm.seek(make_target(0));
