@@ -1,13 +1,15 @@
 #include "media/timeline_cutter.hpp"
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 
 namespace playhead {
 namespace {
 
-/// The first parts after a keyframe are two thirds as long as the others. The first is then more likely to lie within
-/// one piece of a torrent, and two of them are more likely to than two of the nominal length.
-constexpr int short_part_count = 2;
+/// The lengths of the first parts after a keyframe, over the nominal length. The first is likely to lie within one
+/// piece of a torrent, and both together are likely to as well, and to outlast the download of the next piece.
+constexpr std::array short_part_fractions{0.58, 0.84};
 
 /// Returns the keyframes that begin a segment: of those that leave room for one, each is the nearest to a nominal
 /// length after the previous.
@@ -29,10 +31,13 @@ std::vector<std::int64_t> select_keyframes(std::span<const std::int64_t> keyfram
 
 void split_interval(std::int64_t begin, std::int64_t end, std::int64_t nominal,
                     std::vector<std::int64_t>& first_frames) {
-  const std::int64_t short_length = (2 * nominal + 1) / 3;
   const std::int64_t minimum = (nominal + 1) / 2;
-  for (int count = 0; count < short_part_count && end - begin >= short_length + minimum; ++count) {
-    first_frames.push_back(std::exchange(begin, begin + short_length));
+  for (const double fraction : short_part_fractions) {
+    const std::int64_t length = std::max(std::lround(fraction * static_cast<double>(nominal)), minimum);
+    if (end - begin < length + minimum) {
+      break;
+    }
+    first_frames.push_back(std::exchange(begin, begin + length));
   }
   const std::int64_t part_count = std::max(1L, (end - begin + nominal / 2) / nominal);
   for (std::int64_t part = 0; part < part_count; ++part) {

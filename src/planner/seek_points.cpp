@@ -9,7 +9,7 @@ namespace playhead {
 namespace {
 
 /// A second of stall counts as much as this many seconds of wait.
-constexpr double stall_weight = 1.5;
+constexpr double stall_weight = 1.1;
 /// A second of distance from the requested position counts as much as this many seconds of wait.
 constexpr double distance_weight = 0.004;
 /// The assumed throughput over the bitrate, while it is unknown, and the least that is assumed at all.
@@ -17,6 +17,8 @@ constexpr double default_throughput_ratio = 2;
 constexpr double minimum_throughput_ratio = 1.25;
 /// Peers come and go, so a piece that none has at present does not take for ever.
 constexpr double minimum_supply_fraction = 0.05;
+/// The part of the earlier bytes' time for which a range's own peers are busy with those. The other peers work ahead.
+constexpr double earlier_bytes_share = 0.5;
 /// A job's start, and the cores that a waiting viewer's job uses.
 constexpr double job_start_s = 0.1;
 constexpr double job_core_count = 2.4;
@@ -45,6 +47,8 @@ StartDelay estimate_start_delay(SegmentIndex first, const SourceMap& source, con
   const Timeline& timeline = source.timeline;
   const double bytes_per_second = estimate_bytes_per_second(source);
   StartDelay delay;
+  // The time that all missing bytes so far take on the whole swarm, and when they are all there.
+  double transfer_s = 0;
   double downloaded_s = 0;
   double encoded_s = job_start_s;
   std::int64_t offset = prefetched_end;
@@ -57,7 +61,9 @@ StartDelay estimate_start_delay(SegmentIndex first, const SourceMap& source, con
     for (const ByteRange gap : source.verified.find_gaps({std::max(units.begin, offset), units.end})) {
       const double supply =
           source.get_supply_fraction ? std::max(source.get_supply_fraction(gap), minimum_supply_fraction) : 1;
-      downloaded_s += fraction * static_cast<double>(gap.size()) / (supply * bytes_per_second);
+      const double gap_s = fraction * static_cast<double>(gap.size()) / bytes_per_second;
+      downloaded_s = std::max({downloaded_s, transfer_s + gap_s, earlier_bytes_share * transfer_s + gap_s / supply});
+      transfer_s += gap_s;
     }
     offset = std::max(offset, units.end);
     encoded_s += fraction * progress.cost * timeline.get_segment_duration_s(index) / job_core_count;

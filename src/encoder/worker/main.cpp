@@ -27,8 +27,9 @@ struct Arguments {
 
 void run_sandboxed(const Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
   set_log_level(arguments.log_level);
-  // Ctrl-C reaches the whole process group, and the host needs its workers while it drains.
+  // Ctrl-C and a hangup reach the whole process group, and the host needs its workers while it drains.
   std::ignore = std::signal(SIGINT, SIG_IGN);
+  std::ignore = std::signal(SIGHUP, SIG_IGN);
   std::ignore = ::nice(nice_increment);
   try {
     const auto backend = make_backend(arguments.backend);

@@ -7,6 +7,10 @@ namespace {
 
 /// The rounding errors of the timestamps in a lace add up.
 constexpr double timestamp_tolerance_s = 0.004;
+/// Where files have been joined, the audio or the video has a gap of up to a few frames.
+constexpr double maximum_gap_s = 0.1;
+/// A short cluster or the leading frames of an open GOP may follow the tail.
+constexpr double maximum_distance_s = 0.8;
 /// Bounds the search for the audio packet that follows a tail.
 constexpr int maximum_following_packet_count = 200;
 
@@ -22,7 +26,7 @@ std::optional<std::int64_t> extrapolate_end(std::span<const Packet> packets) {
 }
 
 /// Returns the audio of `blocks` and the first packet after them. It infers the cluster's timestamp from the audio, and
-/// returns none unless that puts the video of `blocks` on the frame grid, shortly before `end_s`.
+/// returns none unless that puts the video of `blocks` just before `end_s`, or shortly before it and on the frame grid.
 std::vector<Packet> read_blocks(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream, ByteRange blocks,
                                 double end_s) {
   demuxer.seek_to_block(blocks);
@@ -36,7 +40,7 @@ std::vector<Packet> read_blocks(Demuxer& demuxer, const SourceLayout& layout, co
     if (packet->stream_index == stream.index) {
       packets.push_back(std::move(packet));
     } else if (packet->stream_index == demuxer.get_video_stream().index && packet->pos < blocks.end) {
-      video_time_s = get_packet_time_s(*packet);
+      video_time_s = std::max(video_time_s, get_packet_time_s(*packet));
     }
   }
   const std::span tail = std::span(packets).first(packets.size() - 1);
@@ -46,8 +50,10 @@ std::vector<Packet> read_blocks(Demuxer& demuxer, const SourceLayout& layout, co
   }
   const std::int64_t shift = packets.back()->pts - *tail_end;
   const double before_end_s = end_s - *video_time_s - to_source_time_s(shift, stream);
-  if (before_end_s <= 0 || before_end_s > 2 * cluster_tail_duration_s ||
-      std::abs(std::remainder(before_end_s, 1 / layout.frames_per_second)) > timestamp_tolerance_s) {
+  const double frame_duration_s = 1 / layout.frames_per_second;
+  const bool is_on_grid = std::abs(std::remainder(before_end_s, frame_duration_s)) <= timestamp_tolerance_s;
+  if (std::abs(before_end_s - frame_duration_s) > maximum_gap_s &&
+      (!is_on_grid || before_end_s <= 0 || before_end_s > maximum_distance_s)) {
     return {};
   }
   for (const Packet& packet : tail) {

@@ -9,14 +9,14 @@ namespace playhead {
 // functions do without it. See journal/keyframe-timeline.md.
 
 /// Covers a lace of 8 AC-3 frames and the warm-up of the audio decoder and encoder.
-inline constexpr double cluster_tail_duration_s = 0.4;
+inline constexpr double cluster_tail_duration_s = 0.32;
 
 /// Returns the bytes before `keyframe`, an element of `keyframes`, that hold about `duration_s` of the film.
 ByteRange estimate_cluster_tail(const std::vector<SeekPoint>& keyframes, const SeekPoint& keyframe, double duration_s);
 
 /// Returns the packets of the audio `stream` from one at or before `begin_s` up to the first that follows the tail of
 /// the cluster before `keyframe`, and leaves the demuxer after it. Those of the tail have `estimated_time_flag`.
-/// Returns none if the audio does not run on without a gap into the next cluster.
+/// Returns none if the audio has a gap of over 0.1 s there.
 std::vector<Packet> read_cluster_tail(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
                                       const SeekPoint& keyframe, double begin_s);
 

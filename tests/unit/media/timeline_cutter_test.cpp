@@ -34,7 +34,7 @@ TEST(TimelineCutterTest, KeyframesOnTheGridKeepIt) {
 
 TEST(TimelineCutterTest, SplitsLongIntervalsAndJoinsShortOnes) {
   const Timeline timeline = cut_film(400, {0, 10, 50, 300, 390});
-  EXPECT_THAT(timeline.cuts->first_frames, ElementsAre(0, 50, 82, 114, 160, 207, 253, 300, 332, 364));
+  EXPECT_THAT(timeline.cuts->first_frames, ElementsAre(0, 50, 78, 118, 163, 209, 254, 300, 328, 368));
   EXPECT_THAT(timeline.get_seek_points(), ElementsAre(SegmentIndex(0), SegmentIndex(1), SegmentIndex(7)));
   EXPECT_EQ(timeline.find_preceding_seek_point(SegmentIndex(6)), SegmentIndex(1));
 }

@@ -85,6 +85,20 @@ TEST_P(LacedAudioTest, ASeekPointReadsOnlyItsPredictedRangeAndItsAudioJoinsWitho
   }
 }
 
+TEST_P(LacedAudioTest, ASeekToTheJointOfTwoFilesReadsOnlyItsPredictedRange) {
+  const FilmWorkspace workspace;
+  workspace.generate_film({.video_options = "-c:v libx264 -preset veryfast -qp 15 -g 250 -sc_threshold 0",
+                           .audio_options = GetParam(),
+                           .video_filter = "noise=alls=9:allf=t",
+                           .duration_s = 4.3});
+  workspace.run_command("mkvmerge -q -o joined.mkv film.mkv + film.mkv");
+  IndexedFilm film(workspace.get_path("joined.mkv"));
+  const SegmentIndex joint = film.media.info.timeline.get_seek_points().back();
+  RecordingReader reader(film.source);
+  film.encode_segment(*film.backend->open_film(film.media, reader), joint.value);
+  EXPECT_GT(reader.requested_bytes.begin()->begin, film.source.get_size() * 0.4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Codecs, LacedAudioTest, testing::Values("-c:a ac3", "-c:a aac"));
 
 }  // namespace
