@@ -46,6 +46,7 @@ def start_host(options: Options, directory: Path) -> Host:
         "listen": f"{HOST_ADDRESS}:{HTTP_PORT}",
         "log_level": "info",
         "swarm.listen_port": HOST_PEER_PORT,
+        "source.keep": None,
         "encoder.backend": options.encoder,
         "encoder.simulated_cost": "sleep",
         "encoder.cores": 4,

@@ -16,6 +16,7 @@ constexpr std::size_t max_concurrent_index_count = 32;
 /// Hosts outlive the workload by this much, so that no viewer of another part sees them end.
 constexpr Duration shutdown_delay = 500ms;
 constexpr Duration progress_interval = 20s;
+constexpr const char* source_replicas_setting = "source.fetch_without_viewers=false";
 
 FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload& workload) {
   FleetOptions fleet = options.fleet;
@@ -24,7 +25,8 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   fleet.allows_partitions = std::ranges::count(workload.faults, FaultType::partition, &Fault::type) > 0;
   fleet.settings.insert(fleet.settings.begin(), {"log_level=debug", "encoder.backend=simulated"});
   // No host may stay in the swarm of a film without viewers, or fetch from it.
-  fleet.optional_settings = {"swarm.linger_s=0", "source.keep=false"};
+  fleet.optional_settings = {"swarm.linger_s=0",
+                             workload.has_presaved_source ? source_replicas_setting : "source.keep=false"};
   if (options.scale) {
     fleet.settings.insert(fleet.settings.begin(),
                           {"encoder.simulated_cost=sleep", "encoder.prestart_workers=false", "http.thread_count=0",
@@ -294,7 +296,8 @@ class Benchmark {
   std::vector<const FleetHost*> local_hosts_ = fleet_.list_local_hosts();
   std::filesystem::path recorder_path_ = options_.output_directory / "logs" / "simulator.log";
   Recorder recorder_{recorder_path_};
-  Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, recorder_};
+  Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, fleet_.has_setting(source_replicas_setting),
+                     recorder_};
   FilmLibrary films_{workload_, split_, {scale_.byte_divisor, reference_binary_}, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};

@@ -28,16 +28,14 @@ std::size_t find_busiest_film(const Workload& workload) {
   return std::ranges::max_element(loads) - loads.begin();
 }
 
-PieceSet list_presaved_pieces(const ViewedFilm& film, const ReferenceFilm& reference, const Torrent& torrent) {
-  PieceSet pieces;
+ByteSet list_presaved_source(const ViewedFilm& film, const ReferenceFilm& reference) {
+  ByteSet bytes;
   for (const auto& [rendition, segments] : film.presaved) {
     for (const SegmentRange range : segments) {
-      const ByteRange bytes = reference.get_source_range(range);
-      pieces.insert({PieceIndex(bytes.begin / torrent.get_piece_size()),
-                     PieceIndex(count_units(bytes.end, torrent.get_piece_size()))});
+      bytes.insert(reference.get_source_range(range));
     }
   }
-  return pieces;
+  return bytes;
 }
 
 }  // namespace
@@ -84,15 +82,13 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
     recorder_.record_event("film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0});
   }
   presaver.presave_film(film, reference);
-  const PieceSet presaved_pieces =
-      workload_.has_presaved_source ? list_presaved_pieces(film, reference, *torrent) : PieceSet();
-  presaver.presave_source(film.id, *torrent, presaved_pieces);
+  const ByteSet presaved_source = presaver.presave_source(
+      film.id, *torrent, workload_.has_presaved_source ? list_presaved_source(film, reference) : ByteSet());
   if (split_.runs_swarm(film_index)) {
     films_[film_index].swarm =
         swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
-    for (const Interval<PieceIndex> pieces : presaved_pieces) {
-      swarms_.mark_delivered(*films_[film_index].swarm, {pieces.begin.value * torrent->get_piece_size(),
-                                                         pieces.end.value * torrent->get_piece_size()});
+    for (const ByteRange range : presaved_source) {
+      swarms_.mark_delivered(*films_[film_index].swarm, range);
     }
     films_[film_index].reference = std::move(reference);
   }

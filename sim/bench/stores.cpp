@@ -2,6 +2,7 @@
 
 #include "sim/history/segment_key_set.hpp"
 #include "sim/threads/parallel.hpp"
+#include "store/source_chunks.hpp"
 #include "swarm/storage/piece_store.hpp"
 
 namespace playhead::sim {
@@ -14,11 +15,11 @@ void record_segments(Recorder& recorder, std::string_view event, int host_index,
   }
 }
 
-void write_copies(const SegmentKey& key, const ReferenceFilm& reference,
+void write_copies(const SegmentKey& key, const std::function<Bytes()>& make_bytes,
                   const std::vector<const FleetHost*>& replica_hosts) {
   for (const FleetHost* replica_host : replica_hosts) {
     if (replica_host == replica_hosts.front()) {
-      presave_segment(replica_host->data_directory, key, reference.make_segment(key.track.rendition, key.index));
+      presave_segment(replica_host->data_directory, key, make_bytes());
       continue;
     }
     const std::filesystem::path path = SegmentFiles(replica_host->data_directory).get_path(key);
@@ -29,8 +30,8 @@ void write_copies(const SegmentKey& key, const ReferenceFilm& reference,
 
 }  // namespace
 
-Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder)
-    : is_isolated_(is_isolated), recorder_(recorder) {
+Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, bool has_source_replicas, Recorder& recorder)
+    : is_isolated_(is_isolated), has_source_replicas_(has_source_replicas), recorder_(recorder) {
   for (const FleetHost& host : hosts) {
     host_ids_.push_back(host.id);
     hosts_[host.id] = &host;
@@ -43,7 +44,7 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
   const auto presave_shard = [&](const TrackKey& track, SegmentRange range) {
     const std::vector<const FleetHost*> replica_hosts = list_local_replica_hosts({track, range.begin});
     for (SegmentIndex index = range.begin; index < range.end; ++index) {
-      write_copies({track, index}, reference, replica_hosts);
+      write_copies({track, index}, [&] { return reference.make_segment(track.rendition, index); }, replica_hosts);
     }
     for (const FleetHost* replica_host : replica_hosts) {
       saved[replica_host->index].tracks[track].insert(range);
@@ -61,14 +62,33 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
   }
 }
 
-void Presaver::presave_source(const FilmId& film, const Torrent& torrent, const PieceSet& pieces) const {
-  for (const HostId& id : is_isolated_ ? host_ids_ : std::vector{find_owner(film).id}) {
-    const FleetHost& host = *hosts_.at(id);
-    for (PieceIndex piece; host.process && piece.value < torrent.get_piece_count(); ++piece) {
-      if (pieces.contains(piece)) {
-        write_piece_file(host.data_directory / "source" / film.value, piece,
-                         Bytes(torrent.read_content(torrent.get_piece_range(piece.value))));
+ByteSet Presaver::presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const {
+  const std::int64_t unit_size = has_source_replicas_ ? source_chunk_size : torrent.get_piece_size();
+  const TrackKey track = make_source_track(film, std::nullopt, torrent.get_size());
+  ByteSet saved;
+  for (const ByteRange range : ranges) {
+    for (std::int64_t index = range.begin / unit_size; index * unit_size < range.end; ++index) {
+      const ByteRange unit{index * unit_size, std::min((index + 1) * unit_size, torrent.get_size())};
+      if (saved.contains(unit)) {
+        continue;
       }
+      saved.insert(unit);
+      const auto read_bytes = [&] { return Bytes(torrent.read_content(unit)); };
+      if (const SegmentKey key{track, SegmentIndex(index)}; has_source_replicas_) {
+        write_copies(key, read_bytes, list_local_replica_hosts(key));
+      } else {
+        presave_piece(film, index, read_bytes);
+      }
+    }
+  }
+  return saved;
+}
+
+void Presaver::presave_piece(const FilmId& film, std::int64_t piece_index,
+                             const std::function<Bytes()>& read_bytes) const {
+  for (const HostId& id : is_isolated_ ? host_ids_ : std::vector{find_owner(film).id}) {
+    if (const FleetHost& host = *hosts_.at(id); host.process) {
+      write_piece_file(host.data_directory / "source" / film.value, PieceIndex(piece_index), read_bytes());
     }
   }
 }

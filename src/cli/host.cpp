@@ -84,7 +84,7 @@ class Host {
   Task<> serve_and_drain() {
     co_await cluster_.start();
     started_.set_value();
-    if (config_.source.keep && config_.coordination.prefetch_whole_film) {
+    if (config_.source.keep && config_.source.fetch_without_viewers && config_.coordination.prefetch_whole_film) {
       prefetcher_.emplace(loop_, info_.id, membership_, catalogue_, segments_, indexes_, replicating_swarm_,
                           config_.source);
     }

@@ -6,6 +6,7 @@ namespace playhead {
 
 struct SourceOptions {
   bool keep = true;
+  bool fetch_without_viewers = true;
   std::int64_t bytes_per_second = 5'000'000;
 };
 
