@@ -4,6 +4,7 @@
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "indexing/film_indexes.hpp"
+#include "store/disk_quota.hpp"
 #include "swarm/swarm.hpp"
 
 namespace playhead {
@@ -112,6 +113,14 @@ struct FakeSegments final : SegmentService {
   bool is_full = false;
   std::map<SegmentKey, Bytes> saved;
   std::vector<std::string> publication_order;
+};
+
+struct SpareQuota final : DiskQuota {
+  Subscription add_consumer(Content /*content*/, QuotaConsumer& /*consumer*/) override { return {}; }
+  Task<Subscription> reserve(std::int64_t /*size*/) override { co_return Subscription(); }
+  bool has_spare_space() const override { return is_spare; }
+
+  bool is_spare = true;
 };
 
 struct FakeIndexes final : FilmIndexes {

@@ -43,7 +43,13 @@ struct RealTimeTest : testing::Test {
                          .hang_timeout = 60s,
                          .cancel_timeout = 60s,
                          .worker_program = get_worker_program()};
-  EventLoop loop;
+  /// The supervised task of this name throws once, when it next resumes.
+  std::string failing_task;
+  EventLoop loop{4, std::chrono::steady_clock::now, {}, [this](const std::string& task) {
+                   if (task == failing_task) {
+                     throw std::runtime_error("injected failure of " + std::exchange(failing_task, ""));
+                   }
+                 }};
   VirtualNetwork network;
 };
 

@@ -51,6 +51,16 @@ TEST_F(WorkerLifecycleTest, AWorkerStartsOnlyWhenNeededAndOnlyWithTheSlotLock) {
   EXPECT_EQ(::flock(lock.get(), LOCK_EX), 0);
 }
 
+TEST_F(WorkerLifecycleTest, ASlotGetsANewWorkerAfterItsSupervisorHasThrown) {
+  start_producer();
+  expect_job_saves_reference(0);
+  failing_task = "encoder.supervise_slot";
+  ::kill(list_children().at(0), SIGKILL);
+  wait_until([this] { return failing_task.empty(); });
+
+  expect_job_saves_reference(1);
+}
+
 TEST_F(WorkerLifecycleTest, AWorkerIsSandboxedAndInheritsNothing) {
   ::setenv("PLAYHEAD_TOKEN", "secret", 1);
   const FileDescriptor inheritable(::fcntl(STDERR_FILENO, F_DUPFD, 10));

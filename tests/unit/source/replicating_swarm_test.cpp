@@ -10,14 +10,6 @@
 namespace playhead {
 namespace {
 
-struct SpareQuota final : DiskQuota {
-  Subscription add_consumer(Content /*content*/, QuotaConsumer& /*consumer*/) override { return {}; }
-  Task<Subscription> reserve(std::int64_t /*size*/) override { co_return Subscription(); }
-  bool has_spare_space() const override { return is_spare; }
-
-  bool is_spare = true;
-};
-
 struct ReplicatingSwarmTest : testing::Test {
   ReplicatingSwarmTest() {
     for (std::size_t offset = 0; offset < content.size(); ++offset) {
