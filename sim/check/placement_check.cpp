@@ -106,10 +106,19 @@ class PlacementCheck : public Observer {
       } else if (event.name == "segment_begun") {
         observe_begin(event, context);
       } else if (event.name == "segment_verified") {
-        runs_.set_repeatable(event.get_segment(), false);
+        observe_verification(event, context);
       } else {
         observe_end(event, context);
       }
+    }
+  }
+
+  void observe_verification(const Event& event, CheckContext& context) {
+    runs_.set_repeatable(event.get_segment(), false);
+    // `source` takes no encoder, so no worker logs that it begins one of its segments.
+    if (event.get("rendition") == source_rendition_name && !stated_tracks_.contains(event.get_track())) {
+      context.report_violation("placement_changed", "a host remuxed a film whose source no viewer has stated",
+                               event.fields);
     }
   }
 

@@ -11,7 +11,7 @@ ProcessSampler::ProcessSampler(Recorder& recorder) : recorder_(recorder) {
     for (Duration interval{}; !stop.stop_requested(); std::this_thread::sleep_for(interval)) {
       const std::scoped_lock lock(mutex_);
       const TimePoint now = std::chrono::steady_clock::now();
-      find_new_encoders(now);
+      find_new_workers(now);
       sample_processes(now);
       interval = std::max<Duration>(100ms, 5ms * hosts_.size());
     }
@@ -36,24 +36,26 @@ void ProcessSampler::add_host_process(int host_index, pid_t pid) {
 std::vector<pid_t> ProcessSampler::list_active_encoders(int host_index, Duration period) {
   const std::scoped_lock lock(mutex_);
   std::vector<pid_t> active;
-  for (const auto& [pid, encoder] : encoders_) {
-    if (hosts_[encoder.host].host_index == host_index &&
-        std::chrono::steady_clock::now() - encoder.active_at < period) {
+  for (const auto& [pid, worker] : workers_) {
+    if (worker.is_encoder && hosts_[worker.host].host_index == host_index &&
+        std::chrono::steady_clock::now() - worker.active_at < period) {
       active.push_back(pid);
     }
   }
-  std::ranges::sort(active, std::greater(), [this](pid_t pid) { return encoders_[pid].active_at; });
+  std::ranges::sort(active, std::greater(), [this](pid_t pid) { return workers_[pid].active_at; });
   return active;
 }
 
-void ProcessSampler::find_new_encoders(TimePoint now) {
+void ProcessSampler::find_new_workers(TimePoint now) {
   const auto known_parents = std::exchange(parents_, {});
   for (const pid_t pid : list_processes()) {
     const pid_t parent =
         known_parents.contains(pid) ? known_parents.at(pid) : read_process_status(pid).value_or(ProcessStatus()).parent;
     parents_[pid] = parent;
-    if (hosts_.contains(parent) && !encoders_.contains(pid) && is_encoder_process(pid)) {
-      encoders_[pid] = {.host = parent, .active_at = now};
+    if (hosts_.contains(parent) && !workers_.contains(pid)) {
+      if (const std::string command = read_worker_command(pid); !command.empty()) {
+        workers_[pid] = {.host = parent, .is_encoder = command == "encode", .active_at = now};
+      }
     }
   }
 }
@@ -67,19 +69,19 @@ void ProcessSampler::sample_processes(TimePoint now) {
       usage.peak_rss_bytes = std::max(usage.peak_rss_bytes, status->resident_bytes);
     }
   }
-  for (auto next = encoders_.begin(); next != encoders_.end();) {
-    auto& [pid, encoder] = *next++;
+  for (auto next = workers_.begin(); next != workers_.end();) {
+    auto& [pid, worker] = *next++;
     const auto status = read_process_status(pid);
-    // An encoder that outlives its host counts until it has exited, and any other until its host has reaped it.
-    if (!status || (status->state == 'Z' && status->parent != encoder.host)) {
-      encoders_.erase(pid);
+    // A worker that outlives its host counts until it has exited, and any other until its host has reaped it.
+    if (!status || (status->state == 'Z' && status->parent != worker.host)) {
+      workers_.erase(pid);
       continue;
     }
-    HostUsage& usage = hosts_[encoder.host];
-    ++worker_counts[usage.host_index];
-    if (status->cpu_s > encoder.cpu_s) {
-      usage.encoder_cpu_s += status->cpu_s - std::exchange(encoder.cpu_s, status->cpu_s);
-      encoder.active_at = now;
+    HostUsage& usage = hosts_[worker.host];
+    worker_counts[usage.host_index] += worker.is_encoder ? 1 : 0;
+    if (status->cpu_s > worker.cpu_s) {
+      usage.encoder_cpu_s += status->cpu_s - std::exchange(worker.cpu_s, status->cpu_s);
+      worker.active_at = now;
     }
   }
   for (const auto& [host_index, count] : worker_counts) {

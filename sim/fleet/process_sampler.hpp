@@ -8,7 +8,7 @@
 
 namespace playhead::sim {
 
-/// Observes the hosts and their encoder processes through the operating system, on its own thread: ten times a second,
+/// Observes the hosts and their worker processes through the operating system, on its own thread: ten times a second,
 /// or less often for over 20 hosts. It records `worker_count` when a host's count changes, and `host_usage` for each
 /// host process on destruction.
 class ProcessSampler {
@@ -28,19 +28,21 @@ class ProcessSampler {
     double encoder_cpu_s = 0;
     std::int64_t peak_rss_bytes = 0;
   };
-  struct Encoder {
+  struct Worker {
     pid_t host = 0;
+    /// Only an encoder counts against the budget. All workers count in `encoder_cpu_s`.
+    bool is_encoder = false;
     double cpu_s = 0;
     TimePoint active_at;
   };
 
-  void find_new_encoders(TimePoint now);
+  void find_new_workers(TimePoint now);
   void sample_processes(TimePoint now);
 
   Recorder& recorder_;
   std::mutex mutex_;
   std::map<pid_t, HostUsage> hosts_;
-  std::map<pid_t, Encoder> encoders_;
+  std::map<pid_t, Worker> workers_;
   std::map<pid_t, pid_t> parents_;
   std::map<int, int> worker_counts_;
   std::jthread thread_;

@@ -49,10 +49,10 @@ std::vector<pid_t> list_child_processes(pid_t parent) {
   return processes;
 }
 
-bool is_encoder_process(pid_t pid) {
+std::string read_worker_command(pid_t pid) {
   std::vector<std::string> arguments;
   boost::split(arguments, read_process_file(pid, "cmdline"), [](char character) { return character == '\0'; });
-  return arguments.size() > 1 && arguments[1] == "encode";
+  return arguments.size() > 1 && arguments[0].ends_with("playhead-worker") ? arguments[1] : "";
 }
 
 }  // namespace playhead::sim

@@ -20,7 +20,7 @@ struct ProcessStatus {
 std::optional<ProcessStatus> read_process_status(pid_t pid);
 std::vector<pid_t> list_processes();
 std::vector<pid_t> list_child_processes(pid_t parent);
-/// Returns whether the process runs `playhead-worker encode`.
-bool is_encoder_process(pid_t pid);
+/// Returns the subcommand of a `playhead-worker` process, and an empty string for any other.
+std::string read_worker_command(pid_t pid);
 
 }  // namespace playhead::sim

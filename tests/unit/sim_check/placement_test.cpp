@@ -125,6 +125,14 @@ TEST_F(PlacementTest, ReportsAnEncoderOnAProbedRenditionEvenAfterACause) {
   expect_violation("no viewer has stated");
 }
 
+TEST_F(PlacementTest, ReportsARemuxedSegmentUnlessAViewerHasStatedSource) {
+  add_worker_event(2, "segment_verified", 0, {{"rendition", "source"}});
+  expect_violation("no viewer has stated");
+
+  add_statement(1, {{"viewer", "other"}, {"rendition", "source"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
 /// Another viewer of the rendition changes its statement at time 19.9.
 class PlacementAfterStatementTest : public PlacementTest {
  protected:
