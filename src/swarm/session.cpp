@@ -18,7 +18,6 @@ constexpr std::size_t remembered_peer_count = 20'000;
 constexpr std::int64_t maximum_connection_count = 4000;
 constexpr int maximum_incoming_handshake_count = 200;
 constexpr Duration update_interval = 5s;
-constexpr Duration port_mapping_lease = 30min;
 constexpr Duration shutdown_timeout = 1s;
 
 }  // namespace
@@ -50,7 +49,9 @@ void Session::start_discovery(const SwarmOptions& options) {
     dht_.emplace(network_, std::move(nodes));
   }
   if (options.port_mapping && !options.loopback_only) {
-    loop_.supervise("swarm.renew_port_mapping", [this] { return renew_port_mapping(); });
+    keep_port_mapped(loop_, network_.get_port(), [](std::uint16_t port, Duration lease) {
+      return map_port_by_nat_pmp(port, lease) || map_port_by_upnp(port, lease);
+    });
   }
   // Without an allowed network, the filter would refuse every peer that it finds.
   if (options.local_discovery && !options.loopback_only && !options.allowed_networks.empty()) {
@@ -132,18 +133,6 @@ void Session::accept_stream(std::shared_ptr<ByteStream> stream, const Endpoint& 
         --incoming_handshake_count_;
         log_debug("peer_not_accepted", {{"address", format_endpoint(endpoint)}, {"message", error.what()}});
       });
-}
-
-Task<> Session::renew_port_mapping() {
-  const std::uint16_t port = network_.get_port();
-  for (std::optional<bool> was_mapped;; co_await loop_.sleep_for(port_mapping_lease / 3)) {
-    const bool is_mapped = co_await run_blocking(loop_, [port] {
-      return map_port_by_nat_pmp(port, port_mapping_lease) || map_port_by_upnp(port, port_mapping_lease);
-    });
-    if (std::exchange(was_mapped, is_mapped) != is_mapped) {
-      log_info(is_mapped ? "swarm_port_mapped" : "swarm_port_not_mapped", {{"port", port}});
-    }
-  }
 }
 
 Task<> Session::stop_after_last_announces() {

@@ -39,7 +39,6 @@ class Session {
   void run_loop();
   void run_periodic_update();
   void accept_stream(std::shared_ptr<ByteStream> stream, const Endpoint& endpoint, Transport transport);
-  Task<> renew_port_mapping();
   Task<> stop_after_last_announces();
 
   EventLoop loop_;

@@ -15,7 +15,8 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
                       .description = "Has no effect: there is one scheduler, and it also fetches from web seeds.",
                       .choices = {"earliest-finish", "piece-deadlines"}});
   settings.push_back({"swarm.listen_port", &options.listen_port,
-                      "The TCP and UDP port for incoming peers and the DHT; 0 takes a free one.", 0, 65535});
+                      "The TCP and UDP port for peers, the DHT and UDP trackers, on all addresses; 0 takes a free one.",
+                      0, 65535});
   settings.push_back({"swarm.require_encryption", &options.require_encryption,
                       "Exchanges data only with peers that encrypt the whole connection (RC4)."});
   settings.push_back({"swarm.upload_limit_bytes_per_s", &options.upload_limit_bytes_per_s,

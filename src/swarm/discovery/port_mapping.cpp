@@ -11,12 +11,15 @@
 #include <natpmp.h>
 #include <poll.h>
 
+#include "core/future.hpp"
+#include "core/log.hpp"
 #include "core/scope_exit.hpp"
 #include "swarm/client_identity.hpp"
 
 namespace playhead {
 namespace {
 
+constexpr Duration lease_duration = 30min;
 constexpr int discovery_time_ms = 1000;
 /// libnatpmp repeats a request after 250 and 750 ms.
 constexpr int nat_pmp_poll_ms = 260;
@@ -43,7 +46,21 @@ std::vector<std::string> discover_description_urls() {
   return urls;
 }
 
+Task<> renew_mapping(EventLoop& loop, std::uint16_t port, PortMapper map_port) {
+  for (std::optional<bool> was_mapped;; co_await loop.sleep_for(lease_duration / 3)) {
+    const bool is_mapped = co_await run_blocking(loop, [&] { return map_port(port, lease_duration); });
+    if (std::exchange(was_mapped, is_mapped) != is_mapped) {
+      log_info(is_mapped ? "swarm_port_mapped" : "swarm_port_not_mapped", {{"port", port}});
+    }
+  }
+}
+
 }  // namespace
+
+void keep_port_mapped(EventLoop& loop, std::uint16_t port, PortMapper map_port) {
+  loop.supervise("swarm.renew_port_mapping",
+                 std::bind_front(&renew_mapping, std::ref(loop), port, std::move(map_port)));
+}
 
 bool map_port_by_nat_pmp(std::uint16_t port, Duration lease, const std::string& gateway) {
   natpmp_t client{};

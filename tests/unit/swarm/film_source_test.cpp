@@ -103,14 +103,14 @@ TEST_P(FilmSourceTest, FetchesDemandedRangesWithoutARead) {
   EXPECT_NO_THROW(host.wait_until([&] { return source->get_status().verified.contains(range); }));
 }
 
-TEST_P(FilmSourceTest, VerifiesReceiptsAgainstTheTrueBytes) {
+TEST_P(FilmSourceTest, VerifiesReadChecksumsAgainstTheTrueBytes) {
   SwarmHost host(data.get_path(), options);
   const auto source = host.open_source(magnet);
-  const auto make_receipt = [this](ByteRange range) {
+  const auto make_read_checksum = [this](ByteRange range) {
     return ReadChecksum{range, compute_checksum(film.substr(range.begin, range.size()))};
   };
-  std::vector read_checksums{make_receipt({10, 200'000}), make_receipt({150'000, 300'000}),
-                             make_receipt({900'000, 900'001})};
+  std::vector read_checksums{make_read_checksum({10, 200'000}), make_read_checksum({150'000, 300'000}),
+                             make_read_checksum({900'000, 900'001})};
 
   EXPECT_TRUE(host.verify(*source, read_checksums));
   ++read_checksums[1].checksum;

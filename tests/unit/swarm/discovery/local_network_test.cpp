@@ -6,6 +6,7 @@
 
 #include "core/future.hpp"
 #include "net/http/http_server.hpp"
+#include "support/virtual_time.hpp"
 #include "swarm/discovery/local_discovery.hpp"
 #include "swarm/discovery/port_mapping.hpp"
 #include "swarm/transport/byte_order.hpp"
@@ -37,6 +38,23 @@ TEST(LocalDiscovery, ReportsThePeersOfOtherClientsButNotItself) {
   loop.run();
 
   EXPECT_THAT(peers, testing::ElementsAre(std::pair(std::string(20, 'b'), 1111)));
+}
+
+TEST(PortMapping, RenewsEachLeaseInTimeAlsoAfterItsTaskHasFailed) {
+  VirtualTime time;
+  EventLoop& loop = time.add_loop();
+  TimePoint lease_end = time.now() + 1s;
+  keep_port_mapped(loop, 6881, [&](std::uint16_t /*port*/, Duration lease) {
+    lease_end = time.now() + lease;
+    return true;
+  });
+  time.advance(1min);
+
+  time.inject_task_failure("swarm.renew_port_mapping");
+
+  EXPECT_FALSE(time.advance_until([&] { return time.now() >= lease_end; }, 3h));
+  EXPECT_FALSE(time.has_pending_task_failures());
+  loop.shut_down();
 }
 
 TEST(PortMapping, MapsTcpAndUdpByNatPmp) {
