@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import re
 import socket
 
 import pytest
@@ -79,7 +80,9 @@ def test_silent_client_is_disconnected(environment, request_start):
 
 @pytest.mark.parametrize("role", [None, "viewer", "admin"])
 def test_host_route_refuses_every_bearer_token(host, role):
-    upgrade = {"Connection": "Upgrade", "Upgrade": "websocket", "Playhead-Protocol": "2", "Playhead-Host": "test:1"}
+    upgrade = {"Connection": "Upgrade", "Upgrade": "websocket", "Playhead-Protocol": "0", "Playhead-Host": "test:1"}
+    mismatch = host.send_request("GET", "/internal/rpc", role, headers=upgrade).json()["message"]
+    upgrade["Playhead-Protocol"] = re.search(r"protocol version (\d+)", mismatch)[1]
     upgrade["Playhead-Challenge"] = host.send_request("GET", "/internal/rpc", role).json()["challenge"]
     upgrade["Playhead-Token"] = host.make_token(role) if role else ""
     assert host.send_request("GET", "/internal/rpc", role, headers=upgrade).status_code == 401

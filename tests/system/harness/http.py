@@ -12,7 +12,11 @@ REQUEST_TIMEOUT_S = 20.0
 def send_request(method: str, url: str, timeout_s: float = REQUEST_TIMEOUT_S, **options: Any) -> requests.Response:
     with requests.Session() as session:
         session.trust_env = False
-        return session.request(method, url, timeout=timeout_s, **options)
+        response = session.request(method, url, timeout=timeout_s, **options)
+    # urllib3 1.26 accepts a body that ends before its Content-Length, as that of a killed host may.
+    if not options.get("stream") and response.raw.length_remaining:
+        raise requests.ConnectionError(f"the body of {url} lacks {response.raw.length_remaining} bytes")
+    return response
 
 
 def is_healthy(url: str) -> bool:
