@@ -132,7 +132,9 @@ class Benchmark:
         print_durations("playhead list", (measure_duration_s(run_list_command) for _ in range(REPEAT_COUNT)))
 
     def measure_browser_pages(self) -> None:
-        results = run_scenario("measureFilmList", self.hosts[-1], self.film_ids[0], film_count=self.film_count)
+        results = run_scenario(
+            "measurements.measureFilmList", self.hosts[-1], self.film_ids[0], film_count=self.film_count
+        )
         for name, durations_ms in results.items():
             print_durations(name, (duration_ms / 1000 for duration_ms in durations_ms))
 

@@ -41,3 +41,40 @@ output has them all.
 
 FFmpeg skips a segment after a 503 and still exits 0. The adapter therefore retries refusals itself, and ends a hold
 with a redirect to the same URL. With the swarm paused past the hold timeout, all three players deliver every frame.
+
+## A host's restart
+
+FFmpeg's DASH and HLS demuxers treat a refused connection like a missing segment and go on to the next at once, so a
+restart of a second skips the rest of the film. Nothing in a playlist changes that.
+
+| Option | Why not |
+|---|---|
+| Redundant variants or `BaseURL`s on other hosts | FFmpeg uses only the first, and a single host has no other |
+| `reconnect` options | A link or an `.m3u` file cannot pass them |
+| nginx retries | It has no delay between attempts, and not every host is behind it |
+| A process that outlives the host and holds its socket | It works without systemd, but leaves an orphan on the port after every stop |
+| A socket unit | The address would be configured twice |
+
+The host stores its listening socket with systemd (`FDSTORE=1`), so connections wait in the backlog. When it stops, it
+first stops accepting, then redirects the held requests of plain links and finishes the responses in progress. With a
+stand-in for systemd's protocol and 2 s of downtime, FFmpeg, mpv and VLC each lost no frame of 2,424 after SIGTERM, and
+at most one segment after SIGKILL. The cost is that other hosts and the player library see a restarting host as hung
+instead of refusing, which takes them 1 to 2 s to detect.
+
+## Starting at a position
+
+The guess that `EXT-X-START` would do was wrong: FFmpeg 5.1, mpv 0.35 and VLC 3.0 all played 2,424 of 2,424 frames.
+`#EXTVLCOPT` helps only VLC and only in a file. So these players get playlists that begin at the position, and lose the
+ability to go back before it. Other players get the tag and the whole film.
+
+## The source rendition
+
+Its segments decode only from a seek point on, which stock players cannot know. A plain link therefore lists whole
+keyframe intervals and concatenates their segments. A cold seek then waits for up to 10 s of source instead of 2 s.
+
+## Apple's authoring rules
+
+A test checks the codecs, the attributes, equal target durations, segment durations, peak rates and a keyframe at each
+start. Links break three rules knowingly: they have one variant, no I-frame playlist, and compressed playlists only
+behind nginx. The target duration is 6 s although segments last 2 s, and Apple's player is held for 5 s, because it is
+reported to give up after about one target duration. Whether a redirect restarts that timer is unknown.

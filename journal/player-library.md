@@ -44,3 +44,30 @@ so there the check is only that pictures and timestamps coincide within each sec
 detected no tone on a machine with no audio device; recording the element's stream works in both browsers.
 Around a pause Firefox also reported timestamps that went back by 0.3 s while the pictures advanced (2 of 3 runs), so
 the check that a switch never goes backward uses the numbers in the pictures.
+
+## Segments that do not begin with a keyframe
+
+An exact seek in `source` needs the segments from the preceding seek point on, appended in order.
+
+| Option | Verdict |
+|---|---|
+| hls.js's own backtracking | It loads the target, fails, and goes back one segment at a time: each step is a cold wait, in the worst order for the swarm. Rejected from reading its source |
+| The loader concatenates the pre-roll into one segment | hls.js derives its timestamp offset from the first sample, so the picture would shift. Rejected from reading its source |
+| Replace hls.js with a small feeder of our own | Simpler, but hls.js carries workarounds for Safari that cannot be tested here |
+| **The stream controller asks `VideoBuffer` which segment is next** | Built. That class does no I/O and has unit tests |
+
+A switch to `source` waits until a seek point lies in the buffer. If pre-roll would overwrite frames that the decoder has
+read, the video is flushed and the element seeks to its own position, because Chromium would otherwise skip to the next
+keyframe.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A seek before the first picture hung, in 3 of 3 runs | Audio now often arrives first. hls.js keeps it until the first video, `startLoad` does not drop it, and the next audio segment never completes | `stopLoad` also resets the loading state |
+| An exact seek 50 ms before a keyframe showed the keyframe | hls.js proposes the next segment within 0.25 s of a boundary | Its proposal is ignored while the playhead is not buffered |
+| Every exact seek in `source` hung | The decoder restart also fired with nothing buffered, and its own seeks kept the scrubbing debounce from ending | It needs a buffered playhead |
+| A corrupt `source` segment jumped to 0:00 | hls.js's `recoverMediaError` reattaches the element and lowers the rendition | The library restarts the session itself, and then avoids `source` |
+| Forced subtitles never came on | hls.js selects its own track right after the event in which ours was set | Ours is set in a microtask |
+| Chromium's own HLS player waited for ever on a dead host | It reports no error | While waiting, the library checks `/healthz` and opens a link elsewhere |
+
+The seek bar seeks when a drag ends, not on the way: every position passed would be a cold demand, and passing the end
+ended the film.

@@ -69,6 +69,13 @@ groups:
           summary: "No segment fits on {{ $labels.instance }}, even after eviction"
           description: Free space on the file system of data_dir, or raise store.quota_bytes.
 
+      - alert: PlayheadHostSick
+        expr: playhead_host_sick == 1
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} cannot encode"
+          description: Its runs move to other hosts. `playhead status` names the cause.
+
       - alert: PlayheadSwarmDead
         expr: sum(playhead_swarm_unavailable_films) > 0
         for: 2m

@@ -11,35 +11,15 @@ import yaml
 from harness import Process, find_free_address, get_binary, get_json, run_command, send_request, wait_until
 from harness import Viewing
 from harness.http import is_healthy
+from harness.nginx import PACKAGING_DIRECTORY, read_template, start_nginx
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
-PACKAGING_DIRECTORY = PROJECT_DIRECTORY / "packaging"
 
 
-def read_template(name, replacements):
-    text = (PACKAGING_DIRECTORY / name).read_text()
-    for original, replacement in replacements.items():
-        assert original in text
-        text = text.replace(original, str(replacement))
-    return text
-
-
-def test_viewer_plays_through_the_nginx_recipe(environment, swarm, synthetic_film, tmp_path):
+def test_viewer_plays_through_the_nginx_recipe(environment, swarm, synthetic_film):
     address = find_free_address()
     host = environment.start_host({"public_url": f"https://{address}"})
-    options = f"-x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:{address.split(':')[0]}"
-    certificate = tmp_path / "certificate.pem"
-    run_command("openssl", "req", *options.split(), "-keyout", tmp_path / "key.pem", "-out", certificate)
-    site = read_template("nginx.conf", {"443": address, "/etc/ssl/playhead": tmp_path, "127.0.0.1:8080": host.address})
-    paths = "".join(f"{kind}_temp_path {tmp_path};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-    (tmp_path / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {tmp_path}/nginx.pid; events {{}}"
-        f" http {{ access_log off; {paths}\n{site} }}"
-    )
-    environment.start_process(
-        Process(["/usr/sbin/nginx", "-e", "stderr", "-c", tmp_path / "nginx.conf"], tmp_path / "nginx.log")
-    )
-    wait_until((tmp_path / "nginx.pid").exists, "nginx to listen")
+    certificate = start_nginx(environment, address, host)
 
     body = {"film_id": host.add_film(swarm.torrent_path), "position_s": 100, "rendition": "360p"}
     headers = {"Authorization": f"Bearer {host.make_token('viewer')}"}
@@ -117,6 +97,7 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         "PlayheadHostUnreachable": {"playhead_cluster_suspected_hosts": "1+0x15"},
         "PlayheadDiskFailing": {"playhead_store_failing": "1+0x15"},
         "PlayheadDiskFull": {"playhead_store_full": "1+0x15"},
+        "PlayheadHostSick": {"playhead_host_sick": "1+0x15"},
         "PlayheadSwarmDead": {"playhead_swarm_unavailable_films": "1+0x15"},
         "PlayheadStalls": {"playhead_stalled_seconds_total": "0+120x15"},
         "PlayheadDefects": {"playhead_defects_total": "0+0x5 1+0x9"},

@@ -45,7 +45,7 @@ def film_path(tmp_path_factory):
     return directory / "film.mkv"
 
 
-@pytest.mark.parametrize("rendition", ["360p"])
+@pytest.mark.parametrize("rendition", ["360p", "source"])
 def test_plain_link_follows_the_authoring_rules(environment, film_path, tmp_path, rendition):
     host = environment.start_host({"encoder.backend": "x264"})
     body = {"film_id": host.add_film(environment.start_swarm(film_path).torrent_path), "rendition": rendition}

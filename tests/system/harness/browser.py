@@ -1,18 +1,36 @@
 """Runs the scenarios of web/tests/browser, and makes the film that they expect."""
 
+import itertools
 import json
 from pathlib import Path
 from typing import Any
 
+from .cluster import Cluster
 from .host import Host
 from .process import run_command
 
 SCENARIO_RUNNER = Path(__file__).parents[3] / "web/tests/browser/run_scenario.js"
 FRAME_NUMBER_BITS = 16
 SUBTITLE_DURATION_S = 20
+UNIFORM_VIDEO = "-c:v libx264 -preset ultrafast -crf 28 -g 48"
+TITLE = "Tōkyō 東京 Москва <img src=x onerror=alert(1)>"
+X264_CONFIG = {"encoder.backend": "x264"}
+DEVICES = ["desktop", "phone"]
 
 
-def make_numbered_film(path: Path, duration_s: int, size: str) -> Path:
+def list_keyframe_times(duration_s: int) -> list[float]:
+    """Return times that are 1 to 10 s apart, as in an ordinary release, and on the grid of 24 fps."""
+    intervals_s = itertools.cycle([10, 1.5, 7.25, 3, 9.5, 1, 5.75, 10, 2.25])
+    return list(itertools.takewhile(lambda time_s: time_s < duration_s, itertools.accumulate(intervals_s, initial=0.0)))
+
+
+def format_release_video(duration_s: int) -> str:
+    """Return the options for H.264 in the Main profile, with B-frames and the keyframes of list_keyframe_times."""
+    times = ",".join(map(str, list_keyframe_times(duration_s)))
+    return f"-c:v libx264 -preset ultrafast -crf 28 -bf 3 -g 9999 -force_key_frames {times}"
+
+
+def make_numbered_film(path: Path, duration_s: int, size: str, video_options: str = UNIFORM_VIDEO) -> Path:
     """Write a 24 fps film that shows each frame's number in binary along its top edge.
 
     It has audio tracks of 440 Hz (English) and 1000 Hz (French), continuous subtitles and two chapters.
@@ -38,21 +56,31 @@ def make_numbered_film(path: Path, duration_s: int, size: str) -> Path:
     arguments = (
         f"-f lavfi -i testsrc2=size={size}:rate=24,drawbox=h=16:c=black:t=fill,{blocks}"
         " -f lavfi -i sine=440:r=48000 -f lavfi -i sine=1000:r=48000 -map 2 -map 3 -map 4 -map 0"
-        f" -t {duration_s} -c:v libx264 -preset ultrafast -crf 28 -g 48 -pix_fmt yuv420p -c:a aac -aac_coder fast"
+        f" -t {duration_s} {video_options} -pix_fmt yuv420p -c:a aac -aac_coder fast"
         " -c:s srt -metadata:s:a:0 language=eng -metadata:s:a:1 language=fra -metadata:s:s:0 language=eng"
     )
     run_command("ffmpeg", "-v", "error", "-i", subtitles_path, "-i", chapters_path, *arguments.split(), path)
     return path
 
 
-def run_scenario(name: str, host: Host, film_id: str, browser: str = "chromium", **parameters: Any) -> Any:
-    """Return the result of a scenario that must pass. Its screenshots are written beside the host's log."""
+def get_host_pids(cluster: Cluster) -> dict[str, int]:
+    return {host.url: host.pid for host in cluster.hosts}
+
+
+def run_scenario(
+    name: str, host: Host, film_id: str | None, browser: str = "chromium", device: str = "desktop", **parameters: Any
+) -> Any:
+    """Return the result of the scenario name, "module.function", which must pass.
+
+    Its screenshots are written beside the host's log.
+    """
     common_parameters = {
         "browser": browser,
+        "device": device,
         "server_url": host.url,
         "viewer_token": host.make_token("viewer"),
         "admin_token": host.make_token("admin"),
         "output_directory": str(host.log_path.parent),
     }
-    film = host.wait_until_indexed(film_id)
+    film = host.wait_until_indexed(film_id) if film_id else {}
     return json.loads(run_command("node", SCENARIO_RUNNER, name, json.dumps(film | common_parameters | parameters)))

@@ -1,7 +1,12 @@
 /** The types of the proxy's HTTP API, and requests that fail with a PlayheadError. */
 
+/** The id of the rendition that is the film's own video. Its segments decode only from a seek point on. */
+export const SOURCE_RENDITION = "source";
+
 export interface VideoRendition {
   id: string;
+  /** The RFC 6381 codec string. */
+  codecs: string;
   width: number;
   height: number;
   bits_per_second: number;
@@ -10,9 +15,12 @@ export interface VideoRendition {
 export interface Track {
   id: string;
   kind: "audio" | "subtitles";
-  name: string;
+  /** Distinct among the film's tracks of its kind. */
+  label: string;
   language: string;
   is_default: boolean;
+  is_forced: boolean;
+  is_bitmap: boolean;
 }
 
 export interface Chapter {
@@ -25,11 +33,18 @@ export interface ReadyFilm {
   state: "ready";
   title: string;
   duration_s: number;
-  segment_duration_s: number;
-  /** From the highest quality to the lowest. */
+  /** The transcodes from the highest quality to the lowest, and then `source` if the film has it. */
   renditions: VideoRendition[];
   tracks: Track[];
   chapters: Chapter[];
+  segment_count: number;
+}
+
+/** Returns the film's video renditions from the highest quality to the lowest. */
+export function rankRenditions({ renditions }: ReadyFilm): VideoRendition[] {
+  return [...renditions].sort(
+    (left, right) => Number(right.id === SOURCE_RENDITION) - Number(left.id === SOURCE_RENDITION),
+  );
 }
 
 export interface UnplayableFilm {
@@ -37,6 +52,7 @@ export interface UnplayableFilm {
   state: "indexing" | "failed";
   title: string;
   failure?: ErrorBody;
+  indexing?: { reason: string; peer_count: number; message: string };
 }
 
 export type Film = ReadyFilm | UnplayableFilm;
@@ -48,6 +64,14 @@ export interface WaitStatus {
   peer_count: number;
   /** The swarm's throughput over the film's bitrate, or null while it is unknown. */
   throughput_ratio: number | null;
+  /** Set if the encoder cannot keep up with the stated rendition. */
+  available_renditions?: string[];
+}
+
+/** The positions at which an approximate seek may start. */
+export interface SeekRange {
+  minS: number;
+  maxS: number;
 }
 
 export interface ErrorBody {
@@ -56,9 +80,14 @@ export interface ErrorBody {
   message: string;
   restate_token?: string;
   available_renditions?: string[];
+  /** Why the viewing was closed. */
+  reason?: string;
 }
 
-/** An error reply of the proxy, or one of the library's own codes: `network_error` and `playback_failed`. */
+/** The `reason` of `viewing_closed` after which the film's timeline, renditions and tracks may differ. */
+export const PROFILE_CHANGED = "profile_changed";
+
+/** An error reply of the proxy, or one of the library's: `network_error`, `playback_failed`, `unsupported_browser`. */
 export class PlayheadError extends Error {
   override readonly name = "PlayheadError";
   readonly code: string;
@@ -66,6 +95,10 @@ export class PlayheadError extends Error {
   constructor(readonly body: ErrorBody) {
     super(body.message);
     this.code = body.error;
+  }
+
+  static createFatal(code: string, message: string): PlayheadError {
+    return new PlayheadError({ error: code, retryable: false, message });
   }
 
   /** Any other exception of a request means that no complete reply came from the proxy, so it is retryable. */
@@ -90,40 +123,39 @@ export async function checkResponse(response: Response): Promise<Response> {
   throw new PlayheadError((await response.json()) as ErrorBody);
 }
 
-export interface JsonRequest {
+export interface ApiRequest {
   method?: string;
+  /** A Blob is sent with its own type, and any other object as JSON. */
   body?: object;
   token?: string;
   timeoutMs?: number;
+  /** Reads a successful response; as JSON by default. */
+  readBody?: (response: Response) => Promise<unknown>;
 }
 
-export async function requestJson<Reply>(url: string, request: JsonRequest): Promise<Reply> {
-  const { method, body, token, timeoutMs = HELD_REQUEST_TIMEOUT_MS } = request;
+export async function callApi<Reply>(url: string, request: ApiRequest): Promise<Reply> {
+  const { method, token, timeoutMs = HELD_REQUEST_TIMEOUT_MS, readBody = (response) => response.json() } = request;
+  const body = request.body instanceof Blob ? request.body : JSON.stringify(request.body);
   const headers = {
-    ...(body && { "Content-Type": "application/json" }),
+    ...(typeof body === "string" && { "Content-Type": "application/json" }),
     ...(token && { Authorization: `Bearer ${token}` }),
   };
   try {
-    const signal = AbortSignal.timeout(timeoutMs);
-    const response = await checkResponse(await fetch(url, { method, headers, body: JSON.stringify(body), signal }));
-    return (await response.json()) as Reply;
+    const response = await fetch(url, { method, headers, body, signal: AbortSignal.timeout(timeoutMs) });
+    return (await readBody(await checkResponse(response))) as Reply;
   } catch (error) {
     throw PlayheadError.from(error);
   }
 }
 
-/** A bearer token, or a function that returns a current one. */
-export type TokenSource = string | (() => string | Promise<string>);
-
-export async function resolveToken(source: TokenSource): Promise<string> {
-  return typeof source === "string" ? source : source();
-}
-
-export async function fetchFilm(serverUrl: string, token: TokenSource, filmId: string): Promise<Film> {
-  const url = `${serverUrl}/v1/films/${encodeURIComponent(filmId)}`;
-  return requestJson<Film>(url, { token: await resolveToken(token) });
-}
-
 export function sleepFor(durationMs: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+export const RETRY_DELAY_MS = 250;
+const MAX_RETRY_DELAY_MS = 4000;
+
+/** Exponential backoff with jitter, so the viewers of a failed host do not retry in step. */
+export function getRetryDelayMs(retryCount: number): number {
+  return Math.min(RETRY_DELAY_MS * 2 ** retryCount, MAX_RETRY_DELAY_MS) * (0.5 + Math.random() / 2);
 }

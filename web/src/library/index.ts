@@ -1,14 +1,16 @@
-export { fetchFilm, PlayheadError } from "./api.js";
+export { PlayheadError } from "./api.js";
 export type {
   Chapter,
   ErrorBody,
   Film,
   ReadyFilm,
-  TokenSource,
+  SeekRange,
   Track,
   UnplayableFilm,
   VideoRendition,
   WaitStatus,
 } from "./api.js";
+export type { TrackSelection } from "./engine.js";
+export { fetchFilm, type TokenSource } from "./fleet_client.js";
 export { Player, type PlayerOptions, type PlayerStatus } from "./player.js";
 export type { PlaybackState } from "./viewing.js";

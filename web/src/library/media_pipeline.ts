@@ -1,23 +1,30 @@
-import Hls, { Events, type ErrorData, type FragmentLoaderContext, type LoaderContext } from "hls.js";
+import Hls, {
+  Events,
+  PlaylistLevelType,
+  type FragmentLoaderContext,
+  type LevelDetails,
+  type LoaderContext,
+} from "hls.js";
 
-import { PlayheadError, type ReadyFilm } from "./api.js";
+import { PlayheadError, SOURCE_RENDITION } from "./api.js";
+import type { TrackSelection } from "./engine.js";
 import { createLoaderConfig } from "./loader.js";
-import { createStreamControllers } from "./stream_controllers.js";
+import { createStreamControllers, type SegmentRequest } from "./stream_controllers.js";
+import { Timeline } from "./timeline.js";
+import { VideoBuffer, type BufferView } from "./video_buffer.js";
+import { EMPTY_BUFFER_S, type VideoPlayhead } from "./video_playhead.js";
 import type { Viewing } from "./viewing.js";
 
 export interface MediaPipelineOwner {
-  getPositionS: () => number;
-  onSegmentLoaded: () => void;
-  onSegmentDamaged: (index: number) => void;
+  onSegmentLoaded: (rendition: string) => void;
   onFailure: (error: PlayheadError) => void;
 }
 
 /** hls.js sees only URLs below this one, so it keeps its state when the host or the viewing changes. */
 const VIRTUAL_BASE_URL = "playhead://viewing/";
+const SEEK_POINT_TAG = "EXT-X-PLAYHEAD-SEEK-POINT";
 const FORWARD_BUFFER_S = 30;
 const BACK_BUFFER_S = 60;
-/** Frames this close to the playhead may be in the decoder already, and removing them freezes the picture. */
-const DECODER_LEAD_S = 1;
 /** A rendition replaces buffered video once it has been fetched this far past the playhead. */
 const REPLACEMENT_BUFFER_S = 6;
 
@@ -25,46 +32,81 @@ function getPlaylistUrl(rendition: string): string {
   return `${VIRTUAL_BASE_URL}${rendition}/index.m3u8`;
 }
 
-/** Feeds a video element from a viewing through hls.js, which loads only the renditions that it is told to. */
+function getRenditionOfUrl(url: string): string {
+  return url.slice(VIRTUAL_BASE_URL.length, url.lastIndexOf("/"));
+}
+
+/** Call it before a segment is loaded, because hls.js then moves the segments to the times that it finds in them. */
+function readTimeline({ fragments, totalduration }: LevelDetails): Timeline {
+  const segments = fragments.map(({ start, tagList }) => ({
+    startS: start,
+    isSeekPoint: tagList.some(([name]) => name === SEEK_POINT_TAG),
+  }));
+  return new Timeline(segments, totalduration);
+}
+
+/** Feeds a video element from a viewing through hls.js, which loads only the segments that it is told to. */
 export class MediaPipeline {
   readonly #video: HTMLVideoElement;
-  readonly #film: ReadyFilm;
+  readonly #playhead: VideoPlayhead;
   readonly #viewing: Viewing;
   readonly #owner: MediaPipelineOwner;
   readonly #hls: Hls;
   readonly #prefetchedSegments = new Map<string, ArrayBuffer>();
-  #preparation = new AbortController();
-  #rendition = "";
-  #audioTrack?: string;
-  #subtitleTrack?: string;
+  readonly #damagedIndexes = new Set<number>();
+  /** It has no segments until the first media playlist arrives. */
+  #buffer = new VideoBuffer(new Timeline([], Infinity));
+  /** Set while buffered video is being replaced, during which hls.js loads none. */
+  #replacement?: AbortController;
+  #rendition: string;
+  #selection: TrackSelection = {};
 
-  constructor(video: HTMLVideoElement, film: ReadyFilm, viewing: Viewing, owner: MediaPipelineOwner) {
+  constructor(
+    video: HTMLVideoElement,
+    playhead: VideoPlayhead,
+    viewing: Viewing,
+    rendition: string,
+    owner: MediaPipelineOwner,
+  ) {
     this.#video = video;
-    this.#film = film;
+    this.#playhead = playhead;
     this.#viewing = viewing;
+    this.#rendition = rendition;
     this.#owner = owner;
-    this.#hls = new Hls({
+    const hls = (this.#hls = new Hls({
       ...createLoaderConfig((context, signal) => this.#fetchResource(context, signal)),
-      ...createStreamControllers(film.segment_duration_s, owner.getPositionS),
+      ...createStreamControllers({
+        selectTrackIndex: (request) => this.#selectTrackIndex(request),
+        selectVideoIndex: (request) => this.#selectVideoIndex(request),
+        onVideoDropped: () => this.#buffer.recordDiscontinuity(),
+      }),
       autoStartLoad: false,
       maxBufferLength: FORWARD_BUFFER_S,
       maxMaxBufferLength: FORWARD_BUFFER_S,
       backBufferLength: BACK_BUFFER_S,
       preserveManualLevelOnError: true,
-    });
-    this.#hls.on(Events.AUDIO_TRACKS_UPDATED, () => this.#applyTracks());
-    this.#hls.on(Events.SUBTITLE_TRACKS_UPDATED, () => this.#applyTracks());
-    this.#hls.on(Events.ERROR, (_event, data) => this.#handleError(data));
-  }
-
-  start(rendition: string): void {
-    this.#rendition = rendition;
-    this.#hls.once(Events.MANIFEST_PARSED, () => {
+    }));
+    hls.once(Events.MANIFEST_PARSED, () => {
       this.#applyRendition();
-      this.restartAt(this.#owner.getPositionS());
+      this.restartAt(playhead.getPositionS());
     });
-    this.#hls.attachMedia(this.#video);
-    this.#hls.loadSource(`${VIRTUAL_BASE_URL}master.m3u8`);
+    hls.once(Events.LEVEL_UPDATED, (_event, { details }) => (this.#buffer = new VideoBuffer(readTimeline(details))));
+    hls.on(Events.FRAG_PARSED, (_event, { frag: { type, url, sn } }) => {
+      if (type === PlaylistLevelType.MAIN && typeof sn === "number") {
+        this.#buffer.recordAppend(getRenditionOfUrl(url), sn);
+      }
+    });
+    hls.on(Events.AUDIO_TRACKS_UPDATED, () => this.selectTracks(this.#selection));
+    // hls.js selects its own subtitle track right after this event.
+    hls.on(Events.SUBTITLE_TRACKS_UPDATED, () => queueMicrotask(() => this.selectTracks(this.#selection)));
+    hls.on(
+      Events.ERROR,
+      (_event, { fatal, details, error }) => fatal && this.#reportFailure(`${details}: ${error.message}`),
+    );
+    // Its own recovery would lose the position and change the rendition.
+    hls.recoverMediaError = () => queueMicrotask(() => this.#reportFailure("the media source has failed"));
+    hls.attachMedia(video);
+    hls.loadSource(`${VIRTUAL_BASE_URL}master.m3u8`);
   }
 
   /** Moves the start position of a video element that has no media yet, and therefore cannot seek. */
@@ -74,89 +116,140 @@ export class MediaPipeline {
     }
   }
 
-  /** Returns the end of the buffered range at `positionS`, or `positionS` if that is not buffered. */
-  getBufferedEndS(positionS: number): number {
-    const { buffered } = this.#video;
-    for (let index = 0; index < buffered.length; index += 1) {
-      if (buffered.start(index) <= positionS + this.#hls.config.maxBufferHole && positionS < buffered.end(index)) {
-        return buffered.end(index);
-      }
+  selectTracks(selection: TrackSelection): void {
+    this.#selection = selection;
+    const findTrack = (tracks: { url: string }[], id = ""): number =>
+      tracks.findIndex(({ url }) => url === getPlaylistUrl(id));
+    const audioIndex = findTrack(this.#hls.audioTracks, selection.audioTrack);
+    if (audioIndex >= 0) {
+      this.#hls.audioTrack = audioIndex;
     }
-    return positionS;
+    this.#hls.subtitleTrack = findTrack(this.#hls.subtitleTracks, selection.subtitleTrack);
   }
 
-  selectTracks(audioTrack: string | undefined, subtitleTrack: string | undefined): void {
-    this.#audioTrack = audioTrack;
-    this.#subtitleTrack = subtitleTrack;
-    this.#applyTracks();
+  /** Returns undefined while the playhead is not buffered. */
+  getDisplayedRendition(): string | undefined {
+    const { positionS, bufferedEndS } = this.#getView();
+    return bufferedEndS > positionS ? this.#buffer.getRenditionAt(positionS) : undefined;
   }
 
-  /** Returns the segment boundary at which another rendition can take over without a freeze. */
-  findTakeoverS(positionS: number, replacesBuffer: boolean): number {
-    const endIndex = this.#findBufferedEndIndex(positionS);
-    const index = replacesBuffer ? Math.min(this.#findReplaceableIndex() + 1, endIndex) : endIndex;
-    return index * this.#film.segment_duration_s;
+  /** Returns whether the buffer has video of another rendition that could be replaced, and is not being replaced. */
+  hasReplaceableVideo(): boolean {
+    const view = this.#getView();
+    const minIndex = this.#buffer.findReplaceableIndex(view) + 1;
+    return !this.#replacement && this.#buffer.findReplacementIndex(this.#rendition, view, minIndex) !== undefined;
+  }
+
+  /** Returns where `rendition` can take over, or undefined while that would freeze the picture. */
+  findTakeoverS(rendition: string, replacesBuffer: boolean): number | undefined {
+    if (this.#video.readyState === HTMLMediaElement.HAVE_NOTHING) {
+      return 0;
+    }
+    const index = this.#buffer.findTakeoverIndex(rendition, this.#getView(), replacesBuffer);
+    return index === undefined ? undefined : this.#buffer.timeline.getStartS(index);
   }
 
   /** Loads `rendition` from `takeoverS` on. Buffered video is removed only when its replacement has been fetched. */
   async switchRendition(rendition: string, takeoverS: number): Promise<void> {
     this.#rendition = rendition;
-    this.#preparation.abort();
-    this.#preparation = new AbortController();
-    const { signal } = this.#preparation;
     this.#prefetchedSegments.clear();
-    this.#hls.pauseBuffering();
     this.#applyRendition();
-    const takeoverIndex = Math.round(takeoverS / this.#film.segment_duration_s);
-    const isPrepared = await this.#prefetchSegments(takeoverIndex, signal);
-    if (isPrepared && this.#prefetchedSegments.size > 0) {
-      await this.#removeVideoFrom(Math.max(takeoverIndex, this.#findReplaceableIndex()));
-    }
-    if (!signal.aborted) {
-      this.#hls.resumeBuffering();
-    }
+    await this.#replaceVideo((signal) => this.#prefetchSegments(this.#buffer.timeline.findIndex(takeoverS), signal));
+  }
+
+  /** Returns the position after the damaged segment at which playback has stopped, once. */
+  takeDamageEndS(): number | undefined {
+    const { timeline } = this.#buffer;
+    const index = timeline.findIndex(this.#playhead.getPositionS() + EMPTY_BUFFER_S);
+    return this.#damagedIndexes.delete(index) ? timeline.getStartS(index + 1) : undefined;
   }
 
   destroy(): void {
-    this.#preparation.abort();
+    this.#replacement?.abort();
     this.#hls.destroy();
   }
 
-  #removeVideoFrom(index: number): Promise<unknown> {
-    const startOffset = index * this.#film.segment_duration_s;
-    return new Promise((resolve) => {
-      this.#hls.once(Events.BUFFER_FLUSHED, resolve);
-      this.#hls.trigger(Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: "video" });
-    });
+  #getView(bufferedEndS = this.#playhead.getBufferedEndS()): BufferView {
+    const rate = this.#playhead.getState() === "playing" ? this.#video.playbackRate : 0;
+    return { positionS: this.#playhead.getPositionS(), bufferedEndS, rate };
   }
 
-  #findReplaceableIndex(): number {
-    const positionS = this.#video.currentTime + DECODER_LEAD_S * this.#video.playbackRate;
-    return Math.ceil(positionS / this.#film.segment_duration_s);
+  /** Runs begin at the playhead or at the end of the buffer, so no earlier segment is requested. */
+  #selectTrackIndex({ proposedIndex, bufferedEndS }: SegmentRequest): number {
+    const positionS = Math.max(this.#playhead.getPositionS(), bufferedEndS);
+    return Math.max(proposedIndex, this.#buffer.timeline.findIndex(positionS));
   }
 
-  #findBufferedEndIndex(positionS: number): number {
-    return Math.floor(
-      (this.getBufferedEndS(positionS) + this.#hls.config.maxBufferHole) / this.#film.segment_duration_s,
-    );
-  }
-
-  /** Returns false if a seek or an error interrupts it. hls.js meets the same error if it needs that segment. */
-  async #prefetchSegments(firstIndex: number, signal: AbortSignal): Promise<boolean> {
-    const findEndIndex = (): number =>
-      Math.min(
-        this.#findBufferedEndIndex(this.#video.currentTime),
-        (this.#video.currentTime + REPLACEMENT_BUFFER_S) / this.#film.segment_duration_s,
-      );
-    for (let index = firstIndex; index < findEndIndex(); index = Math.max(index + 1, this.#findReplaceableIndex())) {
-      const path = `${this.#rendition}/${index}.m4s`;
-      const body = await this.#viewing.fetchResource(path, signal).catch(() => undefined);
-      if (!body || signal.aborted) {
-        return false;
-      }
-      this.#prefetchedSegments.set(path, body);
+  #selectVideoIndex(request: SegmentRequest): number | undefined {
+    if (this.#replacement) {
+      return undefined;
     }
-    return true;
+    const { positionS, bufferedEndS, rate } = this.#getView(request.bufferedEndS);
+    const view = { positionS, bufferedEndS: this.#video.readyState > 0 ? bufferedEndS : positionS, rate };
+    const neededIndex = Math.min(
+      Math.max(view.bufferedEndS > positionS ? request.proposedIndex : 0, this.#buffer.findEndIndex(view)),
+      this.#buffer.timeline.findIndex(Infinity) - 1,
+    );
+    const index = this.#buffer.findContinuationIndex(this.#rendition, neededIndex);
+    if (index < neededIndex && this.#buffer.isInDecoder(index, view)) {
+      void this.#restartDecoder();
+      return undefined;
+    }
+    return index;
+  }
+
+  /** After its input has been replaced, a decoder skips to the next keyframe unless the video element seeks. */
+  async #restartDecoder(): Promise<void> {
+    await this.#replaceVideo(() => Promise.resolve(0));
+    this.#playhead.seek(this.#playhead.getPositionS());
+  }
+
+  /** Removes the video from the index that `prepare` returns, if any. */
+  async #replaceVideo(prepare: (signal: AbortSignal) => Promise<number | undefined>): Promise<void> {
+    this.#replacement?.abort();
+    const { signal } = (this.#replacement = new AbortController());
+    const index = await prepare(signal);
+    if (index !== undefined && !signal.aborted) {
+      this.#buffer.recordDiscontinuity();
+      const startOffset = this.#buffer.timeline.getStartS(index);
+      await new Promise((resolve) => {
+        this.#hls.once(Events.BUFFER_FLUSHED, resolve);
+        this.#hls.trigger(Events.BUFFER_FLUSHING, { startOffset, endOffset: Infinity, type: "video" });
+      });
+    }
+    if (!signal.aborted) {
+      this.#replacement = undefined;
+    }
+  }
+
+  /**
+   * Returns the index from which the fetched segments can replace the buffer. Returns undefined if nothing is left to
+   * replace, or if a seek or an error interrupts it; hls.js meets the same error if it needs that segment.
+   */
+  async #prefetchSegments(takeoverIndex: number, signal: AbortSignal): Promise<number | undefined> {
+    const rendition = this.#rendition;
+    const getPath = (index: number): string => `${rendition}/${index}.m4s`;
+    for (;;) {
+      const view = this.#getView();
+      const firstIndex = this.#buffer.findReplacementIndex(rendition, view, takeoverIndex);
+      if (firstIndex === undefined) {
+        return undefined;
+      }
+      let index = firstIndex;
+      while (this.#prefetchedSegments.has(getPath(index))) {
+        index += 1;
+      }
+      const leadS = this.#buffer.timeline.getStartS(index) - view.positionS;
+      if (index > firstIndex && (leadS >= REPLACEMENT_BUFFER_S || index >= this.#buffer.findEndIndex(view))) {
+        return firstIndex;
+      }
+      const body = await this.#viewing.fetchResource(getPath(index), signal).catch(() => undefined);
+      if (!body || signal.aborted) {
+        return undefined;
+      }
+      this.#prefetchedSegments.set(getPath(index), body);
+      this.#owner.onSegmentLoaded(rendition);
+    }
   }
 
   async #fetchResource(context: LoaderContext, signal: AbortSignal): Promise<ArrayBuffer | undefined> {
@@ -167,13 +260,16 @@ export class MediaPipeline {
       const body = this.#prefetchedSegments.get(path) ?? (await this.#viewing.fetchResource(path, signal));
       this.#prefetchedSegments.delete(path);
       if (body && index !== undefined) {
-        this.#owner.onSegmentLoaded();
+        this.#owner.onSegmentLoaded(getRenditionOfUrl(context.url));
       }
       return body;
     } catch (cause) {
       const error = PlayheadError.from(cause);
-      if (error.code === "source_damaged" && index !== undefined) {
-        this.#owner.onSegmentDamaged(index);
+      if (error.code === "source_damaged" && fragment?.type === PlaylistLevelType.SUBTITLE) {
+        return new TextEncoder().encode("WEBVTT\n").buffer;
+      }
+      if (error.code === "source_damaged" && index !== undefined && this.#rendition !== SOURCE_RENDITION) {
+        this.#damagedIndexes.add(index);
       } else {
         this.#owner.onFailure(error);
       }
@@ -191,20 +287,7 @@ export class MediaPipeline {
     }
   }
 
-  #applyTracks(): void {
-    const findTrack = (tracks: { url: string }[], id = ""): number =>
-      tracks.findIndex(({ url }) => url === getPlaylistUrl(id));
-    const audioIndex = findTrack(this.#hls.audioTracks, this.#audioTrack);
-    if (audioIndex >= 0) {
-      this.#hls.audioTrack = audioIndex;
-    }
-    this.#hls.subtitleTrack = findTrack(this.#hls.subtitleTracks, this.#subtitleTrack);
-  }
-
-  #handleError({ fatal, details, error }: ErrorData): void {
-    if (fatal) {
-      const message = `hls.js failed with ${details}: ${error.message}`;
-      this.#owner.onFailure(new PlayheadError({ error: "playback_failed", retryable: false, message }));
-    }
+  #reportFailure(message: string): void {
+    this.#owner.onFailure(PlayheadError.createFatal("playback_failed", `hls.js: ${message}`));
   }
 }

@@ -1,38 +1,75 @@
-import type { PlayheadError, ReadyFilm, TokenSource, Track, WaitStatus } from "./api.js";
-import { MediaPipeline } from "./media_pipeline.js";
+import Hls from "hls.js";
+
+import {
+  PlayheadError,
+  PROFILE_CHANGED,
+  rankRenditions,
+  sleepFor,
+  SOURCE_RENDITION,
+  type Film,
+  type ReadyFilm,
+  type SeekRange,
+  type Track,
+  type VideoRendition,
+  type WaitStatus,
+} from "./api.js";
+import type { Engine, EngineStatus, TrackSelection } from "./engine.js";
+import { FleetClient, getFilmPath, type TokenSource } from "./fleet_client.js";
+import { MediaSourceEngine } from "./media_source_engine.js";
+import { NativeEngine } from "./native_engine.js";
 import { QualitySelector } from "./quality.js";
-import { Viewing, type PlaybackState, type Playhead } from "./viewing.js";
+import { selectInitialTracks } from "./tracks.js";
+import { getSeekTargetS, VideoPlayhead } from "./video_playhead.js";
+import type { PlaybackState } from "./viewing.js";
+import { fetchSeekPoint, fetchWaitStatus } from "./viewing_api.js";
 
 export interface PlayerOptions {
-  /** The URL of any host of the fleet, with no trailing slash. */
-  serverUrl: string;
+  /** The URL of any host of the fleet, or of several, with no trailing slash. */
+  serverUrl: string | string[];
   token: TokenSource;
   /** The reply to `GET /v1/films/{film_id}`. */
   film: ReadyFilm;
   positionS?: number;
+  /** Lets playback start anywhere in this range, where the wait is shortest. */
+  startRange?: SeekRange;
   /** A rendition id, or "auto" (the default). */
   quality?: string;
+  /** Replaces the film's default tracks. An id that the film lacks is ignored. */
+  tracks?: TrackSelection;
 }
 
-export interface PlayerStatus {
+export interface PlayerStatus extends EngineStatus, TrackSelection {
+  /** It is replaced if the film moves to another encoder profile. */
+  film: ReadyFilm;
+  /** Those of the film's renditions that this browser decodes, the best first. */
+  renditions: VideoRendition[];
+  /** Those of the film's tracks that can be selected. Native HLS has no bitmap subtitles. */
+  tracks: Track[];
   state: PlaybackState;
   positionS: number;
   bufferedEndS: number;
   /** The viewer's choice: a rendition id, or "auto". */
   quality: string;
-  /** The stated rendition. The buffer may still hold the previous one. */
-  rendition: string;
-  audioTrack?: string;
-  subtitleTrack?: string;
-  /** The latest retryable error since a segment arrived. It is the reason for the state `waiting`. */
-  refusal?: PlayheadError;
   /** The error that ended the viewing. */
   failure?: PlayheadError;
 }
 
-/** Browsers stop this far before the end of the buffer. */
-const EMPTY_BUFFER_S = 0.5;
+/** All that is replaced when the film or the way of playing it changes. */
+interface Session {
+  renditions: VideoRendition[];
+  selector: QualitySelector;
+  playhead: VideoPlayhead;
+  engine: Engine;
+  closing: AbortController;
+}
+
 const STATUS_EVENTS = ["play", "playing", "pause", "waiting", "canplay", "seeked", "ratechange", "timeupdate"];
+/** A browser may claim a codec and still fail on the stream, and only a transcode conceals damage. */
+const SOURCE_FAILURE_CODES = ["playback_failed", "source_damaged"];
+/** A device that sleeps may lose its decoder, so one failure within this time only restarts playback. */
+const RESTART_INTERVAL_MS = 30_000;
+const UPDATE_INTERVAL_MS = 500;
+const FILM_POLL_INTERVAL_MS = 1000;
 
 function checkId(kind: string, id: string, validIds: string[]): void {
   if (!validIds.includes(id)) {
@@ -41,99 +78,95 @@ function checkId(kind: string, id: string, validIds: string[]): void {
 }
 
 /**
- * Plays one film in a video element, and states every change of its playhead, whether that comes from this class, the
- * element's own controls or a script. It dispatches `change` when getStatus() may have a new value.
+ * Plays one film in a video element, and follows the element's own controls and scripts too. It dispatches `change`
+ * when getStatus() may have a new value.
  */
 export class Player extends EventTarget {
   readonly #video: HTMLVideoElement;
-  readonly #film: ReadyFilm;
-  readonly #selector: QualitySelector;
-  readonly #viewing: Viewing;
-  readonly #pipeline: MediaPipeline;
+  readonly #fleet: FleetClient;
   readonly #listeners = new AbortController();
-  readonly #damagedIndexes = new Set<number>();
-  /** The position until the video element has reached it. */
-  #startPositionS?: number;
-  #rendition: string;
-  #takeoverS = 0;
-  #stated: Pick<Playhead, "state" | "rate"> = { state: "waiting", rate: 1 };
-  #audioTrack?: string;
-  #subtitleTrack?: string;
-  #refusal?: PlayheadError;
+  #film: ReadyFilm;
+  #isNative = !Hls.isSupported();
+  #hasSourceFailed = false;
+  #restartedAtMs = -Infinity;
+  #session: Session;
+  #tracks: TrackSelection;
+  /** The target of an approximate seek while the proxy is asked for its seek point. */
+  #pendingSeek?: { positionS: number };
   #failure?: PlayheadError;
 
-  constructor(video: HTMLVideoElement, { serverUrl, token, film, positionS = 0, quality = "auto" }: PlayerOptions) {
+  /** Throws a PlayheadError with the code `unsupported_browser` if there is neither a media source nor native HLS. */
+  constructor(video: HTMLVideoElement, options: PlayerOptions) {
     super();
+    const { serverUrl, token, film, positionS = 0, startRange, quality = "auto", tracks } = options;
+    if (this.#isNative && !video.canPlayType("application/vnd.apple.mpegurl")) {
+      throw PlayheadError.createFatal("unsupported_browser", "the browser has no media source and no native HLS");
+    }
+    checkId("quality", quality, ["auto", ...film.renditions.map(({ id }) => id)]);
     this.#video = video;
     this.#film = film;
-    this.#startPositionS = this.#clampPosition(positionS);
-    this.#selector = new QualitySelector(film.renditions);
-    this.#setQuality(quality);
-    this.#rendition = this.#selector.selectRendition(undefined, 0, performance.now());
-    this.#audioTrack = film.tracks.find((track) => track.kind === "audio" && track.is_default)?.id;
-    this.#viewing = new Viewing({
-      serverUrl,
-      token,
-      filmId: film.film_id,
-      getPlayhead: () => this.#getPlayhead(),
-      onTransfer: (transfer) => this.#selector.recordTransfer(transfer),
-      onRefusal: (error) => this.#handleRefusal(error),
-      onFailure: (error) => this.#handleFailure(error),
-    });
-    this.#pipeline = new MediaPipeline(video, film, this.#viewing, {
-      getPositionS: () => this.#getPositionS(),
-      onSegmentLoaded: () => (this.#refusal = undefined),
-      onSegmentDamaged: (index) => this.#damagedIndexes.add(index),
-      onFailure: (error) => this.#handleFailure(error),
-    });
-    // These listeners precede those of hls.js, so its request after a seek carries the new generation.
+    this.#fleet = new FleetClient(serverUrl, token);
+    this.#tracks = selectInitialTracks(this.#listTracks(), tracks);
+    this.#session = this.#createSession(quality, positionS, startRange);
     this.#addListeners();
-    this.#pipeline.selectTracks(this.#audioTrack, this.#subtitleTrack);
-    this.#pipeline.start(this.#rendition);
   }
 
   getStatus(): PlayerStatus {
-    const positionS = this.#getPositionS();
+    const { renditions, selector, playhead, engine } = this.#session;
+    const positionS = this.#pendingSeek?.positionS ?? playhead.getPositionS();
     return {
-      state: this.#getState(),
+      ...engine.getStatus(),
+      ...this.#tracks,
+      film: this.#film,
+      renditions,
+      tracks: this.#listTracks(),
+      state: playhead.getState(),
       positionS,
-      bufferedEndS: this.#pipeline.getBufferedEndS(positionS),
-      quality: this.#selector.quality,
-      rendition: this.#rendition,
-      audioTrack: this.#audioTrack,
-      subtitleTrack: this.#subtitleTrack,
-      refusal: this.#refusal,
+      bufferedEndS: playhead.getBufferedEndS(positionS),
+      quality: selector.quality,
       failure: this.#failure,
     };
   }
 
   /** Asks the proxy what the state `waiting` waits for. Returns undefined if there is no answer. */
-  fetchWaitStatus(): Promise<WaitStatus | undefined> {
-    return this.#viewing.fetchWaitStatus();
+  async fetchWaitStatus(): Promise<WaitStatus | undefined> {
+    const baseUrl = this.#session.engine.getBaseUrl();
+    return baseUrl === undefined ? undefined : fetchWaitStatus(baseUrl);
   }
 
-  /** Unlike setting `currentTime`, this also works before the first segment has arrived. */
-  seek(positionS: number): void {
-    if (this.#video.readyState > HTMLMediaElement.HAVE_NOTHING) {
-      this.#video.currentTime = this.#clampPosition(positionS);
-      this.#startPositionS = undefined;
-    } else {
-      this.#startPositionS = this.#clampPosition(positionS);
-      this.#stateSeek();
-      this.#pipeline.restartAt(this.#startPositionS);
+  /**
+   * Unlike setting `currentTime`, this also works before the first segment has arrived. With a `range`, a target that is
+   * not buffered is replaced by the position in that range with the shortest wait.
+   */
+  seek(positionS: number, range?: SeekRange): void {
+    const { playhead, engine } = this.#session;
+    const targetS = playhead.clampPosition(positionS);
+    const baseUrl = engine.getBaseUrl();
+    this.#pendingSeek = undefined;
+    if (!range || baseUrl === undefined || playhead.getBufferedEndS(targetS) > targetS) {
+      engine.seek(targetS);
+      return;
     }
+    const pendingSeek = (this.#pendingSeek = { positionS: targetS });
+    const { rendition } = engine.getStatus();
+    void fetchSeekPoint(baseUrl, rendition, targetS, playhead.clampRange(targetS, range)).then((chosenS) => {
+      if (this.#pendingSeek === pendingSeek) {
+        this.seek(getSeekTargetS(targetS, chosenS));
+      }
+    });
+    this.#update();
   }
 
-  /** `quality` is a rendition id, or "auto". */
+  /** `quality` is the id of one of the status's `renditions`, or "auto". */
   selectQuality(quality: string): void {
-    this.#setQuality(quality);
-    this.#updateStatus();
+    checkId("quality", quality, ["auto", ...this.#session.renditions.map(({ id }) => id)]);
+    this.#session.selector.quality = quality;
+    this.#update();
   }
 
   selectAudioTrack(id: string): void {
     checkId("audio track", id, this.#listTrackIds("audio"));
-    this.#audioTrack = id;
-    this.#applyTracks();
+    this.#selectTracks({ audioTrack: id });
   }
 
   /** undefined turns subtitles off. */
@@ -141,150 +174,147 @@ export class Player extends EventTarget {
     if (id !== undefined) {
       checkId("subtitle track", id, this.#listTrackIds("subtitles"));
     }
-    this.#subtitleTrack = id;
-    this.#applyTracks();
+    this.#selectTracks({ subtitleTrack: id });
+  }
+
+  /** Continues with the browser's own HLS player. AirPlay needs that, because it hands a URL to the receiver. */
+  useNativePlayback(): void {
+    if (!this.#isNative) {
+      this.#isNative = true;
+      this.#replaceSession();
+    }
   }
 
   /** Closes the viewing and releases the video element. */
   destroy(): void {
     this.#listeners.abort();
-    this.#pipeline.destroy();
-    this.#viewing.close();
+    this.#closeSession();
   }
 
   #addListeners(): void {
     const { signal } = this.#listeners;
-    this.#video.addEventListener("seeking", () => this.#handleSeeking(), { signal });
     for (const name of STATUS_EVENTS) {
-      this.#video.addEventListener(name, () => this.#updateStatus(), { signal });
+      this.#video.addEventListener(name, () => this.#update(), { signal });
     }
     // The buffer and the throughput also change while the video element dispatches no event.
-    const timer = setInterval(() => this.#updateStatus(), 500);
+    const timer = setInterval(() => this.#update(), UPDATE_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
-    addEventListener("pagehide", () => this.#viewing.releaseViewing(), { signal });
-    // The timers of a hidden tab are throttled or suspended, so its viewing may have expired.
-    document.addEventListener("visibilitychange", () => document.hidden || void this.#viewing.statePlayhead(), {
-      signal,
-    });
+    addEventListener("pagehide", () => this.#closeSession(), { signal });
+    addEventListener("pageshow", ({ persisted }) => persisted && this.#replaceSession(), { signal });
   }
 
-  #setQuality(quality: string): void {
-    checkId("quality", quality, ["auto", ...this.#film.renditions.map(({ id }) => id)]);
-    this.#selector.quality = quality;
+  #createSession(quality: string, positionS: number, range?: SeekRange): Session {
+    const [video, film, closing] = [this.#video, this.#film, new AbortController()];
+    const renditions = rankRenditions(film).filter((rendition) => this.#canDecode(rendition));
+    const selector = new QualitySelector(renditions);
+    selector.quality = renditions.some(({ id }) => id === quality) ? quality : "auto";
+    const playhead = new VideoPlayhead(video, film.duration_s, positionS, range);
+    const engine = new (this.#isNative ? NativeEngine : MediaSourceEngine)({
+      video,
+      film,
+      fleet: this.#fleet,
+      playhead,
+      selector,
+      signal: closing.signal,
+      onChange: () => this.#update(),
+      onFailure: (error) => closing.signal.aborted || void this.#handleFailure(error),
+    });
+    engine.selectTracks(this.#tracks);
+    return { renditions, selector, playhead, engine, closing };
+  }
+
+  #closeSession(): void {
+    const { playhead, closing } = this.#session;
+    playhead.startPositionS = this.#pendingSeek?.positionS ?? playhead.getPositionS();
+    this.#pendingSeek = undefined;
+    closing.abort();
+  }
+
+  /** Releasing the media resets the video element, so its state from `before` is restored. */
+  #replaceSession(before: Pick<HTMLVideoElement, "paused" | "playbackRate"> = this.#video): void {
+    const { paused, playbackRate } = before;
+    this.#closeSession();
+    this.#session = this.#createSession(this.#session.selector.quality, this.#session.playhead.getPositionS());
+    this.#video.playbackRate = playbackRate;
+    if (!paused) {
+      this.#video.play().catch(() => undefined);
+    }
+    this.#update();
+  }
+
+  /** Every supported browser decodes the transcodes. */
+  #canDecode({ id, codecs }: VideoRendition): boolean {
+    if (id !== SOURCE_RENDITION) {
+      return true;
+    }
+    const type = `video/mp4; codecs="${codecs}"`;
+    const isSupported = this.#isNative ? this.#video.canPlayType(type) : Hls.getMediaSource()?.isTypeSupported(type);
+    return Boolean(isSupported) && !this.#hasSourceFailed;
+  }
+
+  #listTracks(): Track[] {
+    return this.#film.tracks.filter(({ is_bitmap }) => !(is_bitmap && this.#isNative));
   }
 
   #listTrackIds(kind: Track["kind"]): string[] {
-    return this.#film.tracks.filter((track) => track.kind === kind).map(({ id }) => id);
+    return this.#listTracks()
+      .filter((track) => track.kind === kind)
+      .map(({ id }) => id);
   }
 
-  #applyTracks(): void {
-    this.#pipeline.selectTracks(this.#audioTrack, this.#subtitleTrack);
-    this.#updateStatus();
+  #selectTracks(change: TrackSelection): void {
+    this.#tracks = { ...this.#tracks, ...change };
+    this.#session.engine.selectTracks(this.#tracks);
+    this.#update();
   }
 
-  #clampPosition(positionS: number): number {
-    if (!Number.isFinite(positionS)) {
-      throw new RangeError(`positionS is ${positionS}; expected a finite number`);
-    }
-    return Math.min(Math.max(positionS, 0), this.#film.duration_s);
-  }
-
-  #getPositionS(): number {
-    return this.#startPositionS ?? this.#clampPosition(this.#video.currentTime);
-  }
-
-  #getSecondsToStall(): number {
-    const positionS = this.#getPositionS();
-    const endS = this.#pipeline.getBufferedEndS(positionS);
-    return endS > positionS && endS > this.#film.duration_s - EMPTY_BUFFER_S ? Infinity : endS - positionS;
-  }
-
-  /** `waiting` outranks other viewers' work, so a seek inside the buffer does not state it. */
-  #getState(): PlaybackState {
-    const video = this.#video;
-    const isInterrupted = video.seeking || (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !video.ended);
-    if (isInterrupted && this.#getSecondsToStall() < EMPTY_BUFFER_S) {
-      return "waiting";
-    }
-    return video.paused || video.playbackRate === 0 ? "paused" : "playing";
-  }
-
-  #getPlayhead(): Playhead {
-    const positionS = this.#getPositionS();
-    const state = this.#getState();
-    return {
-      position_s: positionS,
-      state,
-      rate: this.#video.playbackRate || 1,
-      rendition: this.#rendition,
-      needed_from_s: state !== "waiting" && this.#takeoverS > positionS ? this.#takeoverS : undefined,
-    };
-  }
-
-  #handleSeeking(): void {
-    const isInitialSeek = Math.abs(this.#video.currentTime - (this.#startPositionS ?? Infinity)) < EMPTY_BUFFER_S;
-    this.#startPositionS = undefined;
-    if (!isInitialSeek) {
-      this.#stateSeek();
+  async #handleFailure(error: PlayheadError): Promise<void> {
+    const { rendition, displayedRendition } = this.#session.engine.getStatus();
+    // A decode error pauses the video element.
+    const before = { paused: this.#video.paused && !this.#video.error, playbackRate: this.#video.playbackRate };
+    this.#closeSession();
+    try {
+      if (error.body.reason === PROFILE_CHANGED) {
+        await this.#reloadFilm();
+      } else if (error.code === "playback_failed" && performance.now() > this.#restartedAtMs + RESTART_INTERVAL_MS) {
+        this.#restartedAtMs = performance.now();
+      } else if (
+        SOURCE_FAILURE_CODES.includes(error.code) &&
+        [rendition, displayedRendition].includes(SOURCE_RENDITION)
+      ) {
+        this.#hasSourceFailed = true;
+      } else {
+        throw error;
+      }
+      if (!this.#listeners.signal.aborted) {
+        this.#replaceSession(before);
+      }
+    } catch (cause) {
+      this.#failure = PlayheadError.from(cause);
+      this.destroy();
+      this.dispatchEvent(new Event("change"));
     }
   }
 
-  #stateSeek(): void {
-    this.#takeoverS = 0;
-    this.#refusal = undefined;
-    this.#viewing.advanceGeneration();
-    this.#updateStatus();
-  }
-
-  #handleRefusal(error: PlayheadError): void {
-    this.#refusal = error;
-    this.#selector.restrictRenditions(error.body.available_renditions ?? [], performance.now());
-    this.#updateStatus();
-  }
-
-  #handleFailure(error: PlayheadError): void {
-    this.#failure ??= error;
-    this.#startPositionS = this.#getPositionS();
-    this.destroy();
-    this.dispatchEvent(new Event("change"));
-  }
-
-  #updateStatus(): void {
-    if (this.#listeners.signal.aborted) {
-      return;
-    }
-    if (this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA && this.#startPositionS === 0) {
-      this.#startPositionS = undefined;
-    }
-    this.#updateRendition();
-    const playhead = this.#getPlayhead();
-    if (playhead.state !== this.#stated.state || playhead.rate !== this.#stated.rate) {
-      this.#stated = playhead;
-      void this.#viewing.statePlayhead();
-    }
-    if (playhead.state === "waiting") {
-      this.#skipDamagedSegment(playhead.position_s);
-    }
-    this.dispatchEvent(new Event("change"));
-  }
-
-  #updateRendition(): void {
-    const { quality } = this.#selector;
-    const secondsToStall = quality === "auto" || this.#getState() === "playing" ? this.#getSecondsToStall() : Infinity;
-    const rendition = this.#selector.selectRendition(this.#rendition, secondsToStall, performance.now());
-    if (rendition !== this.#rendition) {
-      this.#rendition = rendition;
-      // An automatic switch keeps the whole buffer, so no position is encoded or transferred twice.
-      this.#takeoverS = this.#clampPosition(this.#pipeline.findTakeoverS(this.#getPositionS(), rendition === quality));
-      this.#viewing.advanceGeneration();
-      void this.#pipeline.switchRendition(rendition, this.#takeoverS);
+  async #reloadFilm(): Promise<void> {
+    while (!this.#listeners.signal.aborted) {
+      const film = await this.#fleet.callApi<Film>(getFilmPath(this.#film.film_id));
+      if (film.state === "ready") {
+        this.#film = film;
+        this.#tracks = selectInitialTracks(this.#listTracks(), this.#tracks);
+        return;
+      }
+      if (film.failure) {
+        throw new PlayheadError(film.failure);
+      }
+      await sleepFor(FILM_POLL_INTERVAL_MS);
     }
   }
 
-  #skipDamagedSegment(positionS: number): void {
-    const index = Math.floor((positionS + EMPTY_BUFFER_S) / this.#film.segment_duration_s);
-    if (this.#damagedIndexes.delete(index)) {
-      this.seek((index + 1) * this.#film.segment_duration_s);
+  #update(): void {
+    if (!this.#session.closing.signal.aborted) {
+      this.#session.engine.update();
+      this.dispatchEvent(new Event("change"));
     }
   }
 }

@@ -1,8 +1,10 @@
-import type { VideoRendition } from "./api.js";
+import { SOURCE_RENDITION, type VideoRendition } from "./api.js";
 import type { Transfer } from "./viewing.js";
 
 /** Assumed until the first transfer has been measured. It selects 720p. */
 const INITIAL_BITS_PER_SECOND = 4_500_000;
+/** A wrong guess of `source` wastes no encoder, so more is assumed for it. */
+const INITIAL_SOURCE_BITS_PER_SECOND = 15_000_000;
 const TRANSFER_WINDOW_SIZE = 3;
 /** A transfer below both limits measures latency rather than throughput. */
 const MIN_TRANSFER_BYTES = 50_000;
@@ -13,19 +15,33 @@ const KEEP_UTILIZATION = 0.9;
 /** The buffer that must cover the start of a higher rendition's encoder. */
 const AUTOMATIC_UPSWITCH_BUFFER_S = 10;
 const MANUAL_UPSWITCH_BUFFER_S = 4;
-const RESTRICTION_DURATION_MS = 60_000;
+const EXCLUSION_DURATION_MS = 60_000;
+/** Automatic quality leaves a rendition that has stalled on its encoder this often within EXCLUSION_DURATION_MS. */
+const MAX_ENCODER_STALL_COUNT = 3;
 
-/** Selects the video rendition. Hold time is no input, so a slow swarm or encoder never starts another encoder. */
+/** Selects the video rendition. Hold time is no input, so a slow swarm never starts another encoder. */
 export class QualitySelector {
-  /** A rendition id, or "auto". */
-  quality = "auto";
   readonly #renditions: VideoRendition[];
+  #quality = "auto";
   #transfers: Transfer[] = [];
-  #restriction?: { renditions: VideoRendition[]; endsAtMs: number };
+  #encoderStalls: { rendition: string; timeMs: number }[] = [];
+  /** The time until which each rendition is avoided. */
+  readonly #exclusions = new Map<string, number>();
 
   /** `renditions` is ordered from the highest quality to the lowest. */
   constructor(renditions: VideoRendition[]) {
     this.#renditions = renditions;
+  }
+
+  /** A rendition id, or "auto". */
+  get quality(): string {
+    return this.#quality;
+  }
+
+  /** An excluded rendition that the viewer selects is tried again. */
+  set quality(quality: string) {
+    this.#quality = quality;
+    this.#exclusions.delete(quality);
   }
 
   /** A long transfer replaces the earlier ones, so a drop in bandwidth is detected before that transfer ends. */
@@ -39,33 +55,87 @@ export class QualitySelector {
 
   /** Limits the selection for a while to the renditions that an overloaded proxy offers, if it offers any. */
   restrictRenditions(availableIds: string[], nowMs: number): void {
-    const renditions = this.#renditions.filter(({ id }) => availableIds.includes(id));
-    if (renditions.length > 0) {
-      this.#restriction = { renditions, endsAtMs: nowMs + RESTRICTION_DURATION_MS };
+    if (this.#renditions.some(({ id }) => availableIds.includes(id))) {
+      this.#exclusions.clear();
+      this.#excludeRenditions(({ id }) => !availableIds.includes(id), nowMs);
+    }
+  }
+
+  /** Returns to `previousId` for a while, unless the switch to `nextId` was forced by the link or by a refusal. */
+  abandonSwitch(previousId: string, nextId: string, nowMs: number): void {
+    const getDirection = (id: string): number => Math.sign(this.#getRank(id) - this.#getRank(previousId));
+    if ((getDirection(nextId) < 0 || nextId === this.#quality) && !this.#isExcluded(previousId, nowMs)) {
+      this.#excludeRenditions(({ id }) => getDirection(id) === getDirection(nextId), nowMs);
+    }
+  }
+
+  /** Call it for each second in which playback stalls because the encoder of `rendition` is behind. */
+  recordEncoderStall(rendition: string, nowMs: number): void {
+    this.#encoderStalls = [...this.#encoderStalls, { rendition, timeMs: nowMs }].filter(
+      (stall) => stall.rendition === rendition && stall.timeMs > nowMs - EXCLUSION_DURATION_MS,
+    );
+    const rank = this.#getRank(rendition);
+    const isLowest = rank === this.#renditions.length - 1;
+    if (this.#encoderStalls.length >= MAX_ENCODER_STALL_COUNT && this.#quality === "auto" && !isLowest) {
+      // `source` needs no encoder, so it stays a candidate.
+      this.#excludeRenditions(
+        ({ id }) => id === rendition || (id !== SOURCE_RENDITION && this.#getRank(id) < rank),
+        nowMs,
+      );
     }
   }
 
   /** `secondsToStall` is the time for which the buffer lasts: Infinity if playback does not consume it. */
   selectRendition(currentId: string | undefined, secondsToStall: number, nowMs: number): string {
-    const allowed =
-      this.#restriction && nowMs < this.#restriction.endsAtMs ? this.#restriction.renditions : this.#renditions;
-    const manual = this.#renditions.find(({ id }) => id === this.quality);
-    const throughput = this.#estimateBitsPerSecond();
-    const limit = manual?.bits_per_second ?? SELECT_UTILIZATION * throughput;
-    const best = allowed.find((rendition) => rendition.bits_per_second <= limit) ?? allowed[allowed.length - 1];
-    const current = allowed.find(({ id }) => id === currentId);
+    const manual = this.#renditions.find(({ id }) => id === this.#quality);
+    const candidates = this.#listCandidates(manual, nowMs);
+    const fitsLink = (rendition: VideoRendition, utilization: number): boolean =>
+      rendition.bits_per_second <= (manual?.bits_per_second ?? utilization * this.#estimateBitsPerSecond(rendition));
+    const best =
+      candidates.find((rendition) => rendition === manual) ??
+      candidates.find((rendition) => fitsLink(rendition, SELECT_UTILIZATION)) ??
+      candidates[candidates.length - 1];
+    const current = candidates.find(({ id }) => id === currentId);
     if (!current) {
       return best.id;
     }
     const shouldSwitch =
-      best.bits_per_second > current.bits_per_second
+      this.#getRank(best.id) < this.#getRank(current.id)
         ? secondsToStall >= (manual ? MANUAL_UPSWITCH_BUFFER_S : AUTOMATIC_UPSWITCH_BUFFER_S)
-        : manual !== undefined || current.bits_per_second > KEEP_UTILIZATION * throughput;
+        : manual !== undefined || !fitsLink(current, KEEP_UTILIZATION);
     return shouldSwitch ? best.id : current.id;
   }
 
-  #estimateBitsPerSecond(): number {
+  /** A transcode with more bits than `source` is worse in every way, so only the viewer may select it. */
+  #listCandidates(manual: VideoRendition | undefined, nowMs: number): VideoRendition[] {
+    const available = this.#renditions.filter(({ id }) => !this.#isExcluded(id, nowMs));
+    const allowed = available.length > 0 ? available : this.#renditions;
+    const source = allowed.find(({ id }) => id === SOURCE_RENDITION);
+    return source && !manual
+      ? allowed.filter((rendition) => rendition === source || rendition.bits_per_second < source.bits_per_second)
+      : allowed;
+  }
+
+  #excludeRenditions(isAffected: (rendition: VideoRendition) => boolean, nowMs: number): void {
+    for (const { id } of this.#renditions.filter(isAffected)) {
+      this.#exclusions.set(id, nowMs + EXCLUSION_DURATION_MS);
+    }
+  }
+
+  #isExcluded(id: string, nowMs: number): boolean {
+    return nowMs < (this.#exclusions.get(id) ?? -Infinity);
+  }
+
+  /** 0 is the highest quality. */
+  #getRank(renditionId: string): number {
+    return this.#renditions.findIndex(({ id }) => id === renditionId);
+  }
+
+  #estimateBitsPerSecond({ id }: VideoRendition): number {
+    if (this.#transfers.length === 0) {
+      return id === SOURCE_RENDITION ? INITIAL_SOURCE_BITS_PER_SECOND : INITIAL_BITS_PER_SECOND;
+    }
     const sumField = (key: keyof Transfer): number => this.#transfers.reduce((sum, transfer) => sum + transfer[key], 0);
-    return this.#transfers.length > 0 ? (8 * sumField("byteCount")) / sumField("durationS") : INITIAL_BITS_PER_SECOND;
+    return (8 * sumField("byteCount")) / sumField("durationS");
   }
 }

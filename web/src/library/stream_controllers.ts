@@ -1,38 +1,67 @@
 import Hls, { AudioStreamController, SubtitleStreamController } from "hls.js";
 import type { BaseStreamController, HlsConfig, Level, MediaFragment } from "hls.js";
 
-/** The proxy rounds a stated position to a segment with the same tolerance. */
-const POSITION_TOLERANCE_S = 1e-6;
-/** Browsers report the end of a buffered segment a few microseconds early. */
-const BUFFER_TOLERANCE_S = 1e-4;
+export interface SegmentRequest {
+  /** The segment that hls.js would load. */
+  proposedIndex: number;
+  /** The end of the track's buffered range at the playhead, or the playhead. */
+  bufferedEndS: number;
+}
+
+export interface SegmentSelector {
+  /** Returns the segment of an audio or subtitle track to load. */
+  selectTrackIndex: (request: SegmentRequest) => number;
+  /** Returns undefined to load no video now. */
+  selectVideoIndex: (request: SegmentRequest) => number | undefined;
+  /** Called when hls.js has dropped a segment because it could not be decoded after the previous one. */
+  onVideoDropped: () => void;
+}
 
 // eslint-disable-next-line @typescript-eslint/no-explicit-any -- TypeScript requires this signature of a mixin's base.
 type ControllerClass = new (...parameters: any[]) => BaseStreamController;
 
-function skipPassedSegments<Base extends ControllerClass>(
+function overrideSelection<Base extends ControllerClass>(
   base: Base,
-  findFirstIndex: (bufferedEndS: number) => number,
+  selectIndex: (request: SegmentRequest) => number | undefined,
+  onBacktrack?: () => void,
 ): Base {
   return class extends base {
-    protected override loadFragment(fragment: MediaFragment, level: Level, targetBufferTime: number): void {
-      const index = Math.max(fragment.sn, findFirstIndex(targetBufferTime));
-      // When the init segment of another rendition arrives, hls.js 1.7 aborts this request and does not repeat it.
-      this.initFragmentLoader.abort();
-      super.loadFragment(level.details?.fragments.at(index) ?? fragment, level, targetBufferTime);
+    /** hls.js 1.7 keeps an audio segment that waits for the first video segment, and then never finishes the next. */
+    override stopLoad(): void {
+      super.stopLoad();
+      this.resetLoadingState();
+    }
+
+    protected override loadFragment(proposed: MediaFragment, level: Level, targetBufferTime: number): void {
+      if (this.backtrackFragment) {
+        this.backtrackFragment = undefined;
+        this.couldBacktrack = false;
+        onBacktrack?.();
+      }
+      const index = selectIndex({ proposedIndex: proposed.sn, bufferedEndS: targetBufferTime });
+      const fragment = index === undefined ? undefined : level.details?.fragments.at(index);
+      if (fragment) {
+        if (fragment.sn < proposed.sn) {
+          // hls.js does not load a segment again that it has buffered once.
+          this.fragmentTracker.removeFragment(fragment);
+        }
+        // When the init segment of another rendition arrives, hls.js 1.7 aborts this request and does not repeat it.
+        this.initFragmentLoader.abort();
+        super.loadFragment(fragment, level, targetBufferTime);
+      }
     }
   };
 }
 
 /**
- * Returns hls.js controllers that never request a segment before the playhead or the end of the buffer, where runs
- * begin. Unmodified, they request the previous segment near a boundary, and for subtitles after every seek.
+ * Returns hls.js controllers that load the segments which `selector` names. Unmodified, they request the segment before
+ * the playhead near a boundary, which no run covers, and find a keyframe only by loading backward one segment at a time.
  */
-export function createStreamControllers(segmentDurationS: number, getPositionS: () => number): Partial<HlsConfig> {
-  const findFirstIndex = (bufferedEndS: number): number =>
-    Math.floor(Math.max(getPositionS() + POSITION_TOLERANCE_S, bufferedEndS + BUFFER_TOLERANCE_S) / segmentDurationS);
+export function createStreamControllers(selector: SegmentSelector): Partial<HlsConfig> {
+  const { selectTrackIndex, selectVideoIndex, onVideoDropped } = selector;
   return {
-    streamController: skipPassedSegments(Hls.DefaultConfig.streamController, findFirstIndex),
-    audioStreamController: skipPassedSegments(AudioStreamController, findFirstIndex),
-    subtitleStreamController: skipPassedSegments(SubtitleStreamController, findFirstIndex),
+    streamController: overrideSelection(Hls.DefaultConfig.streamController, selectVideoIndex, onVideoDropped),
+    audioStreamController: overrideSelection(AudioStreamController, selectTrackIndex),
+    subtitleStreamController: overrideSelection(SubtitleStreamController, selectTrackIndex),
   };
 }

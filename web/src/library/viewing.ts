@@ -1,13 +1,16 @@
 import {
+  callApi,
   checkResponse,
+  getRetryDelayMs,
   HELD_REQUEST_TIMEOUT_MS,
   PlayheadError,
-  requestJson,
-  resolveToken,
+  PROFILE_CHANGED,
+  RETRY_DELAY_MS,
   sleepFor,
-  type TokenSource,
-  type WaitStatus,
+  type SeekRange,
 } from "./api.js";
+import type { FleetClient } from "./fleet_client.js";
+import { closeViewing, openViewing, type OpenRequest } from "./viewing_api.js";
 
 export type PlaybackState = "playing" | "paused" | "waiting";
 
@@ -26,11 +29,14 @@ export interface Transfer {
 }
 
 export interface ViewingOptions {
-  serverUrl: string;
-  token: TokenSource;
+  fleet: FleetClient;
   filmId: string;
   /** Called when a statement is sent, so a retry never states an old position. */
   getPlayhead: () => Playhead;
+  /** Returns the range in which the viewing may open, or undefined to open it exactly at the playhead. */
+  getStartRange: () => SeekRange | undefined;
+  /** Called with the position that the proxy chose. */
+  onOpened: (positionS: number) => void;
   /** Called for each chunk of a video segment, with one object for all chunks of a response. */
   onTransfer: (transfer: Transfer) => void;
   /** Called for each error that will be retried. */
@@ -56,14 +62,10 @@ const STATEMENT_TIMEOUT_MS = 2000;
 const SCRUB_INTERVAL_MS = 150;
 /** A majority of the viewing's hosts counts as lost when no statement has been acknowledged for this time. */
 const REOPEN_TIMEOUT_MS = 5000;
-const RETRY_DELAY_MS = 250;
-const MAX_RETRY_DELAY_MS = 4000;
 
-const CLOSED_CODES = ["viewing_closed", "not_found"];
-
-/** Exponential backoff with jitter, so the viewers of a failed host do not retry in step. */
-function getRetryDelayMs(retryCount: number): number {
-  return Math.min(RETRY_DELAY_MS * 2 ** retryCount, MAX_RETRY_DELAY_MS) * (0.5 + Math.random() / 2);
+/** A viewing that is lost this way can be replaced, and its playlists and init segments stay valid. */
+function isReplaceable({ code, body }: PlayheadError): boolean {
+  return code === "not_found" || (code === "viewing_closed" && body.reason !== PROFILE_CHANGED);
 }
 
 /**
@@ -74,25 +76,30 @@ function getRetryDelayMs(retryCount: number): number {
  */
 export class Viewing {
   readonly #options: ViewingOptions;
-  readonly #serverUrls: Set<string>;
+  readonly #closing = new AbortController();
   #opened?: OpenedViewing;
   #jumpCount = 0;
   #sequence = 0;
   #lastJumpAtMs = -Infinity;
   #scrubEndsAtMs = 0;
   #isStatementDue = false;
-  #isClosed = false;
   #delivery?: Promise<void>;
   #heartbeat?: ReturnType<typeof setTimeout>;
   readonly #requests = new Set<AbortController>();
 
   constructor(options: ViewingOptions) {
     this.#options = options;
-    this.#serverUrls = new Set([options.serverUrl]);
+  }
+
+  get #isClosed(): boolean {
+    return this.#closing.signal.aborted;
   }
 
   /** Resolves once the current playhead is acknowledged, or the viewing has ended. The first call opens the viewing. */
   statePlayhead(): Promise<void> {
+    if (this.#isClosed) {
+      return Promise.resolve();
+    }
     this.#isStatementDue = true;
     return (this.#delivery ??= this.#deliverStatements());
   }
@@ -135,7 +142,7 @@ export class Viewing {
           break;
         }
         const error = PlayheadError.from(cause);
-        await this.#recoverFromRefusal(opened, error);
+        await this.#recoverFromRefusal(opened, error, path.endsWith(".vtt"));
         await earliestRetry;
         if (error.code === "not_planned") {
           break;
@@ -145,24 +152,21 @@ export class Viewing {
     return undefined;
   }
 
-  /** Returns undefined if no viewing is open or its host does not answer. */
-  async fetchWaitStatus(): Promise<WaitStatus | undefined> {
-    const request = { timeoutMs: STATEMENT_TIMEOUT_MS };
-    return this.#opened && requestJson<WaitStatus>(`${this.#opened.activeUrl}/status`, request).catch(() => undefined);
+  /** Returns the base URL that acknowledged the latest statement, or undefined while no viewing is open. */
+  getBaseUrl(): string | undefined {
+    return this.#opened?.activeUrl;
   }
 
   close(): void {
-    this.#isClosed = true;
+    this.#closing.abort();
     clearTimeout(this.#heartbeat);
     this.#abortRequests();
-    this.releaseViewing();
+    this.#releaseViewing();
   }
 
-  /** Frees the viewing's encoders, even while the page unloads. The next statement opens a new viewing. */
-  releaseViewing(): void {
+  #releaseViewing(): void {
     if (this.#opened) {
-      // A viewing that does not get this request expires.
-      fetch(this.#opened.activeUrl, { method: "DELETE", keepalive: true }).catch(() => undefined);
+      closeViewing(this.#opened.activeUrl);
       this.#opened = undefined;
     }
   }
@@ -209,12 +213,15 @@ export class Viewing {
     }
   }
 
-  async #recoverFromRefusal(opened: OpenedViewing, error: PlayheadError): Promise<void> {
-    if (!error.body.retryable && !CLOSED_CODES.includes(error.code)) {
+  /** Playback does not wait for subtitles, so their refusals are not reported. */
+  async #recoverFromRefusal(opened: OpenedViewing, error: PlayheadError, isSubtitle: boolean): Promise<void> {
+    if (!error.body.retryable && !isReplaceable(error)) {
       throw error;
     }
     opened.restateToken = error.body.restate_token ?? opened.restateToken;
-    this.#options.onRefusal(error);
+    if (!isSubtitle) {
+      this.#options.onRefusal(error);
+    }
     await this.statePlayhead();
     if (!error.body.retryable && this.#opened === opened) {
       throw error;
@@ -237,7 +244,7 @@ export class Viewing {
     } while (this.#hasStatementToSend());
     this.#delivery = undefined;
     if (this.#isClosed) {
-      this.releaseViewing();
+      this.#releaseViewing();
     } else {
       const isWaiting = this.#options.getPlayhead().state === "waiting";
       const intervalMs = isWaiting ? WAITING_HEARTBEAT_INTERVAL_MS : HEARTBEAT_INTERVAL_MS;
@@ -267,10 +274,13 @@ export class Viewing {
         return true;
       } catch (cause) {
         const error = PlayheadError.from(cause);
-        if (CLOSED_CODES.includes(error.code)) {
+        if (isReplaceable(error)) {
           break;
         }
-        this.#reportRefusal(error);
+        if (!error.body.retryable) {
+          throw error;
+        }
+        this.#options.onRefusal(error);
         opened.restateToken = error.body.restate_token ?? opened.restateToken;
         if (error.code !== "restate_required") {
           url = baseUrls[(baseUrls.indexOf(url) + 1) % baseUrls.length];
@@ -288,7 +298,7 @@ export class Viewing {
       sequence: this.#sequence,
       restate_token: opened.restateToken,
     };
-    const reply = await requestJson<{ restate_token?: string }>(`${url}/playhead`, { method: "PUT", body, timeoutMs });
+    const reply = await callApi<{ restate_token?: string }>(`${url}/playhead`, { method: "PUT", body, timeoutMs });
     opened.restateToken = reply.restate_token;
     if (url !== opened.activeUrl) {
       opened.activeUrl = url;
@@ -296,43 +306,22 @@ export class Viewing {
     }
   }
 
-  /** Tries every host seen so far, because the one that served the page may be among those lost. */
   async #openViewing(): Promise<void> {
-    this.releaseViewing();
-    for (let failureCount = 0; !this.#isClosed; failureCount += 1) {
-      try {
-        await this.#postViewing([...this.#serverUrls][failureCount % this.#serverUrls.size]);
-        return;
-      } catch (error) {
-        this.#reportRefusal(PlayheadError.from(error));
-        await sleepFor(getRetryDelayMs(Math.floor(failureCount / this.#serverUrls.size)));
-      }
+    this.#releaseViewing();
+    const { fleet, filmId, getPlayhead, getStartRange, onOpened, onRefusal } = this.#options;
+    let [jumpCount, state] = [0, "waiting"];
+    const createRequest = (): OpenRequest => {
+      const playhead = getPlayhead();
+      [jumpCount, state] = [this.#jumpCount, playhead.state];
+      return { filmId, positionS: playhead.position_s, range: getStartRange(), rendition: playhead.rendition };
+    };
+    const reply = await openViewing(fleet, createRequest, onRefusal, this.#closing.signal);
+    if (reply) {
+      const baseUrls = reply.base_urls;
+      this.#opened = { baseUrls, activeUrl: baseUrls[0], generationOffset: reply.generation - jumpCount };
+      this.#isStatementDue ||= state !== "waiting";
+      this.#abortRequests();
+      onOpened(reply.position_s);
     }
-  }
-
-  async #postViewing(serverUrl: string): Promise<void> {
-    const token = await resolveToken(this.#options.token);
-    const jumpCount = this.#jumpCount;
-    const { position_s, rendition, state } = this.#options.getPlayhead();
-    const reply = await requestJson<{ generation: number; base_urls: string[] }>(`${serverUrl}/v1/viewings`, {
-      method: "POST",
-      body: { film_id: this.#options.filmId, position_s, rendition },
-      token,
-    });
-    const baseUrls = reply.base_urls;
-    this.#opened = { baseUrls, activeUrl: baseUrls[0], generationOffset: reply.generation - jumpCount };
-    for (const url of baseUrls) {
-      this.#serverUrls.add(url.slice(0, url.lastIndexOf("/v1/")));
-    }
-    this.#isStatementDue ||= state !== "waiting";
-    this.#abortRequests();
-  }
-
-  /** Throws `error` if it is not retryable. */
-  #reportRefusal(error: PlayheadError): void {
-    if (!error.body.retryable) {
-      throw error;
-    }
-    this.#options.onRefusal(error);
   }
 }

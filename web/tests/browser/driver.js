@@ -1,10 +1,20 @@
-/** Drives the pages as a user does, and observes the decoded picture and sound of the film from test_browser.py. */
+/** Drives the pages as a user does, and observes the decoded picture and sound of a numbered film. */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import puppeteer from "puppeteer-core";
 
-const FRAME_RATE = 24;
+export const FRAME_RATE = 24;
+/** The page's tolerance in a film of up to 1,000 s. */
+const SEEK_TOLERANCE_S = 2;
+const SEEK_THUMB_WIDTH = 14;
 const TIMEOUT_MS = 90_000;
+export const SEGMENT_PATH_PATTERN = /\/(\d+p|source)\/(\d+)\.m4s.*/;
+
+export const VIEWPORTS = {
+  desktop: { width: 1100, height: 780 },
+  phone: { width: 375, height: 667, isMobile: true, hasTouch: true },
+  landscape: { width: 667, height: 331, isMobile: true, hasTouch: true },
+};
 
 const LAUNCH_OPTIONS = {
   chromium: {
@@ -30,9 +40,14 @@ const LAUNCH_OPTIONS = {
   },
 };
 
-export function launchBrowser(name) {
-  const executablePath = execFileSync("which", [name], { encoding: "utf8" }).trim();
-  return puppeteer.launch({ ...LAUNCH_OPTIONS[name], executablePath, defaultViewport: { width: 1100, height: 780 } });
+export function launchBrowser({ browser, device, server_url }) {
+  return puppeteer.launch({
+    ...LAUNCH_OPTIONS[browser],
+    executablePath: execFileSync("which", [browser], { encoding: "utf8" }).trim(),
+    defaultViewport: VIEWPORTS[device],
+    // The certificate of a test is self-signed.
+    acceptInsecureCerts: server_url.startsWith("https:"),
+  });
 }
 
 /** Runs in the page. Records each presented frame with the number that its 16 blocks along the top edge encode. */
@@ -43,6 +58,12 @@ function installFrameRecorder() {
     context.drawImage(frame, 0, 0, frame.displayWidth, 4, 0, 0, 16, 1);
     const { data } = context.getImageData(0, 0, 16, 1);
     return Array.from({ length: 16 }).reduce((number, _, bit) => number + (data[4 * bit] > 127 ? 2 ** bit : 0), 0);
+  };
+  window.readShownFrameNumber = () => {
+    const frame = new VideoFrame(document.querySelector("video"));
+    const number = readFrameNumber(frame);
+    frame.close();
+    return number;
   };
   const recordFrames = (video) =>
     video.requestVideoFrameCallback((_, { mediaTime, expectedDisplayTime, height }) => {
@@ -55,6 +76,9 @@ function installFrameRecorder() {
       frame.close();
       window.presentedFrames.push({ number, pictureTime, mediaTime, expectedDisplayTime, height });
     });
+  // The pictures of a plain link on another host can be read only with CORS.
+  const enableCors = () => document.querySelector("video:not([crossorigin])")?.setAttribute("crossorigin", "anonymous");
+  new MutationObserver(enableCors).observe(document, { childList: true, subtree: true });
   document.addEventListener("loadstart", ({ target }) => recordFrames(target), { capture: true });
 }
 
@@ -64,12 +88,15 @@ export class Driver {
   statements = [];
   /** The URL of each video segment that was served. */
   segmentUrls = [];
+  /** The answer to the page's prompts. */
+  promptText;
 
   constructor(page, parameters) {
     this.page = page;
     this.parameters = parameters;
     page.setDefaultTimeout(TIMEOUT_MS);
     page.on("pageerror", (error) => this.pageErrors.push(error));
+    page.on("dialog", (dialog) => void dialog.accept(this.promptText));
     page.on("response", (response) => {
       const request = response.request();
       const body = parameters.browser === "chromium" && request.method() === "PUT" ? request.postData() : "";
@@ -82,7 +109,7 @@ export class Driver {
       );
       if (body) {
         this.statements.push(JSON.parse(body));
-      } else if (response.ok() && /p\/\d+\.m4s/.test(request.url())) {
+      } else if (response.ok() && SEGMENT_PATH_PATTERN.test(request.url())) {
         this.segmentUrls.push(request.url());
       }
     });
@@ -93,26 +120,63 @@ export class Driver {
     await this.page.goto(this.parameters.server_url + path);
   }
 
-  async openWindow() {
-    const context = await this.page.browser().createBrowserContext();
+  /** A window has its own storage, and a tab shares this one's. */
+  async openWindow(isTab = false) {
+    const context = isTab ? this.page.browserContext() : await this.page.browser().createBrowserContext();
     return Object.assign(new Driver(await context.newPage(), this.parameters), { pageErrors: this.pageErrors });
   }
 
+  openFilmPage() {
+    return this.openPage(`/#token=${this.parameters.viewer_token}&film=${this.parameters.film_id}`);
+  }
+
+  openOperatorPage(view = "activity") {
+    return this.openPage(`/operator#token=${this.parameters.admin_token}&view=${view}`);
+  }
+
   async openFilm(quality) {
-    await this.openPage(`/#token=${this.parameters.viewer_token}&film=${this.parameters.film_id}`);
+    await this.openFilmPage();
     await this.selectMenuItem("Quality", quality);
     await this.waitForPlayback(0);
   }
 
-  async selectMenuItem(menu, item) {
-    await this.page.waitForSelector(`button[aria-label="${menu}"]`);
-    await this.page.focus(`button[aria-label="${menu}"]`);
-    await this.page.keyboard.press("Enter");
-    await this.page.locator(`[role="menu"] ::-p-text(${item})`).click();
+  /** Taps on a phone, and clicks elsewhere. */
+  async press(selector) {
+    const element = await this.page.waitForSelector(selector, { visible: true });
+    await (this.page.viewport().hasTouch ? element.tap() : element.click());
   }
 
-  waitForText(text) {
-    return this.page.waitForFunction((expected) => document.body.innerText.includes(expected), {}, text);
+  async showControls() {
+    const box = await (await this.page.waitForSelector(".stage")).boundingBox();
+    const [x, y] = [box.x + 20 + Math.random(), box.y + 20];
+    await (this.page.viewport().hasTouch ? this.page.touchscreen.tap(x, y) : this.page.mouse.move(x, y));
+    await this.page.waitForSelector(".controls", { visible: true });
+  }
+
+  async pressControl(label) {
+    await this.showControls();
+    await this.press(`.controls button[aria-label="${label}"]`);
+  }
+
+  async clickSeekBar(share) {
+    await this.showControls();
+    const { x, y, width, height } = await (await this.page.$(".seek-bar")).boundingBox();
+    const point = [x + SEEK_THUMB_WIDTH / 2 + share * (width - SEEK_THUMB_WIDTH), y + height / 2];
+    await (this.page.viewport().hasTouch ? this.page.touchscreen.tap(...point) : this.page.mouse.click(...point));
+  }
+
+  async selectMenuItem(menu, item) {
+    await this.pressControl(menu);
+    await this.press(`[role="menu"] ::-p-text(${item})`);
+  }
+
+  waitForText(text, selector = "body") {
+    const hasText = (expected, scope) => document.querySelector(scope)?.innerText.includes(expected);
+    return this.page.waitForFunction(hasText, { polling: 20 }, text, selector);
+  }
+
+  listTexts(selector) {
+    return this.page.$$eval(selector, (elements) => elements.map(({ innerText }) => innerText));
   }
 
   /** Returns the frames since the previous call. */
@@ -148,11 +212,18 @@ export class Driver {
     return this.page.$eval("video", (video) => video.currentTime);
   }
 
-  /** Presses the digit key that seeks to `tenths` of the film. */
+  seekExactly(positionS) {
+    return this.page.$eval("video", (video, timeS) => (video.currentTime = timeS), positionS);
+  }
+
+  /** Presses the digit key that seeks to about `tenths` of the film, and returns the first frames there. */
   async seekAndPlay(tenths) {
+    const startS = (this.parameters.duration_s * tenths) / 10 - SEEK_TOLERANCE_S;
     await this.takeFrames();
     await this.page.keyboard.press(String(tenths));
-    await this.waitForPlayback((this.parameters.duration_s * tenths) / 10);
+    return (await this.waitForPlayback(startS)).filter(
+      ({ mediaTime }) => mediaTime >= startS && mediaTime < startS + 10,
+    );
   }
 
   /** Returns the frames until a second after the first of that height. */
@@ -213,15 +284,13 @@ export class Driver {
     );
   }
 
-  /** `createBody` gets the query parameters. */
+  /** `createBody` gets the URL, and returns undefined to let the request pass. */
   async mockReplies(urlPattern, status, createBody) {
     await this.page.setRequestInterception(true);
     this.page.on("request", (request) => {
-      if (!urlPattern.test(request.url())) {
-        return request.continue();
-      }
-      const body = JSON.stringify(createBody(new URL(request.url()).searchParams));
-      return request.respond({ status, contentType: "application/json", body });
+      const body = urlPattern.test(request.url()) && createBody(new URL(request.url()));
+      const reply = { status, contentType: "application/json", body: JSON.stringify(body) };
+      return body ? request.respond(reply, 1) : request.continue({}, 0);
     });
   }
 
@@ -232,7 +301,10 @@ export class Driver {
     );
   }
 
-  saveScreenshot(name) {
-    return this.page.screenshot({ path: `${this.parameters.output_directory}/${name}.png` });
+  /** Also checks that nothing is wider than the screen. */
+  async saveScreenshot(name) {
+    await this.page.screenshot({ path: `${this.parameters.output_directory}/${name}.png` });
+    const width = await this.page.evaluate(() => document.documentElement.scrollWidth);
+    assert.ok(width <= this.page.viewport().width, `the page is ${width} px wide`);
   }
 }

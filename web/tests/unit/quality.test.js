@@ -64,3 +64,45 @@ test("uses the best available rendition during an overload, and returns afterwar
   assert.equal(selector.selectRendition("480p", 30, 59_000), "480p");
   assert.equal(selector.selectRendition("480p", 30, 61_000), "1080p");
 });
+
+function createSourceSelector(sourceBitsPerSecond, linkBitsPerSecond) {
+  const selector = new QualitySelector([{ id: "source", bits_per_second: sourceBitsPerSecond }, ...LADDER]);
+  if (linkBitsPerSecond) {
+    selector.recordTransfer({ byteCount: linkBitsPerSecond / 8, durationS: 1 });
+  }
+  return selector;
+}
+
+test("starts with an ordinary source, and with 720p for a disc's bitrate", () => {
+  assert.equal(createSourceSelector(8e6).selectRendition(undefined, 0, 0), "source");
+  assert.equal(createSourceSelector(30e6).selectRendition(undefined, 0, 0), "720p");
+});
+
+test("never selects a transcode with at least the bits of the source, from any rendition on any link", () => {
+  for (const sourceBitsPerSecond of [0.5e6, 1.4e6, 3.3e6, 30e6]) {
+    for (const linkBitsPerSecond of [0.1e6, 1e6, 2.1e6, 4.2e6, 8e6, 1e9]) {
+      for (const currentId of [undefined, "source", ...LADDER.map(({ id }) => id)]) {
+        const id = createSourceSelector(sourceBitsPerSecond, linkBitsPerSecond).selectRendition(currentId, 30, 0);
+        const transcode = LADDER.find((rendition) => rendition.id === id);
+        assert.ok(!transcode || transcode.bits_per_second < sourceBitsPerSecond);
+        assert.ok(!transcode || sourceBitsPerSecond > 0.7 * linkBitsPerSecond);
+      }
+    }
+  }
+});
+
+test("the viewer may select a transcode with more bits than the source", () => {
+  const selector = createSourceSelector(1e6, 1e9);
+  selector.quality = "1080p";
+  assert.equal(selector.selectRendition("source", 30, 0), "1080p");
+});
+
+test("leaves a rendition after three seconds of stalls on its encoder", () => {
+  const selector = createSelector(50e6);
+  const selections = [0, 1000, 2000].map((nowMs) => {
+    selector.recordEncoderStall("1080p", nowMs);
+    return selector.selectRendition("1080p", 0, nowMs);
+  });
+  assert.deepEqual(selections, ["1080p", "1080p", "720p"]);
+  assert.equal(selector.selectRendition("720p", 30, 63_000), "1080p");
+});

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { FleetClient } from "../../src/library/fleet_client.ts";
 import { Viewing } from "../../src/library/viewing.ts";
 
 const SEGMENT_PATH = "720p/3.m4s";
@@ -30,10 +31,11 @@ async function openViewing(context) {
   });
   const playhead = { position_s: 6, state: "waiting", rate: 1, rendition: "720p" };
   const viewing = new Viewing({
-    serverUrl: "http://a",
-    token: "token",
+    fleet: new FleetClient("http://a", "token"),
     filmId: "film",
     getPlayhead: () => playhead,
+    getStartRange: () => undefined,
+    onOpened: () => undefined,
     onTransfer: (transfer) => fleet.transfers.push(transfer),
     onRefusal: () => undefined,
     onFailure: (error) => fleet.failures.push(error.code),
@@ -107,13 +109,11 @@ for (const [fault, createReply] of Object.entries({
   });
 }
 
-test("the wait status comes from the active host, and its failure is not the viewing's", async (context) => {
+test("a viewing that a move to another profile has closed is not replaced", async (context) => {
   const { fleet, viewing } = await openViewing(context);
-  fleet.intercept = ({ url }) => url === "http://a/v1/viewings/1/status" && Response.json({ reason: "queued" });
-  assert.deepEqual(await viewing.fetchWaitStatus(), { reason: "queued" });
-  fleet.intercept = () => createRefusal("no_quorum");
-  assert.equal(await viewing.fetchWaitStatus(), undefined);
-  assert.deepEqual(fleet.failures, []);
+  fleet.intercept = () => createRefusal("viewing_closed", { retryable: false, reason: "profile_changed" });
+  await viewing.statePlayhead();
+  assert.deepEqual([fleet.failures, fleet.viewingCount], [["viewing_closed"], 1]);
 });
 
 test("a waiting viewer leaves a host that hangs after acknowledging a seek", async (context) => {

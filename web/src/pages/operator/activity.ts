@@ -1,11 +1,15 @@
-import type { ErrorBody } from "../../library/api.js";
+import type { ErrorBody, Film } from "../../library/api.js";
 import type { Playhead } from "../../library/viewing.js";
+import { formatTime } from "../shared/format.js";
 
 /** Segment indexes, without `end`. */
 export interface SegmentRange {
   begin: number;
   end: number;
 }
+
+/** By rendition. */
+export type SavedSegments = Partial<Record<string, SegmentRange[]>>;
 
 interface Wait {
   index: number;
@@ -34,10 +38,11 @@ export interface Run {
 }
 
 export interface SwarmStatus {
+  state: string;
+  detail: string;
   peer_count: number;
   download_bytes_per_second: number;
   throughput_ratio: number | null;
-  is_unavailable: boolean;
   /** The segments whose source bytes are verified. */
   fetched: SegmentRange[];
 }
@@ -45,22 +50,41 @@ export interface SwarmStatus {
 /** The film owner's state. */
 export interface FilmActivity {
   owner: string;
-  segment_count: number;
-  segment_duration_s: number;
   playhead_count: number;
   playheads: ViewerPlayhead[];
   runs: Run[];
-  saved: Partial<Record<string, SegmentRange[]>>;
+  saved: SavedSegments;
   swarm: SwarmStatus | null;
+}
+
+export const SWARM_PROBLEMS: Partial<Record<string, string>> = {
+  no_peers: "The swarm has no peers.",
+  dead: "No peer sends the needed bytes.",
+  choked: "Peers have the needed bytes, but give this host no upload slot.",
+};
+
+export function describeFilm(film: Film): string {
+  return film.state === "ready"
+    ? [formatTime(film.duration_s), ...film.renditions.map(({ id }) => id)].join(" · ")
+    : (film.failure?.message ?? film.indexing?.message ?? "");
+}
+
+export function describeRun({ rendition, next_index, end_index, host, cause, refusal }: Run): string {
+  const placement = refusal ? `refused, ${refusal.message}` : host ? `on ${host}` : "not due yet";
+  return `Run of ${rendition}, segments ${next_index} to ${end_index - 1}: ${placement}; cause: ${cause.replaceAll("_", " ")}`;
 }
 
 export function describeWait({ index, reason }: Wait): string {
   const descriptions: Partial<Record<string, string>> = {
     swarm_unavailable: `Swarm: no peer supplies the source of segment ${index}`,
     downloading: `Swarm: downloading the source of segment ${index}`,
+    swarm_choked: `Swarm: no peer has an upload slot for the source of segment ${index}`,
+    over_capacity: `Encoder: no host has capacity for segment ${index}`,
+    disk_full: `Disk: no host has space for segment ${index}`,
+    source_damaged: `Source: segment ${index} cannot be decoded`,
     queued: `Encoder: no host has accepted segment ${index}`,
     encoding: `Encoder: making segment ${index}`,
     ready: `Delivery: segment ${index} is saved, and has not reached the viewer yet`,
   };
-  return descriptions[reason] ?? `Refused: ${reason}`;
+  return descriptions[reason] ?? `Segment ${index} was refused: ${reason.replaceAll("_", " ")}`;
 }

@@ -1,9 +1,11 @@
 import {
+  Airplay,
   AudioLines,
   Captions,
   List,
   Maximize,
   Pause,
+  PictureInPicture2,
   Play,
   RotateCcw,
   RotateCw,
@@ -12,64 +14,25 @@ import {
   type LucideIcon,
 } from "lucide-preact";
 import type { JSX } from "preact";
+import { useState } from "preact/hooks";
 
-import type { Chapter, Track } from "../../library/index.js";
 import { formatShare, formatTime } from "../shared/format.js";
-import { Menu, type MenuItem } from "./menu.js";
-import { seekBy, SKIP_S, toggleFullscreen, toggleMute, togglePlayback, type Playback } from "./shortcuts.js";
-
-const LANGUAGE_NAMES = new Intl.DisplayNames("en", { type: "language" });
-
-function findChapter({ film, status }: Playback): Chapter | undefined {
-  // The video element rounds the position after a seek to a chapter.
-  return film.chapters.filter(({ start_s }) => start_s <= status.positionS + 0.01).at(-1);
-}
-
-function listChapterItems(playback: Playback): MenuItem[] {
-  const current = findChapter(playback);
-  return playback.film.chapters.map((chapter, index) => ({
-    label: chapter.title || `Chapter ${index + 1}`,
-    detail: formatTime(chapter.start_s),
-    isSelected: chapter === current,
-    onSelect: () => playback.player.seek(chapter.start_s),
-  }));
-}
-
-function listTrackItems({ film, player, status }: Playback, kind: Track["kind"]): MenuItem[] {
-  return film.tracks
-    .filter((track) => track.kind === kind)
-    .map(({ id, name, language }, index) => {
-      const languageName = /^(?!und)[a-z]{2,3}$/.test(language) ? LANGUAGE_NAMES.of(language) : undefined;
-      const label = name || (languageName ?? `Track ${index + 1}`);
-      return {
-        label,
-        detail: label === languageName ? undefined : languageName,
-        isSelected: id === status.audioTrack || id === status.subtitleTrack,
-        onSelect: () => (kind === "audio" ? player.selectAudioTrack(id) : player.selectSubtitleTrack(id)),
-      };
-    });
-}
-
-function listSubtitleItems(playback: Playback): MenuItem[] {
-  const { player, status } = playback;
-  return [
-    { label: "Off", isSelected: !status.subtitleTrack, onSelect: () => player.selectSubtitleTrack(undefined) },
-    ...listTrackItems(playback, "subtitles"),
-  ];
-}
-
-function listQualityItems({ film, player, status }: Playback): MenuItem[] {
-  const createItem = (quality: string, label: string, detail?: string): MenuItem => ({
-    label,
-    detail,
-    isSelected: quality === status.quality,
-    onSelect: () => player.selectQuality(quality),
-  });
-  return [
-    createItem("auto", "Auto"),
-    ...film.renditions.map(({ id, bits_per_second }) => createItem(id, id, `${bits_per_second / 1e6} Mbit/s`)),
-  ];
-}
+import { useWindowEvent } from "../shared/hooks.js";
+import {
+  seekBy,
+  seekNear,
+  SKIP_S,
+  startAirPlay,
+  toggleFullscreen,
+  toggleMute,
+  togglePictureInPicture,
+  togglePlayback,
+  type Playback,
+} from "./actions.js";
+import { Menu } from "./menu.js";
+import { findChapter, listChapterItems, listQualityItems, listTrackItems } from "./menu_items.js";
+import { nameRendition } from "./messages.js";
+import "./controls.css";
 
 function IconButton(props: { label: string; icon: LucideIcon; class?: string; onClick: () => void }): JSX.Element {
   return (
@@ -79,21 +42,41 @@ function IconButton(props: { label: string; icon: LucideIcon; class?: string; on
   );
 }
 
-function SeekBar({ playback: { film, player, status } }: { playback: Playback }): JSX.Element {
+interface SeekBarProps {
+  playback: Playback;
+  /** The position under the thumb while it is dragged. */
+  dragPositionS?: number;
+  onDrag: (positionS?: number) => void;
+}
+
+/** A drag seeks once, at its end, so the positions on the way cost no download. */
+function SeekBar({ playback, dragPositionS, onDrag }: SeekBarProps): JSX.Element {
+  const { film, bufferedEndS } = playback.status;
+  const positionS = dragPositionS ?? playback.status.positionS;
+  const finishDrag = (): void => {
+    if (dragPositionS !== undefined) {
+      seekNear(playback, dragPositionS);
+      onDrag(undefined);
+    }
+  };
+  // A touch that drags the thumb cancels its pointer, so it ends with no `pointerup`.
+  useWindowEvent("pointerup", finishDrag);
+  useWindowEvent("touchend", finishDrag);
   return (
     <div class="seek-bar">
       <input
         type="range"
         aria-label="Position"
-        aria-valuetext={`${formatTime(status.positionS)} of ${formatTime(film.duration_s)}`}
+        aria-valuetext={`${formatTime(positionS)} of ${formatTime(film.duration_s)}`}
         max={film.duration_s}
         step="any"
-        value={status.positionS}
+        value={positionS}
         style={{
-          "--value": formatShare(status.positionS, film.duration_s),
-          "--buffered": formatShare(status.bufferedEndS, film.duration_s),
+          "--value": formatShare(positionS, film.duration_s),
+          "--buffered": formatShare(dragPositionS ?? bufferedEndS, film.duration_s),
         }}
-        onInput={(event) => player.seek(event.currentTarget.valueAsNumber)}
+        onInput={(event) => onDrag(event.currentTarget.valueAsNumber)}
+        onChange={finishDrag}
       />
       {film.chapters.map(
         ({ start_s }, index) =>
@@ -101,6 +84,21 @@ function SeekBar({ playback: { film, player, status } }: { playback: Playback })
             <span key={index} class="chapter-mark" style={{ left: formatShare(start_s, film.duration_s) }} />
           ),
       )}
+    </div>
+  );
+}
+
+function TransportButtons({ playback }: { playback: Playback }): JSX.Element {
+  const { paused } = playback.video;
+  return (
+    <div class="transport">
+      <IconButton label={`Back ${SKIP_S} seconds`} icon={RotateCcw} onClick={() => seekBy(playback, -SKIP_S)} />
+      <IconButton
+        label={paused ? "Play" : "Pause"}
+        icon={paused ? Play : Pause}
+        onClick={() => togglePlayback(playback)}
+      />
+      <IconButton label={`Forward ${SKIP_S} seconds`} icon={RotateCw} onClick={() => seekBy(playback, SKIP_S)} />
     </div>
   );
 }
@@ -130,32 +128,46 @@ function VolumeControl({ playback }: { playback: Playback }): JSX.Element {
   );
 }
 
-export function Controls({ playback }: { playback: Playback }): JSX.Element {
-  const { film, status, video } = playback;
+function ScreenButtons({ playback }: { playback: Playback }): JSX.Element {
+  const { video } = playback;
   return (
-    <div class="controls">
-      <SeekBar playback={playback} />
+    <div class="screen-buttons">
+      {video.webkitShowPlaybackTargetPicker && (
+        <IconButton label="AirPlay" icon={Airplay} onClick={() => startAirPlay(playback)} />
+      )}
+      {document.pictureInPictureEnabled && (
+        <IconButton
+          label="Picture in picture"
+          icon={PictureInPicture2}
+          onClick={() => togglePictureInPicture(playback)}
+        />
+      )}
+      {(document.fullscreenEnabled || video.webkitEnterFullscreen) && (
+        <IconButton label="Full screen" icon={Maximize} onClick={() => toggleFullscreen(playback)} />
+      )}
+    </div>
+  );
+}
+
+/** A control that kept the focus after a click would take Space and the arrow keys from the shortcuts. */
+function releaseFocus({ detail }: MouseEvent): void {
+  const focused = document.activeElement;
+  if (detail > 0 && focused instanceof HTMLElement && !focused.closest("[role=menu]")) {
+    focused.blur();
+  }
+}
+
+export function Controls({ playback }: { playback: Playback }): JSX.Element {
+  const { status } = playback;
+  const [dragPositionS, setDragPositionS] = useState<number>();
+  return (
+    <div class={dragPositionS === undefined ? "controls" : "controls dragging"} onClick={releaseFocus}>
+      <SeekBar playback={playback} dragPositionS={dragPositionS} onDrag={setDragPositionS} />
       <div class="control-row">
-        <IconButton
-          label={video.paused ? "Play" : "Pause"}
-          icon={video.paused ? Play : Pause}
-          onClick={() => togglePlayback(playback)}
-        />
-        <IconButton
-          label={`Back ${SKIP_S} seconds`}
-          icon={RotateCcw}
-          class="wide-only"
-          onClick={() => seekBy(playback, -SKIP_S)}
-        />
-        <IconButton
-          label={`Forward ${SKIP_S} seconds`}
-          icon={RotateCw}
-          class="wide-only"
-          onClick={() => seekBy(playback, SKIP_S)}
-        />
+        <TransportButtons playback={playback} />
         <VolumeControl playback={playback} />
         <span class="time">
-          {formatTime(status.positionS)} / {formatTime(film.duration_s)}
+          {formatTime(dragPositionS ?? status.positionS)} / {formatTime(status.film.duration_s)}
           <bdi class="wide-only">{findChapter(playback)?.title}</bdi>
         </span>
         <Menu label="Chapters" items={listChapterItems(playback)}>
@@ -164,15 +176,13 @@ export function Controls({ playback }: { playback: Playback }): JSX.Element {
         <Menu label="Audio" items={listTrackItems(playback, "audio")}>
           <AudioLines size={20} />
         </Menu>
-        <Menu label="Subtitles" items={listSubtitleItems(playback)}>
+        <Menu label="Subtitles" items={listTrackItems(playback, "subtitles")}>
           <Captions size={20} />
         </Menu>
         <Menu label="Quality" items={listQualityItems(playback)}>
-          <span class="rendition">{status.rendition}</span>
+          <span class="rendition">{nameRendition(status.displayedRendition)}</span>
         </Menu>
-        {document.fullscreenEnabled && (
-          <IconButton label="Full screen" icon={Maximize} onClick={() => toggleFullscreen(playback)} />
-        )}
+        <ScreenButtons playback={playback} />
       </div>
     </div>
   );

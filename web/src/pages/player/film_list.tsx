@@ -1,21 +1,18 @@
 import { CircleAlert, Hourglass, Play } from "lucide-preact";
 import type { JSX } from "preact";
+import { useContext, useEffect, useState } from "preact/hooks";
 
+import { getFilmPath } from "../../library/fleet_client.js";
 import type { Film } from "../../library/index.js";
 import { formatShare, formatTime } from "../shared/format.js";
 import { usePagedList } from "../shared/paging.js";
+import { SessionContext } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
+import { describeError, describeFilm } from "./messages.js";
 import { loadResumePosition } from "./resume.js";
 import "./film_list.css";
 
 const STATE_ICONS = { ready: Play, indexing: Hourglass, failed: CircleAlert };
-
-export function describeFilm(film: Film): string {
-  if (film.state === "ready") {
-    return `${formatTime(film.duration_s)} · ${film.renditions[0].id}`;
-  }
-  return film.failure ? `This film cannot be played: ${film.failure.message}` : "Reading the film's index…";
-}
 
 export function FilmList(): JSX.Element {
   const list = usePagedList<{ films: Film[]; total_count: number }>("/v1/films", "Search films", 5000);
@@ -25,7 +22,7 @@ export function FilmList(): JSX.Element {
         <h1>Films</h1>
         {list.searchField}
       </div>
-      <ErrorMessage message={list.error?.message} />
+      <ErrorMessage message={describeError(list.error)} />
       {list.value?.total_count === 0 && (
         <p class="panel muted" role="status">
           {list.query ? `No film matches “${list.query}”.` : "No film has been added yet."}
@@ -41,13 +38,32 @@ export function FilmList(): JSX.Element {
   );
 }
 
+/** An image element cannot send the token, so the poster is fetched. Returns undefined until then, or if there is none. */
+function usePosterUrl(film: Film): string | undefined {
+  const { fleet } = useContext(SessionContext);
+  const [poster, setPoster] = useState<string>();
+  const path = film.state === "ready" ? `${getFilmPath(film.film_id)}/poster` : undefined;
+  useEffect(() => {
+    if (path) {
+      const request = fleet.callApi<Blob>(path, { readBody: (response) => response.blob() });
+      const objectUrl = request.then((image) => URL.createObjectURL(image)).catch(() => undefined);
+      void objectUrl.then(setPoster);
+      return () => void objectUrl.then((url) => url && URL.revokeObjectURL(url));
+    }
+  }, [fleet, path]);
+  return poster;
+}
+
 function FilmCard({ film }: { film: Film }): JSX.Element {
   const resumeS = film.state === "ready" ? loadResumePosition(film) : 0;
   const Icon = STATE_ICONS[film.state];
+  const posterUrl = usePosterUrl(film);
   return (
     <li>
       <a class="film-card" href={`#film=${film.film_id}`}>
         <div class="poster" style={{ "--hue": parseInt(film.film_id.slice(0, 4), 16) % 360 }}>
+          {posterUrl && <img class="backdrop" src={posterUrl} alt="" />}
+          {posterUrl && <img src={posterUrl} alt="" />}
           <Icon size={52} />
           {film.state === "ready" && <div class="progress" style={{ width: formatShare(resumeS, film.duration_s) }} />}
         </div>

@@ -1,50 +1,87 @@
-import { ArrowLeft } from "lucide-preact";
-import type { JSX } from "preact";
+import { ArrowLeft, Tv } from "lucide-preact";
+import type { ComponentChildren, JSX } from "preact";
 import { useState } from "preact/hooks";
 
-import type { Film } from "../../library/index.js";
-import { useResource } from "../shared/hooks.js";
+import { getFilmPath } from "../../library/fleet_client.js";
+import type { Film, ReadyFilm } from "../../library/index.js";
+import { useResource } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
-import { describeFilm } from "./film_list.js";
+import { LinkDialog } from "./link_dialog.js";
+import { describeError, describeFilm } from "./messages.js";
 import { SHORTCUTS } from "./shortcuts.js";
 import { Stage } from "./stage.js";
+import { usePlayback } from "./use_playback.js";
 
-export function FilmPage({ filmId }: { filmId: string }): JSX.Element {
-  const [attemptCount, setAttemptCount] = useState(0);
-  return <FilmView key={attemptCount} filmId={filmId} onRetry={() => setAttemptCount(attemptCount + 1)} />;
+interface FilmPageProps {
+  filmId: string;
+  /** The URL of the list as the member left it. */
+  listUrl: string;
 }
 
-function FilmView({ filmId, onRetry }: { filmId: string; onRetry: () => void }): JSX.Element {
+export function FilmPage(props: FilmPageProps): JSX.Element {
+  const [attemptCount, setAttemptCount] = useState(0);
+  return <FilmView key={attemptCount} {...props} onRetry={() => setAttemptCount(attemptCount + 1)} />;
+}
+
+function FilmView({ filmId, listUrl, onRetry }: FilmPageProps & { onRetry: () => void }): JSX.Element {
   // Polling ends once the film is ready, so a token that expires does not interrupt playback.
-  const { value: film, error } = useResource<Film>(
-    `/v1/films/${encodeURIComponent(filmId)}`,
-    1000,
-    ({ state }) => state === "ready",
+  const { value: film, error } = useResource<Film>(getFilmPath(filmId), 1000, ({ state }) => state === "ready");
+  return film?.state === "ready" ? (
+    <ReadyFilmView film={film} listUrl={listUrl} onRetry={onRetry} />
+  ) : (
+    <FilmHeading film={film} listUrl={listUrl}>
+      <ErrorMessage message={describeError(error)} />
+    </FilmHeading>
   );
+}
+
+function FilmHeading(props: { film?: Film; listUrl: string; children: ComponentChildren }): JSX.Element {
+  const { film, listUrl, children } = props;
   return (
-    <>
-      {film?.state === "ready" && <Stage film={film} onRetry={onRetry} />}
-      <div class="toolbar">
-        {film && (
-          <div>
-            <h1 dir="auto">{film.title}</h1>
-            <p class="muted">{describeFilm(film)}</p>
-          </div>
-        )}
-        <ErrorMessage message={error?.message} />
-        <a class="back-link muted" href="#">
+    <div class="toolbar">
+      {film && (
+        <div>
+          <h1 dir="auto">{film.title}</h1>
+          <p class="muted">{describeFilm(film)}</p>
+        </div>
+      )}
+      <div class="button-row">
+        {children}
+        <a class="button quiet" href={listUrl}>
           <ArrowLeft size={16} /> All films
         </a>
       </div>
-      {film?.state === "ready" && (
-        <ul class="shortcuts muted" aria-label="Keyboard shortcuts">
-          {SHORTCUTS.map(({ keyLabel, description }) => (
-            <li key={keyLabel}>
-              <kbd>{keyLabel}</kbd> {description}
-            </li>
-          ))}
-        </ul>
+    </div>
+  );
+}
+
+function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () => void }): JSX.Element {
+  const [video, setVideo] = useState<HTMLVideoElement | null>(null);
+  const { playback, failure } = usePlayback(props.film, video);
+  const [linkPositionS, setLinkPositionS] = useState<number>();
+  const film = playback?.status.film ?? props.film;
+  const showLink = (): void => {
+    video?.pause();
+    setLinkPositionS(video?.ended ? 0 : Math.floor(playback?.status.positionS ?? 0));
+  };
+  return (
+    <>
+      <Stage film={film} playback={playback} failure={failure} onVideo={setVideo} onRetry={props.onRetry} />
+      <FilmHeading film={film} listUrl={props.listUrl}>
+        <button onClick={showLink}>
+          <Tv size={16} /> Play on another device
+        </button>
+      </FilmHeading>
+      {linkPositionS !== undefined && (
+        <LinkDialog film={film} positionS={linkPositionS} onClose={() => setLinkPositionS(undefined)} />
       )}
+      <ul class="shortcuts muted" aria-label="Keyboard shortcuts">
+        {SHORTCUTS.map(({ keyLabel, description }) => (
+          <li key={keyLabel}>
+            <kbd>{keyLabel}</kbd> {description}
+          </li>
+        ))}
+      </ul>
     </>
   );
 }

@@ -17,9 +17,12 @@ export function Menu(props: { label: string; items: MenuItem[]; children: Compon
   const [focusedIndex, setFocusedIndex] = useState<number>();
   const isOpen = focusedIndex !== undefined;
   const root = useRef<HTMLDivElement>(null);
-  const closeMenu = (): void => {
+  // A click has a count in `detail`, and a key has none. After a click, keys are shortcuts again.
+  const closeMenu = ({ detail }: UIEvent): void => {
     setFocusedIndex(undefined);
-    root.current?.querySelector("button")?.focus();
+    if (detail === 0) {
+      root.current?.querySelector("button")?.focus();
+    }
   };
   const closeIfOutside = ({ target }: Event): void => {
     if (!root.current?.contains(target as Node)) {
@@ -36,7 +39,7 @@ export function Menu(props: { label: string; items: MenuItem[]; children: Compon
       event.preventDefault();
       setFocusedIndex((index = 0) => (index + step) % items.length);
     } else if (event.key === "Escape") {
-      closeMenu();
+      closeMenu(event);
     }
   };
   const selectedIndex = items.findIndex((item) => item.isSelected);

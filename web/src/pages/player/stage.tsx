@@ -1,12 +1,13 @@
 import type { JSX } from "preact";
-import { useContext, useEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
-import { Player, type ReadyFilm } from "../../library/index.js";
-import { SessionContext, useWindowEvent } from "../shared/hooks.js";
+import type { ReadyFilm } from "../../library/index.js";
+import { useWindowEvent } from "../shared/hooks.js";
+import { toggleFullscreen, togglePlayback } from "./actions.js";
 import { Controls } from "./controls.js";
-import { loadResumePosition, saveResumePosition } from "./resume.js";
-import { handleShortcut, startPlayback, toggleFullscreen, togglePlayback, type Playback } from "./shortcuts.js";
-import { WaitReason } from "./wait_reason.js";
+import { FailureNotice, PlaybackNotice } from "./notices.js";
+import { handleShortcut } from "./shortcuts.js";
+import type { PlaybackResult } from "./use_playback.js";
 import "./stage.css";
 
 const IDLE_TIMEOUT_MS = 3000;
@@ -24,72 +25,53 @@ function useIdleState(): [boolean, () => void] {
   return [isIdle, recordActivity];
 }
 
-/** The video with its controls and messages. */
-export function Stage({ film, onRetry }: { film: ReadyFilm; onRetry: () => void }): JSX.Element {
-  const { serverUrl, token } = useContext(SessionContext);
-  const [video, setVideo] = useState<HTMLVideoElement | null>(null);
-  const [playback, setPlayback] = useState<Playback>();
+interface StageProps extends PlaybackResult {
+  film: ReadyFilm;
+  onVideo: (video: HTMLVideoElement | null) => void;
+  onRetry: () => void;
+}
+
+/** The video with its controls and notices. */
+export function Stage({ film, playback, failure, onVideo, onRetry }: StageProps): JSX.Element {
   const [isIdle, recordActivity] = useIdleState();
-
-  useEffect(() => {
-    if (!video) {
-      return;
-    }
-    const player = new Player(video, { serverUrl, token, film, positionS: loadResumePosition(film) });
-    const updatePlayback = (): void => {
-      const status = player.getStatus();
-      saveResumePosition(film, Math.floor(status.positionS));
-      setPlayback({ film, player, status, video });
-    };
-    player.addEventListener("change", updatePlayback);
-    video.onvolumechange = updatePlayback;
-    updatePlayback();
-    startPlayback(video);
-    return () => player.destroy();
-  }, [video, film, token]);
-
   useWindowEvent("keydown", (event) => {
     recordActivity();
     if (playback) {
       handleShortcut(event, playback);
     }
   });
-
   // A tap only reveals the controls.
   const handlePointerUp = ({ pointerType, button }: PointerEvent): void => {
     if (playback && pointerType === "mouse" && button === 0) {
       togglePlayback(playback);
     }
   };
-  const status = playback?.status;
+  const [{ width, height }] = film.renditions;
   return (
     <section
-      class={isIdle && status?.state === "playing" ? "stage idle" : "stage"}
+      class={isIdle && playback?.status.state === "playing" ? "stage idle" : "stage"}
+      style={{ "--aspect-ratio": width / height }}
       aria-label="Player"
-      onPointerMove={recordActivity}
+      onPointerMove={({ pointerType }) => pointerType === "mouse" && recordActivity()}
+      onTouchMove={recordActivity}
       onClick={recordActivity}
     >
-      <video
-        ref={setVideo}
-        playsInline
-        // Firefox puts its picture-in-picture button over the menus, where it takes their clicks.
-        disablePictureInPicture
-        onPointerUp={handlePointerUp}
-        onDblClick={playback && (() => toggleFullscreen(playback))}
-      />
+      <div class="screen" onPointerUp={handlePointerUp} onDblClick={playback && (() => toggleFullscreen(playback))}>
+        <video
+          ref={onVideo}
+          playsInline
+          // Firefox has no API for it, and puts a button of its own over the menus, where it takes their clicks.
+          disablePictureInPicture={!document.pictureInPictureEnabled}
+        />
+      </div>
       <div class="notice" role="status">
-        {status?.failure ? (
-          <div class="failure">
-            <p>Playback stopped: {status.failure.message}</p>
-            <button class="primary" onClick={onRetry}>
-              Try again
-            </button>
-          </div>
+        {failure ? (
+          <FailureNotice error={failure} onRetry={onRetry} />
         ) : (
-          playback?.status.state === "waiting" && <WaitReason playback={playback} />
+          playback && <PlaybackNotice playback={playback} />
         )}
       </div>
-      {playback && !status?.failure && <Controls playback={playback} />}
+      {playback && !failure && <Controls playback={playback} />}
     </section>
   );
 }

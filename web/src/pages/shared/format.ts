@@ -13,3 +13,11 @@ export function formatCount(count: number, noun: string): string {
 export function formatShare(part: number, whole: number): string {
   return `${Math.min(100, (100 * part) / whole)}%`;
 }
+
+export function formatBitRate(bitsPerSecond: number): string {
+  return `${(bitsPerSecond / 1e6).toFixed(1)} Mbit/s`;
+}
+
+export function formatBytes(byteCount: number): string {
+  return byteCount >= 1e12 ? `${(byteCount / 1e12).toFixed(1)} TB` : `${(byteCount / 1e9).toFixed(1)} GB`;
+}

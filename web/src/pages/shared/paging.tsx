@@ -1,10 +1,12 @@
+import { Search } from "lucide-preact";
 import type { JSX } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 
-import { useResource, type Resource } from "./hooks.js";
-import { SearchField } from "./shell.js";
+import { updateFragment, useFragment } from "./hooks.js";
+import { useResource, type Resource } from "./resource.js";
 
 const PAGE_SIZE = 48;
+const SEARCH_DEBOUNCE_MS = 150;
 
 export interface PagedList<Page> extends Resource<Page> {
   query: string;
@@ -12,31 +14,62 @@ export interface PagedList<Page> extends Resource<Page> {
   pager: JSX.Element | false;
 }
 
-/** Searches and pages on the server, so the cost of a list does not depend on its length. */
+/**
+ * Searches and pages on the server, so the cost of a list does not depend on its length. The query and the offset are
+ * in the URL fragment, so going back restores them.
+ */
 export function usePagedList<Page extends { total_count: number }>(
   path: string,
   searchLabel: string,
   intervalMs: number,
+  filter: Record<string, string> = {},
 ): PagedList<Page> {
-  const [{ query, offset }, setSelection] = useState({ query: "", offset: 0 });
-  const parameters = `query=${encodeURIComponent(query)}&offset=${offset}&limit=${PAGE_SIZE}`;
-  const resource = useResource<Page>(`${path}?${parameters}`, intervalMs);
+  const fragment = useFragment();
+  const query = fragment.get("query") ?? "";
+  const offset = Math.max(Math.trunc(Number(fragment.get("offset"))) || 0, 0);
+  const parameters = new URLSearchParams({ ...filter, query, offset: String(offset), limit: String(PAGE_SIZE) });
+  const resource = useResource<Page>(`${path}?${parameters.toString()}`, intervalMs);
   const totalCount = resource.value?.total_count ?? 0;
   const end = Math.min(offset + PAGE_SIZE, totalCount);
+  const showPage = (newOffset: number): void => updateFragment({ offset: newOffset > 0 ? String(newOffset) : "" });
   return {
     ...resource,
     query,
-    searchField: <SearchField label={searchLabel} onSearch={(text) => setSelection({ query: text, offset: 0 })} />,
+    searchField: <SearchField label={searchLabel} query={query} />,
     pager: (offset > 0 || end < totalCount) && (
       <nav class="pager" aria-label="Pages">
-        <button disabled={offset === 0} onClick={() => setSelection({ query, offset: offset - PAGE_SIZE })}>
+        <button disabled={offset === 0} onClick={() => showPage(offset - PAGE_SIZE)}>
           Previous
         </button>
         <span class="muted">{`${offset + 1}–${end} of ${totalCount}`}</span>
-        <button disabled={end >= totalCount} onClick={() => setSelection({ query, offset: end })}>
+        <button disabled={end >= totalCount} onClick={() => showPage(end)}>
           Next
         </button>
       </nav>
     ),
   };
+}
+
+function SearchField({ label, query }: { label: string; query: string }): JSX.Element {
+  const [text, setText] = useState(query);
+  const timer = useRef<number>();
+  useEffect(() => setText((current) => (current.trim() === query ? current : query)), [query]);
+  useEffect(() => () => clearTimeout(timer.current), []);
+  const scheduleSearch = (value: string): void => {
+    setText(value);
+    clearTimeout(timer.current);
+    timer.current = setTimeout(() => updateFragment({ query: value.trim(), offset: "" }), SEARCH_DEBOUNCE_MS);
+  };
+  return (
+    <label class="search">
+      <Search size={18} />
+      <input
+        type="search"
+        placeholder={label}
+        aria-label={label}
+        value={text}
+        onInput={(event) => scheduleSearch(event.currentTarget.value)}
+      />
+    </label>
+  );
 }

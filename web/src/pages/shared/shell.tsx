@@ -1,35 +1,27 @@
-import { LogOut, Search } from "lucide-preact";
+import { LogOut } from "lucide-preact";
 import type { ComponentChildren, JSX } from "preact";
 import { useState } from "preact/hooks";
 
-import { SessionContext, useFragment } from "./hooks.js";
+import type { Role } from "../../library/fleet_client.js";
+import { SessionContext } from "./resource.js";
+import { useSignIn } from "./sign_in.js";
 import "./shell.css";
 
-interface ShellProps {
-  role: "viewer" | "admin";
-  children: ComponentChildren;
-}
+const SIGN_IN_TEXTS = {
+  viewer: {
+    prompt: "Open the link that the club sent you, or paste it here.",
+    rejection: "That link has expired or is incomplete. Ask the club for a new link.",
+  },
+  admin: {
+    prompt: "Paste the output of “playhead token --role admin”.",
+    rejection: "That token has expired, is incomplete, or is not an admin token of this fleet.",
+  },
+};
 
-/** The header and the sign-in form. It moves a token from the URL fragment to storage, so copied links hold none. */
-export function Shell({ role, children }: ShellProps): JSX.Element {
-  // An admin token does not outlive the tab.
-  const storage = role === "admin" ? sessionStorage : localStorage;
-  const storageKey = `playhead.v1.token.${role}`;
-  const [signIn, setSignIn] = useState<{ rejection?: string }>({});
-  const fragment = useFragment();
-  const fragmentToken = fragment.get("token");
-  if (fragmentToken) {
-    storage.setItem(storageKey, fragmentToken);
-    fragment.delete("token");
-    history.replaceState(null, "", `#${fragment.toString()}`);
-  }
-  const token = storage.getItem(storageKey);
-  const storeToken = (value: string, rejection?: string): void => {
-    storage.setItem(storageKey, value);
-    setSignIn({ rejection });
-  };
-  const signOut = (reason?: string): void => storeToken("", reason);
-  const serverUrl = new URL(".", location.href).href.slice(0, -1);
+/** The header, and the sign-in form until there is a session for `children`. */
+export function Shell({ role, children }: { role: Role; children: ComponentChildren }): JSX.Element {
+  const { session, isChecking, isRejected, signIn, signOut } = useSignIn(role);
+  const { prompt, rejection } = SIGN_IN_TEXTS[role];
   return (
     <>
       <header class="masthead">
@@ -37,44 +29,44 @@ export function Shell({ role, children }: ShellProps): JSX.Element {
           <img src="assets/logo.svg" alt="" />
           Playhead {role === "admin" && <span class="muted">Operator</span>}
         </a>
-        {token && (
-          <button class="quiet" onClick={() => signOut()}>
+        {session && (
+          <button class="quiet" onClick={signOut}>
             <LogOut size={16} /> Sign out
           </button>
         )}
       </header>
       <main>
-        {token ? (
-          <SessionContext.Provider value={{ serverUrl, token, signOut }}>{children}</SessionContext.Provider>
+        {isChecking ? (
+          <p class="muted" role="status">
+            Signing in…
+          </p>
+        ) : session ? (
+          <SessionContext.Provider value={session}>
+            <ErrorMessage message={isRejected ? `${rejection} Your earlier sign-in is still in use.` : undefined} />
+            {children}
+          </SessionContext.Provider>
         ) : (
-          <SignInForm role={role} rejection={signIn.rejection} onSubmit={storeToken} />
+          <SignInForm prompt={prompt} rejection={isRejected ? rejection : undefined} onSubmit={signIn} />
         )}
       </main>
     </>
   );
 }
 
-function SignInForm(props: { role: string; rejection?: string; onSubmit: (token: string) => void }): JSX.Element {
-  const [token, setToken] = useState("");
-  const submitToken = (event: Event): void => {
+function SignInForm(props: { prompt: string; rejection?: string; onSubmit: (text: string) => void }): JSX.Element {
+  const [text, setText] = useState("");
+  const submitText = (event: Event): void => {
     event.preventDefault();
-    props.onSubmit(token.trim());
+    props.onSubmit(text.replace(/\s/g, ""));
   };
   return (
-    <form class="sign-in panel" onSubmit={submitToken}>
+    <form class="sign-in panel" onSubmit={submitText}>
       <h1>Sign in</h1>
-      <label for="token" class="muted">
-        Paste your token. <code>playhead token --role {props.role}</code> prints one.
-      </label>
-      <input
-        id="token"
-        type="password"
-        required
-        pattern="\s*[\w.\-]+\s*"
-        title="A token consists of letters, digits, dots, hyphens and underscores."
-        onInput={(event) => setToken(event.currentTarget.value)}
-      />
       <ErrorMessage message={props.rejection} />
+      <label for="token" class="muted">
+        {props.prompt}
+      </label>
+      <input id="token" type="password" required onInput={(event) => setText(event.currentTarget.value)} />
       <button class="primary">Sign in</button>
     </form>
   );
@@ -86,23 +78,4 @@ export function ErrorMessage({ message }: { message?: string }): JSX.Element | n
       {message}
     </p>
   ) : null;
-}
-
-export function SearchField({ label, onSearch }: { label: string; onSearch: (query: string) => void }): JSX.Element {
-  const [timer, setTimer] = useState<number>();
-  const scheduleSearch = (query: string): void => {
-    clearTimeout(timer);
-    setTimer(setTimeout(() => onSearch(query.trim()), 150));
-  };
-  return (
-    <label class="search">
-      <Search size={18} />
-      <input
-        type="search"
-        placeholder={label}
-        aria-label={label}
-        onInput={(event) => scheduleSearch(event.currentTarget.value)}
-      />
-    </label>
-  );
 }

@@ -1,0 +1,25 @@
+"""Browsers need a real film and a real encoder."""
+
+import pytest
+
+from harness.browser import TITLE, X264_CONFIG, make_numbered_film
+
+
+@pytest.fixture(scope="session")
+def numbered_film(tmp_path_factory):
+    return make_numbered_film(tmp_path_factory.mktemp("film") / f"{TITLE}.mkv", duration_s=120, size="854x480")
+
+
+@pytest.fixture
+def swarm(environment, numbered_film):
+    return environment.start_swarm(numbered_film, throughput_ratio=8)
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host(X264_CONFIG)
+
+
+@pytest.fixture
+def cluster(environment):
+    return environment.start_cluster(config=X264_CONFIG)

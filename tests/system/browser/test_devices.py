@@ -1,0 +1,82 @@
+"""Browsers without Chromium's media source, WebKit, links for TVs, and TLS."""
+
+import re
+
+import pytest
+
+from harness import Process, find_free_address, get_json, send_request, wait_until
+from harness.browser import DEVICES, X264_CONFIG, get_host_pids, run_scenario
+from harness.http import is_healthy
+from harness.nginx import start_nginx
+
+
+def test_iphone_plays_with_a_managed_media_source_and_hands_over_to_airplay(host, film_id):
+    run_scenario("devices.playOnIphone", host, film_id, device="phone")
+
+
+def test_browser_without_a_media_source_plays_natively_and_survives_its_host(cluster, swarm):
+    film_id = cluster.add_film(swarm.torrent_path)
+    run_scenario("devices.playNatively", cluster.hosts[0], film_id, device="phone", host_pids=get_host_pids(cluster))
+
+
+def test_browser_without_any_hls_is_told_so(host, film_id):
+    run_scenario("devices.explainUnsupportedBrowser", host, film_id, device="phone")
+
+
+@pytest.mark.parametrize("device", DEVICES)
+def test_page_gives_a_link_and_a_file_at_the_current_position(host, film_id, device):
+    result = run_scenario("devices.getLinkForTv", host, film_id, device=device)
+    assert result["link_file"].splitlines()[-1] == result["link"]
+    playlist = send_request("GET", result["link"]).text
+    assert abs(float(re.search(r"#EXT-X-START:TIME-OFFSET=([\d.]+)", playlist)[1]) - result["position_s"]) < 1.5
+
+
+def test_stock_hls_js_plays_and_seeks_through_the_plain_link_with_one_encoder(environment, swarm):
+    host = environment.start_host(X264_CONFIG | {"encoder.budget": 1})
+    film_id = host.add_film(swarm.torrent_path)
+    viewing = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "rendition": "480p", "plain": True})
+    run_scenario("devices.playPlainLink", host, film_id, playlist_url=viewing["playlist_url"])
+
+
+def test_both_pages_work_through_nginx_with_tls(environment, swarm):
+    address = find_free_address()
+    host = environment.start_host(X264_CONFIG | {"public_url": f"https://{address}"})
+    start_nginx(environment, address, host)
+    film_id = host.add_film(swarm.torrent_path)
+    run_scenario("devices.useBothPages", host, film_id, device="phone", server_url=f"https://{address}")
+
+
+@pytest.fixture
+def call_webkit(environment, tmp_path):
+    """A function that sends a command to a WebDriver session of WebKitGTK."""
+    address = find_free_address()
+    variables = [f"HOME={tmp_path}", f"XDG_RUNTIME_DIR={tmp_path}", "WEBKIT_DISABLE_COMPOSITING_MODE=1"]
+    display = environment.start_process(Process(["Xvfb", "-displayfd", "1", "-nolisten", "tcp"], tmp_path / "xvfb.log"))
+    number = wait_until(lambda: [line for line in display.read_log().splitlines() if line.isdigit()], "a display")[0]
+    options = ["--host={}".format(*address.split(":")), "--port={1}".format(*address.split(":"))]
+    command = ["env", *variables, f"DISPLAY=:{number}", "WebKitWebDriver", *options]
+    environment.start_process(Process(command, tmp_path / "webkit.log"))
+    wait_until(lambda: is_healthy(f"http://{address}/status"), "WebKitWebDriver to listen")
+    session = get_json(send_request("POST", f"http://{address}/session", 90, json={"capabilities": {}}))["value"]
+    session_url = f"http://{address}/session/{session['sessionId']}"
+    yield lambda path, **body: get_json(send_request("POST", f"{session_url}/{path}", 90, json=body))["value"]
+    send_request("DELETE", session_url)
+
+
+def test_webkit_plays_and_seeks(host, film_id, call_webkit):
+    def run_script(script):
+        return call_webkit("execute/sync", script=f"const video = document.querySelector('video'); {script}", args=[])
+
+    def wait_for_playback(start_s):
+        script = f"return video?.currentTime > {start_s + 3} && video.currentTime < {start_s + 20} && !video.seeking"
+        wait_until(lambda: run_script(script), f"playback from {start_s} s")
+
+    call_webkit("url", url=f"{host.url}/#token={host.make_token('viewer')}&film={film_id}")
+    wait_until(lambda: run_script("return video?.readyState > 0"), "the metadata")
+    run_script("video.muted = true; video.play()")
+    wait_for_playback(0)
+    run_script("document.body.dispatchEvent(new KeyboardEvent('keydown', {key: '7', bubbles: true}))")
+    wait_for_playback(84)
+    run_script("video.currentTime = 51.3")
+    wait_for_playback(51.3)
+    assert run_script("return video.getVideoPlaybackQuality().totalVideoFrames > 0 && video.videoHeight") == 480

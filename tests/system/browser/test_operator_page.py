@@ -1,0 +1,69 @@
+"""The operator page, at a desk and on a phone."""
+
+import pytest
+
+from harness import make_synthetic_film, wait_until
+from harness.browser import DEVICES, X264_CONFIG, get_host_pids, run_scenario
+from harness.commands import get_output, run_on_host
+
+pytestmark = pytest.mark.parametrize("device", DEVICES)
+SIMULATED_CONFIG = {"encoder.simulated_cost": "sleep", "owner.prefetch_whole_film": False}
+
+
+def start_synthetic_swarm(environment, name, duration_s=600):
+    film = make_synthetic_film(environment.directory / f"{name}.mkv", duration_s=duration_s, size_bytes=3_000_000)
+    return environment.start_swarm(film.path, peers=2)
+
+
+def test_page_shows_lost_hosts_and_etcd_and_survives_its_own_host(environment, device):
+    cluster = environment.start_cluster(config={"cluster.lease_s": 3})
+    pids = {"host_pids": get_host_pids(cluster), "etcd_pid": cluster.etcd.pid}
+    run_scenario("operator.followFailures", cluster.hosts[0], None, device=device, **pids)
+
+
+def test_films_are_added_renamed_and_removed_and_those_not_ready_have_causes(environment, tmp_path, device):
+    host = environment.start_host()
+    (tmp_path / "Notes.mkv").write_text("This is not a film.\n" * 10_000)
+    swarms = [
+        start_synthetic_swarm(environment, "Film"),
+        environment.start_swarm(tmp_path / "Notes.mkv", duration_s=10),
+    ]
+    parameters = {
+        "torrent_paths": [str(swarm.torrent_path) for swarm in swarms],
+        "magnet": f"magnet:?xt=urn:btih:{'1' * 40}&dn=Unshared",
+    }
+    failure_cause, _ = run_scenario("operator.manageLibrary", host, None, device=device, **parameters)
+    assert failure_cause.lower() == "the file is not in a container format that ffmpeg recognizes"
+    assert [film["title"] for film in host.call_api("GET", "/v1/films")["films"]] == ["A <b>new</b> title", "Unshared"]
+
+
+def test_prepared_idle_film_has_full_lanes_and_looking_changes_nothing(environment, device):
+    host = environment.start_host(SIMULATED_CONFIG)
+    film_id = host.add_film(start_synthetic_swarm(environment, "Prepared", duration_s=20).torrent_path)
+    get_output(run_on_host(host, "prepare", film_id, "--rendition", "360p"))
+    host.restart()
+    owner_count = len(host.list_events("ownership_started"))
+    assert run_scenario("operator.inspectIdleFilm", host, film_id, device=device) == 1
+    assert len(host.list_events("ownership_started")) == owner_count
+
+
+def test_film_whose_viewer_waits_precedes_seven_busier_films(environment, device):
+    host = environment.start_host(SIMULATED_CONFIG | {"edge.viewing_expiry_s": 600})
+    swarms = [start_synthetic_swarm(environment, f"Film {letter}") for letter in "ABCDEFGH"]
+    *busy_ids, starved_id = [host.add_film(swarm.torrent_path) for swarm in swarms]
+    swarms[-1].kill()
+    host.open_viewing(starved_id, position_s=300)
+    for film_id in 2 * busy_ids:
+        host.open_viewing(film_id).send_statement(state="paused")
+    wait_until(lambda: host.call_api("GET", "/v1/health")["counts"].get("waiting_viewers"), "the wait to count")
+    run_scenario("operator.listWaitingFilmFirst", host, starved_id, device=device)
+
+
+def test_player_page_and_operator_page_explain_a_dead_swarm(environment, swarm, device):
+    cluster = environment.start_cluster(config=X264_CONFIG | {"owner.prefetch_whole_film": False})
+    film_id = cluster.add_film(swarm.torrent_path)
+    run_scenario("operator.explainDeadSwarm", cluster.hosts[0], film_id, device=device, swarm_pid=swarm.pid)
+
+
+def test_both_pages_page_and_search_3000_hosts_and_10000_films(host, film_id, device):
+    run_scenario("operator.browseLargeFleet", host, film_id, device=device)

@@ -1,0 +1,71 @@
+"""Real browsers play a real film from real hosts. Most assertions are in web/tests/browser/scenarios."""
+
+import pytest
+
+from harness import run_command
+from harness.browser import X264_CONFIG, get_host_pids, run_scenario
+
+
+@pytest.mark.parametrize("browser", ["chromium", "firefox-esr"])
+def test_seeks_and_switches_show_the_right_picture_sound_and_subtitles(host, film_id, browser):
+    run_scenario("playback.playSeekAndSwitch", host, film_id, browser)
+
+
+def test_playback_recovers_from_bursts_of_seeks_and_switches(host, film_id):
+    run_scenario("playback.actInBursts", host, film_id, seed=1, burst_count=8, qualities=["Auto", "480p", "360p"])
+
+
+def test_late_init_segment_of_an_abandoned_rendition_does_not_stop_loading(host, film_id):
+    run_scenario("playback.ignoreLateInitSegment", host, film_id)
+
+
+def test_automatic_quality_follows_the_bandwidth(host, film_id):
+    run_scenario("playback.adaptToBandwidth", host, film_id)
+
+
+@pytest.mark.parametrize("killed_host_count", [1, 2])
+def test_playback_and_seeks_continue_when_hosts_are_killed(cluster, swarm, killed_host_count):
+    film_id = cluster.add_film(swarm.torrent_path)
+    host_pids = get_host_pids(cluster)
+    run_scenario(
+        "playback.surviveHostFailure",
+        cluster.hosts[0],
+        film_id,
+        host_pids=host_pids,
+        killed_host_count=killed_host_count,
+    )
+
+
+def test_playback_continues_after_the_viewing_expires_or_is_closed(environment, swarm):
+    viewing_expiry_s = 6
+    host = environment.start_host(X264_CONFIG | {"edge.viewing_expiry_s": viewing_expiry_s})
+    run_scenario(
+        "playback.surviveSleepAndClose", host, host.add_film(swarm.torrent_path), viewing_expiry_s=viewing_expiry_s
+    )
+
+
+def test_player_falls_back_to_an_available_rendition(host, film_id):
+    run_scenario("playback.fallBackUnderOverload", host, film_id)
+
+
+def test_silent_ntsc_film_plays_through_a_damaged_range(environment, host):
+    path = environment.directory / "damaged.mp4"
+    arguments = "-v error -f lavfi -i testsrc2=size=640x360:rate=24000/1001:duration=15 -preset ultrafast -g 48"
+    run_command("ffmpeg", *arguments.split(), path)
+    content = path.read_bytes()
+    intact_size = len(content) // 4
+    path.write_bytes(content[:intact_size] + bytes(len(content) - 2 * intact_size) + content[-intact_size:])
+    film_id = host.add_film(environment.start_swarm(path).torrent_path)
+    assert run_scenario("playback.playToEnd", host, film_id)[-1] == [0, 15]
+
+
+def test_segments_that_cannot_be_made_are_skipped(host, film_id):
+    assert run_scenario("playback.skipDamagedSegments", host, film_id) == [[110, 112], [116, 120]]
+
+
+def test_seek_before_the_first_picture_plays(host, film_id):
+    run_scenario("playback.seekBeforeFirstPicture", host, film_id)
+
+
+def test_playback_continues_after_a_move_to_another_profile(host, film_id):
+    run_scenario("playback.surviveProfileMove", host, film_id)

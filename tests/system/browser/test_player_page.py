@@ -1,0 +1,103 @@
+"""The player page as a member uses it, at a desk and on a phone."""
+
+import struct
+import time
+import unicodedata
+
+import pytest
+
+from harness import run_command, wait_until
+from harness.browser import DEVICES, X264_CONFIG, get_host_pids, make_numbered_film, run_scenario
+from harness.seeders import write_torrent
+
+on_each_device = pytest.mark.parametrize("device", DEVICES)
+
+
+@on_each_device
+def test_old_or_cut_link_is_explained_and_keeps_a_valid_sign_in(host, film_id, device):
+    expired_token = host.make_token("viewer", "--lifetime-s", "1")
+    time.sleep(2)
+    run_scenario("member.signIn", host, film_id, device=device, expired_token=expired_token)
+
+
+@on_each_device
+def test_library_is_searched_and_says_why_a_film_is_not_ready(host, film_id, tmp_path, device):
+    names = {"amelie": "Amélie", "l'avventura": "L’Avventura", "léon": unicodedata.normalize("NFD", "Léon")}
+    titles = {}
+    for query, name in names.items():
+        (tmp_path / f"{name}.mkv").write_text(name)
+        unshared_id = host.post_torrent(write_torrent(tmp_path / f"{name}.mkv"))
+        titles[query] = host.call_api("GET", f"/v1/films/{unshared_id}")["title"]
+    wait_until(lambda: host.send_request("GET", f"/v1/films/{film_id}/poster").ok, "the poster")
+    run_scenario("member.browseLibrary", host, film_id, device=device, titles_by_query=titles)
+
+
+@on_each_device
+def test_another_host_lists_the_films_when_the_pages_host_dies(cluster, swarm, device):
+    film_id = cluster.add_film(swarm.torrent_path)
+    host_pids = get_host_pids(cluster)
+    run_scenario("member.listFilmsAfterHostDies", cluster.hosts[0], film_id, device=device, host_pids=host_pids)
+
+
+@on_each_device
+@pytest.mark.parametrize(
+    "scenario", ["resumeFilm", "showQualityOnScreen", "operateControls", "promptWhenAutoplayIsBlocked"]
+)
+def test_controls(host, film_id, device, scenario):
+    run_scenario(f"member.{scenario}", host, film_id, device=device)
+
+
+def test_buttons_and_subtitles_fit_a_phone_in_either_orientation(host, film_id):
+    run_scenario("member.fitPhoneScreens", host, film_id, device="phone")
+
+
+@on_each_device
+def test_tracks_can_be_told_apart_and_forced_subtitles_are_on(environment, host, tmp_path, device):
+    (tmp_path / "forced.srt").write_text("1\n00:00:00,000 --> 00:00:20,000\nForced line\n")
+    numbered = make_numbered_film(tmp_path / "numbered.mkv", duration_s=20, size="640x360")
+    options = (
+        "-map 0:v -map 0:a -map 0:a:0 -map 0:s -map 0:s -map 1 -c copy"
+        " -metadata:s:s:2 language=eng -disposition:s:2 forced"
+    )
+    path = tmp_path / "tracks.mkv"
+    run_command("ffmpeg", "-v", "error", "-i", numbered, "-i", tmp_path / "forced.srt", *options.split(), path)
+    film_id = host.add_film(environment.start_swarm(path).torrent_path)
+    run_scenario("member.distinguishTracks", host, film_id, device=device)
+
+
+def make_pgs_subtitles(end_s):
+    """Return a white rectangle of 320x40 at (160, 280) on a canvas of 640x360, from 1 s to end_s."""
+
+    def make_display_set(time_s, segments):
+        segments = [*segments, (0x80, b"")]
+        return b"".join(
+            struct.pack(">2sIIBH", b"PG", time_s * 90_000, 0, kind, len(body)) + body for kind, body in segments
+        )
+
+    composition = struct.pack(">HHBH", 640, 360, 0x10, 0)
+    rows = struct.pack(">BHBH", 0, 0xC000 | 320, 1, 0) * 40
+    visible = [
+        (0x16, composition + struct.pack(">BBBBHBBHH", 0x80, 0, 0, 1, 0, 0, 0, 160, 280)),
+        (0x14, bytes([0, 0, 1, 235, 128, 128, 255])),
+        (0x15, struct.pack(">HBBBHHH", 0, 0, 0xC0, 0, len(rows) + 4, 320, 40) + rows),
+    ]
+    return make_display_set(1, visible) + make_display_set(end_s, [(0x16, composition + bytes(4))])
+
+
+@on_each_device
+def test_bitmap_subtitles_are_drawn_over_the_picture(environment, host, tmp_path, device):
+    numbered = make_numbered_film(tmp_path / "numbered.mkv", duration_s=40, size="640x360")
+    (tmp_path / "cues.sup").write_bytes(make_pgs_subtitles(end_s=39))
+    path = tmp_path / "bitmap.mkv"
+    run_command("mkvmerge", "-q", "-o", path, "--no-subtitles", numbered, "--language", "0:eng", tmp_path / "cues.sup")
+    film_id = host.add_film(environment.start_swarm(path).torrent_path)
+    run_scenario("member.showBitmapSubtitles", host, film_id, device=device)
+
+
+def test_viewer_who_leaves_during_a_wait_is_gone(environment, swarm):
+    host = environment.start_host(X264_CONFIG | {"owner.prefetch_whole_film": False})
+    film_id = host.add_film(swarm.torrent_path)
+    run_scenario("member.leaveDuringWait", host, film_id, swarm_pid=swarm.pid)
+    assert len({event["viewer"] for event in host.list_events("statement_accepted")}) == 1
+    activity = host.call_api("GET", f"/v1/films/{film_id}/activity")
+    assert (activity["playheads"], activity["runs"]) == ([], [])

@@ -1,0 +1,65 @@
+import { callApi, PlayheadError, type ApiRequest, type Film } from "./api.js";
+
+/** A bearer token, or a function that returns a current one. */
+export type TokenSource = string | (() => string | Promise<string>);
+
+export type Role = "viewer" | "admin";
+
+/** A host that takes longer for a request that is never held has failed. */
+export const UNHELD_REQUEST_TIMEOUT_MS = 4000;
+const MAX_ATTEMPT_COUNT = 3;
+
+/** Calls the routes that any host serves. It stays with one host until that fails, and then moves to the next. */
+export class FleetClient {
+  readonly #token: TokenSource;
+  #serverUrls: string[];
+
+  constructor(serverUrls: string | string[], token: TokenSource) {
+    this.#serverUrls = [serverUrls].flat();
+    this.#token = token;
+  }
+
+  /** The host that is in use comes first. */
+  listServerUrls(): string[] {
+    return this.#serverUrls;
+  }
+
+  addServerUrls(urls: string[]): void {
+    this.#serverUrls = [...new Set([...this.#serverUrls, ...urls])];
+  }
+
+  /** Learns of other hosts, and returns the role of the token. */
+  async discoverServers(): Promise<Role> {
+    const request = { timeoutMs: UNHELD_REQUEST_TIMEOUT_MS };
+    const reply = await this.callApi<{ role: Role; server_urls: string[] }>("/v1/servers", request);
+    this.addServerUrls(reply.server_urls);
+    return reply.role;
+  }
+
+  /** Repeats a request that gets a retryable error at the next hosts, and throws the last error. */
+  async callApi<Reply>(path: string, request: ApiRequest = {}): Promise<Reply> {
+    const token = typeof this.#token === "string" ? this.#token : await this.#token();
+    for (let attemptCount = 1; ; attemptCount += 1) {
+      const [serverUrl] = this.#serverUrls;
+      try {
+        return await callApi<Reply>(serverUrl + path, { ...request, token });
+      } catch (error) {
+        if (!PlayheadError.from(error).body.retryable) {
+          throw error;
+        }
+        this.#serverUrls = [...this.#serverUrls.filter((url) => url !== serverUrl), serverUrl];
+        if (attemptCount >= Math.min(this.#serverUrls.length, MAX_ATTEMPT_COUNT)) {
+          throw error;
+        }
+      }
+    }
+  }
+}
+
+export function getFilmPath(filmId: string): string {
+  return `/v1/films/${encodeURIComponent(filmId)}`;
+}
+
+export function fetchFilm(serverUrl: string | string[], token: TokenSource, filmId: string): Promise<Film> {
+  return new FleetClient(serverUrl, token).callApi<Film>(getFilmPath(filmId));
+}

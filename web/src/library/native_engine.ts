@@ -1,0 +1,176 @@
+import { getRetryDelayMs, PlayheadError, sleepFor, type Track } from "./api.js";
+import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
+import { closeViewing, isHostAnswering, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
+
+/** The browser does not tell a failed host from media that it cannot play, so this many links are tried in a row. */
+const MAX_FAILURE_COUNT = 3;
+const HOST_CHECK_INTERVAL_MS = 500;
+const START_TOLERANCE_S = 0.5;
+
+/** TypeScript's DOM library lacks this member, which only Safari enables. */
+type VideoWithAudioTracks = HTMLVideoElement & { audioTracks?: EventTarget & Iterable<{ enabled: boolean }> };
+
+/** Plays a plain link with the browser's own HLS player. Another rendition or host needs another link. */
+export class NativeEngine implements Engine {
+  readonly #context: EngineContext;
+  #rendition: string;
+  #opening = new AbortController();
+  #link?: OpenReply;
+  #selection: TrackSelection = {};
+  #failureCount = 0;
+  #isCheckingHost = false;
+  /** An error pauses the video element, so this is its state before any error. */
+  #wasPaused = true;
+  #refusal?: PlayheadError;
+
+  constructor(context: EngineContext) {
+    const { playhead, selector, signal } = context;
+    const video: VideoWithAudioTracks = context.video;
+    this.#context = context;
+    this.#rendition = selector.selectRendition(undefined, 0, performance.now());
+    const addListener = (target: EventTarget | undefined, name: string, listener: () => void): void =>
+      target?.addEventListener(name, listener, { signal });
+    addListener(video, "loadedmetadata", () => this.#seekToStart());
+    addListener(video, "playing", () => (this.#failureCount = 0));
+    addListener(video, "error", () => void this.#recoverFromError());
+    addListener(video.textTracks, "addtrack", () => this.selectTracks(this.#selection));
+    addListener(video.audioTracks, "addtrack", () => this.selectTracks(this.#selection));
+    signal.addEventListener("abort", () => {
+      playhead.startPositionS = playhead.getPositionS();
+      this.#closeLink();
+      video.removeAttribute("src");
+      video.load();
+    });
+    video.disableRemotePlayback = false;
+    void this.#openLink();
+    // A link names only its own host.
+    context.fleet.discoverServers().catch(() => undefined);
+  }
+
+  getStatus(): EngineStatus {
+    return { rendition: this.#rendition, displayedRendition: this.#rendition, refusal: this.#refusal };
+  }
+
+  getBaseUrl(): string | undefined {
+    return this.#link?.base_urls[0];
+  }
+
+  seek(positionS: number): void {
+    if (!this.#context.playhead.seek(positionS) || !this.#link) {
+      this.#context.playhead.startPositionS = positionS;
+    }
+  }
+
+  /** The browser lists the tracks of each kind in the order of the master playlist, which is that of the film. */
+  selectTracks(selection: TrackSelection): void {
+    this.#selection = selection;
+    const video: VideoWithAudioTracks = this.#context.video;
+    const findIndex = (kind: Track["kind"], id?: string): number =>
+      this.#context.film.tracks
+        .filter((track) => track.kind === kind && !track.is_bitmap)
+        .findIndex((track) => track.id === id);
+    const audioIndex = findIndex("audio", selection.audioTrack);
+    [...(video.audioTracks ?? [])].forEach((track, index) => (track.enabled = index === audioIndex));
+    const subtitleIndex = findIndex("subtitles", selection.subtitleTrack);
+    [...video.textTracks]
+      .filter(({ kind }) => kind !== "metadata" && kind !== "chapters")
+      .forEach((track, index) => (track.mode = index === subtitleIndex ? "showing" : "disabled"));
+  }
+
+  update(): void {
+    const { video } = this.#context;
+    this.#wasPaused = video.error ? this.#wasPaused : video.paused;
+    const rendition = this.#context.selector.selectRendition(undefined, 0, performance.now());
+    if (rendition !== this.#rendition) {
+      this.#rendition = rendition;
+      void this.#openLink();
+    } else if (this.#context.playhead.getState() === "waiting") {
+      void this.#checkHost();
+    }
+  }
+
+  /** A browser may retry a dead host for minutes without reporting an error. */
+  async #checkHost(): Promise<void> {
+    const link = this.#link;
+    if (link && !this.#isCheckingHost) {
+      this.#isCheckingHost = true;
+      const isAnswering = async (): Promise<boolean> => {
+        await sleepFor(HOST_CHECK_INTERVAL_MS);
+        return this.#context.playhead.getState() !== "waiting" || isHostAnswering(link.base_urls[0]);
+      };
+      if (!(await isAnswering()) && !(await isAnswering()) && link === this.#link) {
+        void this.#openLink();
+      }
+      this.#isCheckingHost = false;
+    }
+  }
+
+  async #openLink(): Promise<void> {
+    const { video, film, fleet, playhead, onChange, onFailure } = this.#context;
+    playhead.startPositionS = playhead.getPositionS();
+    this.#closeLink();
+    const { signal } = (this.#opening = new AbortController());
+    const createRequest = (): OpenRequest => ({
+      filmId: film.film_id,
+      positionS: playhead.getPositionS(),
+      range: playhead.startRange,
+      rendition: this.#rendition,
+      isPlain: true,
+    });
+    const recordRefusal = (error: PlayheadError): void => {
+      this.#refusal = error;
+      onChange();
+    };
+    try {
+      const link = await openViewing(fleet, createRequest, recordRefusal, signal);
+      if (link && signal.aborted) {
+        closeViewing(link.base_urls[0]);
+      } else if (link) {
+        [this.#link, this.#refusal] = [link, undefined];
+        playhead.resolveStartRange(link.position_s);
+        const paused = video.error ? this.#wasPaused : video.paused;
+        Object.assign(video, { src: link.playlist_url, playbackRate: video.playbackRate });
+        if (!paused) {
+          video.play().catch(() => undefined);
+        }
+      }
+    } catch (error) {
+      onFailure(PlayheadError.from(error));
+    }
+  }
+
+  #closeLink(): void {
+    this.#opening.abort();
+    if (this.#link) {
+      closeViewing(this.#link.base_urls[0]);
+      this.#link = undefined;
+    }
+  }
+
+  /** The link names its start position too, but a seek may have followed, and not every browser reads it. */
+  #seekToStart(): void {
+    const { video, playhead } = this.#context;
+    const positionS = playhead.getPositionS();
+    playhead.startPositionS = undefined;
+    if (Math.abs(video.currentTime - positionS) > START_TOLERANCE_S) {
+      video.currentTime = positionS;
+    }
+  }
+
+  async #recoverFromError(): Promise<void> {
+    const { video, onFailure } = this.#context;
+    if (!this.#link) {
+      return;
+    }
+    this.#failureCount += 1;
+    if (this.#failureCount >= MAX_FAILURE_COUNT) {
+      onFailure(PlayheadError.createFatal("playback_failed", `native HLS failed: ${video.error?.message ?? ""}`));
+      return;
+    }
+    const { signal } = this.#opening;
+    await sleepFor(getRetryDelayMs(this.#failureCount));
+    if (!signal.aborted) {
+      await this.#openLink();
+    }
+  }
+}

@@ -1,0 +1,93 @@
+import type { SeekRange } from "./api.js";
+import type { PlaybackState } from "./viewing.js";
+
+/** Browsers stop this far before the end of the buffer. */
+export const EMPTY_BUFFER_S = 0.5;
+/** Browsers play across a gap of this length. */
+const BUFFER_HOLE_S = 0.1;
+/** Browsers round `currentTime` down, which would move a seek to a seek point into the segment before it. */
+const SEEK_POINT_OFFSET_S = 1e-3;
+
+/** Returns the position to seek to after the proxy has chosen `chosenS` for an approximate seek to `requestedS`. */
+export function getSeekTargetS(requestedS: number, chosenS: number): number {
+  return chosenS === requestedS || chosenS === 0 ? chosenS : chosenS + SEEK_POINT_OFFSET_S;
+}
+
+/** The position, state and buffer of a video element, also before it has media and can seek. */
+export class VideoPlayhead {
+  /** The position until the video element has reached it. */
+  startPositionS?: number;
+  /** Set until the proxy has chosen a start position in it, or a seek has replaced that. */
+  startRange?: SeekRange;
+  readonly #video: HTMLVideoElement;
+  readonly #durationS: number;
+
+  constructor(video: HTMLVideoElement, durationS: number, positionS: number, range?: SeekRange) {
+    this.#video = video;
+    this.#durationS = durationS;
+    this.startPositionS = this.clampPosition(positionS);
+    this.startRange = range && this.clampRange(this.startPositionS, range);
+  }
+
+  clampPosition(positionS: number): number {
+    if (!Number.isFinite(positionS)) {
+      throw new RangeError(`positionS is ${positionS}; expected a finite number`);
+    }
+    return Math.min(Math.max(positionS, 0), this.#durationS);
+  }
+
+  /** Limits `range` to the film, and extends it to contain `positionS`. */
+  clampRange(positionS: number, { minS, maxS }: SeekRange): SeekRange {
+    return { minS: this.clampPosition(Math.min(minS, positionS)), maxS: this.clampPosition(Math.max(maxS, positionS)) };
+  }
+
+  /** Applies the position that the proxy chose when the viewing opened. */
+  resolveStartRange(chosenS: number): void {
+    if (this.startRange) {
+      this.startPositionS = getSeekTargetS(this.getPositionS(), chosenS);
+      this.startRange = undefined;
+    }
+  }
+
+  /** Returns false if the video element has no media yet, so that only the start position has changed. */
+  seek(positionS: number): boolean {
+    const hasMedia = this.#video.readyState > HTMLMediaElement.HAVE_NOTHING;
+    this.startRange = undefined;
+    this.startPositionS = hasMedia ? undefined : positionS;
+    if (hasMedia) {
+      this.#video.currentTime = positionS;
+    }
+    return hasMedia;
+  }
+
+  getPositionS(): number {
+    return this.startPositionS ?? (this.#video.ended ? this.#durationS : this.clampPosition(this.#video.currentTime));
+  }
+
+  /** Returns the end of the buffered range at `positionS`, or `positionS` if that is not buffered. */
+  getBufferedEndS(positionS = this.getPositionS()): number {
+    const { buffered } = this.#video;
+    for (let index = 0; index < buffered.length; index += 1) {
+      if (buffered.start(index) <= positionS + BUFFER_HOLE_S && positionS < buffered.end(index)) {
+        return buffered.end(index);
+      }
+    }
+    return positionS;
+  }
+
+  getSecondsToStall(): number {
+    const positionS = this.getPositionS();
+    const endS = this.getBufferedEndS(positionS);
+    return endS > positionS && endS > this.#durationS - EMPTY_BUFFER_S ? Infinity : endS - positionS;
+  }
+
+  /** `waiting` outranks other viewers' work, so a seek inside the buffer does not state it. */
+  getState(): PlaybackState {
+    const video = this.#video;
+    const isInterrupted = video.seeking || (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !video.ended);
+    if (isInterrupted && this.getSecondsToStall() < EMPTY_BUFFER_S) {
+      return "waiting";
+    }
+    return video.paused || video.playbackRate === 0 ? "paused" : "playing";
+  }
+}

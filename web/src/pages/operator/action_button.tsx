@@ -1,0 +1,42 @@
+import type { JSX } from "preact";
+
+import type { PlayheadError } from "../../library/api.js";
+import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
+import { useAction } from "../shared/resource.js";
+import { ErrorMessage } from "../shared/shell.js";
+
+/** The proxy's own messages are written for operators. */
+export function describeFailure(error: PlayheadError): string {
+  return error.code === "network_error" ? "No host answers" : error.message;
+}
+
+export function FailureMessage({ error }: { error?: PlayheadError }): JSX.Element {
+  return <ErrorMessage message={error && describeFailure(error)} />;
+}
+
+interface ActionButtonProps {
+  label: string;
+  callApi: (fleet: FleetClient) => Promise<unknown>;
+}
+
+export function ActionButton({ label, callApi }: ActionButtonProps): JSX.Element {
+  const { isRunning, error, run } = useAction();
+  return (
+    <div class="button-row">
+      <FailureMessage error={error} />
+      <button disabled={isRunning} onClick={() => run(callApi)}>
+        {label}
+      </button>
+    </div>
+  );
+}
+
+export function RemoveFilmButton(props: { filmId: string; title: string; onRemoved: () => void }): JSX.Element {
+  const removeFilm = async (fleet: FleetClient): Promise<void> => {
+    if (confirm(`Remove “${props.title}”, with its saved segments and source pieces, from every host?`)) {
+      await fleet.callApi(getFilmPath(props.filmId), { method: "DELETE" });
+      props.onRemoved();
+    }
+  };
+  return <ActionButton label="Remove" callApi={removeFilm} />;
+}

@@ -1,0 +1,102 @@
+import type { JSX } from "preact";
+
+import type { Film, ReadyFilm } from "../../library/api.js";
+import { getFilmPath } from "../../library/fleet_client.js";
+import { formatBitRate, formatCount, formatTime } from "../shared/format.js";
+import { useResource } from "../shared/resource.js";
+import { FailureMessage } from "./action_button.js";
+import {
+  describeFilm,
+  describeRun,
+  describeWait,
+  SWARM_PROBLEMS,
+  type FilmActivity,
+  type SavedSegments,
+  type ViewerPlayhead,
+} from "./activity.js";
+import { Timeline } from "./film_timeline.js";
+
+const LISTED_WAIT_COUNT = 8;
+/** The list asks every replica of the film, while the activity has the newly saved segments. */
+const SAVED_POLL_INTERVAL_MS = 15_000;
+
+function summarizeActivity({ playhead_count, runs, swarm, owner }: FilmActivity): string {
+  const parts = [formatCount(playhead_count, "viewer"), formatCount(runs.length, "run")];
+  if (swarm) {
+    parts.push(formatCount(swarm.peer_count, "peer"), formatBitRate(8 * swarm.download_bytes_per_second));
+  }
+  if (swarm?.throughput_ratio) {
+    parts.push(`capacity ${swarm.throughput_ratio.toFixed(1)}× bitrate`);
+  }
+  return [...parts, `owner ${owner}`].join(" · ");
+}
+
+function describePlayhead({ viewer, position_s, rendition }: ViewerPlayhead): string {
+  return `${viewer.slice(0, 8)} at ${formatTime(position_s)} in ${rendition}`;
+}
+
+function WaitList({ playheads }: FilmActivity): JSX.Element {
+  const waits = playheads.filter(({ state }) => state === "waiting").sort((left, right) => right.age_s - left.age_s);
+  return (
+    <ul class="waits" aria-label="Waiting viewers">
+      {waits.slice(0, LISTED_WAIT_COUNT).map((playhead) => (
+        <li key={playhead.viewer}>
+          <span class="error">Waiting {playhead.age_s.toFixed(1)} s</span>
+          <span class="muted">{describePlayhead(playhead)}</span>
+          <strong>{playhead.wait && describeWait(playhead.wait)}</strong>
+        </li>
+      ))}
+      {waits.length > LISTED_WAIT_COUNT && <li class="muted">and {waits.length - LISTED_WAIT_COUNT} more</li>}
+    </ul>
+  );
+}
+
+function ActivityDetails({ runs, playheads }: FilmActivity): JSX.Element | null {
+  return runs.length + playheads.length === 0 ? null : (
+    <details>
+      <summary class="muted">Runs and viewers</summary>
+      <ul>
+        {runs.map((run) => (
+          <li key={run.run_id}>{describeRun(run)}</li>
+        ))}
+        {playheads.map((playhead) => (
+          <li key={playhead.viewer}>
+            Viewer {describePlayhead(playhead)}: {playhead.state}
+          </li>
+        ))}
+      </ul>
+    </details>
+  );
+}
+
+function FilmActivityView({ film }: { film: ReadyFilm }): JSX.Element {
+  const path = getFilmPath(film.film_id);
+  const { value: activity, error } = useResource<FilmActivity>(`${path}/activity`, 1000);
+  const saved = useResource<{ saved: SavedSegments }>(`${path}/saved`, SAVED_POLL_INTERVAL_MS).value?.saved;
+  const swarmProblem = SWARM_PROBLEMS[activity?.swarm?.state ?? ""];
+  return (
+    <>
+      {activity && <p class="muted">{summarizeActivity(activity)}</p>}
+      <FailureMessage error={error} />
+      {swarmProblem && (
+        <p class="error">
+          {swarmProblem} {activity?.swarm?.detail}
+        </p>
+      )}
+      {activity && <Timeline film={film} activity={activity} saved={saved} />}
+      {activity && <WaitList {...activity} />}
+      {activity && <ActivityDetails {...activity} />}
+    </>
+  );
+}
+
+export function FilmPanel({ filmId }: { filmId: string }): JSX.Element {
+  const { value: film, error } = useResource<Film>(getFilmPath(filmId), 1000, ({ state }) => state === "ready");
+  return (
+    <article class="panel film-panel">
+      <h3 dir="auto">{film?.title ?? filmId}</h3>
+      <FailureMessage error={error} />
+      {film?.state === "ready" ? <FilmActivityView film={film} /> : film && <p class="cause">{describeFilm(film)}</p>}
+    </article>
+  );
+}

@@ -1,0 +1,70 @@
+import type { JSX } from "preact";
+
+import type { ErrorBody } from "../../library/api.js";
+import { formatBytes, formatCount, formatShare } from "../shared/format.js";
+import { usePagedList } from "../shared/paging.js";
+import { FailureMessage } from "./action_button.js";
+
+interface AnsweringHost {
+  host: string;
+  is_draining: boolean;
+  viewing_count: number;
+  sickness?: string | null;
+  load: { core_count: number; committed_core_count: number; slot_count: number; run_count: number };
+  store: { used_bytes: number; quota_bytes: number; state: string };
+  films: unknown[];
+}
+
+type HostStatus = AnsweringHost | { host: string; error: ErrorBody };
+
+function Gauge(props: { label: string; value: number; limit: number; text?: string }): JSX.Element {
+  const { label, value, limit, text = `${Number(value.toFixed(1))} / ${limit}` } = props;
+  return (
+    <div class="gauge">
+      <span class="muted">{label}</span>
+      <div class="bar" style={{ "--value": formatShare(value, limit) }} />
+      <span>{text}</span>
+    </div>
+  );
+}
+
+function HostLoad({ status }: { status: AnsweringHost }): JSX.Element {
+  const { is_draining, viewing_count, sickness, load, store, films } = status;
+  return (
+    <>
+      <p class="muted">
+        {is_draining && "Draining · "}
+        {formatCount(viewing_count, "viewing")} · {formatCount(load.run_count, "run")} · owns{" "}
+        {formatCount(films.length, "film")}
+      </p>
+      {sickness && <p class="error cause">{sickness}</p>}
+      {store.state !== "ok" && <p class="error">The disk is {store.state}.</p>}
+      {/* Runs beyond the encoders take time slices on them. */}
+      <Gauge label="Encoders" value={Math.min(load.run_count, load.slot_count)} limit={load.slot_count} />
+      <Gauge label="Cores" value={load.committed_core_count} limit={load.core_count} />
+      <Gauge label="Store" value={store.used_bytes} limit={store.quota_bytes} text={formatBytes(store.used_bytes)} />
+    </>
+  );
+}
+
+export function HostsView(): JSX.Element {
+  const list = usePagedList<{ hosts: HostStatus[]; total_count: number }>("/v1/hosts", "Search hosts", 2000);
+  return (
+    <>
+      <div class="toolbar">
+        <h2>{list.value && formatCount(list.value.total_count, list.query ? "matching host" : "host")}</h2>
+        {list.searchField}
+      </div>
+      <FailureMessage error={list.error} />
+      <ul class="host-grid">
+        {list.value?.hosts.map((status) => (
+          <li key={status.host} class="panel host-card">
+            <h3>{status.host}</h3>
+            {"error" in status ? <p class="error cause">{status.error.message}</p> : <HostLoad status={status} />}
+          </li>
+        ))}
+      </ul>
+      {list.pager}
+    </>
+  );
+}

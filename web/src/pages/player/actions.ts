@@ -1,0 +1,90 @@
+import type { Player, PlayerStatus, SeekRange } from "../../library/index.js";
+
+/** On an iPhone only a video element can fill the screen. These members exist only in Safari. */
+export interface SafariVideo extends HTMLVideoElement {
+  webkitEnterFullscreen?: () => void;
+  webkitShowPlaybackTargetPicker?: () => void;
+}
+
+/** What the controls display and act on. */
+export interface Playback {
+  player: Player;
+  status: PlayerStatus;
+  video: SafariVideo;
+}
+
+export const SKIP_S = 10;
+/** The seek bar's tolerance is about what a few pixels of it stand for. */
+const SEEK_TOLERANCE_SHARE = 1 / 500;
+const MIN_SEEK_TOLERANCE_S = 2;
+const MAX_SEEK_TOLERANCE_S = 15;
+
+function createRange(positionS: number, toleranceS: number): SeekRange {
+  return { minS: positionS - toleranceS, maxS: positionS + toleranceS };
+}
+
+/** A resumed film may repeat a little, and never skips. */
+export function getResumeRange(positionS: number): SeekRange {
+  return { minS: positionS - MAX_SEEK_TOLERANCE_S, maxS: positionS };
+}
+
+/** The film's start and its end are exact. */
+export function seekNear({ player, status: { film } }: Playback, positionS: number): void {
+  const shareS = film.duration_s * SEEK_TOLERANCE_SHARE;
+  const toleranceS = Math.min(Math.max(shareS, MIN_SEEK_TOLERANCE_S), MAX_SEEK_TOLERANCE_S);
+  const isInside = positionS > 0 && positionS < film.duration_s;
+  player.seek(positionS, isInside ? createRange(positionS, toleranceS) : undefined);
+}
+
+export function seekBy({ player }: Playback, offsetS: number): void {
+  const positionS = player.getStatus().positionS + offsetS;
+  player.seek(positionS, createRange(positionS, Math.abs(offsetS) / 2));
+}
+
+export function startPlayback({ video }: Pick<Playback, "video">): void {
+  // If the browser blocks autoplay, the video stays paused and PlaybackNotice shows a button.
+  video.play().catch(() => video.dispatchEvent(new Event("pause")));
+}
+
+export function togglePlayback({ video }: Playback): void {
+  if (video.paused) {
+    startPlayback({ video });
+  } else {
+    video.pause();
+  }
+}
+
+export function toggleMute({ video }: Playback): void {
+  video.muted = !video.muted;
+}
+
+export function changeVolume({ video }: Playback, change: number): void {
+  video.muted = false;
+  video.volume = Math.min(Math.max(video.volume + change, 0), 1);
+}
+
+export function cycleSubtitles({ player, status }: Playback): void {
+  const tracks = status.tracks.filter(({ kind }) => kind === "subtitles");
+  player.selectSubtitleTrack(tracks.at(tracks.findIndex(({ id }) => id === status.subtitleTrack) + 1)?.id);
+}
+
+export function toggleFullscreen({ video }: Playback): void {
+  if (document.fullscreenElement) {
+    void document.exitFullscreen();
+  } else if (document.fullscreenEnabled) {
+    void video.closest(".stage")?.requestFullscreen();
+  } else if (video.readyState > HTMLMediaElement.HAVE_NOTHING) {
+    video.webkitEnterFullscreen?.();
+  }
+}
+
+export function togglePictureInPicture({ video }: Playback): void {
+  const change = document.pictureInPictureElement ? document.exitPictureInPicture() : video.requestPictureInPicture();
+  // It fails until the video has a picture.
+  change.catch(() => undefined);
+}
+
+export function startAirPlay({ player, video }: Playback): void {
+  player.useNativePlayback();
+  video.webkitShowPlaybackTargetPicker?.();
+}

@@ -1,0 +1,49 @@
+import { Play, RotateCcw } from "lucide-preact";
+import type { JSX } from "preact";
+import { useEffect, useState } from "preact/hooks";
+
+import type { PlayheadError, WaitStatus } from "../../library/index.js";
+import { startPlayback, type Playback } from "./actions.js";
+import { describeError, describeWait } from "./messages.js";
+
+/** Most waits are shorter, and cause no request. */
+const POLL_INTERVAL_MS = 2000;
+
+/** Says why the viewer waits. Render it only in the state `waiting`, because it polls the proxy. */
+function WaitReason({ playback: { player, status } }: { playback: Playback }): JSX.Element {
+  const [waitStatus, setWaitStatus] = useState<WaitStatus>();
+  useEffect(() => {
+    const timer = setInterval(() => void player.fetchWaitStatus().then(setWaitStatus), POLL_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, [player]);
+  return <div class="wait-reason">{describeWait(status.refusal, waitStatus)}</div>;
+}
+
+export function FailureNotice({ error, onRetry }: { error: PlayheadError; onRetry: () => void }): JSX.Element {
+  return (
+    <div class="failure">
+      <p>{describeError(error)}</p>
+      <button class="primary" onClick={onRetry}>
+        Try again
+      </button>
+      <details class="muted">
+        <summary>Details</summary>
+        {error.message}
+      </details>
+    </div>
+  );
+}
+
+/** Says why the picture stands still, unless the viewer has paused it. */
+export function PlaybackNotice({ playback }: { playback: Playback }): JSX.Element | null {
+  const { video, status } = playback;
+  // A browser that blocks autoplay leaves the video paused, and may load nothing.
+  if (video.ended || (video.paused && video.played.length === 0)) {
+    return (
+      <button class="primary prompt" onClick={() => startPlayback(playback)}>
+        {video.ended ? <RotateCcw size={20} /> : <Play size={20} />} {video.ended ? "Watch again" : "Play"}
+      </button>
+    );
+  }
+  return status.state === "waiting" ? <WaitReason playback={playback} /> : null;
+}

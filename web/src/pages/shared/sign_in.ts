@@ -1,0 +1,80 @@
+import { useEffect, useMemo, useState } from "preact/hooks";
+
+import { PlayheadError, sleepFor } from "../../library/api.js";
+import { FleetClient, type Role } from "../../library/fleet_client.js";
+import { updateFragment, useFragment } from "./hooks.js";
+import type { Session } from "./resource.js";
+
+export interface SignIn {
+  session?: Session;
+  /** A token from a link or the form is being checked. */
+  isChecking: boolean;
+  /** The latest token was refused. If it was a new one, an earlier session goes on. */
+  isRejected: boolean;
+  /** Takes a token, or a link that contains one. */
+  signIn: (text: string) => void;
+  signOut: () => void;
+}
+
+const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
+const SERVER_REFRESH_INTERVAL_MS = 30_000;
+const RETRY_INTERVAL_MS = 1000;
+
+/** Waits until a host has judged `token`. */
+async function checkToken(token: string, role: Role, signal: AbortSignal): Promise<boolean> {
+  while (/^[\w.-]+$/.test(token) && !signal.aborted) {
+    try {
+      return [role, "admin"].includes(await new FleetClient(SERVER_URL, token).discoverServers());
+    } catch (error) {
+      if (!PlayheadError.from(error).body.retryable) {
+        break;
+      }
+      await sleepFor(RETRY_INTERVAL_MS);
+    }
+  }
+  return false;
+}
+
+/** Moves a token from the URL fragment to storage, so copied links hold none. Only a valid token replaces another. */
+export function useSignIn(role: Role): SignIn {
+  // An admin token does not outlive the tab.
+  const storage = role === "admin" ? sessionStorage : localStorage;
+  const storageKey = `playhead.v1.token.${role}`;
+  const [{ token, isRejected }, setState] = useState({ token: storage.getItem(storageKey) ?? "", isRejected: false });
+  const storeToken = (value: string, isRejection = false): void => {
+    storage.setItem(storageKey, value);
+    setState({ token: value, isRejected: isRejection });
+  };
+
+  const candidate = useFragment().get("token");
+  useEffect(() => {
+    const check = new AbortController();
+    if (candidate !== null) {
+      void checkToken(candidate, role, check.signal).then((isValid) => {
+        if (!check.signal.aborted) {
+          storeToken(isValid ? candidate : token, !isValid);
+          updateFragment({ token: "" });
+        }
+      });
+    }
+    return () => check.abort();
+  }, [candidate]);
+
+  const session = useMemo((): Session | undefined => {
+    const checkError = ({ code }: PlayheadError): void => (code === "unauthorized" ? storeToken("", true) : undefined);
+    return token ? { fleet: new FleetClient(SERVER_URL, token), token, checkError } : undefined;
+  }, [token]);
+  useEffect(() => {
+    // A token that expires during a film must not end the film, so errors are left to the page's own requests.
+    const refreshServers = (): void => void session?.fleet.discoverServers().catch(() => undefined);
+    refreshServers();
+    const timer = setInterval(refreshServers, SERVER_REFRESH_INTERVAL_MS);
+    return () => clearInterval(timer);
+  }, [session]);
+
+  const signIn = (text: string): void => {
+    const parameters = text.includes("#") ? new URLSearchParams(text.slice(text.indexOf("#") + 1)) : [];
+    updateFragment({ token: text, ...Object.fromEntries(parameters) });
+  };
+  return { session, isChecking: candidate !== null, isRejected, signIn, signOut: () => storeToken("") };
+}

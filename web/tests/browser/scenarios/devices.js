@@ -1,0 +1,118 @@
+/** The browser side of tests/system/browser/test_devices.py. */
+import assert from "node:assert/strict";
+import { createRequire } from "node:module";
+
+/** Runs in the page. An iPhone has ManagedMediaSource from iOS 17.1 on, and full screen only for a video element. */
+function imitateIphone(hasManagedMediaSource) {
+  window.safariCalls = [];
+  if (hasManagedMediaSource) {
+    window.ManagedMediaSource = class extends MediaSource {
+      constructor() {
+        super();
+        window.managedMediaSource = this;
+      }
+    };
+  }
+  delete window.MediaSource;
+  Object.defineProperty(document, "fullscreenEnabled", { value: undefined });
+  for (const name of ["webkitEnterFullscreen", "webkitShowPlaybackTargetPicker"]) {
+    HTMLVideoElement.prototype[name] = () => window.safariCalls.push(name);
+  }
+}
+
+function readVideo(driver, name) {
+  return driver.page.$eval("video", (video, key) => video[key], name);
+}
+
+export async function playOnIphone(driver) {
+  const { page } = driver;
+  await page.evaluateOnNewDocument(imitateIphone, true);
+  await driver.openFilm("480p");
+  assert.match(await readVideo(driver, "currentSrc"), /^blob:/);
+  // The browser suspends loading to save power, and a seek must load nevertheless.
+  await page.evaluate(() => window.managedMediaSource.dispatchEvent(new Event("endstreaming")));
+  await driver.seekAndPlay(5);
+  await driver.pressControl("Full screen");
+  await driver.pressControl("Picture in picture");
+  await page.waitForFunction(() => document.pictureInPictureElement);
+  await driver.saveScreenshot("iphone");
+
+  const positionS = await driver.getPositionS();
+  await driver.pressControl("AirPlay");
+  await page.waitForFunction(() => document.querySelector("video").currentSrc.includes("/master.m3u8"));
+  await driver.takeFrames();
+  const [firstFrame] = await driver.waitForPlayback(positionS);
+  assert.ok(firstFrame.mediaTime >= positionS - 0.1, `continued at ${firstFrame.mediaTime} s, not ${positionS} s`);
+  assert.equal(await readVideo(driver, "disableRemotePlayback"), false);
+  const calls = await page.evaluate(() => window.safariCalls);
+  assert.deepEqual(calls, ["webkitEnterFullscreen", "webkitShowPlaybackTargetPicker"]);
+}
+
+/** Chromium's own HLS player stands in for Safari's. */
+export async function playNatively(driver, { host_pids }) {
+  await driver.page.evaluateOnNewDocument(imitateIphone, false);
+  await driver.openFilm("480p");
+  await driver.seekAndPlay(3);
+  await driver.selectMenuItem("Quality", "360p");
+  await driver.waitForHeight(360);
+  assert.ok((await driver.getPositionS()) > 30, "the switch lost the position");
+  assert.deepEqual(driver.statements, []);
+
+  process.kill(host_pids[new URL(await readVideo(driver, "currentSrc")).origin], "SIGKILL");
+  await driver.seekAndPlay(8);
+}
+
+export async function explainUnsupportedBrowser(driver) {
+  await driver.page.evaluateOnNewDocument(imitateIphone, false);
+  await driver.page.evaluateOnNewDocument(() => (HTMLMediaElement.prototype.canPlayType = () => ""));
+  await driver.openFilmPage();
+  await driver.waitForText("This browser cannot play films");
+}
+
+/** Returns the position, the link and the content of the .m3u file. */
+export async function getLinkForTv(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.seekAndPlay(5);
+  await driver.press("button::-p-text(Play on another device)");
+  await page.waitForSelector("dialog a");
+  await driver.press("button::-p-text(Copy link)");
+  await driver.waitForText("Copied");
+  await driver.saveScreenshot("link");
+  assert.equal(await readVideo(driver, "paused"), true);
+  return {
+    position_s: await driver.getPositionS(),
+    link: await page.$eval("dialog input", (input) => input.value),
+    link_file: await (await fetch(await page.$eval("dialog a", (anchor) => anchor.href))).text(),
+  };
+}
+
+export async function playPlainLink(driver, { playlist_url, duration_s }) {
+  const { page } = driver;
+  await page.setBypassCSP(true);
+  await driver.openPage("/");
+  await page.addScriptTag({ path: createRequire(import.meta.url).resolve("hls.js") });
+  await page.evaluate((url) => {
+    const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true }));
+    const hls = new window.Hls();
+    hls.loadSource(url);
+    hls.attachMedia(video);
+  }, playlist_url);
+  await driver.waitForPlayback(0);
+  const targetS = duration_s - 8;
+  for (const positionS of [80, 50, targetS]) {
+    await driver.seekExactly(positionS);
+    await driver.waitForPlayback(positionS);
+  }
+  // hls.js seeks over a segment that it could not load, which splits the played range.
+  assert.deepEqual((await driver.waitForEnd()).at(-1), [targetS, duration_s]);
+}
+
+export async function useBothPages(driver, { server_url, title }) {
+  await driver.openFilm("Auto");
+  await driver.seekAndPlay(7);
+  assert.ok(driver.segmentUrls.every((url) => url.startsWith(server_url)));
+  const operator = await driver.openWindow();
+  await operator.openOperatorPage();
+  await operator.waitForText(title, ".film-panel");
+}

@@ -1,0 +1,247 @@
+/** The browser side of tests/system/browser/test_player_page.py. */
+import assert from "node:assert/strict";
+import { setTimeout as sleepFor } from "node:timers/promises";
+
+import { VIEWPORTS } from "../driver.js";
+
+function getBox(driver, selector) {
+  return driver.page.$eval(selector, (element) => element.getBoundingClientRect().toJSON());
+}
+
+function waitForPaused(driver, isPaused) {
+  return driver.page.waitForFunction((expected) => document.querySelector("video").paused === expected, {}, isPaused);
+}
+
+async function searchFilms(driver, query) {
+  await driver.page.$eval("[type=search]", (input) => (input.focus(), input.select()));
+  await driver.page.keyboard.sendCharacter(query);
+}
+
+export async function signIn(driver, { server_url, viewer_token, expired_token, film_id, title }) {
+  const { page } = driver;
+  await driver.openPage(`/#token=${viewer_token.slice(0, -9)}`);
+  await driver.waitForText("Ask the club for a new link", "form");
+  await driver.saveScreenshot("sign-in");
+  await page.locator("#token").fill(` ${server_url}/#token=${viewer_token}&film=${film_id} `);
+  await driver.press("form button");
+  await driver.waitForText(title, "h1");
+  assert.ok(!page.url().includes(viewer_token));
+
+  await page.goto(`${server_url}/#token=${expired_token}`);
+  await driver.waitForText("Ask the club for a new link");
+  await page.reload();
+  await driver.waitForText(title, ".film-card");
+}
+
+export async function browseLibrary(driver, { viewer_token, title, titles_by_query }) {
+  const { page } = driver;
+  await driver.openPage(`/#token=${viewer_token}`);
+  await driver.waitForText("nobody is sharing this film");
+  await page.waitForFunction(() => document.querySelector(".poster img")?.naturalWidth > 0);
+  await driver.saveScreenshot("films");
+  await searchFilms(driver, "no such film");
+  await driver.waitForText("No film matches");
+  for (const [query, expected] of Object.entries({ ...titles_by_query, 東京: title })) {
+    await searchFilms(driver, query);
+    const listsOnly = (text) =>
+      [...document.querySelectorAll(".film-card h3")].map((h) => h.textContent).join() === text;
+    await page.waitForFunction(listsOnly, {}, expected);
+  }
+  for (const goBack of [() => page.goBack(), () => driver.press("a::-p-text(All films)")]) {
+    await driver.press(".film-card");
+    await page.waitForSelector("video");
+    await goBack();
+    await page.waitForSelector(".film-card");
+    assert.equal(await page.$eval("[type=search]", (input) => input.value), "東京");
+  }
+  await searchFilms(driver, "amelie");
+  await driver.waitForText("nobody is sharing", ".film-card");
+  await driver.press(".film-card");
+  await driver.waitForText("nobody is sharing this film", ".toolbar");
+}
+
+export async function listFilmsAfterHostDies(driver, { server_url, host_pids, title }) {
+  await driver.openFilm("360p");
+  process.kill(host_pids[server_url], "SIGKILL");
+  await driver.press("a::-p-text(All films)");
+  await driver.waitForText(title, ".film-card");
+  await driver.press(".film-card");
+  await driver.seekAndPlay(0);
+}
+
+export async function resumeFilm(driver, { duration_s }) {
+  await driver.openFilm("360p");
+  await driver.seekAndPlay(2);
+  await driver.pressControl("Pause");
+
+  const tab = await driver.openWindow(true);
+  await tab.openFilmPage();
+  await tab.selectMenuItem("Audio", "French");
+  await tab.selectMenuItem("Subtitles", "English");
+  await tab.seekAndPlay(6);
+  const positionS = await tab.getPositionS();
+  await tab.page.close();
+  await driver.page.bringToFront();
+  // The paused tab goes on updating its status.
+  await sleepFor(1500);
+
+  await driver.page.reload();
+  await driver.page.waitForFunction(() => window.presentedFrames.length > 0);
+  const [{ mediaTime }] = await driver.takeFrames();
+  assert.ok(
+    mediaTime >= positionS - 16 && mediaTime <= positionS + 1,
+    `left at ${positionS} s, resumed at ${mediaTime} s`,
+  );
+  await driver.waitForTone(1000);
+  await driver.selectMenuItem("Chapters", "Second half");
+  await driver.waitForSubtitle(`Subtitle from ${duration_s / 2} s`);
+}
+
+export async function showQualityOnScreen(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.waitForHeight(360);
+  await driver.fillBuffer(24);
+  await driver.pressControl("Pause");
+  await driver.selectMenuItem("Quality", "Auto");
+  await page.waitForResponse((response) => response.request().postData()?.includes('"source"'));
+  assert.deepEqual(await driver.listTexts(".rendition"), ["360p"]);
+
+  const positionS = await driver.getPositionS();
+  await driver.selectMenuItem("Quality", "Original");
+  await page.waitForResponse((response) => Number(/source\/(\d+)/.exec(response.url())?.[1]) * 2 < positionS + 8);
+  await driver.pressControl("Play");
+  const { mediaTime } = (await driver.waitForHeight(480)).find(({ height }) => height === 480);
+  assert.ok(mediaTime < positionS + 20, `the source was selected at ${positionS} s, and showed at ${mediaTime} s`);
+  await driver.showControls();
+  await driver.waitForText("Original", ".rendition");
+}
+
+/** Holds the seek bar's thumb, moves it through `shares` of the bar's width, and returns a function that lets go. */
+async function dragThumb(driver, shares) {
+  const { mouse, touchscreen } = driver.page;
+  await driver.showControls();
+  const { x, y, width, height } = await getBox(driver, ".seek-bar");
+  const startShare = await driver.page.$eval(".seek-bar input", (input) => input.value / input.max);
+  const getPoint = (share) => [x + 7 + share * (width - 14), y + height / 2];
+  const isTouch = driver.page.viewport().hasTouch;
+  await (isTouch
+    ? touchscreen.touchStart(...getPoint(startShare))
+    : mouse.move(...getPoint(startShare)).then(() => mouse.down()));
+  for (const share of shares) {
+    await (isTouch ? touchscreen.touchMove(...getPoint(share)) : mouse.move(...getPoint(share)));
+    await sleepFor(300);
+  }
+  return () => (isTouch ? touchscreen.touchEnd() : mouse.up());
+}
+
+export async function operateControls(driver, { duration_s }) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  const startS = await driver.getPositionS();
+  await driver.pressControl("Forward 10 seconds");
+  await driver.waitForPlayback(startS + 5);
+  await page.keyboard.press("Space");
+  await waitForPaused(driver, true);
+  await driver.selectMenuItem("Subtitles", "English");
+  await page.keyboard.press("Space");
+  await waitForPaused(driver, false);
+  await page.keyboard.press("ArrowLeft");
+  await page.waitForSelector(".controls", { hidden: true });
+
+  const release = await dragThumb(driver, [0.3, 1.03, 0.5]);
+  await sleepFor(3500);
+  assert.equal(await page.$eval(".controls", (controls) => getComputedStyle(controls).opacity), "1");
+  await release();
+  await driver.waitForPlayback(duration_s / 2 - 3);
+  await driver.pressControl("Quality");
+  await driver.saveScreenshot("menu");
+  await page.keyboard.press("Escape");
+
+  await page.$eval("video", (video) => (video.currentTime = video.duration - 1));
+  await driver.waitForText("2:00 / 2:00");
+  await driver.saveScreenshot("end");
+  await driver.takeFrames();
+  await driver.press("button::-p-text(Watch again)");
+  await driver.waitForPlayback(0);
+}
+
+export async function fitPhoneScreens(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.waitForSubtitle("Subtitle from 0 s");
+  await driver.pressControl("Pause");
+  const checkLayout = async (name) => {
+    const { width, height } = await getBox(driver, "video");
+    assert.ok(Math.abs(width / height - 854 / 480) < 0.02, `subtitles are drawn in ${width}x${height} px`);
+    const listHidden = (buttons) =>
+      buttons.filter((button) => {
+        const { x, y, width, height } = button.getBoundingClientRect();
+        return width > 0 && !button.contains(document.elementFromPoint(x + width / 2, y + height - 2));
+      }).length;
+    assert.equal(await page.$$eval(".controls button", listHidden), 0);
+    await driver.saveScreenshot(name);
+  };
+  await checkLayout("portrait");
+  await driver.pressControl("Full screen");
+  await page.waitForFunction(() => document.fullscreenElement);
+  await checkLayout("portrait-full-screen");
+  await page.evaluate(() => document.exitFullscreen());
+  await page.setViewport(VIEWPORTS.landscape);
+  await checkLayout("landscape");
+}
+
+export async function promptWhenAutoplayIsBlocked(driver) {
+  await driver.page.evaluateOnNewDocument(() => {
+    const { play } = HTMLMediaElement.prototype;
+    const refusePlay = () => Promise.reject(new DOMException("autoplay is blocked", "NotAllowedError"));
+    HTMLMediaElement.prototype.play = refusePlay;
+    addEventListener("pointerdown", () => (HTMLMediaElement.prototype.play = play));
+  });
+  await driver.openFilmPage();
+  await driver.waitForText("Play", ".notice");
+  await driver.saveScreenshot("autoplay");
+  await driver.press(".notice button");
+  await driver.waitForPlayback(0);
+}
+
+export async function distinguishTracks(driver) {
+  await driver.openFilmPage();
+  await driver.waitForSubtitle("Forced line");
+  for (const [menu, count] of Object.entries({ Audio: 3, Subtitles: 4 })) {
+    await driver.pressControl(menu);
+    await driver.page.waitForSelector(`[role=menu][aria-label=${menu}]`);
+    assert.equal(new Set(await driver.listTexts("[role=menuitemradio]")).size, count);
+    await driver.saveScreenshot(menu.toLowerCase());
+    await driver.page.keyboard.press("Escape");
+  }
+}
+
+/** The subtitle is a rectangle at (160, 280) of 320x40 on a 640x360 canvas. */
+export async function showBitmapSubtitles(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.selectMenuItem("Subtitles", "English");
+  await page.waitForFunction(() => document.querySelector(".playhead-subtitle")?.naturalWidth > 0);
+  await driver.pressControl("Pause");
+  await driver.saveScreenshot("bitmap");
+  const [video, image] = [await getBox(driver, "video"), await getBox(driver, ".playhead-subtitle")];
+  const lengths = [image.x - video.x, image.y - video.y, image.width, image.height];
+  assert.deepEqual(
+    lengths.map((length) => Math.round((length * 64) / video.width)),
+    [16, 28, 32, 4],
+  );
+  await driver.selectMenuItem("Subtitles", "Off");
+  await page.waitForSelector(".playhead-subtitle", { hidden: true });
+}
+
+export async function leaveDuringWait(driver, { swarm_pid }) {
+  await driver.openFilm("360p");
+  process.kill(swarm_pid, "SIGSTOP");
+  await driver.page.keyboard.press("9");
+  await driver.page.waitForSelector(".wait-reason");
+  // A closing tab runs its scripts for a moment longer, which this stretches.
+  await driver.page.evaluate(() => dispatchEvent(new PageTransitionEvent("pagehide")));
+  await sleepFor(2500);
+}

@@ -1,0 +1,169 @@
+/** The browser side of tests/system/browser/test_seeking.py, whose film has keyframes 1 to 10 s apart. */
+import assert from "node:assert/strict";
+import { setTimeout as sleepFor } from "node:timers/promises";
+
+import { FRAME_RATE, SEGMENT_PATH_PATTERN } from "../driver.js";
+
+function getShownPositionS(driver) {
+  return driver.page.$eval(".seek-bar input", (input) => input.valueAsNumber);
+}
+
+/** Seeks while paused, and checks that the still picture is the one for the position on the seek bar. */
+async function seekAndCheckPicture(driver, runSeek) {
+  await driver.page.$eval("video", (video) => {
+    window.hasSeeked = false;
+    video.onseeked = () => (window.hasSeeked = true);
+  });
+  await driver.takeFrames();
+  await runSeek();
+  await driver.page.waitForFunction(() => window.hasSeeked && !document.querySelector("video").seeking);
+  const positionS = await driver.getPositionS();
+  const showsFrame = (number) => window.readShownFrameNumber() === number;
+  await driver.page.waitForFunction(showsFrame, { polling: 50 }, Math.floor(positionS * FRAME_RATE + 1e-3));
+  assert.ok(Math.abs((await getShownPositionS(driver)) - positionS) < 1e-3);
+  return positionS;
+}
+
+export async function seekApproximately(driver, { quality, duration_s, keyframe_times_s }) {
+  const { page } = driver;
+  await driver.openFilm(quality);
+  await page.keyboard.press("k");
+  const checkSeek = async (targetS, toleranceS, runSeek) => {
+    const positionS = await seekAndCheckPicture(driver, runSeek);
+    const choices = keyframe_times_s.filter((timeS) => Math.abs(timeS - targetS) <= toleranceS);
+    const isAt = (timeS) => Math.abs(timeS - positionS) < (choices.length > 0 ? 0.002 : 0.3);
+    assert.ok((choices.length > 0 ? choices : [targetS]).some(isAt), `a seek to ${targetS} s ended at ${positionS} s`);
+    return positionS;
+  };
+  await checkSeek(0.9 * duration_s, 2, () => page.keyboard.press("9"));
+  await checkSeek(0.7 * duration_s, 2, () => page.keyboard.press("7"));
+  const positionS = await checkSeek(0.6 * duration_s, 2, () => driver.clickSeekBar(0.6));
+  await checkSeek(positionS - 10, 5, () => page.keyboard.press("ArrowLeft"));
+
+  await page.evaluate(() =>
+    localStorage.setItem(
+      Object.keys(localStorage).find((key) => key.includes("position")),
+      100,
+    ),
+  );
+  await page.reload();
+  await page.waitForFunction(() => window.presentedFrames.length > 0);
+  const [{ number }] = await driver.takeFrames();
+  const isResumePoint = (timeS) => timeS >= 85 && timeS <= 100 && Math.abs(number - timeS * FRAME_RATE) <= 3;
+  assert.ok(keyframe_times_s.some(isResumePoint), `resumed at frame ${number}`);
+}
+
+export async function seekExactly(driver, { quality, keyframe_times_s }) {
+  const { page } = driver;
+  await driver.openFilm(quality);
+  await page.keyboard.press("k");
+  // Inside long keyframe intervals, just before a keyframe, on one, and back into a range that was buffered earlier.
+  for (const targetS of [
+    79.3,
+    54.52,
+    keyframe_times_s.at(-2) - 0.05,
+    keyframe_times_s[12] - 0.2,
+    keyframe_times_s[8],
+    80.1,
+    8.9,
+  ]) {
+    const runSeek = () => driver.seekExactly(targetS);
+    assert.ok(Math.abs((await seekAndCheckPicture(driver, runSeek)) - targetS) < 1e-3);
+    await page.keyboard.press("k");
+    await driver.waitForPlayback(targetS);
+    await page.keyboard.press("k");
+  }
+}
+
+/** Plays until the segments that are presented have `height`, and checks that the buffer never ran out meanwhile. */
+async function switchWithoutFreeze(driver, height, runSwitch) {
+  await driver.fillBuffer(20);
+  await driver.waitForPlayback(await driver.getPositionS());
+  const statementCount = driver.statements.length;
+  await runSwitch();
+  const frames = await driver.waitForHeight(height);
+  assert.deepEqual(
+    driver.statements.slice(statementCount).filter(({ state }) => state === "waiting"),
+    [],
+  );
+  // A busy machine drops single frames, whereas a decoder that waits for a keyframe drops seconds.
+  const steps = frames.slice(1).map(({ number }, index) => number - frames[index].number);
+  assert.ok(Math.min(...steps) >= 0 && Math.max(...steps) < FRAME_RATE, `frame steps: ${steps}`);
+}
+
+export async function switchToAndFromSource(driver, { keyframe_times_s }) {
+  await driver.openFilm("Auto");
+  await driver.waitForText("Original", ".rendition");
+  assert.ok(driver.segmentUrls.every((url) => SEGMENT_PATH_PATTERN.exec(url)[1] === "source"));
+  await switchWithoutFreeze(driver, 360, () => driver.selectMenuItem("Quality", "360p"));
+  await switchWithoutFreeze(driver, 480, () => driver.selectMenuItem("Quality", "Original"));
+  const takeoverS = driver.statements.findLast(({ needed_from_s }) => needed_from_s).needed_from_s;
+  assert.ok(
+    keyframe_times_s.some((timeS) => Math.abs(timeS - takeoverS) < 0.002),
+    `took over at ${takeoverS} s`,
+  );
+}
+
+/** `error` is the refusal of every segment of 360p. */
+export async function surviveRefusedSwitch(driver, { error }) {
+  await driver.openFilm("Original");
+  const details = error === "over_capacity" ? { available_renditions: [] } : {};
+  await driver.mockReplies(/360p\/\d+\.m4s/, 503, () => ({ error, retryable: true, message: error, ...details }));
+  await switchWithoutFreeze(driver, 480, async () => {
+    const bufferedEndS = await driver.page.$eval("video", ({ buffered }) => buffered.end(0));
+    await driver.seekExactly(bufferedEndS - 12);
+    await sleepFor(500);
+    await driver.selectMenuItem("Quality", "360p");
+    await driver.page.waitForFunction((endS) => document.querySelector("video").currentTime > endS, {}, bufferedEndS);
+    await driver.takeFrames();
+  });
+}
+
+export async function leaveSlowEncoder(driver, { quality, offer }) {
+  await driver.page.evaluateOnNewDocument(hideSourceCodec);
+  const isLate = ({ pathname }) => Number(/480p\/(\d+)/.exec(pathname)?.[1]) > 1;
+  await driver.mockReplies(
+    /\.m4s/,
+    503,
+    (url) => isLate(url) && { error: "hold_timeout", retryable: true, message: "" },
+  );
+  await driver.mockReplies(/\/status$/, 200, () => ({
+    reason: "encoding",
+    peer_count: 8,
+    throughput_ratio: 4,
+    ...offer,
+  }));
+  await driver.openFilm(quality);
+  await driver.waitForHeight(360);
+}
+
+/** Runs in the page. The film's own video is the only one in the Main profile. */
+function hideSourceCodec() {
+  const { isTypeSupported } = MediaSource;
+  MediaSource.isTypeSupported = (type) => !/avc1\.4d/i.test(type) && isTypeSupported(type);
+}
+
+/** Returns the names in the quality menu, and the rendition that plays. */
+export async function playSourceIfDecodable(driver) {
+  await driver.openFilm("Auto");
+  await driver.seekAndPlay(6);
+  await driver.pressControl("Quality");
+  await driver.page.waitForSelector("[role=menu]");
+  return [await driver.listTexts("[role=menu] bdi"), ...(await driver.listTexts(".rendition"))];
+}
+
+export async function leaveUndecodableSource(driver) {
+  await driver.openFilm("Auto");
+  await driver.waitForText("Original", ".rendition");
+  await driver.page.setRequestInterception(true);
+  driver.page.on("request", async (request) => {
+    if (!/source\/\d+\.m4s/.test(request.url())) {
+      return request.continue();
+    }
+    const body = Buffer.from(await (await fetch(request.url())).arrayBuffer());
+    return request.respond({ body: body.fill(0xff, body.indexOf("mdat") + 4) }).catch(() => undefined);
+  });
+  await driver.seekAndPlay(8);
+  await driver.showControls();
+  await driver.waitForText("0p", ".rendition");
+}
