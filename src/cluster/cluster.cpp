@@ -40,7 +40,7 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
        3600},
       {"cluster.cache_bytes", &options.cache_bytes, "The memory for recently served segments."},
       {"cluster.repair_bytes_per_second", &options.repair_bytes_per_second,
-       "The rate at which a host sends segments to replicas that lack them after the fleet has changed.", 100'000},
+       "The rate at which a host sends segments to replica hosts that lack them after the fleet has changed.", 100'000},
   };
   std::ranges::copy(own_settings, std::back_inserter(settings));
 }

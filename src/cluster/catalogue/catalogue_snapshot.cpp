@@ -16,6 +16,25 @@ constexpr Duration save_burst_duration = 16s;
 
 std::string get_shard_name(std::size_t shard_index) { return fmt::format("catalogue/films-{}", shard_index); }
 
+/// Changes when a release adds a member to the record of a film.
+std::uint64_t compute_record_schema() {
+  FilmRecord record{.preparation = Preparation()};
+  record.info.renditions.emplace_back();
+  record.info.chapters.emplace_back();
+  return compute_checksum(dump_json(record));
+}
+
+/// A release drops the members that it does not know, so another one reads the whole catalogue again.
+ChangeCursor read_cursor(const StateFiles& files) {
+  const std::optional<Json> stored = files.read_json(cursor_name);
+  return stored && stored->value("record_schema", Json()) == compute_record_schema() ? stored->get<ChangeCursor>() : ChangeCursor();
+}
+
+void write_cursor(const StateFiles& files, Json cursor) {
+  cursor["record_schema"] = compute_record_schema();
+  files.write_json(cursor_name, cursor);
+}
+
 }  // namespace
 
 void to_json(Json& output, const CatalogueEntry& entry) {
@@ -33,7 +52,7 @@ void from_json(const Json& input, CatalogueEntry& entry) {
 CatalogueSnapshot::CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica)
     : loop_(loop),
       files_(std::move(files)),
-      cursor_(files_.read_json(cursor_name).value_or(ChangeCursor())),
+      cursor_(read_cursor(files_)),
       flush_requested_(loop) {
   for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     const std::string name = get_shard_name(shard_index);
@@ -158,7 +177,7 @@ Task<> CatalogueSnapshot::save_changes() {
         co_await write_shard(shard_index, shards_[shard_index]);
         co_await limit_save_rate(std::ssize(shards_[shard_index]));
       }
-      co_await run_blocking(loop_, [&] { files_.write_json(cursor_name, cursor); });
+      co_await run_blocking(loop_, [&] { write_cursor(files_, cursor); });
       saved_cursor_ = cursor;
     } catch (const std::exception& exception) {
       // The next poll of the relay sets the cursor, and so tries again.

@@ -3,6 +3,7 @@
 #include "support/error_matchers.hpp"
 #include "support/power_loss_disk.hpp"
 #include "unit/cluster/test_fleet.hpp"
+#include "cluster/state_files.hpp"
 
 namespace playhead {
 namespace {
@@ -123,6 +124,29 @@ TEST_F(CatalogueTest, HostRefusesToStartOnAFileOfALaterVersionAndKeepsIt) {
   EXPECT_THAT([&] { start_host(0); },
               testing::ThrowsMessage<Error>(testing::HasSubstr(path.string() + " has format version 2")));
   EXPECT_EQ(read_file(path), content);
+}
+
+TEST_F(CatalogueTest, UpgradedHostReadsAgainTheMembersThatItsEarlierReleaseDropped) {
+  start_hosts(1);
+  add_film(0, "a");
+  run_task(0, get_host(0).catalogue.update_film({.id = FilmId("a"), .has_custom_title = true}, std::nullopt));
+  add_film(0, "b");
+  time.advance(5s);
+  kill_host(0);
+  const StateFiles files(get_system_disk(), get_data_directory(0));
+  for (const std::string& name : list_file_names(get_data_directory(0) / "catalogue")) {
+    Json content = *files.read_json("catalogue/" + name);
+    if (name == "cursor") {
+      content = {{"epoch", content.at("epoch")}, {"revision", content.at("revision")}};
+    } else {
+      content.at(0).at(1).at("record").erase("has_custom_title");
+    }
+    files.write_json("catalogue/" + name, content);
+  }
+
+  start_host(0);
+
+  EXPECT_TRUE(get_record(0, "a").has_custom_title);
 }
 
 TEST_F(CatalogueTest, FleetHostReplacesDamagedFiles) {
