@@ -206,7 +206,12 @@ Task<std::int64_t> FilmPieces::evict(std::int64_t size) {
 Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
   co_await run_blocking(loop_, [&] {
     for (const PieceIndex piece : pieces) {
-      fs::remove(get_path(piece));
+      try {
+        require_known_version(get_path(piece));
+        fs::remove(get_path(piece));
+      } catch (const UnknownVersionError& error) {
+        log_error("file_version_unknown", {{"message", error.what()}});
+      }
     }
   });
   forget_pieces(pieces);

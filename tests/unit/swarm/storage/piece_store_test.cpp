@@ -1,5 +1,7 @@
 #include "swarm/storage/piece_store.hpp"
 
+#include <fstream>
+
 #include <gtest/gtest.h>
 
 #include "store/evicting_quota.hpp"
@@ -50,6 +52,18 @@ TEST_F(PieceStoreTest, EvictsTheLeastRecentlyUsedFilm) {
   EXPECT_FALSE(reread.get_pieces().empty());
   EXPECT_TRUE(unused.get_pieces().empty());
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "b"));
+}
+
+TEST_F(PieceStoreTest, EvictionKeepsAFileOfALaterVersion) {
+  add_pieces("a", 1);
+  const auto path = directory.get_path() / "a/0.piece";
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary).seekp(4).put(2);
+
+  const FilmPieces& pieces = add_pieces("b", 3);
+
+  EXPECT_TRUE(std::filesystem::exists(directory.get_path() / "b/2.piece"));
+  EXPECT_TRUE(pieces.get_pieces().contains(PieceIndex(0)));
+  EXPECT_TRUE(std::filesystem::exists(path));
 }
 
 TEST_F(PieceStoreTest, CountsThePiecesOfUnopenedFilmsAfterARestart) {
