@@ -1,5 +1,6 @@
 #include "cli/secret_file.hpp"
 
+#include <algorithm>
 #include <sstream>
 
 #include <boost/algorithm/string/erase.hpp>
@@ -38,7 +39,9 @@ void create_secret_file(const std::filesystem::path& path) {
 
 Secrets read_secret_file(const std::filesystem::path& path) {
   Secrets secrets;
-  std::istringstream lines(boost::erase_first_copy(read_file(path), byte_order_mark));
+  std::string text = boost::erase_first_copy(read_file(path), byte_order_mark);
+  std::ranges::replace(text, '\r', '\n');
+  std::istringstream lines(text);
   for (std::string line; std::getline(lines >> std::ws, line);) {
     secrets.values.push_back(boost::trim_copy(line));
   }

@@ -85,6 +85,14 @@ def test_token_finds_the_secret_through_the_config_file(host):
     assert run_playhead("status", "--server", host.url, PLAYHEAD_TOKEN=token).returncode == 0
 
 
+@pytest.mark.parametrize("line_end", ["\n", "\r\n", "\r"])
+def test_secret_file_may_have_any_line_ends(host, tmp_path, line_end):
+    path = tmp_path / "rotated-secret"
+    path.write_bytes(line_end.join([host.secret_file.read_text().strip(), "0123456789abcdef", ""]).encode())
+    token = get_output(run_playhead("token", "--secret-file", path, "--role", "admin")).strip()
+    assert run_playhead("status", "--server", host.url, PLAYHEAD_TOKEN=token).returncode == 0
+
+
 def test_unreadable_secret_file_does_not_replace_the_secrets(host):
     headers = {"Authorization": f"Bearer {host.make_token('admin')}"}
     host.secret_file.write_text("short\n")
