@@ -27,7 +27,8 @@ std::uint64_t compute_record_schema() {
 /// A release drops the members that it does not know, so another one reads the whole catalogue again.
 ChangeCursor read_cursor(const StateFiles& files) {
   const std::optional<Json> stored = files.read_json(cursor_name);
-  return stored && stored->value("record_schema", Json()) == compute_record_schema() ? stored->get<ChangeCursor>() : ChangeCursor();
+  return stored && stored->value("record_schema", Json()) == compute_record_schema() ? stored->get<ChangeCursor>()
+                                                                                     : ChangeCursor();
 }
 
 void write_cursor(const StateFiles& files, Json cursor) {
@@ -50,10 +51,7 @@ void from_json(const Json& input, CatalogueEntry& entry) {
 }
 
 CatalogueSnapshot::CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica)
-    : loop_(loop),
-      files_(std::move(files)),
-      cursor_(read_cursor(files_)),
-      flush_requested_(loop) {
+    : loop_(loop), files_(std::move(files)), cursor_(read_cursor(files_)), flush_requested_(loop) {
   for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     const std::string name = get_shard_name(shard_index);
     if (const auto shard = files_.read_json(name)) {

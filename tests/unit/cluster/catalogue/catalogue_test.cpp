@@ -1,9 +1,9 @@
 #include "cluster/catalogue/catalogue_maintenance.hpp"
+#include "cluster/state_files.hpp"
 #include "store/file_names.hpp"
 #include "support/error_matchers.hpp"
 #include "support/power_loss_disk.hpp"
 #include "unit/cluster/test_fleet.hpp"
-#include "cluster/state_files.hpp"
 
 namespace playhead {
 namespace {
