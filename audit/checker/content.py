@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from audit.checker.history import History, Violation
 from audit.records import Json, SegmentKey, get_segment_key
 
-MEDIA_INDEX_RENDITION = "index"
+# Objects that are stored like segments, but have no reference.
+NON_SEGMENT_RENDITIONS = ("index", "poster")
 
 
 def list_served_requests(history: History) -> list[Json]:
@@ -20,7 +21,7 @@ def list_stored_segments(history: History) -> set[tuple[str, SegmentKey, str]]:
         (inventory["host"], SegmentKey(film, rendition, index), digest)
         for inventory in history.list_records("inventory")
         for film, rendition, index, digest in inventory["segments"]
-        if rendition != MEDIA_INDEX_RENDITION and (inventory["host"], digest) not in damaged
+        if rendition not in NON_SEGMENT_RENDITIONS and (inventory["host"], digest) not in damaged
     }
 
 

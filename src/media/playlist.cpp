@@ -16,7 +16,7 @@ constexpr std::string_view independent_segments_tag = "#EXT-X-INDEPENDENT-SEGMEN
 constexpr std::int64_t minimum_target_duration_s = 6;
 /// A segment of text cues, and one with two images, at their largest.
 constexpr std::int64_t text_peak_bits_per_second = 8'000;
-constexpr std::int64_t bitmap_peak_bits_per_second = 200'000;
+constexpr std::int64_t bitmap_peak_bits_per_second = 500'000;
 
 /// The alternative renditions of one kind.
 struct MediaGroup {

@@ -135,13 +135,22 @@ std::map<ElementId, std::string> read_top_level_elements(BlockCache& source, std
   return elements;
 }
 
+/// The bytes before a block are another block's payload, so every field that is known must match.
 bool starts_with_block(std::string_view bytes, std::int64_t track_number) {
+  constexpr std::int64_t maximum_group_overhead = 1024;
+  constexpr std::size_t flags_offset = 2;
+  constexpr unsigned reserved_and_lacing_flags = 0x76;
   const Element element = take_element(bytes);
-  std::string_view block = element.id == ElementId::simple_block ? element.content : "";
+  Element block = element;
   if (element.id == ElementId::block_group) {
-    block = find_child(element.content, ElementId::block);
+    for (std::string_view children = element.content; block.id != ElementId::block && !children.empty();) {
+      block = take_element(children);
+    }
   }
-  return !block.empty() && take_size(block) == track_number;
+  const ElementId expected_id = element.id == ElementId::block_group ? ElementId::block : ElementId::simple_block;
+  return block.id == expected_id && block.size <= element.size && element.size <= block.size + maximum_group_overhead &&
+         take_size(block.content) == track_number && block.content.size() > flags_offset &&
+         (static_cast<unsigned char>(block.content[flags_offset]) & reserved_and_lacing_flags) == 0;
 }
 
 }  // namespace
