@@ -9,7 +9,7 @@ constexpr std::int64_t initial_tail_size = 256 << 10;
 /// If the last indexed keyframe is further from the end of the file, the index is taken to be incomplete.
 constexpr std::int64_t maximum_keyframe_interval_size = 64 << 20;
 constexpr double initial_tail_duration_s = 1;
-constexpr double cluster_tail_duration_s = 0.6;
+constexpr double last_blocks_duration_s = 0.6;
 /// At most this many frames are stored after the one that is shown last.
 constexpr std::size_t maximum_reordered_frame_count = 8;
 
@@ -49,22 +49,35 @@ PacketSample read_tail_by_time(Demuxer& demuxer, std::span<const int> audio_inde
   }
 }
 
-/// Returns the last blocks of an indexed Matroska file, without reading its whole last keyframe interval.
-PacketSample read_last_cluster_tail(Demuxer& demuxer) {
+/// Returns the last blocks of an indexed Matroska file, or nothing if that takes its whole last keyframe interval. Each
+/// part of the file that it touches can cost a piece of the torrent.
+std::optional<PacketSample> read_last_blocks(Demuxer& demuxer, std::span<const int> audio_indexes) {
   BlockCache& source = demuxer.get_source();
   const SeekPoint& keyframe = demuxer.get_keyframes().back();
+  const std::int64_t interval_size = source.get_size() - keyframe.offset;
   const double bytes_per_second =
       static_cast<double>(keyframe.offset) / std::max(keyframe.time_s - demuxer.get_start().time_s, 1.0);
-  const std::int64_t size =
-      std::max<std::int64_t>(initial_tail_size, std::llround(cluster_tail_duration_s * bytes_per_second));
-  if (source.get_size() - keyframe.offset < 2 * size) {
-    return {};
+  const std::int64_t block_range_size =
+      std::max<std::int64_t>(initial_tail_size, std::llround(last_blocks_duration_s * bytes_per_second));
+  const auto is_sufficient = [&](const PacketSample& sample) {
+    return sample.select_stream(demuxer.get_video_stream().index).size() > maximum_reordered_frame_count &&
+           has_streams(sample, audio_indexes);
+  };
+  // Only a cluster's header has an absolute time. It is searched for from the end while that is the shorter way.
+  for (std::int64_t size = 2 * block_range_size; size < std::min(interval_size * 2 / 3, maximum_edge_size); size *= 2) {
+    source.prefetch_range(source.get_size() - size, size);
+    if (PacketSample sample = read_sample_at(demuxer, source.get_size() - size, is_never_complete); is_sufficient(sample)) {
+      return sample;
+    }
   }
-  source.prefetch_range(source.get_size() - size, size);
+  if (interval_size <= 2 * block_range_size || interval_size > maximum_keyframe_interval_size) {
+    return std::nullopt;
+  }
   const ByteRange cluster = find_last_cluster(source, {keyframe.offset, source.get_size()});
-  source.prefetch_range(cluster.end - size, size);
-  demuxer.seek_to_offset(cluster.begin, hide_cluster_head(source, cluster, size));
-  return read_sample(demuxer, cluster.begin, is_never_complete);
+  source.prefetch_range(cluster.end - block_range_size, block_range_size);
+  demuxer.seek_to_offset(cluster.begin, hide_cluster_head(source, cluster, block_range_size));
+  PacketSample sample = read_sample(demuxer, cluster.begin, is_never_complete);
+  return is_sufficient(sample) ? std::optional(std::move(sample)) : std::nullopt;
 }
 
 }  // namespace
@@ -131,12 +144,8 @@ PacketSample read_tail_sample(Demuxer& demuxer, std::span<const int> audio_index
   }
   BlockCache& source = demuxer.get_source();
   const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
-  if (!keyframes.empty()) {
-    PacketSample sample = read_last_cluster_tail(demuxer);
-    if (sample.select_stream(demuxer.get_video_stream().index).size() > maximum_reordered_frame_count &&
-        has_streams(sample, audio_indexes)) {
-      return sample;
-    }
+  if (auto sample = keyframes.empty() ? std::nullopt : read_last_blocks(demuxer, audio_indexes)) {
+    return std::move(*sample);
   }
   std::int64_t size = keyframes.empty() ? initial_tail_size : source.get_size() - keyframes.back().offset;
   for (size = size > maximum_keyframe_interval_size ? initial_tail_size : size;; size *= 2) {
