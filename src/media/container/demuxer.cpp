@@ -47,6 +47,7 @@ Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout) : source_(sourc
   open_container();
   if (!has_framed_packets() || std::ranges::any_of(list_streams(*format_), lacks_frame_size)) {
     input_.probe_streams();
+    format_ = input_.get_format();
   }
   if (container_ == Container::avi && std::ranges::any_of(list_streams(*format_), needs_avi_demuxer)) {
     container_ = Container::other;

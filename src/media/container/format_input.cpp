@@ -3,6 +3,14 @@
 #include "media/container/container_kind.hpp"
 
 namespace playhead {
+namespace {
+
+constexpr std::int64_t probe_duration_s = 10;
+/// These limits apply if the first probe has found no picture, as in a recording that begins long before a keyframe.
+constexpr std::int64_t extended_probe_duration_s = 600;
+constexpr std::int64_t extended_probe_size = 24 << 20;
+
+}  // namespace
 
 FormatInput::FormatInput(BlockCache& source)
     : source_(source),
@@ -34,11 +42,20 @@ int FormatInput::open_format(const AVInputFormat& input_format, int flags) {
 }
 
 void FormatInput::probe_streams() {
+  const auto probe_for = [this](std::int64_t duration_s) {
   format_->fps_probe_size = 0;
-  format_->max_analyze_duration = AV_TIME_BASE * 10L;
   format_->skip_estimate_duration_from_pts = 1;
-  check_libav_call(check_source(avformat_find_stream_info(format_.get(), nullptr)), "identify the streams",
-                   ErrorCode::unsupported_media);
+    format_->max_analyze_duration = duration_s * AV_TIME_BASE;
+    check_libav_call(check_source(avformat_find_stream_info(format_.get(), nullptr)), "identify the streams",
+                     ErrorCode::unsupported_media);
+  };
+  probe_for(probe_duration_s);
+  if (std::ranges::none_of(list_streams(*format_), [](const AVStream* stream) { return stream->codecpar->width > 0; })) {
+    // A context can be probed only once.
+    check_libav_call(open_format(*format_->iformat, format_->flags), "read the header again");
+    format_->probesize = extended_probe_size;
+    probe_for(extended_probe_duration_s);
+  }
 }
 
 int FormatInput::seek_to_time(const AVStream& stream, double time_s, int extra_flags) {
