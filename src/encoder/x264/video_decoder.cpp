@@ -26,9 +26,9 @@ VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, s
       stream_(demuxer.get_video_stream()),
       has_presentation_times_(demuxer.has_presentation_times()),
       first_needed_number_(first_needed_number),
+      mode_(mode),
       context_(allocate_decoder(stream_)) {
-  is_parallel_ = mode == DecodingMode::parallel &&
-                 (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
+  is_parallel_ = mode == DecodingMode::parallel && (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
   const bool has_disposable = demuxer.has_framed_packets() && has_disposable_frames(*stream_.codecpar);
   can_skip_frames_ = is_parallel_ && has_disposable;
   context_->opaque = this;
@@ -124,6 +124,9 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
       has_failed_ |= trusts_errors;
       ++error_count;
     } else {
+      // On one thread the error flags are reliable. A damaged keyframe needs the frame before it for concealment.
+      has_failed_ |= mode_ == DecodingMode::parallel && !is_parallel_ && !is_first_frame_damaged_.has_value() &&
+                     frame->decode_error_flags != 0;
       const bool is_damaged = damage_detector_.is_damaged(*frame) || has_failed_;
       is_first_frame_damaged_ = is_first_frame_damaged_.value_or(is_damaged);
       previous_frame_number_ = find_frame_number(*frame);

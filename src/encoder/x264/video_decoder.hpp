@@ -16,7 +16,7 @@ struct DecodedFrame {
   Frame picture;
   /// On the grid of SourceLayout::get_frame_number().
   std::int64_t number = 0;
-  /// Whether the frame follows damage that was not concealed. Its pixels are not reproducible.
+  /// Whether the frame follows damage that was not concealed. It must be decoded again in the other mode.
   bool is_damaged = false;
 };
 
@@ -34,7 +34,7 @@ class VideoDecoder {
   bool has_decoded(std::int64_t packet_index, const AVPacket& packet) const;
   /// Returns the offset of the first packet if the first frame is damaged.
   std::optional<std::int64_t> get_damaged_keyframe_offset() const {
-    return is_first_frame_damaged_ == true ? std::optional(packets_.front().offset) : std::nullopt;
+    return is_first_frame_damaged_ == true && packets_.front().offset >= 0 ? std::optional(packets_.front().offset) : std::nullopt;
   }
   bool is_drained() const { return is_drained_; }
   std::int64_t get_packet_count() const { return std::ssize(packets_); }
@@ -62,6 +62,7 @@ class VideoDecoder {
   const AVStream& stream_;
   const bool has_presentation_times_;
   const std::int64_t first_needed_number_;
+  const DecodingMode mode_;
   bool is_parallel_ = false;
   bool can_skip_frames_ = false;
   bool has_failed_ = false;

@@ -25,15 +25,24 @@ struct Boundary {
 
 enum class Side { first, last };
 
+bool is_interleaved(std::span<const PacketRecord> audio, std::span<const PacketRecord> video, Side side) {
+  // A muxer may hold back the last packet until the end of the file, so that one alone shows nothing.
+  if (video.empty() || (side == Side::last && audio.size() == 1 &&
+                        video.back().time_s - video.front().time_s > maximum_interleaved_skew_s)) {
+    return false;
+  }
+  return std::ranges::all_of(audio, [&](const PacketRecord& record) {
+    const auto next = std::ranges::lower_bound(video.first(video.size() - 1), record.offset, {}, &PacketRecord::offset);
+    return std::abs(next->time_s - record.time_s) < maximum_interleaved_skew_s;
+  });
+}
+
 std::optional<Boundary> find_boundary(const PacketSample& sample, int stream_index, int video_index, Side side) {
   const std::vector<PacketRecord> records = sample.select_stream(stream_index);
   if (records.empty()) {
     return std::nullopt;
   }
   const PacketRecord& record = side == Side::first ? records.front() : records.back();
-  const std::vector<PacketRecord> video = sample.select_stream(video_index);
-  const auto neighbor = std::ranges::min_element(
-      video, {}, [&](const PacketRecord& candidate) { return std::abs(candidate.offset - record.offset); });
   const PacketRecord& previous = records.size() > 1 ? records[records.size() - 2] : record;
   const double previous_duration_s = (record.time_s - previous.time_s) / previous.packet_count;
   const double duration_s =
@@ -41,7 +50,7 @@ std::optional<Boundary> find_boundary(const PacketSample& sample, int stream_ind
       (record.duration_s > 0 ? record.duration_s : std::clamp(previous_duration_s, 0.001, maximum_packet_duration_s));
   return Boundary{{record.time_s, side == Side::first ? sample.offset : record.offset},
                   record.time_s + duration_s,
-                  neighbor != video.end() && std::abs(neighbor->time_s - record.time_s) < maximum_interleaved_skew_s};
+                  is_interleaved(records, sample.select_stream(video_index), side)};
 }
 
 /// Finds the boundaries of a stream that an end of the file lacks.

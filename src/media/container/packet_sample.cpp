@@ -13,8 +13,9 @@ constexpr double last_blocks_duration_s = 0.6;
 /// At most this many frames are stored after the one that is shown last.
 constexpr std::size_t maximum_reordered_frame_count = 8;
 
+/// Whether `sample` holds several packets of each stream.
 bool has_streams(const PacketSample& sample, std::span<const int> stream_indexes) {
-  return std::ranges::all_of(stream_indexes, [&](int index) { return sample.has_stream(index); });
+  return std::ranges::all_of(stream_indexes, [&](int index) { return sample.select_stream(index).size() > 1; });
 }
 
 double get_packet_duration_s(const AVPacket& packet, AVCodecParameters& codec) {

@@ -72,7 +72,8 @@ class RandomFilmTest : public testing::TestWithParam<int> {
 
 TEST_P(RandomFilmTest, PlaysAsInFfmpeg) {
   const FilmRecipe recipe = draw_recipe(formats[GetParam() % formats.size()]);
-  const int flipped_bit_count = choose_value<int>({0, 0, 2, 8});
+  // MPEG-4 conceals from tables that earlier keyframe intervals filled, so FFmpeg's own artifacts differ after a seek.
+  const int flipped_bit_count = choose_value<int>({0, 0, 2, 8}) * (recipe.video_options.starts_with(mpeg4) ? 0 : 1);
   SCOPED_TRACE(fmt::format("{} {} at {} fps, filter {}, {} flipped bits", recipe.video_options, recipe.audio_options,
                            recipe.frame_rate, recipe.video_filter, flipped_bit_count));
   workspace.generate_film(recipe);
