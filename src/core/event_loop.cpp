@@ -11,6 +11,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/version.hpp>
 
 #include "core/error.hpp"
 #include "core/exponential_backoff.hpp"
@@ -124,7 +125,17 @@ Subscription EventLoop::schedule(TimePoint time, std::function<void()> callback)
   });
 }
 
-void EventLoop::spawn(Task<> task) { asio::co_spawn(state_->io_context, std::move(task), &log_task_failure); }
+void EventLoop::spawn(Task<> task) {
+  auto start_task = [&context = state_->io_context, task = std::move(task)]() mutable {
+    asio::co_spawn(context, std::move(task), &log_task_failure);
+  };
+#if BOOST_ASIO_VERSION > 101800
+  // Here co_spawn would run the task before it returns. That of Boost 1.74 posts it.
+  asio::post(state_->io_context, std::move(start_task));
+#else
+  start_task();
+#endif
+}
 
 void EventLoop::supervise(std::string name, std::function<Task<>()> make_task, std::stop_token stop) {
   spawn(run_supervised(std::move(name), std::move(make_task), std::move(stop)));
