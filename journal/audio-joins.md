@@ -30,5 +30,23 @@ SNR in dB within 1,024 samples of 19 joins / of 19 points in mid-segment, from F
 
 With `fast`, joins are as good as the middle. The second row was a surprise, first mistaken for a fault in the test's
 source: `fast` distorts pure tones above an amplitude of about 0.45, apparently because it lowers the step size until
-the quantizer saturates. `twoloop` is worse everywhere else and takes 3.6 times the CPU, so it encodes only segments that
-have a frame above -11 dBFS RMS.
+the quantizer saturates. `twoloop` is worse everywhere else and takes 3.6 times the CPU, so at first it encoded only segments
+that had a frame above -11 dBFS RMS.
+
+## Downmix and loud tones
+
+The integer downmix was normalized, which put dialogue 7.7 dB below FFmpeg's. It now runs with 18 dB of headroom and no
+normalization, and a limiter follows. Its gain depends only on samples within 768 of each other, so both sides of a join agree.
+
+That made loud, unequal channels common in tests, and `twoloop` failed on those: a tone of 0.79 on the left and 0.16 on
+the right came out with peaks of 1.24. `fast` saturates only when it has bits to spare, so dither takes them:
+
+| Largest error on a tone of amplitude 0.8 | |
+|---|---|
+| `twoloop` | 0.62 |
+| `twoloop` in constant-quality mode | 0.03, with peaks of 0.95 |
+| `fast` | 0.42 |
+| `fast`, dither 49 dB below frames above -13 dBFS (chosen) | 0.01 |
+
+Errors up to 0.33, without clipping, remain for 0.2 s after such a tone starts from digital silence; more dither does not
+help. Limited pink noise peaks at 0.96 after encoding, white noise at 1.5.

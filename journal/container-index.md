@@ -66,6 +66,8 @@ The 10 s row is the floor: 2.6 MB of pre-roll and segment on average. Without cu
 time, so each probe of the search reads half a cluster on average. Fragmented MP4 is alike; reading its `sidx` or `mfra`
 would fix that and was not done.
 
+Later changes to what indexing reads are in [irregular films](irregular-films.md).
+
 ## What failed
 
 - Fragmented MP4 through libavformat's own index. Without `sidx` it reads every fragment header at open; with one, the

@@ -7,12 +7,8 @@ kept only between segments that begin at the same keyframe, so a continued decod
 one would. Pre-roll skips non-reference frames only where a later frame replaces them, and not in HEVC with temporal
 layers.
 
-Damage must fail, because concealment under frame threads depends on timing. By FFmpeg 5.1's source, the obvious
-signals do not work: `AV_EF_EXPLODE` also rejects a clean H.264 open GOP after a seek, and `decode_error_flags` is set on
-a frame that other threads have already copied. So the decoder's "concealing" log line and the demuxer's error lines are
-the signal. HEVC uses `AV_EF_EXPLODE`, and a sentinel in each frame buffer for slices that end early without an error.
-98 files with 5 flipped bytes each (7 kinds, 490 segments) gave the same bytes or the same failure by seek and by
-playing through.
+Damage first failed its segments, because concealment under frame threads depends on timing. It is now
+[concealed on one thread](irregular-films.md#damage).
 
 ## Preset
 
@@ -32,6 +28,49 @@ except without mbtree on the pattern (up to 12% larger).
 B-frames had to go anyway: with negative composition offsets and no edit list, FFmpeg's demuxer starts the video 83 ms
 after the audio. The choice is superfast with mbtree and a lookahead of 6. A whole cold 720p segment of the bird film, with
 audio, fell from 1.73 to 1.37 core-seconds by the preset alone; 1080p takes 1.82, so three such encoders need 2.7 cores.
+
+## Constant quality with a bound
+
+One-pass bit rate mode spent the rung's whole rate on a still, 22 to 55% more bits than a continuous `veryfast` encode at
+equal PSNR, and had no bound on a segment.
+
+Method: Debian's sample clips (python3-imageio, opencv-doc, forensics-samples-files), upscaled to 1080p with grain and
+encoded as H.264. "Mixed" is four clips, 24 s, in 720p; "bird" is 10 s of one, in 1080p. Segments come from `playhead
+reference`, and luma PSNR from FFmpeg's `psnr` filter against the scaled source. The reference curve is `veryfast` at
+rate factors 20 and 22 with a keyframe every 48 frames. Each row is one run; sizes and PSNR are deterministic.
+
+x264 alone on mixed, in segments of 48 frames:
+
+| Settings | kbit/s | PSNR | Excess bits | Core-seconds per segment |
+|---|---|---|---|---|
+| superfast at 2,800 kbit/s (before) | 2,580 | 46.18 | 22% | 0.41 |
+| superfast, rate factor 22 | 1,543 | 44.77 | 12% | 0.39 |
+| the same with B-frames, 21 | 1,512 | 44.73 | 11% | 0.43 |
+| the same without B-frames, `subme=2`, 22 | 1,390 | 44.66 | 4% | 0.45 |
+| veryfast without B-frames, 21 | 1,634 | 45.23 | 4% | 0.63 |
+
+The whole back end on bird, where the reference takes 3,728 kbit/s for 48.63 dB:
+
+| Change | kbit/s | PSNR | Median step at a join |
+|---|---|---|---|
+| Before | 4,894 | 48.08 | 3.2 |
+| Rate factor 20 and `subme=2` | 4,799 | 48.60 | 1.9 |
+| and a zone that gives the first frame 0.8 of its bits | 4,780 | 48.59 | 1.1 |
+| and `aq-strength=0.7` (chosen) | 4,325 | 48.65 | 1.0 |
+| Instead of that: more partitions and hexagon search | 4,774 | 48.62 | 1.1 |
+| Instead of that: lookahead 12 | 4,801 | 48.61 | 1.1 |
+| Instead of that: 3 B-frames and `subme=1` | 4,118 | 48.34 | 0.8 |
+
+`ipratio` has no effect on a first frame, hence the zone. Turning adaptive quantization off would close the remaining
+15% on bird, but only for PSNR: it moves bits out of flat areas, where errors show most. The chosen settings cost 0 to 28%
+more CPU in four alternating pairs on a busy machine (median 15%), of which `subme=2` is most.
+
+**The bound.** VBV is not reproducible with threads. x264 does accept a new rate factor between frames, and returns packets
+after a fixed delay, so a controller that sees only packet sizes is reproducible. Four frames are under way before the first
+size is known; on heavy grain they would take much of the budget, so the segment starts again if its first three frames
+miss by more than 1.5 steps. What still exceeds 1.4 times the rate is decoded and encoded again. Keeping all frames for that
+retry was simpler, but tripled the page faults of every 1080p segment (20,000 to 59,000). Huge pages for `malloc` halved
+the faults and saved no time.
 
 ## Cost of a cold segment
 
