@@ -32,13 +32,16 @@ packet of the samples must be near its video, and the tail needs two.
 film's mean rate was rejected untried: it would read all of a long, quiet stretch. A 35 MB file of four parts takes under
 30% of its bytes.
 
-**Length.** Matroska's last blocks are always read now. Three versions:
+**Length.** Matroska's last blocks show the length. Three versions:
 
 | Way to the last frame | Synthetic film | Release film, 2 MiB pieces |
 |---|---|---|
 | From the last keyframe | 1,089 KB | 3 pieces |
 | Walk the cluster headers from there, then read the last cluster's tail | under 1,000 KB | 3 pieces: the first header lies in one more |
 | Search for a cluster in the last 0.5 MB, and walk only if there is none | 581 KB | 626 KB, 2 pieces |
+
+Even that took the simulator's silent film from 1.8 s to 4.7 s, through dependent reads. So a file with a single track is
+believed again if its stated duration fits its cues and its last keyframe interval is large.
 
 **Cadence.** Frames half an interval off the grid, with timestamps rounded to milliseconds, fell on both sides of the
 rounding threshold. Hysteresis in the decoder would depend on where it started. Anchoring each keyframe interval at its

@@ -34,7 +34,8 @@ class VideoDecoder {
   bool has_decoded(std::int64_t packet_index, const AVPacket& packet) const;
   /// Returns the offset of the first packet if the first frame is damaged.
   std::optional<std::int64_t> get_damaged_keyframe_offset() const {
-    return is_first_frame_damaged_ == true && packets_.front().offset >= 0 ? std::optional(packets_.front().offset) : std::nullopt;
+    return is_first_frame_damaged_ == true && packets_.front().offset >= 0 ? std::optional(packets_.front().offset)
+                                                                           : std::nullopt;
   }
   bool is_drained() const { return is_drained_; }
   std::int64_t get_packet_count() const { return std::ssize(packets_); }

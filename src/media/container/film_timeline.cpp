@@ -13,6 +13,8 @@ constexpr double maximum_output_frame_rate = 30.5;
 /// Audio that begins or ends this close to the video is the padding of its encoder or muxer, and does not extend the
 /// film.
 constexpr double audio_padding_s = 0.25;
+/// The first frame, and the first packet of each audio track.
+constexpr std::int64_t typical_head_sample_size = 128 << 10;
 
 /// Returns the union of `video` and the audio tracks that overlap it.
 TimeWindow cover_audio(TimeWindow video, const SourceLayout& layout) {
@@ -86,6 +88,10 @@ void cut_at_keyframes(const Demuxer& demuxer, const SourceLayout& layout, Timeli
 MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
   const std::vector<int> audio_indexes = list_audio_streams(demuxer);
   const bool needs_samples = !demuxer.has_packet_index();
+  const bool needs_head = needs_samples && !audio_indexes.empty();
+  if (needs_head) {
+    demuxer.get_source().prefetch_range(demuxer.get_start().offset, typical_head_sample_size);
+  }
   PacketSample tail = needs_samples ? read_tail_sample(demuxer, audio_indexes) : PacketSample();
   const AVRational frame_rate = measure_frame_rate(demuxer, tail);
   const double frame_duration_s = 1 / av_q2d(frame_rate);
@@ -93,8 +99,7 @@ MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
   if (!layout.timestamp_jumps.empty()) {
     tail = read_tail_sample(demuxer, audio_indexes);
   }
-  const PacketSample head =
-      needs_samples && !audio_indexes.empty() ? read_head_sample(demuxer, audio_indexes) : PacketSample();
+  const PacketSample head = needs_head ? read_head_sample(demuxer, audio_indexes) : PacketSample();
 
   MeasuredFilm film;
   for (const auto& [rendition, track] : list_audio_tracks(demuxer, head, tail)) {

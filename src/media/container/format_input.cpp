@@ -43,14 +43,15 @@ int FormatInput::open_format(const AVInputFormat& input_format, int flags) {
 
 void FormatInput::probe_streams() {
   const auto probe_for = [this](std::int64_t duration_s) {
-  format_->fps_probe_size = 0;
-  format_->skip_estimate_duration_from_pts = 1;
+    format_->fps_probe_size = 0;
+    format_->skip_estimate_duration_from_pts = 1;
     format_->max_analyze_duration = duration_s * AV_TIME_BASE;
     check_libav_call(check_source(avformat_find_stream_info(format_.get(), nullptr)), "identify the streams",
                      ErrorCode::unsupported_media);
   };
   probe_for(probe_duration_s);
-  if (std::ranges::none_of(list_streams(*format_), [](const AVStream* stream) { return stream->codecpar->width > 0; })) {
+  if (std::ranges::none_of(list_streams(*format_),
+                           [](const AVStream* stream) { return stream->codecpar->width > 0; })) {
     // A context can be probed only once.
     check_libav_call(open_format(*format_->iformat, format_->flags), "read the header again");
     format_->probesize = extended_probe_size;

@@ -24,7 +24,8 @@ class FormatInput {
   int open_format(const AVInputFormat& input_format, int flags);
   /// Returns null unless open_format() has succeeded.
   AVFormatContext* get_format() const { return format_.get(); }
-  /// Reads packets until the parameters of all streams are known, which may replace get_format(). Throws ErrorCode::unsupported_media.
+  /// Reads packets until the parameters of all streams are known, which may replace get_format(). Throws
+  /// ErrorCode::unsupported_media.
   void probe_streams();
   /// Seeks to a keyframe of the stream with the index of `stream`, at or before `time_s`. Returns the result of
   /// av_seek_frame.

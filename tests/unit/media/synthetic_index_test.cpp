@@ -36,7 +36,7 @@ TEST_P(SyntheticIndexTest, ReadsOnlyTheHeaderAndTheIndex) {
   RecordingReader reader(film);
   const MediaIndex media = build_media_index(reader);
 
-  EXPECT_LT(count_bytes(reader.requested_bytes), 1'000'000);
+  EXPECT_LT(count_bytes(reader.requested_bytes), GetParam() == sim::Container::mkv ? 150'000 : 1'000'000);
   EXPECT_EQ(reader.unannounced_read_count, 0);
   ASSERT_EQ(media.info.chapters.size(), 2);
   EXPECT_DOUBLE_EQ(media.info.chapters[1].start_s, 1200);

@@ -15,8 +15,8 @@ class LongFilmTest : public testing::Test {
 
   /// Writes a.mkv, of about 30 MB.
   LongFilmTest() {
-    workspace.generate_film({"a.mkv", "-c:v mpeg4 -q:v 2 -g 16 -sc_threshold 1000000000", "-c:a mp2", std::to_string(frame_rate),
-                             "noise=c0s=12:c0f=t", duration_s});
+    workspace.generate_film({"a.mkv", "-c:v mpeg4 -q:v 2 -g 16 -sc_threshold 1000000000", "-c:a mp2",
+                             std::to_string(frame_rate), "noise=c0s=12:c0f=t", duration_s});
   }
 
   /// Expects the segment at `time_s` to begin with the right frame, and to have the tone of that time or silence.
@@ -27,7 +27,8 @@ class LongFilmTest : public testing::Test {
     const SegmentIndex index = timeline.find_segment(time_s + 0.1);
     RecordingReader reader(film.source);
     const RenditionBytes segment = film.encode_segment(*film.backend->open_film(film.media, reader), index.value);
-    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0), timeline.get_first_frame(index));
+    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0),
+              timeline.get_first_frame(index));
 
     // The tone's frequency tells its time, to 0.02 s per zero crossing in this second.
     const std::vector<float> samples = workspace.decode_samples(film.join_segments({segment}, audio_rendition));

@@ -64,14 +64,6 @@ TEST_F(PictureTest, AnamorphicVideoGetsSquarePixels) {
   EXPECT_EQ(std::tie(highest.id.value, highest.width, highest.height), std::tuple("480p", 852, 480));
 }
 
-TEST_F(PictureTest, RotatedVideoIsUpright) {
-  workspace.generate_film({.video_filter = "transpose=clock", .duration_s = 1});
-  workspace.run_command("ffmpeg -v error -i film.mkv -c copy -metadata:s:v rotate=90 rotated.mp4");
-  IndexedFilm film(workspace.get_path("rotated.mp4"));
-  EXPECT_EQ(film.media.info.renditions.at(0).width, 320);
-  EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).at(19), 19);
-}
-
 TEST_F(PictureTest, EveryDisplayMatrixGivesTheOrientationThatFfmpegShows) {
   const auto path = workspace.generate_film({"film.mp4", "-c:v libx264 -movflags faststart", "-an", "24",
                                              "geq='30+120*gt(X,W/2)+60*gt(Y,H/2)':128:128", 0.5});
@@ -86,6 +78,7 @@ TEST_F(PictureTest, EveryDisplayMatrixGivesTheOrientationThatFfmpegShows) {
       offset += 4;
     }
     write_file(path, content);
+    EXPECT_EQ(IndexedFilm(path).media.info.renditions.at(0).width, (bits & 4) != 0 ? 180 : 320) << bits;
     const std::string filter = "scale=2:2:flags=area,format=gray";
     const std::string expected =
         workspace.run_command(fmt::format("ffmpeg -v error -i film.mp4 -frames 1 -vf {} -f rawvideo -", filter));
