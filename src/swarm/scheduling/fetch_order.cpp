@@ -1,5 +1,7 @@
 #include "swarm/scheduling/fetch_order.hpp"
 
+#include <cmath>
+
 namespace playhead {
 namespace {
 
@@ -17,8 +19,14 @@ constexpr double playback_expiry_s = 1;
 constexpr double urgent_slack_s = 1;
 constexpr double relaxed_slack_s = 4;
 constexpr double spare_slack_s = 20;
+/// A piece takes this much longer than its size at the swarm's rate, mostly because its last bytes are late.
+constexpr double piece_delay_factor = 1.3;
+/// A wait is lengthened by at most this much, and to at most this much, to prevent a stall just after it.
+constexpr double maximum_prebuffer_s = 0.6;
+constexpr double maximum_prebuffered_wait_s = 3.5;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
+constexpr std::int64_t minimum_prebuffer_unit_size = 1 << 20;
 constexpr std::int64_t maximum_lead_in_size = 256 << 10;
 
 /// A list in which each missing byte appears where it was first appended.
@@ -34,6 +42,17 @@ class FetchList {
       append_range(range, fetch_class, size_limit);
       append_range(progress_.align_to_verification_units(range), std::max(fetch_class, FetchClass::urgent_padding),
                    size_limit);
+    }
+  }
+
+  /// Appends the first `size` missing bytes of `range` as padding. The others can be appended later.
+  void append_prefix(ByteRange range, std::int64_t size) {
+    const ByteSet listed = listed_;
+    const std::size_t count = ranges_.size();
+    append_range(range, FetchClass::urgent_padding, size_ + size);
+    listed_ = listed;
+    for (const FetchRange& fetch : std::span(ranges_).subspan(count)) {
+      listed_.insert(fetch.range);
     }
   }
 
@@ -107,6 +126,36 @@ std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> wait
   return ranges;
 }
 
+/// With large pieces, the piece after a wait often arrives a moment too late. Appends as much of it as prevents that
+/// stall, unless that is much: a slightly longer wait disturbs less than a second one.
+void append_prebuffer(FetchList& list, const ByteDemand& wait, std::span<const ByteDemand> playback,
+                      const DownloadProgress& progress, double rate, TimePoint now) {
+  if (progress.align_to_verification_units({wait.range.begin, wait.range.begin + 1}).size() <
+      minimum_prebuffer_unit_size) {
+    return;
+  }
+  FetchList trial = list;
+  ByteRange following{wait.range.end, wait.range.end};
+  double deficit_s = 0;
+  for (const ByteDemand& demand : playback) {
+    // The segments after a wait are due as long after its start as they play after its end.
+    const double offset_s = to_seconds(demand.deadline - wait.deadline);
+    if (offset_s > playback_horizon_s) {
+      break;
+    }
+    if (offset_s > 0 && ByteRange{wait.range.begin, following.end + maximum_segment_gap}.contains(demand.range.begin)) {
+      following.end = std::max(following.end, demand.range.end);
+      trial.append_demand(demand.range, FetchClass::background);
+      const double download_s = static_cast<double>(trial.get_size() - list.get_size()) / rate;
+      deficit_s = std::max(deficit_s, download_s - offset_s / piece_delay_factor);
+    }
+  }
+  const double wait_s = to_seconds(now - wait.deadline) + static_cast<double>(list.get_size()) / rate;
+  if (deficit_s > 0 && deficit_s <= std::min(maximum_prebuffer_s, maximum_prebuffered_wait_s - wait_s)) {
+    list.append_prefix(progress.align_to_verification_units(following), std::llround(deficit_s * rate));
+  }
+}
+
 /// Appends the first playback that lacks bytes and is nearly due, so that no slow peer holds it up.
 void append_due_playback(FetchList& list, std::span<const ByteDemand> playback, TimePoint now) {
   for (const ByteDemand& demand : playback) {
@@ -145,6 +194,9 @@ std::vector<FetchRange> order_fetches(std::span<const ByteDemand> demands, const
     list.append_demand(include_lead_in(wait.range, waits), FetchClass::urgent);
   }
   const bool is_waiting = list.get_size() > 0;
+  if (is_waiting && !waits.empty()) {
+    append_prebuffer(list, waits.front(), playback, progress, swarm_bytes_per_second, now);
+  }
   append_due_playback(list, playback, now);
   const std::int64_t size_limit =
       list.get_size() + std::clamp(static_cast<std::int64_t>(swarm_bytes_per_second * lookahead_s),

@@ -84,5 +84,38 @@ TEST_F(FetchOrderTest, SpeculatesOnlyOnceTheWaitsHaveTheirBytes) {
   EXPECT_THAT(order_demands(demands), ElementsAre(FetchRange{get_pieces(50), FetchClass::spare}));
 }
 
+/// A piece takes 2 s. The wait is in piece 0, and piece 1 begins to play `offset` after it.
+class PrebufferTest : public testing::Test {
+ protected:
+  static constexpr std::int64_t piece_size = 2 << 20;
+
+  std::int64_t count_urgent_bytes(Duration offset, Duration elapsed = 0s) const {
+    const TimePoint start = progress.now() - elapsed;
+    const std::vector<ByteDemand> demands{{{0, piece_size - 1000}, Urgency::waiting, start},
+                                          {{piece_size - 1000, piece_size + 1000}, Urgency::playback, start + offset}};
+    std::int64_t urgent_size = 0;
+    std::int64_t total_size = 0;
+    for (const FetchRange& fetch : order_fetches(demands, progress, piece_size / 2.0, progress.now())) {
+      urgent_size += fetch.is_urgent() ? fetch.range.size() : 0;
+      total_size += fetch.range.size();
+    }
+    EXPECT_EQ(total_size, 2 * piece_size);
+    return urgent_size;
+  }
+
+  ModelSwarm progress{{}, piece_size};
+};
+
+TEST_F(PrebufferTest, AddsTheStartOfTheNextPieceIfThatPreventsAShortStall) {
+  EXPECT_GT(count_urgent_bytes(2s), piece_size * 11 / 10);
+  EXPECT_LT(count_urgent_bytes(2s), piece_size * 13 / 10);
+}
+
+TEST_F(PrebufferTest, AddsNothingWithoutAStallOrForALongOneOrToALongWait) {
+  EXPECT_EQ(count_urgent_bytes(3s), piece_size);
+  EXPECT_EQ(count_urgent_bytes(1s), piece_size);
+  EXPECT_EQ(count_urgent_bytes(2s, 1500ms), piece_size);
+}
+
 }  // namespace
 }  // namespace playhead
