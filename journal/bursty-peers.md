@@ -118,3 +118,31 @@ stale bytes cost as much as they gained.
 
 Not tried, because they take other downloaders' share by deceiving the seeder: toggling interest or reconnecting to reset
 the quota, several connections, and sending a seeder bytes that it did not ask for. Allowed-fast pieces are 5 of 11,444.
+
+## Large pieces
+
+**The stall after the first segment.** The release film with 2 MiB pieces at 2x and a tolerance of 15 s; real clients, 80
+seeks a row. A piece takes 2.7 to 2.9 s, and the first one usually holds 2.67 s of playback, or only 1.33 s. The wait can
+include the start of the second piece, which moves frozen time from a stall into the wait.
+
+| Assumed piece time / its size at the rate; limit of the addition | p50 | Over 4 s | Stalls under 0.8 s | Longer stalls | Stall ratio |
+|---|---|---|---|---|---|
+| No addition | 2.78 s | 2 | 22 | 13 | 3.3% |
+| 1.17; 0.6 s | 2.81 s | 2 | 23 | 13 | 3.1% |
+| 1.25; 0.6 s | 2.86 s | 2 | 10 | 12 | 3.0% |
+| 1.35; 0.7 s | 3.00 s | 2 | 1 | 13 | 2.7% |
+| 1.25; 2 s, for waits of up to 5 s | 2.98 s | 12 | 13 | 0 | 0.2% |
+
+I chose 1.3 and 0.6 s. The last row meets the stall target, but one seek in seven then breaks the 4 s promise, for the
+same frozen time. It needs only `maximum_prebuffer_s` and `maximum_prebuffered_wait_s` changed. Pacing from 2 s of slack
+instead of 4 s gave a p50 of 2.65 s and more stalls (4.3% against 3.7%). Playback that is urgent from 3 s of slack instead
+of 1 s was worse in both.
+
+**Peers that lack the last piece** idled for its whole download. Now its holders turn to it once the others alone can
+finish the earlier pieces in time for the encoder. In the model (half of the peers with 60% of the pieces, 360 seeks) the
+excess went from 0.30 to 0.28 s at the mean and from 0.94 to 0.86 s at p99; with seeders only it is 0.22 and 0.30 s, and
+wandering rates alone make the p99 0.79 s. On `seek-release-exact` (366 waits) the p99 went from 1.56 to 1.08 s.
+
+**Asking the tracker when a peer falls silent,** instead of 30 s later, left no clear mark: the excess p99 of
+`seek-typical` went from 1.01 to 0.92 s, and that of `seek-release-exact` from 1.36 to 1.56 s. It stays, because a small
+swarm has few other departures that would cause an announce.

@@ -144,6 +144,18 @@ TEST_P(BurstySwarmTest, SpeculatesWithMostOfTheRate) {
 INSTANTIATE_TEST_SUITE_P(Clients, BurstySwarmTest,
                          testing::Values(ModelClient::libtorrent, ModelClient::transmission, ModelClient::aria2));
 
+TEST(RequestPlanner, PacesSpeculationOnABurstyPeerUnlessItIsContended) {
+  for (const int competitor_count : {0, 3}) {
+    ModelSwarm swarm(
+        {{.bytes_per_second = 100'000, .client = ModelClient::libtorrent, .competitor_count = competitor_count}});
+
+    swarm.run({{{0, 1 << 30}, Urgency::speculative}}, 30s);
+
+    EXPECT_TRUE(swarm.get_states().front().queue.is_bursty());
+    EXPECT_EQ(std::ranges::any_of(swarm.get_requests(), &PlannedRequest::is_paced), competitor_count == 0);
+  }
+}
+
 TEST(RequestPlanner, CancelsTheRequestsThatAPollingPeerHasNotRead) {
   ModelSwarm swarm({{100'000, 20ms, ModelClient::transmission}});
   swarm.run({{make_target(0), Urgency::waiting, swarm.now()}}, 8s);
