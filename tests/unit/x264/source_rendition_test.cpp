@@ -35,7 +35,9 @@ const std::vector<SourceKind> source_kinds{
     {"H264With444", {"film.mkv", h264 + " -pix_fmt yuv444p"}},
     {"OpenGopH264", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params open-gop=1"}},
     {"Interlaced", {"film.mkv", h264 + " -flags +ildct+ilme"}},
-    {"Hdr", {"film.mkv", hevc + " -pix_fmt yuv420p10le -color_trc smpte2084"}},
+    {"Hdr",
+     {"film.mkv", hevc + " -pix_fmt yuv420p10le -color_trc smpte2084", "-c:a aac", "24",
+      "setparams=color_trc=smpte2084"}},
 };
 
 class SourceRenditionTest : public testing::TestWithParam<SourceKind> {};
