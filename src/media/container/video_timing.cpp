@@ -23,6 +23,10 @@ constexpr std::array<AVRational, 11> standard_rates{{{24000, 1001},
                                                      {120, 1}}};
 /// The rate of a film that has a single frame.
 constexpr AVRational default_rate{25, 1};
+/// Irregular frames whose typical rate is below the first, as in a screen recording, are placed on a grid of the
+/// second.
+constexpr double minimum_variable_rate = 20;
+constexpr AVRational fine_rate{30, 1};
 /// A higher rate in a header is the timestamp resolution of a variable-rate stream.
 constexpr double maximum_plausible_rate = 241;
 /// Enough to tell 23.976 from 24 frames per second with timestamps in milliseconds.
@@ -130,6 +134,16 @@ std::optional<AVRational> match_stated_rate(AVRational stated_rate, AVRational m
   return std::nullopt;
 }
 
+/// Whether nine in ten intervals between the sorted `times_s` are a whole number of frames at `rate`.
+bool fits_frame_grid(const std::vector<double>& times_s, AVRational rate) {
+  std::size_t misfit_count = 0;
+  for (std::size_t index = 1; index < times_s.size(); ++index) {
+    const double frame_count = (times_s[index] - times_s[index - 1]) * av_q2d(rate);
+    misfit_count += std::abs(frame_count - std::max(std::round(frame_count), 1.0)) > 0.1 ? 1 : 0;
+  }
+  return 10 * misfit_count <= times_s.size();
+}
+
 bool is_standard_rate(AVRational rate) {
   return std::ranges::any_of(standard_rates, [=](AVRational candidate) { return av_cmp_q(candidate, rate) == 0; });
 }
@@ -143,7 +157,8 @@ AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail) {
     for (const AVIndexEntry& entry : list_index_entries(stream)) {
       times_s.push_back(to_source_time_s(entry.timestamp, stream));
     }
-    return estimate_frame_rate(std::move(times_s));
+    const AVRational rate = estimate_frame_rate(times_s);
+    return av_q2d(rate) < minimum_variable_rate && !fits_frame_grid(times_s, rate) ? fine_rate : rate;
   }
   const auto stated_rate = get_stated_rate(stream);
   const std::vector<PacketRecord> last_frames = tail.select_stream(stream.index);

@@ -64,6 +64,8 @@ const std::vector<IrregularFilm> films{
      "head -c $(($(stat -c %s a.avi) * 2 / 3)) a.avi > film",
      {.missing_frame_count = 1}},
     {"AviEmptyChunks", {"a.avi", mpeg4 + " -fps_mode vfr", "-c:a pcm_s16le", "24", "select='not(between(n,70,99))'"}},
+    {"Mp4SparseFramesWithBursts",
+     {"a.mp4", h264 + " -fps_mode vfr", "-c:a aac", "30", "select='not(mod(n,9))+between(n,100,110)'"}},
     {"MatroskaAudioAhead", matroska, skew_audio(5, "matroska")},
     {"TsAudioAhead", matroska, skew_audio(4, "mpegts")},
     {"Mp4AudioAhead", matroska, skew_audio(7, "mp4")},
