@@ -39,7 +39,8 @@ void print_problems(const Json& health) {
   std::map<std::string, std::int64_t> printed_counts;
   for (const Json& problem : health.at("problems")) {
     const std::string kind = problem.at("kind");
-    const std::string subject = problem.at("film") == "" ? problem.at("host") : problem.at("title");
+    const std::string subject =
+        problem.at("film").get<std::string>().empty() ? problem.at("host") : problem.at("title");
     const std::string line = fmt::format("{}: {} {}: {}", problem.at("severity").get<std::string>(), kind, subject,
                                          problem.at("cause").get<std::string>());
     fmt::print(stderr, "{}\n", remove_control_characters(line));

@@ -84,7 +84,7 @@ double get_distance_s(const SeekQuery& query, const Timeline& timeline, SegmentI
 
 template <typename GetCost>
 std::optional<SegmentIndex> find_cheapest(std::span<const SegmentIndex> points, GetCost get_cost) {
-  const auto cheapest = std::ranges::min_element(points, {}, get_cost);
+  const auto cheapest = std::ranges::min_element(points, {}, std::move(get_cost));
   return cheapest == points.end() ? std::nullopt : std::optional(*cheapest);
 }
 

@@ -72,7 +72,7 @@ Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, Byte
   co_return SourceChunk{reply.payload, reply.body};
 }
 
-Task<bool> SourceService::verify_reads(FilmId film, SourceRoute route, std::vector<ReadChecksum> read_checksums,
+Task<bool> SourceService::verify_reads(FilmId film, const SourceRoute& route, std::vector<ReadChecksum> read_checksums,
                                        std::stop_token stop) {
   VerifyRequest request{make_call(std::move(film), route, rpc_.get_loop().now()), std::move(read_checksums)};
   return rpc_.call(route.host, verify_method, std::move(request), {call_timeout, std::move(stop), true});

@@ -26,7 +26,7 @@ class SourceService {
   Task<SourceChunk> read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,
                                std::stop_token stop);
   /// See FilmSource::verify().
-  Task<bool> verify_reads(FilmId film, SourceRoute route, std::vector<ReadChecksum> read_checksums,
+  Task<bool> verify_reads(FilmId film, const SourceRoute& route, std::vector<ReadChecksum> read_checksums,
                           std::stop_token stop);
 
  private:

@@ -16,8 +16,8 @@ constexpr int maximum_following_packet_count = 200;
 
 /// Returns the timestamp at which `packets` end, if all have one duration. Only the first of a lace may have a time.
 std::optional<std::int64_t> extrapolate_end(std::span<const Packet> packets) {
-  const auto last_timed = std::find_if(packets.rbegin(), packets.rend(),
-                                       [](const Packet& packet) { return packet->pts != AV_NOPTS_VALUE; });
+  const auto last_timed = std::ranges::find_if(std::views::reverse(packets),
+                                               [](const Packet& packet) { return packet->pts != AV_NOPTS_VALUE; });
   const std::int64_t last_index = packets.rend() - last_timed - 1;
   if (last_index < 1 || packets.front()->pts == AV_NOPTS_VALUE) {
     return std::nullopt;
