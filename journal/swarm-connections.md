@@ -65,6 +65,12 @@ trip. aria2 1.36 answers such a handshake and then closes, because more than 68 
 lost every aria2 peer. The second dialled such a peer again without them. I expected it to save a 0.5 s tick of
 libtorrent's rate limiter. Over 9 seeds, indexing took 4.37 s against 4.43 s, and an open 2.32 s against 2.13 s.
 
+## Closing a uTP connection
+
+I first closed with a FIN. With uTP-only libtorrent seeders, an open after a restart then took 4.8 to 5.4 s (4 runs) against
+2.7 to 3.2 s over TCP: the seeders closed the new connection during its handshake, probably as a duplicate, and accepted
+one about 2 s later. With a reset it takes at most 3.3 s (6 runs).
+
 ## Where indexing spends its 4.2 s
 
 One traced run of the same swarm: half of the peers have answered the handshake after 0.5 s and all after 1.0 s; 41 have

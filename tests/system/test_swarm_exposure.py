@@ -57,9 +57,10 @@ def test_the_operator_but_no_viewer_learns_of_a_refusal(environment, torrent_pat
     assert host.call_api("GET", "/v1/films", "viewer")["films"][0]["indexing"]["detail"] == ""
 
 
-def test_a_seeder_in_an_allowed_network_is_used(environment, torrent_path, service):
+@pytest.mark.parametrize("disabled_transport", ["tcp", "utp"])
+def test_a_seeder_in_an_allowed_network_is_used(environment, torrent_path, service, disabled_transport):
     host = start_unconfined_host(environment, {"swarm.allowed_networks": ["127.0.0.2/31"]})
-    seeder = LibtorrentPeer(torrent_path, "127.0.0.2")
+    seeder = LibtorrentPeer(torrent_path, "127.0.0.2", **{f"enable_incoming_{disabled_transport}": False})
     with run_http_server(answer_announces([get_endpoint(service), seeder.endpoint]), "127.0.0.3") as tracker:
         host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
 

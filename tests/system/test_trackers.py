@@ -1,5 +1,6 @@
 """What a host tells trackers, and which of them it asks."""
 
+import shutil
 import time
 
 from harness import wait_until
@@ -8,18 +9,24 @@ from harness.swarm_servers import answer_announces, run_http_server
 
 
 def test_the_last_announce_has_the_true_counters(environment, synthetic_film, torrent_path):
-    host = environment.start_host({"owner.prefetch_whole_film": True})
+    host = environment.start_host({"owner.prefetch_whole_film": True, "swarm.upload_limit_bytes_per_s": 10**9})
     seeder = LibtorrentPeer(torrent_path)
+    (torrent_path.parent / "leecher").mkdir()
+    leecher = LibtorrentPeer(shutil.copy(torrent_path, torrent_path.parent / "leecher" / "film.torrent"), "127.0.0.3")
     size = synthetic_film.path.stat().st_size
     with run_http_server(answer_announces([seeder.endpoint], min_interval=900)) as tracker:
         host.open_viewing(host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"})))
         wait_until(lambda: len(list(host.data_directory.rglob("*.piece"))) * 256 * 1024 >= size, "the whole film")
+        address, port = host.wait_for_event("swarm_listening")["address"].split(":")
+        leecher.torrent.connect_peer((address, int(port)))
+        wait_until(lambda: leecher.torrent.status().is_seeding, "the upload")
         host.stop()
 
     started, stopped = tracker.list_announces()
     assert (started["event"], started["downloaded"], started["left"]) == ("started", "0", str(size))
-    assert (stopped["event"], stopped["uploaded"], stopped["left"]) == ("stopped", "0", "0")
+    assert (stopped["event"], stopped["left"]) == ("stopped", "0")
     assert size <= int(stopped["downloaded"]) <= 1.1 * size
+    assert size <= int(stopped["uploaded"]) <= 1.1 * size
 
 
 def test_a_swarm_without_peers_obeys_the_minimum_interval(host, torrent_path):

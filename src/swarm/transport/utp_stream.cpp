@@ -52,8 +52,9 @@ void UtpStream::send(std::string_view bytes) {
 
 void UtpStream::close() {
   if (is_open() && is_connected_) {
-    // If the FIN is lost, the peer's next packet is answered with a reset.
-    send_packet(Type::fin, next_sequence_);
+    // After a FIN, libtorrent refuses a new connection from this address for about 2 s. If the reset is lost, the
+    // peer's next data is answered with another.
+    send_packet(Type::reset, next_sequence_);
   }
   clear_observer();
   timer_ = {};

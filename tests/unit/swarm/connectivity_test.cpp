@@ -20,6 +20,10 @@ std::uint16_t find_free_port() {
   return lt::tcp::acceptor(context, {lt::address_v4::loopback(), 0}).local_endpoint().port();
 }
 
+std::string format_address(const lt::udp::socket& socket) {
+  return fmt::format("{}:{}", socket.local_endpoint().address().to_string(), socket.local_endpoint().port());
+}
+
 class ConnectivityTest : public testing::Test {
  protected:
   static lt::peer_info get_only_peer(const LibtorrentPeer& client) {
@@ -160,12 +164,12 @@ TEST_F(ConnectivityTest, TakesAFreePortIfTheConfiguredOneIsInUse) {
 
 TEST_F(ConnectivityTest, SendsNothingToARefusedNodeThatTheDhtNames) {
   lt::io_context context;
-  lt::udp::socket node(context, {lt::address_v4::loopback(), 0});
-  lt::udp::socket refused_node(context, {lt::address_v4::loopback(), 0});
-  lt::udp::socket allowed_node(context, {lt::address_v4::loopback(), 0});
-  options.dht_bootstrap_nodes = {fmt::format("127.0.0.1:{}", node.local_endpoint().port())};
+  lt::udp::socket node(context, {get_process_loopback_address(), 0});
+  lt::udp::socket refused_node(context, {get_process_loopback_address(), 0});
+  lt::udp::socket allowed_node(context, {get_process_loopback_address(), 0});
+  options.dht_bootstrap_nodes = {format_address(node)};
   host.emplace(data.get_path(), options);
-  host->get_swarm().set_fleet_addresses({fmt::format("localhost:{}", refused_node.local_endpoint().port())});
+  host->get_swarm().set_fleet_addresses({format_address(refused_node)});
   source = host->open_source({torrent.get_metainfo()});
   source->set_demands({{whole_film, Urgency::waiting}}, 400'000);
   host->wait_until([&] { return node.available() > 0; });
@@ -178,7 +182,7 @@ TEST_F(ConnectivityTest, SendsNothingToARefusedNodeThatTheDhtNames) {
   reply["r"]["id"] = std::string(20, 'a');
   for (const lt::udp::socket* other : {&refused_node, &allowed_node}) {
     reply["r"]["nodes"].string() +=
-        std::string(20, 'b') + encode_integer<4>(0x7f000001) + encode_integer<2>(other->local_endpoint().port());
+        std::string(20, 'b') + encode_integer<4>(get_process_loopback_address().to_uint()) + encode_integer<2>(other->local_endpoint().port());
   }
   node.send_to(boost::asio::buffer(bencode(reply)), sender);
 
@@ -188,8 +192,8 @@ TEST_F(ConnectivityTest, SendsNothingToARefusedNodeThatTheDhtNames) {
 
 TEST_F(ConnectivityTest, APrivateTorrentDoesNotUseTheDht) {
   lt::io_context context;
-  const lt::udp::socket node(context, {lt::address_v4::loopback(), 0});
-  options.dht_bootstrap_nodes = {fmt::format("127.0.0.1:{}", node.local_endpoint().port())};
+  const lt::udp::socket node(context, {get_process_loopback_address(), 0});
+  options.dht_bootstrap_nodes = {format_address(node)};
   lt::entry metainfo(bdecode_dictionary(torrent.get_metainfo().view()));
   metainfo["info"]["private"] = 1;
 

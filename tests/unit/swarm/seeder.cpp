@@ -40,6 +40,8 @@ std::string generate_content(std::size_t size) {
   return content;
 }
 
+lt::address_v4 get_process_loopback_address() { return lt::address_v4(0x7f800000 + ::getpid()); }
+
 TestTorrent::TestTorrent(const std::map<std::string, std::string>& files, const std::string& version, int piece_size) {
   std::filesystem::create_directory(get_directory() / "release");
   lt::file_storage storage;

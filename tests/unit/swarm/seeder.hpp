@@ -13,6 +13,9 @@ namespace playhead {
 /// Returns `size` pseudo-random bytes that depend only on `size`.
 std::string generate_content(std::size_t size);
 
+/// Returns a loopback address that no other process uses, so that no stray datagram arrives and every port is free.
+lt::address_v4 get_process_loopback_address();
+
 /// Files on disk with their .torrent file.
 class TestTorrent {
  public:

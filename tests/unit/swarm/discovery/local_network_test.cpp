@@ -10,6 +10,7 @@
 #include "swarm/discovery/local_discovery.hpp"
 #include "swarm/discovery/port_mapping.hpp"
 #include "swarm/transport/byte_order.hpp"
+#include "unit/swarm/seeder.hpp"
 
 // Loopback servers stand for the multicast group and the router.
 namespace playhead {
@@ -17,12 +18,9 @@ namespace {
 
 namespace ip = boost::asio::ip;
 
-/// Returns an address that no other test uses, since the ports are fixed.
-IpAddress make_private_loopback_address() { return ip::address_v4(0x7f800000 + ::getpid()); }
-
 TEST(LocalDiscovery, ReportsThePeersOfOtherClientsButNotItself) {
   EventLoop loop;
-  const Endpoint group(make_private_loopback_address(), 6771);
+  const Endpoint group(get_process_loopback_address(), 6771);
   LocalDiscovery other(loop, group, 1111);
   // The socket that was bound last receives the unicast datagrams.
   LocalDiscovery discovery(loop, group, 2222);
@@ -59,9 +57,9 @@ TEST(PortMapping, RenewsEachLeaseInTimeAlsoAfterItsTaskHasFailed) {
 
 TEST(PortMapping, MapsTcpAndUdpByNatPmp) {
   boost::asio::io_context context;
-  ip::udp::socket router(context, {make_private_loopback_address(), 5351});
+  ip::udp::socket router(context, {get_process_loopback_address(), 5351});
   auto is_mapped =
-      std::async([] { return map_port_by_nat_pmp(6881, 1h, make_private_loopback_address().to_string()); });
+      std::async([] { return map_port_by_nat_pmp(6881, 1h, get_process_loopback_address().to_string()); });
 
   for (const int protocol : {2, 1}) {
     std::string request(12, 0);

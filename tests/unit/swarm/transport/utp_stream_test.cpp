@@ -30,14 +30,16 @@ class Side final : public DatagramSocket, public ByteStream::Observer {
   void send_datagram(const Endpoint& /*receiver*/, std::string_view datagram) override {
     queue_end_ =
         std::max(queue_end_, loop_.now()) + from_seconds(static_cast<double>(datagram.size()) / link_.bytes_per_second);
+    last_datagram = datagram;
     queueing_delay = queue_end_ - loop_.now();
     const int copy_count = loop_.draw_uniform() < link_.duplicate_ratio ? 2 : 1;
     for (int copy = 0; copy < copy_count && loop_.draw_uniform() >= link_.loss_ratio; ++copy) {
       const TimePoint arrival = queue_end_ + 25ms + from_seconds(to_seconds(link_.jitter) * loop_.draw_uniform());
       deliveries_.push_back(
-          loop_.schedule(arrival, [this, bytes = std::string(datagram)] { other_.receivers_.notify({}, bytes); }));
+          loop_.schedule(arrival, [this, bytes = std::string(datagram)] { other_.receive_datagram(bytes); }));
     }
   }
+  void receive_datagram(std::string_view datagram) const { receivers_.notify({}, datagram); }
   Subscription receive_datagrams(Receiver receiver) override { return receivers_.subscribe(std::move(receiver)); }
 
   void on_connect() override { is_connected = true; }
@@ -59,6 +61,7 @@ class Side final : public DatagramSocket, public ByteStream::Observer {
   bool is_connected = false;
   bool is_closed = false;
   std::string received;
+  std::string last_datagram;
   Duration queueing_delay{};
 };
 
@@ -107,16 +110,28 @@ TEST(UtpStream, FillsALinkWithoutFloodingItsQueueAndWrapsItsSequenceNumbers) {
   EXPECT_LT(connection.time.now() - start, 43s);
 }
 
-TEST(UtpStream, ReportsThatThePeerClosedAfterItsLastBytes) {
+TEST(UtpStream, ReportsThatThePeerClosed) {
   Connection connection({});
-  connection.client.stream->send("last");
 
   connection.client.stream->close();
   connection.time.advance(1s);
 
-  EXPECT_EQ(connection.server.received, "last");
   EXPECT_TRUE(connection.server.is_closed);
   EXPECT_FALSE(connection.client.is_closed);
+}
+
+TEST(UtpStream, DeliversTheBytesBeforeAFinThatOvertakesThem) {
+  Connection connection({});
+  connection.client.stream->send("last");
+  UtpPacket fin = UtpPacket::parse(connection.client.last_datagram).value();
+  fin = {.type = UtpPacket::Type::fin, .connection_id = fin.connection_id, .sequence = ++fin.sequence, .acknowledged = fin.acknowledged};
+
+  connection.server.receive_datagram(fin.encode());
+  EXPECT_FALSE(connection.server.is_closed);
+  connection.time.advance(1s);
+
+  EXPECT_EQ(connection.server.received, "last");
+  EXPECT_TRUE(connection.server.is_closed);
 }
 
 TEST(UtpStream, IsResetByAPeerThatHasForgottenIt) {
