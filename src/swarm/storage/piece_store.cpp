@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "store/checksummed_file.hpp"
 #include "store/file_names.hpp"
@@ -13,7 +14,6 @@ namespace {
 constexpr std::size_t cache_size = 16 << 20;
 constexpr std::int64_t backlog_size = 16 << 20;
 constexpr std::int64_t maximum_unwritten_size = 64 << 20;
-constexpr Duration write_retry_interval = 1s;
 constexpr Duration unwritten_retention = 1min;
 constexpr Duration eviction_memory = 10min;
 constexpr std::string_view piece_extension = ".piece";
@@ -108,9 +108,10 @@ void FilmPieces::limit_unwritten_size(std::int64_t size) {
 }
 
 Task<> FilmPieces::write_pieces() {
+  ExponentialBackoff backoff(250ms, 1s);
   for (bool has_failed = false; !unwritten_.empty();) {
     if (has_failed) {
-      co_await loop_.sleep_for(write_retry_interval);
+      co_await backoff.wait(loop_);
       limit_unwritten_size(loop_.now() < retention_end_ ? maximum_unwritten_size : 0);
     }
     try {

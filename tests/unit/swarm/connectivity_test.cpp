@@ -181,8 +181,8 @@ TEST_F(ConnectivityTest, SendsNothingToARefusedNodeThatTheDhtNames) {
   reply["t"] = std::string(find_string(bdecode_dictionary(query), "t"));
   reply["r"]["id"] = std::string(20, 'a');
   for (const lt::udp::socket* other : {&refused_node, &allowed_node}) {
-    reply["r"]["nodes"].string() +=
-        std::string(20, 'b') + encode_integer<4>(get_process_loopback_address().to_uint()) + encode_integer<2>(other->local_endpoint().port());
+    reply["r"]["nodes"].string() += std::string(20, 'b') + encode_integer<4>(get_process_loopback_address().to_uint()) +
+                                    encode_integer<2>(other->local_endpoint().port());
   }
   node.send_to(boost::asio::buffer(bencode(reply)), sender);
 

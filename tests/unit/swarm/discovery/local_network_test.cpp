@@ -58,8 +58,7 @@ TEST(PortMapping, RenewsEachLeaseInTimeAlsoAfterItsTaskHasFailed) {
 TEST(PortMapping, MapsTcpAndUdpByNatPmp) {
   boost::asio::io_context context;
   ip::udp::socket router(context, {get_process_loopback_address(), 5351});
-  auto is_mapped =
-      std::async([] { return map_port_by_nat_pmp(6881, 1h, get_process_loopback_address().to_string()); });
+  auto is_mapped = std::async([] { return map_port_by_nat_pmp(6881, 1h, get_process_loopback_address().to_string()); });
 
   for (const int protocol : {2, 1}) {
     std::string request(12, 0);

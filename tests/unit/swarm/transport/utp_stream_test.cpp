@@ -124,7 +124,10 @@ TEST(UtpStream, DeliversTheBytesBeforeAFinThatOvertakesThem) {
   Connection connection({});
   connection.client.stream->send("last");
   UtpPacket fin = UtpPacket::parse(connection.client.last_datagram).value();
-  fin = {.type = UtpPacket::Type::fin, .connection_id = fin.connection_id, .sequence = ++fin.sequence, .acknowledged = fin.acknowledged};
+  fin = {.type = UtpPacket::Type::fin,
+         .connection_id = fin.connection_id,
+         .sequence = ++fin.sequence,
+         .acknowledged = fin.acknowledged};
 
   connection.server.receive_datagram(fin.encode());
   EXPECT_FALSE(connection.server.is_closed);
