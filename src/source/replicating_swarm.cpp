@@ -73,10 +73,13 @@ Task<bool> ReplicatingSwarm::wait_for_publication(std::stop_token stop) {
   if (!has_spare_space()) {
     co_return false;
   }
-  const TimePoint start_time = std::max(next_publication_time_, loop_.now());
+  // Nothing is reserved ahead, because a wait that is cancelled must not count against the rate.
+  while (loop_.now() < next_publication_time_) {
+    co_await loop_.sleep_for(next_publication_time_ - loop_.now(), stop);
+  }
+  const TimePoint start_time = loop_.now();
   next_publication_time_ = start_time + from_seconds(static_cast<double>(source_chunk_size) /
                                                      static_cast<double>(options_.bytes_per_second));
-  co_await loop_.sleep_for(start_time - loop_.now(), stop);
   // A chunk's fsync would delay that of the segment for which a viewer waits.
   while (is_any_source(&ReplicatedSource::has_waiting_viewer) && loop_.now() < start_time + maximum_publication_delay) {
     co_await loop_.sleep_for(waiting_viewer_poll_interval, stop);

@@ -62,6 +62,22 @@ TEST_F(ReplicatingSwarmTest, PublishesOnlyWholeVerifiedChunksAndOnlyIntoSpareSpa
   EXPECT_FALSE(time.has_pending_task_failures());
 }
 
+TEST_F(ReplicatingSwarmTest, RateCountsOnlyTheChunksThatArePublished) {
+  // As in an import, which closes each film as soon as it is indexed.
+  for (int number = 0; number < 1000; ++number) {
+    const FilmId indexed_film(std::to_string(number));
+    const auto file = swarm.sources[indexed_film] = std::make_shared<FakeFilmSource>(loop, "content");
+    file->verify_range(file->get_whole_range());
+    const auto indexed_source = replicating_swarm.open_source(indexed_film, {});
+    time.advance(10ms);
+  }
+  EXPECT_LE(segments.saved.size(), 10 * SourceOptions().bytes_per_second / source_chunk_size + 1);
+
+  segments.saved.clear();
+  replicate_range(whole_file);
+  EXPECT_THAT(segments.saved, testing::SizeIs(4));
+}
+
 TEST_F(ReplicatingSwarmTest, NewOwnerReadsAndVerifiesWithoutItsSwarm) {
   replicate_range(whole_file);
   open_source();
