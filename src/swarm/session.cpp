@@ -43,9 +43,10 @@ Session::~Session() {
 }
 
 void Session::start_discovery(const SwarmOptions& options) {
-  if (!options.dht_bootstrap_nodes.empty()) {
-    std::vector<HostAndPort> nodes;
-    std::ranges::transform(options.dht_bootstrap_nodes, std::back_inserter(nodes), parse_authority);
+  std::vector<HostAndPort> nodes;
+  std::ranges::transform(options.dht_bootstrap_nodes, std::back_inserter(nodes), parse_authority);
+  std::erase_if(nodes, [&](const HostAndPort& node) { return options.loopback_only && !is_loopback_host(node.host); });
+  if (!nodes.empty()) {
     dht_.emplace(network_, std::move(nodes));
   }
   if (options.port_mapping && !options.loopback_only) {

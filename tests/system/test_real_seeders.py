@@ -128,13 +128,18 @@ def test_a_downloading_transmission_supplies_right_bytes(environment, host, synt
 
 
 def test_a_choking_swarm_is_not_reported_as_dead(host, synthetic_film, torrent_path):
-    seeder = LibtorrentPeer(torrent_path, allowed_fast_set_size=0, unchoke_interval=1, optimistic_unchoke_interval=1)
-    with run_http_server(answer_announces([seeder.endpoint])) as tracker:
+    seeder = LibtorrentPeer(torrent_path, unchoke_slots_limit=0, allowed_fast_set_size=0, unchoke_interval=1)
+    partial_directory = torrent_path.parent / "partial"
+    partial_directory.mkdir()
+    content = synthetic_film.path.read_bytes()
+    part_size = len(content) // 4
+    (partial_directory / "film.mkv").write_bytes(
+        content[:part_size].ljust(len(content) - part_size) + content[-part_size:]
+    )
+    peer_with_both_ends = LibtorrentPeer(shutil.copy(torrent_path, partial_directory / "film.torrent"), "127.0.0.3")
+    with run_http_server(answer_announces([seeder.endpoint, peer_with_both_ends.endpoint])) as tracker:
         film_id = host.add_film(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
-        seeder.session.apply_settings({"unchoke_slots_limit": 0})
-        choked = libtorrent.peer_info.choked
-        wait_until(lambda: all(peer.flags & choked for peer in seeder.torrent.get_peer_info()), "the choke")
-        viewing = host.open_viewing(film_id, 401)
+        viewing = host.open_viewing(film_id, 300)
 
         def find_reason():
             reason = viewing.request_path("status").json().get("reason", "")
@@ -145,5 +150,5 @@ def test_a_choking_swarm_is_not_reported_as_dead(host, synthetic_film, torrent_p
         assert "playhead_swarm_choked_films 1" in host.send_request("GET", "/metrics").text
 
         seeder.session.apply_settings({"unchoke_slots_limit": 8})
-        assert viewing.fetch_segment(200) == synthetic_film.compute_reference("360p", 200)
+        assert viewing.fetch_segment(150) == synthetic_film.compute_reference("360p", 150)
     assert not host.list_events("swarm_unavailable")

@@ -103,6 +103,11 @@ bool IpNetwork::contains(const IpAddress& address) const {
          index * 8 + std::countl_zero(static_cast<unsigned char>(left[index] ^ right[index])) >= prefix_length_;
 }
 
+bool is_loopback_host(const std::string& host) {
+  boost::system::error_code error;
+  return host == "localhost" || ip::make_address_v4(host, error).is_loopback();
+}
+
 std::vector<IpNetwork> list_interface_networks() {
   ifaddrs* first = nullptr;
   check_system_call(::getifaddrs(&first), "getifaddrs");
@@ -130,9 +135,7 @@ void AddressFilter::check_endpoint(const Endpoint& endpoint) const {
 }
 
 void AddressFilter::check_host_name(const std::string& host) const {
-  boost::system::error_code error;
-  ip::make_address(host, error);
-  if (error && is_loopback_only_ && host != "localhost") {
+  if (is_loopback_only_ && !is_loopback_host(host)) {
     throw Error(ErrorCode::forbidden, fmt::format("{} is not contacted: {}", host, not_loopback));
   }
 }

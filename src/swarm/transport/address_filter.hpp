@@ -22,6 +22,9 @@ class IpNetwork {
   int prefix_length_;
 };
 
+/// Returns whether `host` is "localhost" or an address in 127.0.0.0/8.
+bool is_loopback_host(const std::string& host);
+
 /// Returns the addresses of this machine's network interfaces, with their subnets.
 std::vector<IpNetwork> list_interface_networks();
 
