@@ -1,3 +1,7 @@
+# CMake 3.30 and later warn unless Boost is found by its own package configuration.
+if(POLICY CMP0167)
+  cmake_policy(SET CMP0167 NEW)
+endif()
 find_package(Boost 1.74 REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(LibtorrentRasterbar 2.0 REQUIRED)
