@@ -47,7 +47,7 @@ void ModelSwarm::run(const std::vector<ByteDemand>& demands, Duration duration) 
       peers_[cancel.peer_index]->send_cancel(cancel.range);
     }
     for (const auto& [index, range, is_paced] : plan.requests) {
-      requests_.push_back({index, range});
+      requests_.push_back({index, range, is_paced});
       states_[index].queue.add_request(range, is_paced, now());
       peers_[index]->send_request(range);
     }
