@@ -57,10 +57,32 @@ struct SegmentPackets {
   double end_s = 0;
 };
 
+/// Returns the first output frame at or after the presentation time of `packet`.
+std::int64_t get_output_frame(const SegmentContext& segment, const AVPacket& packet) {
+  const double time_s = to_source_time_s(packet.pts, segment.demuxer.get_video_stream());
+  return (segment.layout.get_frame_number(time_s) + segment.layout.frame_step - 1) / segment.layout.frame_step;
+}
+
+/// The first packet for which this holds begins `segment` and ends the one before.
+bool reaches_segment(const SegmentContext& segment, const AVPacket& packet) {
+  const auto& [demuxer, layout, timeline, index] = segment;
+  if (!timeline.is_seek_point(index)) {
+    return index < timeline.get_end() && get_output_frame(segment, packet) >= segment.get_frames().begin;
+  }
+  // The timeline was cut at the keyframe's time in the index, rounded to an output frame. Other packets can be shown
+  // between that cut and the keyframe.
+  const AVStream& stream = demuxer.get_video_stream();
+  const double time_s = demuxer.has_packet_index() ? demuxer.estimate_entry_time_s(stream, {.timestamp = packet.dts})
+                                                   : to_source_time_s(packet.pts, stream);
+  const double keyframe_time_s = find_seek_point(demuxer.get_keyframes(), segment.get_seek_time_s()).time_s;
+  return (packet.flags & AV_PKT_FLAG_KEY) != 0 &&
+         layout.get_frame_number(time_s) >= layout.get_frame_number(keyframe_time_s);
+}
+
 /// Returns nullopt if the demuxer may be past the segment's first packet.
 std::optional<SegmentPackets> read_packets(const SegmentContext& segment, bool is_at_start, EncodeMonitor& monitor) {
   const auto& [demuxer, layout, timeline, index] = segment;
-  const Interval<std::int64_t> frames = segment.get_frames();
+  const SegmentContext next_segment{demuxer, layout, timeline, index + 1};
   SegmentPackets result{.end_s =
                             layout.start_s + static_cast<double>(layout.video_frames.end) / layout.frames_per_second};
   std::int64_t size = 0;
@@ -70,24 +92,24 @@ std::optional<SegmentPackets> read_packets(const SegmentContext& segment, bool i
     if (packet->pts == AV_NOPTS_VALUE) {
       continue;
     }
-    const double time_s = to_source_time_s(packet->pts, demuxer.get_video_stream());
-    const std::int64_t frame = (layout.get_frame_number(time_s) + layout.frame_step - 1) / layout.frame_step;
-    if (result.packets.empty()) {
-      const bool is_keyframe = (packet->flags & AV_PKT_FLAG_KEY) != 0;
-      // No packet before a keyframe is shown after it.
-      has_keyframe = has_keyframe || (is_keyframe && (frame <= frames.begin || timeline.is_seek_point(index)));
-      if (frame < frames.begin) {
-        continue;
-      }
-      if (!has_keyframe) {
-        return std::nullopt;
-      }
+    // No packet before a keyframe is shown after it.
+    if ((packet->flags & AV_PKT_FLAG_KEY) != 0 &&
+        (get_output_frame(segment, *packet) <= segment.get_frames().begin || timeline.is_seek_point(index))) {
+      has_keyframe = true;
     }
-    if (frame >= frames.end && index + 1 < timeline.get_end()) {
-      result.end_s = time_s;
+    const bool is_past_end = reaches_segment(next_segment, *packet);
+    if (result.packets.empty() && !is_past_end && !reaches_segment(segment, *packet)) {
+      continue;
+    }
+    if (!has_keyframe) {
+      return std::nullopt;
+    }
+    if (is_past_end) {
+      result.end_s = to_source_time_s(packet->pts, demuxer.get_video_stream());
       break;
     }
-    if ((size += packet->size) > maximum_segment_size) {
+    size += packet->size;
+    if (size > maximum_segment_size) {
       throw Error(ErrorCode::source_damaged,
                   fmt::format("segment {} of the source exceeds {} MiB", index, maximum_segment_size >> 20));
     }
@@ -116,9 +138,9 @@ Bytes remux_video_segment(const SegmentContext& segment, const Rendition& rendit
     seek.step_back();
   }
   const auto& [packets, end_s] = *result;
-  if (packets.empty() || (timeline.is_seek_point(index) && (packets.front()->flags & AV_PKT_FLAG_KEY) == 0)) {
+  if (packets.empty()) {
     throw Error(ErrorCode::source_damaged, fmt::format("segment {} of the source has no {}; use another rendition",
-                                                       index, packets.empty() ? "frame" : "keyframe at its start"));
+                                                       index, timeline.is_seek_point(index) ? "keyframe" : "frame"));
   }
 
   const auto get_ticks = [&segment](double source_time_s) {

@@ -7,9 +7,9 @@ namespace playhead {
 
 // `source_rendition`: the packets of the film's own video in fMP4.
 //
-// In decoding order, a segment begins with the first packet that is shown at or after the segment's start. So each
-// packet is in exactly one segment, and a seek point begins with its keyframe. The B-frames that end a segment's time
-// may be in the next segment, with the frame that they depend on.
+// In decoding order, a seek point begins with its keyframe, and any other segment with the first packet that is shown
+// at or after its start. So each packet is in exactly one segment. The B-frames that end a segment's time may be in the
+// next segment, with the frame that they depend on.
 
 Bytes make_remuxed_init_segment(const MediaIndex& index);
 

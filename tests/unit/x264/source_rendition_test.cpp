@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "core/file.hpp"
 #include "test_film.hpp"
 
 namespace playhead {
@@ -23,6 +24,7 @@ const std::vector<SourceKind> source_kinds{
     {"Mp4H264", {"film.mp4", h264}, "avc1.6400[0-9a-f]{2}"},
     {"NtscRate", {"film.mkv", h264, "-c:a aac", "24000/1001"}, "avc1.*"},
     {"FiftyFramesPerSecond", {"film.mkv", h264, "-c:a aac", "50"}, "avc1.*"},
+    {"SixtyFramesPerSecond", {"film.mp4", h264, "-c:a aac", "60"}, "avc1.*"},
     {"MatroskaOpenGopHevc", {"film.mkv", hevc}, "hvc1.1.6.L[0-9]+.90"},
     {"Mp4OpenGopHevc10Bit", {"film.mp4", hevc + " -pix_fmt yuv420p10le"}, "hvc1.2.4.L[0-9]+.90"},
     {"Vp9",
@@ -89,6 +91,23 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SourceRenditionTest, testing::ValuesIn(source_kinds),
                          testing::PrintToStringParamName());
+
+/// An MP4 index has only decoding times, whose distance from the presentation times varies with the frame rate.
+TEST(VariableRateSourceTest, HoldsEachFrameOnceIfTheIndexMisplacesKeyframes) {
+  for (const std::string filter : {"select='lt(t,4)+not(mod(n,3))'", "select='gt(t,4)+not(mod(n,3))'"}) {
+    const FilmWorkspace workspace;
+    IndexedFilm film(workspace.generate_film({"film.mp4", h264 + " -fps_mode vfr", "-an", "30", filter}));
+    const auto encoder = film.open_encoder();
+    EncodeMonitor monitor;
+    std::vector<RenditionBytes> segments;
+    for (SegmentIndex index; index < film.media.info.timeline.get_end(); ++index) {
+      segments.push_back(encoder->encode_segment(index, {source_rendition}, monitor));
+    }
+    EXPECT_EQ(workspace.list_packet_times_s(film.join_segments(segments, source_rendition)).size(),
+              workspace.list_packet_times_s(read_file(workspace.get_path("film.mp4"))).size())
+        << filter;
+  }
+}
 
 }  // namespace
 
