@@ -13,7 +13,7 @@ PlayerTraits identify_player(const HttpRequest& request) {
     return {.max_hold = 5s};
   }
   if (user_agent.starts_with("Lavf/") || user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ")) {
-    return {.needs_dash = true, .ignores_start_tag = true};
+    return {.needs_dash = true, .ignores_start_tag = true, .needs_positive_offsets = true};
   }
   return {.ignores_start_tag = user_agent.starts_with("VLC/") || user_agent.starts_with("Kodi/")};
 }

@@ -12,6 +12,8 @@ struct PlayerTraits {
   bool needs_dash = false;
   /// A player that ignores EXT-X-START starts at a position only if its playlists do.
   bool ignores_start_tag = false;
+  /// libavformat delays every frame by the largest negative composition offset that it has read, but not the audio.
+  bool needs_positive_offsets = false;
   Duration max_hold = Duration::max();
 };
 

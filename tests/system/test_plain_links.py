@@ -31,9 +31,9 @@ def swarm(environment, film):
     return environment.start_swarm(film.path)
 
 
-def open_link(host, film_id):
+def open_link(host, film_id, rendition="360p"):
     return host.call_api(
-        "POST", "/v1/viewings", "viewer", json={"film_id": film_id, "rendition": "360p", "plain": True}
+        "POST", "/v1/viewings", "viewer", json={"film_id": film_id, "rendition": rendition, "plain": True}
     )["playlist_url"]
 
 
@@ -86,6 +86,32 @@ def test_player_seeks_and_plays_without_losing_a_frame(host, film_id, tmp_path, 
     assert len(all_frames) == DURATION_S * FRAME_RATE
     assert all_frames == decode_saved_frames(host, film_id, tmp_path)
     assert frames_after_seek == all_frames[SEEK_TARGET_S * FRAME_RATE :]
+
+
+def list_frames(source, *input_options):
+    """Return the presentation time in seconds and the checksum of each video frame."""
+    output_options = "-copyts -map 0:v -map 0:a -fps_mode passthrough -enc_time_base:v 1:1000 -f framecrc -".split()
+    output = run_command("ffmpeg", "-v", "error", *input_options, "-i", source, *output_options)
+    rows = [line.split(",") for line in output.decode().splitlines() if line.startswith("0,")]
+    return [(int(row[2]) / 1000, row[5]) for row in rows]
+
+
+@pytest.mark.parametrize("options", ["-bf 3", "-bf 0", "-bf 3 -vf select='lt(t,3)+not(mod(n,4))' -fps_mode vfr"])
+def test_ffmpeg_shows_each_frame_of_the_source_at_its_time(environment, host, tmp_path, options):
+    path = tmp_path / "release.mp4"
+    arguments = (
+        "-v error -f lavfi -i testsrc2=size=128x72:rate=25 -f lavfi -i sine -t 14 -c:v libx264 -preset veryfast -g 999"
+        f" -sc_threshold 0 -force_key_frames 0,1.4,7.2 -x264-params b-adapt=0 -pix_fmt yuv420p {options}"
+    )
+    run_command("ffmpeg", *arguments.split(), path)
+    film_id = host.add_film(environment.start_swarm(path, throughput_ratio=50).torrent_path)
+    link = open_link(host, film_id, "source")
+
+    expected = list_frames(path)
+    assert list_frames(link) == expected
+    assert list_frames(link, "-ss", "9") == [frame for frame in expected if frame[0] >= 9]
+    for play in (play_with_mpv, play_with_vlc):
+        assert play(link, 0, tmp_path) == [checksum for _, checksum in expected]
 
 
 @pytest.mark.parametrize("play", PLAYERS)
