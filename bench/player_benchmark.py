@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from harness import Environment
-from harness.browser import X264_CONFIG, format_release_video, make_numbered_film, run_scenario
+from harness.browser import X264_CONFIG, format_release_video, list_keyframe_times, make_numbered_film, run_scenario
 
 Samples = Iterator[tuple[str, float]]
 DURATIONS_S = {"switches": 300, "seeks": 900, "pages": 20}
@@ -38,14 +38,17 @@ def measure_switches(film_path: Path, _seed: int) -> Samples:
 def measure_seeks(film_path: Path, seed: int) -> Samples:
     """The time from a click on the seek bar to a moving picture, beyond the wait for the segment."""
     generator = random.Random(seed)
+    keyframe_times_s = list_keyframe_times(DURATIONS_S["seeks"])
     for quality in ("720p", "Original"):
         positions_s = range(SEEK_SPACING_S, DURATIONS_S["seeks"] - SEEK_SPACING_S, SEEK_SPACING_S)
         shares = [(position_s + generator.uniform(0, 10)) / DURATIONS_S["seeks"] for position_s in positions_s]
         generator.shuffle(shares)
         for seek in run_on_new_host(film_path, "measurements.measureSeeks", quality=quality, shares=shares):
-            landing = "inside a segment" if seek["buffer_s"] < 1 else "with 1 s of its segment left"
+            is_keyframe = any(abs(seek["position_s"] - time_s) < 0.01 for time_s in keyframe_times_s)
             yield f"{quality}, wait", seek["wait_ms"]
-            yield f"{quality}, beyond the wait, {landing}", seek["total_ms"] - seek["wait_ms"]
+            yield f"{quality}, beyond the wait, {'at' if is_keyframe else 'between'} keyframes", seek[
+                "total_ms"
+            ] - seek["wait_ms"]
             yield f"{quality}, frames between the position and the first picture", seek["frame_error"]
 
 

@@ -34,7 +34,7 @@ void add_link_command(CLI::App& app) {
       ->description("Where playback starts")
       ->type_name("SECONDS")
       ->check(CLI::NonNegativeNumber);
-  link.add_option("--rendition")->description("A video rendition; the best by default")->type_name("NAME");
+  link.add_option("--rendition")->description("A video rendition; the highest transcode by default")->type_name("NAME");
   link.add_flag("--m3u")->description("Print an .m3u file with the film's title and the link")->excludes("--json");
 }
 

@@ -69,3 +69,7 @@ def test_seek_before_the_first_picture_plays(host, film_id):
 
 def test_playback_continues_after_a_move_to_another_profile(host, film_id):
     run_scenario("playback.surviveProfileMove", host, film_id)
+
+
+def test_late_subtitle_segment_does_not_delay_the_next(host, film_id):
+    run_scenario("playback.skipLateSubtitleSegment", host, film_id)

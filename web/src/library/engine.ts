@@ -34,6 +34,8 @@ export interface Engine {
   getStatus(): EngineStatus;
   /** Returns undefined while no viewing is open. */
   getBaseUrl(): string | undefined;
+  /** Returns the start of the segment that contains `positionS`, or `positionS` if the timeline is not known. */
+  findSegmentStartS(positionS: number): number;
   seek(positionS: number): void;
   selectTracks(selection: TrackSelection): void;
   /** Called after each event of the video element, after a change of the selector's quality, and twice a second. */

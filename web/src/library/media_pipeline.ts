@@ -127,6 +127,11 @@ export class MediaPipeline {
     this.#hls.subtitleTrack = findTrack(this.#hls.subtitleTracks, selection.subtitleTrack);
   }
 
+  findSegmentStartS(positionS: number): number {
+    const { timeline } = this.#buffer;
+    return Math.min(timeline.getStartS(timeline.findIndex(positionS)), positionS);
+  }
+
   /** Returns undefined while the playhead is not buffered. */
   getDisplayedRendition(): string | undefined {
     const { positionS, bufferedEndS } = this.#getView();
@@ -257,6 +262,9 @@ export class MediaPipeline {
     const { frag: fragment } = context as Partial<FragmentLoaderContext>;
     const index = typeof fragment?.sn === "number" ? fragment.sn : undefined;
     try {
+      if (fragment?.type === PlaylistLevelType.SUBTITLE && index !== undefined) {
+        return await this.#fetchSubtitles(path, index, signal);
+      }
       const body = this.#prefetchedSegments.get(path) ?? (await this.#viewing.fetchResource(path, signal));
       this.#prefetchedSegments.delete(path);
       if (body && index !== undefined) {
@@ -265,9 +273,6 @@ export class MediaPipeline {
       return body;
     } catch (cause) {
       const error = PlayheadError.from(cause);
-      if (error.code === "source_damaged" && fragment?.type === PlaylistLevelType.SUBTITLE) {
-        return new TextEncoder().encode("WEBVTT\n").buffer;
-      }
       if (error.code === "source_damaged" && index !== undefined && this.#rendition !== SOURCE_RENDITION) {
         this.#damagedIndexes.add(index);
       } else {
@@ -276,6 +281,24 @@ export class MediaPipeline {
       // Until the playhead jumps, hls.js would only request the same resource again.
       await new Promise((resolve) => this.#video.addEventListener("seeking", resolve, { once: true, signal }));
       return undefined;
+    }
+  }
+
+  /** hls.js loads one segment at a time, so a late one is given up once the playhead has left it. */
+  async #fetchSubtitles(path: string, index: number, signal: AbortSignal): Promise<ArrayBuffer | undefined> {
+    const request = new AbortController();
+    const isPassed = (): boolean => this.#buffer.timeline.findIndex(this.#playhead.getPositionS()) > index;
+    signal.addEventListener("abort", () => request.abort());
+    this.#video.addEventListener("timeupdate", () => isPassed() && request.abort(), { signal: request.signal });
+    try {
+      return await this.#viewing.fetchResource(path, request.signal);
+    } catch (error) {
+      if (PlayheadError.from(error).code !== "source_damaged") {
+        throw error;
+      }
+      return new TextEncoder().encode("WEBVTT\n").buffer;
+    } finally {
+      request.abort();
     }
   }
 

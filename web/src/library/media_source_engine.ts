@@ -68,6 +68,10 @@ export class MediaSourceEngine implements Engine {
     return this.#viewing.getBaseUrl();
   }
 
+  findSegmentStartS(positionS: number): number {
+    return this.#pipeline.findSegmentStartS(positionS);
+  }
+
   seek(positionS: number): void {
     if (!this.#context.playhead.seek(positionS)) {
       this.#stateSeek();

@@ -55,6 +55,10 @@ export class NativeEngine implements Engine {
     return this.#link?.base_urls[0];
   }
 
+  findSegmentStartS(positionS: number): number {
+    return positionS;
+  }
+
   seek(positionS: number): void {
     if (!this.#context.playhead.seek(positionS) || !this.#link) {
       this.#context.playhead.startPositionS = positionS;

@@ -149,9 +149,12 @@ export class Player extends EventTarget {
     }
     const pendingSeek = (this.#pendingSeek = { positionS: targetS });
     const { rendition } = engine.getStatus();
-    void fetchSeekPoint(baseUrl, rendition, targetS, playhead.clampRange(targetS, range)).then((chosenS) => {
+    const limits = playhead.clampRange(targetS, range);
+    void fetchSeekPoint(baseUrl, rendition, targetS, limits).then((chosenS) => {
       if (this.#pendingSeek === pendingSeek) {
-        this.seek(getSeekTargetS(targetS, chosenS));
+        // Without a seek point in the range, the segment's start costs the same wait and leaves more to play.
+        const startS = chosenS === targetS ? Math.max(engine.findSegmentStartS(targetS), limits.minS) : chosenS;
+        this.seek(getSeekTargetS(targetS, startS));
       }
     });
     this.#update();

@@ -77,9 +77,10 @@ function ProblemList({
   );
 }
 
-export function HealthHeading({ resource: { value, receivedAt, error } }: { resource: Resource<Health> }): JSX.Element {
+export function HealthHeading({ resource, isStale }: { resource: Resource<Health>; isStale: boolean }): JSX.Element {
+  const { value, receivedAt, error } = resource;
   const time = receivedAt?.toLocaleTimeString();
-  if (error || !value) {
+  if (isStale || !value) {
     return (
       <div class={error ? "toolbar critical" : "toolbar muted"} role={error ? "alert" : "status"}>
         <h1 class="verdict">

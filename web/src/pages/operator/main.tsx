@@ -1,5 +1,5 @@
 import { render, type JSX } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 
 import { useFragment } from "../shared/hooks.js";
 import { useResource } from "../shared/resource.js";
@@ -14,6 +14,7 @@ import "./operator.css";
 
 /** Each film panel polls its owner, so more are shown only on request. */
 const FILM_BATCH_SIZE = 6;
+const MAX_DATA_AGE_MS = 5000;
 const VIEW_LABELS = { activity: "Active films", library: "Library", hosts: "Hosts" };
 
 function ActivityView({ health }: { health: Health }): JSX.Element {
@@ -33,13 +34,24 @@ function ActivityView({ health }: { health: Health }): JSX.Element {
   );
 }
 
+/** A host that hangs causes no error for a while, and neither does a tab that was hidden. */
+function useOverdueState(receivedAt?: Date): boolean {
+  const [overdueReply, setOverdueReply] = useState<Date>();
+  useEffect(() => {
+    const timer = setTimeout(() => setOverdueReply(receivedAt), MAX_DATA_AGE_MS);
+    return () => clearTimeout(timer);
+  }, [receivedAt]);
+  return receivedAt !== undefined && overdueReply === receivedAt;
+}
+
 function Dashboard(): JSX.Element {
   const health = useResource<Health>("/v1/health", 1000);
+  const isStale = useOverdueState(health.receivedAt) || health.error !== undefined;
   const view = useFragment().get("view") ?? "activity";
   return (
     <>
-      <HealthHeading resource={health} />
-      <div class={health.error ? "dashboard stale" : "dashboard"}>
+      <HealthHeading resource={health} isStale={isStale} />
+      <div class={isStale ? "dashboard stale" : "dashboard"}>
         {health.value && <HealthPanel health={health.value} onChange={health.reload} />}
         <nav class="tabs" aria-label="Views">
           {Object.entries(VIEW_LABELS).map(([name, label]) => (

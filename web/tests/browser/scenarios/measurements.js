@@ -69,7 +69,7 @@ async function readSeekTimes(frameRate) {
     wait_ms:
       segments.find(({ name }) => name.includes(`/${index}.m4s`)).responseEnd -
       requests.find(({ name }) => name.endsWith("/playhead")).startTime,
-    buffer_s: endS - window.targetS,
+    position_s: window.targetS,
     frame_error: frames[0].number - firstNumber,
   };
 }

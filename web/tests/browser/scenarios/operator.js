@@ -31,10 +31,10 @@ export async function followFailures(driver, { server_url, admin_token, host_pid
 
   process.kill(host_pids[server_url], "SIGKILL");
   await waitForSummary(driver, "Hosts", "1 unreachable");
-  assert.equal(await page.$(".stale"), null);
-  process.kill(host_pids[lastUrl], "SIGKILL");
-  await driver.waitForText("No host answers", "h1");
+  await page.waitForSelector(".stale", { hidden: true });
+  process.kill(host_pids[lastUrl], "SIGSTOP");
   await driver.waitForText("The data below is old");
+  await driver.waitForText("No host answers", "h1");
   await driver.saveScreenshot("stale");
 }
 

@@ -101,6 +101,20 @@ export async function seekBeforeFirstPicture(driver) {
   await driver.waitForPlayback(64);
 }
 
+/** The first subtitle segment after a seek never arrives. */
+export async function skipLateSubtitleSegment(driver) {
+  const { page } = driver;
+  await driver.openFilm("Original");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.waitForSubtitle("Subtitle from 0 s");
+  await page.setRequestInterception(true);
+  page.on("request", (request) => request.url().includes("/40.vtt") || request.continue());
+  await driver.seekExactly(80);
+  await driver.waitForSubtitle("Subtitle from 80 s");
+  // A request that is not given up lasts 16 s.
+  assert.ok((await driver.getPositionS()) < 94);
+}
+
 /** Returns the played ranges. */
 export async function skipDamagedSegments(driver, { duration_s }) {
   const refusal = { error: "source_damaged", retryable: false, message: "damaged" };

@@ -31,8 +31,10 @@ export async function seekApproximately(driver, { quality, duration_s, keyframe_
   const checkSeek = async (targetS, toleranceS, runSeek) => {
     const positionS = await seekAndCheckPicture(driver, runSeek);
     const choices = keyframe_times_s.filter((timeS) => Math.abs(timeS - targetS) <= toleranceS);
-    const isAt = (timeS) => Math.abs(timeS - positionS) < (choices.length > 0 ? 0.002 : 0.3);
-    assert.ok((choices.length > 0 ? choices : [targetS]).some(isAt), `a seek to ${targetS} s ended at ${positionS} s`);
+    const isAt = (timeS) => Math.abs(timeS - positionS) < 0.002;
+    const isAllowed =
+      choices.length > 0 ? choices.some(isAt) : positionS < targetS + 0.3 && positionS >= targetS - toleranceS;
+    assert.ok(isAllowed, `a seek to ${targetS} s ended at ${positionS} s`);
     return positionS;
   };
   await checkSeek(0.9 * duration_s, 2, () => page.keyboard.press("9"));
