@@ -42,5 +42,4 @@ yields stays frozen. With 4 cores nothing changed.
 
 ## Not solved
 
-A member's surplus yields encoders but not the swarm: once admitted, its runs' bytes keep their deadlines. Runs of the `source`
-rendition load the swarm in the estimate, but are never refused.
+A member's surplus yields encoders but not the swarm: once admitted, its runs' bytes keep their deadlines.

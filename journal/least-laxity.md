@@ -43,3 +43,25 @@ A job that blocks on a dead swarm holds its slot, and in steady playback P4 forb
 later, the host now does not begin it: the owner tells it which of the next segments lack source bytes. Only an
 oversubscribed host waits for them, so elsewhere encoding still overlaps the download. The memory of which run had stalled,
 and the rules for runs of the same film, went away with the exception.
+
+## With real CPU burn
+
+An otherwise idle 32-core machine ran the first 115 s of four workloads side by side, alternating the two versions, on
+seeds 701 to 703. The fleets had three hosts. The new version also has the [fair share](fair-share.md), which throttled
+nothing. No run had a violation.
+
+| Workload | Figure | Tiers | Least laxity |
+|---|---|---|---|
+| `evening-cold` | Played seconds; frozen seconds | 3,461; 0 | 3,492; 0 |
+| | Encoder starts | 151 | 119 |
+| `scattered-host` | Frozen of 2,390 s | 0 | 0.3 s |
+| | Median cold wait by seed, s (48 waits) | 0.49, 0.56, 0.47 | 0.52, 0.59, 0.47 |
+| | Longest cold wait by seed, s | 0.74, 0.92, 0.73 | 1.70, 1.03, 0.74 |
+| | Encoder starts | 146 | 140 |
+| `dithering-over-budget` | Encoder starts; frozen seconds | 27; 0 | 27; 0 |
+| `evening-faults`, seeds 701 and 702 | Frozen of 8,390 s | 0.5 s | 3.4 s |
+| | Longest cold wait by seed, s | 1.70, 3.65 | 1.78, 4.74 |
+
+On seed 703 of `evening-faults` the old version failed to index a film, and the new one froze for 2.0 of 4,335 s. Each
+difference against least laxity is a single event, and all lean the same way; the samples are too small to call that a loss,
+and the histories were not kept. It stays, for having no exception to P4 and half the stalls in the model.

@@ -30,6 +30,8 @@ struct PlacedRun {
   bool has_lost_segments = false;
   std::set<HostId> declining_hosts;
   TimePoint retry_at;
+  /// Whether the run is of `source_rendition`, and the swarm has admitted it.
+  bool is_remuxed = false;
   /// See HostChoice.
   std::optional<MemberShares> remote_shares;
   /// Whether `host` gives the run only spare capacity, and whether that happened to a run that this one replaces.
@@ -38,7 +40,7 @@ struct PlacedRun {
   /// The last change of the run's demands, for as long as it can be the cause of a replacement.
   std::optional<std::pair<PlacementCause, TimePoint>> demand_change;
 
-  bool has_capacity() const { return host && !is_throttled; }
+  bool has_capacity() const { return is_remuxed || (host && !is_throttled); }
   /// The failure of the run's latest job.
   std::optional<Error> failure;
   ExponentialBackoff failure_backoff{500ms, 5s};

@@ -8,7 +8,7 @@ namespace playhead {
 void RemuxRunner::update_jobs() {
   std::map<SegmentIndex, Priority> due;
   for (const PlacedRun& placed : placement_.get_runs()) {
-    if (placed.run.rendition == source_rendition) {
+    if (placed.is_remuxed) {
       if (const auto priority = placement_.find_cursor_priority(placed, film_.get_encoding_horizon())) {
         due.emplace(placement_.find_cursor(placed), *priority);
       }

@@ -39,7 +39,7 @@ std::optional<SwarmLoad> RunAdmission::estimate_swarm_load(const Run& run, Durat
     return std::nullopt;
   }
   const SegmentIndex cursor = run.find_cursor(saved_.get_finished(run.rendition));
-  return SwarmLoad{film_.timeline.get_segment_start_s(cursor), estimate_load(run)};
+  return SwarmLoad{film_.timeline.get_segment_start_s(cursor), estimate_run_load(run, 0, film_.loop.now() + duration)};
 }
 
 bool RunAdmission::can_swarm_supply(const Run& run, const std::vector<SwarmLoad>& admitted) const {

@@ -20,8 +20,7 @@ constexpr Duration move_hold_time = 5s;
 constexpr Duration readmission_interval = 400ms;
 /// A changed statement causes the replacement of a throttled run only for this long.
 constexpr Duration cause_lifetime = 1s;
-/// A run loads the swarm if it is due within the run-ahead and this margin, and lacks source within the lookahead.
-constexpr Duration swarm_load_margin = 10s;
+/// An admitted run loads the swarm if it is due within this time, and lacks source within as much of the film.
 constexpr Duration swarm_load_lookahead = 2min;
 
 /// Ignores the ranges and deadlines, which each plan clips to the run's cursor.
@@ -102,6 +101,7 @@ void RunPlacement::record_loss(const RenditionId& rendition, const std::vector<S
 void RunPlacement::dispatch_runs() {
   release_lost_hosts();
   replace_throttled_runs();
+  admit_source_runs();
   send_assignments();
   if (std::vector<SegmentKey> cursors = list_unplaced_cursors();
       !cursors.empty() && !std::exchange(is_placing_, true)) {
@@ -309,9 +309,8 @@ Task<> RunPlacement::place_runs(std::vector<SegmentKey> cursors) {
 std::vector<SwarmLoad> RunPlacement::list_swarm_loads() const {
   std::vector<SwarmLoad> loads;
   for (const PlacedRun& placed : runs_) {
-    const auto priority = placed.has_capacity() || placed.run.rendition == source_rendition
-                              ? find_cursor_priority(placed, film_.get_encoding_horizon() + swarm_load_margin)
-                              : std::nullopt;
+    const auto priority =
+        placed.has_capacity() ? find_cursor_priority(placed, film_.loop.now() + swarm_load_lookahead) : std::nullopt;
     if (priority && priority->urgency != Urgency::speculative) {
       if (const std::optional<SwarmLoad> load = admission_.estimate_swarm_load(placed.run, swarm_load_lookahead)) {
         loads.push_back(*load);
@@ -319,6 +318,21 @@ std::vector<SwarmLoad> RunPlacement::list_swarm_loads() const {
     }
   }
   return loads;
+}
+
+void RunPlacement::admit_source_runs() {
+  std::optional<std::vector<SwarmLoad>> swarm_loads;
+  for (PlacedRun& placed : runs_) {
+    if (placed.run.rendition != source_rendition || placed.is_remuxed || placed.retry_at > film_.loop.now() ||
+        !find_cursor_priority(placed, film_.get_encoding_horizon())) {
+      continue;
+    }
+    if (!swarm_loads) {
+      swarm_loads = list_swarm_loads();
+    }
+    placed.is_remuxed = admission_.can_swarm_supply(placed.run, *swarm_loads);
+    placed.is_remuxed ? placed.refusal.reset() : refuse_run(placed, nullptr);
+  }
 }
 
 void RunPlacement::replace_throttled_runs() {

@@ -55,6 +55,7 @@ class RunPlacement {
   void send_assignments();
   Task<> place_runs(std::vector<SegmentKey> cursors);
   std::vector<SwarmLoad> list_swarm_loads() const;
+  void admit_source_runs();
   void replace_throttled_runs();
   RunId make_run_id();
   void assign_host(PlacedRun& placed, HostChoice choice);

@@ -55,15 +55,18 @@ TEST_F(AdmissionTest, SavedSegmentsCostNothing) {
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
-TEST_F(AdmissionTest, SwarmAdmitsAsManyPositionsAsItsThroughputAllows) {
+class SwarmAdmissionTest : public CoordinationTest, public testing::WithParamInterface<const char*> {};
+
+TEST_P(SwarmAdmissionTest, AdmitsAsManyPositionsAsTheThroughputAllows) {
+  has_source_rendition = true;
   swarm_throughput_ratio = 2.5;
   start_hosts(1);
   for (const double position_s : {0, 1000}) {
-    open_viewing(0, position_s, "360p");
-    advance_time(5s);
+    open_viewing(0, position_s, GetParam());
+    advance_time(30s);
   }
-  ModelViewer& nearby_viewer = open_viewing(0, 1020, "480p");
-  const ModelViewer& late_viewer = open_viewing(0, 3000, "360p");
+  ModelViewer& nearby_viewer = open_viewing(0, 1040, "480p");
+  const ModelViewer& late_viewer = open_viewing(0, 3000, GetParam());
   advance_time(2s);
   viewers.front().seek_to(5000);
   advance_time(5s);
@@ -78,6 +81,7 @@ TEST_F(AdmissionTest, SwarmAdmitsAsManyPositionsAsItsThroughputAllows) {
   advance_time(3s);
   EXPECT_TRUE(late_viewer.is_playing());
 }
+INSTANTIATE_TEST_SUITE_P(Renditions, SwarmAdmissionTest, testing::Values("360p", "source"));
 
 }  // namespace
 }  // namespace playhead
