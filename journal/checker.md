@@ -86,6 +86,9 @@ switches are exempt. The first version reported three violations, and none was o
 - A worker began a segment 2.07 s after its run was cancelled, and abandoned it at once. It had been paused with the job
   in its socket. The limit is now 3 s.
 
+A split run then had seven: a worker's clock was 2 to 17 ms behind that of the owner who logged its run. The old window
+had hidden that. Logged changes now get the same 0.25 s of lookahead as causes.
+
 The 30 s after a fault remain unchecked.
 
 ## Measuring another build

@@ -42,6 +42,9 @@ class PlacementCheck : public Observer {
     // After the workload the hosts are killed one by one, and the others react to that.
     judge_events_before(std::min(event.time - lookahead_s, context.run.duration_s), context);
     causes_.observe(event);
+    if (event.name == "placement_changed") {
+      runs_.record_change(event);
+    }
     if (event.name == "placement_changed" || event.name == "segment_encoded" || event.name == "segment_abandoned" ||
         event.name == "segment_verified") {
       pending_events_.push_back(event.fields);
@@ -146,7 +149,6 @@ class PlacementCheck : public Observer {
         !(is_statement && causes_.has_changed_statement(event.get_track(), event.time, plan_delay_s))) {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
-    runs_.record_change(event);
   }
 
   void observe_begin(const Event& event, CheckContext& context) {

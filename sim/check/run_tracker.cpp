@@ -1,7 +1,5 @@
 #include "sim/check/run_tracker.hpp"
 
-#include <ranges>
-
 namespace playhead::sim {
 
 void RunTracker::record_change(const Event& change) {
@@ -32,11 +30,14 @@ std::string_view RunTracker::judge_begin(const Event& begin) const {
   const SegmentKey key = begin.get_segment();
   const auto found = runs_.find(begin.get("run_id"));
   const Run run = found == runs_.end() ? Run() : found->second;
-  const auto newest_first = std::views::reverse(run.ranges);
-  const auto range = std::ranges::find_if(newest_first, [&](const auto& entry) {
-    return entry.first.contains(key.index) && begin.time <= entry.second + assignment_delay_s;
-  });
-  if (run.track != key.track || range == newest_first.end()) {
+  // The encoder host may be acting on any of the run's recent ranges.
+  std::optional<SegmentIndex> latest_begin;
+  for (const auto& [range, replaced_time] : run.ranges) {
+    if (range.contains(key.index) && begin.time <= replaced_time + assignment_delay_s) {
+      latest_begin = std::max(range.begin, latest_begin.value_or(range.begin));
+    }
+  }
+  if (run.track != key.track || !latest_begin) {
     return "an encoder began a segment outside every logged run";
   }
   if (run.host && run.host != begin.get_host() && !run.was_moved) {
@@ -45,7 +46,7 @@ std::string_view RunTracker::judge_begin(const Event& begin) const {
   if (run.host && key.index <= run.last_index && !run.was_resized && !repeatable_segments_.contains(key)) {
     return "a run went back without a cause";
   }
-  return is_started(key.track, {range->first.begin, key.index}) ? "" : "a run skipped an unsaved segment";
+  return is_started(key.track, {*latest_begin, key.index}) ? "" : "a run skipped an unsaved segment";
 }
 
 bool RunTracker::is_pending(const std::string& run_id, const SegmentKey& key) const {

@@ -7,8 +7,10 @@ namespace {
 constexpr Duration round_interval = 15s;
 constexpr Duration min_slot_time = 1min;
 constexpr std::int64_t slot_piece_count = 20;
-/// Whole blocks make a leecher's bytes per round differ from its share by up to this fraction.
-constexpr double leecher_variation = 0.1;
+// Measured at real seeders with four slots: payload is 94% of the limit, and a leecher's bytes per round have a
+// standard deviation of 20% of its share, as has a uniform distribution of this half-width.
+constexpr double payload_fraction = 0.94;
+constexpr double leecher_variation = 0.35;
 
 }  // namespace
 
@@ -71,7 +73,7 @@ void Choker::schedule_round(Duration delay) {
 }
 
 void Choker::measure_round() {
-  double leecher_size = uplink_.get_rate(loop_.now()) * to_seconds(round_interval);
+  double leecher_size = payload_fraction * uplink_.get_rate(loop_.now()) * to_seconds(round_interval);
   for (Candidate* candidate : interested_) {
     if (candidate->get_sent_size) {
       const std::int64_t previous_size = std::exchange(candidate->counted_size, candidate->get_sent_size());

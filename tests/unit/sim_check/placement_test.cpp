@@ -153,6 +153,12 @@ TEST_F(PlacementAfterStatementTest, ReportsASegmentOfARunThatWasCancelledOverThr
   expect_violation("outside every logged run");
 }
 
+TEST_F(PlacementAfterStatementTest, AllowsForTheClockOfAnotherMachine) {
+  encode_segment(20, 100, {{"run_id", "b"}, {"host_index", 1}});
+  add_placement(20.1, {{"cause", "statement"}, {"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
 TEST_F(PlacementAfterStatementTest, ReportsASkipWithinARun) {
   encode_segment(20, 50);
   expect_violation("skipped an unsaved segment");
