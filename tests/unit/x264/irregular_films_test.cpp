@@ -87,6 +87,11 @@ const std::vector<IrregularFilm> films{
     {"TsTimestampResets", matroska, join_thirds(h264 + " -c:a aac -f mpegts", "0 0 0"), join_tolerance},
     {"TsTimestampJumps", matroska, join_thirds(h264 + " -c:a ac3 -f mpegts", "500 9000 20"), join_tolerance},
     {"VobTimestampResets", matroska, join_thirds(mpeg2 + " -c:a ac3 -f dvd", "0 0 0"), join_tolerance},
+    {"TsCutAtBothEnds",
+     {"a.ts"},
+     "tail -c +40001 a.ts | head -c -30000 > film",
+     {.missing_frame_count = 1, .time_error_s = 0.2}},
+    {"TsLostPackets", {"a.ts"}, "(head -c $((188 * 900)) a.ts; tail -c +$((188 * 903 + 1)) a.ts) > film"},
     {"TsIntraRefresh", {"a.ts", h264 + " -x264-params intra-refresh=1"}},
 };
 
