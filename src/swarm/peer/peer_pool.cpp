@@ -116,11 +116,11 @@ void PeerPool::dial_if_due(const Endpoint& endpoint, Candidate& candidate) {
       dial_peer(network_, endpoint, local_, dials_.get_token()),
       [this, endpoint](GreetedPeer peer) {
         --dial_count_;
-        if (const auto found = candidates_.find(endpoint);
-            found != candidates_.end() && add_connection(std::move(peer))) {
-          found->second.failure_count = 0;
-        } else {
+        // The messages that add_connection() passes on can remove the candidate.
+        if (!candidates_.contains(endpoint) || !add_connection(std::move(peer))) {
           release_candidate(endpoint, true);
+        } else if (const auto found = candidates_.find(endpoint); found != candidates_.end()) {
+          found->second.failure_count = 0;
         }
       },
       [this, endpoint](const Error& error) {

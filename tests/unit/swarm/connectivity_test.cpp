@@ -3,6 +3,7 @@
 #include <libtorrent/peer_info.hpp>
 #include <libtorrent/torrent_status.hpp>
 
+#include "free_port.hpp"
 #include "seeder.hpp"
 #include "swarm/libtorrent/bencoding.hpp"
 #include "swarm/transport/byte_order.hpp"
@@ -14,11 +15,6 @@ namespace {
 using Pack = lt::settings_pack;
 
 constexpr ByteRange whole_film{0, 1'000'003};
-
-std::uint16_t find_free_port() {
-  lt::io_context context;
-  return lt::tcp::acceptor(context, {lt::address_v4::loopback(), 0}).local_endpoint().port();
-}
 
 std::string format_address(const lt::udp::socket& socket) {
   return fmt::format("{}:{}", socket.local_endpoint().address().to_string(), socket.local_endpoint().port());
