@@ -3,6 +3,7 @@ import { test } from "node:test";
 
 import { FleetClient } from "../../src/library/fleet_client.ts";
 import { Viewing } from "../../src/library/viewing.ts";
+import { fetchWaitStatus } from "../../src/library/viewing_api.ts";
 
 const SEGMENT_PATH = "720p/3.m4s";
 const { signal } = new AbortController();
@@ -108,6 +109,16 @@ for (const [fault, createReply] of Object.entries({
     assert.equal(await fetchSegment(viewing), "http://b/v1/viewings/1/720p/3.m4s?generation=2");
   });
 }
+
+test("a refused wait status is no failure", async (context) => {
+  const { fleet } = await openViewing(context);
+  const baseUrl = "http://a/v1/viewings/1";
+  fleet.intercept = ({ url }) => url === `${baseUrl}/status` && Response.json({ reason: "queued" });
+  assert.deepEqual(await fetchWaitStatus(baseUrl), { reason: "queued" });
+  fleet.intercept = () => createRefusal("no_quorum");
+  assert.equal(await fetchWaitStatus(baseUrl), undefined);
+  assert.deepEqual(fleet.failures, []);
+});
 
 test("a viewing that a move to another profile has closed is not replaced", async (context) => {
   const { fleet, viewing } = await openViewing(context);
