@@ -47,11 +47,18 @@ Task<Bytes> PlainLinkAdapter::deliver_range(SegmentRequest request, SegmentRange
   try {
     std::string content;
     for (request.key.index = range.begin; request.key.index < range.end; ++request.key.index) {
-      const Bytes segment = co_await retry_until_deadline(request);
-      if (range.size() == 1) {
-        co_return segment;
+      try {
+        const Bytes segment = co_await retry_until_deadline(request);
+        if (range.size() == 1) {
+          co_return segment;
+        }
+        content += segment.view();
+      } catch (const Error& error) {
+        // While a picture stands still, a segment of `source` can have no frame. The others still decode.
+        if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
+          throw;
+        }
       }
-      content += segment.view();
     }
     co_return Bytes(std::move(content));
   } catch (const Error& error) {

@@ -96,7 +96,15 @@ def list_frames(source, *input_options):
     return [(int(row[2]) / 1000, row[5]) for row in rows]
 
 
-@pytest.mark.parametrize("options", ["-bf 3", "-bf 0", "-bf 3 -vf select='lt(t,3)+not(mod(n,4))' -fps_mode vfr"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        "-bf 3",
+        "-bf 0",
+        "-vf select='lt(t,3)+not(mod(n,4))' -fps_mode vfr",
+        "-vf select='lt(t,2)+gt(t,6.5)' -fps_mode vfr",
+    ],
+)
 def test_ffmpeg_shows_each_frame_of_the_source_at_its_time(environment, host, tmp_path, options):
     path = tmp_path / "release.mp4"
     arguments = (
