@@ -25,3 +25,11 @@ bytes in all other partial pieces, so they need no search of their own. The same
 `swarm-benchmark`, three `evening-peak` films (192 to 295 peers, 1 and 2 MiB pieces) with 2% corrupt peers, 50 s: the three
 opens, which meet all corrupt peers at once, were verified 1.0 s above the floor. The 49 later seeks were 0.14 s above it
 at p50 and 0.31 s at most. 0.6% of 661 MB was wasted.
+
+## Corrupt reads during indexing
+
+With one corrupt peer, indexing sometimes did not end within three minutes (3 of 16 `evening-faults` runs), although bytes
+kept arriving and the peer was banned after 4 s. I first suspected the corruption search, but it ended within 1.5 s in every
+traced run. The indexer verified its reads only after the worker had finished, and the likely cause is a worker that scans
+the whole file after reading corrupt cues. A job that lasts 3 s now has its reads verified while it runs, and starts again
+if one is wrong. On that film alone, scaled, 16 runs each: 11 runs took 7.7 to 8.7 s before, and none over 4.2 s after.

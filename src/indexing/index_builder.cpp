@@ -7,6 +7,8 @@ namespace playhead {
 namespace {
 
 constexpr Duration stall_timeout = 3s;
+/// Verification competes with the reads, so it waits for the job's end unless the job lasts this long.
+constexpr Duration verification_interval = 3s;
 /// How much is requested at the offset whose arrival starts a process.
 constexpr std::int64_t probe_size = 16 << 10;
 
@@ -24,6 +26,16 @@ FilmInfo validate_outputs(WorkerResult& result) {
   }
   result.require_outputs(expected);
   return info;
+}
+
+/// Requests `corruption` if a read of `source` proves wrong. A corrupt index would otherwise make the worker scan the
+/// whole file before anything is verified.
+Task<> watch_for_corruption(EventLoop& loop, std::shared_ptr<SourceStream> source, std::stop_source corruption,
+                            std::stop_token stop) {
+  do {
+    co_await loop.sleep_for(verification_interval, stop);
+  } while (co_await source->verify(stop));
+  corruption.request_stop();
 }
 
 }  // namespace
@@ -63,21 +75,34 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
                                                      SourceRoute{local_host_, Urgency::waiting, loop_.now()});
   const ScopeExit closure([&source] { source->close(); });
 
+  const std::stop_source corruption;
+  const LinkedStopSource job_stop(stop, corruption.get_token());
   const auto load_file = [&sidecars](int file_index) { return sidecars.contents.at(file_index); };
   std::optional<WorkerResult> result;
-  while (!result) {
-    const std::int64_t offset = source->get_last_read_offset();
-    co_await source->read({offset, offset + probe_size}, stop);
-    stall = {};
-    try {
-      const LinkedStopSource stop_or_stall(stop, stall.get_token());
-      result =
-          co_await run_process({source_size, source, nullptr, load_file, sidecars.sidecars}, stop_or_stall.get_token());
-    } catch (const Error&) {
-      if (!stall.stop_requested()) {
-        throw;
+  try {
+    const std::stop_source job_end;
+    const ScopeExit end_of_watch([&job_end] { job_end.request_stop(); });
+    // Its failure is ignored, because the final verification repeats it.
+    start_task(loop_, watch_for_corruption(loop_, source, corruption, job_end.get_token()));
+    while (!result) {
+      const std::int64_t offset = source->get_last_read_offset();
+      co_await source->read({offset, offset + probe_size}, job_stop.get_token());
+      stall = {};
+      const LinkedStopSource stop_or_stall(job_stop.get_token(), stall.get_token());
+      try {
+        result = co_await run_process({source_size, source, nullptr, load_file, sidecars.sidecars},
+                                      stop_or_stall.get_token());
+      } catch (const Error&) {
+        if (!stall.stop_requested()) {
+          throw;
+        }
       }
     }
+  } catch (const Error&) {
+    if (corruption.stop_requested()) {
+      co_return std::nullopt;
+    }
+    throw;
   }
   source->close();
   const bool is_verified = co_await source->verify(stop);

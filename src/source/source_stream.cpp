@@ -79,6 +79,7 @@ void SourceStream::set_route(const SourceRoute& route) {
 }
 
 Task<bool> SourceStream::verify(std::stop_token stop) {
+  const std::int64_t own_count = std::ssize(read_checksums_);
   std::vector<ReadChecksum> read_checksums;
   for (const SourceStream* stream = this; stream; stream = stream->predecessor_.get()) {
     read_checksums.insert(read_checksums.end(), stream->read_checksums_.begin(), stream->read_checksums_.end());
@@ -90,7 +91,7 @@ Task<bool> SourceStream::verify(std::stop_token stop) {
     is_corrupt_ = true;
     co_return false;
   }
-  read_checksums_.clear();
+  read_checksums_.erase(read_checksums_.begin(), read_checksums_.begin() + own_count);
   predecessor_.reset();
   co_return true;
 }

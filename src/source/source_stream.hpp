@@ -40,8 +40,9 @@ class SourceStream final : public SourceFeed, public std::enable_shared_from_thi
     return !read_checksums_.empty() || (predecessor_ && predecessor_->has_unverified_reads());
   }
   bool has_corrupt_reads() const { return is_corrupt_ || (predecessor_ && predecessor_->has_corrupt_reads()); }
-  /// Returns whether every byte that read() returned is that of the torrent. Throws ErrorCode::swarm_unavailable if
-  /// the swarm has not completed their pieces after two minutes.
+  /// Returns whether every byte that read() has returned so far is that of the torrent. Reads may continue meanwhile,
+  /// but no second call. Throws ErrorCode::swarm_unavailable if the swarm has not completed their pieces after two
+  /// minutes.
   Task<bool> verify(std::stop_token stop);
 
  private:

@@ -153,6 +153,25 @@ TEST_F(IndexingTest, CorruptBytesNeitherFailTheFilmNorReachItsIndex) {
   }
 }
 
+TEST_F(IndexingTest, StartsAgainAfterACorruptReadWithoutWaitingForLaterBytes) {
+  start_production();
+  FakeFilmSource& source = add_film(film, content);
+  const auto count_first_reads = [&source] {
+    return std::ranges::count_if(source.demands, [](const ByteDemand& demand) { return demand.range.contains(0); });
+  };
+  const ByteRange first_bytes{0, 3000};
+  source.corrupt_range({2000, 2001});
+  source.receive_range(first_bytes);
+  wait_until([&] { return source.demands.size() > 1; });
+  ASSERT_EQ(count_first_reads(), 1);
+
+  source.verify_range(first_bytes);
+
+  wait_until([&] { return count_first_reads() == 2; });
+  source.verify_range(whole_file);
+  expect_reference_index_saved();
+}
+
 TEST_F(IndexingTest, StalledSwarmsDoNotBlockOtherFilmsAndResumeLater) {
   start_production();
   for (int number = 0; number <= IndexBuilder::maximum_process_count; ++number) {
