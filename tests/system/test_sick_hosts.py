@@ -1,6 +1,7 @@
 """Hosts whose workers cannot start, whose CPU is starved or whose disk fails."""
 
 import signal
+import struct
 import sys
 
 import psutil
@@ -9,6 +10,7 @@ import pytest
 from harness import Cluster, Etcd, Process, get_binary, get_error_code, wait_until
 
 RENDITION = "360p"
+PROGRESS_MESSAGE_TYPE = 7
 
 
 def get_sickness(host):
@@ -91,3 +93,24 @@ def test_starved_cpu_gives_retryable_refusals_and_then_bytes(environment, swarm,
     viewing.send_statement()
     assert viewing.fetch_segment(0) == synthetic_film.compute_reference("1080p", 0)
     host.wait_for_event("host_recovered")
+
+
+def test_film_that_crashes_three_workers_of_a_healthy_host_is_damaged_until_it_is_added_again(environment, swarm):
+    host = environment.start_installed_host({})
+    # A crash before a worker's first message is the host's fault, so the index worker first reports a progress of 0.
+    message_path = environment.directory / "progress"
+    message_path.write_bytes(struct.pack("=IIQc", PROGRESS_MESSAGE_TYPE, 1, 0, b"0"))
+    crash = f"head -c 1 <&3 >/dev/null; cat {message_path} >&3; kill -ABRT $$"
+    path = host.get_worker_path()
+    path.unlink()
+    path.write_text(f'#!/bin/sh\nif [ "$1" = index ]; then {crash}; fi\nexec {get_binary("playhead-worker")} "$@"\n')
+    path.chmod(0o755)
+
+    film_id = host.post_torrent(swarm.torrent_path)
+    assert host.wait_until_indexed(film_id)["state"] == "failed"
+    assert "workers failed 3 times" in host.list_events("indexing_failed")[0]["reason"]
+    assert get_sickness(host) is None
+
+    path.unlink()
+    path.symlink_to(get_binary("playhead-worker"))
+    assert host.add_film(swarm.torrent_path) == film_id
