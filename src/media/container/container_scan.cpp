@@ -58,6 +58,13 @@ bool is_block(BlockCache& source, std::int64_t offset) {
   return bytes.starts_with('\xA3') || bytes.starts_with('\xA0');
 }
 
+/// Whether the element at `offset` is a SimpleBlock with a track number below 8 and no reserved flag. One in 1,000
+/// random headers is.
+bool has_simple_block_header(BlockCache& source, std::int64_t offset) {
+  const std::uint32_t header = AV_RB32(read_bytes(source, read_element_content(source, offset + 1).begin, 4).data());
+  return source.read_block_suffix(offset).starts_with('\xA3') && (header & 0xF8000078) == 0x80000000;
+}
+
 Overlay make_overlay(std::int64_t offset, std::string_view prefix, std::int64_t size_field) {
   std::string bytes = std::string(prefix).append(sizeof(size_field), '\0');
   AV_WB64(&bytes[prefix.size()], size_field);
@@ -102,8 +109,8 @@ ByteRange find_last_blocks(BlockCache& source, ByteRange tail) {
       offset = skip_element(source, offset);
     }
     if (offset == tail.end) {
-      // The first link of the chain may be payload that looks like a block header.
-      return {skip_element(source, candidate), tail.end};
+      // The first link of the chain may be payload that looks like the id and the size of a block.
+      return {has_simple_block_header(source, candidate) ? candidate : skip_element(source, candidate), tail.end};
     }
   }
   return {};
