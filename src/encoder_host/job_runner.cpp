@@ -49,7 +49,9 @@ HostSnapshot JobRunner::take_snapshot() const {
   for (const auto& [film_id, film] : films_) {
     for (const auto& [id, run] : film.runs) {
       const std::optional<SegmentWork> next = find_next_work(film, run, get_run_horizon(snapshot, id, run_ahead_));
-      if (next || (run.active_until > snapshot.now && film.find_next_segment(run))) {
+      const bool has_job =
+          std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.is_busy && slot.state.run == run.id; });
+      if (next || (run.active_until > snapshot.now && (has_job || film.find_next_segment(run)))) {
         snapshot.runs.push_back({id, next, next && film.unfetched.contains(next->key.index)});
       }
     }

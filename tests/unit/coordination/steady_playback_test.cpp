@@ -123,6 +123,7 @@ TEST(DisplacedRunTest, RunDoesNotPassOverTheSegmentThatIsBeingAbandoned) {
   // The third wait displaces the job. The first run ends, which frees its slot during the cancellation.
   scenario.open_viewing(0, 7198, "360p");
   scenario.open_viewing(0, 0, "480p");
+  scenario.advance_time(20ms);
   scenario.open_viewing(0, 3000, "1080p");
   scenario.advance_time(40s);
   ASSERT_THAT(scenario.encoders.cancellation_times, testing::Not(testing::IsEmpty()));
