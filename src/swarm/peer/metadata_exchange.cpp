@@ -11,6 +11,7 @@ namespace {
 enum MessageType : std::uint8_t { request_type, data_type, reject_type };
 
 constexpr std::int64_t maximum_metadata_size = 30 << 20;
+constexpr std::size_t maximum_buffered_size = 2 * maximum_metadata_size;
 constexpr std::size_t maximum_request_count_per_peer = 2;
 /// A block is requested from this many peers at once, and from one more each `duplicate_delay` until it arrives.
 constexpr int initial_request_count = 3;
@@ -76,7 +77,7 @@ void MetadataExchange::handle_handshake(Peer& peer, std::string_view body) {
     peer.metadata_size = size;
     peer.assembly = shared_assemblies_[size].lock();
     if (!peer.assembly) {
-      shared_assemblies_[size] = peer.assembly = std::make_shared<Assembly>(count_blocks(size));
+      shared_assemblies_[size] = peer.assembly = std::make_shared<Assembly>(std::vector<Block>(count_blocks(size)));
     }
   }
 }
@@ -85,20 +86,23 @@ void MetadataExchange::receive_block(Peer& peer, std::int64_t index, std::string
   if (content.size() != std::min<std::size_t>(block_size, peer.metadata_size - index * block_size)) {
     peer.retry_time = loop_.now() + reject_delay;
   } else if (const std::shared_ptr<Assembly> assembly = peer.assembly;
-             assembly && assembly->at(index).content.empty()) {
+             assembly && assembly->blocks.at(index).content.empty()) {
     ++received_block_count_;
-    assembly->at(index) = {std::string(content), peer.connection->get_info().id};
+    assembly->blocks.at(index) = {std::string(content), peer.connection->get_info().id};
+    assembly->received_size += content.size();
     check_assembly(assembly);
+    limit_memory();
   }
 }
 
 void MetadataExchange::check_assembly(const std::shared_ptr<Assembly>& assembly) {
-  if (std::ranges::any_of(*assembly, [](const Block& block) { return block.content.empty(); })) {
+  if (std::ranges::any_of(assembly->blocks, [](const Block& block) { return block.content.empty(); })) {
     return;
   }
   std::string content;
   PeerSet senders;
-  for (Block& block : *assembly) {
+  assembly->received_size = 0;
+  for (Block& block : assembly->blocks) {
     content += block.content;
     senders.insert(std::exchange(block, {}).sender);
   }
@@ -110,10 +114,30 @@ void MetadataExchange::check_assembly(const std::shared_ptr<Assembly>& assembly)
   }
   for (Peer& peer : peers_) {
     if (peer.assembly == assembly && senders.contains(peer.connection->get_info().id)) {
-      peer.assembly = std::make_shared<Assembly>(assembly->size());
+      peer.assembly = std::make_shared<Assembly>(std::vector<Block>(assembly->blocks.size()));
       if (senders.size() == 1) {
         peer.connection->ban();
       }
+    }
+  }
+}
+
+void MetadataExchange::limit_memory() {
+  std::set<std::shared_ptr<Assembly>> assemblies;
+  std::size_t buffered_size = 0;
+  for (const Peer& peer : peers_) {
+    if (peer.assembly && assemblies.insert(peer.assembly).second) {
+      buffered_size += peer.assembly->received_size;
+    }
+  }
+  if (buffered_size <= maximum_buffered_size) {
+    return;
+  }
+  const std::shared_ptr<Assembly> largest = std::ranges::max(assemblies, {}, &Assembly::received_size);
+  for (Peer& peer : peers_) {
+    if (peer.assembly == largest) {
+      peer.assembly.reset();
+      peer.connection->close();
     }
   }
 }
@@ -123,7 +147,7 @@ void MetadataExchange::request_blocks(Peer& peer) {
   if (!peer.assembly || peer.extension_id == 0 || now < peer.retry_time) {
     return;
   }
-  Assembly& blocks = *peer.assembly;
+  std::vector<Block>& blocks = peer.assembly->blocks;
   while (peer.requested_blocks.size() < maximum_request_count_per_peer) {
     const auto get_rank = [&](const Block& block) {
       const bool is_due = block.request_count < initial_request_count || now >= block.request_time + duplicate_delay;

@@ -33,7 +33,11 @@ class MetadataExchange {
     int request_count = 0;
     TimePoint request_time;
   };
-  using Assembly = std::vector<Block>;
+
+  struct Assembly {
+    std::vector<Block> blocks;
+    std::size_t received_size = 0;
+  };
 
   struct Peer {
     std::shared_ptr<WireConnection> connection;
@@ -51,6 +55,8 @@ class MetadataExchange {
   void handle_handshake(Peer& peer, std::string_view body);
   void receive_block(Peer& peer, std::int64_t index, std::string_view content);
   void check_assembly(const std::shared_ptr<Assembly>& assembly);
+  /// Closes the peers of the largest assembly if all assemblies together hold too much.
+  void limit_memory();
   void request_blocks(Peer& peer);
   void send_block(const Peer& peer, std::int64_t index) const;
 

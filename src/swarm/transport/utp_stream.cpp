@@ -123,7 +123,9 @@ void UtpStream::process_acknowledgements(const UtpPacket& packet) {
 
 void UtpStream::process_content(const UtpPacket& packet) {
   const int distance = subtract_sequences(packet.sequence, received_sequence_);
-  if (distance > 0 && distance <= maximum_sequence_distance) {
+  const bool has_room = distance == 1 || reordered_size_ + packet.payload.size() <= receive_window_size;
+  if (distance > 0 && distance <= maximum_sequence_distance && has_room && !reordered_.contains(packet.sequence)) {
+    reordered_size_ += packet.type == Type::fin ? 0 : packet.payload.size();
     reordered_.try_emplace(packet.sequence,
                            packet.type == Type::fin ? std::nullopt : std::optional(std::string(packet.payload)));
   }
@@ -131,6 +133,7 @@ void UtpStream::process_content(const UtpPacket& packet) {
   bool is_finished = false;
   while (auto next = reordered_.extract(received_sequence_ + 1)) {
     ++received_sequence_;
+    reordered_size_ -= next.mapped() ? next.mapped()->size() : 0;
     is_finished = is_finished || !next.mapped();
     content += is_finished ? "" : *next.mapped();
   }

@@ -66,6 +66,7 @@ class UtpStream final : public ByteStream, public std::enable_shared_from_this<U
   std::uint16_t received_sequence_ = 0;
   /// Later packets by their sequence numbers; nullopt for the FIN.
   std::map<std::uint16_t, std::optional<std::string>> reordered_;
+  std::size_t reordered_size_ = 0;
   std::uint32_t delay_us_ = 0;
 };
 

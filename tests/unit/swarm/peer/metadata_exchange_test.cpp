@@ -77,6 +77,22 @@ TEST_F(MetadataExchangeTest, SucceedsDespiteWrongBlocksAndSizesAndBansNoHonestPe
   EXPECT_FALSE(honest_peer.connection->is_closed());
 }
 
+TEST_F(MetadataExchangeTest, ClosesThePeersOfTheLargestAssemblyAtTheMemoryLimit) {
+  const std::string block(block_size, 'x');
+  std::vector<const ScriptedPeer*> peers;
+  for (const int block_count : {1900, 1800, 1700}) {
+    ScriptedPeer& peer = add_peer(std::string(block_count * block_size, 'x'));
+    peers.push_back(&peer);
+    for (int index = 0; index < block_count - 1; ++index) {
+      send_extended(peer, ExtensionId::metadata, fmt::format("d8:msg_typei1e5:piecei{}ee{}", index, block));
+    }
+  }
+
+  EXPECT_TRUE(peers[0]->connection->is_closed());
+  EXPECT_FALSE(peers[1]->connection->is_closed());
+  EXPECT_FALSE(peers[2]->connection->is_closed());
+}
+
 TEST_F(MetadataExchangeTest, ServesItsBlocksAndRejectsOthers) {
   exchange.set_metadata(Bytes(metadata));
   ScriptedPeer& peer = add_peer(metadata);

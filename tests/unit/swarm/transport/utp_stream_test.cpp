@@ -137,6 +137,23 @@ TEST(UtpStream, DeliversTheBytesBeforeAFinThatOvertakesThem) {
   EXPECT_TRUE(connection.server.is_closed);
 }
 
+TEST(UtpStream, BuffersNoMoreThanItsWindowOutOfOrder) {
+  Connection connection({});
+  connection.client.stream->send("first");
+  const std::string first_datagram = connection.client.last_datagram;
+  UtpPacket packet = UtpPacket::parse(first_datagram).value();
+  const std::string payload(8000, 'x');
+  packet.payload = payload;
+
+  for (int count = 0; count < 1000; ++count) {
+    ++packet.sequence;
+    connection.server.receive_datagram(packet.encode());
+  }
+  connection.server.receive_datagram(first_datagram);
+
+  EXPECT_EQ(connection.server.received.size(), 5 + (1 << 20) / 8000 * 8000);
+}
+
 TEST(UtpStream, IsResetByAPeerThatHasForgottenIt) {
   Connection connection({});
   connection.server.stream.reset();
