@@ -71,3 +71,19 @@ keyframe.
 
 The seek bar seeks when a drag ends, not on the way: every position passed would be a cold demand, and passing the end
 ended the film.
+
+## The picture was three frames early after a switch
+
+The switch benchmark, which checks every frame, found what the tests had missed: after some switches between `source` and
+the ladder, each picture showed 0.08 to 0.12 s early. The first guess, that hls.js had moved the segments' start times,
+was true but not the cause. The two have different timescales, and on such a change hls.js derives its timestamp offset
+again, except where the timestamps already fit. So it passed over the seek point, and derived the offset from the next
+segment, whose first decode time is a few frames late. The controller now discards the offset at each change of rendition,
+so it is derived at the seek point.
+
+## From the click to a moving picture
+
+`bench/player_benchmark.py seeks` subtracts the wait for the segment. In the first run, 5 of 18 seeks in 720p had no seek
+point in their range and landed near a segment's end, and one of them took 1.7 s more because Chromium needed the next
+segment too. Such a seek now starts at its segment's start; the worst of 36 was then 287 ms. What remains is pre-roll in
+`source`: the browser decodes up to 10 s before it shows a frame, and starts only once the target is buffered.

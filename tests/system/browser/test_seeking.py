@@ -36,6 +36,10 @@ def test_source_plays_by_default_and_switches_do_not_freeze(host, film_id):
     run_scenario("seeking.switchToAndFromSource", host, film_id, **KEYFRAMES)
 
 
+def test_picture_keeps_its_position_after_a_return_to_the_source(host, film_id):
+    run_scenario("seeking.keepTimestampsAcrossSwitches", host, film_id)
+
+
 @pytest.mark.parametrize("browser", ["chromium", "firefox-esr"])
 def test_playback_recovers_from_bursts_of_seeks_and_switches(host, film_id, browser):
     qualities = ["Auto", "Original", "360p"]

@@ -78,6 +78,7 @@ export class MediaPipeline {
       ...createStreamControllers({
         selectTrackIndex: (request) => this.#selectTrackIndex(request),
         selectVideoIndex: (request) => this.#selectVideoIndex(request),
+        getSegmentStartS: (index) => this.#buffer.timeline.getStartS(index),
         onVideoDropped: () => this.#buffer.recordDiscontinuity(),
       }),
       autoStartLoad: false,

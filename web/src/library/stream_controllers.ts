@@ -15,6 +15,7 @@ export interface SegmentSelector {
   selectVideoIndex: (request: SegmentRequest) => number | undefined;
   /** Called when hls.js has dropped a segment because it could not be decoded after the previous one. */
   onVideoDropped: () => void;
+  getSegmentStartS: (index: number) => number;
 }
 
 // eslint-disable-next-line @typescript-eslint/no-explicit-any -- TypeScript requires this signature of a mixin's base.
@@ -23,9 +24,11 @@ type ControllerClass = new (...parameters: any[]) => BaseStreamController;
 function overrideSelection<Base extends ControllerClass>(
   base: Base,
   selectIndex: (request: SegmentRequest) => number | undefined,
-  onBacktrack?: () => void,
+  video?: Pick<SegmentSelector, "onVideoDropped" | "getSegmentStartS">,
 ): Base {
   return class extends base {
+    #loadedLevel?: number;
+
     /** hls.js 1.7 keeps an audio segment that waits for the first video segment, and then never finishes the next. */
     override stopLoad(): void {
       super.stopLoad();
@@ -36,7 +39,7 @@ function overrideSelection<Base extends ControllerClass>(
       if (this.backtrackFragment) {
         this.backtrackFragment = undefined;
         this.couldBacktrack = false;
-        onBacktrack?.();
+        video?.onVideoDropped();
       }
       const index = selectIndex({ proposedIndex: proposed.sn, bufferedEndS: targetBufferTime });
       const fragment = index === undefined ? undefined : level.details?.fragments.at(index);
@@ -45,9 +48,25 @@ function overrideSelection<Base extends ControllerClass>(
           // hls.js does not load a segment again that it has buffered once.
           this.fragmentTracker.removeFragment(fragment);
         }
+        if (video) {
+          this.#keepTimestamps(fragment, video.getSegmentStartS(fragment.sn));
+        }
         // When the init segment of another rendition arrives, hls.js 1.7 aborts this request and does not repeat it.
         this.initFragmentLoader.abort();
         super.loadFragment(fragment, level, targetBufferTime);
+      }
+    }
+
+    /**
+     * The segments' timestamps are the film's, so hls.js must derive an offset of 0. It derives one from a segment's
+     * first decode time and its start, which agree only at a seek point. After a change of timescale it would do so at
+     * the first segment where they differ, so it is made to do so at once.
+     */
+    #keepTimestamps(fragment: MediaFragment, startS: number): void {
+      fragment.setStart(startS);
+      if (fragment.level !== this.#loadedLevel) {
+        this.#loadedLevel = fragment.level;
+        this.initPTS = [];
       }
     }
   };
@@ -58,9 +77,9 @@ function overrideSelection<Base extends ControllerClass>(
  * the playhead near a boundary, which no run covers, and find a keyframe only by loading backward one segment at a time.
  */
 export function createStreamControllers(selector: SegmentSelector): Partial<HlsConfig> {
-  const { selectTrackIndex, selectVideoIndex, onVideoDropped } = selector;
+  const { selectTrackIndex, selectVideoIndex } = selector;
   return {
-    streamController: overrideSelection(Hls.DefaultConfig.streamController, selectVideoIndex, onVideoDropped),
+    streamController: overrideSelection(Hls.DefaultConfig.streamController, selectVideoIndex, selector),
     audioStreamController: overrideSelection(AudioStreamController, selectTrackIndex),
     subtitleStreamController: overrideSelection(SubtitleStreamController, selectTrackIndex),
   };

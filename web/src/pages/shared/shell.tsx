@@ -30,8 +30,8 @@ export function Shell({ role, children }: { role: Role; children: ComponentChild
           Playhead {role === "admin" && <span class="muted">Operator</span>}
         </a>
         {session && (
-          <button class="quiet" onClick={signOut}>
-            <LogOut size={16} /> Sign out
+          <button class="quiet" aria-label="Sign out" onClick={signOut}>
+            <LogOut size={16} /> <span>Sign out</span>
           </button>
         )}
       </header>

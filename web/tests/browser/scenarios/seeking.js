@@ -106,6 +106,21 @@ export async function switchToAndFromSource(driver, { keyframe_times_s }) {
   );
 }
 
+/** The renditions have different timescales, and reordered frames make segments of the source begin late. */
+export async function keepTimestampsAcrossSwitches(driver) {
+  await driver.openFilm("360p");
+  await driver.page.keyboard.press("k");
+  for (const [quality, positionS] of [
+    ["360p", 100.02],
+    ["Original", 17.52],
+    ["360p", 70.02],
+    ["Original", 31.02],
+  ]) {
+    await driver.selectMenuItem("Quality", quality);
+    await seekAndCheckPicture(driver, () => driver.seekExactly(positionS));
+  }
+}
+
 /** `error` is the refusal of every segment of 360p. */
 export async function surviveRefusedSwitch(driver, { error }) {
   await driver.openFilm("Original");
