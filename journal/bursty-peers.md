@@ -146,3 +146,30 @@ wandering rates alone make the p99 0.79 s. On `seek-release-exact` (366 waits) t
 **Asking the tracker when a peer falls silent,** instead of 30 s later, left no clear mark: the excess p99 of
 `seek-typical` went from 1.01 to 0.92 s, and that of `seek-release-exact` from 1.36 to 1.56 s. It stays, because a small
 swarm has few other departures that would cause an announce.
+
+## Before and after
+
+Seeds 201 to 210, 320 seeks a cell, on the same machines; p50 / p99 and stalls.
+
+| Swarm | Old | New | New, on simulated peers of the same kinds |
+|---|---|---|---|
+| 2x | 3.71 / 5.48 s, 33% | 1.50 / 2.39 s, 0.04% | 1.71 / 2.62 s, 0.02% |
+| 2x, links | 1.95 / 3.07 s, 13% | 1.85 / 2.75 s, 0 | |
+| 8x | 1.75 / 2.85 s, 0.3% | 0.74 / 1.01 s, 0 | |
+| Busy | 3.79 / over 30 s, 22% | 2.17 / 7.27 s, 4.3% | 2.67 / over 30 s, 7.7% |
+| Busy, leechers joined 170 s earlier | | 2.16 / 6.90 s, 2.9% | |
+
+Split runs at full cost, old and new one after the other on the same machines, seeds 201 to 203: `seek-2x` 1.62 / 2.86 s
+and 0.5% stalls, then 1.64 / 2.87 s and 0.02% (366 waits; the excess p99 rose from 0.63 to 0.82 s, and I did not isolate
+why). `evening-peak` 0.83 s at p50 and 1.94 s at most, then 0.81 and 1.89 s (75 waits).
+
+Six hosts with burning encoders on one eight-core machine doubled the excess p99 of the release workloads (2.0 s against
+1.06 s with sleeping encoders). That measures the machine.
+
+## Left open
+
+- The first estimate of a peer that answers from credit is the assumed rate, 500 kB/s divided among the peers. In the model,
+  a lone 10 kB/s libtorrent got 20 s of requests at once. Duplicates and cancels hide this in a large swarm. A slow start
+  that bounds the outstanding bytes by those received would fix it, at some round trips per open.
+- A contended aria2 sends one answer per turn, so small requests get almost none of its limit. Large ones should help the
+  busy swarm with the other mix.
