@@ -19,6 +19,8 @@ constexpr double degraded_utilization = 0.9;
 constexpr double minimum_run_core_count = 0.25;
 /// Covers the transmission of a run that has just become due.
 constexpr Duration horizon_margin = 1s;
+/// The rest of a swarm's estimated throughput is for seeks, churn and the error of the estimate.
+constexpr double swarm_utilization = 0.7;
 /// Runs this close need the same source bytes before either viewer stalls.
 constexpr double shared_source_distance_s = 40;
 
@@ -114,7 +116,7 @@ bool can_swarm_admit(double throughput_ratio, std::vector<SwarmLoad> admitted, c
       stream_count += std::min(load.run.rate, 1.0);
     }
   }
-  return stream_count == 0 || stream_count + claimant.run.rate <= throughput_ratio;
+  return stream_count == 0 || stream_count + claimant.run.rate <= swarm_utilization * throughput_ratio;
 }
 
 }  // namespace playhead

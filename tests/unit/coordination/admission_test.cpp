@@ -59,7 +59,7 @@ class SwarmAdmissionTest : public CoordinationTest, public testing::WithParamInt
 
 TEST_P(SwarmAdmissionTest, AdmitsAsManyPositionsAsTheThroughputAllows) {
   has_source_rendition = true;
-  swarm_throughput_ratio = 2.5;
+  swarm_throughput_ratio = 4;
   start_hosts(1);
   for (const double position_s : {0, 1000}) {
     open_viewing(0, position_s, GetParam());
@@ -77,7 +77,7 @@ TEST_P(SwarmAdmissionTest, AdmitsAsManyPositionsAsTheThroughputAllows) {
   nearby_viewer.close_viewing();
   advance_time(3s);
   EXPECT_FALSE(late_viewer.is_playing());
-  swarm_throughput_ratio = 3.5;
+  swarm_throughput_ratio = 4.5;
   advance_time(3s);
   EXPECT_TRUE(late_viewer.is_playing());
 }
