@@ -1,6 +1,7 @@
 """A film plays when a stock BitTorrent client is its only peer."""
 
 import shutil
+import subprocess
 from urllib.parse import quote
 
 import libtorrent
@@ -72,6 +73,8 @@ def add_film_with_peer(host, magnet, endpoint, query=""):
 
 
 def test_film_plays_from_transmission_over_a_lossy_utp_link(environment, host, synthetic_film, release):
+    if "4.1.0-beta.2" in subprocess.getoutput("transmission-daemon --version"):
+        pytest.skip("this version of Transmission, which Debian 13 has, answers no uTP connection request on loopback")
     torrent_path, port = write_torrent(release), find_free_port()
     magnet = make_magnet(torrent_path)
     environment.start_process(TransmissionSeeder(torrent_path, port))
