@@ -1,0 +1,58 @@
+# Upgrades
+
+## Problem
+
+A film is pinned to an encoder profile, and almost any upgrade changes the profile. In release 0.1.0 such a film then had
+no owner until an operator moved it. Worse, a worker that was started after a package upgrade saved its bytes under the
+running host's old profile.
+
+## What happens to a film whose encoder is gone
+
+| Option | Verdict |
+|---|---|
+| Move every film when the fleet's profile changes | Not built. It discards prepared films, and a film whose swarm is dead would never play again. |
+| Fill the gaps with the new encoder | Not built. Timeline, init segment and audio joins may differ, so one viewing cannot mix profiles. |
+| Two live profiles for each film (`next_profile`), chosen for each viewing | Designed and dropped. A film would have two owners and two plans, and its viewers would not share encoding. |
+| **Chosen: serve what is saved, and move at the first missing segment** | A host without the profile acts as the owner and serves saved segments. |
+
+A move cannot be undone, so it needs evidence that the film can be made again: the whole source is stored, or a peer
+supplies it. Without that check, one request for an unsaved rendition of a prepared film with a dead swarm would have
+cost the rendition that was saved. The refusal names the saved renditions instead. Its first version named none, because
+the owner lists only the renditions that viewers ask for.
+
+"No host has the profile" is too strict during a rolling upgrade: the last old host would have to encode every film. So a
+film also moves when its hosts are busy or unreachable and most hosts have another profile.
+
+## The worker's proof
+
+A worker compares its profile with the host's and exits with status 78 if they differ. Refusing alone would leave a host
+without encoders until someone restarts it, so the host drains and executes the new program.
+
+## Files of a later version
+
+A version field cannot be trusted before the checksum, and the checksum's layout depends on the version. Treating every
+other number as a later version would keep a file with a damaged header for ever. Versions 2 to 1,000 count as later
+ones, and all other values as damage. A flipped bit in that range costs one file's space, and the segment is served
+from its other replica.
+
+We found the reverse case late. An old host in a rolling upgrade drops the record members that it does not know, such as
+`cut_count`, from its copy of the catalogue. After its own upgrade it would have kept that copy and served a wrong timeline.
+The cursor now holds `record_schema`, and a release with other members reads the whole catalogue again.
+
+## The test
+
+Building release 0.1.0 from history would be slow on two cores, and fail in a shallow clone. So the test uses data
+directories that the release wrote, 280 kB compressed, for one host and for three. `harness/previous_release.py` makes them.
+
+That cannot show two releases running together, so we did it once with the real programs: three hosts with x264, upgraded in
+turn, and both films requested through each host at each step.
+
+| Film | Played | Notes |
+|---|---|---|
+| Prepared, swarm gone | 9 of 9 | Byte for byte |
+| Partly saved, at unsaved positions | 7 of 9, each within 0.9 s | One move. Two requests on the side with fewer hosts got retryable refusals for all 14 s, because the releases' protocols refuse each other. |
+
+## What remains
+
+- A host of release 0.1.0 has no proof to ask for. Its new workers do not start after the package is replaced, so it must be restarted.
+- A plain player that is playing at the moment of a move gets a 410, and must open its link again.
