@@ -40,6 +40,21 @@ The price shows in the bursts of [least-laxity](least-laxity.md) with 3.5 usable
 frozen seconds instead of 44. The likely reason is that the modelled viewer ignores `available_renditions`, so the one who
 yields stays frozen. With 4 cores nothing changed.
 
+## The swarm's limit
+
+In `evening-cold-source` (scaled, six hosts, seed 11, one run per row) the top film has 29 viewers on a swarm at 22 times the
+bitrate. In the first two rows nearly all frozen time is on that film.
+
+| Admission of `source` runs | Played seconds | Stall ratio |
+|---|---|---|
+| None | 11,688 | 5.2% |
+| Up to the whole estimated throughput | 11,767 | 5.5% |
+| **Up to 70% of it** | 11,730 | 4.0% |
+
+Wrong guess: that the estimate was a usable limit. With the whole of it, all 29 opens were admitted. Even 70% is far from a
+stall ratio of 1%. Not yet examined: how far the estimate exceeds the real throughput, and how much comes from the runs that
+are not counted, which are those within 40 s of another and those whose viewer has not begun to play.
+
 ## Not solved
 
 A member's surplus yields encoders but not the swarm: once admitted, its runs' bytes keep their deadlines.

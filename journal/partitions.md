@@ -72,3 +72,13 @@ The hung host holds the player's only request, so no other host can shorten the 
 next heartbeat, after up to 5 s plus the statement's timeout of 2 s. It now sends a heartbeat every second while it waits,
 which makes that 3 s by construction. The simulated player is part of the workloads and was left alone, so it still
 waits for its 10 s timeout.
+
+## Ten seeds after the least-laxity scheduler
+
+`evening-faults`, scaled, six hosts, seeds 1 to 10, one run each: no violation, no unserved wait, at most 0.007% frozen. Two
+of about 3,600 waits on films without corrupt peers took over 4 s:
+
+| Wait | Cause |
+|---|---|
+| 4.2 s | The owner was paused after it had encoded the segment and before the source was verified. The runner-up took over after 1.5 s, began after 0.3 s more, and had to download the source again. |
+| 5.3 s | The first block came after 4.2 s, just after a partition had healed. The small side's owner handed the film to a third host, because it still suspected the real owner. That the extra swarm sessions caused the delay is a guess. |

@@ -77,7 +77,8 @@ had answered.
 
 With all four, the busiest of 3,000 hosts sent 1,410 messages a second and used 0.39 core, less than the busiest of 1,000
 before. We did not run the old code on 3,000 hosts, nor the changes one by one. Counting probes has a cost: 80 viewers who open
-one film within a second land on 21 of 100 hosts, where they took at most 16.
+one film within a second land on 21 of 100 hosts, where they took at most 16. The probes of hosts that an open did
+not choose were the cause; it now releases those reservations, and the 80 viewers again take at most 16.
 
 The 16 copies on 1,000 hosts came from hosts that asked twice for one segment, with different holders, and were counted
 once. Each copy now uses one of the sender's eight, and the most on 3,000 hosts was 10, the two homes included.
