@@ -28,7 +28,7 @@ to have lost their swarms. The cost is that a full store keeps the source of no 
 
 ## Results
 
-Four hosts with real processes: after the swarm, the owner and a second host are killed, the film plays in five renditions.
+Four hosts with real processes: the film plays in five renditions after its swarm and owner are killed, and again after repair and the loss of a second host.
 
 `seek-release` with all source on its replica hosts (six hosts, a tenth of the bytes, one seed) took nothing from the swarm. Its 99 cold
 waits had a median of 0.47 s, a p95 of 0.86 s and a maximum of 1.37 s. The maximum is a switch whose encode alone takes 1.35 s.
