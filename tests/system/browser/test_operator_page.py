@@ -41,6 +41,8 @@ def test_prepared_idle_film_has_full_lanes_and_looking_changes_nothing(environme
     host = environment.start_host(SIMULATED_CONFIG)
     film_id = host.add_film(start_synthetic_swarm(environment, "Prepared", duration_s=20).torrent_path)
     get_output(run_on_host(host, "prepare", film_id, "--rendition", "360p"))
+    # A preparation whose end is not recorded yet resumes after a restart, and starts the owner.
+    host.wait_for_event("film_prepared")
     host.restart()
     owner_count = len(host.list_events("ownership_started"))
     assert run_scenario("operator.inspectIdleFilm", host, film_id, device=device) == 1
