@@ -9,6 +9,7 @@ import pytest
 from harness import Environment, make_sample_film, make_synthetic_film
 from harness.seeders import write_torrent
 
+HAS_FAILED = pytest.StashKey[bool]()
 REPORTED_LOG_LINE_COUNT = 40
 SANITIZER_REPORT = re.compile(r"^.*(?:(?:Address|Leak|Thread|UndefinedBehavior)Sanitizer|: runtime error: )", re.M)
 
@@ -78,12 +79,18 @@ def find_sanitizer_reports(item, stderr):
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
-    """Fail a test that caused a sanitizer report, and add the end of each process's log to a failed test's report."""
+    """Fail a test that caused a sanitizer report, and add the end of each process's log to a failed test's report.
+
+    Delete the files of a test that passed, which would otherwise add up to over 10 GB.
+    """
     report = (yield).get_result()
     if report.when == "teardown" and (sanitizer_reports := find_sanitizer_reports(item, report.capstderr)):
         report.outcome = "failed"
         report.longrepr = "\n\n".join(sanitizer_reports)
+    if report.when == "teardown" and report.passed and HAS_FAILED not in item.stash and "tmp_path" in item.funcargs:
+        shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)
     if report.failed:
+        item.stash[HAS_FAILED] = True
         environments = [value for value in item.funcargs.values() if isinstance(value, Environment)]
         for process in (process for instance in environments for process in instance.processes):
             lines = process.read_log().splitlines()[-REPORTED_LOG_LINE_COUNT:]
