@@ -1,6 +1,7 @@
 """Encoder and index workers under crashes, hangs, corrupt peers and bad files."""
 
 import random
+import shutil
 import signal
 import time
 
@@ -72,15 +73,22 @@ def test_a_failed_worker_is_replaced_within_the_budget(environment, swarm, synth
 def test_corrupt_peers_cause_discarded_segments_but_no_wrong_byte(request, environment, film_fixture):
     film = request.getfixturevalue(film_fixture)
     options = {"torrent_version": "v1", "piece_bytes": 1 << 18, "throughput_ratio": 3, "corrupt_fraction": 0.25}
-    host = environment.start_host({"encoder.backend": film.encoder, "encoder.simulated_cost": "skip"})
+    config = {"encoder.backend": film.encoder, "encoder.simulated_cost": "skip", "source.fetch_without_viewers": False}
+    host = environment.start_host(config)
     film_id = host.add_film(environment.start_swarm(film.path, **options).torrent_path)
-    # The host forgets the peers that it banned while indexing.
-    host.restart()
 
-    viewing = host.open_viewing(film_id, position_s=30)
+    # A piece can fail its hash before an encoder reads it, so the viewer seeks until a segment has been discarded.
+    for first_index in range(24, -1, -4):
+        # The host restarts without banned peers or verified pieces. Earlier segments are not saved yet.
+        host.stop()
+        shutil.rmtree(host.data_directory / "source")
+        host.start()
+        viewing = host.open_viewing(film_id, position_s=2 * first_index)
+        for index in range(first_index, first_index + 4):
+            assert viewing.fetch_segment(index) == film.compute_reference("360p", index), index
+        if host.list_events("segment_discarded"):
+            break
 
-    for index in range(15, 19):
-        assert viewing.fetch_segment(index) == film.compute_reference("360p", index), index
     assert host.list_events("segment_discarded")
 
 
