@@ -196,7 +196,8 @@ class Host {
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
   std::unique_ptr<Swarm> bittorrent_ = make_lingering_swarm(
-      loop_, make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm), config_.swarm.linger_time);
+      loop_, make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm), config_.swarm.linger_time,
+      [this] { return config_.source.fetch_without_viewers ? storage_.get_spare_bytes() : 0; });
   ReplicatingSwarm replicating_swarm_{loop_, *bittorrent_, segments_, storage_.get_quota(), config_.source};
   Swarm& swarm_ = config_.source.keep ? replicating_swarm_ : *bittorrent_;
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));

@@ -85,9 +85,13 @@ Task<bool> EvictingQuota::evict_content(std::int64_t size) {
   co_return false;
 }
 
-bool EvictingQuota::has_spare_space() const {
-  return get_free_bytes() > get_limit_bytes() / 10 + source_chunk_size &&
-         get_used_bytes(Content::source_chunks) < get_limit_bytes() / 2;
+bool EvictingQuota::has_spare_space() const { return get_spare_bytes() > 0; }
+
+std::int64_t EvictingQuota::get_spare_bytes() const {
+  if (get_used_bytes(Content::source_chunks) >= get_limit_bytes() / 2) {
+    return 0;
+  }
+  return std::max<std::int64_t>(0, get_free_bytes() - get_limit_bytes() / 10 - source_chunk_size);
 }
 
 }  // namespace playhead

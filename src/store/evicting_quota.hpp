@@ -23,6 +23,8 @@ class EvictingQuota : public DiskQuota {
   Task<Subscription> reserve(std::int64_t size) override;
   /// True while a tenth of the limit is free and source chunks use less than half of it.
   bool has_spare_space() const override;
+  /// Returns how many bytes can be written until has_spare_space() is false.
+  std::int64_t get_spare_bytes() const;
 
   /// Measures the file system again.
   Task<> update_limit();

@@ -35,6 +35,8 @@ Storage::~Storage() = default;
 
 DiskQuota& Storage::get_quota() { return *quota_; }
 
+std::int64_t Storage::get_spare_bytes() const { return quota_->get_spare_bytes(); }
+
 Task<> Storage::check_disk() {
   try {
     const Subscription reservation = co_await quota_->reserve(check_file_size);

@@ -26,6 +26,8 @@ class Storage {
 
   Disk& get_disk() { return *disk_; }
   DiskQuota& get_quota();
+  /// See EvictingQuota::get_spare_bytes().
+  std::int64_t get_spare_bytes() const;
   SegmentStore& get_segment_store() { return *segment_store_; }
 
   /// Writes, syncs, reads and removes a file of a segment's size, and updates the state. Throws ErrorCode::disk_full

@@ -10,11 +10,16 @@ namespace {
 constexpr std::size_t maximum_lingering_count = 4;
 constexpr std::int64_t film_start_size = 32 << 20;
 constexpr double typical_bytes_per_second = 500'000;
+constexpr Duration demand_update_interval = 1s;
 
 class LingeringSwarm final : public Swarm {
  public:
-  LingeringSwarm(EventLoop& loop, std::unique_ptr<Swarm> swarm, Duration linger_time)
-      : loop_(loop), swarm_(std::move(swarm)), linger_time_(linger_time) {}
+  LingeringSwarm(EventLoop& loop, std::unique_ptr<Swarm> swarm, Duration linger_time,
+                 std::function<std::int64_t()> get_fetch_limit_bytes)
+      : loop_(loop),
+        swarm_(std::move(swarm)),
+        linger_time_(linger_time),
+        get_fetch_limit_bytes_(std::move(get_fetch_limit_bytes)) {}
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
     std::shared_ptr<FilmSource> source = swarm_->open_source(film, torrent);
@@ -58,6 +63,7 @@ class LingeringSwarm final : public Swarm {
     FilmId film;
     std::shared_ptr<FilmSource> source;
     Subscription expiry;
+    Subscription demand_update;
   };
 
   void start_lingering(const FilmId& film, std::shared_ptr<FilmSource> source) {
@@ -65,12 +71,27 @@ class LingeringSwarm final : public Swarm {
     if (linger_time_ <= 0s || is_removed || source->get_status().verified.empty()) {
       return;
     }
-    source->set_demands({{{0, film_start_size}, Urgency::speculative}}, typical_bytes_per_second);
     if (lingering_.size() >= maximum_lingering_count) {
       lingering_.pop_front();
     }
-    lingering_.push_back(
-        {film, std::move(source), loop_.schedule(loop_.now() + linger_time_, [this, film] { stop_lingering(film); })});
+    lingering_.push_back({film,
+                          std::move(source),
+                          loop_.schedule(loop_.now() + linger_time_, [this, film] { stop_lingering(film); }),
+                          {}});
+    update_demands(lingering_.back());
+  }
+
+  /// The demand itself is within the limit, because a fast swarm could exceed the limit between two updates.
+  void update_demands(LingeringSource& entry) {
+    const std::int64_t size =
+        std::min(film_start_size, get_fetch_limit_bytes_() / std::int64_t{maximum_lingering_count});
+    std::vector<ByteDemand> demands;
+    if (size > 0) {
+      demands.push_back({{0, size}, Urgency::speculative});
+    }
+    entry.source->set_demands(std::move(demands), typical_bytes_per_second);
+    entry.demand_update =
+        loop_.schedule(loop_.now() + demand_update_interval, [this, &entry] { update_demands(entry); });
   }
 
   void stop_lingering(const FilmId& film) {
@@ -80,6 +101,7 @@ class LingeringSwarm final : public Swarm {
   EventLoop& loop_;
   std::unique_ptr<Swarm> swarm_;
   Duration linger_time_;
+  std::function<std::int64_t()> get_fetch_limit_bytes_;
   /// The references that callers hold. Dropping the last one of a film starts its lingering.
   std::map<FilmId, std::weak_ptr<FilmSource>> handles_;
   /// Oldest first.
@@ -88,8 +110,9 @@ class LingeringSwarm final : public Swarm {
 
 }  // namespace
 
-std::unique_ptr<Swarm> make_lingering_swarm(EventLoop& loop, std::unique_ptr<Swarm> swarm, Duration linger_time) {
-  return std::make_unique<LingeringSwarm>(loop, std::move(swarm), linger_time);
+std::unique_ptr<Swarm> make_lingering_swarm(EventLoop& loop, std::unique_ptr<Swarm> swarm, Duration linger_time,
+                                            std::function<std::int64_t()> get_fetch_limit_bytes) {
+  return std::make_unique<LingeringSwarm>(loop, std::move(swarm), linger_time, std::move(get_fetch_limit_bytes));
 }
 
 }  // namespace playhead

@@ -75,9 +75,7 @@ def test_single_host_keeps_one_copy_and_fetches_a_damaged_chunk_again(environmen
 
 def test_background_download_evicts_nothing(environment, fast_swarm, tmp_path):
     quota_bytes = 24_000_000
-    # A lingering swarm fetches the film's first 32 MiB, which exceed this quota.
-    config = {"store.quota_bytes": quota_bytes, "source.bytes_per_second": 1_000_000, "swarm.linger_s": 0}
-    host = environment.start_host(CONFIG | config)
+    host = environment.start_host(CONFIG | {"store.quota_bytes": quota_bytes, "source.bytes_per_second": 1_000_000})
     small_film = make_synthetic_film(tmp_path / "small.mkv", duration_s=60, size_bytes=1_000_000)
     small_film_id = host.add_film(environment.start_swarm(small_film.path).torrent_path)
     get_output(run_on_host(host, "prepare", small_film_id, "--rendition", "360p"))

@@ -54,11 +54,20 @@ struct MembershipSwarm final : Swarm {
 class LingeringSwarmTest : public testing::Test {
  protected:
   bool is_member(const FilmId& id) { return inner->find_source(id) != nullptr; }
+  std::int64_t count_demanded_bytes(const FilmId& id) {
+    std::int64_t size = 0;
+    for (const ByteDemand& demand : inner->sources[id].lock()->demands) {
+      size += demand.range.size();
+    }
+    return size;
+  }
 
   const FilmId film{"film"};
+  std::int64_t fetch_limit_bytes = 1 << 30;
   VirtualTime time;
   MembershipSwarm* inner = new MembershipSwarm();
-  std::unique_ptr<Swarm> swarm = make_lingering_swarm(time.add_loop(), std::unique_ptr<Swarm>(inner), 60s);
+  std::unique_ptr<Swarm> swarm =
+      make_lingering_swarm(time.add_loop(), std::unique_ptr<Swarm>(inner), 60s, [this] { return fetch_limit_bytes; });
 };
 
 TEST_F(LingeringSwarmTest, KeepsAnUnusedSourceOnTheFilmsStartUntilTheLingerTime) {
@@ -74,6 +83,48 @@ TEST_F(LingeringSwarmTest, KeepsAnUnusedSourceOnTheFilmsStartUntilTheLingerTime)
 
   time.advance(2s);
   EXPECT_FALSE(is_member(film));
+}
+
+TEST_F(LingeringSwarmTest, StaysConnectedWithoutDemandsAtAFetchLimitOfZero) {
+  fetch_limit_bytes = 0;
+
+  swarm->open_source(film, {})->set_demands({{{100, 200}}}, 1);
+
+  ASSERT_TRUE(is_member(film));
+  EXPECT_TRUE(inner->sources[film].lock()->demands.empty());
+}
+
+TEST_F(LingeringSwarmTest, StopsAndResumesFetchingAsTheFetchLimitChanges) {
+  swarm->open_source(film, {});
+
+  for (const std::int64_t limit_bytes : {0, 1 << 30}) {
+    fetch_limit_bytes = limit_bytes;
+    time.advance(2s);
+
+    ASSERT_TRUE(is_member(film));
+    EXPECT_EQ(count_demanded_bytes(film), limit_bytes == 0 ? 0 : 32 << 20);
+  }
+}
+
+TEST_F(LingeringSwarmTest, DividesTheFetchLimitAmongTheSources) {
+  fetch_limit_bytes = 4'000'000;
+
+  for (const char* name : {"1", "2", "3", "4"}) {
+    swarm->open_source(FilmId(name), {});
+
+    EXPECT_EQ(count_demanded_bytes(FilmId(name)), 1'000'000);
+  }
+}
+
+TEST_F(LingeringSwarmTest, DoesNotReplaceTheDemandsOfAReopenedSource) {
+  swarm->open_source(film, {});
+  const auto source = swarm->open_source(film, {});
+  source->set_demands({{{100, 200}}}, 1);
+
+  fetch_limit_bytes = 0;
+  time.advance(2s);
+
+  EXPECT_EQ(count_demanded_bytes(film), 100);
 }
 
 TEST_F(LingeringSwarmTest, ReopensALingeringSourceAndCountsFromItsLastUse) {
