@@ -193,19 +193,28 @@ export class Viewing {
       const response = await checkResponse(await fetch(url, { signal: request.signal }));
       const startedAtMs = performance.now();
       const transfer: Transfer = { byteCount: 0, durationS: 0 };
-      const meter = new TransformStream<Uint8Array, Uint8Array>({
-        transform: (chunk, output) => {
+      const chunks: Uint8Array[] = [];
+      // A Response could collect the chunks, but Firefox then reports each aborted request as an error of the page.
+      const meter = new WritableStream<Uint8Array>({
+        write: (chunk) => {
           clearTimeout(idleTimer);
           idleTimer = setTimeout(abortRequest, HELD_REQUEST_TIMEOUT_MS);
           transfer.byteCount += chunk.byteLength;
           transfer.durationS = (performance.now() - startedAtMs) / 1000;
-          output.enqueue(chunk);
+          chunks.push(chunk);
           if (isMeasured) {
             this.#options.onTransfer(transfer);
           }
         },
       });
-      return await new Response(response.body?.pipeThrough(meter)).arrayBuffer();
+      await response.body?.pipeTo(meter);
+      const body = new Uint8Array(transfer.byteCount);
+      let offset = 0;
+      for (const chunk of chunks) {
+        body.set(chunk, offset);
+        offset += chunk.byteLength;
+      }
+      return body.buffer;
     } finally {
       clearTimeout(idleTimer);
       signal.removeEventListener("abort", abortRequest);
