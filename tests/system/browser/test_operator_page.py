@@ -42,7 +42,7 @@ def test_prepared_idle_film_has_full_lanes_and_looking_changes_nothing(environme
     film_id = host.add_film(start_synthetic_swarm(environment, "Prepared", duration_s=20).torrent_path)
     get_output(run_on_host(host, "prepare", film_id, "--rendition", "360p"))
     # A preparation whose end is not recorded yet resumes after a restart, and starts the owner.
-    host.wait_for_event("film_prepared")
+    wait_until(lambda: "preparation" not in host.call_api("GET", f"/v1/films/{film_id}"), "the preparation to end")
     host.restart()
     owner_count = len(host.list_events("ownership_started"))
     assert run_scenario("operator.inspectIdleFilm", host, film_id, device=device) == 1
