@@ -58,6 +58,10 @@ segment was really lost, and nobody could know before a read. The checker was wr
 A longer window would also excuse false losses. Instead the owner logs `lost_index`, and the checker, which follows every
 host's intact copies for P2 anyway, accepts the change only while that segment has none.
 
+A review found two gaps. A segment that nobody encodes again could be named as a cause any number of times. And each
+such change exempted the whole film from the run rules for 10 s, although the planner replaces the run so that none goes
+back. A loss is now a cause for 2 s, like a statement, and exempts only the slot rules, for 5 s on its rendition.
+
 ## Narrowing P4's blind spot
 
 One window covered all rules: a changed statement on any film of a host exempted all its segments for 10 s. But a

@@ -10,7 +10,7 @@ namespace {
 /// How long after a changed statement the plan may change, and when playback counts as steady again.
 constexpr double plan_delay_s = 2;
 constexpr double settling_time_s = 5;
-/// How long after corrupt or lost bytes were noticed the encoders may repeat work.
+/// How long after corrupt source bytes were noticed the encoders may repeat work.
 constexpr double repair_time_s = 10;
 constexpr std::size_t max_context_switches_per_minute = 6;
 /// An encoder that has had no job for this long could have taken a run.
@@ -20,18 +20,24 @@ constexpr double idle_encoder_s = 10;
 /// a segment before it begins the one that displaces it, and the clocks of a split run differ.
 constexpr double lookahead_s = 0.25;
 
-/// Returns whether the change's "lost_index" had no intact copy on any host, in the run's rendition or in an audio or
-/// subtitle rendition, which the run makes too. Such a loss can go unnoticed for any time after its fault.
-bool names_lost_segment(const Event& change, const CheckContext& context) {
-  return change.fields.contains("lost_index") && std::ranges::any_of(context.loss_periods, [&](const auto& entry) {
-           const auto& [key, periods] = entry;
-           const std::string& rendition = key.track.rendition.value;
-           return key.index == change.get<SegmentIndex>("lost_index") && key.track.film == change.get_film() &&
-                  (rendition == change.get("rendition") || rendition.starts_with("audio-") ||
-                   rendition.starts_with("subtitles-")) &&
-                  std::ranges::any_of(periods,
-                                      [&](const Interval<double>& period) { return period.contains(change.time); });
-         });
+/// Returns since when the change's "lost_index" has had no intact copy on any host, in the run's rendition or in an
+/// audio or subtitle rendition, which the run makes too. Such a loss can go unnoticed for any time after its fault.
+std::optional<double> find_loss_time(const Event& change, const CheckContext& context) {
+  std::optional<double> loss_time;
+  for (const auto& [key, periods] : context.loss_periods) {
+    const std::string& rendition = key.track.rendition.value;
+    if (key.index != change.get<SegmentIndex>("lost_index") || key.track.film != change.get_film() ||
+        !(rendition == change.get("rendition") || rendition.starts_with("audio-") ||
+          rendition.starts_with("subtitles-"))) {
+      continue;
+    }
+    for (const Interval<double>& period : periods) {
+      if (period.contains(change.time)) {
+        loss_time = std::max(period.begin, loss_time.value_or(period.begin));
+      }
+    }
+  }
+  return loss_time;
 }
 
 /// P4: every logged change of placement has a real cause, and every segment that a worker begins carries out the
@@ -81,23 +87,32 @@ class PlacementCheck : public Observer {
   };
 
   bool has_fault(const FilmId& film, double time) const {
-    return causes_.has_fault(time) || is_recent(corruption_times_, film, time);
-  }
-
-  static bool is_recent(const std::map<FilmId, double>& times, const FilmId& film, double time) {
-    return times.contains(film) && time - times.at(film) <= repair_time_s;
-  }
-
-  bool is_repairing(const FilmId& film, double time) const {
-    return has_fault(film, time) || is_recent(loss_discovery_times_, film, time);
+    return causes_.has_fault(time) ||
+           (corruption_times_.contains(film) && time - corruption_times_.at(film) <= repair_time_s);
   }
 
   /// A change to any of a host's runs may reassign all its slots.
   bool is_host_steady(const Event& event) const {
     return std::ranges::none_of(hosts_.at(event.get_host()).tracks, [&](const TrackKey& track) {
       return causes_.has_changed_statement(track, event.time, settling_time_s) ||
-             causes_.has_expiry(track.film, event.time) || is_repairing(track.film, event.time);
+             causes_.has_expiry(track.film, event.time) || has_fault(track.film, event.time) ||
+             (loss_change_times_.contains(track) && event.time - loss_change_times_.at(track) <= settling_time_s);
     });
+  }
+
+  /// Returns whether `change` names a real loss that no change before the last `plan_delay_s` has named.
+  bool record_new_loss(const Event& change, const CheckContext& context) {
+    const std::optional<double> loss_time =
+        change.fields.contains("lost_index") ? find_loss_time(change, context) : std::nullopt;
+    if (!loss_time) {
+      return false;
+    }
+    const SegmentKey key{change.get_track(), change.get<SegmentIndex>("lost_index")};
+    if (change.time - loss_discovery_times_.try_emplace({key, *loss_time}, change.time).first->second > plan_delay_s) {
+      return false;
+    }
+    loss_change_times_[key.track] = change.time;
+    return true;
   }
 
   void judge_events_before(double time, CheckContext& context) {
@@ -140,10 +155,7 @@ class PlacementCheck : public Observer {
     const auto film = event.get_film();
     const std::string cause = event.get("cause");
     const bool is_statement = cause == "open" || cause == "statement" || cause == "close";
-    const bool is_real_loss = cause == "fault" && names_lost_segment(event, context);
-    if (is_real_loss) {
-      loss_discovery_times_[film] = event.time;
-    }
+    const bool is_real_loss = cause == "fault" && record_new_loss(event, context);
     // A fault also delays statements and lets leases expire, so it excuses every cause.
     if (!is_real_loss && !has_fault(film, event.time) && !(cause == "expiry" && causes_.has_expiry(film, event.time)) &&
         !(is_statement && causes_.has_changed_statement(event.get_track(), event.time, plan_delay_s))) {
@@ -168,7 +180,7 @@ class PlacementCheck : public Observer {
     if (!stated_tracks_.contains(event.get_track())) {
       return "an encoder began a rendition that no viewer has stated";
     }
-    if (is_repairing(event.get_film(), event.time)) {
+    if (has_fault(event.get_film(), event.time)) {
       return "";
     }
     ++run_checked_count_;
@@ -206,7 +218,10 @@ class PlacementCheck : public Observer {
   std::deque<Json> pending_events_;
   CauseTracker causes_;
   std::map<FilmId, double> corruption_times_;
-  std::map<FilmId, double> loss_discovery_times_;
+  /// When a change first named each segment, by the segment and the time of its loss.
+  std::map<std::pair<SegmentKey, double>, double> loss_discovery_times_;
+  /// The time of each rendition's latest change for a loss.
+  std::map<TrackKey, double> loss_change_times_;
   std::map<int, Host> hosts_;
   RunTracker runs_;
   std::set<TrackKey> stated_tracks_;

@@ -112,6 +112,55 @@ TEST_F(LateLossTest, IsNoCauseForAnotherVideoRendition) {
   expect_violation("the logged cause did not occur");
 }
 
+TEST_F(LateLossTest, IsACauseOnlyOnce) {
+  corrupt_remaining_copy(7);
+  add_late_change();
+  add_placement(101, {{"cause", "fault"}, {"lost_index", 7}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_placement(103, {{"cause", "fault"}, {"lost_index", 7}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(LateLossTest, IsANewCauseIfTheSegmentIsLostAgain) {
+  corrupt_remaining_copy(7);
+  add_late_change();
+  add_event(110, "segment_saved", {{"host_index", 1}, {"index", 7}, {"origin", "encoded"}});
+  add_event(120, "segment_corrupted", {{"host_index", 1}, {"index", 7}});
+  add_placement(130, {{"cause", "fault"}, {"lost_index", 7}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(LateLossTest, LetsOnlyANewRunGoBack) {
+  corrupt_remaining_copy(7);
+  encode_segment(90, 10);
+  add_placement(100, {{"cause", "fault"}, {"lost_index", 7}, {"run_id", "b"}, {"first_index", 7}});
+  encode_segment(101, 7, {{"run_id", "b"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  encode_segment(102, 3);
+  expect_violation("went back");
+}
+
+TEST_F(LateLossTest, ExcusesNoSegmentOutsideItsRun) {
+  corrupt_remaining_copy(7);
+  add_late_change();
+  encode_segment(101, 2500);
+  expect_violation("outside every logged run");
+}
+
+TEST_F(LateLossTest, ExcusesDiscardedWorkForFiveSeconds) {
+  corrupt_remaining_copy(7);
+  add_late_change();
+  add_worker_event(103, "segment_begun", 10);
+  add_worker_event(104, "segment_abandoned", 10);
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_worker_event(105, "segment_begun", 10);
+  add_worker_event(106, "segment_abandoned", 10);
+  expect_violation("discarded work");
+}
+
 TEST_F(PlacementTest, ExpiryIsACauseOnlyAfter60SecondsWithoutAStatement) {
   add_placement(61, {{"cause", "expiry"}});
   EXPECT_THAT(count_violations(), IsEmpty());
@@ -157,6 +206,12 @@ TEST_F(PlacementAfterStatementTest, AllowsForTheClockOfAnotherMachine) {
   encode_segment(20, 100, {{"run_id", "b"}, {"host_index", 1}});
   add_placement(20.1, {{"cause", "statement"}, {"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
   EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementAfterStatementTest, ReportsARunThatIsLoggedLaterThanClockSkewExplains) {
+  encode_segment(20, 100, {{"run_id", "b"}, {"host_index", 1}});
+  add_placement(20.3, {{"cause", "statement"}, {"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
+  expect_violation("outside every logged run");
 }
 
 TEST_F(PlacementAfterStatementTest, ReportsASkipWithinARun) {
