@@ -19,7 +19,9 @@ from .report import find_violations, list_checked_segments, summarize_results
 from .source import Source, load_source, prepare_film
 
 # The network namespace has no route out. The PID namespace ends all processes of a run with its first.
-UNSHARE_COMMAND = "setpriv --pdeathsig KILL unshare --map-root-user --net --pid --mount-proc --kill-child".split()
+UNSHARE_COMMAND = "setpriv --pdeathsig KILL unshare --net --pid --mount-proc --kill-child".split()
+if os.geteuid() != 0:
+    UNSHARE_COMMAND.append("--map-root-user")
 
 
 def run_in_namespaces(options: Options, source: Source, seed: int) -> Json | None:
