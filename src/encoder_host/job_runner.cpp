@@ -94,6 +94,11 @@ std::optional<SegmentWork> JobRunner::find_next_work(const HostedFilm& film, con
 void JobRunner::schedule_slots() {
   mark_active_runs();
   update_jobs();
+  for (Slot& slot : slots_) {
+    if (slot.is_busy) {
+      slot.state.last_busy_time = loop_.now();
+    }
+  }
   HostSnapshot snapshot = take_snapshot();
   for (const SlotAssignment& assignment : assign_slots(snapshot)) {
     apply_assignment(snapshot, assignment);
@@ -174,6 +179,7 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
                        work.priority.deadline,
                        assignment.run.value};
   slot.state.last_key = work.key;
+  slot.state.last_busy_time = loop_.now();
   slot.is_busy = true;
   film->mark_begun(work.key);
   ++film->unreported_job_count;

@@ -39,6 +39,8 @@ struct SlotSnapshot {
   std::optional<SegmentKey> last_key;
   /// When `run` got the slot.
   TimePoint time_slice_start = TimePoint::min();
+  /// When the slot was last seen with a job.
+  TimePoint last_busy_time = TimePoint::max();
   std::optional<JobSnapshot> job;
   /// The times of the slot's latest context switches in steady playback, the oldest first.
   std::vector<TimePoint> steady_switch_times;

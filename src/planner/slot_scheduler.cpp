@@ -15,6 +15,9 @@ constexpr Duration overdue_limit = 1500ms;
 constexpr Duration overdue_laxity = 3s;
 /// The laxity of speculative work and of blocked jobs.
 constexpr Duration idle_laxity = 1h;
+/// A run that has not used its slot for `unused_slot_timeout`, as when it lacks source, yields it before any other.
+constexpr Duration unused_slot_timeout = 8s;
+constexpr Duration unused_slot_laxity = 2 * idle_laxity;
 
 /// The least difference in laxity for which a context switch or a pause is worth its cost.
 constexpr Duration minimum_laxity_gain = 1s;
@@ -128,8 +131,11 @@ std::optional<PreemptionVictim> find_victim(const HostSnapshot& host, const Slot
   if (run == host.runs.end()) {
     return std::nullopt;
   }
-  return has_runnable_work(host, *run) ? PreemptionVictim{compute_laxity(host, *run->next), run->next}
-                                       : PreemptionVictim{};
+  if (has_runnable_work(host, *run)) {
+    return PreemptionVictim{compute_laxity(host, *run->next), run->next};
+  }
+  return PreemptionVictim{slot.last_busy_time < host.now - unused_slot_timeout ? unused_slot_laxity
+                                                                               : full_buffer_laxity};
 }
 
 /// Returns how long a run that lets `victim` begin waits for a segment boundary that is at least as good: the end of
@@ -171,7 +177,7 @@ bool may_take_slot(const HostSnapshot& host, const ReadyRun& run, const SlotSnap
   if (!victim) {
     return true;
   }
-  if (victim->laxity == idle_laxity) {
+  if (victim->laxity >= idle_laxity) {
     return slot.job ? run.laxity <= low_laxity : run.work.priority.urgency != Urgency::speculative;
   }
   return host.is_oversubscribed() &&

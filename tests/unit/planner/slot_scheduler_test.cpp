@@ -124,6 +124,21 @@ RC_GTEST_PROP(SlotSchedulerProperty, SomeJobAlwaysRuns, ()) {
   RC_ASSERT(std::ranges::count(select_paused_slots(host), true) < job_count);
 }
 
+TEST(SlotScheduler, TakesAnUnusedSlotBeforeOneWhoseRunIsEncoding) {
+  for (const Urgency urgency : {Urgency::playback, Urgency::speculative}) {
+    HostSnapshot host = make_busy_host({{urgency, 37s}, {Urgency::playback, 20s}});
+    host.is_steady = true;
+    host.runs[0].next->priority.urgency = urgency;
+    host.runs[1].lacks_source = true;
+    host.slots[0].job = host.slots[1].job = std::nullopt;
+    host.slots[0].last_busy_time = start;
+    host.slots[1].last_busy_time = start - 10s;
+    host.runs.push_back({RunId("new"), make_work("new", Urgency::playback, 10s)});
+
+    EXPECT_THAT(assign_slots(host), ElementsAre(SlotAssignment{1, RunId("new")}, SlotAssignment{0, RunId("0")}));
+  }
+}
+
 /// Applies the scheduler's decisions, and lets the unpaused jobs share the cores for `step`.
 void advance_host(HostSnapshot& host, Duration step) {
   for (const SlotAssignment& assignment : assign_slots(host)) {
