@@ -269,7 +269,7 @@ export class Driver {
   /** An empty `text` waits until no subtitle is shown. */
   waitForSubtitle(text) {
     const isShown = (expected) =>
-      [...document.querySelector("video").textTracks]
+      [...(document.querySelector("video")?.textTracks ?? [])]
         .filter(({ mode }) => mode === "showing")
         .flatMap(({ activeCues }) => [...activeCues].map((cue) => cue.text))
         .join("|") === expected;

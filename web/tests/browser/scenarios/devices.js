@@ -39,7 +39,7 @@ export async function playOnIphone(driver) {
 
   const positionS = await driver.getPositionS();
   await driver.pressControl("AirPlay");
-  await page.waitForFunction(() => document.querySelector("video").currentSrc.includes("/master.m3u8"));
+  await page.waitForFunction(() => document.querySelector("video")?.currentSrc.includes("/master.m3u8"));
   await driver.takeFrames();
   const [firstFrame] = await driver.waitForPlayback(positionS);
   assert.ok(firstFrame.mediaTime >= positionS - 0.1, `continued at ${firstFrame.mediaTime} s, not ${positionS} s`);

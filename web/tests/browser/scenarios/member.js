@@ -9,7 +9,7 @@ function getBox(driver, selector) {
 }
 
 function waitForPaused(driver, isPaused) {
-  return driver.page.waitForFunction((expected) => document.querySelector("video").paused === expected, {}, isPaused);
+  return driver.page.waitForFunction((expected) => document.querySelector("video")?.paused === expected, {}, isPaused);
 }
 
 async function searchFilms(driver, query) {

@@ -49,7 +49,9 @@ export async function manageLibrary(driver, { torrent_paths, magnet }) {
   await driver.waitForText("invalid magnet link", "form");
   await page.locator("[aria-label='Magnet link']").fill(magnet);
   await driver.press("button::-p-text(Add)");
-  await page.waitForFunction(() => /Unshared\s+.*peer/.test(document.querySelector("[aria-label=Problems]").innerText));
+  await page.waitForFunction(() =>
+    /Unshared\s+.*peer/.test(document.querySelector("[aria-label=Problems]")?.innerText),
+  );
   await waitForSummary(driver, "Films", "1 failed, 1 indexing");
   await driver.saveScreenshot("library");
   const causes = await driver.listTexts("[aria-label=Problems] .cause");

@@ -55,7 +55,7 @@ export async function actInBursts(driver, { duration_s, seed, burst_count, quali
       await page.keyboard.press("1");
     }
     await page.$eval("video", (video) => void video.play());
-    await page.waitForFunction(() => document.querySelector("video").readyState >= HTMLMediaElement.HAVE_FUTURE_DATA);
+    await page.waitForFunction(() => document.querySelector("video")?.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA);
     await driver.waitForPlayback(await driver.getPositionS());
   }
 }
