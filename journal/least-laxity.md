@@ -65,3 +65,14 @@ nothing. No run had a violation.
 On seed 703 of `evening-faults` the old version failed to index a film, and the new one froze for 2.0 of 4,335 s. Each
 difference against least laxity is a single event, and all lean the same way; the samples are too small to call that a loss,
 and the histories were not kept. It stays, for having no exception to P4 and half the stalls in the model.
+
+## A slot that is held but unused
+
+`evening-cold-source` at full cost, seed 801 on four hosts, had one P4 violation in each of two runs. The record of the first
+was lost; in the second, an encoder switched runs while another had been idle for 10 s. Scaled runs of six seeds and two
+shorter runs at full cost did not show it, so the cause comes from reading. A run that lacks source keeps its slot on an
+oversubscribed host, and as a victim it counted as a full buffer, 35 s. A run that was encoding with more laxity than that, or
+speculatively, was therefore the cheaper victim. A slot that its run has not used for 8 s now goes first.
+
+The first 155 s of that seed then had no violation in three runs, and stalled 0.5%, 0 and 0.5%. That supports the diagnosis
+without proving it.
