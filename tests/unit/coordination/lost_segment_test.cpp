@@ -1,4 +1,5 @@
 #include "coordination_test.hpp"
+#include "core/log.hpp"
 
 namespace playhead {
 namespace {
@@ -29,6 +30,18 @@ TEST_P(LostSegmentTest, SegmentOfASavedFilmIsEncodedAgain) {
   advance_time(70s);
   EXPECT_THAT(viewer, is_playing_without_stalls());
   EXPECT_THAT(encoders.begun_segments, ElementsAre(Field(&EncoderWorld::BegunSegment::key, make_test_key(30))));
+}
+
+TEST_P(LostSegmentTest, ChangeOfPlacementNamesTheLostSegment) {
+  save_segments(make_segment_range(0, 100));
+  open_viewing(0, 0);
+  advance_time(1s);
+  damage_segment(30);
+  testing::internal::CaptureStderr();
+  set_log_level("info");
+  advance_time(70s);
+  set_log_level("error");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), testing::HasSubstr(R"("lost_index":30)"));
 }
 
 TEST_P(LostSegmentTest, RunThatPassedOverTheSegmentIsReplaced) {
