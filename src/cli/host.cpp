@@ -143,9 +143,9 @@ class Host {
   }
 
   void handle_health_change() {
-    const std::optional<Error>& sickness = health_.get_sickness();
-    cluster_.set_sick(sickness.has_value());
-    if (sickness && sickness->get_code() == ErrorCode::profile_mismatch && !termination_requested_.is_ready()) {
+    const std::optional<Error>& failure = health_.get_failure();
+    cluster_.set_unhealthy(failure.has_value());
+    if (failure && failure->get_code() == ErrorCode::profile_mismatch && !termination_requested_.is_ready()) {
       log_warning("restarting_after_upgrade");
       is_restarting_ = true;
       termination_requested_.set_value();
@@ -155,7 +155,7 @@ class Host {
   Json describe_host() const {
     Json description = cluster_.describe_host();
     description.update(coordination_.describe_host());
-    description["sickness"] = health_.get_sickness() ? Json(health_.get_sickness()->what()) : Json();
+    description["sickness"] = health_.get_failure() ? Json(health_.get_failure()->what()) : Json();
     return description;
   }
 

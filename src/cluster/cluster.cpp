@@ -104,8 +104,8 @@ Task<> Cluster::start() {
   parts_->segments.get_replicator().start();
 }
 
-void Cluster::set_sick(bool is_sick) {
-  parts_->hosts.set_sick(is_sick);
+void Cluster::set_unhealthy(bool is_unhealthy) {
+  parts_->hosts.set_unhealthy(is_unhealthy);
   if (parts_->etcd) {
     parts_->loop.spawn(parts_->membership->get_registration().write_state());
   }

@@ -32,7 +32,7 @@ class Cluster {
   /// unavailable; in that case the host runs on its snapshots and registers later.
   Task<> start();
   /// Announces a change of HostInfo::is_sick, in the background.
-  void set_sick(bool is_sick);
+  void set_unhealthy(bool is_unhealthy);
   /// Announces that the host is draining.
   Task<> begin_drain();
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.

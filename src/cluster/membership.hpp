@@ -19,7 +19,8 @@ struct HostInfo {
   ProfileId profile;
   /// The host still answers, but takes no new viewings, films, runs or segments.
   bool is_draining = false;
-  /// The host's workers or disk fail, so it takes no films or runs that another host can take.
+  /// The host's workers or disk fail, so it takes no films or runs that another host can take. The name is that of
+  /// the member in etcd.
   bool is_sick = false;
 
   bool operator==(const HostInfo&) const = default;

@@ -9,23 +9,23 @@ namespace {
 /// Ranks only the hosts of `profile`, if it is given.
 std::vector<HostId> rank_healthy_hosts(const Membership& membership, const ProfileId* profile, std::string_view key,
                                        std::size_t count) {
-  const auto is_sick = [&](const HostId& host) { return membership.get_hosts().at(host).is_sick; };
+  const auto is_unhealthy = [&](const HostId& host) { return membership.get_hosts().at(host).is_sick; };
   const auto has_other_profile = [&](const HostId& host) {
     return profile && membership.get_hosts().at(host).profile != *profile;
   };
   std::vector<HostId> hosts = membership.rank_hosts(key, count);
-  if (std::ranges::any_of(hosts, has_other_profile) || std::ranges::any_of(hosts, is_sick)) {
+  if (std::ranges::any_of(hosts, has_other_profile) || std::ranges::any_of(hosts, is_unhealthy)) {
     hosts = membership.rank_hosts(key, membership.get_hosts().size());
     std::erase_if(hosts, has_other_profile);
-    if (!std::ranges::all_of(hosts, is_sick)) {
-      std::erase_if(hosts, is_sick);
+    if (!std::ranges::all_of(hosts, is_unhealthy)) {
+      std::erase_if(hosts, is_unhealthy);
     }
     hosts.resize(std::min(hosts.size(), count));
   }
   return hosts;
 }
 
-bool is_draining_or_sick(const HostInfo& host) { return host.is_draining || host.is_sick; }
+bool is_draining_or_unhealthy(const HostInfo& host) { return host.is_draining || host.is_sick; }
 
 }  // namespace
 
@@ -59,11 +59,11 @@ HostId find_film_owner(const Membership& membership, const FilmRecord& film) {
 
 bool is_host_leaving(const Membership& membership, const HostId& host) {
   const auto found = membership.get_hosts().find(host);
-  if (found == membership.get_hosts().end() || !is_draining_or_sick(found->second)) {
+  if (found == membership.get_hosts().end() || !is_draining_or_unhealthy(found->second)) {
     return false;
   }
   const std::vector<HostId> successors = rank_profile_hosts(membership, found->second.profile, host.value, 1);
-  return !successors.empty() && !is_draining_or_sick(membership.get_hosts().at(successors.front()));
+  return !successors.empty() && !is_draining_or_unhealthy(membership.get_hosts().at(successors.front()));
 }
 
 Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, FilmId film) {

@@ -14,8 +14,8 @@ bool has_profile_host(const Membership& membership, const ProfileId& profile);
 /// `profile`, or else another one that more than half of the hosts have. So a film never moves back and forth.
 std::optional<ProfileId> find_successor_profile(const Membership& membership, const ProfileId& profile);
 
-/// Returns the first `count` hosts in the rendezvous order of `key` whose encoders make `profile`, leaving out sick
-/// hosts unless no other is left.
+/// Returns the first `count` hosts in the rendezvous order of `key` whose encoders make `profile`, leaving out
+/// unhealthy hosts unless no other is left.
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count);
 
@@ -23,7 +23,7 @@ std::vector<HostId> rank_profile_hosts(const Membership& membership, const Profi
 /// reachable host does.
 HostId find_film_owner(const Membership& membership, const FilmRecord& film);
 
-/// Returns whether `host` is draining or sick, and another one can take its work.
+/// Returns whether `host` is draining or unhealthy, and another one can take its work.
 bool is_host_leaving(const Membership& membership, const HostId& host);
 
 /// Returns the record of a film that is ready; throws ErrorCode::not_found.

@@ -77,8 +77,8 @@ HealthReport HealthReport::from_host(const Json& description) {
     report.add_problem({ProblemKind::etcd_unavailable, host, {}, description.at("etcd_failure")});
   }
   assess_store(report, host, description.at("store"));
-  if (const Json sickness = description.value("sickness", Json()); sickness.is_string()) {
-    report.add_problem({ProblemKind::host_sick, host, {}, sickness});
+  if (const Json failure = description.value("sickness", Json()); failure.is_string()) {
+    report.add_problem({ProblemKind::host_sick, host, {}, failure});
   }
   if (const std::int64_t count = description.at("defect_count"); count > 0) {
     report.add_problem({ProblemKind::host_defects,

@@ -84,9 +84,9 @@ TokenClaims verify_token(const Secrets& secrets, std::string_view token) {
   throw Error(ErrorCode::unauthorized, "invalid bearer token: it is not signed with HS256 by a key of this fleet");
 }
 
-MemberId identify_member(const TokenClaims& claims, std::string_view token) {
+AccountId identify_member(const TokenClaims& claims, std::string_view token) {
   const std::string name = claims.subject ? "sub " + *claims.subject : std::string(token);
-  return MemberId(encode_base64url(compute_sha256(name).substr(0, member_digest_size)));
+  return AccountId(encode_base64url(compute_sha256(name).substr(0, member_digest_size)));
 }
 
 }  // namespace playhead

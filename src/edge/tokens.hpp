@@ -5,7 +5,7 @@
 #include "core/ids.hpp"
 #include "core/time.hpp"
 #include "net/secrets.hpp"
-#include "planner/member_id.hpp"
+#include "planner/account_id.hpp"
 
 namespace playhead {
 
@@ -35,6 +35,6 @@ std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Durat
 TokenClaims verify_token(const Secrets& secrets, std::string_view token);
 
 /// `claims` are those of `token`.
-MemberId identify_member(const TokenClaims& claims, std::string_view token);
+AccountId identify_member(const TokenClaims& claims, std::string_view token);
 
 }  // namespace playhead

@@ -4,7 +4,7 @@
 
 #include "core/ids.hpp"
 #include "net/secrets.hpp"
-#include "planner/member_id.hpp"
+#include "planner/account_id.hpp"
 
 namespace playhead {
 
@@ -16,7 +16,7 @@ struct ViewingClaims {
   ProfileId profile;
   /// The hosts of the generation register, the preferred one first.
   std::vector<HostId> hosts;
-  MemberId member;
+  AccountId member;
   /// Set for a plain link, whose statements are inferred from its requests.
   std::optional<RenditionId> plain_rendition;
   /// After this Unix time, a viewing that has expired cannot be resumed.

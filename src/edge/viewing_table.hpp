@@ -85,7 +85,7 @@ class ViewingTable {
   std::string incarnation_;
   TimePoint started_at_;
   std::map<ViewerKey, std::shared_ptr<Viewing>> viewings_;
-  std::map<MemberId, std::int64_t> open_counts_by_member_;
+  std::map<AccountId, std::int64_t> open_counts_by_member_;
   mutable LruCache<ViewerKey, bool> closed_keys_;
 };
 

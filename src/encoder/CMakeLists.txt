@@ -1,4 +1,4 @@
 playhead_add_library(encoder playhead_media)
 add_subdirectory(simulated)
-add_subdirectory(x264)
+add_subdirectory(libav)
 add_subdirectory(worker)

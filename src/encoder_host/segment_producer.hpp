@@ -16,7 +16,7 @@ struct SegmentJob {
   std::vector<RenditionId> audio_and_subtitle_renditions;
   /// The host whose swarm session supplies the source.
   HostId source_host;
-  /// The precedence of the job's source reads.
+  /// The priority of the job's source reads.
   Urgency urgency = Urgency::playback;
   TimePoint deadline;
   /// For logs.

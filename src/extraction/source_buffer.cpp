@@ -41,14 +41,14 @@ Bytes SourceBuffer::get_file(int file_index) {
   return files_.at(file_index);
 }
 
-Task<> SourceBuffer::fetch_missing_bytes(ByteDemand precedence, std::stop_token stop) {
+Task<> SourceBuffer::fetch_missing_bytes(ByteDemand read_priority, std::stop_token stop) {
   Bytes bytes;
   if (missing_file_index_) {
-    bytes = co_await fetch_file(*missing_file_index_, precedence, stop);
+    bytes = co_await fetch_file(*missing_file_index_, read_priority, stop);
     files_[*missing_file_index_] = bytes;
   } else {
-    precedence.range = *missing_range_;
-    bytes = (co_await source_->read(precedence, false, stop)).bytes;
+    read_priority.range = *missing_range_;
+    bytes = (co_await source_->read(read_priority, false, stop)).bytes;
     chunks_[missing_range_->begin] = bytes;
   }
   buffered_size_ += std::ssize(bytes);
@@ -60,14 +60,14 @@ Task<> SourceBuffer::fetch_missing_bytes(ByteDemand precedence, std::stop_token 
   missing_file_index_.reset();
 }
 
-Task<Bytes> SourceBuffer::fetch_file(int file_index, ByteDemand precedence, std::stop_token stop) {
+Task<Bytes> SourceBuffer::fetch_file(int file_index, ByteDemand read_priority, std::stop_token stop) {
   const auto file = swarm_.open_file(film_, co_await catalogue_.load_torrent(film_), file_index);
   // A large file, such as bitmap subtitles, must not take the swarm from the picture.
   if ((co_await file->wait_for_metadata(stop)).size > maximum_small_sidecar_size &&
-      std::exchange(precedence.urgency, Urgency::speculative) == Urgency::speculative) {
+      std::exchange(read_priority.urgency, Urgency::speculative) == Urgency::speculative) {
     throw Error(ErrorCode::not_planned, fmt::format("no viewer has asked for the large file {}", file_index));
   }
-  co_return co_await read_whole_file(file, precedence, stop);
+  co_return co_await read_whole_file(file, read_priority, stop);
 }
 
 }  // namespace playhead

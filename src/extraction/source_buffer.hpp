@@ -31,11 +31,11 @@ class SourceBuffer final : public SourceFeed {
       demand.range.begin += std::ssize(chunks_.at(demand.range.begin));
     }
   }
-  /// Waits for at least the first of the missing bytes. The range of `precedence` is ignored.
-  Task<> fetch_missing_bytes(ByteDemand precedence, std::stop_token stop);
+  /// Waits for at least the first of the missing bytes. The range of `read_priority` is ignored.
+  Task<> fetch_missing_bytes(ByteDemand read_priority, std::stop_token stop);
 
  private:
-  Task<Bytes> fetch_file(int file_index, ByteDemand precedence, std::stop_token stop);
+  Task<Bytes> fetch_file(int file_index, ByteDemand read_priority, std::stop_token stop);
 
   Swarm& swarm_;
   Catalogue& catalogue_;

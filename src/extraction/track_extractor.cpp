@@ -53,11 +53,11 @@ NoMessage TrackExtractor::handle_backfill(const std::vector<SegmentKey>& keys, c
   return {};
 }
 
-Future<Bytes> TrackExtractor::start_extraction(const SegmentKey& key, const ByteDemand& precedence) {
-  const auto [entry, is_new] = extractions_.try_emplace(key, Future<Bytes>(loop_), precedence);
+Future<Bytes> TrackExtractor::start_extraction(const SegmentKey& key, const ByteDemand& read_priority) {
+  const auto [entry, is_new] = extractions_.try_emplace(key, Future<Bytes>(loop_), read_priority);
   Extraction& extraction = entry->second;
-  if (precedence.urgency < extraction.precedence.urgency) {
-    extraction.precedence = precedence;
+  if (read_priority.urgency < extraction.read_priority.urgency) {
+    extraction.read_priority = read_priority;
     std::exchange(extraction.interruption, {}).request_stop();
   }
   extraction.expiry =
@@ -106,10 +106,10 @@ Task<> TrackExtractor::fill_buffer(SourceBuffer& buffer, const Extraction& extra
   while (buffer.is_missing_bytes()) {
     const std::stop_token stop = extraction.interruption.get_token();
     try {
-      co_await buffer.fetch_missing_bytes(extraction.precedence, stop);
+      co_await buffer.fetch_missing_bytes(extraction.read_priority, stop);
     } catch (const Error&) {
-      const bool has_new_precedence = stop != extraction.interruption.get_token();
-      if (!has_new_precedence) {
+      const bool has_new_read_priority = stop != extraction.interruption.get_token();
+      if (!has_new_read_priority) {
         throw;
       }
     }

@@ -19,16 +19,16 @@ class TrackExtractor {
   struct Extraction {
     Future<Bytes> result;
     /// That of the source reads.
-    ByteDemand precedence;
-    /// Ends the wait for source bytes, at a change of `precedence` or at the expiry.
+    ByteDemand read_priority;
+    /// Ends the wait for source bytes, at a change of `read_priority` or at the expiry.
     std::stop_source interruption;
     Subscription expiry;
   };
 
   Task<Bytes> handle_extract(SegmentKey key, RpcContext context);
   NoMessage handle_backfill(const std::vector<SegmentKey>& keys, const RpcContext& context);
-  /// Starts the extraction of `key` or raises its precedence, and postpones its expiry.
-  Future<Bytes> start_extraction(const SegmentKey& key, const ByteDemand& precedence);
+  /// Starts the extraction of `key` or raises its read priority, and postpones its expiry.
+  Future<Bytes> start_extraction(const SegmentKey& key, const ByteDemand& read_priority);
   Task<> run_extraction(SegmentKey key);
   Task<Bytes> make_segment(SegmentKey key, Extraction& extraction);
   static Task<> fill_buffer(SourceBuffer& buffer, const Extraction& extraction);

@@ -248,9 +248,9 @@ void RunPlacement::release_lost_hosts() {
     if (!film_.membership.is_reachable(*placed.host)) {
       placed.cause = {.name = "fault", .detail = fmt::format("host {} is unreachable", *placed.host)};
     } else if (is_host_leaving(film_.membership, *placed.host)) {
-      const bool is_sick = film_.membership.get_hosts().at(*placed.host).is_sick;
-      placed.cause = {.name = is_sick ? "fault" : "operator",
-                      .detail = fmt::format("host {} is {}", *placed.host, is_sick ? "sick" : "draining")};
+      const bool is_unhealthy = film_.membership.get_hosts().at(*placed.host).is_sick;
+      placed.cause = {.name = is_unhealthy ? "fault" : "operator",
+                      .detail = fmt::format("host {} is {}", *placed.host, is_unhealthy ? "sick" : "draining")};
     } else {
       continue;
     }

@@ -27,7 +27,7 @@ class IndexBuilder {
   IndexBuilder(EventLoop& loop, SourceService& sources, HostId local_host, WorkerLauncher& launcher);
 
   /// The film's source must be open on this host. Neither the result nor a permanent failure (`unsupported_media`,
-  /// `source_damaged`) derives from an unverified byte or from a sick host.
+  /// `source_damaged`) derives from an unverified byte or from an unhealthy host.
   Task<IndexedFilm> build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
                                 std::stop_token stop);
 

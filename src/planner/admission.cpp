@@ -33,7 +33,7 @@ RunLoad estimate_run_load(const Run& run, double cost, TimePoint horizon) {
       continue;
     }
     if (demand.rate >= load.rate) {
-      load.member = demand.rate > load.rate || demand.member == load.member ? demand.member : MemberId();
+      load.member = demand.rate > load.rate || demand.member == load.member ? demand.member : AccountId();
       load.rate = demand.rate;
       load.core_count = std::max(cost * run.unsaved_fraction * load.rate, std::min(cost, minimum_run_core_count));
     }
@@ -102,7 +102,7 @@ bool can_swarm_admit(double throughput_ratio, std::vector<SwarmLoad> admitted, c
     return true;
   }
   std::ranges::sort(admitted, {}, &SwarmLoad::position_s);
-  std::set<MemberId> counted_members;
+  std::set<AccountId> counted_members;
   const SwarmLoad* previous = nullptr;
   double stream_count = 0;
   for (const SwarmLoad& load : admitted) {
@@ -110,7 +110,7 @@ bool can_swarm_admit(double throughput_ratio, std::vector<SwarmLoad> admitted, c
       continue;
     }
     previous = &load;
-    if (load.run.member == claimant.run.member || load.run.member == MemberId()) {
+    if (load.run.member == claimant.run.member || load.run.member == AccountId()) {
       stream_count += load.run.rate;
     } else if (counted_members.insert(load.run.member).second) {
       stream_count += std::min(load.run.rate, 1.0);

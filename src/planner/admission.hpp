@@ -18,7 +18,7 @@ struct RunLoad {
   bool is_established = false;
   /// The playback rate of the fastest playheads, and their member.
   double rate = 1;
-  MemberId member;
+  AccountId member;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunLoad, core_count, is_established, rate, member)
 

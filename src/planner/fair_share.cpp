@@ -13,14 +13,14 @@ constexpr double stressed_run_count = 1.5;
 constexpr double share_tolerance = 1e-6;
 
 void add_share(const RunLoad& run, double sign, MemberShares& shares) {
-  if (run.member != MemberId()) {
+  if (run.member != AccountId()) {
     shares[run.member].core_count += sign * run.core_count;
     shares[run.member].stream_count += sign * std::max(run.rate, 1.0);
   }
 }
 
 /// Returns the cores of `member`, or 0 if it has at most one stream.
-double get_yieldable_core_count(const MemberShares& shares, const MemberId& member) {
+double get_yieldable_core_count(const MemberShares& shares, const AccountId& member) {
   const auto share = shares.find(member);
   return share != shares.end() && share->second.stream_count > 1 + share_tolerance ? share->second.core_count : 0;
 }
@@ -51,7 +51,7 @@ std::optional<std::vector<std::size_t>> select_yielding_runs(HostLoad host, Memb
   const double claimed_core_count = shares[claimant.member].core_count + claimant.core_count;
   const auto yields_to_claimant = [&](const RunLoad& run) {
     if (run.member == claimant.member) {
-      return run.member != MemberId() && run.rate > std::max(claimant.rate, 1.0) &&
+      return run.member != AccountId() && run.rate > std::max(claimant.rate, 1.0) &&
              run.core_count > claimant.core_count;
     }
     return get_yieldable_core_count(shares, run.member) > claimed_core_count + share_tolerance;
@@ -86,7 +86,7 @@ std::optional<std::size_t> find_excess_run(const HostLoad& host, double mean_urg
 }
 
 bool is_demand_throttled(const SegmentDemand& demand, const RunLoad& throttled) {
-  return demand.rate >= throttled.rate && (throttled.member == MemberId() || demand.member == throttled.member);
+  return demand.rate >= throttled.rate && (throttled.member == AccountId() || demand.member == throttled.member);
 }
 
 }  // namespace playhead

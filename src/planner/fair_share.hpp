@@ -16,7 +16,7 @@ struct MemberShare {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MemberShare, core_count, stream_count)
 
-using MemberShares = std::map<MemberId, MemberShare>;
+using MemberShares = std::map<AccountId, MemberShare>;
 
 void add_member_shares(const HostLoad& host, MemberShares& shares);
 

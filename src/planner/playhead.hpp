@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/statement.hpp"
-#include "planner/member_id.hpp"
+#include "planner/account_id.hpp"
 
 namespace playhead {
 
@@ -12,7 +12,7 @@ inline constexpr double heartbeat_tolerance_s = 1;
 struct Playhead {
   Statement statement;
   TimePoint stated_at;
-  MemberId member;
+  AccountId member;
 
   double get_position_s(TimePoint time) const { return statement.get_position_after(time - stated_at); }
   /// Returns the position whose segment the viewer lacks if it is waiting at `time`.

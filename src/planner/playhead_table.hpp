@@ -60,9 +60,9 @@ class PlayheadTable {
 
   struct Group {
     std::multiset<Timing> timings;
-    std::map<MemberId, std::int64_t> playhead_counts;
+    std::map<AccountId, std::int64_t> playhead_counts;
 
-    MemberId get_member() const { return playhead_counts.size() == 1 ? playhead_counts.begin()->first : MemberId(); }
+    AccountId get_member() const { return playhead_counts.size() == 1 ? playhead_counts.begin()->first : AccountId(); }
   };
   using Groups = std::map<GroupKey, Group>;
 

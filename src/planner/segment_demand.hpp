@@ -6,7 +6,7 @@
 
 #include "core/byte_demand.hpp"
 #include "core/timeline.hpp"
-#include "planner/member_id.hpp"
+#include "planner/account_id.hpp"
 
 namespace playhead {
 
@@ -21,7 +21,7 @@ struct SegmentDemand {
   /// Whether the viewer is watching or was until this wait, and so has precedence under overload.
   bool is_established = false;
   Timeline timeline;
-  MemberId member;
+  AccountId member;
 
   TimePoint get_deadline(SegmentIndex index) const {
     // Each term is rounded by itself, so that a later `range.begin` gives exactly the same deadlines.

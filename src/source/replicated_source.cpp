@@ -235,11 +235,11 @@ bool ReplicatedSource::has_waiting_viewer() const {
 
 bool ReplicatedSource::needs_swarm() const {
   const SwarmStatus status = get_status();
-  const auto is_owed = [&status](const ByteDemand& demand) {
+  const auto is_pending = [&status](const ByteDemand& demand) {
     return demand.urgency != Urgency::speculative && !status.verified.contains(demand.range);
   };
   return status.peer_count > 0 && !status.is_unavailable &&
-         (urgent_call_count_ > 0 || std::ranges::any_of(demands_, is_owed));
+         (urgent_call_count_ > 0 || std::ranges::any_of(demands_, is_pending));
 }
 
 }  // namespace playhead

@@ -5,7 +5,7 @@
 
 namespace playhead {
 
-/// The host from which a film's source is read, and the precedence of those reads in its swarm session.
+/// The host from which a film's source is read, and the priority of those reads in its swarm session.
 struct SourceRoute {
   HostId host;
   Urgency urgency = Urgency::playback;

@@ -5,7 +5,7 @@
 
 namespace playhead {
 
-Task<Bytes> read_whole_file(std::shared_ptr<FilmSource> file, ByteDemand precedence, std::stop_token stop) {
+Task<Bytes> read_whole_file(std::shared_ptr<FilmSource> file, ByteDemand read_priority, std::stop_token stop) {
   const std::int64_t size = (co_await file->wait_for_metadata(stop)).size;
   if (size > maximum_sidecar_size) {
     throw Error(ErrorCode::source_damaged,
@@ -13,8 +13,8 @@ Task<Bytes> read_whole_file(std::shared_ptr<FilmSource> file, ByteDemand precede
   }
   std::string content;
   while (std::ssize(content) < size) {
-    precedence.range = {std::ssize(content), size};
-    content += (co_await file->read(precedence, false, stop)).bytes.view();
+    read_priority.range = {std::ssize(content), size};
+    content += (co_await file->read(read_priority, false, stop)).bytes.view();
   }
   co_return Bytes(std::move(content));
 }

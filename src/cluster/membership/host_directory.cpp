@@ -77,8 +77,8 @@ void HostDirectory::mark_draining() {
   publish_version();
 }
 
-void HostDirectory::set_sick(bool is_sick) {
-  hosts_.at(rpc_.get_local_host()).is_sick = is_sick;
+void HostDirectory::set_unhealthy(bool is_unhealthy) {
+  hosts_.at(rpc_.get_local_host()).is_sick = is_unhealthy;
   publish_version();
 }
 

@@ -33,7 +33,7 @@ class HostDirectory : public Membership {
   /// Ignores the local host, which knows its own state best.
   void update_hosts(const std::vector<Registration>& registrations, const std::set<HostId>& removed_hosts);
   void mark_draining();
-  void set_sick(bool is_sick);
+  void set_unhealthy(bool is_unhealthy);
 
   const HostInfo& get_local_host() const { return hosts_.at(rpc_.get_local_host()); }
   bool is_local(const HostId& host) const { return host == rpc_.get_local_host(); }

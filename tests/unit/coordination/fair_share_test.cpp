@@ -96,7 +96,7 @@ TEST_F(FairShareTest, AbandonedViewingsLockNobodyOut) {
   for (int index = 0; index < 200; ++index) {
     get_host(0).coordination.get_owner_client().set_playhead(
         FilmId("film"), ViewerKey(std::to_string(index)),
-        {{.position_s = 30.0 * index, .rendition = RenditionId("1080p")}, cluster.time.now(), MemberId("many")});
+        {{.position_s = 30.0 * index, .rendition = RenditionId("1080p")}, cluster.time.now(), AccountId("many")});
   }
   advance_time(3s);
   expect_served("other");

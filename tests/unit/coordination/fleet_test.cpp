@@ -303,9 +303,9 @@ TEST_F(FleetTest, SegmentThatCrashesEveryEncoderIsRetriedSlowlyAndNeverCountsAsD
   EXPECT_TRUE(viewer.is_playing());
 }
 
-TEST_F(FleetTest, SickOwnerHandsOverItsFilmAndRunsWithoutAStall) {
+TEST_F(FleetTest, UnhealthyOwnerHandsOverItsFilmAndRunsWithoutAStall) {
   start_playback();
-  cluster.get_host(owner).cluster.set_sick(true);
+  cluster.get_host(owner).cluster.set_unhealthy(true);
   advance_time(5s);
   encoders.begun_segments.clear();
   advance_time(60s);

@@ -17,7 +17,7 @@ ModelViewer::ModelViewer(EventLoop& loop, OwnerClient& client, SegmentService& s
                          const std::string& rendition, double position_s, const std::string& member)
     : loop_(loop), client_(client), segments_(segments), key_(std::move(key)), film_(std::move(film)) {
   playhead_.statement.rendition = RenditionId(rendition);
-  playhead_.member = MemberId(member);
+  playhead_.member = AccountId(member);
   seek_to(position_s);
   run_periodic_update();
 }

@@ -12,7 +12,7 @@ namespace playhead {
 struct OwnerState {
   /// Every statement that an edge has passed on.
   std::vector<Statement> statements;
-  std::set<MemberId> members;
+  std::set<AccountId> members;
   std::set<ViewerKey> released_viewers;
   std::set<ViewerKey> closed_viewers;
   std::set<std::int64_t> produced_indexes;

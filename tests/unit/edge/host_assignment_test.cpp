@@ -65,7 +65,7 @@ TEST_F(HostAssignmentTest, OwnerLearnsTheMemberFromWhicheverHostGetsTheStatement
   start_hosts(3);
   TestViewing viewing = open_viewing();
   ASSERT_EQ(send_statement(viewing, viewing.hosts[2]), "ok");
-  EXPECT_THAT(owner.members, ElementsAre(testing::Ne(MemberId())));
+  EXPECT_THAT(owner.members, ElementsAre(testing::Ne(AccountId())));
 }
 
 TEST_F(HostAssignmentTest, FleetOfTwoUsesOneHost) {

@@ -36,18 +36,18 @@ TEST_F(HostHealthTest, FailuresThatNoCheckReproducesLeaveTheHostHealthyAndCostFe
   EXPECT_LE(check_count, 28);
 }
 
-TEST_F(HostHealthTest, HostIsSickUntilItsChecksPassAlsoIfTheTaskThrows) {
+TEST_F(HostHealthTest, HostIsUnhealthyUntilItsChecksPassAlsoIfTheTaskThrows) {
   is_disk_full = true;
   health.report_failure();
   time.advance(100ms);
   time.inject_task_failure("encoder.check_health");
   time.advance(1min);
   EXPECT_FALSE(time.has_pending_task_failures());
-  EXPECT_EQ(health.get_sickness().value().get_code(), ErrorCode::disk_full);
+  EXPECT_EQ(health.get_failure().value().get_code(), ErrorCode::disk_full);
 
   is_disk_full = false;
   time.advance(6s);
-  EXPECT_FALSE(health.get_sickness());
+  EXPECT_FALSE(health.get_failure());
   EXPECT_EQ(change_count, 2);
 }
 

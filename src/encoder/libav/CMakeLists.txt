@@ -1,0 +1,1 @@
+playhead_add_library(libav playhead_container playhead_subtitles ZLIB::ZLIB)

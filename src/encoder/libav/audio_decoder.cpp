@@ -1,0 +1,159 @@
+#include "encoder/libav/audio_decoder.hpp"
+
+#include "encoder/libav/codec.hpp"
+#include "encoder/libav/frame_filter.hpp"
+
+namespace playhead {
+namespace {
+
+/// The difference of two Matroska timestamps is wrong by up to 1 ms.
+constexpr double timestamp_precision_s = 0.0015;
+/// A smaller difference between a timestamp and the count of samples is always ignored.
+constexpr double minimum_gap_s = 0.015;
+/// A larger difference is always a gap or an overlap. In between, it is one only if the next timestamps repeat it.
+constexpr double maximum_jitter_s = 0.1;
+constexpr std::size_t confirming_timestamp_count = 3;
+/// The headroom of the integer downmix, in which up to eight channels add up.
+constexpr float downmix_headroom = 8;
+constexpr int vorbis_frame_size_divisor = 64;
+
+/// Resamples in integers, because the floating-point routines differ between processors. The matrix is not normalized,
+/// which would attenuate the dialogue of 5.1 by 8 dB.
+std::string describe_filters(const AVFrame& frame) {
+  std::array<char, 256> layout{};
+  av_channel_layout_describe(&frame.ch_layout, layout.data(), layout.size());
+  return fmt::format(
+      "abuffer=sample_rate={}:sample_fmt={}:channel_layout={},"
+      "aresample={}:ochl=stereo:osf=flt:tsf=s32p:rematrix_maxval=100:rematrix_volume={}:async=1:min_hard_comp={},"
+      "abuffersink",
+      frame.sample_rate, frame.format, layout.data(), audio_sample_rate, 1 / downmix_headroom, minimum_gap_s);
+}
+
+/// Returns the film time of the first sample of `frame`. If a rounded timestamp is about a whole number of frames from
+/// the track's grid origin, rounding to that number recovers the precision that it lacks.
+double get_frame_time_s(const AVFrame& frame, const SegmentContext& segment, const SourceTrack& track) {
+  const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
+  const double rate = frame.sample_rate;
+  const double origin_s = track.frame_grid_origin_s.value_or(0);
+  double offset_s = static_cast<double>(frame.best_effort_timestamp) * av_q2d(frame.time_base) - origin_s;
+  const int frame_size = stream.codecpar->codec_id == AV_CODEC_ID_VORBIS ? vorbis_frame_size_divisor : frame.nb_samples;
+  if (const double error_s = std::remainder(offset_s, frame_size / rate);
+      track.frame_grid_origin_s && std::abs(error_s) < timestamp_precision_s) {
+    offset_s -= error_s;
+  }
+  return (std::round(offset_s * rate) + std::round((origin_s - segment.layout.start_s) * rate)) / rate;
+}
+
+std::span<const Packet> select_packets(std::span<const Packet> packets, TimeWindow window) {
+  auto first = packets.begin();
+  auto end = first;
+  for (; end != packets.end(); ++end) {
+    const auto time_s = get_packet_time_s(**end);
+    if (time_s >= window.end_s) {
+      break;
+    }
+    if (time_s && *time_s <= window.begin_s) {
+      first = end;
+    }
+  }
+  return {first, end};
+}
+
+std::vector<Frame> decode_packets(const AVStream& stream, std::span<const Packet> packets) {
+  const CodecContext decoder = allocate_decoder(stream);
+  // Timestamps already account for the samples that a decoder would drop at its start.
+  decoder->flags2 |= AV_CODEC_FLAG2_SKIP_MANUAL;
+  open_codec(*decoder);
+  std::vector<Frame> frames;
+  for (const Packet& packet : packets) {
+    const Packet timed_packet(av_packet_clone(packet.get()));
+    if ((packet->flags & estimated_time_flag) != 0) {
+      timed_packet->pts = timed_packet->dts = AV_NOPTS_VALUE;
+    }
+    // A damaged packet yields no frame.
+    avcodec_send_packet(decoder.get(), timed_packet.get());
+    for (Frame frame(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
+      frame->time_base = packet->time_base;
+      if (frame->ch_layout.order == AV_CHANNEL_ORDER_UNSPEC) {
+        av_channel_layout_default(&frame->ch_layout, frame->ch_layout.nb_channels);
+      }
+      frames.push_back(std::exchange(frame, Frame(av_frame_alloc())));
+    }
+  }
+  return frames;
+}
+
+struct TimedFrame {
+  Frame frame;
+  /// The duration of all earlier frames.
+  double counted_time_s = 0;
+  /// The film time by the frame's timestamp, minus `counted_time_s`.
+  std::optional<double> shift_s;
+};
+
+/// Whether the first of `frames` follows a gap or an overlap, given the shift of the frames before it.
+bool is_discontinuous(std::span<const TimedFrame> frames, double previous_shift_s) {
+  const double shift_s = frames.front().shift_s.value_or(previous_shift_s);
+  if (const double step_s = std::abs(shift_s - previous_shift_s); step_s < minimum_gap_s || step_s > maximum_jitter_s) {
+    return step_s > maximum_jitter_s;
+  }
+  std::size_t count = 0;
+  return std::ranges::all_of(frames.subspan(1), [&](const TimedFrame& next) {
+    return !next.shift_s || count++ >= confirming_timestamp_count ||
+           std::abs(*next.shift_s - shift_s) < 2 * timestamp_precision_s;
+  });
+}
+
+}  // namespace
+
+TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, SampleRange samples) {
+  return {layout.start_s + static_cast<double>(samples.begin) / audio_sample_rate - get_decoder_warmup_s(stream),
+          layout.start_s + static_cast<double>(samples.end) / audio_sample_rate + timestamp_precision_s};
+}
+
+std::vector<StereoSample> decode_audio(const SegmentContext& segment, const SourceTrack& track,
+                                       std::span<const Packet> packets, SampleRange samples) {
+  std::vector<StereoSample> output(samples.size());
+  FrameFilter resampler([&](Frame frame) {
+    if (const SampleRange overlap = samples.intersect({frame->pts, frame->pts + frame->nb_samples}); !overlap.empty()) {
+      const auto* input = reinterpret_cast<const StereoSample*>(frame->data[0]) + (overlap.begin - frame->pts);
+      std::transform(
+          input, input + overlap.size(), output.begin() + (overlap.begin - samples.begin),
+          [](StereoSample sample) { return StereoSample{sample[0] * downmix_headroom, sample[1] * downmix_headroom}; });
+    }
+  });
+  const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
+  std::vector<TimedFrame> frames;
+  double counted_time_s = 0;
+  for (Frame& frame :
+       decode_packets(stream, select_packets(packets, get_audio_window(stream, segment.layout, samples)))) {
+    const auto shift_s = frame->best_effort_timestamp == AV_NOPTS_VALUE
+                             ? std::nullopt
+                             : std::optional(get_frame_time_s(*frame, segment, track) - counted_time_s);
+    const double duration_s = 1.0 * frame->nb_samples / frame->sample_rate;
+    frames.push_back({std::move(frame), counted_time_s, shift_s});
+    counted_time_s += duration_s;
+  }
+  // The frames before the first timestamp are counted back from it.
+  const auto first_timed =
+      std::ranges::find_if(frames, [](const TimedFrame& timed) { return timed.shift_s.has_value(); });
+  if (first_timed != frames.end()) {
+    frames.front().shift_s = first_timed->shift_s;
+  }
+  std::optional<double> shift_s;
+  for (std::span remaining = frames; !remaining.empty(); remaining = remaining.subspan(1)) {
+    const TimedFrame& timed = remaining.front();
+    if (!shift_s || is_discontinuous(remaining, *shift_s)) {
+      resampler.flush();
+      shift_s = timed.shift_s;
+    }
+    if (shift_s) {
+      timed.frame->pts = std::llround((timed.counted_time_s + *shift_s) * timed.frame->sample_rate);
+      resampler.filter_frame(*timed.frame, describe_filters(*timed.frame));
+    }
+  }
+  resampler.flush();
+  return output;
+}
+
+}  // namespace playhead

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <array>
+
+#include "encoder/libav/segment_context.hpp"
+
+namespace playhead {
+
+using StereoSample = std::array<float, 2>;
+/// Counted at `audio_sample_rate` from the start of the film.
+using SampleRange = Interval<std::int64_t>;
+
+/// Returns the source times of the packets that decode_audio() needs for `samples`.
+TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, SampleRange samples);
+
+/// Returns `samples` of `track`, which may exceed full scale, with silence where `packets` are missing or damaged. A
+/// new decoder starts at the last packet before their window, so the result does not depend on how many earlier packets
+/// are given.
+std::vector<StereoSample> decode_audio(const SegmentContext& segment, const SourceTrack& track,
+                                       std::span<const Packet> packets, SampleRange samples);
+
+}  // namespace playhead

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "encoder/libav/segment_context.hpp"
+
+namespace playhead {
+
+CodecContext open_aac_encoder(const Rendition& rendition);
+
+/// Returns the AAC frames that end during `segment`. Adjacent segments encode identical samples around their join, so
+/// they play without a click although each has its own decoder and encoder.
+Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendition);
+
+}  // namespace playhead

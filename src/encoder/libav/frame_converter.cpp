@@ -1,0 +1,39 @@
+#include "encoder/libav/frame_converter.hpp"
+
+#include "encoder/libav/settings.hpp"
+#include "encoder/libav/tone_mapper.hpp"
+
+namespace playhead {
+namespace {
+
+/// Players assume BT.601 for untagged standard-definition video, and BT.709 for the rest.
+const char* get_input_matrix_name(const AVFrame& frame) {
+  if (frame.colorspace != AVCOL_SPC_UNSPECIFIED) {
+    return "auto";
+  }
+  return frame.width < 1280 && frame.height <= 576 ? "bt601" : "bt709";
+}
+
+}  // namespace
+
+FrameConverter::FrameConverter(int width, int height, Orientation orientation, std::function<void(Frame)> on_output)
+    : width_(width), height_(height), orientation_(orientation), filter_([forward = std::move(on_output)](Frame frame) {
+        forward(is_high_dynamic_range(*frame) ? tone_map_frame(*frame) : std::move(frame));
+      }) {}
+
+std::string FrameConverter::describe_filters(const AVFrame& frame) const {
+  const std::string reorientation = fmt::format("{}{}{}", orientation_.is_transposed ? "transpose=cclock_flip," : "",
+                                                orientation_.is_flipped_horizontally ? "hflip," : "",
+                                                orientation_.is_flipped_vertically ? "vflip," : "");
+  const std::string color_conversion =
+      is_high_dynamic_range(frame)
+          ? "out_range=tv,format=yuv420p10"
+          : fmt::format("out_range=tv:in_color_matrix={}:out_color_matrix=bt709,format=yuv420p",
+                        get_input_matrix_name(frame));
+  return fmt::format("sws_flags={};buffer=video_size={}x{}:pix_fmt={}:time_base=1/1,{}{}scale={}:{}:{},buffersink",
+                     scaler_flags, frame.width, frame.height, frame.format,
+                     is_interlaced(frame) ? "bwdif=mode=send_frame," : "", reorientation, width_, height_,
+                     color_conversion);
+}
+
+}  // namespace playhead

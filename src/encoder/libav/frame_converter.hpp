@@ -1,0 +1,25 @@
+#pragma once
+
+#include "encoder/libav/frame_filter.hpp"
+
+namespace playhead {
+
+/// Converts decoded frames to upright, progressive 8-bit BT.709 of one size.
+class FrameConverter {
+ public:
+  FrameConverter(int width, int height, Orientation orientation, std::function<void(Frame)> on_output);
+
+  void convert_frame(const AVFrame& frame) { filter_.filter_frame(frame, describe_filters(frame)); }
+  /// Outputs the frames that the filters hold back.
+  void flush() { filter_.flush(); }
+
+ private:
+  std::string describe_filters(const AVFrame& frame) const;
+
+  const int width_;
+  const int height_;
+  const Orientation orientation_;
+  FrameFilter filter_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,101 @@
+#include "encoder/libav/poster.hpp"
+
+#include <numeric>
+
+#include "encoder/libav/codec.hpp"
+#include "encoder/libav/frame_converter.hpp"
+#include "encoder/libav/frame_selector.hpp"
+#include "encoder/libav/settings.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr int maximum_poster_dimension = 640;
+constexpr int jpeg_quantizer = 4;
+/// Black is 16.
+constexpr double minimum_mean_luma = 36;
+
+Frame convert_frame(const AVFrame& frame, int display_width, int display_height, Orientation orientation) {
+  const double scale = std::min(1.0 * maximum_poster_dimension / std::max(display_width, display_height), 1.0);
+  const auto scale_to_even = [scale](int size) { return std::max(static_cast<int>(size * scale) / 2 * 2, 2); };
+  Frame output;
+  FrameConverter converter(scale_to_even(display_width), scale_to_even(display_height), orientation,
+                           [&output](Frame converted) { output = std::move(converted); });
+  converter.convert_frame(frame);
+  converter.flush();
+  return output;
+}
+
+double measure_mean_luma(const AVFrame& frame) {
+  double sum = 0;
+  for (int row = 0; row < frame.height; ++row) {
+    const std::uint8_t* pixels = frame.data[0] + row * frame.linesize[0];
+    sum += std::accumulate(pixels, pixels + frame.width, 0);
+  }
+  return sum / (frame.width * frame.height);
+}
+
+Bytes encode_jpeg(const AVFrame& frame) {
+  const CodecContext encoder = allocate_encoder("mjpeg");
+  encoder->width = frame.width;
+  encoder->height = frame.height;
+  encoder->pix_fmt = AV_PIX_FMT_YUVJ420P;
+  encoder->time_base = {1, 1};
+  open_codec(*encoder, fmt::format("threads=1,qmin={0},qmax={0}", jpeg_quantizer));
+  std::string jpeg;
+  FrameFilter filter([&](Frame converted) {
+    encode_frame(*encoder, converted.get(),
+                 [&jpeg](Packet packet) { jpeg.append(packet->data, packet->data + packet->size); });
+  });
+  filter.filter_frame(frame, fmt::format("sws_flags={};buffer=video_size={}x{}:pix_fmt={}:time_base=1/1,scale="
+                                         "in_color_matrix=bt709:out_color_matrix=bt601,format=yuvj420p,buffersink",
+                                         scaler_flags, frame.width, frame.height, frame.format));
+  filter.flush();
+  return Bytes(std::move(jpeg));
+}
+
+Frame decode_image(std::string_view file, AVCodecID codec) {
+  const CodecContext decoder(avcodec_alloc_context3(avcodec_find_decoder(codec)));
+  open_codec(*decoder, "threads=1,max_pixels=50M");
+  const Packet packet(av_packet_alloc());
+  check_libav_call(av_new_packet(packet.get(), static_cast<int>(file.size())), "allocate a packet");
+  file.copy(reinterpret_cast<char*>(packet->data), file.size());
+  Frame frame(av_frame_alloc());
+  const bool is_decoded =
+      avcodec_send_packet(decoder.get(), packet.get()) >= 0 && avcodec_receive_frame(decoder.get(), frame.get()) >= 0;
+  return is_decoded ? std::move(frame) : nullptr;
+}
+
+}  // namespace
+
+std::optional<Bytes> make_poster_from_image(std::string_view file) {
+  // The JPEG decoder comes last, because it searches the whole file for a start marker.
+  for (const AVCodecID codec : {AV_CODEC_ID_PNG, AV_CODEC_ID_WEBP, AV_CODEC_ID_BMP, AV_CODEC_ID_MJPEG}) {
+    if (const Frame frame = decode_image(file, codec)) {
+      return encode_jpeg(*convert_frame(*frame, frame->width, frame->height, {}));
+    }
+  }
+  return std::nullopt;
+}
+
+Bytes make_poster_from_film(Demuxer& demuxer, const SourceLayout& layout, const FilmInfo& info,
+                            EncodeMonitor& monitor) {
+  const Timeline& timeline = info.timeline;
+  const Rendition& video = info.renditions.front();
+  Frame frame;
+  for (const double fraction : {0.15, 0.3, 0.45}) {
+    const SegmentIndex index = timeline.find_segment(fraction * timeline.get_duration_s());
+    const SegmentContext segment{
+        demuxer, layout, timeline,
+        timeline.get_seek_points().empty() ? index : timeline.find_preceding_seek_point(index)};
+    FrameSelector selector(segment, {DecodingMode::concealing}, nullptr, [&monitor] { monitor.report_progress(0); });
+    frame = convert_frame(selector.select_frame(segment.get_frames().begin), video.width, video.height,
+                          get_orientation(demuxer.get_video_stream()));
+    if (measure_mean_luma(*frame) >= minimum_mean_luma) {
+      break;
+    }
+  }
+  return encode_jpeg(*frame);
+}
+
+}  // namespace playhead

@@ -1,0 +1,160 @@
+#include "encoder/libav/video_decoder.hpp"
+
+#include "encoder/libav/codec.hpp"
+#include "encoder/libav/settings.hpp"
+#include "media/media_limits.hpp"
+
+namespace playhead {
+namespace {
+
+/// Each thread of a draining decoder may return an error before the next frame.
+constexpr int maximum_consecutive_error_count = 4 * codec_thread_count;
+
+/// Whether AVDISCARD_NONREF leaves the other frames unchanged. In HEVC, a higher temporal layer may use such a frame.
+bool has_disposable_frames(const AVCodecParameters& codec) {
+  constexpr int hvcc_layer_count_offset = 21;
+  return codec.codec_id == AV_CODEC_ID_H264 ||
+         (codec.codec_id == AV_CODEC_ID_HEVC && codec.extradata_size > hvcc_layer_count_offset &&
+          (codec.extradata[hvcc_layer_count_offset] >> 3 & 7) == 1);
+}
+
+}  // namespace
+
+VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, std::int64_t first_needed_number,
+                           DecodingMode mode)
+    : layout_(layout),
+      stream_(demuxer.get_video_stream()),
+      has_presentation_times_(demuxer.has_presentation_times()),
+      first_needed_number_(first_needed_number),
+      mode_(mode),
+      context_(allocate_decoder(stream_)) {
+  is_parallel_ = mode == DecodingMode::parallel &&
+                 (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
+  const bool has_disposable = demuxer.has_framed_packets() && has_disposable_frames(*stream_.codecpar);
+  can_skip_frames_ = is_parallel_ && has_disposable;
+  context_->opaque = this;
+  context_->get_buffer2 = allocate_buffer;
+  context_->thread_count = is_parallel_ ? codec_thread_count : 1;
+  context_->thread_type = FF_THREAD_FRAME;
+  context_->max_pixels = maximum_frame_dimension * maximum_frame_dimension;
+  if (is_parallel_) {
+    context_->error_concealment = 0;
+  }
+  if (has_disposable && context_->codec_id == AV_CODEC_ID_H264) {
+    // Takes the reorder depth from the H.264 level instead of learning it from the frames that are not skipped.
+    context_->strict_std_compliance = FF_COMPLIANCE_STRICT;
+  }
+  open_codec(*context_);
+}
+
+void VideoDecoder::decode_packet(const AVPacket& packet) {
+  const Packet numbered_packet(av_packet_clone(&packet));
+  numbered_packet->pts = numbered_packet->dts = get_packet_count();
+  {
+    const std::scoped_lock lock(packets_mutex_);
+    packets_.push_back({packet.pos, packet.pts, packet.dts, packet.size});
+  }
+  context_->skip_frame = choose_skipped_frames(packet);
+  send_packet(numbered_packet.get());
+}
+
+void VideoDecoder::drain() {
+  is_drained_ = true;
+  send_packet(nullptr);
+}
+
+bool VideoDecoder::has_decoded(std::int64_t packet_index, const AVPacket& packet) const {
+  return packets_.at(packet_index) == PacketIdentity{packet.pos, packet.pts, packet.dts, packet.size};
+}
+
+int VideoDecoder::allocate_buffer(AVCodecContext* context, AVFrame* frame, int flags) {
+  const int result = avcodec_default_get_buffer2(context, frame, flags);
+  if (auto& self = *static_cast<VideoDecoder*>(context->opaque); result >= 0) {
+    self.is_parallel_ ? self.mark_buffer(*frame) : self.initialize_buffer(*frame);
+  }
+  return result;
+}
+
+void VideoDecoder::mark_buffer(const AVFrame& frame) {
+  if (frame.pts == 0 && stream_.codecpar->codec_id == AV_CODEC_ID_H264) {
+    // The earlier buffers of the first packet stand in for the frames that precede an open GOP.
+    damage_detector_.forget_buffers();
+  }
+  const std::scoped_lock lock(packets_mutex_);
+  // The leading frames of an open GOP lack their references, and are never shown.
+  const bool is_leading = frame.pts >= 0 && frame.pts < get_packet_count() &&
+                          packets_[frame.pts].pts != AV_NOPTS_VALUE && packets_[frame.pts].pts < packets_.front().pts;
+  damage_detector_.mark_buffer(frame, !is_leading);
+}
+
+/// A pooled buffer holds whichever frame was released last. Some decoders leave the damaged part of a frame as it is.
+void VideoDecoder::initialize_buffer(AVFrame& frame) {
+  for (const AVBufferRef* buffer : frame.buf) {
+    if (buffer) {
+      std::fill_n(buffer->data, buffer->size, 0);
+    }
+  }
+  if (previous_buffer_ && previous_buffer_->width == frame.width && previous_buffer_->height == frame.height) {
+    av_frame_copy(&frame, previous_buffer_.get());
+  }
+  previous_buffer_.reset(av_frame_clone(&frame));
+}
+
+AVDiscard VideoDecoder::choose_skipped_frames(const AVPacket& packet) {
+  if (!can_skip_frames_ || packet.pts == AV_NOPTS_VALUE ||
+      layout_.get_frame_number(to_source_time_s(packet.pts, stream_)) >= first_needed_number_) {
+    return AVDISCARD_DEFAULT;
+  }
+  const bool is_superseded = packet.pts < latest_preroll_pts_;
+  latest_preroll_pts_ = std::max(latest_preroll_pts_, packet.pts);
+  return is_superseded ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
+}
+
+/// As in FFmpeg's own playback, an error costs only the frames that the decoder does not output.
+void VideoDecoder::send_packet(const AVPacket* packet) {
+  // An external decoder has its own buffers, so only its errors show damage.
+  const bool trusts_errors = is_parallel_ && (context_->codec->capabilities & AV_CODEC_CAP_DR1) == 0;
+  has_failed_ |= avcodec_send_packet(context_.get(), packet) < 0 && trusts_errors;
+  for (int error_count = 0; error_count < maximum_consecutive_error_count;) {
+    Frame frame(av_frame_alloc());
+    const int result = avcodec_receive_frame(context_.get(), frame.get());
+    if (result == AVERROR(EAGAIN) || result == AVERROR_EOF) {
+      break;
+    }
+    if (result < 0) {
+      has_failed_ |= trusts_errors;
+      ++error_count;
+    } else {
+      // On one thread the error flags are reliable. A damaged keyframe needs the frame before it for concealment.
+      has_failed_ |= mode_ == DecodingMode::parallel && !is_parallel_ && !is_first_frame_damaged_.has_value() &&
+                     frame->decode_error_flags != 0;
+      const bool is_damaged = damage_detector_.is_damaged(*frame) || has_failed_;
+      is_first_frame_damaged_ = is_first_frame_damaged_.value_or(is_damaged);
+      previous_frame_number_ = find_frame_number(*frame);
+      if (previous_frame_number_) {
+        frames_.push_back({std::move(frame), *previous_frame_number_, is_damaged});
+      }
+      error_count = 0;
+    }
+  }
+}
+
+/// Returns nothing for the frames that precede the first one with a timestamp.
+std::optional<std::int64_t> VideoDecoder::find_frame_number(const AVFrame& frame) {
+  const Interval<std::int64_t> indexes{0, get_packet_count()};
+  std::int64_t timestamp = AV_NOPTS_VALUE;
+  if (has_presentation_times_) {
+    timestamp = indexes.contains(frame.pts) ? packets_[frame.pts].pts : timestamp;
+  } else {
+    // `pkt_dts` is the index of the later packet that made the decoder output this frame.
+    previous_packet_index_ = indexes.contains(frame.pkt_dts) ? std::max(frame.pkt_dts - context_->has_b_frames, 0L)
+                                                             : previous_packet_index_ + 1;
+    timestamp = indexes.contains(previous_packet_index_) ? packets_[previous_packet_index_].dts : timestamp;
+  }
+  if (timestamp != AV_NOPTS_VALUE) {
+    return layout_.get_frame_number(to_source_time_s(timestamp, stream_));
+  }
+  return previous_frame_number_ ? std::optional(*previous_frame_number_ + 1) : std::nullopt;
+}
+
+}  // namespace playhead

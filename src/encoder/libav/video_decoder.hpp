@@ -1,0 +1,86 @@
+#pragma once
+
+#include "encoder/libav/damage_detector.hpp"
+#include "media/container/demuxer.hpp"
+
+namespace playhead {
+
+enum class DecodingMode {
+  /// Uses frame threads if the codec has them. Their concealment would vary with timing, so it flags damage instead.
+  parallel,
+  /// Uses one thread and initialized buffers, so that concealed frames are reproducible.
+  concealing
+};
+
+struct DecodedFrame {
+  Frame picture;
+  /// On the grid of SourceLayout::get_frame_number().
+  std::int64_t number = 0;
+  /// Whether the frame follows damage that was not concealed. It must be decoded again in the other mode.
+  bool is_damaged = false;
+};
+
+/// Decodes the video packets that follow one keyframe.
+class VideoDecoder {
+ public:
+  /// Frames that a later frame before `first_needed_number` supersedes may be skipped.
+  VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, std::int64_t first_needed_number, DecodingMode mode);
+
+  void decode_packet(const AVPacket& packet);
+  /// Outputs the frames that are held back. No packet may follow.
+  void drain();
+
+  /// Whether `packet` equals the one that was decoded at `packet_index`.
+  bool has_decoded(std::int64_t packet_index, const AVPacket& packet) const;
+  /// Returns the offset of the first packet if the first frame is damaged.
+  std::optional<std::int64_t> get_damaged_keyframe_offset() const {
+    return is_first_frame_damaged_ == true && packets_.front().offset >= 0 ? std::optional(packets_.front().offset)
+                                                                           : std::nullopt;
+  }
+  bool is_drained() const { return is_drained_; }
+  std::int64_t get_packet_count() const { return std::ssize(packets_); }
+  /// The frames that the caller has not removed yet, in display order.
+  std::deque<DecodedFrame>& get_frames() { return frames_; }
+
+ private:
+  struct PacketIdentity {
+    std::int64_t offset = 0;
+    std::int64_t pts = 0;
+    std::int64_t dts = 0;
+    int size = 0;
+
+    bool operator==(const PacketIdentity&) const = default;
+  };
+
+  static int allocate_buffer(AVCodecContext* context, AVFrame* frame, int flags);
+  void mark_buffer(const AVFrame& frame);
+  void initialize_buffer(AVFrame& frame);
+  AVDiscard choose_skipped_frames(const AVPacket& packet);
+  void send_packet(const AVPacket* packet);
+  std::optional<std::int64_t> find_frame_number(const AVFrame& frame);
+
+  const SourceLayout& layout_;
+  const AVStream& stream_;
+  const bool has_presentation_times_;
+  const std::int64_t first_needed_number_;
+  const DecodingMode mode_;
+  bool is_parallel_ = false;
+  bool can_skip_frames_ = false;
+  bool has_failed_ = false;
+  bool is_drained_ = false;
+  std::optional<bool> is_first_frame_damaged_;
+  /// The decoder gets a packet's index here in place of both timestamps. Its threads read this under `packets_mutex_`.
+  std::vector<PacketIdentity> packets_;
+  std::mutex packets_mutex_;
+  std::int64_t latest_preroll_pts_ = AV_NOPTS_VALUE;
+  std::optional<std::int64_t> previous_frame_number_;
+  /// Without presentation times, the packet whose decoding time the previous frame got.
+  std::int64_t previous_packet_index_ = -1;
+  std::deque<DecodedFrame> frames_;
+  DamageDetector damage_detector_;
+  Frame previous_buffer_;
+  /// Declared last, so that its threads stop first.
+  CodecContext context_;
+};
+
+}  // namespace playhead

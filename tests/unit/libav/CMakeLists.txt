@@ -1,0 +1,2 @@
+playhead_add_test(libav playhead_libav)
+add_dependencies(libav_test playhead-worker)

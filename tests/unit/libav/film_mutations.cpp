@@ -1,0 +1,118 @@
+#include "unit/libav/film_mutations.hpp"
+
+#include <sstream>
+
+namespace playhead {
+namespace {
+
+/// Returns the little-endian bytes of `values`.
+template <typename Integer>
+std::string pack_integers(std::initializer_list<std::int64_t> values) {
+  const std::vector<Integer> integers(values.begin(), values.end());
+  return {reinterpret_cast<const char*>(integers.data()), integers.size() * sizeof(Integer)};
+}
+
+std::string make_chunk(const std::string& type, const std::string& content) {
+  return type + pack_integers<std::uint32_t>({std::ssize(content)}) + content + std::string(content.size() % 2, '\0');
+}
+
+std::string make_stream_list(const std::string& type, std::int64_t scale, std::int64_t rate, std::int64_t sample_size,
+                             const std::string& format) {
+  const std::string header =
+      type + pack_integers<std::uint32_t>({0, 0, 0, 0, scale, rate, 0, 0, 0, 0, sample_size, 0, 0});
+  return make_chunk("LIST", "strl" + make_chunk("strh", header) + make_chunk("strf", format));
+}
+
+}  // namespace
+
+std::vector<ByteRange> list_packets(const FilmWorkspace& workspace, const std::string& file_name,
+                                    const char* selector) {
+  std::istringstream lines(workspace.run_command(
+      fmt::format("ffprobe -v fatal -select_streams {} -show_entries packet=size,pos -of default=nw=1:nk=1 {}",
+                  selector, file_name)));
+  std::vector<ByteRange> packets;
+  for (std::string size, offset; lines >> size >> offset;) {
+    if (offset != "N/A") {
+      packets.push_back({std::stol(offset), std::stol(offset) + std::stol(size)});
+    }
+  }
+  return packets;
+}
+
+void flip_video_bits(const FilmWorkspace& workspace, const std::string& file_name, int count, std::mt19937& random) {
+  const std::vector<ByteRange> packets = list_packets(workspace, file_name, "v");
+  std::string content = read_file(workspace.get_path(file_name));
+  while (count > 0) {
+    const ByteRange packet = packets.at(packets.size() / 8 + random() % (packets.size() * 3 / 4));
+    if (packet.size() > 150) {
+      const auto offset = static_cast<std::int64_t>(random() % (packet.size() / 2));
+      char& byte = content.at(packet.end - 1 - offset);
+      byte = static_cast<char>(byte ^ (1 << random() % 8));
+      --count;
+    }
+  }
+  write_file(workspace.get_path(file_name), content);
+}
+
+void ByteInterleavedAvi::write_film(const FilmWorkspace& workspace, const std::string& file_name) const {
+  constexpr int frame_rate = 25;
+  constexpr int keyframe_interval = 60;
+  constexpr std::int64_t keyframe_flag = 0x10;
+  const std::string video_options = fmt::format("-c:v mpeg4 -q:v 4 -g {} -sc_threshold 1000000000", keyframe_interval);
+  const std::string video = read_file(workspace.generate_film({"plain.avi", video_options, "-c:a pcm_s16le", "25"}));
+  const std::string audio = workspace.run_command(
+      fmt::format("ffmpeg -v error -i plain.avi -vn -ac 2 -ar {} {} -", sample_rate, audio_options));
+
+  std::string movie = "movi";
+  std::string index;
+  const auto append_chunk = [&](const std::string& type, std::int64_t flags, const std::string& content) {
+    if (!content.empty()) {
+      index += type + pack_integers<std::uint32_t>({flags, std::ssize(movie), std::ssize(content)});
+      movie += make_chunk(type, content);
+    }
+  };
+  std::size_t audio_offset = 0;
+  for (int frame_index = 0; const ByteRange& frame : list_packets(workspace, "plain.avi", "v")) {
+    const auto audio_end =
+        std::min<std::size_t>(std::lround(bytes_per_second * (0.5037 + 1.0 * frame_index / frame_rate)), audio.size());
+    append_chunk("01wb", keyframe_flag, audio.substr(audio_offset, audio_end - audio_offset));
+    append_chunk("00dc", frame_index++ % keyframe_interval == 0 ? keyframe_flag : 0,
+                 video.substr(frame.begin, frame.size()));
+    audio_offset = audio_end;
+  }
+  const std::string bitmap_format =
+      pack_integers<std::uint32_t>({40, 320, 180, 1 | 24 << 16}) + "FMP4" + std::string(20, '\0');
+  const std::string wave_format = pack_integers<std::uint16_t>({format_tag, 2}) +
+                                  pack_integers<std::uint32_t>({sample_rate, bytes_per_second}) +
+                                  pack_integers<std::uint16_t>({block_size, 16, 0});
+  const std::string header =
+      make_chunk("avih", pack_integers<std::uint32_t>({40000, 0, 0, 0x110, 0, 0, 2, 0, 320, 180, 0, 0, 0, 0})) +
+      make_stream_list("vids", 1, frame_rate, 0, bitmap_format) +
+      make_stream_list("auds", block_size, bytes_per_second, block_size, wave_format);
+  write_file(workspace.get_path(file_name),
+             make_chunk("RIFF", "AVI " + make_chunk("LIST", "hdrl" + header) + make_chunk("LIST", movie) +
+                                    make_chunk("idx1", index)));
+}
+
+std::string add_soft_pulldown(std::string elementary_stream) {
+  using namespace std::string_view_literals;
+  // top_field_first and repeat_first_field.
+  constexpr std::array field_flags{0x82, 0x00, 0x02, 0x80};
+  std::size_t picture_count = 0;
+  for (std::size_t offset = 0; (offset = elementary_stream.find("\0\0\1"sv, offset)) != std::string::npos;
+       offset += 3) {
+    auto* code = reinterpret_cast<std::uint8_t*>(&elementary_stream[offset + 3]);
+    if (code[0] == 0xB3) {
+      // frame_rate_code 4 is 29.97.
+      code[4] = (code[4] & 0xF0) | 4;
+    } else if (code[0] == 0xB5 && code[1] >> 4 == 1) {
+      // progressive_sequence.
+      code[2] &= ~0x08;
+    } else if (code[0] == 0xB5 && code[1] >> 4 == 8) {
+      code[4] = (code[4] & ~0x82) | field_flags[picture_count++ % field_flags.size()];
+    }
+  }
+  return elementary_stream;
+}
+
+}  // namespace playhead

@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "media/container/indexer.hpp"
+#include "support/recording_reader.hpp"
+#include "unit/libav/test_film.hpp"
+
+namespace playhead {
+namespace {
+
+/// These films are larger than what indexing reads at their ends, so it has to search.
+class LongFilmTest : public testing::Test {
+ protected:
+  static constexpr int frame_rate = 8;
+  static constexpr int duration_s = 120;
+
+  /// Writes a.mkv, of about 30 MB.
+  LongFilmTest() {
+    workspace.generate_film({"a.mkv", "-c:v mpeg4 -q:v 2 -g 16 -sc_threshold 1000000000", "-c:a mp2",
+                             std::to_string(frame_rate), "noise=c0s=12:c0f=t", duration_s});
+  }
+
+  /// Expects the segment at `time_s` to begin with the right frame, and to have the tone of that time or silence.
+  /// Returns the size of the source that it took.
+  std::int64_t expect_segment(IndexedFilm& film, int time_s, bool has_sound = true) const {
+    SCOPED_TRACE(time_s);
+    const Timeline& timeline = film.media.info.timeline;
+    const SegmentIndex index = timeline.find_segment(time_s + 0.1);
+    RecordingReader reader(film.source);
+    const RenditionBytes segment = film.encode_segment(*film.backend->open_film(film.media, reader), index.value);
+    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0),
+              timeline.get_first_frame(index));
+
+    // The tone's frequency tells its time, to 0.02 s per zero crossing in this second.
+    const std::vector<float> samples = workspace.decode_samples(film.join_segments({segment}, audio_rendition));
+    int crossing_count = 0;
+    for (std::size_t offset = 24000; offset < 72000; ++offset) {
+      crossing_count += samples.at(offset) < 0 && samples.at(offset + 1) >= 0 ? 1 : 0;
+    }
+    EXPECT_NEAR(crossing_count, has_sound ? 300 + 60 * (timeline.get_segment_start_s(index) + 1) : 0, 9);
+    return count_bytes(reader.requested_bytes);
+  }
+
+  /// Returns the fraction of the file that indexing reads.
+  static double measure_indexing_share(IndexedFilm& film) {
+    RecordingReader reader(film.source);
+    build_media_index(reader);
+    return static_cast<double>(count_bytes(reader.requested_bytes)) / static_cast<double>(reader.get_size());
+  }
+
+  FilmWorkspace workspace;
+};
+
+TEST_F(LongFilmTest, JoinedPartsAreFoundWithoutReadingThemAll) {
+  // The timestamps restart, go back by a part's length, and jump ahead.
+  workspace.run_command(
+      "ffmpeg -v error -i a.mkv -c copy -f segment -segment_frames 304,368,640 -reset_timestamps 1 part%d.mkv && "
+      "for part in '0 100' '1 0' '2 0' '3 5000'; do set -- $part; "
+      "ffmpeg -v error -i part$1.mkv -c copy -bsf:v dump_extra -output_ts_offset $2 -f mpegts - >> film; done");
+  IndexedFilm film(workspace.get_path("film"));
+  EXPECT_EQ(film.media.info.timeline.frame_count, duration_s * frame_rate);
+  EXPECT_LT(measure_indexing_share(film), 0.3);
+  for (const int time_s : {36, 38, 44, 46, 80, 118}) {
+    EXPECT_LT(expect_segment(film, time_s), film.source.get_size() / 8);
+  }
+}
+
+TEST_F(LongFilmTest, AudioThatIsStoredApartFromTheVideoPlays) {
+  for (const char* format : {"mpegts -bsf:v dump_extra", "matroska"}) {
+    SCOPED_TRACE(format);
+    workspace.run_command(fmt::format(
+        "ffmpeg -v error -y -i a.mkv -c copy -max_interleave_delta 0 -audio_preload 60000000 -f {} film", format));
+    IndexedFilm film(workspace.get_path("film"));
+    for (const int time_s : {2, 50, 70, 116}) {
+      expect_segment(film, time_s);
+    }
+  }
+  IndexedFilm matroska(workspace.get_path("film"));
+  EXPECT_LT(expect_segment(matroska, 100), matroska.source.get_size() / 4);
+}
+
+TEST_F(LongFilmTest, ASeekOutsideAShortAudioTrackDoesNotSearchForIt) {
+  workspace.run_command("ffmpeg -v error -i a.mkv -c:v copy -c:a mp2 -af atrim=50:70 -max_interleave_delta 0 film.mkv");
+  IndexedFilm film(workspace.get_path("film.mkv"));
+  for (const int time_s : {10, 46, 50, 68, 72, 110}) {
+    EXPECT_LT(expect_segment(film, time_s, time_s >= 50 && time_s < 70), film.source.get_size() / 15);
+  }
+}
+
+TEST_F(LongFilmTest, AFileWithoutAnIndexIsReadOnceAndThenSought) {
+  workspace.run_command(
+      "ffmpeg -v error -i a.mkv -c copy a.avi -c:v flv1 -q:v 2 -g 16 -c:a aac film.flv && "
+      "head -c $(grep -abo idx1 a.avi | tail -1 | cut -d: -f1) a.avi > film.avi");
+  for (const char* file_name : {"film.avi", "film.flv"}) {
+    SCOPED_TRACE(file_name);
+    IndexedFilm film(workspace.get_path(file_name));
+    EXPECT_LT(expect_segment(film, 100), film.source.get_size() / 8);
+  }
+}
+
+TEST_F(LongFilmTest, AFormatThatFfmpegCanSeekInIsNotReadWhole) {
+  workspace.run_command("ffmpeg -v error -i a.mkv -c copy film.asf -c copy film.nut");
+  for (const char* file_name : {"film.asf", "film.nut"}) {
+    SCOPED_TRACE(file_name);
+    IndexedFilm film(workspace.get_path(file_name));
+    EXPECT_LT(measure_indexing_share(film), 0.2);
+    EXPECT_LT(expect_segment(film, 100), film.source.get_size() / 8);
+  }
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "unit/libav/test_film.hpp"
+
+namespace playhead {
+
+/// What may differ between Playhead's output and FFmpeg's decode of a generated film from its start.
+struct DecodeTolerance {
+  /// The frames that FFmpeg shows and the output lacks.
+  int missing_frame_count = 0;
+  /// The output frames that repeat the previous one, beyond those that FFmpeg repeats at a constant rate.
+  int repeated_frame_count = 1;
+  /// The blocks of 50 ms in which FFmpeg has sound that the output lacks.
+  int missing_block_count = 0;
+  /// How far from FFmpeg's time a frame or a sound may be.
+  double time_error_s = 0.09;
+};
+
+/// Expects the picture and the sound of the file `file_name` to be FFmpeg's, and each segment to be the same after a
+/// seek as in playback.
+void expect_straight_decode(const FilmWorkspace& workspace, const std::string& file_name,
+                            DecodeTolerance tolerance = {});
+
+}  // namespace playhead

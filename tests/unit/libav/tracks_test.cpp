@@ -1,0 +1,95 @@
+#include <gmock/gmock.h>
+
+#include "unit/libav/test_film.hpp"
+
+namespace playhead {
+namespace {
+
+float find_peak(const std::vector<float>& samples, double begin_s, double end_s) {
+  return *std::max_element(&samples.at(std::lround(begin_s * 48000)), &samples.at(std::lround(end_s * 48000)));
+}
+
+TEST(TracksTest, ListsAudioTracksAndChapters) {
+  const FilmWorkspace workspace;
+  write_file(workspace.get_path("chapters.txt"),
+             ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/10\nSTART=0\nEND=25\ntitle=Opening \xFF<b>\n"
+             "[CHAPTER]\nTIMEBASE=1/10\nSTART=25\nEND=40\ntitle=終\n");
+  IndexedFilm film(workspace.generate_film(
+      {.audio_options = "-map 0 -map 1 -map 2 -c:a flac -metadata:s:a:1 language=fra -metadata:s:a:1 title=Silence "
+                        "-disposition:a:0 0 -disposition:a:1 default",
+       .duration_s = 4,
+       .extra_inputs = "-f lavfi -i anullsrc=d=4 -i chapters.txt"}));
+
+  const FilmInfo& info = film.media.info;
+  EXPECT_EQ(Json(info.chapters), Json(std::vector<Chapter>{{0, "Opening <b>"}, {2.5, "終"}}));
+  ASSERT_EQ(info.renditions.size(), 4);
+  EXPECT_FALSE(info.renditions[2].is_default);
+  const Rendition& second = info.renditions[3];
+  EXPECT_EQ(std::tie(second.id.value, second.language, second.name, second.is_default),
+            std::tuple("audio-1", "fra", "Silence", true));
+  const auto segments = film.play_through();
+  EXPECT_GT(find_peak(workspace.decode_samples(film.join_segments(segments, audio_rendition)), 0, 3.9), 0.3);
+  EXPECT_LT(find_peak(workspace.decode_samples(film.join_segments(segments, second.id)), 0, 3.9), 0.001);
+}
+
+TEST(TracksTest, TheDefaultAudioIsTheMainTrack) {
+  const FilmWorkspace workspace;
+  for (const char* first_track : {"-disposition:a:0 default+comment", "-disposition:a:0 default+visual_impaired",
+                                  "-disposition:a:0 default -metadata:s:a:0 title='Director Commentary'"}) {
+    const IndexedFilm film(workspace.generate_film(
+        {.audio_options = fmt::format("-map 0 -map 1 -map 1 -c:a ac3 -disposition:a:1 0 {}", first_track),
+         .duration_s = 1}));
+    EXPECT_FALSE(film.media.info.find_rendition(audio_rendition)->is_default) << first_track;
+    EXPECT_TRUE(film.media.info.find_rendition(RenditionId("audio-1"))->is_default) << first_track;
+  }
+}
+
+TEST(AudioTest, TheDownmixKeepsTheLevelOfDialogueAndDoesNotClip) {
+  const FilmWorkspace workspace;
+  const auto decode_left_channel = [&](const std::string& channels) {
+    IndexedFilm film(workspace.generate_film(
+        {.audio_options = fmt::format("-c:a flac -af 'pan=7.1|{}'", channels), .duration_s = 5}));
+    write_file(workspace.get_path("audio.mp4"), film.join_segments(film.play_through_and_seek(), audio_rendition));
+    return workspace.decode_source_samples("audio.mp4", "pan=mono|c0=c0");
+  };
+  // The centre goes to both sides at half its power.
+  EXPECT_NEAR(find_peak(decode_left_channel("FC=c0"), 1, 4), 0.4 * std::sqrt(0.5), 0.01);
+  // These add up to 2.5 times full scale.
+  const std::vector<float> loud = decode_left_channel("FL=2*c0|FC=2*c0|SL=2*c0|BL=2*c0");
+  EXPECT_THAT(find_peak(loud, 0, 4.9), testing::AllOf(testing::Gt(0.7), testing::Lt(1)));
+  // The AAC encoder's rate control takes 0.3 s to settle after the silence before the film.
+  for (std::size_t index = 15000; index + 6000 < loud.size(); ++index) {
+    ASSERT_NEAR(loud[index], 0.8 * compute_tone(static_cast<double>(index) / 48000), 0.08) << index;
+  }
+}
+
+TEST(AudioTest, GapsBecomeSilenceAtTheirOwnTimes) {
+  const FilmWorkspace workspace;
+  IndexedFilm film(workspace.generate_film(
+      {.audio_options = "-c:a pcm_s16le -af \"aselect='between(t,2.5,3)+between(t,3.5,6.5)'\""}));
+  const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
+
+  for (const auto& [begin_s, end_s] : {std::pair(0.0, 2.45), {3.07, 3.45}, {6.57, 9}}) {
+    EXPECT_LT(find_peak(samples, begin_s, end_s), 0.01) << begin_s;
+  }
+  for (const double time_s : {2.53, 2.97, 3.53, 6.47}) {
+    EXPECT_GT(find_peak(samples, time_s, time_s + 0.01), 0.3) << time_s;
+  }
+}
+
+TEST(AudioTest, ImpreciseTimestampsCauseNoClick) {
+  const FilmWorkspace workspace;
+  for (const char* options : {"-c:a libvorbis -q:a 8", "-c:a pcm_s16le -af asetpts=PTS*1.001"}) {
+    IndexedFilm film(workspace.generate_film({.audio_options = options}));
+    const std::vector<float> samples =
+        workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
+    for (std::size_t index = 6000; index + 6000 < samples.size(); ++index) {
+      // The second difference of the tone itself is below 0.007.
+      ASSERT_LT(std::abs(samples[index - 1] - 2 * samples[index] + samples[index + 1]), 0.015)
+          << options << " at " << index;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace playhead
