@@ -7,6 +7,7 @@
 
 #include "core/bytes.hpp"
 #include "core/error.hpp"
+#include "core/event_loop.hpp"
 
 namespace playhead {
 
@@ -26,10 +27,23 @@ struct HttpRequest {
   std::string remote_address;
 };
 
+/// A response body that is produced while it is sent, so that a slow client holds only one part of it in memory.
+struct BodyStream {
+  /// Returns when the kernel has taken `part`. Throws if the client has disconnected or reads nothing for
+  /// `http.idle_timeout_s`.
+  using Writer = std::function<Task<>(Bytes part)>;
+
+  std::int64_t size = 0;
+  /// Runs on the loop, except for a HEAD request. The connection is reset unless it writes exactly `size` bytes.
+  std::function<Task<>(Writer)> write_parts;
+};
+
 struct HttpResponse {
   int status = 200;
   HttpHeaders headers;
   Bytes body;
+  /// At a server, replaces `body`.
+  std::optional<BodyStream> stream;
 };
 
 HttpResponse make_json_response(const Json& body, int status = 200);

@@ -1,9 +1,12 @@
 #include "net/http/http_connection.hpp"
 
+#include <sstream>
+
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/span_body.hpp>
@@ -11,6 +14,8 @@
 #include <boost/beast/websocket/rfc6455.hpp>
 #include <netinet/tcp.h>
 
+#include "core/future.hpp"
+#include "core/log.hpp"
 #include "core/scope_exit.hpp"
 #include "net/socket_io.hpp"
 
@@ -45,6 +50,16 @@ Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpReques
 
 Task<std::uint64_t> get_body_limit(const HttpServerState& server, HttpRequest request) {
   co_return server.handlers.allows_upload(request) ? server.options.max_upload_bytes : server.options.max_body_bytes;
+}
+
+ResponseMessage make_message(const HttpResponse& response, bool is_persistent) {
+  ResponseMessage message(static_cast<http::status>(response.status), 11);
+  set_headers(message, response.headers);
+  message.keep_alive(is_persistent);
+  if (message.result() != http::status::no_content && message.result() != http::status::not_modified) {
+    message.content_length(response.stream ? response.stream->size : std::ssize(response.body));
+  }
+  return message;
 }
 
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
@@ -121,20 +136,86 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       if (beast::websocket::is_upgrade(parser.get())) {
         upgraded_socket.emplace(check_system_call(::fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), "fcntl"));
       }
-      const HttpResponse response = co_await run_on_loop(call_request_handler(
-          server_->handlers, std::move(request), std::move(upgraded_socket), disconnected_.get_token()));
-      if (response.status == switching_protocols_status) {
+      const std::optional<HttpResponse> response = co_await run_on_loop(
+          answer_request(call_request_handler(server_->handlers, std::move(request), std::move(upgraded_socket),
+                                              disconnected_.get_token()),
+                         parser.keep_alive(), is_head));
+      if (response && response->status == switching_protocols_status) {
         // Closing alone would leave the socket in this thread's epoll set, because its duplicate keeps it open.
         const FileDescriptor released(socket_.release());
         co_return;
       }
       is_persistent = parser.keep_alive() && !server_->is_stopping;
-      server_->connections.set_response_size(handle_, response.body.size());
-      is_sending_ = true;
-      co_await write_response(response, is_persistent, is_head);
-      is_sending_ = false;
-      server_->connections.set_response_size(handle_, 0);
+      if (response) {
+        set_sending_size(response->body.size());
+        co_await write_response(*response, is_persistent, is_head);
+        set_sending_size(0);
+      } else if (unstreamed_size_ != 0) {
+        is_sending_ = true;
+        make_closer()();
+        co_return;
+      }
     }
+  }
+
+  /// Runs on the loop. Returns nullopt for a streamed response, which it sends itself: the stream refers to the loop's
+  /// components, so it must not outlive a shutdown on this connection's thread.
+  Task<std::optional<HttpResponse>> answer_request(Task<HttpResponse> handler, bool is_persistent, bool is_head) {
+    HttpResponse response = co_await std::move(handler);
+    if (!response.stream) {
+      co_return response;
+    }
+    unstreamed_size_ = -1;
+    try {
+      Bytes header((std::ostringstream() << make_message(response, is_persistent).base()).str());
+      unstreamed_size_ = std::ssize(header) + (is_head ? 0 : response.stream->size);
+      co_await stream_part(std::move(header));
+      if (!is_head) {
+        co_await response.stream->write_parts(std::bind_front(&HttpConnection::stream_part, this));
+      }
+    } catch (const std::exception& exception) {
+      log_debug("response_aborted", {{"reason", exception.what()}});
+    }
+    co_return std::nullopt;
+  }
+
+  /// Runs on the loop.
+  Task<> stream_part(Bytes part) {
+    if (std::ssize(part) > unstreamed_size_) {
+      throw std::logic_error("the parts of a streamed body exceed its size");
+    }
+    EventLoop& loop = server_->loop;
+    const Future<bool> is_written(loop);
+    asio::co_spawn(executor_, write_part(shared_from_this(), part),
+                   [&loop, is_written](const std::exception_ptr& failure) {
+                     loop.post([is_written, failure] { is_written.set_value(!failure); });
+                   });
+    if (!co_await is_written.get()) {
+      throw Error(ErrorCode::cancelled, "the client has disconnected");
+    }
+    unstreamed_size_ -= std::ssize(part);
+  }
+
+  static Task<> write_part(std::shared_ptr<HttpConnection> self, Bytes part) {
+    // A paused player stops reading, and resumes on the same connection.
+    self->set_timeout(self->get_options().idle_timeout, part.size());
+    self->set_waiting_for_client(true);
+    self->set_sending_size(part.size());
+    co_await asio::async_write(self->socket_, asio::buffer(part.data(), part.size()), asio::use_awaitable);
+    self->set_sending_size(0);
+    self->set_waiting_for_client(false);
+  }
+
+  void set_sending_size(std::size_t size) {
+    is_sending_ = size > 0;
+    server_->connections.set_response_size(handle_, size);
+  }
+
+  void set_waiting_for_client(bool is_waiting) {
+    if (!is_waiting) {
+      timer_.cancel();
+    }
+    server_->connections.set_waiting_for_client(handle_, is_waiting);
   }
 
   Task<HttpRequest> read_request(RequestParser& parser) {
@@ -185,23 +266,22 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   /// Runs `task`, which must not throw, on the loop, and resumes on this connection's thread with its result.
   template <typename T>
   Task<T> run_on_loop(Task<T> task) {
-    server_->connections.set_waiting_for_client(handle_, false);
+    set_waiting_for_client(false);
     watch_for_disconnect();
     const auto result = std::make_shared<T>();
-    timer_.expires_at(no_deadline);
     server_->loop.spawn(deliver_result(std::move(task), result, shared_from_this()));
     boost::system::error_code cancellation;
-    co_await timer_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
+    co_await result_signal_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
     socket_.cancel();
-    server_->connections.set_waiting_for_client(handle_, true);
+    set_waiting_for_client(true);
     co_return std::move(*result);
   }
 
   template <typename T>
   static Task<> deliver_result(Task<T> task, std::shared_ptr<T> result, std::shared_ptr<HttpConnection> self) {
     *result = co_await std::move(task);
-    const auto executor = self->timer_.get_executor();
-    asio::post(executor, [connection = std::move(self)] { connection->timer_.cancel(); });
+    const auto executor = self->executor_;
+    asio::post(executor, [connection = std::move(self)] { connection->result_signal_.cancel(); });
   }
 
   /// Requests `disconnected_` if the client closes its side before the pending operations are cancelled.
@@ -216,12 +296,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   Task<> write_response(HttpResponse response, bool is_persistent, bool is_head) {
     set_timeout(get_options().client_timeout, response.body.size());
-    ResponseMessage message(static_cast<http::status>(response.status), 11);
-    set_headers(message, response.headers);
-    message.keep_alive(is_persistent);
-    if (message.result() != http::status::no_content && message.result() != http::status::not_modified) {
-      message.content_length(response.body.size());
-    }
+    ResponseMessage message = make_message(response, is_persistent);
     message.body() = {response.body.data(), is_head ? 0 : response.body.size()};
     co_await http::async_write(socket_, message, asio::use_awaitable);
   }
@@ -237,11 +312,16 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   std::shared_ptr<HttpServerState> server_;
   Socket socket_;
-  asio::steady_timer timer_{socket_.get_executor()};
+  const Socket::executor_type executor_ = socket_.get_executor();
+  asio::steady_timer timer_{executor_};
+  /// Cancelled when a task of run_on_loop() has ended.
+  asio::steady_timer result_signal_{executor_, no_deadline};
   beast::flat_buffer buffer_{static_cast<std::size_t>(2 * get_options().max_header_bytes)};
   ConnectionTable::Handle handle_;
   std::stop_source disconnected_;
   bool is_sending_ = false;
+  /// What the last streamed response has left unsent, or -1 if its header is invalid.
+  std::int64_t unstreamed_size_ = 0;
   char peeked_byte_ = 0;
 };
 

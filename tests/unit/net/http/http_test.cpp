@@ -30,7 +30,16 @@ class HttpTest : public testing::TestWithParam<int> {
       hold_began.set_value();
       co_await loop.sleep_for(1h, disconnected);
     }
+    if (request.target == "/stream") {
+      co_return HttpResponse{.stream = BodyStream{streamed_size, std::bind_front(&HttpTest::write_parts, this)}};
+    }
     co_return HttpResponse{.body = request.target == "/large" ? large_body : Bytes(request.body)};
+  }
+
+  Task<> write_parts(BodyStream::Writer write_part) const {
+    for (std::size_t offset = 0; offset < large_body.size(); offset += 1'000'000) {
+      co_await write_part(large_body.slice(offset, 1'000'000));
+    }
   }
 
   Task<HttpResponse> post(const std::string& path, std::size_t body_size = 0, std::stop_token stop = {}) {
@@ -56,6 +65,7 @@ class HttpTest : public testing::TestWithParam<int> {
   Future<> hold_began{loop};
   Future<> hold_ended{loop};
   Bytes large_body;
+  std::int64_t streamed_size = 0;
 };
 
 TEST_P(HttpTest, RefusesConnectionsUntilItIsStarted) {
@@ -94,6 +104,21 @@ TEST_P(HttpTest, LimitsBodiesAndUploads) {
 TEST_P(HttpTest, SendsABodyLargerThanTheSocketBuffer) {
   large_body = Bytes(generate_random_bytes(9'000'000));
   EXPECT_TRUE(run_until_complete(loop, post("/large")).body == large_body);
+}
+
+TEST_P(HttpTest, StreamsABodyAndKeepsTheConnection) {
+  large_body = Bytes(generate_random_bytes(9'500'000));
+  streamed_size = std::ssize(large_body);
+  EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
+  EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
+}
+
+TEST_P(HttpTest, FailsAStreamWhosePartsDifferFromItsSize) {
+  large_body = Bytes(generate_random_bytes(1'500'000));
+  for (const std::int64_t size : {1'499'999, 1'500'001}) {
+    streamed_size = size;
+    EXPECT_THAT([&] { get_status("/stream", 0); }, throws_error(ErrorCode::host_unreachable));
+  }
 }
 
 TEST_P(HttpTest, ReleasesAHeldRequestWhenItsClientDisconnects) {

@@ -28,7 +28,18 @@ class SlowReaderTest : public testing::Test {
     loop.shut_down();
   }
 
-  Task<HttpResponse> make_response() const { co_return HttpResponse{.body = body}; }
+  Task<HttpResponse> make_response() {
+    co_return is_streaming
+        ? HttpResponse{.stream = BodyStream{1000 * body_size, std::bind_front(&SlowReaderTest::write_parts, this)}}
+        : HttpResponse{.body = body};
+  }
+
+  Task<> write_parts(BodyStream::Writer write_part) {
+    const ScopeExit on_exit([this] { stream_ended.set_value(); });
+    for (; written_part_count < 1000; ++written_part_count) {
+      co_await write_part(body);
+    }
+  }
 
   /// Returns a client that has received the start of its response and reads none of it.
   asio::ip::tcp::socket connect_slow_reader() {
@@ -65,11 +76,24 @@ class SlowReaderTest : public testing::Test {
   EventLoop loop;
   HttpServer server{loop, {"127.0.0.1", 0}, {.thread_count = 0, .max_unsent_response_bytes = 2 * body_size}};
   Bytes body{std::string(body_size, 'x')};
+  bool is_streaming = false;
+  int written_part_count = 0;
+  Future<> stream_ended{loop};
 };
 
 TEST_F(SlowReaderTest, KernelQueuesOnlyASmallPartOfTheResponse) {
   const asio::ip::tcp::socket reader = connect_slow_reader();
   EXPECT_THAT(count_queued_socket_bytes(), testing::AllOf(testing::Gt(0), testing::Lt(256 * 1024)));
+}
+
+TEST_F(SlowReaderTest, StreamWaitsForItsReaderAndEndsWhenItDisconnects) {
+  is_streaming = true;
+  asio::ip::tcp::socket reader = connect_slow_reader();
+  run_until_complete(loop, loop.sleep_for(50ms));
+  EXPECT_FALSE(stream_ended.is_ready());
+  reader.close();
+  run_until_complete(loop, stream_ended.get(loop.now() + 1min));
+  EXPECT_EQ(written_part_count, 0);
 }
 
 TEST_F(SlowReaderTest, NewResponseReplacesOnlyTheOldestAtTheLimit) {
