@@ -174,11 +174,6 @@ void check_options(const SwarmOptions& options) {
       throw Error(ErrorCode::bad_request, fmt::format(R"(swarm.dht_bootstrap_nodes: "{}" is no HOST:PORT)", node));
     }
   }
-  if (options.scheduler != SwarmOptions().scheduler) {
-    log_warning("setting_ignored", {{"message",
-                                     "swarm.scheduler has no effect, and can be removed: the only scheduler "
-                                     "also fetches from web seeds"}});
-  }
 }
 
 }  // namespace

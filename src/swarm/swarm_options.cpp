@@ -10,10 +10,6 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
       {"swarm.allowed_networks", &options.allowed_networks,
        "The private or local addresses and networks, such as \"192.168.1.0/24\", in which peers, trackers, "
        "web seeds and DHT nodes may be. Otherwise only public addresses are contacted."});
-  settings.push_back({.key = "swarm.scheduler",
-                      .target = &options.scheduler,
-                      .description = "Has no effect: there is one scheduler, and it also fetches from web seeds.",
-                      .choices = {"earliest-finish", "piece-deadlines"}});
   settings.push_back({"swarm.listen_port", &options.listen_port,
                       "The TCP and UDP port for peers, the DHT and UDP trackers, on all addresses; 0 takes a free one.",
                       0, 65535});

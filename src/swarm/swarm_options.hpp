@@ -7,8 +7,6 @@ namespace playhead {
 struct SwarmOptions {
   bool loopback_only = false;
   std::vector<std::string> allowed_networks;
-  /// Has no effect. Configuration files may still name it.
-  std::string scheduler = "earliest-finish";
   std::int64_t listen_port = 0;
   /// Hides the protocol from the network. It is off because it excludes peers without encryption and adds two round
   /// trips to each connection; turn it on where a network throttles BitTorrent. See journal/swarm-connections.md.
