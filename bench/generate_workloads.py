@@ -321,6 +321,28 @@ def make_evening_release(rng: random.Random, host_count: int) -> Json:
     return add_seek_tolerance(use_source_rendition(rng, workload))
 
 
+def make_evening_library(rng: random.Random, host_count: int, viewers_per_host: int = VIEWERS_PER_HOST) -> Json:
+    """An ordinary evening: the library holds every film, and the players skip and fall back as the shipped one does."""
+    workload = make_evening_release(rng, host_count * viewers_per_host // VIEWERS_PER_HOST)
+    workload["hosts"]["count"] = host_count
+    for film in workload["films"]:
+        film["is_kept"] = True
+    for viewer in workload["viewers"]:
+        viewer["accepts_lower_rendition"] = True
+        for action in viewer["actions"]:
+            if action["type"] == "skip":
+                action["tolerance_s"] = abs(action["offset_s"]) / 2
+    return workload
+
+
+def make_evening_loss(rng: random.Random, host_count: int) -> Json:
+    """The same evening, in which a tenth of the hosts die at once and never return."""
+    workload = make_evening_library(rng, host_count)
+    hosts = rng.sample(range(host_count), max(1, host_count // 10))
+    workload["faults"] = [make_action(120, "kill_host", host=host) for host in hosts]
+    return workload
+
+
 def make_evening_faults(rng: random.Random, host_count: int) -> Json:
     """The evening peak with host, disk and swarm faults, and corrupt peers in one unsaved film's swarm."""
     workload = make_evening_peak(rng, host_count)
@@ -366,6 +388,10 @@ def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json
         "evening-cold": partial(make_evening_cold, host_count=host_count),
         "evening-cold-source": lambda rng: use_source_rendition(rng, make_evening_cold(rng, host_count)),
         "evening-release": partial(make_evening_release, host_count=host_count),
+        "evening-library": partial(make_evening_library, host_count=host_count),
+        "evening-dense": partial(make_evening_library, host_count=host_count, viewers_per_host=45),
+        "evening-overload": partial(make_evening_library, host_count=host_count, viewers_per_host=90),
+        "evening-loss": partial(make_evening_loss, host_count=host_count),
         "evening-faults": partial(make_evening_faults, host_count=host_count),
     }
 

@@ -16,7 +16,6 @@ constexpr std::size_t max_concurrent_index_count = 32;
 /// Hosts outlive the workload by this much, so that no viewer of another part sees them end.
 constexpr Duration shutdown_delay = 500ms;
 constexpr Duration progress_interval = 20s;
-constexpr const char* source_replicas_setting = "source.fetch_without_viewers=false";
 
 FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload& workload) {
   FleetOptions fleet = options.fleet;
@@ -24,9 +23,10 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   fleet.log_directory = options.output_directory / "logs";
   fleet.allows_partitions = std::ranges::count(workload.faults, FaultType::partition, &Fault::type) > 0;
   fleet.settings.insert(fleet.settings.begin(), {"log_level=debug", "encoder.backend=simulated"});
-  // No host may stay in the swarm of a film without viewers, or fetch from it.
-  fleet.optional_settings = {"swarm.linger_s=0",
-                             workload.has_presaved_source ? source_replicas_setting : "source.keep=false"};
+  if (!std::ranges::all_of(workload.films, &FilmSpec::is_kept)) {
+    // The swarms must be cold at the start: no host may stay in that of a film without viewers, or fetch from it.
+    fleet.optional_settings = {"swarm.linger_s=0", "source.fetch_without_viewers=false"};
+  }
   if (options.scale) {
     fleet.settings.insert(fleet.settings.begin(),
                           {"encoder.simulated_cost=sleep", "encoder.prestart_workers=false", "http.thread_count=0",
@@ -41,7 +41,8 @@ std::filesystem::path find_reference_binary(const FleetOptions& options) {
                                                                    : std::filesystem::absolute(options.playhead_binary);
 }
 
-/// Counts the presaved segments and source, what the swarms can send and what the encoders can make during the run.
+/// Counts the presaved segments and source, what the swarms can send (which also bounds a kept film's source) and what
+/// the encoders can make during the run.
 double estimate_disk_bytes(const Workload& workload, const Scale& scale) {
   const auto get_output_rate = [&](const RenditionId& rendition) {
     return static_cast<double>(get_rendition_cost(rendition).output_bits_per_second) / 8 /
@@ -176,6 +177,7 @@ class Benchmark {
       const FilmId id = co_await fleet_.get_admin_client().add_film(url, swarms_.make_metainfo(swarm));
       recorder_.record_event("film_ready", {{"film", id}, {"index_s", loop_.now() - start_time}});
     }
+    swarms_.set_online(swarm, !workload_.films[film_index].is_kept);
   }
 
   Task<TimePoint> wait_for_start() {
@@ -296,8 +298,7 @@ class Benchmark {
   std::vector<const FleetHost*> local_hosts_ = fleet_.list_local_hosts();
   std::filesystem::path recorder_path_ = options_.output_directory / "logs" / "simulator.log";
   Recorder recorder_{recorder_path_};
-  Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, fleet_.has_setting(source_replicas_setting),
-                     recorder_};
+  Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, recorder_};
   FilmLibrary films_{workload_, split_, {scale_.byte_divisor, reference_binary_}, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};

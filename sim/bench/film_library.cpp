@@ -1,6 +1,9 @@
 #include "sim/bench/film_library.hpp"
 
+#include <ranges>
+
 #include "sim/history/descriptions.hpp"
+#include "sim/workload/reachable_ranges.hpp"
 #include "swarm/torrent_description.hpp"
 
 namespace playhead::sim {
@@ -28,16 +31,6 @@ std::size_t find_busiest_film(const Workload& workload) {
   return std::ranges::max_element(loads) - loads.begin();
 }
 
-ByteSet list_presaved_source(const ViewedFilm& film, const ReferenceFilm& reference) {
-  ByteSet bytes;
-  for (const auto& [rendition, segments] : film.presaved) {
-    for (const SegmentRange range : segments) {
-      bytes.insert(reference.get_source_range(range));
-    }
-  }
-  return bytes;
-}
-
 }  // namespace
 
 FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, ReferenceOptions reference_options,
@@ -50,18 +43,45 @@ FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, Reference
       films_(workload.films.size()),
       viewed_films_(workload.films.size()),
       swarms_(split.is_host_part() ? SwarmNetworkOptions{.thread_count = 0} : make_swarm_options(split)) {
-  std::vector<std::size_t> viewer_counts(films_.size());
   for (const ViewerSpec& viewer : workload.viewers) {
-    if (split.runs_viewer(viewer.film_index, viewer_counts[viewer.film_index]++)) {
+    if (split.runs_viewer(viewer.film_index, films_[viewer.film_index].viewers.size())) {
       local_viewers_.push_back(&viewer);
       films_[viewer.film_index].has_local_viewer = true;
     }
+    films_[viewer.film_index].viewers.push_back(&viewer);
   }
 }
 
 bool FilmLibrary::needs_film(std::size_t film_index) const {
+  const FilmSpec& spec = workload_.films[film_index];
   return split_.runs_swarm(film_index) || films_[film_index].has_local_viewer || film_index == busiest_film_index_ ||
-         (split_.is_host_part() && !workload_.films[film_index].presaved.empty());
+         (split_.is_host_part() && (spec.is_kept || !spec.presaved.empty()));
+}
+
+ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceFilm& reference) const {
+  const ViewedFilm& film = viewed_films_[film_index];
+  ByteSet bytes;
+  if (workload_.has_presaved_source) {
+    for (const SegmentRange range : film.presaved | std::views::values | std::views::join) {
+      bytes.insert(reference.get_source_range(range));
+    }
+  }
+  if (!workload_.films[film_index].is_kept) {
+    return bytes;
+  }
+  const bool can_lose_segments = !workload_.faults.empty() || workload_.hosts.store_quota_bytes;
+  for (const ViewerSpec* viewer : films_[film_index].viewers) {
+    for (const auto& [rendition, range_s] : list_reachable_ranges(*viewer, workload_.duration_s)) {
+      const SegmentRange segments{film.timeline.find_segment(range_s.begin),
+                                  film.timeline.find_segment(range_s.end) + 1};
+      const bool skips_presaved = !can_lose_segments && film.presaved.contains(rendition);
+      for (const SegmentRange range :
+           skips_presaved ? film.presaved.at(rendition).find_gaps(segments) : std::vector{segments}) {
+        bytes.insert(reference.get_source_range(range));
+      }
+    }
+  }
+  return bytes;
 }
 
 void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver) {
@@ -74,6 +94,7 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
   ViewedFilm& film = viewed_films_[film_index];
   film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))});
   film.timeline = reference.get_timeline();
+  film.has_source_rendition = spec.has_source_rendition;
   for (const PresavedRange& range : spec.presaved) {
     film.presaved[range.rendition].insert(
         {film.timeline.find_segment(range.from_s), film.timeline.find_segment(range.to_s - 0.001) + 1});
@@ -82,8 +103,10 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
     recorder_.record_event("film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0});
   }
   presaver.presave_film(film, reference);
-  const ByteSet presaved_source = presaver.presave_source(
-      film.id, *torrent, workload_.has_presaved_source ? list_presaved_source(film, reference) : ByteSet());
+  ByteSet presaved_source = presaver.presave_source(film.id, *torrent, list_stored_source(film_index, reference));
+  if (spec.is_kept) {
+    presaved_source.insert({0, torrent->get_size()});
+  }
   if (split_.runs_swarm(film_index)) {
     films_[film_index].swarm =
         swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);

@@ -3,7 +3,6 @@
 #include "sim/history/segment_key_set.hpp"
 #include "sim/threads/parallel.hpp"
 #include "store/source_chunks.hpp"
-#include "swarm/storage/piece_store.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -30,8 +29,8 @@ void write_copies(const SegmentKey& key, const std::function<Bytes()>& make_byte
 
 }  // namespace
 
-Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, bool has_source_replicas, Recorder& recorder)
-    : is_isolated_(is_isolated), has_source_replicas_(has_source_replicas), recorder_(recorder) {
+Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder)
+    : is_isolated_(is_isolated), recorder_(recorder) {
   for (const FleetHost& host : hosts) {
     host_ids_.push_back(host.id);
     hosts_[host.id] = &host;
@@ -63,34 +62,21 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
 }
 
 ByteSet Presaver::presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const {
-  const std::int64_t unit_size = has_source_replicas_ ? source_chunk_size : torrent.get_piece_size();
   const TrackKey track = make_source_track(film, std::nullopt, torrent.get_size());
   ByteSet saved;
   for (const ByteRange range : ranges) {
-    for (std::int64_t index = range.begin / unit_size; index * unit_size < range.end; ++index) {
-      const ByteRange unit{index * unit_size, std::min((index + 1) * unit_size, torrent.get_size())};
-      if (saved.contains(unit)) {
-        continue;
-      }
-      saved.insert(unit);
-      const auto read_bytes = [&] { return Bytes(torrent.read_content(unit)); };
-      if (const SegmentKey key{track, SegmentIndex(index)}; has_source_replicas_) {
-        write_copies(key, read_bytes, list_local_replica_hosts(key));
-      } else {
-        presave_piece(film, index, read_bytes);
+    const SegmentRange chunks = find_source_chunks(range);
+    for (SegmentIndex index = chunks.begin; index < chunks.end; ++index) {
+      if (const ByteRange chunk = get_source_chunk_range({index, index + 1}, torrent.get_size());
+          !saved.contains(chunk)) {
+        saved.insert(chunk);
+        write_copies(
+            {track, index}, [&] { return Bytes(torrent.read_content(chunk)); },
+            list_local_replica_hosts({track, index}));
       }
     }
   }
   return saved;
-}
-
-void Presaver::presave_piece(const FilmId& film, std::int64_t piece_index,
-                             const std::function<Bytes()>& read_bytes) const {
-  for (const HostId& id : is_isolated_ ? host_ids_ : std::vector{find_owner(film).id}) {
-    if (const FleetHost& host = *hosts_.at(id); host.process) {
-      write_piece_file(host.data_directory / "source" / film.value, PieceIndex(piece_index), read_bytes());
-    }
-  }
 }
 
 const FleetHost& Presaver::find_owner(const FilmId& film) const {

@@ -12,25 +12,23 @@ namespace playhead::sim {
 /// Places films and segments on hosts as the fleet does, and writes presaved segments. It is thread-safe.
 class Presaver {
  public:
-  Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, bool has_source_replicas, Recorder& recorder);
+  Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder);
 
   /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and
   /// records `presaved`. The copies of a segment are hard links to one file.
   void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
-  /// Writes the source chunks that cover `ranges` to their local replica hosts. For a build without source replicas, it
-  /// writes pieces to the film's owner. Returns the bytes that the fleet then has.
+  /// Writes the source chunks that cover `ranges` to their local replica hosts. Returns the bytes that the fleet then
+  /// has.
   ByteSet presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const;
   const FleetHost& find_owner(const FilmId& film) const;
 
  private:
-  void presave_piece(const FilmId& film, std::int64_t piece_index, const std::function<Bytes()>& read_bytes) const;
   std::vector<const FleetHost*> list_local_replica_hosts(const SegmentKey& key) const;
 
   std::vector<HostId> host_ids_;
   std::map<HostId, const FleetHost*> hosts_;
   RendezvousHash rendezvous_;
   bool is_isolated_;
-  bool has_source_replicas_;
   Recorder& recorder_;
 };
 

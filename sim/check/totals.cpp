@@ -189,6 +189,7 @@ class StallFigures : public Observer {
     if (event.name == "playback") {
       all_.played_s += event.get<double>("played_s");
       unsaved_.played_s += event.get<double>("unsaved_played_s");
+      fallback_played_s_ += event.fields.value("fallback_played_s", 0.0);
     } else if (event.name == "stall") {
       const double frozen_s = event.time - event.get<double>("start_time");
       ++stall_count_;
@@ -203,6 +204,7 @@ class StallFigures : public Observer {
                     {"stall_s", all_.frozen_s},
                     {"switch_stall_s", switch_stall_s_},
                     {"played_s", all_.played_s},
+                    {"fallback_ratio", divide_or_zero(fallback_played_s_, all_.played_s + all_.frozen_s)},
                     {"stall_ratio", all_.get_stall_ratio()},
                     {"unsaved_stall_ratio", unsaved_.get_stall_ratio()}});
   }
@@ -218,6 +220,7 @@ class StallFigures : public Observer {
   WatchTime all_;
   WatchTime unsaved_;
   double switch_stall_s_ = 0;
+  double fallback_played_s_ = 0;
   int stall_count_ = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/workload/workload.hpp"
+
 namespace playhead::sim {
 namespace {
 
@@ -28,6 +30,14 @@ Json summarize_classes(const DurationsByClass& classes) {
   return summary;
 }
 
+std::string get_cold_class(const Wait& wait) {
+  if (wait.kind == "switch") {
+    return "cold_switch";
+  }
+  return fmt::format("cold_{}_{}", wait.has_tolerance ? "approx" : "exact",
+                     wait.rendition.value == source_rendition_name ? "source" : "transcode");
+}
+
 void classify_wait(const Wait& wait, DurationsByClass& classes) {
   if (wait.refusal_s) {
     classes["until_refusal"].push_back(*wait.refusal_s);
@@ -40,6 +50,9 @@ void classify_wait(const Wait& wait, DurationsByClass& classes) {
     return;
   }
   classes[wait.is_cold ? "cold" : "warm"].push_back(wait.wait_s);
+  if (wait.is_cold) {
+    classes[get_cold_class(wait)].push_back(wait.wait_s);
+  }
   if (!wait.is_presaved) {
     classes["initially_unsaved"].push_back(wait.wait_s);
   }

@@ -24,6 +24,7 @@ struct Wait {
   SegmentIndex index;
   double start_time = 0;
   double wait_s = 0;
+  bool has_tolerance = false;
   bool is_served = false;
   bool is_presaved = false;
   bool is_cold = false;
@@ -38,8 +39,8 @@ struct Wait {
   std::map<std::string, double> stages_s;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Wait, viewer_id, kind, film, film_name, rendition, index, start_time,
-                                                wait_s, is_served, is_presaved, is_cold, has_corrupt_peers, refusal_s,
-                                                floor_s, best_floor_s, stages_s)
+                                                wait_s, has_tolerance, is_served, is_presaved, is_cold,
+                                                has_corrupt_peers, refusal_s, floor_s, best_floor_s, stages_s)
 
 /// Returns the members "waits", "wait_stages" and "unserved_count" of a summary.
 Json summarize_waits(const std::vector<Wait>& waits);

@@ -72,6 +72,7 @@ class WaitFigures : public Observer {
               .index = key.index,
               .start_time = start_time,
               .wait_s = event.get<double>("end_time") - start_time,
+              .has_tolerance = event.fields.value("has_tolerance", false),
               .is_served = event.get<bool>("is_served"),
               .is_presaved = presaved_.contains(key),
               .has_corrupt_peers = film.has_corrupt_peers};

@@ -44,10 +44,6 @@ class Fleet {
 
   /// Returns once every local host is ready and knows the whole fleet.
   Task<> start();
-  /// Returns whether the hosts run with this one of `optional_settings`.
-  bool has_setting(std::string_view setting) const {
-    return std::ranges::count(options_.optional_settings, setting) > 0;
-  }
   /// Throws if a process has ended by itself.
   void check_processes();
   /// Kills all processes.

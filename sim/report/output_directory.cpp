@@ -56,6 +56,8 @@ bool pool_runs(const std::vector<std::filesystem::path>& directories, Interval<d
     pooled["runs"].push_back({{"run", describe_run(summary)},
                               {"cold_p99_s", summary.at("waits").at("cold").at("p99_s")},
                               {"stall_ratio", summary.at("stall_ratio")},
+                              {"fallback_ratio", summary.at("fallback_ratio")},
+                              {"proxy_mean_cores", summary.at("proxy").at("mean_cores")},
                               {"unsaved_stall_ratio", summary.at("unsaved_stall_ratio")},
                               {"wasted_ratio", summary.at("swarm").at("wasted_ratio")},
                               {"has_violation", has_violation(summary)}});

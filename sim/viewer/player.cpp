@@ -9,6 +9,14 @@ constexpr Duration heartbeat_interval = 10s;
 constexpr Duration waiting_heartbeat_interval = 1s;
 constexpr double max_heartbeat_error_s = 0.25;
 constexpr double switch_lead_s = 4;
+/// The shipped player avoids a refused rendition for this long.
+constexpr Duration fallback_duration = 60s;
+const Action exact_start;
+
+/// 0 is the highest quality.
+std::ptrdiff_t get_quality_rank(const RenditionId& rendition) {
+  return std::ranges::find(rendition_names, rendition.value) - rendition_names.begin();
+}
 
 }  // namespace
 
@@ -36,7 +44,7 @@ void Player::perform_action(const Action& action) {
     case ActionType::open:
       stop(true);
       is_open_ = true;
-      rendition_ = action.rendition;
+      rendition_ = requested_rendition_ = action.rendition;
       client_.open(action.tolerance_s);
       seek(action.position_s, action);
       break;
@@ -90,12 +98,14 @@ void Player::stop(bool tells_host) {
   finish_stall();
   context_.recorder.record_event("playback", {{"viewer_id", spec_.id},
                                               {"played_s", std::exchange(played_s_, 0)},
-                                              {"unsaved_played_s", std::exchange(unsaved_played_s_, 0)}});
+                                              {"unsaved_played_s", std::exchange(unsaved_played_s_, 0)},
+                                              {"fallback_played_s", std::exchange(fallback_played_s_, 0)}});
   fetching_.request_stop();
   buffer_.clear();
   is_paused_ = false;
   segment_end_timer_ = {};
   heartbeat_timer_ = {};
+  fallback_end_timer_ = {};
   client_.stop(tells_host);
 }
 
@@ -105,6 +115,7 @@ void Player::seek(double position_s, const Action& action) {
   buffer_.clear();
   needed_from_s_.reset();
   set_position(position_s);
+  begin_wait(action);
   restart_fetching(action);
 }
 
@@ -114,7 +125,8 @@ void Player::set_position(double position_s) {
 }
 
 void Player::switch_rendition(const Action& action) {
-  rendition_ = action.rendition;
+  rendition_ = requested_rendition_ = action.rendition;
+  fallback_end_timer_ = {};
   SegmentIndex takeover = current_index_;
   while (takeover < get_buffer_end() && (film_.timeline.get_segment_start_s(takeover) < position_s_ + switch_lead_s ||
                                          find_first_needed_segment(takeover) != takeover)) {
@@ -122,6 +134,7 @@ void Player::switch_rendition(const Action& action) {
   }
   buffer_.resize(takeover.value - current_index_.value);
   needed_from_s_ = film_.timeline.get_segment_start_s(takeover);
+  begin_wait(action);
   restart_fetching(action);
   client_.probe_rendition(rendition_, ProbeDepth::init, {});
 }
@@ -130,22 +143,55 @@ SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
   return rendition_.value == source_rendition_name ? film_.timeline.find_seek_point(index) : index;
 }
 
-void Player::restart_fetching(const Action& action) {
+void Player::begin_wait(const Action& action) {
   finish_wait(false);
   if (get_buffer_end().value < film_.timeline.get_segment_count()) {
     wait_ = {{{"viewer_id", spec_.id},
               {"kind", get_name(action.type)},
               {"start_time", get_unix_time_s()},
               {"film", film_.id},
-              {"rendition", rendition_}}};
+              {"has_tolerance", action.tolerance_s > 0}}};
     observe_awaited_segment();
     if (action.tolerance_s > 0) {
       wait_->fields["best_floor_s"] = context_.find_best_floor_s(
           spec_.film_index, rendition_, {position_s_ - action.tolerance_s, position_s_ + action.tolerance_s});
     }
   }
+}
+
+void Player::fall_back(const std::vector<RenditionId>& offered) {
+  const auto best = std::ranges::find_if(rendition_names, [&](std::string_view name) {
+    return std::ranges::count(offered, name, &RenditionId::value) > 0 && name != rendition_.value &&
+           (name != source_rendition_name || film_.has_source_rendition);
+  });
+  if (spec_.accepts_lower_rendition && best != rendition_names.end()) {
+    append_rendition(RenditionId(std::string(*best)));
+    fallback_end_timer_ = context_.loop.schedule(context_.loop.now() + fallback_duration, [this] {
+      if (rendition_ != requested_rendition_) {
+        append_rendition(requested_rendition_);
+      }
+    });
+  }
+}
+
+void Player::append_rendition(const RenditionId& rendition) {
+  rendition_ = rendition;
+  client_.probe_rendition(rendition_, ProbeDepth::init, {});
+  if (is_choosing_start_) {
+    return;
+  }
+  update_position();
+  needed_from_s_ = film_.timeline.get_segment_start_s(get_buffer_end());
+  if (wait_) {
+    observe_awaited_segment();
+  }
+  restart_fetching(exact_start);
+}
+
+void Player::restart_fetching(const Action& action) {
   heartbeat_timer_ = {};
-  if (action.tolerance_s == 0) {
+  is_choosing_start_ = action.tolerance_s > 0;
+  if (!is_choosing_start_) {
     state_playhead(true);
   }
   std::exchange(fetching_, {}).request_stop();
@@ -153,7 +199,7 @@ void Player::restart_fetching(const Action& action) {
 }
 
 void Player::observe_awaited_segment() {
-  wait_->fields["index"] = get_buffer_end();
+  wait_->fields.update({{"rendition", rendition_}, {"index", get_buffer_end()}});
   wait_->describe_swarm = context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end());
 }
 
@@ -165,8 +211,9 @@ Task<> Player::choose_start(const Action& action, std::stop_token stop) {
   if (stop.stop_requested()) {
     co_return;
   }
+  is_choosing_start_ = false;
   context_.recorder.record_event("start_chosen", {{"viewer_id", spec_.id},
-                                                  {"target_s", action.position_s},
+                                                  {"target_s", position_s_},
                                                   {"tolerance_s", action.tolerance_s},
                                                   {"position_s", position_s}});
   set_position(position_s);
@@ -179,12 +226,13 @@ Task<> Player::choose_start(const Action& action, std::stop_token stop) {
 }
 
 Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
+  const auto on_offer = std::bind_front(&Player::fall_back, this);
   if (action.tolerance_s > 0) {
     co_await choose_start(action, stop);
   }
   for (SegmentIndex index = find_first_needed_segment(get_buffer_end());
        !stop.stop_requested() && index < get_buffer_end(); ++index) {
-    co_await client_.fetch_segment(rendition_, index, stop);
+    co_await client_.fetch_segment(rendition_, index, on_offer, stop);
   }
   while (!stop.stop_requested() && get_buffer_end().value < film_.timeline.get_segment_count()) {
     if (!wait_ && !buffer_.empty() &&
@@ -192,10 +240,10 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
       co_await buffer_drained_.wait(no_deadline, stop);
       continue;
     }
-    co_await client_.fetch_segment(rendition_, get_buffer_end(), stop);
+    co_await client_.fetch_segment(rendition_, get_buffer_end(), on_offer, stop);
     update_position();
     finish_wait(true);
-    buffer_.push_back(rendition_);
+    buffer_.push_back({rendition_, get_quality_rank(rendition_) > get_quality_rank(requested_rendition_)});
     if (buffer_.size() == 1) {
       finish_stall();
       position_s_ = film_.timeline.get_segment_start_s(current_index_);
@@ -225,7 +273,8 @@ void Player::update_position() {
   if (is_playing()) {
     position_s_ = std::min(position_s_ + elapsed_s * rate_, film_.timeline.get_segment_start_s(current_index_ + 1));
     played_s_ += elapsed_s;
-    unsaved_played_s_ += film_.is_presaved(buffer_.front(), current_index_) ? 0 : elapsed_s;
+    unsaved_played_s_ += film_.is_presaved(buffer_.front().rendition, current_index_) ? 0 : elapsed_s;
+    fallback_played_s_ += buffer_.front().is_fallback ? elapsed_s : 0;
   }
 }
 

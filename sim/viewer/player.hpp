@@ -24,13 +24,24 @@ class Player {
     std::function<Json()> describe_swarm;
   };
 
+  struct BufferedSegment {
+    RenditionId rendition;
+    /// Whether `rendition` is lower than the one that the viewer had asked for.
+    bool is_fallback = false;
+  };
+
   void perform_action(const Action& action);
   void seek(double position_s, const Action& action);
   void set_position(double position_s);
   void switch_rendition(const Action& action);
   /// `source` decodes only from a seek point on.
   SegmentIndex find_first_needed_segment(SegmentIndex index) const;
-  /// `action` must belong to `spec_`, because the fetching task refers to it.
+  void begin_wait(const Action& action);
+  /// Moves to the best of the `offered` renditions for a minute, if the viewer accepts that. A wait goes on.
+  void fall_back(const std::vector<RenditionId>& offered);
+  /// Continues after the buffer's end in `rendition`.
+  void append_rendition(const RenditionId& rendition);
+  /// Raises the generation, after choosing a start if `action` has a tolerance. `action` must outlive the task.
   void restart_fetching(const Action& action);
   void observe_awaited_segment();
   /// Moves to the position that the host chooses within the action's tolerance, and states it.
@@ -59,6 +70,7 @@ class Player {
 
   bool is_open_ = false;
   bool is_paused_ = false;
+  bool is_choosing_start_ = false;
   /// Whether playback has emptied the buffer since the last seek, so that an empty buffer is a stall and no wait.
   bool has_underrun_ = false;
   double rate_ = 1;
@@ -66,20 +78,24 @@ class Player {
   double position_error_s_ = 0;
   TimePoint position_time_;
   RenditionId rendition_;
+  /// It differs from `rendition_` after a fallback.
+  RenditionId requested_rendition_;
   std::optional<double> needed_from_s_;
   SegmentIndex current_index_;
-  /// The rendition of each buffered segment, from `current_index_` on.
-  std::deque<RenditionId> buffer_;
+  /// From `current_index_` on.
+  std::deque<BufferedSegment> buffer_;
 
   std::optional<Wait> wait_;
   std::optional<Json> stall_;
   double played_s_ = 0;
   double unsaved_played_s_ = 0;
+  double fallback_played_s_ = 0;
 
   Condition buffer_drained_{context_.loop};
   std::stop_source fetching_;
   Subscription segment_end_timer_;
   Subscription heartbeat_timer_;
+  Subscription fallback_end_timer_;
 };
 
 }  // namespace playhead::sim

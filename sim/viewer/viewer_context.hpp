@@ -11,6 +11,7 @@ struct ViewedFilm {
   FilmId id;
   SegmentTimeline timeline;
   std::map<RenditionId, SegmentSet> presaved;
+  bool has_source_rendition = false;
 
   bool is_presaved(const RenditionId& rendition, SegmentIndex index) const {
     return presaved.contains(rendition) && presaved.at(rendition).contains(index);

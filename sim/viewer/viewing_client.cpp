@@ -193,7 +193,9 @@ void ViewingClient::abandon_viewing(bool tells_host) {
 
 void ViewingClient::abort_requests() { std::exchange(host_changed_, {}).request_stop(); }
 
-Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index, std::stop_token stop) {
+Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index,
+                                    std::function<void(const std::vector<RenditionId>&)> on_offer,
+                                    std::stop_token stop) {
   EventLoop& loop = context_.loop;
   while (true) {
     co_await wait_for_viewing(stop);
@@ -209,6 +211,9 @@ Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index, s
     handle_reply(reply, false);
     if (reply.is_success) {
       co_return;
+    }
+    if (reply.error == "over_capacity" && !stop.stop_requested()) {
+      on_offer(reply.body.value("available_renditions", std::vector<RenditionId>()));
     }
     co_await loop.sleep_for(reply.error == "cancelled" ? 0s : retry_delay, stop);
   }

@@ -27,8 +27,10 @@ class ViewingClient {
   void state_playhead(bool raises_generation);
   int get_host_index() const { return viewing_ ? find_host_index(viewing_->get_base_url()) : -1; }
 
-  /// Returns once the segment has arrived, after any number of retries.
-  Task<> fetch_segment(RenditionId rendition, SegmentIndex index, std::stop_token stop);
+  /// Returns once the segment has arrived, after any number of retries. Before a retry, it passes the
+  /// `available_renditions` of a refusal to `on_offer`.
+  Task<> fetch_segment(RenditionId rendition, SegmentIndex index,
+                       std::function<void(const std::vector<RenditionId>&)> on_offer, std::stop_token stop);
 
   // These send requests in the background, without retries.
   void probe_rendition(const RenditionId& rendition, ProbeDepth depth, SegmentIndex index);

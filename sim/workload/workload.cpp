@@ -21,8 +21,6 @@ constexpr std::array action_names =
 constexpr std::array fault_names =
     std::to_array<std::string_view>({"kill_host", "pause_host", "partition", "kill_encoder", "corrupt_segment",
                                      "corrupt_source", "stop_etcd", "swarm_throughput", "swarm_exodus"});
-constexpr std::array rendition_names =
-    std::to_array<std::string_view>({"1080p", "720p", "480p", "360p", source_rendition_name});
 
 constexpr double max_time_s = 1e6;
 constexpr double max_seed = 0x1p63;
@@ -146,7 +144,7 @@ Action read_action(JsonNode& node, double earliest_s, const FilmSpec& film) {
   if (action.type == open || action.type == seek || action.type == stray_request) {
     action.position_s = node.get_member("position_s").get_number(0, film.content.duration_s);
   }
-  if (action.type == open || action.type == seek) {
+  if (action.type == open || action.type == seek || action.type == skip) {
     node.read_optional_number("tolerance_s", action.tolerance_s, 0, max_time_s);
   }
   if (action.type == open || action.type == switch_rendition) {
@@ -209,7 +207,8 @@ class WorkloadReader {
     FilmSpec film{.id = register_id(node.get_member("id"), film_indexes_),
                   .content = read_content(node),
                   .swarm = read_object(node.get_member("swarm"), read_swarm),
-                  .has_source_rendition = node.read_flag("has_source_rendition")};
+                  .has_source_rendition = node.read_flag("has_source_rendition"),
+                  .is_kept = node.read_flag("is_kept")};
     if (auto torrent = node.find_member("torrent")) {
       film.torrent = read_object(std::move(*torrent), read_torrent);
     }
@@ -222,6 +221,7 @@ class WorkloadReader {
   ViewerSpec read_viewer(JsonNode& node, const std::vector<FilmSpec>& films) {
     ViewerSpec viewer{.id = register_id(node.get_member("id"), viewer_indexes_), .film_index = read_film_index(node)};
     node.read_optional_number("buffer_s", viewer.buffer_s, 0.001, max_time_s);
+    viewer.accepts_lower_rendition = node.read_flag("accepts_lower_rendition");
     if (const auto host = node.find_member("entry_host"); host && host->get_value() != "any") {
       viewer.entry_host = read_host_index(*host);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -13,6 +14,9 @@
 namespace playhead::sim {
 
 inline constexpr std::string_view source_rendition_name = "source";
+/// From the highest quality to the lowest.
+inline constexpr std::array rendition_names =
+    std::to_array<std::string_view>({source_rendition_name, "1080p", "720p", "480p", "360p"});
 
 struct UniformRange {
   double minimum = 0;
@@ -68,6 +72,8 @@ struct FilmSpec {
   SwarmSpec swarm;
   /// Whether the workload may name the rendition `source`. Every synthetic film qualifies for it.
   bool has_source_rendition = false;
+  /// The fleet holds its source, and its swarm is offline during the run.
+  bool is_kept = false;
   std::vector<PresavedRange> presaved;
 };
 
@@ -108,6 +114,7 @@ struct ViewerSpec {
   std::size_t film_index = 0;
   std::optional<int> entry_host;
   double buffer_s = 30;
+  bool accepts_lower_rendition = false;
   /// Sorted by `at_s`.
   std::vector<Action> actions;
 };

@@ -96,7 +96,7 @@ def run_one_viewer(directory, film, actions, options=(), **fields):
     viewers = [{"id": "viewer", "film": "film", "actions": actions}]
     workload = {"name": "release", "seed": 1, "duration_s": 16, "hosts": {"count": 1}, "films": [film], **fields}
     path, output_directory = directory / "workload.json", directory / "output"
-    path.write_text(json.dumps(workload | {"viewers": viewers}))
+    path.write_text(json.dumps({"viewers": viewers} | workload))
     run_command(
         SIMULATOR, "bench", path, "--scaled", "--work-dir", directory, "--output-dir", output_directory, *options
     )
@@ -119,6 +119,39 @@ def test_approximate_seeks_in_a_release_with_presaved_source_need_no_swarm(tmp_p
     assert [summary["waits"][name]["count"] for name in ("open", "all")] == [1, 1]
     assert summary["checked_segment_count"] > 2
     assert summary["swarm"]["downloaded_bytes"] == 0
+
+
+def test_kept_film_plays_without_its_swarm_after_approximate_skips(tmp_path):
+    film = make_release_film(keyframe_interval_s=[1, 10], is_kept=True, duration_s=2000, size_bytes=1_000_000_000)
+    actions = [
+        {"at_s": 0, "type": "open", "position_s": 900, "rendition": "360p", "tolerance_s": 15},
+        {"at_s": 4, "type": "skip", "offset_s": -300, "tolerance_s": 150},
+        {"at_s": 8, "type": "seek", "position_s": 1500},
+    ]
+    summary = run_one_viewer(tmp_path, film, actions, duration_s=12)
+
+    assert [summary["waits"][name]["count"] for name in ("cold_approx_transcode", "cold_exact_transcode")] == [1, 1]
+    assert summary["unserved_count"] == summary["swarm"]["downloaded_bytes"] == 0
+
+
+def test_refused_viewer_moves_to_a_lower_rendition(tmp_path):
+    viewers = [
+        {
+            "id": f"viewer-{index}",
+            "film": "film",
+            "accepts_lower_rendition": True,
+            "actions": [{"at_s": index, "type": "open", "position_s": 400 * index, "rendition": "1080p"}],
+        }
+        for index in range(5)
+    ]
+    presaved = [{"rendition": "360p", "from_s": 0, "to_s": 2000}]
+    film = make_release_film(is_kept=True, duration_s=2000, size_bytes=1_000_000_000, presaved=presaved)
+    summary = run_one_viewer(tmp_path, film, [], viewers=viewers, duration_s=12)
+
+    assert summary["over_capacity_count"] > 0
+    assert summary["waits"]["open"]["count"] == 5
+    assert summary["unserved_count"] == 0
+    assert 0 < summary["fallback_ratio"] < 1
 
 
 def test_source_is_fetched_from_a_seek_point_on(tmp_path):

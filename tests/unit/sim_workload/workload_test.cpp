@@ -87,7 +87,7 @@ TEST(Workload, NamesThePathOfAnUnknownKeyOrAnInvalidValue) {
       {"/viewers/0/actions/1/position_s", 1, "$.viewers[0].actions[1].position_s"},
       {"/viewers/0/actions/2/renditions/0", "4k", "$.viewers[0].actions[2].renditions[0]"},
       {"/viewers/0/actions/0/rendition", "source", "$.viewers[0].actions[0].rendition"},
-      {"/viewers/0/actions/1/tolerance_s", 1, "$.viewers[0].actions[1].tolerance_s"},
+      {"/viewers/0/actions/2/tolerance_s", 1, "$.viewers[0].actions[2].tolerance_s"},
       {"/films/0/swarm/upload_slots", 0, "$.films[0].swarm.upload_slots"},
       {"/has_presaved_source", 1, "$.has_presaved_source"},
       {"/faults/1/hosts/1", 3, "$.faults[1].hosts[1]"},
