@@ -20,6 +20,7 @@
 #include "extraction/worker_remuxer.hpp"
 #include "indexing/source_prefetcher.hpp"
 #include "net/rpc/socket_rpc.hpp"
+#include "source/library.hpp"
 #include "store/segment_store.hpp"
 #include "swarm/bittorrent_swarm.hpp"
 #include "swarm/lingering_swarm.hpp"
@@ -57,6 +58,31 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
   public_url.erase(public_url.find_last_not_of('/') + 1);
   return {HostId(address.to_string()), public_url, query_encoder_profile(config.encoder)};
 }
+
+/// Presents the swarm wrappers through the interfaces that replace them.
+class SwarmSourceManager final : public FilmSourceManager, public Library {
+ public:
+  explicit SwarmSourceManager(Swarm& swarm) : swarm_(swarm) {}
+
+  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
+    return swarm_.open_source(film, torrent);
+  }
+  std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent, int index) override {
+    return swarm_.open_file(film, torrent, index);
+  }
+  std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return swarm_.find_source(film); }
+  void set_viewer_positions(const FilmId& /*film*/, const SegmentSet& /*positions*/) override {}
+  Task<Bytes> read_stored(FilmId /*film*/, ByteRange /*range*/, std::stop_token /*stop*/) override {
+    co_return Bytes();
+  }
+  Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> /*films*/) override {
+    co_return std::map<FilmId, SourceStatus>();
+  }
+  LibrarySummary summarize_owned_films() const override { return {}; }
+
+ private:
+  Swarm& swarm_;
+};
 
 /// The composition root. Each member may refer to those before it.
 class Host {
@@ -200,9 +226,11 @@ class Host {
       [this] { return config_.source.fetch_without_viewers ? storage_.get_spare_bytes() : 0; });
   ReplicatingSwarm replicating_swarm_{loop_, *bittorrent_, segments_, storage_.get_quota(), config_.source};
   Swarm& swarm_ = config_.source.keep ? replicating_swarm_ : *bittorrent_;
+  SwarmSourceManager source_manager_{swarm_};
+  [[maybe_unused]] Library& library_ = source_manager_;
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
   Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
-  Production production_{loop_, rpc_, membership_, catalogue_, segments_, swarm_, directory_, config_.encoder};
+  Production production_{loop_, rpc_, membership_, catalogue_, segments_, source_manager_, directory_, config_.encoder};
   HostHealth health_{loop_,
                      {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),
                       std::bind_front(&Storage::check_disk, &storage_)},
@@ -210,9 +238,9 @@ class Host {
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
-  WorkerRemuxer remuxer_{rpc_, catalogue_, segments_, swarm_, indexes_, production_.get_launcher()};
+  WorkerRemuxer remuxer_{rpc_, catalogue_, segments_, source_manager_, indexes_, production_.get_launcher()};
   std::optional<SourcePrefetcher> prefetcher_;
-  Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, swarm_, indexes_,
+  Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_producer(), remuxer_, config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};

@@ -41,9 +41,21 @@ struct FilmRecord {
   /// Indexing has yet to choose the film among the torrent's files, and to store it as the torrent's `file_index`.
   bool is_file_undecided = false;
   std::optional<Preparation> preparation;
+  /// The video renditions that have been or are being prepared. The cache evicts their segments last.
+  std::set<RenditionId> prepared_renditions;
+  /// An operator's choice of whether the library keeps the film. If unset, `source.keep` decides.
+  std::optional<bool> keep;
+  /// The library has had the whole film, and has not released it since. Only the film's owner sets it.
+  bool was_kept = false;
+
+  /// Keeps or releases the film; returns whether the record has changed, as Catalogue::modify_film() expects.
+  bool set_keep(bool should_keep) {
+    was_kept = was_kept && should_keep;
+    return std::exchange(keep, should_keep) != should_keep;
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
-                                                is_file_undecided, preparation)
+                                                is_file_undecided, preparation, prepared_renditions, keep, was_kept)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {

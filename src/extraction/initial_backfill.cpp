@@ -19,11 +19,11 @@ Task<> backfill_film(Rpc& rpc, std::shared_ptr<const FilmRecord> film,
 
 }  // namespace
 
-Subscription backfill_indexed_films(Rpc& rpc, Catalogue& catalogue, Swarm& swarm) {
-  return catalogue.subscribe([&rpc, &catalogue, &swarm](const FilmId& film) {
+Subscription backfill_indexed_films(Rpc& rpc, Catalogue& catalogue, FilmSourceManager& source_manager) {
+  return catalogue.subscribe([&rpc, &catalogue, &source_manager](const FilmId& film) {
     const auto record = catalogue.find_film(film);
     // The indexer keeps the source open until the record has changed.
-    if (auto source = record && record->state == FilmState::ready ? swarm.find_source(film) : nullptr) {
+    if (auto source = record && record->state == FilmState::ready ? source_manager.find_source(film) : nullptr) {
       rpc.get_loop().spawn(backfill_film(rpc, record, std::move(source)));
     }
   });

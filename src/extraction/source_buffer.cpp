@@ -61,7 +61,7 @@ Task<> SourceBuffer::fetch_missing_bytes(ByteDemand read_priority, std::stop_tok
 }
 
 Task<Bytes> SourceBuffer::fetch_file(int file_index, ByteDemand read_priority, std::stop_token stop) {
-  const auto file = swarm_.open_file(film_, co_await catalogue_.load_torrent(film_), file_index);
+  const auto file = source_manager_.open_file(film_, co_await catalogue_.load_torrent(film_), file_index);
   // A large file, such as bitmap subtitles, must not take the swarm from the picture.
   if ((co_await file->wait_for_metadata(stop)).size > maximum_small_sidecar_size &&
       std::exchange(read_priority.urgency, Urgency::speculative) == Urgency::speculative) {

@@ -4,7 +4,7 @@
 
 #include "cluster/catalogue.hpp"
 #include "encoder/worker_process.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -13,8 +13,8 @@ namespace playhead {
 class SourceBuffer final : public SourceFeed {
  public:
   /// `source` is that of `film`.
-  SourceBuffer(Swarm& swarm, Catalogue& catalogue, FilmId film, std::shared_ptr<FilmSource> source)
-      : swarm_(swarm), catalogue_(catalogue), film_(std::move(film)), source_(std::move(source)) {}
+  SourceBuffer(FilmSourceManager& source_manager, Catalogue& catalogue, FilmId film, std::shared_ptr<FilmSource> source)
+      : source_manager_(source_manager), catalogue_(catalogue), film_(std::move(film)), source_(std::move(source)) {}
 
   Task<Bytes> read(ByteRange range, std::stop_token stop) override;
   void prefetch(ByteRange range) override;
@@ -37,7 +37,7 @@ class SourceBuffer final : public SourceFeed {
  private:
   Task<Bytes> fetch_file(int file_index, ByteDemand read_priority, std::stop_token stop);
 
-  Swarm& swarm_;
+  FilmSourceManager& source_manager_;
   Catalogue& catalogue_;
   FilmId film_;
   std::shared_ptr<FilmSource> source_;

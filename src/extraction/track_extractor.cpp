@@ -18,12 +18,12 @@ constexpr std::size_t maximum_backfill_count = 1024;
 
 }  // namespace
 
-TrackExtractor::TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-                               FilmIndexes& indexes, WorkerLauncher& launcher)
+TrackExtractor::TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments,
+                               FilmSourceManager& source_manager, FilmIndexes& indexes, WorkerLauncher& launcher)
     : loop_(loop),
       catalogue_(catalogue),
       segments_(segments),
-      swarm_(swarm),
+      source_manager_(source_manager),
       indexes_(indexes),
       launcher_(launcher),
       worker_(loop, launcher, "extract") {
@@ -46,7 +46,7 @@ Task<Bytes> TrackExtractor::handle_extract(SegmentKey key, RpcContext context) {
 
 NoMessage TrackExtractor::handle_backfill(const std::vector<SegmentKey>& keys, const RpcContext& /*context*/) {
   for (const SegmentKey& key : keys) {
-    if (swarm_.find_source(key.track.film) && extractions_.size() < maximum_backfill_count) {
+    if (source_manager_.find_source(key.track.film) && extractions_.size() < maximum_backfill_count) {
       start_extraction(key, {.urgency = Urgency::speculative, .deadline = loop_.now()});
     }
   }
@@ -92,11 +92,11 @@ Task<Bytes> TrackExtractor::make_segment(SegmentKey key, Extraction& extraction)
   const FilmId& film = key.track.film;
   require_profile(launcher_.get_profile(), key.track.profile);
   const auto media = co_await indexes_.load_media_index(film, key.track.profile, extraction.interruption.get_token());
-  std::shared_ptr<FilmSource> source = swarm_.find_source(film);
+  std::shared_ptr<FilmSource> source = source_manager_.find_source(film);
   if (!source) {
-    source = swarm_.open_source(film, co_await catalogue_.load_torrent(film));
+    source = source_manager_.open_source(film, co_await catalogue_.load_torrent(film));
   }
-  const auto buffer = std::make_shared<SourceBuffer>(swarm_, catalogue_, film, source);
+  const auto buffer = std::make_shared<SourceBuffer>(source_manager_, catalogue_, film, source);
   const RenditionBytes outputs = co_await worker_.make_outputs({key, {key.track.rendition}}, media, buffer,
                                                                [&] { return fill_buffer(*buffer, extraction); });
   co_return outputs.at(key.track.rendition);

@@ -12,8 +12,8 @@ namespace playhead {
 /// not. It runs on the film's owner, reads only verified bytes, and neither uses nor steers an encoder.
 class TrackExtractor {
  public:
-  TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-                 FilmIndexes& indexes, WorkerLauncher& launcher);
+  TrackExtractor(EventLoop& loop, Rpc& rpc, Catalogue& catalogue, SegmentService& segments,
+                 FilmSourceManager& source_manager, FilmIndexes& indexes, WorkerLauncher& launcher);
 
  private:
   struct Extraction {
@@ -36,7 +36,7 @@ class TrackExtractor {
   EventLoop& loop_;
   Catalogue& catalogue_;
   SegmentService& segments_;
-  Swarm& swarm_;
+  FilmSourceManager& source_manager_;
   FilmIndexes& indexes_;
   WorkerLauncher& launcher_;
   ExtractionWorker worker_;

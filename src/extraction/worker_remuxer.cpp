@@ -29,11 +29,11 @@ Task<> WorkerRemuxer::remux_segment(SegmentKey key, Urgency urgency, TimePoint d
   }
   require_profile(launcher_.get_profile(), profile);
   const auto media = co_await indexes_.load_media_index(film, profile, stop);
-  const std::shared_ptr<FilmSource> source = swarm_.find_source(film);
+  const std::shared_ptr<FilmSource> source = source_manager_.find_source(film);
   if (!source) {
     throw Error(ErrorCode::cancelled, fmt::format("the source of film {} has been closed", film));
   }
-  const auto buffer = std::make_shared<SourceBuffer>(swarm_, catalogue_, film, source);
+  const auto buffer = std::make_shared<SourceBuffer>(source_manager_, catalogue_, film, source);
   ByteDemand demand{media->segments.at(key.index.value).range, urgency, deadline};
   // For a waiting viewer, the first attempt starts the worker and opens the film while the bytes download.
   if (urgency != Urgency::waiting) {

@@ -12,9 +12,14 @@ namespace playhead {
 /// never queue behind other viewers' run-ahead.
 class WorkerRemuxer final : public Remuxer {
  public:
-  WorkerRemuxer(Rpc& rpc, Catalogue& catalogue, SegmentService& segments, Swarm& swarm, FilmIndexes& indexes,
-                WorkerLauncher& launcher)
-      : rpc_(rpc), catalogue_(catalogue), segments_(segments), swarm_(swarm), indexes_(indexes), launcher_(launcher) {}
+  WorkerRemuxer(Rpc& rpc, Catalogue& catalogue, SegmentService& segments, FilmSourceManager& source_manager,
+                FilmIndexes& indexes, WorkerLauncher& launcher)
+      : rpc_(rpc),
+        catalogue_(catalogue),
+        segments_(segments),
+        source_manager_(source_manager),
+        indexes_(indexes),
+        launcher_(launcher) {}
 
   Task<> remux_segment(SegmentKey key, Urgency urgency, TimePoint deadline, std::stop_token stop) override;
 
@@ -22,7 +27,7 @@ class WorkerRemuxer final : public Remuxer {
   Rpc& rpc_;
   Catalogue& catalogue_;
   SegmentService& segments_;
-  Swarm& swarm_;
+  FilmSourceManager& source_manager_;
   FilmIndexes& indexes_;
   WorkerLauncher& launcher_;
   EventLoop& loop_ = rpc_.get_loop();

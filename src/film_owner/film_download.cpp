@@ -130,7 +130,7 @@ Task<> FilmDownload::load_source() {
   try {
     const auto loading_index =
         start_task(film_.loop, film_.indexes.load_media_index(film, film_.record->profile, film_.stop.get_token()));
-    source_ = film_.swarm.open_source(film, co_await film_.catalogue.load_torrent(film));
+    source_ = film_.source_manager.open_source(film, co_await film_.catalogue.load_torrent(film));
     film_.request_update();
     const std::shared_ptr<const MediaIndex> index = co_await loading_index.get();
     map_.file_size = index->source_size;

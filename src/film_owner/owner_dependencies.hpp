@@ -7,7 +7,7 @@
 #include "extraction/remuxer.hpp"
 #include "indexing/film_indexes.hpp"
 #include "net/rpc/rpc.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -18,7 +18,7 @@ struct OwnerDependencies {
   Membership& membership;
   Catalogue& catalogue;
   SegmentService& segments;
-  Swarm& swarm;
+  FilmSourceManager& source_manager;
   FilmIndexes& indexes;
   Remuxer& remuxer;
   RunCosts costs;

@@ -16,12 +16,13 @@ constexpr Duration ranking_delay_per_film = 500us;
 }  // namespace
 
 FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-                         Swarm& swarm, SourceService& sources, const HostId& local_host, WorkerLauncher& launcher)
+                         FilmSourceManager& source_manager, SourceService& sources, const HostId& local_host,
+                         WorkerLauncher& launcher)
     : loop_(loop),
       membership_(membership),
       catalogue_(catalogue),
       segments_(segments),
-      swarm_(swarm),
+      source_manager_(source_manager),
       local_host_(local_host),
       profile_(membership.get_hosts().at(local_host).profile),
       launcher_(launcher),
@@ -130,7 +131,7 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   FilmRecord outcome{.state = FilmState::ready};
   // The source stays open until the record is updated, so that a viewer who waits for the film finds its peers
   // connected.
-  TorrentIndexer indexer(loop_, swarm_, library_, builder_, *record, torrent);
+  TorrentIndexer indexer(loop_, source_manager_, library_, builder_, *record, torrent);
   try {
     const IndexedFilm indexed = co_await indexer.build_index(stop);
     co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);

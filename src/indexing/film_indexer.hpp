@@ -17,8 +17,9 @@ namespace playhead {
 /// profile.
 class FilmIndexer {
  public:
-  FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-              SourceService& sources, const HostId& local_host, WorkerLauncher& launcher);
+  FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+              FilmSourceManager& source_manager, SourceService& sources, const HostId& local_host,
+              WorkerLauncher& launcher);
 
   /// Makes and publishes the film's objects again, or joins the work in progress. That work outlasts `stop` by a
   /// minute, so that a retry finds it done.
@@ -50,7 +51,7 @@ class FilmIndexer {
   Membership& membership_;
   Catalogue& catalogue_;
   SegmentService& segments_;
-  Swarm& swarm_;
+  FilmSourceManager& source_manager_;
   HostId local_host_;
   ProfileId profile_;
   WorkerLauncher& launcher_;

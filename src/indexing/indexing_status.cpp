@@ -24,11 +24,11 @@ IndexingStatus describe_swarm(const SwarmStatus& status) {
 
 }  // namespace
 
-void register_indexing_status_method(Rpc& rpc, Swarm& swarm) {
-  rpc.register_method(describe_indexing_method, [&swarm](const std::vector<FilmId>& films, const RpcContext&) {
+void register_indexing_status_method(Rpc& rpc, FilmSourceManager& source_manager) {
+  rpc.register_method(describe_indexing_method, [&source_manager](const std::vector<FilmId>& films, const RpcContext&) {
     IndexingStatuses statuses;
     for (const FilmId& film : films) {
-      const auto source = swarm.find_source(film);
+      const auto source = source_manager.find_source(film);
       statuses[film] = source ? describe_swarm(source->get_status())
                               : IndexingStatus{"queued", 0, "waiting while other films are indexed"};
     }

@@ -3,7 +3,7 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "net/rpc/rpc.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -19,7 +19,7 @@ struct IndexingStatus {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IndexingStatus, reason, peer_count, message, detail)
 
 /// Makes this host answer fetch_indexing_statuses() from its swarm sessions.
-void register_indexing_status_method(Rpc& rpc, Swarm& swarm);
+void register_indexing_status_method(Rpc& rpc, FilmSourceManager& source_manager);
 
 /// Asks the owners of those of `films` that are being indexed. It starts no work, and returns within a second.
 Task<std::map<FilmId, IndexingStatus>> fetch_indexing_statuses(Rpc& rpc, const Membership& membership,

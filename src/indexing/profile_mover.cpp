@@ -34,7 +34,7 @@ Task<> ProfileMover::move_film(FilmId film, ProfileId profile) {
   const ScopeExit on_exit([&] { moving_films_.erase(film); });
   std::shared_ptr<FilmSource> source;
   try {
-    source = swarm_.open_source(film, co_await catalogue_.load_torrent(film));
+    source = source_manager_.open_source(film, co_await catalogue_.load_torrent(film));
     co_await wait_for_source(loop_, *source);
     if (const std::optional<ProfileId> successor = find_successor_profile(membership_, profile)) {
       co_await move_film_to_profile(catalogue_, film, *successor, profile);

@@ -4,7 +4,7 @@
 
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -12,8 +12,8 @@ namespace playhead {
 /// for evidence that they can be made again: the whole source is stored, or the swarm supplies a missing byte.
 class ProfileMover {
  public:
-  ProfileMover(EventLoop& loop, Membership& membership, Catalogue& catalogue, Swarm& swarm)
-      : loop_(loop), membership_(membership), catalogue_(catalogue), swarm_(swarm) {}
+  ProfileMover(EventLoop& loop, Membership& membership, Catalogue& catalogue, FilmSourceManager& source_manager)
+      : loop_(loop), membership_(membership), catalogue_(catalogue), source_manager_(source_manager) {}
 
   /// Makes one attempt in the background, unless one is in progress. It does nothing unless the film still has
   /// `profile`, and find_successor_profile() gives another.
@@ -25,7 +25,7 @@ class ProfileMover {
   EventLoop& loop_;
   Membership& membership_;
   Catalogue& catalogue_;
-  Swarm& swarm_;
+  FilmSourceManager& source_manager_;
   std::set<FilmId> moving_films_;
 };
 

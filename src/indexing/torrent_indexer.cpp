@@ -47,7 +47,7 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
 Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
   const bool is_magnet = torrent_.metainfo.empty();
   if (is_magnet) {
-    source_ = swarm_.open_source(film_.id, torrent_);
+    source_ = source_manager_.open_source(film_.id, torrent_);
     torrent_.metainfo = (co_await source_->wait_for_metadata(stop)).metainfo;
     is_torrent_changed_ = true;
   }
@@ -79,7 +79,7 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
   for (const Sidecar& sidecar : sidecars.sidecars) {
     if (sidecar.data_file_index) {
       sidecars.contents[sidecar.file_index] = co_await read_whole_file(
-          swarm_.open_file(film_.id, torrent_, sidecar.file_index), {{}, Urgency::waiting, loop_.now()}, stop);
+          source_manager_.open_file(film_.id, torrent_, sidecar.file_index), {{}, Urgency::waiting, loop_.now()}, stop);
     }
   }
   co_return co_await builder_.build_index(film_.id, source_size, sidecars, stop);
@@ -92,7 +92,7 @@ TorrentDescription TorrentIndexer::describe_file(const TorrentContents& contents
 
 Task<std::int64_t> TorrentIndexer::open_source(const TorrentDescription& torrent, std::stop_token stop) {
   // The previous source keeps the peers connected meanwhile.
-  const auto previous_source = std::exchange(source_, swarm_.open_source(film_.id, torrent));
+  const auto previous_source = std::exchange(source_, source_manager_.open_source(film_.id, torrent));
   co_return (co_await source_->wait_for_metadata(stop)).size;
 }
 

@@ -9,10 +9,10 @@ namespace playhead {
 /// it lives.
 class TorrentIndexer {
  public:
-  TorrentIndexer(EventLoop& loop, Swarm& swarm, FilmLibrary& library, IndexBuilder& builder, FilmRecord film,
-                 TorrentDescription torrent)
+  TorrentIndexer(EventLoop& loop, FilmSourceManager& source_manager, FilmLibrary& library, IndexBuilder& builder,
+                 FilmRecord film, TorrentDescription torrent)
       : loop_(loop),
-        swarm_(swarm),
+        source_manager_(source_manager),
         library_(library),
         builder_(builder),
         film_(std::move(film)),
@@ -37,7 +37,7 @@ class TorrentIndexer {
   Task<std::int64_t> open_source(const TorrentDescription& torrent, std::stop_token stop);
 
   EventLoop& loop_;
-  Swarm& swarm_;
+  FilmSourceManager& source_manager_;
   FilmLibrary& library_;
   IndexBuilder& builder_;
   FilmRecord film_;

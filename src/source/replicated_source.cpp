@@ -71,6 +71,7 @@ Task<> ReplicatedSource::list_chunks() {
   if (replicated_ != previous) {
     forward_demands();
     std::exchange(chunks_found_, {}).request_stop();
+    notify_status();
   }
 }
 

@@ -69,6 +69,7 @@ class ReplicatedSource final : public FilmSource {
   std::stop_source chunks_found_;
   std::stop_source closed_;
   Condition closing_{loop_};
+  Subscription swarm_status_ = swarm_source_->subscribe_status([this] { notify_status(); });
 };
 
 }  // namespace playhead

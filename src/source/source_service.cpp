@@ -37,32 +37,35 @@ SourceCall make_call(FilmId film, const SourceRoute& route, TimePoint now) {
           std::clamp(route.deadline, now - maximum_deadline_distance, now + maximum_deadline_distance) - now};
 }
 
-std::shared_ptr<FilmSource> get_source(Swarm& swarm, const FilmId& film) {
-  auto source = swarm.find_source(film);
+std::shared_ptr<FilmSource> get_source(FilmSourceManager& source_manager, const FilmId& film) {
+  auto source = source_manager.find_source(film);
   if (!source) {
     throw Error(ErrorCode::not_owner, fmt::format("the source host has no swarm session for film {}", film));
   }
   return source;
 }
 
-Task<WithPayload<bool>> handle_read(EventLoop& loop, Swarm& swarm, ReadRequest request, RpcContext context) {
-  const auto source = get_source(swarm, request.call.film);
+Task<WithPayload<bool>> handle_read(EventLoop& loop, FilmSourceManager& source_manager, ReadRequest request,
+                                    RpcContext context) {
+  const auto source = get_source(source_manager, request.call.film);
   const ByteDemand demand{request.range, request.call.urgency, loop.now() + request.call.due_in};
   const SourceChunk chunk = co_await source->read(demand, request.allow_unverified, context.stop);
   co_return WithPayload<bool>{chunk.is_verified, chunk.bytes};
 }
 
-Task<bool> handle_verify(EventLoop& loop, Swarm& swarm, VerifyRequest request, RpcContext context) {
-  const auto source = get_source(swarm, request.call.film);
+Task<bool> handle_verify(EventLoop& loop, FilmSourceManager& source_manager, VerifyRequest request,
+                         RpcContext context) {
+  const auto source = get_source(source_manager, request.call.film);
   co_return co_await source->verify(std::move(request.read_checksums), request.call.urgency,
                                     loop.now() + request.call.due_in, context.stop);
 }
 
 }  // namespace
 
-SourceService::SourceService(Rpc& rpc, Swarm& swarm) : rpc_(rpc) {
-  rpc.register_method(read_method, std::bind_front(handle_read, std::ref(rpc.get_loop()), std::ref(swarm)));
-  rpc.register_method(verify_method, std::bind_front(handle_verify, std::ref(rpc.get_loop()), std::ref(swarm)));
+SourceService::SourceService(Rpc& rpc, FilmSourceManager& source_manager) : rpc_(rpc) {
+  rpc.register_method(read_method, std::bind_front(handle_read, std::ref(rpc.get_loop()), std::ref(source_manager)));
+  rpc.register_method(verify_method,
+                      std::bind_front(handle_verify, std::ref(rpc.get_loop()), std::ref(source_manager)));
 }
 
 Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,

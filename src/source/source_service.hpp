@@ -1,7 +1,7 @@
 #pragma once
 
 #include "net/rpc/rpc.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -20,7 +20,7 @@ struct SourceRoute {
 /// that does not have the source open throws ErrorCode::not_owner.
 class SourceService {
  public:
-  SourceService(Rpc& rpc, Swarm& swarm);
+  SourceService(Rpc& rpc, FilmSourceManager& source_manager);
 
   /// See FilmSource::read().
   Task<SourceChunk> read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,

@@ -89,6 +89,16 @@ class FilmSource {
   virtual Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                             std::stop_token stop) = 0;
   virtual SwarmStatus get_status() const = 0;
+  /// Calls `on_change` after the result of get_status() has changed.
+  Subscription subscribe_status(std::function<void()> on_change) {
+    return status_callbacks_.subscribe(std::move(on_change));
+  }
+
+ protected:
+  void notify_status() const { status_callbacks_.notify(); }
+
+ private:
+  CallbackList<> status_callbacks_;
 };
 
 /// The host's BitTorrent client. All functions, those of FilmSource too, are called on the host's loop.

@@ -47,6 +47,7 @@ void TorrentSource::attach_download(ThreadBound<Download> download, OpenFileId f
   store_subscription_ = pieces_.subscribe([this](const PieceSet& lost_pieces) {
     download_->post(&Download::forget_pieces, file_, lost_pieces);
     forward_demands();
+    notify_status();
   });
 }
 
@@ -206,6 +207,7 @@ void TorrentSource::on_metadata(TorrentLayout layout, Bytes metainfo) {
   protection_ = pieces_.protect_pieces([this](PieceSet& pieces) { add_needed_pieces(pieces); });
   metadata_.set_value({layout.file.size(), std::move(metainfo)});
   forward_demands();
+  notify_status();
 }
 
 void TorrentSource::on_failure(const Error& error) {
@@ -226,6 +228,7 @@ void TorrentSource::on_piece_verified(PieceIndex piece, Bytes bytes) {
   if (pieces_.is_backlogged()) {
     forward_demands();
   }
+  notify_status();
 }
 
 void TorrentSource::on_read_completed(ReadId id, SourceChunk chunk) {
@@ -242,6 +245,7 @@ void TorrentSource::on_status(SwarmStatus status) {
   }
   status_ = std::move(status);
   recent_reads_.back() = std::exchange(recent_reads_.front(), {});
+  notify_status();
 }
 
 void TorrentSource::on_upload_requested(ByteRange range) { loop_.spawn(upload_block(shared_from_this(), range)); }

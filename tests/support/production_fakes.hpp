@@ -4,8 +4,7 @@
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "indexing/film_indexes.hpp"
-#include "store/disk_quota.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -72,7 +71,7 @@ class FakeFilmSource final : public FilmSource {
   Condition change_;
 };
 
-struct FakeSwarm final : Swarm {
+struct FakeSwarm final : FilmSourceManager {
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& /*torrent*/) override {
     return sources.at(film);
   }
@@ -81,9 +80,10 @@ struct FakeSwarm final : Swarm {
                                         int file_index) override {
     return open_source(FilmId(fmt::format("{}/{}", film, file_index)), torrent);
   }
-  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
-  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
-  void remove_film(const FilmId& /*film*/) override {}
+  void set_viewer_positions(const FilmId& /*film*/, const SegmentSet& /*positions*/) override {}
+  Task<Bytes> read_stored(FilmId /*film*/, ByteRange /*range*/, std::stop_token /*stop*/) override {
+    co_return Bytes();
+  }
 
   std::map<FilmId, std::shared_ptr<FakeFilmSource>> sources;
 };
@@ -113,14 +113,6 @@ struct FakeSegments final : SegmentService {
   bool is_full = false;
   std::map<SegmentKey, Bytes> saved;
   std::vector<std::string> publication_order;
-};
-
-struct SpareQuota final : DiskQuota {
-  Subscription add_consumer(Content /*content*/, QuotaConsumer& /*consumer*/) override { return {}; }
-  Task<Subscription> reserve(std::int64_t /*size*/) override { co_return Subscription(); }
-  bool has_spare_space() const override { return is_spare; }
-
-  bool is_spare = true;
 };
 
 struct FakeIndexes final : FilmIndexes {

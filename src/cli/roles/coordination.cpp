@@ -15,7 +15,7 @@ constexpr Duration drain_poll_interval = 50ms;
 
 struct Coordination::Roles {
   Roles(EventLoop& loop, Rpc& transport, Membership& fleet, Catalogue& catalogue, SegmentService& segments,
-        Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
+        FilmSourceManager& source_manager, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
         const CoordinationOptions& options)
       : membership(fleet),
         encoder_budget(producer.get_slot_count()),
@@ -26,7 +26,7 @@ struct Coordination::Roles {
                        fleet,
                        catalogue,
                        segments,
-                       swarm,
+                       source_manager,
                        indexes,
                        remuxer,
                        {std::bind_front(&SegmentProducer::estimate_cost, &producer)},
@@ -44,10 +44,10 @@ struct Coordination::Roles {
 };
 
 Coordination::Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
-                           SegmentService& segments, Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer,
-                           Remuxer& remuxer, const CoordinationOptions& options)
-    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, swarm, indexes, producer, remuxer,
-                                     options)) {}
+                           SegmentService& segments, FilmSourceManager& source_manager, FilmIndexes& indexes,
+                           SegmentProducer& producer, Remuxer& remuxer, const CoordinationOptions& options)
+    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, source_manager, indexes, producer,
+                                     remuxer, options)) {}
 
 Coordination::~Coordination() = default;
 

@@ -9,7 +9,7 @@
 #include "extraction/remuxer.hpp"
 #include "indexing/film_indexes.hpp"
 #include "net/rpc/rpc.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -18,7 +18,7 @@ namespace playhead {
 class Coordination {
  public:
   Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-               Swarm& swarm, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
+               FilmSourceManager& source_manager, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
                const CoordinationOptions& options);
   Coordination(const Coordination&) = delete;
   Coordination& operator=(const Coordination&) = delete;

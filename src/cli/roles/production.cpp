@@ -16,20 +16,20 @@ const ProfileId& get_local_profile(const Rpc& rpc, const Membership& membership)
 }  // namespace
 
 struct Production::Parts {
-  Parts(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments, Swarm& swarm,
-        const std::filesystem::path& data_directory, EncoderOptions encoder_options)
+  Parts(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+        FilmSourceManager& source_manager, const std::filesystem::path& data_directory, EncoderOptions encoder_options)
       : options(std::move(encoder_options)),
         launcher(loop, options, get_local_profile(rpc, membership)),
-        sources(rpc, swarm),
-        indexer(loop, membership, catalogue, segments, swarm, sources, rpc.get_local_host(), launcher),
-        mover(loop, membership, catalogue, swarm),
+        sources(rpc, source_manager),
+        indexer(loop, membership, catalogue, segments, source_manager, sources, rpc.get_local_host(), launcher),
+        mover(loop, membership, catalogue, source_manager),
         indexes(loop, rpc, membership, catalogue, segments, indexer, mover),
-        extractor(loop, rpc, catalogue, segments, swarm, indexes, launcher),
+        extractor(loop, rpc, catalogue, segments, source_manager, indexes, launcher),
         producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, launcher)) {
-    register_indexing_status_method(rpc, swarm);
+    register_indexing_status_method(rpc, source_manager);
     // The simulated back end makes no posters, and omits no track.
     if (options.backend.name != "simulated") {
-      initial_backfill = backfill_indexed_films(rpc, catalogue, swarm);
+      initial_backfill = backfill_indexed_films(rpc, catalogue, source_manager);
     }
   }
 
@@ -45,9 +45,10 @@ struct Production::Parts {
 };
 
 Production::Production(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
-                       SegmentService& segments, Swarm& swarm, const std::filesystem::path& data_directory,
-                       const EncoderOptions& options)
-    : parts_(std::make_unique<Parts>(loop, rpc, membership, catalogue, segments, swarm, data_directory, options)) {}
+                       SegmentService& segments, FilmSourceManager& source_manager,
+                       const std::filesystem::path& data_directory, const EncoderOptions& options)
+    : parts_(std::make_unique<Parts>(loop, rpc, membership, catalogue, segments, source_manager, data_directory,
+                                     options)) {}
 
 Production::~Production() = default;
 

@@ -7,7 +7,7 @@
 #include "encoder_host/segment_producer.hpp"
 #include "indexing/film_indexes.hpp"
 #include "net/rpc/rpc.hpp"
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -16,7 +16,8 @@ namespace playhead {
 class Production {
  public:
   Production(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-             Swarm& swarm, const std::filesystem::path& data_directory, const EncoderOptions& options);
+             FilmSourceManager& source_manager, const std::filesystem::path& data_directory,
+             const EncoderOptions& options);
   ~Production();
 
   SegmentProducer& get_producer();

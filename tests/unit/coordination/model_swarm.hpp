@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "swarm/swarm.hpp"
+#include "source/film_source_manager.hpp"
 
 namespace playhead {
 
@@ -42,7 +42,7 @@ class ModelSource final : public FilmSource {
   const std::optional<double>& throughput_ratio_;
 };
 
-class ModelSwarm final : public Swarm {
+class ModelSwarm final : public FilmSourceManager {
  public:
   ModelSwarm(std::map<FilmId, bool>& is_swarm_dead, const std::optional<double>& throughput_ratio)
       : is_swarm_dead_(is_swarm_dead), throughput_ratio_(throughput_ratio) {}
@@ -60,9 +60,10 @@ class ModelSwarm final : public Swarm {
                                         int file_index) override {
     return open_source(FilmId(fmt::format("{}/{}", film, file_index)), torrent);
   }
-  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
-  void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
-  void remove_film(const FilmId& /*film*/) override {}
+  void set_viewer_positions(const FilmId& /*film*/, const SegmentSet& /*positions*/) override {}
+  Task<Bytes> read_stored(FilmId /*film*/, ByteRange /*range*/, std::stop_token /*stop*/) override {
+    co_return Bytes();
+  }
 
   std::map<FilmId, std::weak_ptr<ModelSource>> sources;
 

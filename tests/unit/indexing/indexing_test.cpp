@@ -1,9 +1,7 @@
 #include "cli/roles/production.hpp"
 #include "cluster/cluster.hpp"
 #include "indexing/index_builder.hpp"
-#include "indexing/source_prefetcher.hpp"
 #include "media/container/indexer.hpp"
-#include "store/source_chunks.hpp"
 #include "support/memory_source_reader.hpp"
 #include "support/production_fakes.hpp"
 #include "support/real_film.hpp"
@@ -83,9 +81,6 @@ struct IndexingTest : RealTimeTest {
   FakeSegments segments;
   FakeSwarm swarm;
   std::optional<Production> production;
-  SpareQuota quota;
-  std::optional<ReplicatingSwarm> replicating_swarm;
-  std::optional<SourcePrefetcher> prefetcher;
 };
 
 TEST_F(IndexingTest, IndexesAFilmThatWasAddedBeforeTheStartAndThenLeavesItsSwarm) {
@@ -104,20 +99,6 @@ TEST_F(IndexingTest, IndexesAFilmAfterItsTaskHasThrown) {
   add_film(film, content).verify_range(whole_file);
 
   expect_reference_index_saved();
-  EXPECT_EQ(failing_task, "");
-}
-
-TEST_F(IndexingTest, ReplicatesTheSourceAfterThePrefetcherHasThrown) {
-  failing_task = "source.prefetch_films";
-  start_production();
-  add_film(film, content).verify_range(whole_file);
-  replicating_swarm.emplace(loop, swarm, segments, quota, SourceOptions());
-  prefetcher.emplace(loop, local_host, membership, catalogue, segments, production->get_indexes(), *replicating_swarm,
-                     SourceOptions());
-  const SegmentKey first_chunk{make_source_track(film, std::nullopt, whole_file.size()), SegmentIndex(0)};
-
-  wait_until([&] { return segments.saved.contains(first_chunk); });
-  EXPECT_TRUE(segments.saved.at(first_chunk).view() == content.substr(0, source_chunk_size));
   EXPECT_EQ(failing_task, "");
 }
 

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+
+#include "core/event_loop.hpp"
+#include "core/ids.hpp"
+#include "core/json.hpp"
+
+namespace playhead {
+
+enum class SourceState {
+  /// The film has space in the library or is being indexed, and has never been whole.
+  fetching,
+  /// The film is whole, with as many copies as the fleet's size calls for.
+  kept,
+  /// The film is whole, with too few copies.
+  degraded,
+  /// The film was kept, and no reachable host has some of its bytes.
+  incomplete,
+  /// The film does not fit, has been released, or has failed. It plays from its swarm.
+  not_kept,
+};
+// NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
+NLOHMANN_JSON_SERIALIZE_ENUM(SourceState, {{SourceState::fetching, "fetching"},
+                                           {SourceState::kept, "kept"},
+                                           {SourceState::degraded, "degraded"},
+                                           {SourceState::incomplete, "incomplete"},
+                                           {SourceState::not_kept, "not_kept"}})
+
+/// What the reachable hosts hold of one film.
+struct SourceStatus {
+  SourceState state = SourceState::fetching;
+  /// The size of the film's file and of the files beside it; 0 until the film is indexed.
+  std::int64_t size_bytes = 0;
+  /// How much of that the library has at least once.
+  std::int64_t stored_bytes = 0;
+  /// The number of copies of the chunk that has the fewest.
+  std::int64_t copy_count = 0;
+  /// For the operator: why the state is not `kept`. Empty if it is, or if a download is making progress.
+  std::string reason;
+  /// The operator should know: the film is degraded or incomplete, does not fit, or its download has stalled. A film
+  /// that the operator has chosen not to keep is not at risk.
+  bool is_at_risk = false;
+
+  bool operator==(const SourceStatus&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceStatus, state, size_bytes, stored_bytes, copy_count, reason,
+                                                is_at_risk)
+
+/// The films of one owner. The summaries of all hosts cover the catalogue.
+struct LibrarySummary {
+  static constexpr std::size_t maximum_listed_count = 20;
+
+  /// By the name of the SourceState; every state is present.
+  std::map<std::string, std::int64_t> film_counts;
+  std::int64_t at_risk_count = 0;
+  /// Up to `maximum_listed_count` of those, the worst first.
+  std::vector<std::pair<FilmId, SourceStatus>> films_at_risk;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LibrarySummary, film_counts, at_risk_count, films_at_risk)
+
+/// The operator's view of the films that the fleet keeps. FilmRecord::set_keep() keeps or releases a film.
+class Library {
+ public:
+  virtual ~Library() = default;
+
+  /// Asks each owner of `films` once, concurrently. Leaves out the films whose owner does not answer within 3 s.
+  virtual Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) = 0;
+  /// Summarizes the films that this host owns, from memory.
+  virtual LibrarySummary summarize_owned_films() const = 0;
+};
+
+}  // namespace playhead

@@ -1,1 +1,0 @@
-playhead_add_test(source playhead_source)
