@@ -124,7 +124,7 @@ bool BackwardSeek::enter_preceding_cluster() {
   const SeekPoint& current = find_seek_point(demuxer_.get_keyframes(), time_s_);
   const SeekPoint& previous = *std::prev(&current);
   const std::int64_t tail_size =
-      estimate_cluster_tail(demuxer_.get_keyframes(), current, cluster_tail_duration_s).size();
+      estimate_cluster_tail(demuxer_.get_keyframes(), current, get_cluster_tail_duration_s(stream_)).size();
   BlockCache& source = demuxer_.get_source();
   source.prefetch_range(current.offset - tail_size, tail_size);
   const ByteRange cluster = find_last_cluster(source, {previous.offset, current.offset});

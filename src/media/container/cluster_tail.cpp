@@ -1,5 +1,6 @@
 #include "media/container/cluster_tail.hpp"
 
+#include "media/container/audio_packets.hpp"
 #include "media/container/container_scan.hpp"
 
 namespace playhead {
@@ -11,6 +12,8 @@ constexpr double timestamp_tolerance_s = 0.004;
 constexpr double maximum_gap_s = 0.1;
 /// A short cluster or the leading frames of an open GOP may follow the tail.
 constexpr double maximum_distance_s = 0.8;
+/// Covers the AAC encoder's leading frames, and video that is stored ahead of its time.
+constexpr double tail_margin_s = 0.11;
 /// Bounds the search for the audio packet that follows a tail.
 constexpr int maximum_following_packet_count = 200;
 
@@ -23,6 +26,21 @@ std::optional<std::int64_t> extrapolate_end(std::span<const Packet> packets) {
     return std::nullopt;
   }
   return packets.front()->pts + av_rescale((*last_timed)->pts - packets.front()->pts, std::ssize(packets), last_index);
+}
+
+/// Returns the first audio packet of the cluster at `offset`, or none if it begins after `begin_s`.
+std::vector<Packet> read_cluster_start(Demuxer& demuxer, const AVStream& stream, std::int64_t offset, double begin_s) {
+  demuxer.seek_to_offset(offset);
+  std::vector<Packet> packets;
+  for (int count = 0; count < maximum_following_packet_count; ++count) {
+    if (Packet packet = demuxer.read_packet(); !packet || packet->stream_index == stream.index) {
+      if (packet && get_packet_time_s(*packet).value_or(begin_s + 1) <= begin_s) {
+        packets.push_back(std::move(packet));
+      }
+      break;
+    }
+  }
+  return packets;
 }
 
 /// Returns the audio of `blocks` and the first packet after them. It infers the cluster's timestamp from the audio, and
@@ -65,6 +83,12 @@ std::vector<Packet> read_blocks(Demuxer& demuxer, const SourceLayout& layout, co
 
 }  // namespace
 
+double get_cluster_tail_duration_s(const AVStream& stream) {
+  // mkvmerge laces 8 frames. A FLAC frame lasts up to 105 ms, and one of the other usual codecs up to 32 ms.
+  const double lace_s = 8 * (stream.codecpar->codec_id == AV_CODEC_ID_FLAC ? 0.105 : 0.032);
+  return lace_s + get_decoder_warmup_s(stream) + tail_margin_s;
+}
+
 ByteRange estimate_cluster_tail(const std::vector<SeekPoint>& keyframes, const SeekPoint& keyframe, double duration_s) {
   if (&keyframe == keyframes.data()) {
     return {keyframe.offset, keyframe.offset};
@@ -78,14 +102,16 @@ ByteRange estimate_cluster_tail(const std::vector<SeekPoint>& keyframes, const S
 std::vector<Packet> read_cluster_tail(Demuxer& demuxer, const SourceLayout& layout, const AVStream& stream,
                                       const SeekPoint& keyframe, double begin_s) {
   BlockCache& source = demuxer.get_source();
-  for (const double duration_s : {cluster_tail_duration_s, 2 * cluster_tail_duration_s, 4 * cluster_tail_duration_s}) {
+  for (const double factor : {1.0, 1.4, 2.0, 4.0}) {
+    const double duration_s = factor * get_cluster_tail_duration_s(stream);
     const ByteRange tail = estimate_cluster_tail(demuxer.get_keyframes(), keyframe, duration_s);
     source.prefetch_range(tail.begin, tail.size());
     // A short cluster may lie between the tail's first blocks and the keyframe.
-    const ByteRange blocks =
-        find_last_blocks(source, {tail.begin, std::min(find_cluster(source, tail.begin), tail.end)});
-    std::vector<Packet> packets =
-        blocks.empty() ? std::vector<Packet>() : read_blocks(demuxer, layout, stream, blocks, keyframe.time_s);
+    const std::int64_t cluster = std::min(find_cluster(source, tail.begin), tail.end);
+    std::vector<Packet> packets = read_cluster_start(demuxer, stream, cluster, begin_s);
+    if (const ByteRange blocks = find_last_blocks(source, {tail.begin, cluster}); packets.empty() && !blocks.empty()) {
+      packets = read_blocks(demuxer, layout, stream, blocks, keyframe.time_s);
+    }
     if (!packets.empty() && get_packet_time_s(*packets.front()) <= begin_s) {
       return packets;
     }

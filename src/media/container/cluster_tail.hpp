@@ -8,8 +8,8 @@ namespace playhead {
 // timestamp is in its header, up to a keyframe interval earlier and often in another piece of the torrent. These
 // functions do without it. See journal/keyframe-timeline.md.
 
-/// Covers a lace of 8 AC-3 frames and the warm-up of the audio decoder and encoder.
-inline constexpr double cluster_tail_duration_s = 0.32;
+/// Returns how long before a keyframe the first block that its segment needs of the audio `stream` is stored at most.
+double get_cluster_tail_duration_s(const AVStream& stream);
 
 /// Returns the bytes before `keyframe`, an element of `keyframes`, that hold about `duration_s` of the film.
 ByteRange estimate_cluster_tail(const std::vector<SeekPoint>& keyframes, const SeekPoint& keyframe, double duration_s);

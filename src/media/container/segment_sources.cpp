@@ -1,5 +1,8 @@
 #include "media/container/segment_sources.hpp"
 
+#include <cmath>
+#include <ranges>
+
 #include "media/container/audio_packets.hpp"
 #include "media/container/backward_seek.hpp"
 #include "media/container/cluster_tail.hpp"
@@ -11,8 +14,9 @@ namespace {
 constexpr std::int64_t cluster_header_size = 64;
 /// The audio that a segment's last AAC frames need is stored among the video of this long after the segment.
 constexpr double audio_lookahead_s = 0.25;
-/// Matroska's index does not show that a keyframe is as large as about this duration of other frames.
-constexpr double keyframe_allowance_s = 0.25;
+/// See FrameOffsets::keyframe_weight_.
+constexpr std::int64_t default_keyframe_weight = 8;
+constexpr std::int64_t maximum_keyframe_weight = 48;
 /// Audio further than this from its video is not interleaved with it, and is left out of the range.
 constexpr std::int64_t maximum_audio_distance = 4 << 20;
 
@@ -40,6 +44,7 @@ class FrameOffsets {
       }
       extents_.push_back({{number, layout.video_frames.end}, {keyframe.offset, source_size}});
     }
+    keyframe_weight_ = estimate_keyframe_weight();
   }
 
   /// Returns the offset at which the frames before `end_number` end.
@@ -50,7 +55,9 @@ class FrameOffsets {
     if (!frames.contains(end_number)) {
       return bytes.end;
     }
-    const std::int64_t size = av_rescale(bytes.size(), end_number - frames.begin, frames.size()) + cluster_header_size;
+    const std::int64_t size =
+        av_rescale(bytes.size(), end_number - frames.begin + keyframe_weight_, frames.size() + keyframe_weight_) +
+        cluster_header_size;
     return std::min(bytes.begin + size, bytes.end);
   }
 
@@ -60,7 +67,27 @@ class FrameOffsets {
     ByteRange bytes;
   };
 
+  /// Returns the weight with which neighbouring keyframe intervals have the most similar sizes per frame. Matroska's
+  /// index has no frame sizes, but a large keyframe makes a short interval denser than a long one.
+  std::int64_t estimate_keyframe_weight() const {
+    const auto sum_differences = [this](std::int64_t weight) {
+      const auto get_log_density = [weight](const Extent& extent) {
+        return std::log(static_cast<double>(extent.bytes.size() + 1) /
+                        static_cast<double>(extent.frames.size() + weight + 1));
+      };
+      double sum = 0;
+      for (std::size_t index = 1; index < extents_.size(); ++index) {
+        sum += std::abs(get_log_density(extents_[index]) - get_log_density(extents_[index - 1]));
+      }
+      // Equal intervals say nothing about the weight.
+      return sum + 0.01 * static_cast<double>(std::abs(weight - default_keyframe_weight));
+    };
+    return std::ranges::min(std::views::iota(0L, maximum_keyframe_weight + 1), {}, sum_differences);
+  }
+
   std::vector<Extent> extents_;
+  /// The number of average frames by whose size a keyframe exceeds one.
+  std::int64_t keyframe_weight_ = 0;
 };
 
 /// Extends `range` to the packets of the MP4 audio `stream` that `segment` needs.
@@ -70,7 +97,9 @@ ByteRange include_audio(ByteRange range, const AVStream& stream, TimeWindow segm
   const auto entries = list_index_entries(stream);
   const auto first =
       std::ranges::lower_bound(entries, segment.begin_s - get_decoder_warmup_s(stream) - join_margin_s, {}, get_time_s);
-  const auto end = std::ranges::lower_bound(first, entries.end(), segment.end_s + join_margin_s, {}, get_time_s);
+  // The reader stops at the first packet after the segment.
+  const auto end = std::ranges::next(
+      std::ranges::lower_bound(first, entries.end(), segment.end_s + join_margin_s, {}, get_time_s), 1, entries.end());
   const ByteRange bounds{range.begin - maximum_audio_distance, range.end + maximum_audio_distance};
   for (const AVIndexEntry& entry : std::span(first, end)) {
     if (bounds.contains(entry.pos)) {
@@ -92,8 +121,7 @@ std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const 
   }
   const FrameOffsets offsets(demuxer, layout);
   const std::int64_t source_size = demuxer.get_source().get_size();
-  const double lookahead_s = audio_lookahead_s + (demuxer.has_packet_index() ? 0 : keyframe_allowance_s);
-  const std::int64_t lookahead_count = std::llround(lookahead_s * layout.frames_per_second);
+  const std::int64_t lookahead_count = std::llround(audio_lookahead_s * layout.frames_per_second);
   for (SegmentIndex index; SegmentSource& segment : segments) {
     const std::int64_t first_number = layout.get_source_frame_number(timeline.get_first_frame(index));
     const std::int64_t end_number = std::max(timeline.get_first_frame(index + 1) * layout.frame_step, first_number + 1);
@@ -106,8 +134,9 @@ std::vector<SegmentSource> locate_segment_sources(const Demuxer& demuxer, const 
                     ? include_audio(range, stream, layout.get_segment_window(timeline, index))
                     : ByteRange{range.begin, offsets.get_end_offset(end_number + lookahead_count)};
         const double preroll_s = layout.get_segment_window(timeline, index).begin_s - keyframe.time_s;
-        if (demuxer.get_container() == Container::matroska && preroll_s < cluster_tail_duration_s) {
-          range.begin = estimate_cluster_tail(keyframes, keyframe, cluster_tail_duration_s).begin;
+        if (const double tail_s = get_cluster_tail_duration_s(stream);
+            demuxer.get_container() == Container::matroska && preroll_s < tail_s) {
+          range.begin = estimate_cluster_tail(keyframes, keyframe, tail_s).begin;
         }
       }
     }
