@@ -173,7 +173,11 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
     co_return co_await get_plain_segment(request, std::move(segment), rendition.kind);
   }
   segment.key.index = parse_segment_name(name, film->info.timeline.get_segment_count(), rendition.kind);
-  co_return make_media_response(request, get_content_type(rendition.kind), co_await delivery_.deliver_segment(segment));
+  const double send_rate = delivery_.get_send_rate(segment);
+  HttpResponse response =
+      make_media_response(request, get_content_type(rendition.kind), co_await delivery_.deliver_segment(segment));
+  response.max_bytes_per_second = send_rate;
+  co_return response;
 }
 
 Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind) {

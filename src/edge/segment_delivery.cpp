@@ -9,6 +9,9 @@ namespace {
 constexpr double hold_window_s = 120;
 /// A fetch of a saved segment that ends within this time is no hold, so the generation is not confirmed again.
 constexpr Duration quick_fetch_duration = 50ms;
+/// A viewer who is not waiting gets segments at this multiple of the bit rate of the film's largest rendition. That
+/// fills a buffer within seconds, and lets a player that measures it choose any rendition.
+constexpr double run_ahead_speed = 8;
 
 void require_planned(const SegmentRequest& request, const FilmInfo& info, const Playhead& playhead, TimePoint now) {
   const RenditionId& rendition = request.key.track.rendition;
@@ -61,6 +64,17 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
   } while (loop_.now() < request.deadline);
   throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
                                                    request.key.index, request.key.track.rendition));
+}
+
+double SegmentDelivery::get_send_rate(const SegmentRequest& request) const {
+  const auto viewing = viewings_.find_viewing(request.id.key);
+  if (!viewing || viewing->unserved_since || viewing->playhead.statement.state == PlaybackState::waiting ||
+      viewing->playhead.statement.generation != request.generation) {
+    return 0;
+  }
+  const std::int64_t top_bit_rate =
+      std::ranges::max(request.film->info.renditions, {}, &Rendition::bits_per_second).bits_per_second;
+  return run_ahead_speed * static_cast<double>(top_bit_rate) / 8;
 }
 
 Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {

@@ -34,6 +34,9 @@ class SegmentDelivery {
         generations_(generations) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
+  /// Returns the rate at which to send the segments of `request`'s viewing, or 0 for no limit while its viewer waits.
+  /// Call it before deliver_segment(), which ends the wait.
+  double get_send_rate(const SegmentRequest& request) const;
   /// Returns the owner's explanation for the video segment at the playhead.
   Task<Json> explain_wait(ViewingId id, Timeline timeline);
   /// Counts a held request while the result lives. Throws ErrorCode::limit_exceeded.

@@ -25,6 +25,14 @@ inline void close_socket(Socket& socket) {
   socket.close(ignored);
 }
 
+/// Linux waits at least 200 ms before it resends the last packet of a message, which a busy link often drops.
+/// Linux 6.15 and later let a socket lower that. Earlier versions refuse the option, and keep the delay.
+inline void limit_retransmission_delay(Socket& socket, Duration minimum_timeout) {
+  constexpr int tcp_rto_min_us = 45;
+  const auto value = static_cast<int>(minimum_timeout / 1us);
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, tcp_rto_min_us, &value, sizeof(value));
+}
+
 inline Task<> connect_socket(Socket& socket, HostPort address) {
   boost::system::error_code parse_error;
   const auto ip_address = asio::ip::make_address(address.host, parse_error);

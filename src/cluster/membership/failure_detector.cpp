@@ -9,8 +9,11 @@ namespace {
 
 constexpr RpcMethod<NoMessage, NoMessage> ping_method{"cluster.ping_host"};
 constexpr Duration ping_interval = 250ms;
-constexpr Duration first_timeout = 700ms;
-constexpr Duration second_timeout = 300ms;
+constexpr Duration first_ping_timeout = 700ms;
+/// The silence after which a host is suspected is this plus `tolerated_round_trip_count` mean round trips.
+constexpr Duration min_silence = 1s;
+constexpr Duration max_silence = 3s;
+constexpr int tolerated_round_trip_count = 16;
 /// Long enough for a new connection to a slow host.
 constexpr Duration recovery_timeout = 2s;
 constexpr Duration max_timer_delay = 100ms;
@@ -50,9 +53,9 @@ Task<> FailureDetector::probe_host(HostId host) {
   while (std::exchange(probe.is_requested, false) || probe.monitor_count > 0 || is_suspected(host)) {
     const TimePoint start_time = loop_.now();
     if (!is_registered_(host) ||
-        co_await ping_host(host, is_suspected(host) ? recovery_timeout : first_timeout) == true) {
+        (is_suspected(host) && co_await ping_host(host, recovery_timeout) == PingResult::answered)) {
       set_suspected(host, false);
-    } else if (!is_suspected(host) && co_await ping_host(host, second_timeout) == false) {
+    } else if (!is_suspected(host) && co_await detect_failure(host)) {
       set_suspected(host, true);
     }
     // All suspected hosts together get one ping per interval, however many have failed.
@@ -65,13 +68,31 @@ Task<> FailureDetector::probe_host(HostId host) {
   probes_.erase(host);
 }
 
-Task<std::optional<bool>> FailureDetector::ping_host(HostId host, Duration timeout) {
+Task<bool> FailureDetector::detect_failure(HostId host) {
+  const TimePoint start_time = loop_.now();
+  PingResult result = co_await ping_host(host, first_ping_timeout);
+  for (bool is_first = true; result != PingResult::answered; is_first = false) {
+    const TimePoint deadline = std::max(start_time, rpc_.get_last_reply_time(host)) +
+                               std::min(min_silence + tolerated_round_trip_count * mean_round_trip_, max_silence);
+    if (!is_first && (result != PingResult::timed_out || loop_.now() >= deadline)) {
+      co_return result != PingResult::stalled;
+    }
+    result = co_await ping_host(host, std::max(deadline - loop_.now(), min_silence - first_ping_timeout));
+  }
+  mean_round_trip_ += (std::min(loop_.now() - start_time, min_silence) - mean_round_trip_) / 16;
+  co_return false;
+}
+
+Task<FailureDetector::PingResult> FailureDetector::ping_host(HostId host, Duration timeout) {
   const TimePoint deadline = loop_.now() + timeout;
   try {
     co_await rpc_.call(std::move(host), ping_method, {}, {timeout});
-    co_return true;
-  } catch (const Error&) {
-    co_return loop_.now() > deadline + max_timer_delay ? std::nullopt : std::optional(false);
+    co_return PingResult::answered;
+  } catch (const Error& error) {
+    if (loop_.now() > deadline + max_timer_delay) {
+      co_return PingResult::stalled;
+    }
+    co_return error.get_code() == ErrorCode::timeout ? PingResult::timed_out : PingResult::refused;
   }
 }
 

@@ -8,8 +8,9 @@
 
 namespace playhead {
 
-/// Suspects a host that refuses connections or leaves two pings in a row unanswered, about a second in all. It pings
-/// only hosts that are monitored, reported or suspected, and discounts any ping during which this host was not running.
+/// Suspects a host that refuses connections, or answers neither pings nor any other call for about a second. It allows
+/// more while the pings of this host are slow, as on a busy link. It pings only hosts that are monitored, reported or
+/// suspected, and discounts any ping during which this host was not running.
 class FailureDetector {
  public:
   static constexpr std::size_t witness_count = 12;
@@ -32,10 +33,13 @@ class FailureDetector {
     bool is_requested = false;
   };
 
+  /// After `stalled`, this host was not running, so the reply may be waiting unread.
+  enum class PingResult { answered, refused, timed_out, stalled };
+
   void check_witnesses(bool has_new_suspicion);
   Task<> probe_host(HostId host);
-  /// Returns nullopt if this host was stalled, so that the reply may be waiting unread.
-  Task<std::optional<bool>> ping_host(HostId host, Duration timeout);
+  Task<bool> detect_failure(HostId host);
+  Task<PingResult> ping_host(HostId host, Duration timeout);
 
   EventLoop& loop_;
   Rpc& rpc_;
@@ -45,6 +49,8 @@ class FailureDetector {
   /// Has an entry for each running probe_host().
   std::map<HostId, std::shared_ptr<Probe>> probes_;
   std::set<HostId> suspected_hosts_;
+  /// An exponential moving average over all hosts that are not suspected.
+  Duration mean_round_trip_{};
   /// One host's recovery may be the end of a partition, so the other suspected hosts are then pinged at once.
   Condition recovery_{loop_};
   TimePoint last_recovery_time_;

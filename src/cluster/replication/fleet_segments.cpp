@@ -41,7 +41,7 @@ Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, std::vector<Host
 
 Task<> FleetSegments::prefetch(SegmentKey key) {
   if (!local_.get_store().get_table().contains(key)) {
-    co_await fetch(std::move(key), {});
+    co_await fetcher_.fetch_segment(std::move(key), {}, true);
   }
 }
 

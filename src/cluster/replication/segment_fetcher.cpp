@@ -33,12 +33,12 @@ SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
   rpc.register_method(fetch_method, std::bind_front(&SegmentFetcher::serve_request, this));
 }
 
-Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<HostId> providers) {
+Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<HostId> providers, bool is_background) {
   if (auto segment = co_await local_.read_segment(key)) {
     co_return segment;
   }
   const std::optional<HostId> relay = find_relay(key.track);
-  co_return co_await join_transfer({std::move(key), std::move(providers), relay});
+  co_return co_await join_transfer({std::move(key), std::move(providers), relay}, is_background);
 }
 
 std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
@@ -51,9 +51,9 @@ std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
   return relay == local_host ? std::nullopt : std::optional(relay);
 }
 
-Task<OptionalSegment> SegmentFetcher::join_transfer(TransferKey transfer_key) {
-  const auto [transfer, is_new] =
-      transfers_.try_emplace(std::move(transfer_key), Future<OptionalSegment>(loop_), Future<OptionalSegment>(loop_));
+Task<OptionalSegment> SegmentFetcher::join_transfer(TransferKey transfer_key, bool is_background) {
+  const auto [transfer, is_new] = transfers_.try_emplace(std::move(transfer_key), Future<OptionalSegment>(loop_),
+                                                         Future<OptionalSegment>(loop_), is_background);
   if (is_new) {
     loop_.spawn(run_transfer(transfer->first));
   }
@@ -103,12 +103,15 @@ Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
 }
 
 Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop) {
+  const auto transfer = transfers_.find(transfer_key);
+  const RpcCallOptions options{call_timeout, std::move(stop), true,
+                               transfer != transfers_.end() && transfer->second.is_background};
   Request request{transfer_key.key};
   std::vector<HostId> path{std::move(source)};
   for (std::size_t call_count = 0; !path.empty() && call_count < max_call_count; ++call_count) {
     request.is_redirected = path.size() > 1;
     request.providers = path.back() == transfer_key.relay ? std::optional(transfer_key.providers) : std::nullopt;
-    const auto reply = co_await hosts_.try_call(path.back(), fetch_method, request, {call_timeout, stop, true});
+    const auto reply = co_await hosts_.try_call(path.back(), fetch_method, request, options);
     if (reply && reply->body.redirect) {
       path.push_back(*reply->body.redirect);
       hot_films_.insert(request.key.track.film);
@@ -130,8 +133,8 @@ void SegmentFetcher::start_miss_timer(const TransferKey& transfer_key) {
   // A caller that names providers knows that the segment exists, and is better served by waiting.
   if (const auto transfer = transfers_.find(transfer_key);
       transfer != transfers_.end() && transfer_key.providers.empty()) {
-    auto& [result, outcome, miss_timer] = transfer->second;
-    miss_timer = loop_.schedule(loop_.now() + silent_replica_timeout, [result] { result.set_value(); });
+    transfer->second.miss_timer = loop_.schedule(loop_.now() + silent_replica_timeout,
+                                                 [result = transfer->second.result] { result.set_value(); });
   }
 }
 

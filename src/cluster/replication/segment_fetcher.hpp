@@ -16,7 +16,8 @@ class SegmentFetcher {
  public:
   SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentReplica& replica);
 
-  Task<OptionalSegment> fetch_segment(SegmentKey key, std::vector<HostId> providers);
+  /// A transfer keeps the `is_background` of the call that began it; see RpcCallOptions.
+  Task<OptionalSegment> fetch_segment(SegmentKey key, std::vector<HostId> providers, bool is_background = false);
 
  private:
   struct Request {
@@ -37,6 +38,7 @@ class SegmentFetcher {
     Future<OptionalSegment> result;
     /// Unlike `result`, this is set only when the transfer has ended.
     Future<OptionalSegment> outcome;
+    bool is_background = false;
     /// Reports a miss when one replica lacks the segment and the other stays silent. The transfer goes on to fill the
     /// cache.
     Subscription miss_timer;
@@ -59,7 +61,7 @@ class SegmentFetcher {
   };
 
   std::optional<HostId> find_relay(const TrackKey& track) const;
-  Task<OptionalSegment> join_transfer(TransferKey transfer_key);
+  Task<OptionalSegment> join_transfer(TransferKey transfer_key, bool is_background = false);
   Task<> run_transfer(TransferKey transfer_key);
   Task<OptionalSegment> search_sources(TransferKey transfer_key);
   /// Asks `source`, follows its redirects, and returns to the previous host after each dead end.

@@ -161,7 +161,8 @@ Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is
     if (!local_.get_store().has_room_for(key.track)) {
       co_return false;
     }
-    const auto reply = co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, true});
+    const auto reply =
+        co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, true, true});
     // A reply without a checksum says that the provider has lost the segment.
     if (!reply || (reply->body.checksum && is_needed() && !co_await save_copy(key, *reply, is_urgent))) {
       co_return false;

@@ -33,6 +33,7 @@ constexpr Duration linger_timeout = 2s;
 /// The kernel accepts no more of a response while this many bytes wait for the client's window. Unlike SO_SNDBUF, it
 /// does not limit the bytes in flight, and so the throughput of a distant client.
 constexpr int max_unsent_socket_bytes = 128 * 1024;
+constexpr std::size_t paced_write_size = 128 * 1024;
 constexpr int switching_protocols_status = 101;
 
 Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpRequest request,
@@ -298,7 +299,18 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     set_timeout(get_options().client_timeout, response.body.size());
     ResponseMessage message = make_message(response, is_persistent);
     message.body() = {response.body.data(), is_head ? 0 : response.body.size()};
-    co_await http::async_write(socket_, message, asio::use_awaitable);
+    if (response.max_bytes_per_second == 0 || socket_.remote_endpoint().address().is_loopback()) {
+      co_await http::async_write(socket_, message, asio::use_awaitable);
+      co_return;
+    }
+    // The kernel's own pacing would lower BBR's estimate of the path, and so slow the connection's next response.
+    http::response_serializer<ResponseMessage::body_type> serializer(message);
+    serializer.limit(paced_write_size);
+    for (asio::steady_timer pause(executor_, 0s); !serializer.is_done();) {
+      co_await pause.async_wait(asio::use_awaitable);
+      const std::size_t size = co_await http::async_write_some(socket_, serializer, asio::use_awaitable);
+      pause.expires_at(pause.expiry() + from_seconds(static_cast<double>(size) / response.max_bytes_per_second));
+    }
   }
 
   Task<> refuse_request(Error error) {

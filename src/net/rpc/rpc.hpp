@@ -12,6 +12,9 @@ struct RpcCallOptions {
   /// Set if the request or the reply has a large payload. Such calls use a connection of their own, so that they do not
   /// delay control messages.
   bool is_bulk = false;
+  /// Set for a bulk call that no viewer is waiting for. A host sends the replies to such calls in turns, so that they
+  /// neither fill its link's queue nor stand before other replies.
+  bool is_background = false;
 };
 
 struct RpcContext {
@@ -30,6 +33,9 @@ class Rpc {
 
   virtual const HostId& get_local_host() const = 0;
   virtual EventLoop& get_loop() const = 0;
+
+  /// Returns when `host` last answered a call of this host, or TimePoint::min() if it never has.
+  virtual TimePoint get_last_reply_time(const HostId& host) const = 0;
 
   /// `handler` takes a Request and an RpcContext, and returns a Reply or a Task<Reply>. It stays registered until the
   /// loop shuts down.

@@ -8,6 +8,7 @@
 #include <boost/beast/http/write.hpp>
 #include <boost/beast/websocket/stream.hpp>
 
+#include "core/future.hpp"
 #include "core/metrics.hpp"
 #include "net/socket_io.hpp"
 
@@ -17,6 +18,8 @@ namespace {
 namespace websocket = beast::websocket;
 
 constexpr Duration handshake_timeout = 3s;
+/// Hosts share a private network, where a round trip takes a few milliseconds.
+constexpr Duration min_retransmission_timeout = 20ms;
 constexpr std::size_t max_frame_size = 80 * 1024 * 1024;
 constexpr std::size_t max_queued_size = 64 * 1024 * 1024;
 
@@ -44,6 +47,13 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     callbacks_.reset();
     handshake_timer_ = {};
     close_socket(websocket_.next_layer());
+    queue_drained_.notify_all();
+  }
+
+  static Task<> wait_until_sent(std::shared_ptr<Stream> self, TimePoint deadline) {
+    if (self->callbacks_ && !self->queue_.empty()) {
+      co_await self->queue_drained_.wait(deadline);
+    }
   }
 
   bool is_established() const { return is_established_; }
@@ -71,6 +81,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     challenge_request.headers["host"] = host.value;
     Socket& socket = websocket_.next_layer();
     co_await connect_socket(socket, parse_host_port(host.value));
+    limit_retransmission_delay(socket, min_retransmission_timeout);
     check_open();
     co_await beast::http::async_write(socket, make_beast_request(challenge_request), asio::use_awaitable);
     beast::flat_buffer buffer;
@@ -98,6 +109,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   Task<> accept(FileDescriptor socket, HttpRequest request, HttpHeaders reply_headers) {
     // The protocol argument only selects the family of options that are never set here, so it suits IPv6 too.
     websocket_.next_layer().assign(asio::ip::tcp::v4(), socket.release());
+    limit_retransmission_delay(websocket_.next_layer(), min_retransmission_timeout);
     check_open();
     websocket_.set_option(websocket::stream_base::decorator(
         [reply_headers](websocket::response_type& reply) { set_headers(reply, reply_headers); }));
@@ -160,6 +172,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
       co_await websocket_.async_write(buffers, asio::use_awaitable);
       queued_size_ -= frame.get_size();
     }
+    queue_drained_.notify_all();
   }
 
   EventLoop& loop_;
@@ -169,6 +182,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   bool is_established_ = false;
   std::deque<QueuedFrame> queue_;
   std::size_t queued_size_ = 0;
+  Condition queue_drained_{loop_};
 };
 
 RpcChannel::RpcChannel(EventLoop& loop, const HostId& host, const RpcHandshake& handshake, Callbacks callbacks)
@@ -185,6 +199,8 @@ RpcChannel::RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest
 RpcChannel::~RpcChannel() { stream_->close(); }
 
 bool RpcChannel::is_established() const { return stream_->is_established(); }
+
+Task<> RpcChannel::wait_until_sent(TimePoint deadline) const { return Stream::wait_until_sent(stream_, deadline); }
 
 bool RpcChannel::send(RpcFrame frame) { return stream_->send(std::move(frame)); }
 

@@ -13,8 +13,17 @@ void RpcDispatcher::register_untyped_method(const std::string& method, Handler h
 
 Task<RpcMessage> RpcDispatcher::call_untyped(HostId host, std::string method, RpcMessage request,
                                              RpcCallOptions options) {
-  return host == local_host_ ? call_local(std::move(method), std::move(request), std::move(options))
-                             : call_remote(std::move(host), std::move(method), std::move(request), std::move(options));
+  if (host == local_host_) {
+    co_return co_await call_local(std::move(method), std::move(request), std::move(options));
+  }
+  RpcMessage reply = co_await call_remote(host, std::move(method), std::move(request), std::move(options));
+  last_reply_times_[std::move(host)] = loop_.now();
+  co_return reply;
+}
+
+TimePoint RpcDispatcher::get_last_reply_time(const HostId& host) const {
+  const auto found = last_reply_times_.find(host);
+  return found == last_reply_times_.end() ? TimePoint::min() : found->second;
 }
 
 Task<RpcMessage> RpcDispatcher::dispatch(std::string method, RpcMessage request, RpcContext context) {

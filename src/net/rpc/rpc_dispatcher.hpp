@@ -14,6 +14,7 @@ class RpcDispatcher : public Rpc {
 
   const HostId& get_local_host() const final { return local_host_; }
   EventLoop& get_loop() const final { return loop_; }
+  TimePoint get_last_reply_time(const HostId& host) const final;
   void register_untyped_method(const std::string& method, Handler handler) final;
   Task<RpcMessage> call_untyped(HostId host, std::string method, RpcMessage request, RpcCallOptions options) final;
 
@@ -34,6 +35,7 @@ class RpcDispatcher : public Rpc {
   EventLoop& loop_;
   HostId local_host_;
   std::map<std::string, Method> methods_;
+  std::map<HostId, TimePoint> last_reply_times_;
 };
 
 }  // namespace playhead

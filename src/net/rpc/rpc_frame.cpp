@@ -13,7 +13,9 @@ constexpr std::size_t prefix_size = 4;
 
 std::string serialize_frame_header(RpcFrame frame) {
   std::string header(prefix_size, '\0');
-  Json::to_msgpack(Json::array({frame.type, frame.call_id, frame.method, std::move(frame.message.body)}), header);
+  Json::to_msgpack(
+      Json::array({frame.type, frame.call_id, frame.method, std::move(frame.message.body), frame.is_background}),
+      header);
   boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(header.data()), header.size() - prefix_size);
   return header;
 }
@@ -26,7 +28,8 @@ RpcFrame parse_frame(const Bytes& serialized) {
     return {static_cast<RpcFrame::Type>(fields.at(0).get<int>()),
             fields.at(1),
             fields.at(2),
-            {std::move(fields.at(3)), content.slice(size)}};
+            {std::move(fields.at(3)), content.slice(size)},
+            fields.size() > 4 && fields.at(4).get<bool>()};
   } catch (const std::exception& exception) {
     throw Error(ErrorCode::protocol_mismatch, fmt::format("malformed RPC frame: {}", exception.what()));
   }

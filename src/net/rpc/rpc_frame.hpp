@@ -13,6 +13,8 @@ struct RpcFrame {
   /// Only in a request.
   std::string method;
   RpcMessage message;
+  /// Only in a request; see RpcCallOptions.
+  bool is_background = false;
 };
 
 /// Returns everything that precedes the payload.

@@ -11,11 +11,16 @@ namespace {
 
 constexpr std::size_t max_pending_call_count = 8192;
 constexpr Duration sweep_interval = 10s;
-constexpr Duration outgoing_idle_timeout = 30s;
+/// A new connection costs three round trips, and a second if its first packet is lost.
+constexpr Duration outgoing_idle_timeout = 4min;
 /// Longer, so that the caller closes first and no call races with the close. It removes callers that lost power.
 constexpr Duration incoming_idle_timeout = 5min;
 /// After a timeout with this much silence, later calls reconnect instead of waiting for TCP's retransmission backoff.
 constexpr Duration silence_limit = 1s;
+/// One reply is sent while the previous one drains from its socket.
+constexpr std::size_t background_turn_count = 1;
+/// Bounds how long a caller that does not read keeps the turn from the others.
+constexpr Duration max_turn_duration = 100ms;
 
 }  // namespace
 
@@ -34,7 +39,8 @@ class SocketRpc::OutgoingConnection {
   Task<RpcMessage> call(std::string method, RpcMessage request, RpcCallOptions options) {
     const std::uint64_t call_id = next_call_id_++;
     if (pending_calls_.size() >= max_pending_call_count ||
-        !channel_.send({RpcFrame::Type::request, call_id, std::move(method), std::move(request)})) {
+        !channel_.send(
+            {RpcFrame::Type::request, call_id, std::move(method), std::move(request), options.is_background})) {
       throw Error(ErrorCode::host_unreachable, fmt::format("the queue of calls to host {} is full", host_));
     }
     last_call_time_ = loop_.now();
@@ -126,15 +132,26 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
 
   static Task<> serve_call(std::shared_ptr<IncomingConnection> self, RpcFrame request, RpcContext context) {
     RpcFrame reply{RpcFrame::Type::reply, request.call_id};
+    const std::stop_token stop = context.stop;
     try {
       reply.message = co_await self->rpc_.dispatch(request.method, std::move(request.message), std::move(context));
     } catch (const Error& error) {
       reply.type = RpcFrame::Type::error;
       reply.message.body = error.to_json();
     }
+    const bool needs_turn = request.is_background && !reply.message.payload.empty();
+    Subscription turn;
+    if (needs_turn) {
+      turn = co_await self->rpc_.background_turns_.acquire();
+    }
     self->running_calls_.erase(request.call_id);
-    if (self->channel_ && !self->channel_->send(std::move(reply))) {
+    if (stop.stop_requested() || !self->channel_) {
+      co_return;
+    }
+    if (!self->channel_->send(std::move(reply))) {
       self->close();
+    } else if (needs_turn) {
+      co_await self->channel_->wait_until_sent(self->rpc_.get_loop().now() + max_turn_duration);
     }
   }
 
@@ -146,7 +163,9 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
 };
 
 SocketRpc::SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets)
-    : RpcDispatcher(loop, local_host), handshake_(loop, local_host, secrets) {
+    : RpcDispatcher(loop, local_host),
+      handshake_(loop, local_host, secrets),
+      background_turns_(loop, background_turn_count) {
   schedule_sweep();
 }
 

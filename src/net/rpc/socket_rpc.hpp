@@ -3,6 +3,7 @@
 #include <list>
 
 #include "core/file.hpp"
+#include "core/semaphore.hpp"
 #include "net/rpc/rpc_dispatcher.hpp"
 #include "net/rpc/rpc_handshake.hpp"
 
@@ -33,6 +34,7 @@ class SocketRpc : public RpcDispatcher {
   void schedule_sweep();
 
   RpcHandshake handshake_;
+  Semaphore background_turns_;
   /// By host and `is_bulk`. A connection that has left this map lives until its pending calls have ended.
   std::map<std::pair<HostId, bool>, std::shared_ptr<OutgoingConnection>> outgoing_;
   std::list<std::shared_ptr<IncomingConnection>> incoming_;

@@ -12,6 +12,7 @@ class ReplyCountingRpc : public Rpc {
 
   const HostId& get_local_host() const override { return rpc_->get_local_host(); }
   EventLoop& get_loop() const override { return rpc_->get_loop(); }
+  TimePoint get_last_reply_time(const HostId& host) const override { return rpc_->get_last_reply_time(host); }
   void register_untyped_method(const std::string& method, Handler handler) override {
     rpc_->register_untyped_method(method, [this, handler](RpcMessage request, RpcContext context) {
       return count_reply(handler(std::move(request), std::move(context)));

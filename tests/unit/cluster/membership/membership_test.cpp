@@ -79,6 +79,34 @@ TEST_F(MembershipTest, DetectsAPausedHostInAboutASecondAndItsReturn) {
   EXPECT_TRUE(wait_for_reachability(0, 1, true, 500ms));
 }
 
+TEST_F(MembershipTest, CongestedLinkRaisesNoSuspicionAndAFailureOnItIsStillDetected) {
+  start_hosts(2);
+  const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
+  for (const Duration delay : {50ms, 150ms, 400ms, 600ms}) {
+    network.set_conditions({.minimum_delay = delay / 2, .maximum_delay = delay});
+    ASSERT_FALSE(wait_for_reachability(0, 1, false, 20s));
+  }
+  time.set_paused(get_host(1).loop, true);
+  EXPECT_TRUE(wait_for_reachability(0, 1, false, 4s));
+}
+
+TEST_F(MembershipTest, HostThatAnswersOtherCallsIsNotSuspectedForLostPings) {
+  start_hosts(2);
+  Rpc& caller = *get_host(0).rpc;
+  Rpc& callee = *get_host(1).rpc;
+  constexpr RpcMethod<NoMessage, NoMessage> method{"test.answer"};
+  callee.register_method(method, [](NoMessage, const RpcContext&) { return NoMessage(); });
+  callee.register_untyped_method("cluster.ping_host", [&callee](const RpcMessage&, const RpcContext& context) {
+    return Future<RpcMessage>(callee.get_loop()).get(no_deadline, context.stop);
+  });
+  const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
+  for (int call_count = 0; call_count < 10; ++call_count) {
+    run_task(0, caller.call(get_host_id(1), method, {}));
+    ASSERT_FALSE(wait_for_reachability(0, 1, false, 800ms));
+  }
+  EXPECT_TRUE(wait_for_reachability(0, 1, false, 600ms));
+}
+
 TEST_F(MembershipTest, ReportedHostIsSuspectedOnlyIfItDoesNotAnswer) {
   start_hosts(3);
   set_isolated(2, true);

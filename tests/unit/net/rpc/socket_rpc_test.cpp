@@ -60,6 +60,32 @@ TEST_F(SocketRpcTest, CarriesBodyAndPayload) {
   EXPECT_TRUE(reply.payload == payload);
 }
 
+TEST_F(SocketRpcTest, ReplyOvertakesTheRepliesToEarlierBackgroundCalls) {
+  const Bytes payload(generate_random_bytes(4'000'000));
+  const Future<> released(loop);
+  callee.register_untyped_method("test.read", [&](const RpcMessage& request, const RpcContext&) {
+    if (request.body == "last") {
+      released.set_value();
+    }
+    return [](Future<> gate, Bytes bytes) -> Task<RpcMessage> {
+      co_await gate.get();
+      co_return RpcMessage{.payload = bytes};
+    }(released, payload);
+  });
+  const auto start_read = [&](const char* name, bool is_background) {
+    return start_task(loop, caller.call_untyped(callee.get_local_host(), "test.read", {name},
+                                                {.timeout = 1min, .is_bulk = true, .is_background = is_background}));
+  };
+  std::vector<Future<RpcMessage>> background;
+  std::generate_n(std::back_inserter(background), 10, [&] { return start_read("earlier", true); });
+  const Future<RpcMessage> urgent = start_read("last", false);
+  run_until_complete(loop, urgent.get());
+  EXPECT_FALSE(background.back().is_ready());
+  for (const Future<RpcMessage>& reply : background) {
+    EXPECT_TRUE(run_until_complete(loop, reply.get()).payload == payload);
+  }
+}
+
 TEST_F(SocketRpcTest, RethrowsTheRemoteError) {
   EXPECT_THAT([&] { call("test.unknown"); }, throws_error(ErrorCode::protocol_mismatch));
 }
