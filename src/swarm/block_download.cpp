@@ -2,30 +2,42 @@
 
 #include <ranges>
 
+#include "swarm/session.hpp"
+
 namespace playhead {
 namespace {
 
 /// Until they are measured, the peers are assumed to share this rate, which is about that of a film.
 constexpr double assumed_swarm_rate = 500'000;
-/// When a peer's next packet is this long overdue, the host looks for other peers, and then disconnects it.
-constexpr double replacement_timeout_s = 0.5;
-constexpr double silence_timeout_s = 30;
 /// If more of the seeds have no slot for the host, others compete for the slots that it has too.
 constexpr double contended_seed_share = 0.25;
 /// The bounds of the time between planning rounds.
 constexpr Duration minimum_interval = 15ms;
 constexpr Duration idle_interval = 500ms;
+constexpr Duration interest_interval = 100ms;
 
 }  // namespace
 
 BlockDownload::BlockDownload(Session& session, DownloadSetup setup)
-    : Download(session, std::move(setup)), planning_timer_(get_context(), [this] { schedule_requests(); }) {}
+    : Download(session, std::move(setup)),
+      session_(session),
+      planning_timer_(get_context(), [this] { schedule_requests(); }) {}
 
 void BlockDownload::on_peer_connected(std::shared_ptr<PeerConnection> connection) {
-  std::erase_if(links_, std::mem_fn(&PeerLink::is_closed));
+  remove_closed_links();
   const double assumed_rate = assumed_swarm_rate / static_cast<double>(count_peers());
-  links_.push_back(
-      std::make_shared<PeerLink>(std::move(connection), assumed_rate, static_cast<PeerLink::Listener&>(*this)));
+  auto partial_blocks = session_.get_partial_block_support(connection->get_info().id);
+  links_.push_back(std::make_shared<PeerLink>(std::move(connection), std::move(partial_blocks), get_layout(),
+                                              assumed_rate, static_cast<PeerLink::Listener&>(*this)));
+}
+
+void BlockDownload::remove_closed_links() {
+  std::erase_if(links_, [](const auto& link) {
+    if (link->is_closed()) {
+      link->record_close(TimePoint::clock::now());
+    }
+    return link->is_closed();
+  });
 }
 
 void BlockDownload::on_demands_changed() {
@@ -108,10 +120,13 @@ const PeerSet* BlockDownload::find_allowed_peers(std::int64_t offset) const {
 
 void BlockDownload::schedule_requests() {
   now_ = TimePoint::clock::now();
+  remove_closed_links();
+  update_interest();
   collect_unchoked_peers();
   const std::vector<FetchRange> fetches = list_fetches();
   if (fetches.empty()) {
-    planning_timer_.schedule(needs_bytes() ? minimum_interval : idle_interval);
+    const Duration speculation_interval = is_downloading_ ? interest_interval : idle_interval;
+    planning_timer_.schedule(needs_bytes() ? minimum_interval : speculation_interval);
   } else {
     const RequestPlan plan =
         plan_requests(states_, fetches, *this, get_layout(), get_playback_bytes_per_second(), now_);
@@ -134,8 +149,23 @@ void BlockDownload::schedule_requests() {
   complete_reads();
 }
 
+void BlockDownload::update_interest() {
+  const bool is_downloading = !list_demanded_pieces().empty();
+  if (std::exchange(is_downloading_, is_downloading) == is_downloading && now_ < interest_time_ + interest_interval) {
+    return;
+  }
+  interest_time_ = now_;
+  PieceSet pieces = list_interesting_pieces();
+  super_seeded_pieces_ = list_super_seeded_pieces();
+  std::ranges::for_each(super_seeded_pieces_, [&pieces](PieceIndex piece) { pieces.insert(piece); });
+  for (const auto& link : links_) {
+    const auto has_any_piece = std::bind_front(&PeerConnection::has_any_piece, &link->get_connection());
+    link->update_interest(std::ranges::any_of(pieces, has_any_piece), is_downloading, now_);
+  }
+}
+
 bool BlockDownload::has_contended_seeds() const {
-  auto seeds = links_ | std::views::filter([](const auto& link) { return link->is_seed() && !link->is_closed(); });
+  auto seeds = links_ | std::views::filter([](const auto& link) { return link->is_seed(); });
   const auto full_count =
       std::ranges::count_if(seeds, [this](const auto& link) { return link->lacks_free_slots(now_); });
   return static_cast<double>(full_count) > contended_seed_share * static_cast<double>(std::ranges::distance(seeds));
@@ -147,17 +177,10 @@ void BlockDownload::collect_unchoked_peers() {
   const bool is_contended = has_contended_seeds();
   for (const auto& link : links_) {
     link->set_contended(is_contended);
-    const PeerState* state = link->find_state(now_);
-    if (!state) {
-      continue;
-    }
-    const double overdue_s = state->queue.make_forecast(now_).overdue_s;
-    if (link->record_silence(overdue_s > replacement_timeout_s)) {
+    if (link->handle_timeouts(now_)) {
       request_peers();
     }
-    if (overdue_s > silence_timeout_s) {
-      link->get_connection().close();
-    } else {
+    if (const PeerState* state = link->find_state(now_)) {
       states_.push_back(state);
       unchoked_links_.push_back(link);
     }
@@ -173,6 +196,10 @@ std::vector<FetchRange> BlockDownload::list_fetches() const {
   auto position = std::ranges::find(demands, Urgency::speculative, &ByteDemand::urgency);
   for (const PieceIndex piece : get_assembler().get_partial_pieces()) {
     position = demands.insert(position, {get_layout().get_range(piece), Urgency::speculative});
+  }
+  for (const PieceIndex piece :
+       super_seeded_pieces_ | std::views::filter([this](PieceIndex offer) { return !was_verified(offer); })) {
+    demands.push_back({get_layout().get_range(piece), Urgency::speculative});
   }
   const double capacity = estimate_capacity();
   return order_fetches(demands, *this, capacity > 0 ? capacity : assumed_swarm_rate, now_);

@@ -24,12 +24,19 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   const PeerSet* find_allowed_peers(std::int64_t offset) const override;
 
   void schedule_requests();
+  void remove_closed_links();
+  void update_interest();
   bool has_contended_seeds() const;
   void collect_unchoked_peers();
   std::vector<FetchRange> list_fetches() const;
   void request_hashes(std::span<const FetchRange> fetches);
 
+  Session& session_;
   std::vector<std::shared_ptr<PeerLink>> links_;
+  /// Both are those at `interest_time_`.
+  bool is_downloading_ = false;
+  std::vector<PieceIndex> super_seeded_pieces_;
+  TimePoint interest_time_;
   LeafFetcher leaf_fetcher_;
   NetworkTimer planning_timer_;
 

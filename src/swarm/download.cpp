@@ -13,6 +13,8 @@ namespace {
 constexpr Duration update_interval = 500ms;
 /// The weight of the latest interval in the reported download rate.
 constexpr double rate_smoothing = 0.3;
+/// A peer that has at most this many pieces that the host lacks may be a super-seeder. libtorrent offers two at a time.
+constexpr std::size_t maximum_offer_count = 4;
 
 /// Returns the bytes of `range` that are no padding.
 std::int64_t count_content_bytes(const TorrentLayout& layout, ByteRange range) {
@@ -32,7 +34,7 @@ Download::~Download() = default;
 void Download::start() {
   self_ = shared_from_this();
   membership_ = std::make_unique<SwarmMembership>(
-      session_, hashes_, stored_pieces_,
+      session_, hashes_, offered_pieces_,
       SwarmMembership::Callbacks{.on_info_section = std::bind_front(&Download::receive_info_section, this),
                                  .on_connection = std::bind_front(&Download::on_peer_connected, this),
                                  .read_block = std::bind_front(&Download::read_block_for_upload, this)});
@@ -118,6 +120,10 @@ void Download::forget_pieces(OpenFileId file, const PieceSet& pieces) {
   });
 }
 
+void Download::set_library_pieces(OpenFileId file, PieceSet pieces) {
+  change_file(file, [&](OpenFile& open_file) { open_file.set_library_pieces(std::move(pieces)); });
+}
+
 void Download::set_demands(OpenFileId file, std::vector<ByteDemand> demands, double playback_bytes_per_second) {
   change_file(file, [&](OpenFile& open_file) { open_file.set_demands(std::move(demands), playback_bytes_per_second); });
 }
@@ -143,8 +149,19 @@ void Download::update_stored_pieces() {
       stored_pieces_.erase(missing);
     }
   }
+  update_offered_pieces();
+}
+
+void Download::update_offered_pieces() {
+  offered_pieces_ = {};
+  for (const File& file : files_ | std::views::values) {
+    std::ranges::for_each(file.get_library_pieces(), [this](PieceRange pieces) { offered_pieces_.insert(pieces); });
+  }
+  // Seeds disconnect a peer that announces every piece, so one that is demanded does not count.
+  std::ranges::for_each(list_demanded_pieces(), [this](PieceRange pieces) { offered_pieces_.erase(pieces); });
+  std::ranges::for_each(stored_pieces_, [this](PieceRange pieces) { offered_pieces_.insert(pieces); });
   std::int64_t missing_size = 0;
-  for (const PieceRange missing : stored_pieces_.find_gaps(layout_.find_pieces(layout_.file))) {
+  for (const PieceRange missing : offered_pieces_.find_gaps(layout_.find_pieces(layout_.file))) {
     missing_size += count_content_bytes(layout_, layout_.get_range(missing));
   }
   membership_->get_counters().left = missing_size;
@@ -152,7 +169,9 @@ void Download::update_stored_pieces() {
 
 void Download::read_block_for_upload(ByteRange range) {
   for (const auto& [id, file] : files_) {
-    if (file.get_pieces().contains(layout_.find_piece(range.begin))) {
+    const PieceIndex piece = layout_.find_piece(range.begin);
+    if (file.get_library_pieces().contains(piece) ||
+        (file.get_pieces().contains(piece) && file.get_stored_pieces().contains(piece))) {
       uploading_file_ = id;
       file.get_listener().post(&DownloadListener::on_upload_requested, range);
       return;
@@ -185,6 +204,54 @@ double Download::get_playback_bytes_per_second() const {
 bool Download::needs_bytes() const {
   return std::ranges::any_of(files_ | std::views::values,
                              [this](const File& file) { return !file.list_needed_pieces(*assembler_).empty(); });
+}
+
+PieceSet Download::list_demanded_pieces() const {
+  PieceSet pieces;
+  for (const File& file : files_ | std::views::values) {
+    for (const ByteDemand& demand : file.list_demands()) {
+      pieces.insert(layout_.find_pieces(demand.range));
+    }
+  }
+  std::ranges::for_each(stored_pieces_, [&pieces](PieceRange stored) { pieces.erase(stored); });
+  return pieces;
+}
+
+PieceSet Download::list_interesting_pieces() const {
+  PieceSet pieces = list_demanded_pieces();
+  for (const File& file : files_ | std::views::values) {
+    std::ranges::for_each(offered_pieces_.find_gaps(file.get_pieces()), [&](PieceRange gap) { pieces.insert(gap); });
+  }
+  return pieces;
+}
+
+std::vector<PieceIndex> Download::list_super_seeded_pieces() const {
+  const auto& connections = membership_->get_connections();
+  auto open_connections = connections | std::views::filter(std::not_fn(&PeerConnection::is_closed));
+  auto unchoked = open_connections | std::views::filter(std::not_fn(&ConnectionBase::is_choking));
+  const auto is_available = [&unchoked](PieceRange pieces) {
+    for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
+      if (std::ranges::none_of(unchoked,
+                               [piece](const auto& peer) { return peer->has_any_piece({piece, piece + 1}); })) {
+        return false;
+      }
+    }
+    return true;
+  };
+  if (std::ranges::any_of(unchoked, &ConnectionBase::is_seed) ||
+      std::ranges::all_of(list_demanded_pieces(), is_available)) {
+    return {};
+  }
+  PieceSet known_pieces = verified_pieces_;
+  std::ranges::for_each(offered_pieces_, [&](PieceRange pieces) { known_pieces.insert(pieces); });
+  std::vector<PieceIndex> result;
+  for (const auto& connection : open_connections) {
+    const std::vector<PieceIndex> offers = connection->list_pieces_outside(known_pieces, maximum_offer_count + 1);
+    if (offers.size() <= maximum_offer_count) {
+      result.insert(result.end(), offers.begin(), offers.end());
+    }
+  }
+  return result;
 }
 
 std::vector<ByteDemand> Download::list_demands() const {
@@ -220,9 +287,13 @@ void Download::on_piece_assembled(PieceIndex piece, Bytes bytes) {
   for (File& file : files_ | std::views::values) {
     is_stored |= file.store_piece(piece, bytes);
   }
+  if (std::ranges::count(list_super_seeded_pieces(), piece) > 0) {
+    membership_->acknowledge_piece(piece);
+  }
+  verified_pieces_.insert(piece);
   if (is_stored) {
     stored_pieces_.insert(piece);
-    membership_->get_counters().left -= std::ssize(bytes);
+    update_offered_pieces();
   }
   complete_reads();
 }
@@ -233,9 +304,10 @@ SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
   const std::vector<PieceRange> needed = torrent_ ? file.list_needed_pieces(*assembler_) : std::vector<PieceRange>();
   SwarmHealth::Observation observation{.needs_bytes = !torrent_ || !needed.empty(),
                                        .has_received = membership_->get_progress_count() != progress_count_};
+  const bool is_super_seeded = torrent_ && !list_super_seeded_pieces().empty();
   for (const auto& connection : membership_->get_connections()) {
-    const bool is_holder =
-        !torrent_ || std::ranges::any_of(needed, std::bind_front(&ConnectionBase::has_any_piece, connection));
+    const bool is_holder = !torrent_ || (is_super_seeded && !connection->is_choking()) ||
+                           std::ranges::any_of(needed, std::bind_front(&ConnectionBase::has_any_piece, connection));
     ++observation.peer_count;
     observation.holder_count += is_holder ? 1 : 0;
     observation.choking_holder_count += torrent_ && is_holder && connection->is_choking() ? 1 : 0;
@@ -244,6 +316,9 @@ SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
 }
 
 void Download::run_periodic_update() {
+  if (torrent_ && !files_.empty()) {
+    update_offered_pieces();
+  }
   membership_->update(
       !torrent_ || needs_bytes(), std::ranges::any_of(files_ | std::views::values, [](const File& file) {
         return file.health.get_state() != SwarmState::connecting && file.health.get_state() != SwarmState::healthy;

@@ -37,6 +37,9 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
 
   /// Tells that the listener no longer has `pieces`.
   void forget_pieces(OpenFileId file, const PieceSet& pieces);
+  /// Replaces the pieces that the listener can read from the library. They are offered to peers like stored pieces, but
+  /// are still downloaded if they are demanded.
+  void set_library_pieces(OpenFileId file, PieceSet pieces);
   void set_demands(OpenFileId file, std::vector<ByteDemand> demands, double playback_bytes_per_second);
   void add_read(OpenFileId file, ReadId id, OpenFile::Read read);
   void cancel_read(OpenFileId file, ReadId id);
@@ -63,6 +66,14 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   const PieceSet& get_stored_pieces() const { return stored_pieces_; }
   /// Returns whether a demand or read other than speculation lacks verified bytes.
   bool needs_bytes() const;
+  /// Returns the pieces that a demand or read lacks.
+  PieceSet list_demanded_pieces() const;
+  /// Returns the pieces that this host may come to request.
+  PieceSet list_interesting_pieces() const;
+  /// Returns the pieces to fetch so that super-seeders (BEP 16) offer others. It is empty unless a demanded piece has
+  /// no holder.
+  std::vector<PieceIndex> list_super_seeded_pieces() const;
+  bool was_verified(PieceIndex piece) const { return verified_pieces_.contains(piece); }
   /// Returns the demands and reads, by urgency and then by deadline.
   std::vector<ByteDemand> list_demands() const;
 
@@ -88,6 +99,7 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   /// Applies `change` to `file` if it is open, and tells the subclass.
   void change_file(OpenFileId file, const std::function<void(OpenFile&)>& change);
   void update_stored_pieces();
+  void update_offered_pieces();
   void read_block_for_upload(ByteRange range);
   void run_periodic_update();
   SwarmHealth::Observation observe_swarm(const OpenFile& file) const;
@@ -101,6 +113,10 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   TorrentLayout layout_;
   std::optional<PieceAssembler> assembler_;
   PieceSet stored_pieces_;
+  /// The pieces that some open file can upload.
+  PieceSet offered_pieces_;
+  /// Those that this membership has downloaded, even if they were not stored.
+  PieceSet verified_pieces_;
   /// The file whose listener is reading a block for a peer.
   std::optional<OpenFileId> uploading_file_;
   std::int64_t progress_count_ = 0;

@@ -54,12 +54,14 @@ class OpenFile {
   PieceRange get_pieces() const { return layout_.find_pieces(layout_.file); }
   /// May include pieces of other files.
   const PieceSet& get_stored_pieces() const { return setup_.stored_pieces; }
+  const PieceSet& get_library_pieces() const { return library_pieces_; }
   double get_playback_bytes_per_second() const { return playback_bytes_per_second_; }
 
   void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second);
   void add_read(ReadId id, Read read) { reads_[id] = read; }
   void cancel_read(ReadId id) { reads_.erase(id); }
   void forget_pieces(const PieceSet& pieces);
+  void set_library_pieces(PieceSet pieces) { library_pieces_ = std::move(pieces); }
 
   /// Returns the demands and those of the reads.
   std::vector<ByteDemand> list_demands() const;
@@ -73,6 +75,7 @@ class OpenFile {
  private:
   FileSetup setup_;
   TorrentLayout layout_;
+  PieceSet library_pieces_;
   std::vector<ByteDemand> demands_;
   double playback_bytes_per_second_ = 0;
   std::map<ReadId, Read> reads_;

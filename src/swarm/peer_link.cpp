@@ -1,9 +1,28 @@
 #include "swarm/peer_link.hpp"
 
+#include <cmath>
+#include <ranges>
+
 namespace playhead {
 namespace {
 
-constexpr Duration reject_backoff = 1s;
+/// Doubles with each reject in a row.
+constexpr Duration initial_reject_backoff = 30ms;
+constexpr int maximum_reject_doubling_count = 5;
+/// How long the peer's next packet is overdue at the first retransmission. It doubles with each one.
+constexpr double initial_timeout_s = 0.5;
+/// A rate limiter explains fewer retransmissions than the first count. At the second, the peer is disconnected.
+constexpr int failure_timeout_count = 3;
+constexpr int maximum_timeout_count = 7;
+/// After this many failures in a row within one piece, the peer is not asked for that piece for a while.
+constexpr int maximum_piece_failure_count = 3;
+constexpr Duration piece_refusal_time = 3s;
+/// Transmission rejects its queue just before it chokes.
+constexpr Duration reject_to_choke_time = 1s;
+/// A super-seeder offers its next piece within this time.
+constexpr Duration useless_interest_timeout = 2s;
+/// A libtorrent seed disconnects an interested peer that has requested nothing for 60 s.
+constexpr Duration idle_interest_timeout = 45s;
 /// Transmission unchokes only every 10 s, even if it has free slots.
 constexpr Duration maximum_uncontended_unchoke_delay = 12s;
 constexpr int maximum_hash_timeout_count = 8;
@@ -11,8 +30,11 @@ constexpr Duration hash_backoff = 5s;
 
 }  // namespace
 
-PeerLink::PeerLink(std::shared_ptr<PeerConnection> connection, double assumed_bytes_per_second, Listener& listener)
+PeerLink::PeerLink(std::shared_ptr<PeerConnection> connection, std::shared_ptr<PartialBlockSupport> partial_blocks,
+                   const TorrentLayout& layout, double assumed_bytes_per_second, Listener& listener)
     : connection_(std::move(connection)),
+      partial_blocks_(std::move(partial_blocks)),
+      layout_(layout),
       listener_(listener),
       state_(connection_->get_info().id,
              RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)) {
@@ -47,16 +69,97 @@ void PeerLink::cancel_request(ByteRange range) {
   connection_->send_cancel(range);
 }
 
+bool PeerLink::handle_timeouts(TimePoint now) {
+  // A web seed runs several transfers at once, each with its own timeout.
+  const bool is_web_seed = connection_->get_info().transport == Transport::web_seed;
+  for (const ByteRange range : is_web_seed ? std::vector<ByteRange>() : state_.queue.take_skipped_requests(now)) {
+    record_failure(range, now);
+  }
+  if (now >= refusal_end_) {
+    state_.refused_pieces = {};
+  }
+  update_request_shape(now);
+  if (state_.queue.make_forecast(now).overdue_s <= std::ldexp(initial_timeout_s, timeout_count_)) {
+    return false;
+  }
+  if (++timeout_count_ == maximum_timeout_count) {
+    connection_->close();
+  } else if (!is_web_seed) {
+    retransmit_request(now);
+  }
+  return timeout_count_ == 1;
+}
+
+void PeerLink::retransmit_request(TimePoint now) {
+  const auto newest =
+      std::ranges::find(state_.queue.get_requests() | std::views::reverse, false, &RequestQueue::Request::is_cancelled);
+  const ByteRange range = newest->range;
+  if (timeout_count_ >= failure_timeout_count) {
+    record_failure(range, now);
+  }
+  if (const ByteRange extended = extend_to_shape(range, state_.request_shape, layout_); extended != range) {
+    send_request({.range = extended}, now);
+  } else {
+    connection_->send_request(range);
+  }
+}
+
+void PeerLink::record_close(TimePoint now) {
+  const auto& requests = state_.queue.get_requests();
+  if (std::ranges::any_of(requests, std::bind_front(&PeerLink::is_partial_block, this),
+                          &RequestQueue::Request::range)) {
+    partial_blocks_->record_failure(now);
+  }
+}
+
+void PeerLink::record_failure(ByteRange range, TimePoint now) {
+  if (is_partial_block(range) && connection_->get_info().transport != Transport::web_seed) {
+    const bool had_fallback = partial_blocks_->requires_whole_blocks(now);
+    partial_blocks_->record_failure(now);
+    update_request_shape(now);
+    if (state_.request_shape == RequestShape::whole_block) {
+      fallback_time_ = had_fallback ? fallback_time_ : now;
+      return;
+    }
+  }
+  const PieceIndex piece = layout_.find_piece(range.begin);
+  piece_failure_count_ = std::exchange(failing_piece_, piece) == piece ? piece_failure_count_ + 1 : 1;
+  if (piece_failure_count_ >= maximum_piece_failure_count) {
+    state_.refused_pieces.insert(piece);
+    refusal_end_ = now + piece_refusal_time;
+  }
+}
+
+void PeerLink::update_request_shape(TimePoint now) {
+  const RequestShape partial_shape =
+      connection_->get_info().requires_aligned_requests ? RequestShape::block_prefix : RequestShape::any_range;
+  state_.request_shape = partial_blocks_->requires_whole_blocks(now) ? RequestShape::whole_block : partial_shape;
+}
+
+void PeerLink::update_interest(bool is_useful, bool is_downloading, TimePoint now) {
+  useful_time_ = is_useful ? now : useful_time_;
+  download_time_ = is_downloading ? now : download_time_;
+  const bool is_interested =
+      now < useful_time_ + useless_interest_timeout && now < download_time_ + idle_interest_timeout;
+  choke_time_ = is_interested ? choke_time_ : now;
+  connection_->set_interested(is_interested);
+}
+
 void PeerLink::on_choke() {
   accept_time_ = no_deadline;
   state_.queue.clear();
   choke_time_ = TimePoint::clock::now();
+  if (choke_time_ < fallback_time_ + reject_to_choke_time) {
+    partial_blocks_->revert_fallback();
+  }
 }
 
 void PeerLink::on_unchoke() {
   accept_time_ = {};
   state_.request_limit = connection_->get_info().request_queue_limit;
-  state_.requires_aligned_requests = connection_->get_info().requires_aligned_requests;
+  state_.refused_pieces = {};
+  timeout_count_ = 0;
+  update_request_shape(TimePoint::clock::now());
 }
 
 void PeerLink::on_have(PieceIndex piece, bool is_held) {
@@ -65,15 +168,29 @@ void PeerLink::on_have(PieceIndex piece, bool is_held) {
 }
 
 void PeerLink::on_reject(ByteRange range) {
-  if (state_.queue.remove_request(range)) {
-    accept_time_ = std::max(accept_time_, TimePoint::clock::now() + reject_backoff);
+  if (const std::optional<ByteRange> rejected = state_.queue.remove_request(range)) {
+    const TimePoint now = TimePoint::clock::now();
+    record_failure(*rejected, now);
+    accept_time_ = std::max(accept_time_, now + initial_reject_backoff * (1 << reject_count_));
+    reject_count_ = std::min(reject_count_ + 1, maximum_reject_doubling_count);
   }
 }
 
 void PeerLink::on_block_progress(ByteRange range, std::string_view received) {
   const std::int64_t received_size = std::ssize(received);
-  if (state_.queue.record_progress(range, received_size, TimePoint::clock::now()) && received_size == range.size()) {
-    listener_.on_fragment(*this, range.begin, received);
+  if (!state_.queue.record_progress(range, received_size, TimePoint::clock::now())) {
+    return;
+  }
+  if (std::exchange(timeout_count_, 0) >= failure_timeout_count && is_partial_block(range)) {
+    partial_blocks_->revert_fallback();
+  }
+  reject_count_ = 0;
+  piece_failure_count_ = layout_.find_piece(range.begin) == failing_piece_ ? 0 : piece_failure_count_;
+  if (received_size == range.size()) {
+    if (is_partial_block(range)) {
+      partial_blocks_->record_answer();
+    }
+    listener_.on_fragment(*this, range.begin, received.substr(0, layout_.find_block(range.begin).end - range.begin));
   }
 }
 

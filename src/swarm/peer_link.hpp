@@ -5,7 +5,12 @@
 
 namespace playhead {
 
-/// Keeps the scheduler's model of one peer up to date with the events of its connection.
+/// Keeps the scheduler's model of one peer up to date with the events of its connection, and handles the requests that
+/// fail.
+///
+/// A request fails if the peer rejects it, or answers a later one instead. The scheduler then plans its bytes again.
+/// While the peer answers nothing, the newest request is retransmitted with a backoff, so that an answer to it exposes
+/// the others as skipped.
 class PeerLink final : PeerConnection::Observer {
  public:
   class Listener {
@@ -18,7 +23,9 @@ class PeerLink final : PeerConnection::Observer {
     virtual bool on_hashes(const HashesMessage& message) = 0;
   };
 
-  PeerLink(std::shared_ptr<PeerConnection> connection, double assumed_bytes_per_second, Listener& listener);
+  /// `partial_blocks` is shared by all connections to the peer.
+  PeerLink(std::shared_ptr<PeerConnection> connection, std::shared_ptr<PartialBlockSupport> partial_blocks,
+           const TorrentLayout& layout, double assumed_bytes_per_second, Listener& listener);
 
   PeerId get_id() const { return state_.id; }
   PeerConnection& get_connection() const { return *connection_; }
@@ -35,8 +42,12 @@ class PeerLink final : PeerConnection::Observer {
   // Both queue a message, which PeerConnection::flush() sends.
   void send_request(const PlannedRequest& request, TimePoint now);
   void cancel_request(ByteRange range);
-  /// Returns whether the peer has just become silent.
-  bool record_silence(bool is_silent) { return !std::exchange(is_silent_, is_silent) && is_silent; }
+  /// Call it before each planning round. It may close the connection. Returns whether the peer has just become silent.
+  bool handle_timeouts(TimePoint now);
+  /// Call it once after the connection has closed.
+  void record_close(TimePoint now);
+  /// `is_useful` tells whether the peer has a piece that the host lacks, and `is_downloading` whether any is demanded.
+  void update_interest(bool is_useful, bool is_downloading, TimePoint now);
   void record_hash_timeout(TimePoint now);
 
  private:
@@ -49,13 +60,31 @@ class PeerLink final : PeerConnection::Observer {
   void on_block_progress(ByteRange range, std::string_view received) override;
   void on_hashes(const HashesMessage& message) override;
 
+  bool is_partial_block(ByteRange range) const { return range != layout_.find_padded_block(range.begin); }
+  void record_failure(ByteRange range, TimePoint now);
+  void retransmit_request(TimePoint now);
+  void update_request_shape(TimePoint now);
+
   std::shared_ptr<PeerConnection> connection_;
+  std::shared_ptr<PartialBlockSupport> partial_blocks_;
+  const TorrentLayout& layout_;
   Listener& listener_;
   PeerState state_;
   /// When the peer accepts requests again, after a choke or a reject.
   TimePoint accept_time_ = no_deadline;
   TimePoint choke_time_ = TimePoint::clock::now();
-  bool is_silent_ = false;
+  /// The retransmissions, and the rejects, since the last packet of an answer.
+  int timeout_count_ = 0;
+  int reject_count_ = 0;
+  /// The failures in a row of requests for `failing_piece_`.
+  PieceIndex failing_piece_;
+  int piece_failure_count_ = 0;
+  TimePoint refusal_end_;
+  /// When a failure last began a fallback to whole blocks.
+  TimePoint fallback_time_;
+  /// The latest times at which the arguments of update_interest() were true.
+  TimePoint useful_time_ = TimePoint::clock::now();
+  TimePoint download_time_ = TimePoint::clock::now();
   int hash_timeout_count_ = 0;
   TimePoint hash_backoff_end_;
 };

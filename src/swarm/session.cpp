@@ -29,6 +29,7 @@ Session::Session(const SwarmOptions& options, EventLoop::Failpoint failpoint)
       identity_{peer_id_prefix + encode_hex(generate_random_bytes(6)), parse_integer<4>(generate_random_bytes(4))},
       upload_limiter_(static_cast<double>(options.upload_limit_bytes_per_s)),
       remembered_peers_(remembered_peer_count),
+      partial_block_support_(remembered_peer_count),
       tasks_(loop_) {
   run_periodic_update();
   start_discovery(options);
@@ -82,6 +83,12 @@ void Session::run_periodic_update() {
     return entry.second->is_finished();
   });
   network_.get_filter().set_interface_networks(list_interface_networks());
+}
+
+std::shared_ptr<PartialBlockSupport> Session::get_partial_block_support(PeerId peer) {
+  const auto support = partial_block_support_.find(peer).value_or(std::make_shared<PartialBlockSupport>());
+  partial_block_support_.insert(peer, support, 1);
+  return support;
 }
 
 LocalPeer Session::describe_local_peer(const InfoHashes& hashes) const {

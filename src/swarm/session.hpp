@@ -5,6 +5,7 @@
 #include "core/lru_cache.hpp"
 #include "swarm/discovery/peer_finder.hpp"
 #include "swarm/peer/upload_limiter.hpp"
+#include "swarm/scheduling/request_shape.hpp"
 #include "swarm/transport/network.hpp"
 
 namespace playhead {
@@ -28,6 +29,9 @@ class Session {
   /// The peers of the swarms that were left, so that joining one again need not wait for a tracker or the DHT.
   PeerCache& get_remembered_peers() { return remembered_peers_; }
 
+  /// Returns what the connections to `peer` have learned so far, in any torrent.
+  std::shared_ptr<PartialBlockSupport> get_partial_block_support(PeerId peer);
+
   LocalPeer describe_local_peer(const InfoHashes& hashes) const;
   PeerFinder::Services get_discovery_services(const InfoHashes& hashes);
   /// Passes incoming peers of its torrent to `pool`, and counts its connections, while the result lives.
@@ -47,6 +51,7 @@ class Session {
   TrackerIdentity identity_;
   UploadLimiter upload_limiter_;
   PeerCache remembered_peers_;
+  LruCache<PeerId, std::shared_ptr<PartialBlockSupport>> partial_block_support_;
   std::optional<DhtClient> dht_;
   std::optional<LocalDiscovery> local_discovery_;
   // By InfoHashes::get_primary().

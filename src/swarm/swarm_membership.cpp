@@ -17,13 +17,13 @@ prometheus::Gauge& get_peer_gauge() { return get_gauge("playhead_swarm_peers", "
 
 }  // namespace
 
-SwarmMembership::SwarmMembership(Session& session, const InfoHashes& hashes, const PieceSet& stored_pieces,
+SwarmMembership::SwarmMembership(Session& session, const InfoHashes& hashes, const PieceSet& offered_pieces,
                                  Callbacks callbacks)
     : session_(session),
       info_hash_(hashes.get_primary()),
       callbacks_(std::move(callbacks)),
       join_time_(session.get_loop().now()),
-      uploader_(session.get_loop(), session.get_upload_limiter(), stored_pieces, callbacks_.read_block),
+      uploader_(session.get_loop(), session.get_upload_limiter(), offered_pieces, callbacks_.read_block),
       metadata_exchange_(session.get_loop(), hashes, callbacks_.on_info_section),
       web_seeds_(session.get_loop(), session.get_network().get_http(),
                  std::bind_front(&SwarmMembership::add_connection, this),

@@ -20,8 +20,8 @@ class SwarmMembership {
     Uploader::BlockReader read_block;
   };
 
-  /// `stored_pieces` are offered to peers.
-  SwarmMembership(Session& session, const InfoHashes& hashes, const PieceSet& stored_pieces, Callbacks callbacks);
+  /// `offered_pieces` are announced and uploaded to peers.
+  SwarmMembership(Session& session, const InfoHashes& hashes, const PieceSet& offered_pieces, Callbacks callbacks);
   SwarmMembership(const SwarmMembership&) = delete;
   SwarmMembership& operator=(const SwarmMembership&) = delete;
   ~SwarmMembership();
@@ -47,6 +47,8 @@ class SwarmMembership {
   void record_download(PeerId peer, std::int64_t size);
   /// See Uploader::send_block().
   void upload_block(const Bytes& bytes);
+  /// See Uploader::acknowledge_piece().
+  void acknowledge_piece(PieceIndex piece) { uploader_.acknowledge_piece(piece); }
   void ban_peer(PeerId peer);
   /// Asks the trackers for peers as soon as they allow it.
   void request_peers() { finder_.get_trackers().request_peers(); }

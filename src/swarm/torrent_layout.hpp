@@ -41,8 +41,12 @@ struct TorrentLayout {
 
   /// Returns the block that contains `offset`. Blocks count from the start of their piece.
   ByteRange find_block(std::int64_t offset) const {
+    return get_range(find_piece(offset)).intersect(find_padded_block(offset));
+  }
+  /// Like find_block(), but with the padding, which is part of the piece for a v1 peer.
+  ByteRange find_padded_block(std::int64_t offset) const {
     const std::int64_t begin = offset - offset % piece_size % block_size;
-    return get_range(find_piece(offset)).intersect({begin, begin + block_size});
+    return get_range({find_piece(offset), find_piece(offset) + 1}).intersect({begin, begin + block_size});
   }
 
   /// Both conversions drop the parts outside the file.

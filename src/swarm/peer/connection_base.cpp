@@ -12,6 +12,7 @@ void ConnectionBase::set_layout(const TorrentLayout& layout) {
   layout_ = layout;
   piece_count_ = layout.find_pieces(layout.file).end.value;
   pieces_.resize(std::min(std::ssize(pieces_), piece_count_));
+  held_piece_count_ = std::ranges::count(pieces_, true);
   allowed_pieces_.erase(allowed_pieces_.lower_bound(PieceIndex(piece_count_)), allowed_pieces_.end());
 }
 
@@ -22,6 +23,18 @@ bool ConnectionBase::has_any_piece(PieceRange pieces) const {
     }
   }
   return is_seed_ && !pieces.empty();
+}
+
+std::vector<PieceIndex> ConnectionBase::list_pieces_outside(const PieceSet& excluded, std::size_t count_limit) const {
+  std::vector<PieceIndex> result;
+  for (const PieceRange gap : excluded.find_gaps({PieceIndex(), PieceIndex(piece_count_)})) {
+    for (PieceIndex piece = gap.begin; piece < gap.end && result.size() < count_limit; ++piece) {
+      if (has_any_piece({piece, piece + 1})) {
+        result.push_back(piece);
+      }
+    }
+  }
+  return result;
 }
 
 void ConnectionBase::set_observer(Observer& observer) {
@@ -73,6 +86,7 @@ void ConnectionBase::set_seed() {
 void ConnectionBase::set_piece(PieceIndex piece, bool is_held) {
   if (piece.value < piece_count_) {
     pieces_.resize(std::max(std::ssize(pieces_), piece.value + 1));
+    held_piece_count_ += (is_held ? 1 : 0) - (pieces_[piece.value] ? 1 : 0);
     pieces_[piece.value] = is_held;
     if (observer_) {
       observer_->on_have(piece, is_held);

@@ -18,10 +18,13 @@ class ConnectionBase : public PeerConnection {
   void set_layout(const TorrentLayout& layout);
   bool is_choking() const { return is_choking_; }
   bool is_banned() const { return is_banned_; }
-  bool has_any_piece(PieceRange pieces) const;
+  bool is_seed() const { return is_seed_ || held_piece_count_ == piece_count_; }
+  /// Returns the first `count_limit` of the peer's pieces that are not in `excluded`.
+  std::vector<PieceIndex> list_pieces_outside(const PieceSet& excluded, std::size_t count_limit) const;
 
   const PeerInfo& get_info() const override { return info_; }
   bool is_closed() const override { return is_closed_; }
+  bool has_any_piece(PieceRange pieces) const override;
   void set_observer(Observer& observer) override;
   void close() override;
   void ban() override;
@@ -50,6 +53,7 @@ class ConnectionBase : public PeerConnection {
   bool is_seed_ = false;
   /// By piece index; pieces past the end are missing.
   std::vector<bool> pieces_;
+  std::int64_t held_piece_count_ = 0;
   std::set<PieceIndex> allowed_pieces_;
   bool is_closed_ = false;
   bool is_banned_ = false;

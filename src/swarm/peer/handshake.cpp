@@ -1,7 +1,6 @@
 #include "swarm/peer/handshake.hpp"
 
 #include "swarm/peer/stream_encryption.hpp"
-#include "swarm/peer/wire.hpp"
 #include "swarm/transport/byte_order.hpp"
 #include "swarm/transport/network.hpp"
 
@@ -41,12 +40,6 @@ Task<Handshake> read_handshake(PeerStream& stream, TimePoint deadline, std::stop
   const std::string bytes = co_await stream.read(reserved_size + InfoHashes::wire_size + peer_id_size, deadline, stop);
   co_return Handshake{parse_integer<4>(bytes, reserved_size - 4), bytes.substr(reserved_size, InfoHashes::wire_size),
                       bytes.substr(reserved_size + InfoHashes::wire_size)};
-}
-
-/// These must wait for the peer's handshake: aria2 drops a connection on which anything arrives together with ours.
-std::string encode_first_messages(const Handshake& peer) {
-  const bool has_fast_extension = (peer.flags & fast_extension_flag) != 0;
-  return (has_fast_extension ? encode_message(MessageId::have_none) : "") + encode_message(MessageId::interested);
 }
 
 bool has_info_hash(const LocalPeer& local, const std::string& info_hash) {
@@ -101,7 +94,6 @@ Task<GreetedPeer> greet_peer(EventLoop& loop, std::shared_ptr<PeerStream> stream
   if (!has_info_hash(local, reply.info_hash)) {
     throw Error(ErrorCode::protocol_mismatch, "the peer answers for another torrent");
   }
-  stream->send(encode_first_messages(reply));
   GreetedPeer peer = describe_peer(std::move(stream), endpoint, local, reply, reply.info_hash);
   peer.is_outgoing = true;
   peer.handshake_time = (loop.now() - start) / (is_encrypted ? 2 : 1);
@@ -151,7 +143,7 @@ Task<GreetedPeer> answer_peer(EventLoop& loop, std::shared_ptr<PeerStream> strea
   }
   const bool is_upgrade = (request.flags & v2_upgrade_flag) != 0 && !local->hashes.v2.empty();
   const std::string info_hash = is_upgrade ? local->hashes.get_truncated_v2() : request.info_hash;
-  stream->send(encode_handshake(*local, info_hash) + encode_first_messages(request));
+  stream->send(encode_handshake(*local, info_hash));
   GreetedPeer peer = describe_peer(std::move(stream), endpoint, *local, request, info_hash);
   // The initiator sends first, so nothing has measured a round trip yet.
   peer.handshake_time = assumed_round_trip;

@@ -14,8 +14,8 @@ struct LocalPeer {
   bool requires_encryption = false;
 };
 
-/// A stream on which the handshakes are complete, and on which this host has said that it is interested and has no
-/// piece.
+/// A stream on which the handshakes are complete. Nothing is sent before that, because aria2 drops a connection on
+/// which a message arrives together with the handshake.
 struct GreetedPeer {
   std::shared_ptr<PeerStream> stream;
   Endpoint endpoint;

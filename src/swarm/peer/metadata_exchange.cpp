@@ -12,7 +12,9 @@ enum MessageType : std::uint8_t { request_type, data_type, reject_type };
 
 constexpr std::int64_t maximum_metadata_size = 30 << 20;
 constexpr std::size_t maximum_buffered_size = 2 * maximum_metadata_size;
-constexpr std::size_t maximum_request_count_per_peer = 2;
+/// It doubles with each timeout in a row. At the last one the peer is disconnected.
+constexpr Duration initial_request_timeout = 2s;
+constexpr int maximum_timeout_count = 4;
 /// A block is requested from this many peers at once, and from one more each `duplicate_delay` until it arrives.
 constexpr int initial_request_count = 3;
 constexpr Duration duplicate_delay = 500ms;
@@ -46,7 +48,21 @@ void MetadataExchange::add_peer(const std::shared_ptr<WireConnection>& connectio
 
 void MetadataExchange::update() {
   std::erase_if(peers_, [](const Peer& peer) { return peer.connection->is_closed(); });
-  std::ranges::for_each(peers_, std::bind_front(&MetadataExchange::request_blocks, this));
+  for (Peer& peer : peers_) {
+    expire_request(peer);
+    request_block(peer);
+  }
+}
+
+void MetadataExchange::expire_request(Peer& peer) {
+  const TimePoint progress_time = std::max(peer.request_time, peer.connection->get_partial_message_time());
+  if (peer.assembly && peer.requested_block &&
+      loop_.now() >= progress_time + initial_request_timeout * (1 << peer.timeout_count)) {
+    peer.requested_block.reset();
+    if (++peer.timeout_count == maximum_timeout_count) {
+      peer.connection->close();
+    }
+  }
 }
 
 void MetadataExchange::handle_message(Peer& peer, MessageId id, std::string_view body) {
@@ -57,11 +73,14 @@ void MetadataExchange::handle_message(Peer& peer, MessageId id, std::string_view
     const std::int64_t index = header.dict_find_int_value("piece", -1);
     if (type == request_type) {
       send_block(peer, index);
-    } else if (peer.requested_blocks.erase(index) > 0) {
+    } else if (index >= 0 && std::cmp_less(index, count_blocks(peer.metadata_size))) {
+      // The answer to an expired request counts too.
+      peer.requested_block = peer.requested_block == index ? std::nullopt : peer.requested_block;
+      peer.timeout_count = 0;
       receive_block(peer, index, type == data_type ? message.substr(header.data_section().size()) : "");
     }
   }
-  request_blocks(peer);
+  request_block(peer);
 }
 
 void MetadataExchange::handle_handshake(Peer& peer, std::string_view body) {
@@ -142,27 +161,21 @@ void MetadataExchange::limit_memory() {
   }
 }
 
-void MetadataExchange::request_blocks(Peer& peer) {
+void MetadataExchange::request_block(Peer& peer) {
   const TimePoint now = loop_.now();
-  if (!peer.assembly || peer.extension_id == 0 || now < peer.retry_time) {
+  if (!peer.assembly || peer.extension_id == 0 || peer.requested_block || now < peer.retry_time) {
     return;
   }
+  const auto get_rank = [now](const Block& block) {
+    const bool is_due = block.request_count < initial_request_count || now >= block.request_time + duplicate_delay;
+    return std::pair(!is_due || !block.content.empty(), block.request_count);
+  };
   std::vector<Block>& blocks = peer.assembly->blocks;
-  while (peer.requested_blocks.size() < maximum_request_count_per_peer) {
-    const auto get_rank = [&](const Block& block) {
-      const bool is_due = block.request_count < initial_request_count || now >= block.request_time + duplicate_delay;
-      const bool is_useful = is_due && block.content.empty() && !peer.requested_blocks.contains(&block - blocks.data());
-      return std::pair(!is_useful, block.request_count);
-    };
-    const auto block = std::ranges::min_element(blocks, {}, get_rank);
-    if (get_rank(*block).first) {
-      return;
-    }
+  if (const auto block = std::ranges::min_element(blocks, {}, get_rank); !get_rank(*block).first) {
     ++block->request_count;
-    block->request_time = now;
-    peer.requested_blocks.insert(block - blocks.begin());
-    peer.connection->send_messages(
-        encode_metadata_message(peer.extension_id, {}, request_type, block - blocks.begin()));
+    block->request_time = peer.request_time = now;
+    peer.requested_block = block - blocks.begin();
+    peer.connection->send_messages(encode_metadata_message(peer.extension_id, {}, request_type, *peer.requested_block));
   }
 }
 

@@ -11,7 +11,8 @@ namespace playhead {
 /// Fetches a torrent's info dictionary from its peers, and serves it to them (BEP 9).
 ///
 /// The peers that state the same size share the work. If the result fails the info hash, each of its contributors must
-/// supply the whole dictionary alone, and is banned if that fails too.
+/// supply the whole dictionary alone, and is banned if that fails too. A peer gets one request at a time, because
+/// rTorrent drops one that arrives while it sends a block, and may then stop reading.
 class MetadataExchange {
  public:
   /// Calls `on_fetched` at most once, and not after set_metadata().
@@ -46,7 +47,10 @@ class MetadataExchange {
     std::uint8_t extension_id = 0;
     std::size_t metadata_size = 0;
     std::shared_ptr<Assembly> assembly;
-    std::set<std::int64_t> requested_blocks;
+    std::optional<std::int64_t> requested_block;
+    TimePoint request_time;
+    /// The timeouts since the last answer.
+    int timeout_count = 0;
     /// After a reject.
     TimePoint retry_time;
   };
@@ -57,7 +61,8 @@ class MetadataExchange {
   void check_assembly(const std::shared_ptr<Assembly>& assembly);
   /// Closes the peers of the largest assembly if all assemblies together hold too much.
   void limit_memory();
-  void request_blocks(Peer& peer);
+  void expire_request(Peer& peer);
+  void request_block(Peer& peer);
   void send_block(const Peer& peer, std::int64_t index) const;
 
   EventLoop& loop_;

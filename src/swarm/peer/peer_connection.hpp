@@ -23,8 +23,7 @@ struct PeerInfo {
   bool has_protocol_v2 = false;
   /// How many unanswered requests the peer accepts.
   std::int64_t request_queue_limit = 250;
-  /// Whether the peer would answer a request that begins inside a block with wrong bytes. The connection extends such a
-  /// request to the start of its block and discards the additional bytes, so it is correct but wastes the peer's time.
+  /// Whether the peer would answer a request that begins inside a block with wrong bytes.
   bool requires_aligned_requests = false;
 };
 
@@ -44,6 +43,7 @@ class PeerConnection {
     virtual void on_have(PieceIndex piece, bool is_held) = 0;
     /// The peer serves `piece` even while it is choking, provided that it has it.
     virtual void on_allowed_fast(PieceIndex piece) = 0;
+    /// An empty `range` stands for any request that begins there.
     virtual void on_reject(ByteRange range) = 0;
     /// Reports each packet of an answer. `received` is the prefix of `range` that has arrived, and the answer is
     /// complete once their sizes are equal. `range` may have been cancelled or never requested.
@@ -57,6 +57,7 @@ class PeerConnection {
   virtual const PeerInfo& get_info() const = 0;
   /// A closed connection ignores commands and reports no events.
   virtual bool is_closed() const = 0;
+  virtual bool has_any_piece(PieceRange pieces) const = 0;
   /// Reports the peer's present state to `observer` as events, and from then on its changes. `observer` must outlive
   /// the open connection.
   virtual void set_observer(Observer& observer) = 0;
@@ -65,8 +66,9 @@ class PeerConnection {
   virtual void send_request(ByteRange range) = 0;
   virtual void send_cancel(ByteRange range) = 0;
   virtual void send_hash_request(const LeafRequest& request) = 0;
-  virtual void set_interested(bool is_interested) = 0;
   virtual void flush() = 0;
+  /// Sends a change at once.
+  virtual void set_interested(bool is_interested) = 0;
 
   /// The host may connect to the peer again later.
   virtual void close() = 0;

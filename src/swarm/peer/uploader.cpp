@@ -10,6 +10,30 @@ constexpr Duration congestion_retry_interval = 10ms;
 /// The root and four integers.
 constexpr std::size_t hash_request_size = 48;
 
+PieceSet subtract_pieces(PieceSet pieces, const PieceSet& removed) {
+  for (const PieceRange range : removed) {
+    pieces.erase(range);
+  }
+  return pieces;
+}
+
+/// Returns the message that states `pieces` at the start of a connection, if one is needed (BEP 3 and 6).
+std::string encode_availability(const PieceSet& pieces, PieceRange all_pieces, bool has_fast_extension) {
+  if (pieces.empty()) {
+    return has_fast_extension ? encode_message(MessageId::have_none) : "";
+  }
+  if (has_fast_extension && pieces.contains(all_pieces)) {
+    return encode_message(MessageId::have_all);
+  }
+  std::string bits((all_pieces.size() + 7) / 8, 0);
+  for (const PieceRange range : pieces) {
+    for (std::int64_t index = range.begin.value; index < range.end.value; ++index) {
+      bits[index / 8] = static_cast<char>(bits[index / 8] | 0x80 >> index % 8);
+    }
+  }
+  return encode_message(MessageId::bitfield, {}, bits);
+}
+
 }  // namespace
 
 class Uploader::Peer final : public UnchokeCandidate {
@@ -24,19 +48,25 @@ class Uploader::Peer final : public UnchokeCandidate {
   bool has_requests() const { return !is_closed() && !requests_.empty(); }
   bool is_congested() const { return connection_->get_unsent_size() > 0; }
 
-  /// Announces every stored piece the first time, and `new_pieces` afterwards. It leaves out those that the peer has,
-  /// so a seed never takes this host for another and drops it.
-  void announce_pieces(const PieceSet& new_pieces) {
-    std::string messages;
-    for (const PieceRange pieces : std::exchange(has_announced_, true) ? new_pieces : uploader_.stored_pieces_) {
+  void announce_changes(const PieceSet& new_pieces, const PieceSet& lost_pieces) {
+    for (const PieceRange pieces : new_pieces) {
       for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
+        connection_->defer_messages(encode_message(MessageId::have, {piece.value}));
+      }
+    }
+    for (const PieceRange pieces : lost_pieces) {
+      for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
+        // A peer that has the piece never requests it, and may compare this host's progress with what it has sent.
         if (!connection_->has_any_piece({piece, piece + 1})) {
-          messages += encode_message(MessageId::have, {piece.value});
+          connection_->defer_dont_have(piece);
         }
       }
     }
-    if (!messages.empty()) {
-      connection_->send_messages(messages);
+  }
+
+  void acknowledge_piece(PieceIndex piece) {
+    if (connection_->has_any_piece({piece, piece + 1})) {
+      connection_->send_messages(encode_message(MessageId::have, {piece.value}));
     }
   }
 
@@ -101,7 +131,6 @@ class Uploader::Peer final : public UnchokeCandidate {
   Uploader& uploader_;
   Subscription subscription_;
   std::list<RequestMessage> requests_;
-  bool has_announced_ = false;
   bool is_interested_ = false;
   bool is_unchoked_ = false;
 };
@@ -113,6 +142,10 @@ Uploader::Uploader(EventLoop& loop, UploadLimiter& limiter, const PieceSet& stor
       pacing_timer_(loop.get_io_context(), [this] { serve_next_request(); }) {}
 
 void Uploader::add_peer(const std::shared_ptr<WireConnection>& connection) {
+  announce_changes();
+  const PieceRange all_pieces = layout_ ? layout_->find_pieces(layout_->file) : PieceRange();
+  connection->defer_messages(
+      encode_availability(announced_pieces_, all_pieces, connection->get_info().has_fast_extension));
   peers_.emplace(connection->get_info().id, std::make_shared<Peer>(connection, *this));
 }
 
@@ -124,17 +157,28 @@ void Uploader::credit_peer(PeerId peer, std::int64_t received_size) {
 
 void Uploader::update() {
   std::erase_if(peers_, [](const auto& entry) { return entry.second->is_closed(); });
-  if (!layout_ || !limiter_.allows_uploads()) {
+  announce_changes();
+  if (layout_ && limiter_.allows_uploads()) {
+    choose_unchoked_peers();
+  }
+}
+
+void Uploader::announce_changes() {
+  if (!layout_ || announced_pieces_ == stored_pieces_) {
     return;
   }
-  PieceSet new_pieces = stored_pieces_;
-  for (const PieceRange announced : std::exchange(announced_pieces_, stored_pieces_)) {
-    new_pieces.erase(announced);
-  }
+  const PieceSet new_pieces = subtract_pieces(stored_pieces_, announced_pieces_);
+  const PieceSet lost_pieces = subtract_pieces(announced_pieces_, stored_pieces_);
+  announced_pieces_ = stored_pieces_;
   for (const auto& peer : peers_ | std::views::values) {
-    peer->announce_pieces(new_pieces);
+    peer->announce_changes(new_pieces, lost_pieces);
   }
-  choose_unchoked_peers();
+}
+
+void Uploader::acknowledge_piece(PieceIndex piece) {
+  for (const auto& peer : peers_ | std::views::values) {
+    peer->acknowledge_piece(piece);
+  }
 }
 
 void Uploader::choose_unchoked_peers() {

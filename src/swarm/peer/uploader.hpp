@@ -21,16 +21,20 @@ class Uploader {
 
   /// Nothing is offered before this call.
   void set_layout(const TorrentLayout& layout) { layout_ = layout; }
+  /// Call it before WireConnection::start().
   void add_peer(const std::shared_ptr<WireConnection>& connection);
   void credit_peer(PeerId peer, std::int64_t received_size);
   /// `bytes` is empty if the read failed. Returns the size of the payload that was sent.
   std::int64_t send_block(const Bytes& bytes);
-  /// Announces new pieces and assigns the upload slots. Call it periodically.
+  /// Tells the peers that have `piece` at once that this host has verified it, whether it is stored or not.
+  void acknowledge_piece(PieceIndex piece);
+  /// Announces new and lost pieces and assigns the upload slots. Call it periodically.
   void update();
 
  private:
   class Peer;
 
+  void announce_changes();
   void choose_unchoked_peers();
   void serve_next_request();
 
@@ -39,7 +43,7 @@ class Uploader {
   BlockReader read_block_;
   std::optional<TorrentLayout> layout_;
   std::multimap<PeerId, std::shared_ptr<Peer>> peers_;
-  /// The stored pieces at the last update().
+  /// What every peer has been told.
   PieceSet announced_pieces_;
   /// Sends the block that is being read, and returns its size.
   std::function<std::int64_t(const Bytes&)> pending_reply_;

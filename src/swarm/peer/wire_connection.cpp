@@ -15,11 +15,12 @@ constexpr std::size_t maximum_message_size = ConnectionBase::maximum_piece_count
 constexpr std::int64_t maximum_unsent_size = 4 << 20;
 /// Short enough to keep a NAT's mapping of a uTP connection.
 constexpr Duration keep_alive_interval = 25s;
+/// Deferred messages wait this long for a request to share a packet with, because libtorrent charges each packet that
+/// it receives to its upload limit.
+constexpr Duration maximum_deferral_time = 2s;
 /// Peers send a keep-alive at least every two minutes.
 constexpr Duration silence_timeout = 150s;
 constexpr std::size_t maximum_client_name_size = 64;
-/// Some clients answer a cancel with neither bytes nor a reject, which leaves its entry behind.
-constexpr std::size_t maximum_extended_request_count = 4096;
 
 PeerInfo describe_peer(const GreetedPeer& peer) {
   return {.id = WireConnection::identify_peer(peer.endpoint, peer.is_outgoing),
@@ -61,15 +62,17 @@ void WireConnection::start(const ExtensionOffer& offer) {
     handshake["p"] = offer.listen_port;
     handshake["reqq"] = static_cast<std::int64_t>(ExtensionOffer::request_queue_limit);
     handshake["v"] = std::string(client_name);
-    send_messages(
-        encode_message(MessageId::extended, {}, static_cast<char>(ExtensionId::handshake) + bencode(handshake)));
+    output_ += encode_message(MessageId::extended, {}, static_cast<char>(ExtensionId::handshake) + bencode(handshake));
   }
+  set_interested(true);
   peer_.stream->start_reading(std::bind_front(&WireConnection::read_messages, this), [this] { close(); });
 }
 
 void WireConnection::check_liveness() {
   if (loop_.now() > receive_time_ + silence_timeout) {
     close();
+  } else if (loop_.now() > send_time_ + maximum_deferral_time && !deferred_output_.empty()) {
+    send_messages(std::exchange(deferred_output_, {}));
   } else if (loop_.now() > send_time_ + keep_alive_interval) {
     send_messages(encode_integer<length_size>(0));
   }
@@ -83,20 +86,11 @@ void WireConnection::send_messages(std::string_view messages) {
   }
 }
 
-void WireConnection::send_request(ByteRange range) {
-  if (get_info().requires_aligned_requests && extend_to_block_start(range) != range) {
-    extended_requests_.push_back(range);
-    if (extended_requests_.size() > maximum_extended_request_count) {
-      extended_requests_.pop_front();
-    }
-    range = extend_to_block_start(range);
+void WireConnection::defer_dont_have(PieceIndex piece) {
+  if (dont_have_id_ != 0) {
+    deferred_output_ +=
+        encode_message(MessageId::extended, {}, static_cast<char>(dont_have_id_) + encode_integer<4>(piece.value));
   }
-  queue_range_message(MessageId::request, range);
-}
-
-void WireConnection::send_cancel(ByteRange range) {
-  const bool is_extended = std::ranges::count(extended_requests_, range) > 0;
-  queue_range_message(MessageId::cancel, is_extended ? extend_to_block_start(range) : range);
 }
 
 void WireConnection::queue_range_message(MessageId id, ByteRange range) {
@@ -107,13 +101,14 @@ void WireConnection::queue_range_message(MessageId id, ByteRange range) {
 void WireConnection::set_interested(bool is_interested) {
   if (std::exchange(is_interested_, is_interested) != is_interested) {
     output_ += encode_message(is_interested ? MessageId::interested : MessageId::not_interested);
+    flush();
   }
 }
 
 void WireConnection::flush() {
   if (!output_.empty()) {
     send_time_ = loop_.now();
-    peer_.stream->send(std::exchange(output_, {}));
+    peer_.stream->send(std::exchange(deferred_output_, {}) + std::exchange(output_, {}));
   }
 }
 
@@ -135,6 +130,7 @@ std::size_t WireConnection::read_messages(std::string_view input) {
     }
     offset += length_size + size;
   }
+  partial_message_time_ = offset < input.size() ? receive_time_ : TimePoint();
   return offset;
 }
 
@@ -180,6 +176,9 @@ void WireConnection::handle_extension_handshake(std::string_view body) {
     if (const std::string_view name = find_string(handshake, "v"); !name.empty()) {
       info.client_name = name.substr(0, maximum_client_name_size);
     }
+    if (const lt::bdecode_node ids = handshake.dict_find_dict("m")) {
+      dont_have_id_ = static_cast<std::uint8_t>(ids.dict_find_int_value("lt_donthave", dont_have_id_));
+    }
     info.request_queue_limit =
         std::max<std::int64_t>(handshake.dict_find_int_value("reqq", info.request_queue_limit), 1);
   }
@@ -187,39 +186,25 @@ void WireConnection::handle_extension_handshake(std::string_view body) {
 
 void WireConnection::handle_piece(std::string_view body, std::size_t outstanding_size) {
   const std::optional<PieceMessage> message = parse_piece_message(body);
-  if (!message || message->content.empty() || !find_observer()) {
+  if (!message || !find_observer()) {
     return;
   }
   const std::int64_t begin = message->piece.value * get_layout().piece_size + message->offset;
-  const auto size = static_cast<std::int64_t>(message->content.size() + outstanding_size);
-  if (get_layout().find_block(begin).intersect({begin, begin + size}).size() != size) {
-    return;
-  }
-  for (const ByteRange range : match_requests({begin, begin + size}, outstanding_size == 0)) {
-    if (find_observer() && range.begin - begin < std::ssize(message->content)) {
-      find_observer()->on_block_progress(range, message->content.substr(range.begin - begin));
-    }
+  const ByteRange range{begin, begin + static_cast<std::int64_t>(message->content.size() + outstanding_size)};
+  if (range.empty()) {
+    // BitComet's form of a reject.
+    find_observer()->on_reject(range);
+  } else if (!message->content.empty() && get_layout().find_block(begin).contains(begin) &&
+             range.end <= get_layout().find_padded_block(begin).end) {
+    find_observer()->on_block_progress(range, message->content);
   }
 }
 
 void WireConnection::handle_reject(const RequestMessage& message) {
   const std::int64_t begin = message.piece.value * get_layout().piece_size + message.offset;
-  for (const ByteRange range : match_requests({begin, begin + message.size}, true)) {
-    if (find_observer()) {
-      find_observer()->on_reject(range);
-    }
+  if (find_observer()) {
+    find_observer()->on_reject({begin, begin + message.size});
   }
-}
-
-std::vector<ByteRange> WireConnection::match_requests(ByteRange answered, bool is_final) {
-  const auto is_match = [&](ByteRange request) { return extend_to_block_start(request) == answered; };
-  std::vector<ByteRange> requests;
-  std::ranges::copy_if(extended_requests_, std::back_inserter(requests), is_match);
-  if (is_final) {
-    std::erase_if(extended_requests_, is_match);
-  }
-  requests.push_back(answered);
-  return requests;
 }
 
 }  // namespace playhead

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "swarm/peer/connection_base.hpp"
 #include "swarm/peer/handshake.hpp"
 
@@ -32,16 +30,22 @@ class WireConnection final : public ConnectionBase {
   const GreetedPeer& get_peer() const { return peer_; }
   /// Subscribe before start(), which passes on the messages that have arrived.
   Subscription subscribe(MessageCallback callback) { return subscribers_.subscribe(std::move(callback)); }
+  /// Defer the bitfield first.
   void start(const ExtensionOffer& offer);
-  /// Call it periodically. It sends keep-alives and detects silence.
+  /// Call it periodically. It sends deferred messages and keep-alives, and detects silence.
   void check_liveness();
 
   /// Sends encoded messages at once, after those that await flush().
   void send_messages(std::string_view messages);
+  /// Both send their messages before the next other one, or a few seconds later.
+  void defer_messages(std::string_view messages) { deferred_output_ += messages; }
+  void defer_dont_have(PieceIndex piece);
+  /// Returns when the latest bytes of an incomplete message arrived, or the epoch if there is none.
+  TimePoint get_partial_message_time() const { return partial_message_time_; }
   std::int64_t get_unsent_size() const { return peer_.stream->get_unsent_size(); }
 
-  void send_request(ByteRange range) override;
-  void send_cancel(ByteRange range) override;
+  void send_request(ByteRange range) override { queue_range_message(MessageId::request, range); }
+  void send_cancel(ByteRange range) override { queue_range_message(MessageId::cancel, range); }
   void send_hash_request(const LeafRequest& request) override { output_ += encode_hash_request(request); }
   void set_interested(bool is_interested) override;
   void flush() override;
@@ -58,19 +62,16 @@ class WireConnection final : public ConnectionBase {
   void handle_reject(const RequestMessage& message);
 
   void queue_range_message(MessageId id, ByteRange range);
-  ByteRange extend_to_block_start(ByteRange range) const {
-    return {get_layout().find_block(range.begin).begin, range.end};
-  }
-  /// Returns `answered` and the requests that were extended to it, and forgets those if `is_final`.
-  std::vector<ByteRange> match_requests(ByteRange answered, bool is_final);
 
   EventLoop& loop_;
   GreetedPeer peer_;
   CallbackList<MessageId, std::string_view> subscribers_;
   std::string output_;
-  bool is_interested_ = true;
-  /// The unanswered requests that were sent from the start of their block, as the observer knows them.
-  std::deque<ByteRange> extended_requests_;
+  std::string deferred_output_;
+  bool is_interested_ = false;
+  /// The peer's id for BEP 54; 0 if it has none.
+  std::uint8_t dont_have_id_ = 0;
+  TimePoint partial_message_time_;
   TimePoint send_time_;
   TimePoint receive_time_;
 };

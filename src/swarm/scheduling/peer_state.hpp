@@ -2,7 +2,7 @@
 
 #include "swarm/peer_id.hpp"
 #include "swarm/scheduling/request_queue.hpp"
-#include "swarm/torrent_layout.hpp"
+#include "swarm/scheduling/request_shape.hpp"
 
 namespace playhead {
 
@@ -15,13 +15,16 @@ struct PeerState {
   std::vector<bool> pieces;
   /// How many unanswered requests the peer accepts.
   std::int64_t request_limit = 250;
-  /// A request that begins inside a block also costs the peer the bytes of the block before it.
-  bool requires_aligned_requests = false;
+  /// A request of another shape is extended, which costs the peer the additional bytes.
+  RequestShape request_shape = RequestShape::any_range;
   /// Other downloaders compete for the peer's upload slots.
   bool is_contended = false;
+  /// The peer offers these pieces, but has just failed several requests for each.
+  PieceSet refused_pieces;
 
   bool has_piece(PieceIndex piece) const {
-    return is_seed || (piece.value < std::ssize(pieces) && pieces[piece.value]);
+    return (is_seed || (piece.value < std::ssize(pieces) && pieces[piece.value])) &&
+           (refused_pieces.empty() || !refused_pieces.contains(piece));
   }
 };
 

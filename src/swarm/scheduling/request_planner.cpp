@@ -58,6 +58,12 @@ struct Peer {
 
   /// Returns the time from sending a request to its last byte, while the peer is kept busy.
   double get_response_s() const { return window_s + request_size / forecast.bytes_per_second; }
+  bool requires_whole_blocks() const { return state->request_shape == RequestShape::whole_block; }
+  double get_minimum_request_size() const { return requires_whole_blocks() ? block_size : minimum_request_size; }
+  /// A peer that sends whole blocks has on average half of one unfinished.
+  double get_supply_start_s() const {
+    return forecast.free_in_s + (requires_whole_blocks() ? block_size / forecast.bytes_per_second / 2 : 0);
+  }
 };
 
 struct Piece {
@@ -66,7 +72,8 @@ struct Piece {
   double urgent_size = 0;
   /// The earliest time at which the holders could deliver `urgent_size`.
   double finish_s = 0;
-  bool allows_unaligned_requests = false;
+  /// The summed rate of the holders that accept any range.
+  double any_range_rate = 0;
 };
 
 /// Bytes of one block that are to be requested.
@@ -110,14 +117,14 @@ class RequestPlanner {
         peers_.push_back({index, states[index], forecast});
       }
     }
-    std::ranges::sort(peers_, {}, [](const Peer& peer) { return peer.forecast.free_in_s; });
+    std::ranges::sort(peers_, {}, &Peer::get_supply_start_s);
   }
 
   /// Returns what the peers that satisfy `predicate` can deliver beyond their present requests.
   SupplyCurve compute_free_supply(const auto& predicate) const {
     SupplyCurve supply;
     for (const Peer& peer : peers_ | std::views::filter(predicate)) {
-      supply.add_peer(peer.forecast.free_in_s, peer.forecast.bytes_per_second);
+      supply.add_peer(peer.get_supply_start_s(), peer.forecast.bytes_per_second);
     }
     return supply;
   }
@@ -149,7 +156,7 @@ class RequestPlanner {
       peer.window_s = peer.forecast.latency_s + queue.get_polling_delay_s() + interval_s_ + queue_margin_s +
                       std::min(queue_jitter_factor * peer.forecast.jitter_s, margin_limit_s);
       const double size = queue.is_measured() ? peer.forecast.bytes_per_second * duration_s : 0;
-      peer.request_size = std::clamp<double>(size, minimum_request_size, block_size);
+      peer.request_size = std::clamp<double>(size, peer.get_minimum_request_size(), block_size);
     }
   }
 
@@ -192,9 +199,9 @@ class RequestPlanner {
       for (const auto& [response_s, peer] : responses) {
         if (const PeerForecast& forecast = peer->forecast; peer->state->has_piece(index)) {
           piece.holders.add_peer(response_s, forecast.bytes_per_second);
-          piece.allows_unaligned_requests |= !peer->state->requires_aligned_requests;
-          first_request_s =
-              std::min(first_request_s, forecast.free_in_s + minimum_request_size / forecast.bytes_per_second);
+          piece.any_range_rate += peer->state->request_shape == RequestShape::any_range ? forecast.bytes_per_second : 0;
+          first_request_s = std::min(first_request_s,
+                                     forecast.free_in_s + peer->get_minimum_request_size() / forecast.bytes_per_second);
         }
       }
       if (piece.urgent_size > 0) {
@@ -263,15 +270,36 @@ class RequestPlanner {
         return;
       }
       const std::int64_t size = std::min(block->range.size(), static_cast<std::int64_t>(get_size_limit(peer, *block)));
-      requests_.push_back({peer.index, {block->range.begin, block->range.begin + size}, is_paced});
-      block->range.begin += size;
-      const double transfer_s = static_cast<double>(size) / forecast.bytes_per_second;
+      const ByteRange range =
+          extend_to_shape({block->range.begin, block->range.begin + size}, peer.state->request_shape, layout_);
+      requests_.push_back({peer.index, range, is_paced});
+      remove_requested_range(range, *block);
+      const double transfer_s = static_cast<double>(range.size()) / forecast.bytes_per_second;
       forecast.free_in_s += transfer_s;
       forecast.backlog_s += transfer_s;
       if (is_paced) {
         *paced_send_time += from_seconds(transfer_s);
       }
     }
+  }
+
+  /// `range` is the request for the start of `block`. If it was extended, it also covers other gaps of the same block.
+  void remove_requested_range(ByteRange range, PendingBlockRange& block) {
+    const bool is_extended = range.intersect(block.range) != range;
+    for (PendingBlockRange& other : is_extended ? std::span(block_ranges_) : std::span(&block, 1)) {
+      other.range.begin = range.contains(other.range.begin) ? std::min(range.end, other.range.end) : other.range.begin;
+    }
+  }
+
+  /// Returns whether a request for `block` would be extended by bytes that cost more time than it saves.
+  bool is_extension_wasteful(const Peer& peer, const PendingBlockRange& block) const {
+    if (peer.state->request_shape == RequestShape::any_range) {
+      return false;
+    }
+    const ByteRange whole = layout_.find_block(block.range.begin);
+    const bool is_extended = peer.requires_whole_blocks() ? whole != block.range : whole.begin != block.range.begin;
+    const double size = std::min(static_cast<double>(block.range.size()), peer.request_size);
+    return is_extended && size * peer.forecast.bytes_per_second < block_size * block.piece->any_range_rate;
   }
 
   /// Returns how much of `block` the peer may be asked for; 0 if nothing.
@@ -282,15 +310,15 @@ class RequestPlanner {
     if (block.allowed_peers) {
       return block.allowed_peers->contains(peer.state->id) ? peer.request_size : 0;
     }
-    if (peer.state->requires_aligned_requests && !block.piece->allows_unaligned_requests) {
+    if (peer.state->request_shape == RequestShape::block_prefix && block.piece->any_range_rate == 0) {
       return peer.state->queue.is_requested(block.range.begin) ? 0 : block_size;
     }
-    if (peer.state->requires_aligned_requests && layout_.find_block(block.range.begin).begin != block.range.begin) {
+    if (is_extension_wasteful(peer, block)) {
       return 0;
     }
     const double due_s = block.is_urgent() ? std::max(finish_s_, block.piece->finish_s) + finish_tolerance_s : infinity;
     const double timely_size = (due_s - peer.forecast.free_in_s) * peer.forecast.bytes_per_second;
-    if (timely_size < minimum_request_size ||
+    if (timely_size < peer.get_minimum_request_size() ||
         (block.is_urgent() && peer.state->queue.is_requested(block.range.begin))) {
       return 0;
     }

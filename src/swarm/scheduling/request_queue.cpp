@@ -16,6 +16,11 @@ constexpr double overdue_pause_factor = 1.7;
 constexpr std::size_t idle_delay_count = 5;
 /// A paced request may be this late without lowering the rate. It covers one planning interval.
 constexpr Duration pacing_tolerance = 40ms;
+/// libtorrent answers in the order in which its disk reads end. An overtaken request counts as skipped after the peer's
+/// longest reordering so far, within these bounds.
+constexpr Duration minimum_reordering_time = 30ms;
+constexpr Duration maximum_reordering_time = 1s;
+constexpr std::size_t remembered_skip_count = 32;
 
 }  // namespace
 
@@ -34,20 +39,58 @@ void RequestQueue::cancel_request(ByteRange range) {
   }
 }
 
-bool RequestQueue::remove_request(ByteRange range) {
-  const auto request = std::ranges::find(requests_, range, &Request::range);
+std::optional<ByteRange> RequestQueue::remove_request(ByteRange range) {
+  const auto request = std::ranges::find_if(requests_, [range](const Request& other) {
+    return range.empty() ? other.range.begin == range.begin : other.range == range;
+  });
   if (request == requests_.end()) {
-    return false;
+    return std::nullopt;
   }
-  const bool is_cancelled = request->is_cancelled;
+  const Request removed = *request;
   requests_.erase(request);
-  return !is_cancelled;
+  return removed.is_cancelled ? std::nullopt : std::optional(removed.range);
+}
+
+std::vector<ByteRange> RequestQueue::take_skipped_requests(TimePoint now) {
+  const Duration timeout = std::clamp(2 * reordering_time_, minimum_reordering_time, maximum_reordering_time);
+  std::vector<ByteRange> ranges;
+  // The overtaken requests are a prefix of the queue, in the order of their overtake times.
+  while (!requests_.empty() && requests_.front().overtake_time < now - timeout) {
+    ranges.push_back(skipped_requests_.emplace_back(requests_.front()).range);
+    requests_.erase(requests_.begin());
+    if (skipped_requests_.size() > remembered_skip_count) {
+      skipped_requests_.erase(skipped_requests_.begin());
+    }
+  }
+  return ranges;
+}
+
+bool RequestQueue::record_late_progress(ByteRange range, TimePoint now) {
+  const auto request = std::ranges::find(skipped_requests_, range, &Request::range);
+  if (request != skipped_requests_.end()) {
+    record_reordering(*request, now);
+  }
+  return request != skipped_requests_.end();
+}
+
+void RequestQueue::record_reordering(const Request& request, TimePoint now) {
+  if (request.overtake_time < now) {
+    reordering_time_ = std::max(reordering_time_, now - request.overtake_time);
+  }
 }
 
 bool RequestQueue::record_progress(ByteRange range, std::int64_t received_size, TimePoint now) {
   const auto request = std::ranges::find(requests_, range, &Request::range);
-  if (request == requests_.end() || received_size <= request->received_size) {
-    return request != requests_.end();
+  if (request == requests_.end()) {
+    return record_late_progress(range, now);
+  }
+  if (received_size <= request->received_size) {
+    return true;
+  }
+  record_reordering(*request, now);
+  request->overtake_time = no_deadline;
+  for (Request& earlier : std::ranges::subrange(requests_.begin(), request)) {
+    earlier.overtake_time = std::min(earlier.overtake_time, now);
   }
   const auto size = static_cast<double>(received_size - request->received_size);
   record_response(*request, {to_seconds(now - request->send_time), size});

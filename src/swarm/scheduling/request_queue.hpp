@@ -36,6 +36,8 @@ class RequestQueue {
     /// The peer may still answer it.
     bool is_cancelled = false;
     std::int64_t received_size = 0;
+    /// When the peer first answered a later request instead.
+    TimePoint overtake_time = no_deadline;
   };
 
   /// Sets the estimates that apply until responses replace them.
@@ -44,10 +46,14 @@ class RequestQueue {
   /// `is_paced` tells that the request has waited for get_paced_send_time().
   void add_request(ByteRange range, bool is_paced, TimePoint now);
   void cancel_request(ByteRange range);
-  /// Returns whether the request was there and not cancelled.
-  bool remove_request(ByteRange range);
+  /// Removes the request for `range`, or the oldest one that begins at an empty `range`. Returns its range unless it
+  /// was cancelled.
+  std::optional<ByteRange> remove_request(ByteRange range);
+  /// Removes and returns the requests that later ones overtook longer ago than reordering explains.
+  std::vector<ByteRange> take_skipped_requests(TimePoint now);
   void clear() { requests_.clear(); }
-  /// Records that the first `received_size` bytes of `range` have arrived. Returns false if it was not requested.
+  /// Records that the first `received_size` bytes of `range` have arrived. Returns false if it was not requested. The
+  /// late answer to a request that was taken as skipped still counts.
   bool record_progress(ByteRange range, std::int64_t received_size, TimePoint now);
 
   const std::vector<Request>& get_requests() const { return requests_; }
@@ -70,12 +76,18 @@ class RequestQueue {
     double size = 0;
   };
 
+  bool record_late_progress(ByteRange range, TimePoint now);
+  void record_reordering(const Request& request, TimePoint now);
   void record_response(const Request& request, Response response);
   double get_latency_s() const;
   /// Returns how long the peer has been sending the next packet of `request`; negative if that is still to begin.
   double get_busy_s(const Request& request, TimePoint now) const;
 
   std::vector<Request> requests_;
+  /// The latest results of take_skipped_requests().
+  std::vector<Request> skipped_requests_;
+  /// The longest time for which a request was overtaken and then answered.
+  Duration reordering_time_{};
   RateEstimator rate_;
   double handshake_s_;
   std::optional<Response> quickest_response_;

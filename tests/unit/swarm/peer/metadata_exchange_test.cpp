@@ -34,6 +34,9 @@ class MetadataExchangeTest : public testing::Test {
              ++match) {
           const std::string block = content.substr(std::stoi(match->str(1)) * block_size, block_size);
           send_extended(peer, ExtensionId::metadata, fmt::format("d8:msg_typei1e5:piecei{}ee{}", match->str(1), block));
+          if (answers_only_first_request) {
+            break;
+          }
         }
       }
       time.advance(500ms);
@@ -48,6 +51,7 @@ class MetadataExchangeTest : public testing::Test {
   VirtualTime time;
   EventLoop& loop = time.add_loop();
   const std::string metadata = generate_content(5 * block_size + 1);
+  bool answers_only_first_request = false;
   std::string fetched;
   MetadataExchange exchange{
       loop, {.v2 = compute_sha256(metadata)}, [this](const std::string& bytes) { fetched += bytes; }};
@@ -63,6 +67,29 @@ TEST_F(MetadataExchangeTest, AsksAnotherPeerForTheBlocksOfASilentOne) {
   exchange_blocks(&silent_peer);
 
   EXPECT_TRUE(fetched == metadata);
+}
+
+TEST_F(MetadataExchangeTest, SucceedsWithAPeerThatDropsEveryRequestBehindAnother) {
+  add_peer(metadata);
+  answers_only_first_request = true;
+
+  exchange_blocks();
+
+  EXPECT_TRUE(fetched == metadata);
+}
+
+TEST_F(MetadataExchangeTest, AsksAgainAndThenDisconnectsAPeerThatNeverAnswers) {
+  ScriptedPeer& peer = add_peer(metadata);
+  peer.take_received_bytes();
+
+  exchange_blocks(&peer);
+  EXPECT_NE(peer.take_received_bytes(), "");
+  EXPECT_FALSE(peer.connection->is_closed());
+
+  for (int count = 0; count < 3; ++count) {
+    exchange_blocks(&peer);
+  }
+  EXPECT_TRUE(peer.connection->is_closed());
 }
 
 TEST_F(MetadataExchangeTest, SucceedsDespiteWrongBlocksAndSizesAndBansNoHonestPeer) {

@@ -16,6 +16,7 @@ constexpr std::int64_t piece_size = 4 * block_size;
 struct ObservedConnection : PeerConnection::Observer {
   explicit ObservedConnection(const std::string& peer_id = "-LT2080-") : peer(time.add_loop(), peer_id) {
     connection.start({});
+    peer.take_received_bytes();
   }
 
   void start_observing() {
@@ -98,32 +99,42 @@ TEST(WireConnection, ReplaysTheStateFromBeforeTheMetadata) {
   EXPECT_THAT(observed.events, ElementsAre("have 3 true", "allowed 4", "unchoke"));
 }
 
-TEST(WireConnection, AsksADownloadingTransmissionOnlyFromTheStartOfABlock) {
+TEST(WireConnection, RequiresAlignedRequestsOnlyForADownloadingTransmission) {
   ObservedConnection observed("-TR3000-");
-  observed.start_observing();
+  EXPECT_TRUE(observed.connection.get_info().requires_aligned_requests);
 
-  observed.connection.send_request({block_size + 4, block_size + 7});
-  observed.connection.send_request({2, 3});
-  observed.connection.send_cancel({2, 3});
-  observed.connection.flush();
-  observed.peer.send_bytes(encode_message(MessageId::piece, {0, block_size}, "skipabc") +
-                           encode_message(MessageId::reject, {0, 0, 3}));
+  observed.peer.send_bytes(encode_message(MessageId::have_all));
 
-  EXPECT_EQ(observed.peer.take_received_bytes(), encode_message(MessageId::request, {0, block_size, 7}) +
-                                                     encode_message(MessageId::request, {0, 0, 3}) +
-                                                     encode_message(MessageId::cancel, {0, 0, 3}));
-  EXPECT_THAT(observed.events, testing::IsSupersetOf({"abc at 16388", "reject 2-3"}));
+  EXPECT_FALSE(observed.connection.get_info().requires_aligned_requests);
 }
 
-TEST(WireConnection, AsksASeedingTransmissionForExactRanges) {
-  ObservedConnection observed("-TR3000-");
+TEST(WireConnection, ReportsAnEmptyPieceMessageAsAReject) {
+  ObservedConnection observed;
   observed.start_observing();
-  observed.peer.send_bytes(encode_message(MessageId::have_all));
+
+  observed.peer.send_bytes(encode_message(MessageId::piece, {0, 5}));
+
+  EXPECT_THAT(observed.events, ElementsAre("reject 5-5"));
+}
+
+TEST(WireConnection, SendsDeferredMessagesWithTheNextRequestOrAfterADelay) {
+  ObservedConnection observed;
+  observed.start_observing();
+  const std::string have = encode_message(MessageId::have, {1});
+
+  observed.connection.defer_messages(have);
+  observed.connection.flush();
+  observed.connection.check_liveness();
+  EXPECT_EQ(observed.peer.take_received_bytes(), "");
 
   observed.connection.send_request({4, 7});
   observed.connection.flush();
+  EXPECT_EQ(observed.peer.take_received_bytes(), have + encode_message(MessageId::request, {0, 4, 3}));
 
-  EXPECT_EQ(observed.peer.take_received_bytes(), encode_message(MessageId::request, {0, 4, 3}));
+  observed.connection.defer_messages(have);
+  observed.time.advance(3s);
+  observed.connection.check_liveness();
+  EXPECT_EQ(observed.peer.take_received_bytes(), have);
 }
 
 TEST(WireConnection, ClosesOnAnOversizedMessage) {

@@ -6,8 +6,7 @@
 #include <memory>
 #include <random>
 
-#include "core/interval_set.hpp"
-#include "core/time.hpp"
+#include "swarm/scheduling/request_shape.hpp"
 
 namespace playhead {
 
@@ -37,7 +36,7 @@ struct ModelPeerProfile {
   /// Other downloaders that share the limit of a libtorrent peer.
   int competitor_count = 0;
   bool ignores_cancel = false;
-  bool requires_aligned_requests = false;
+  RequestShape request_shape = RequestShape::any_range;
   /// Holds only the pieces with an even index.
   bool is_partial = false;
   bool is_silent = false;

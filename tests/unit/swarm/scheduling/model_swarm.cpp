@@ -17,7 +17,7 @@ ModelSwarm::ModelSwarm(const std::vector<ModelPeerProfile>& profiles, std::int64
     const std::size_t index = peers_.size();
     const RequestQueue queue(500'000 / static_cast<double>(profiles.size()), profile.latency);
     states_.push_back({PeerId(index), queue, !profile.is_partial, even_pieces});
-    states_.back().requires_aligned_requests = profile.requires_aligned_requests;
+    states_.back().request_shape = profile.request_shape;
     states_.back().is_contended = profile.competitor_count > 0;
     peers_.push_back(ModelPeer::create(profile, clock_, seed * 1000 + index,
                                        std::bind_front(&ModelSwarm::record_progress, this, index)));
@@ -40,6 +40,9 @@ void ModelSwarm::run(const std::vector<ByteDemand>& demands, Duration duration) 
   std::vector<const PeerState*> states(states_.size());
   std::ranges::transform(states_, states.begin(), [](const PeerState& state) { return &state; });
   for (const TimePoint end = now() + duration; now() < end;) {
+    for (PeerState& state : states_) {
+      state.queue.take_skipped_requests(now());
+    }
     const RequestPlan plan = plan_requests(states, order_fetches(demands, *this, estimate_capacity(), now()), *this,
                                            layout, playback_bytes_per_second, now());
     for (const PlannedRequest& cancel : plan.cancels) {

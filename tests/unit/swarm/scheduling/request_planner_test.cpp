@@ -170,7 +170,7 @@ TEST(RequestPlanner, CancelsTheRequestsThatAPollingPeerHasNotRead) {
 
 TEST(RequestPlanner, StartsRequestsOnBlockBoundariesForAPeerThatRequiresIt) {
   for (const double other_rate : {0.0, 50'000.0}) {
-    ModelSwarm swarm({{.bytes_per_second = 50'000, .requires_aligned_requests = true},
+    ModelSwarm swarm({{.bytes_per_second = 50'000, .request_shape = RequestShape::block_prefix},
                       {.bytes_per_second = 1 + other_rate, .is_partial = true, .is_silent = other_rate == 0}});
 
     EXPECT_LT(swarm.seek(make_target(0)), 25);
@@ -179,6 +179,25 @@ TEST(RequestPlanner, StartsRequestsOnBlockBoundariesForAPeerThatRequiresIt) {
     };
     // Only the blocks that the silent peer was probed with may be entered in the middle.
     EXPECT_LE(std::ranges::count_if(swarm.get_requests(), is_unaligned), other_rate == 0 ? 2 : 0);
+  }
+}
+
+TEST(RequestPlanner, EndsAWaitNearTheFloorWithPeersThatRequireWholeBlocks) {
+  for (const std::size_t stride : {1, 2, 10}) {
+    std::vector<ModelPeerProfile> peers = draw_peers(30);
+    for (std::size_t index = 0; index < peers.size(); index += stride) {
+      peers[index].request_shape = RequestShape::whole_block;
+    }
+    ModelSwarm swarm(peers);
+    swarm.seek(make_target(0));
+
+    for (int index = 1; index < 5; ++index) {
+      EXPECT_LT(swarm.seek(make_target(index)), 1.7) << stride;
+    }
+    EXPECT_LT(swarm.get_waste_ratio(), 0.05) << stride;
+    for (const PlannedRequest& request : swarm.get_requests()) {
+      EXPECT_TRUE(request.peer_index % stride != 0 || request.range == swarm.layout.find_block(request.range.begin));
+    }
   }
 }
 
