@@ -18,6 +18,7 @@ void add_host_commands(CLI::App& app);
 /// Registers add, list, remove, prepare and move-profile.
 void add_film_commands(CLI::App& app);
 void add_link_command(CLI::App& app);
+void add_revoke_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 /// Registers catalogue.
 void add_fleet_commands(CLI::App& app);

@@ -242,8 +242,9 @@ class Host {
   std::optional<SourcePrefetcher> prefetcher_;
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_producer(), remuxer_, config_.coordination);
-  Edge edge_{{loop_, rpc_, membership_, catalogue_, segments_, indexes_, coordination_.get_owner_client(), secrets_,
-              config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
+  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), segments_, indexes_,
+              coordination_.get_owner_client(), secrets_, config_.edge,
+              [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
 };
 
 [[noreturn]] void restart_program(const Config& config) {

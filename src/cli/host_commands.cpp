@@ -93,7 +93,7 @@ void add_token_command(CLI::App& app) {
     std::string role;
     std::optional<std::string> film;
     std::optional<std::string> member;
-    double lifetime_s = 24 * 3600;
+    double lifetime_s = to_seconds(default_token_lifetime);
     bool prints_key = false;
   };
   CLI::App& command = *app.add_subcommand("token", "Print a bearer token");
@@ -106,10 +106,10 @@ void add_token_command(CLI::App& app) {
   command.add_option("--film", arguments->film, "Limit a viewer token to this film")->type_name("FILM_ID");
   command
       .add_option("--member", arguments->member,
-                  "The sub claim: tokens with the same one have one share of the encoders")
+                  "The sub claim, by which logs name the member, encoders are shared and access is revoked")
       ->type_name("NAME");
   command.add_option("--lifetime-s", arguments->lifetime_s, "Seconds until the token expires")
-      ->check(CLI::Range(1.0, 1e9))
+      ->check(CLI::Range(1.0, max_token_lifetime_s))
       ->capture_default_str();
   command.add_flag("--print-key", arguments->prints_key, "Print the role's HS256 signing key instead of a token");
   command.callback([arguments, config] {

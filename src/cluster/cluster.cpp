@@ -1,6 +1,7 @@
 #include "cluster/cluster.hpp"
 
 #include "cluster/catalogue/etcd_catalogue.hpp"
+#include "cluster/catalogue/etcd_revocations.hpp"
 #include "cluster/membership/etcd_membership.hpp"
 #include "cluster/replication/fleet_segments.hpp"
 #include "core/hash.hpp"
@@ -59,16 +60,20 @@ struct Cluster::Parts {
     if (etcd) {
       membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live);
       etcd_catalogue.emplace(loop, rpc, *etcd, hosts, snapshot, torrents);
+      etcd_revocations.emplace(loop, rpc, *etcd, hosts, files);
     } else {
       disk_catalogue.emplace(loop, snapshot, torrents);
+      disk_revocations.emplace(loop, files, false);
     }
   }
 
   Task<> follow_fleet() {
     co_await membership->follow_hosts();
+    const auto revocations_read = start_task(loop, etcd_revocations->follow_etcd());
     co_await etcd_catalogue->start();
     // Not earlier: a stale snapshot may list a film as removed that has been added again.
     loop.spawn(local_segments.purge_removed_films());
+    co_await revocations_read.get();
   }
 
   EventLoop& loop;
@@ -82,6 +87,8 @@ struct Cluster::Parts {
   std::optional<EtcdMembership> membership;
   std::optional<EtcdCatalogue> etcd_catalogue;
   std::optional<DiskCatalogue> disk_catalogue;
+  std::optional<EtcdRevocations> etcd_revocations;
+  std::optional<StoredRevocations> disk_revocations;
 };
 
 Cluster::Cluster(EventLoop& loop, Rpc& rpc, Storage& storage, const HostInfo& local_host,
@@ -101,6 +108,7 @@ Task<> Cluster::start() {
   co_await registration.start();
   const Duration timeout = registration.is_connected() ? catch_up_timeout : 0s;
   co_await wait_at_most(parts_->loop, parts_->follow_fleet(), timeout, "serving_from_snapshots");
+  parts_->etcd_revocations->start_peer_checks(!parts_->snapshot.get_films().empty());
   parts_->segments.get_replicator().start();
 }
 
@@ -134,6 +142,8 @@ Membership& Cluster::get_membership() { return parts_->hosts; }
 Catalogue& Cluster::get_catalogue() {
   return parts_->etcd ? static_cast<Catalogue&>(*parts_->etcd_catalogue) : *parts_->disk_catalogue;
 }
+
+Revocations& Cluster::get_revocations() { return parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations; }
 
 SegmentService& Cluster::get_segments() { return parts_->segments; }
 

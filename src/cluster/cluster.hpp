@@ -3,6 +3,7 @@
 #include "cluster/catalogue.hpp"
 #include "cluster/etcd/etcd.hpp"
 #include "cluster/membership.hpp"
+#include "cluster/revocations.hpp"
 #include "cluster/segment_service.hpp"
 #include "net/rpc/rpc.hpp"
 #include "store/storage.hpp"
@@ -18,8 +19,8 @@ struct ClusterOptions {
 
 void declare_settings(ClusterOptions& options, Settings& settings);
 
-/// One host's part in the fleet: membership, the catalogue and the saved segments. Without etcd endpoints the fleet is
-/// this host alone. The getters are valid from construction.
+/// One host's part in the fleet: membership, the catalogue, the revocations and the saved segments. Without etcd
+/// endpoints the fleet is this host alone. The getters are valid from construction.
 class Cluster {
  public:
   /// Loads the snapshots in `data_directory`. `etcd`, if given, replaces the client for `options.etcd`.
@@ -40,6 +41,7 @@ class Cluster {
 
   Membership& get_membership();
   Catalogue& get_catalogue();
+  Revocations& get_revocations();
   SegmentService& get_segments();
   /// Returns {"etcd": "none", "connected" or "unavailable", "etcd_failure", "store": Storage::describe_store(),
   /// "repair_backlog"}.

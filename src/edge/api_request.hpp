@@ -2,6 +2,7 @@
 
 #include "core/unicode.hpp"
 #include "edge/tokens.hpp"
+#include "edge/viewing_id.hpp"
 #include "net/http/http.hpp"
 #include "net/url.hpp"
 
@@ -49,6 +50,8 @@ struct ApiRequest {
   /// The values of the route's "{name}" segments.
   std::map<std::string, std::string> path_parameters;
   TokenClaims claims;
+  /// Set if the path has a viewing id.
+  std::optional<ViewingId> viewing;
 
   /// Returns an empty string for an absent parameter.
   std::string get_query(const std::string& name) const;

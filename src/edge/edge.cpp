@@ -1,6 +1,7 @@
 #include "edge/edge.hpp"
 
 #include "cluster/monitored_rpc.hpp"
+#include "edge/access_api.hpp"
 #include "edge/film_api.hpp"
 #include "edge/health_api.hpp"
 #include "edge/library_api.hpp"
@@ -51,8 +52,11 @@ struct Edge::Parts {
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
         {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
-        {"DELETE", viewing, anonymous, bind_front(&ViewingApi::close_viewing, &viewing_api)},
+        {"DELETE", viewing, anonymous, bind_front(&AccessApi::delete_viewing, &access_api)},
         {"POST", "/v1/viewings", viewer, bind_front(&ViewingApi::open_viewing, &viewing_api)},
+        {"POST", "/v1/revocations", admin, bind_front(&AccessApi::revoke_access, &access_api)},
+        {"GET", "/v1/revocations", admin, bind_front(&AccessApi::list_revoked_members, &access_api)},
+        {"POST", "/v1/tokens", admin, bind_front(&AccessApi::issue_viewer_token, &access_api)},
         {"GET", "/v1/films", viewer, with_context(&list_films)},
         {"GET", "/v1/films/{film_id}", viewer, with_context(&get_film)},
         {"GET", "/v1/films/{film_id}/poster", viewer, with_context(&get_film_poster)},
@@ -83,6 +87,7 @@ struct Edge::Parts {
   EdgeDependencies host;
   MonitoredRpc rpc{host.rpc, host.membership};
   ViewingTable viewings{host.loop, host.owners, host.options, encode_hex(host.generate_bytes(8))};
+  AccessControl access{host.loop, host.secrets, host.revocations, viewings};
   GenerationRegister generations{rpc, host.membership, viewings};
   SegmentDelivery delivery{host.loop, host.segments, host.indexes, host.owners, host.options, viewings, generations};
   PlainLinkAdapter plain_links{host.loop, host.segments, viewings, delivery};
@@ -92,13 +97,14 @@ struct Edge::Parts {
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
   LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
                              host.indexes, host.secrets,    viewing_api};
+  AccessApi access_api{host.secrets, host.revocations, viewing_api};
   FilmApiContext film_context{
       host.loop,     host.rpc,    host.membership, host.catalogue,
       host.segments, host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};
   StatusApi status_api{rpc, host.membership, viewings, host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
                        [this] { return status_api.describe_host(); }};
-  Router router{host.secrets, list_routes()};
+  Router router{access, list_routes()};
 };
 
 Edge::Edge(EdgeDependencies dependencies) : parts_(std::make_unique<Parts>(std::move(dependencies))) {}

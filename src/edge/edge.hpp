@@ -2,6 +2,7 @@
 
 #include "cluster/catalogue.hpp"
 #include "cluster/membership.hpp"
+#include "cluster/revocations.hpp"
 #include "cluster/segment_service.hpp"
 #include "coordination/owner_client.hpp"
 #include "core/hash.hpp"
@@ -19,6 +20,7 @@ struct EdgeDependencies {
   Rpc& rpc;
   Membership& membership;
   Catalogue& catalogue;
+  Revocations& revocations;
   SegmentService& segments;
   FilmIndexes& indexes;
   OwnerClient& owners;

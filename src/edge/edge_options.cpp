@@ -12,6 +12,8 @@ void declare_settings(EdgeOptions& options, Settings& settings) {
         12},
        {"edge.viewing_expiry_s", &options.viewing_expiry, "A viewing expires after this time without a statement.", 1,
         3600},
+       {"edge.viewing_lifetime_s", &options.viewing_lifetime,
+        "A viewing or link ends this long after it was opened, plus the film's duration.", 1, 366 * 24 * 3600},
        {"edge.drain_timeout_s", &options.drain_timeout,
         "The longest time for which a stopping host waits for its viewers to move to other hosts.", 0, 3600},
        {"edge.target_viewing_count", &options.target_viewing_count,

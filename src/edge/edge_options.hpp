@@ -7,6 +7,7 @@ namespace playhead {
 struct EdgeOptions {
   Duration hold_timeout = 7s;
   Duration viewing_expiry = 60s;
+  Duration viewing_lifetime = 24h;
   Duration drain_timeout = 12s;
   std::int64_t target_viewing_count = 20;
   std::int64_t prefetch_segment_count = 1;

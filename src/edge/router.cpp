@@ -39,7 +39,7 @@ HttpResponse answer_unrouted_request(const std::string& method, const std::set<s
 
 }  // namespace
 
-Router::Router(const Secrets& secrets, const std::vector<Route>& routes) : secrets_(secrets) {
+Router::Router(AccessControl& access, const std::vector<Route>& routes) : access_(access) {
   for (const Route& route : routes) {
     routes_.emplace_back(route, parse_target(route.path).path_segments);
   }
@@ -54,23 +54,12 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http, std::stop_token di
       continue;
     }
     if (route.method == request.http.method) {
-      authorize_request(request, route.role);
       bind_path_parameters(request, pattern);
-      co_return co_await route.handler(request);
+      co_return co_await access_.authorize_and_handle(route.role, route.handler, request);
     }
     allowed_methods.insert(route.method);
   }
   co_return answer_unrouted_request(request.http.method, allowed_methods);
-}
-
-void Router::authorize_request(ApiRequest& request, Role role) const {
-  if (role == Role::anonymous) {
-    return;
-  }
-  request.claims = verify_token(secrets_, get_bearer_token(request.http));
-  if (request.claims.role < role) {
-    throw Error(ErrorCode::forbidden, "the route needs an admin token");
-  }
 }
 
 }  // namespace playhead

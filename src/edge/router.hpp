@@ -1,7 +1,6 @@
 #pragma once
 
-#include "core/event_loop.hpp"
-#include "edge/api_request.hpp"
+#include "edge/access_control.hpp"
 
 namespace playhead {
 
@@ -11,13 +10,13 @@ struct Route {
   std::string path;
   /// The least role that may use the route.
   Role role;
-  std::function<Task<HttpResponse>(const ApiRequest&)> handler;
+  AccessControl::Handler handler;
 };
 
-/// Passes each request to the first route that matches it, and only if its bearer token has the route's role.
+/// Passes each request to the first route that matches it, if AccessControl permits that.
 class Router {
  public:
-  Router(const Secrets& secrets, const std::vector<Route>& routes);
+  Router(AccessControl& access, const std::vector<Route>& routes);
 
   /// Answers OPTIONS itself, as a CORS preflight request.
   Task<HttpResponse> dispatch_request(HttpRequest http, std::stop_token disconnected) const;
@@ -28,9 +27,7 @@ class Router {
     std::vector<std::string> pattern;
   };
 
-  void authorize_request(ApiRequest& request, Role role) const;
-
-  const Secrets& secrets_;
+  AccessControl& access_;
   std::vector<ParsedRoute> routes_;
 };
 

@@ -12,6 +12,9 @@ constexpr const char* signing_algorithm = "HS256";
 constexpr const char* expiry_claim = "exp";
 constexpr const char* film_claim = "film";
 constexpr const char* subject_claim = "sub";
+constexpr const char* issue_time_claim = "iat";
+/// An issue time further ahead, such as one in milliseconds, would outlast every revocation.
+constexpr double max_clock_skew_s = 60;
 constexpr std::size_t member_digest_size = 9;
 
 std::vector<std::string> list_token_keys(const Secrets& secrets, Role role) {
@@ -40,6 +43,10 @@ TokenClaims decode_claims(std::string_view token, const std::string& key, Role r
     if (const Json subject = decoded.payload().create_json_obj().value(subject_claim, Json()); !subject.is_null()) {
       claims.subject = subject.is_string() ? subject.get<std::string>() : dump_json(subject);
     }
+    if (const Json issued_at_s = decoded.payload().create_json_obj().value(issue_time_claim, Json());
+        issued_at_s.is_number() && issued_at_s <= get_unix_time_s() + max_clock_skew_s) {
+      claims.issued_at_s = issued_at_s;
+    }
     return claims;
   } catch (const std::exception& exception) {
     throw Error(ErrorCode::unauthorized, fmt::format("invalid bearer token: {}", exception.what()));
@@ -63,6 +70,7 @@ std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Durat
   const std::string key = get_token_key(secrets, claims.role);
   jwt::jwt_object token{jwt::params::algorithm(signing_algorithm), jwt::params::secret(key)};
   token.add_claim(expiry_claim, std::chrono::system_clock::now() + lifetime);
+  token.add_claim(issue_time_claim, get_unix_time_s());
   token.add_claim("jti", encode_hex(generate_random_bytes(8)));
   if (claims.film) {
     token.add_claim(film_claim, claims.film->value);

@@ -18,7 +18,14 @@ struct TokenClaims {
   std::optional<FilmId> film;
   /// The `sub` claim, which names the member. A value that is no string is its JSON text.
   std::optional<std::string> subject;
+  /// The `iat` claim as a Unix time, or 0 if it is absent or in the future. issue_token() ignores it.
+  double issued_at_s = 0;
 };
+
+inline constexpr Duration default_token_lifetime = 24h;
+inline constexpr double max_token_lifetime_s = 1e9;
+/// A longer `sub` claim is valid, but appears in no log or list.
+inline constexpr std::size_t max_member_name_size = 256;
 
 /// Uses the URL-safe alphabet, without padding.
 std::string encode_base64url(std::string_view data);

@@ -8,7 +8,6 @@
 namespace playhead {
 namespace {
 
-constexpr Duration resumable_duration = 24h;
 constexpr Duration drain_poll_interval = 50ms;
 /// The range that browsers support. A rate of 0 is valid only while not playing.
 constexpr double min_playing_rate = 1.0 / 16;
@@ -120,6 +119,8 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   if (is_plain) {
     assignment.hosts.resize(1);
   }
+  const std::string member_name = request.claims.subject.value_or("");
+  const double lifetime_s = to_seconds(options_.viewing_lifetime) + film->info.timeline.get_duration_s();
   const ViewingId id =
       sign_viewing_id(secrets_, {.nonce = encode_base64url(generate_bytes_(12)),
                                  .film = film_id,
@@ -127,8 +128,13 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
                                  .hosts = assignment.hosts,
                                  .member = identify_member(request.claims, get_bearer_token(request.http)),
                                  .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
-                                 .resumable_until_s = std::lround(get_unix_time_s() + to_seconds(resumable_duration))});
+                                 .expires_at_s = std::lround(get_unix_time_s() + lifetime_s),
+                                 .member_name = member_name.size() <= max_member_name_size ? member_name : "",
+                                 .token_issued_at_s = request.claims.issued_at_s});
   co_await generations_.open(id, statement, assignment.restate_token);
+  log_info(
+      "viewing_opened",
+      {{"viewer", id.key}, {"member", id.claims.member_name}, {"film", film_id}, {"is_link", id.claims.is_link()}});
   log_statement(id, statement);
   const std::vector<std::string> base_urls = list_base_urls(id);
   Json reply = {{"viewing_id", id.text},
@@ -184,13 +190,8 @@ Task<> ViewingApi::wait_for_viewers_to_move() const {
   }
 }
 
-/// The id of a live viewing needs no valid signature, so it outlives the secret that signed it.
 ViewingId ViewingApi::authenticate_viewing(const ApiRequest& request) const {
-  const std::string& text = request.path_parameters.at("viewing_id");
-  if (const auto viewing = viewings_.find_viewing(compute_viewer_key(text))) {
-    return viewing->id;
-  }
-  ViewingId id = verify_viewing_id(secrets_, text);
+  ViewingId id = request.viewing.value();
   if (std::ranges::count(id.claims.hosts, rpc_.get_local_host()) == 0) {
     throw Error(ErrorCode::not_found, "the viewing belongs to other hosts; use one of its base_urls");
   }

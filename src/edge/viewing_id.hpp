@@ -19,8 +19,14 @@ struct ViewingClaims {
   AccountId member;
   /// Set for a plain link, whose statements are inferred from its requests.
   std::optional<RenditionId> plain_rendition;
-  /// After this Unix time, a viewing that has expired cannot be resumed.
-  std::int64_t resumable_until_s = 0;
+  /// The Unix time at which the viewing ends, even if it is in use.
+  std::int64_t expires_at_s = 0;
+  /// The `sub` claim of the token that opened the viewing, or empty.
+  std::string member_name;
+  /// See TokenClaims::issued_at_s.
+  double token_issued_at_s = 0;
+
+  bool is_link() const { return plain_rendition.has_value(); }
 };
 
 struct ViewingId {
@@ -31,9 +37,12 @@ struct ViewingId {
 };
 
 ViewerKey compute_viewer_key(std::string_view id_text);
+/// Returns the Revocation::key of a viewing. Unlike its ViewerKey, that stays when a link moves to another profile.
+std::string make_revocation_key(const ViewingClaims& claims);
 
 ViewingId sign_viewing_id(const Secrets& secrets, ViewingClaims claims);
-/// Throws ErrorCode::not_found unless the fleet signed `text`, and ErrorCode::viewing_closed if it is too old.
+bool is_viewing_id_signed(const Secrets& secrets, const std::string& text);
+/// Throws ErrorCode::not_found unless one of `secrets` signed `text`.
 ViewingId verify_viewing_id(const Secrets& secrets, const std::string& text);
 /// Decodes an id that came from an authenticated host.
 ViewingId decode_viewing_id(const std::string& text);

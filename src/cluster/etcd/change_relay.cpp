@@ -6,7 +6,7 @@ namespace playhead {
 namespace {
 
 constexpr auto epoch_key = "epoch";
-constexpr Duration idle_timeout = 3 * ChangeRelay::poll_duration;
+constexpr Duration idle_timeout = 30s;
 constexpr std::size_t page_entry_count = 250;
 
 }  // namespace
@@ -24,7 +24,7 @@ Task<EncodedChangeBatch> ChangeRelay::answer_poll(ChangeCursor cursor, std::stop
     idle_stop_ = {};
     loop_.spawn(follow_etcd(idle_stop_.get_token()));
   }
-  const TimePoint deadline = loop_.now() + poll_duration;
+  const TimePoint deadline = loop_.now() + topic_.poll_duration;
   const auto has_news = [&] { return is_watching_ && (needs_reset(cursor) || cursor.revision < cursor_.revision); };
   while (is_following_ && !has_news() && co_await changed_.wait(deadline, stop)) {
   }
@@ -112,8 +112,11 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
   for (const EtcdEntry& entry : changes) {
     if (const auto previous = entries_by_key_.find(entry.key); previous != entries_by_key_.end()) {
       entries_by_revision_.erase(previous->second);
+      entries_by_key_.erase(previous);
     }
-    entries_by_key_[entry.key] = entries_by_revision_.emplace(entry.revision, encode_change(entry));
+    if (topic_.has_deletions || !entry.value.empty()) {
+      entries_by_key_[entry.key] = entries_by_revision_.emplace(entry.revision, encode_change(entry));
+    }
     cursor_.revision = std::max(cursor_.revision, entry.revision);
   }
   changed_.notify_all();

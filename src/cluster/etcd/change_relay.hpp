@@ -10,9 +10,6 @@ namespace playhead {
 /// a few relays instead of every host.
 class ChangeRelay {
  public:
-  /// A poll without news is answered after this time.
-  static constexpr Duration poll_duration = 10s;
-
   ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic);
 
  private:

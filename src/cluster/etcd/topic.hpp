@@ -38,6 +38,8 @@ struct Topic {
   /// If false, the deletion of a key means nothing to followers, and they can resume from any revision.
   bool has_deletions;
   RpcMethod<ChangeCursor, EncodedChangeBatch> poll_method;
+  /// A poll without news is answered after this time, so a follower notices a hung relay a little later.
+  Duration poll_duration = 10s;
 
   std::string get_key(std::string_view suffix) const { return fmt::format("{}/{}", name, suffix); }
   Etcd::KeyRange get_range() const { return Etcd::KeyRange::from_prefix(get_key("")); }
@@ -45,5 +47,6 @@ struct Topic {
 
 inline constexpr Topic host_topic{"hosts", true, {"cluster.poll_hosts"}};
 inline constexpr Topic film_topic{"films", false, {"cluster.poll_films"}};
+inline constexpr Topic revocation_topic{"revocations", false, {"cluster.poll_revocations"}, 2s};
 
 }  // namespace playhead

@@ -9,7 +9,7 @@
 namespace playhead {
 namespace {
 
-constexpr Duration poll_timeout = ChangeRelay::poll_duration + 3s;
+constexpr Duration poll_timeout_margin = 3s;
 constexpr Duration initial_retry_delay = 100ms;
 constexpr Duration maximum_retry_delay = 1s;
 
@@ -53,9 +53,14 @@ Task<> ChangeFollower::poll_relays() {
       }
     } catch (const Error& error) {
       log_debug("relay_failed", {{"topic", topic_.name}, {"host", relay}, {"reason", error.what()}});
-      ++failure_count_;
-      if (error.get_code() != ErrorCode::catalogue_unavailable) {
-        hosts_.report_failure(relay);
+      if (error.get_code() == ErrorCode::protocol_mismatch) {
+        // The relay runs a release without this topic. The next change of the fleet selects a relay again.
+        relay = rpc_.get_local_host();
+      } else {
+        ++failure_count_;
+        if (error.get_code() != ErrorCode::catalogue_unavailable) {
+          hosts_.report_failure(relay);
+        }
       }
       delay = backoff.take_delay(loop_);
     }
@@ -66,8 +71,8 @@ Task<> ChangeFollower::poll_relays() {
 Task<ChangeBatch> ChangeFollower::poll_relay(HostId relay) {
   const std::stop_source stop;
   const Subscription on_suspicion = hosts_.stop_when_unreachable(relay, stop);
-  co_return decode_change_batch(
-      co_await rpc_.call(relay, topic_.poll_method, cursor_, {poll_timeout, stop.get_token(), true}));
+  co_return decode_change_batch(co_await rpc_.call(
+      relay, topic_.poll_method, cursor_, {topic_.poll_duration + poll_timeout_margin, stop.get_token(), true}));
 }
 
 HostId ChangeFollower::select_relay() const {

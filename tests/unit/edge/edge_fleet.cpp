@@ -38,17 +38,18 @@ EdgeFleet::Host::Host(EdgeFleet& fleet, TestFleet::Host& base)
             *base.rpc,
             base.membership,
             base.catalogue,
+            base.cluster.get_revocations(),
             base.segments,
             owner,
             owner,
-            fleet.secrets_,
+            fleet.secrets,
             fleet.options,
             {},
             {},
             [&fleet](std::size_t size) { return compute_sha256(std::to_string(fleet.random_())).substr(0, size); }}) {}
 
 void EdgeFleet::start_hosts(int count) {
-  viewer_token_ = issue_token(secrets_, {Role::viewer}, 1h);
+  viewer_token = issue_token(secrets, {Role::viewer}, 1h);
   cluster.start_hosts(count);
   for (auto& [number, host] : cluster.hosts) {
     hosts_.try_emplace(number, *this, host);
@@ -99,7 +100,7 @@ std::string EdgeFleet::send_request(int number, HttpRequest request, Duration ti
 HttpRequest EdgeFleet::make_open_request(const Json& overrides) const {
   Json body = {{"film_id", "film"}, {"rendition", "360p"}};
   body.update(overrides);
-  return {"POST", "/v1/viewings", {{"authorization", "Bearer " + viewer_token_}}, body.dump()};
+  return {"POST", "/v1/viewings", {{"authorization", "Bearer " + viewer_token}}, body.dump()};
 }
 
 TestViewing EdgeFleet::open_viewing(int number, const Json& overrides) {

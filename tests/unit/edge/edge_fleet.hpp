@@ -51,6 +51,9 @@ class EdgeFleet {
   TestFleet cluster;
   OwnerState owner;
   EdgeOptions options;
+  Secrets secrets{{"secret"}};
+  /// The token with which viewings are opened.
+  std::string viewer_token;
 
  private:
   struct Host {
@@ -63,8 +66,6 @@ class EdgeFleet {
   };
 
   std::mt19937_64 random_;
-  Secrets secrets_{{"secret"}};
-  std::string viewer_token_;
   std::map<int, Host> hosts_;
 };
 

@@ -39,9 +39,25 @@ TEST(TokensTest, MemberIsTheSubjectOrElseTheToken) {
   EXPECT_NE(identify(issue_for(std::nullopt)), identify(issue_for(std::nullopt)));
 }
 
-TEST(TokensTest, OldViewingIdCannotBeResumed) {
-  const ViewingId id = sign_viewing_id(secrets, {.resumable_until_s = 1});
-  EXPECT_THAT([&] { verify_viewing_id(secrets, id.text); }, throws_error(ErrorCode::viewing_closed));
+TEST(TokensTest, IssueTimeThatIsNoPastTimeCountsAsTheEarliest) {
+  const auto get_issue_time_s = [](const std::string& claim) {
+    return verify_token(secrets, sign_token(R"({"alg":"HS256"})", R"({"exp":99999999999)" + claim + "}")).issued_at_s;
+  };
+  EXPECT_EQ(get_issue_time_s(R"(,"iat":1000.5)"), 1000.5);
+  for (const char* claim : {"", R"(,"iat":"today")", R"(,"iat":null)", R"(,"iat":1700000000000)"}) {
+    EXPECT_EQ(get_issue_time_s(claim), 0) << claim;
+  }
+}
+
+TEST(TokensTest, ViewingIdOfAnEarlierReleaseGetsDefaultsForLaterClaims) {
+  std::string packed;
+  Json::to_msgpack(Json::array({"nonce", "film", "profile", {"host:1"}, "account", "360p", 1234}), packed);
+  const std::string content = encode_base64url(packed);
+  const ViewingClaims claims = verify_viewing_id(secrets, secrets.sign("viewing-id-v1", content) + content).claims;
+  EXPECT_EQ(claims.member, AccountId("account"));
+  EXPECT_EQ(claims.expires_at_s, 1234);
+  EXPECT_EQ(claims.member_name, "");
+  EXPECT_EQ(claims.token_issued_at_s, 0);
 }
 
 }  // namespace

@@ -197,7 +197,7 @@ TEST_F(MembershipTest, LargeFleetFollowsEtcdThroughRelaysAndSurvivesTheLossOfATe
   network.set_conditions({.minimum_delay = 1ms, .maximum_delay = 1ms});
   start_hosts(host_count);
   time.advance(45s);
-  EXPECT_LE(etcd.get_watch_count(), 2 * relay_count);
+  EXPECT_LE(etcd.get_watch_count(), 3 * relay_count);
 
   const std::size_t sent_entry_count = etcd.get_sent_entry_count();
   for (int number = 0; number < host_count; number += 10) {

@@ -158,7 +158,7 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
       fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
       fetch_on_all_hosts({});
     }
-    time.advance((has_duplicates ? 16 : 10) * delay);
+    time.advance((has_duplicates ? 18 : 10) * delay);
     for (const auto& [number, count] : payload_counts) {
       EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
       EXPECT_LE(count - previous_counts.at(number), 16) << number;

@@ -1,0 +1,151 @@
+#include "cluster/catalogue/stored_revocations.hpp"
+
+#include <ranges>
+
+#include "core/hash.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// A revocation outlasts its viewing by this much, because the hosts' clocks differ.
+constexpr std::int64_t expiry_margin_s = 3600;
+constexpr Duration expiry_check_interval = 10min;
+
+std::string get_shard_name(std::size_t shard_index) { return fmt::format("catalogue/revocations-{}", shard_index); }
+
+std::uint64_t compute_digest(const Revocation& revocation) {
+  return compute_checksum(revocation.key, std::bit_cast<std::uint64_t>(revocation.revoked_at_s));
+}
+
+prometheus::Gauge& get_revocation_gauge() {
+  static auto& gauge = get_gauge("playhead_revocations", "Revoked members and links that this host knows.");
+  return gauge;
+}
+
+}  // namespace
+
+StoredRevocations::StoredRevocations(EventLoop& loop, StateFiles files, bool is_replica)
+    : loop_(loop), files_(std::move(files)) {
+  for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+    const std::string name = get_shard_name(shard_index);
+    if (const auto shard = files_.read_json(name)) {
+      for (const Json& revocation : *shard) {
+        insert_revocation(revocation);
+      }
+    } else if (const std::string path = files_.get_path(name); std::filesystem::exists(path)) {
+      if (!is_replica) {
+        throw Error(ErrorCode::internal, fmt::format("the revocation file {} is damaged; delete it, then revoke the "
+                                                     "members and links again",
+                                                     path));
+      }
+      log_warning("catalogue_file_damaged", {{"path", path}});
+      dirty_shards_.insert(shard_index);
+    }
+  }
+  drop_expired_revocations();
+}
+
+const Revocation* StoredRevocations::find_revocation(const std::string& key) const {
+  const auto& revocations = shards_[compute_checksum(key) % shard_count].revocations;
+  const auto found = revocations.find(key);
+  return found == revocations.end() ? nullptr : &found->second;
+}
+
+std::vector<Revocation> StoredRevocations::list_member_revocations() const {
+  std::vector<Revocation> members;
+  for (const auto& [revocations, digest] : shards_) {
+    const std::ranges::subrange entries(revocations.lower_bound(Revocation::make_member_key("")), revocations.end());
+    std::ranges::copy(entries | std::views::values, std::back_inserter(members));
+  }
+  return members;
+}
+
+std::size_t StoredRevocations::count_revocations() const {
+  std::size_t count = 0;
+  for (const Shard& shard : shards_) {
+    count += shard.revocations.size();
+  }
+  return count;
+}
+
+Task<bool> StoredRevocations::add_revocation(Revocation revocation) {
+  merge_revocation(revocation);
+  co_await flush();
+  co_return true;
+}
+
+std::string StoredRevocations::get_first_live_key() {
+  return Revocation::make_viewing_key(std::lround(get_unix_time_s()) - expiry_margin_s, "");
+}
+
+bool StoredRevocations::merge_revocation(const Revocation& revocation) {
+  if (revocation.key < get_first_live_key() || !insert_revocation(revocation)) {
+    return false;
+  }
+  dirty_shards_.insert(compute_checksum(revocation.key) % shard_count);
+  request_save();
+  return true;
+}
+
+Task<> StoredRevocations::flush() {
+  request_save();
+  co_await next_save_->get();
+}
+
+bool StoredRevocations::insert_revocation(const Revocation& revocation) {
+  Shard& shard = shards_[compute_checksum(revocation.key) % shard_count];
+  const auto [entry, is_new] = shard.revocations.try_emplace(revocation.key, revocation);
+  if (is_new) {
+    get_revocation_gauge().Increment();
+  } else if (entry->second.revoked_at_s < revocation.revoked_at_s) {
+    shard.digest ^= compute_digest(std::exchange(entry->second, revocation));
+  } else {
+    return false;
+  }
+  shard.digest ^= compute_digest(revocation);
+  return true;
+}
+
+void StoredRevocations::drop_expired_revocations() {
+  const std::string first_live_key = get_first_live_key();
+  for (std::size_t shard_index = 0; auto& [revocations, digest] : shards_) {
+    while (!revocations.empty() && revocations.begin()->first < first_live_key) {
+      digest ^= compute_digest(revocations.extract(revocations.begin()).mapped());
+      dirty_shards_.insert(shard_index);
+    }
+    ++shard_index;
+  }
+  get_revocation_gauge().Set(static_cast<double>(count_revocations()));
+  // This also repeats a save that has failed.
+  if (!dirty_shards_.empty()) {
+    request_save();
+  }
+  expiry_timer_ = loop_.schedule(loop_.now() + expiry_check_interval, [this] { drop_expired_revocations(); });
+}
+
+void StoredRevocations::request_save() {
+  if (!next_save_) {
+    next_save_ = start_task(loop_, save_shards());
+  }
+}
+
+Task<> StoredRevocations::save_shards() {
+  const Subscription lock = co_await save_mutex_.acquire();
+  next_save_.reset();
+  std::set<std::size_t> shard_indexes = std::exchange(dirty_shards_, {});
+  try {
+    for (const std::size_t shard_index : shard_indexes) {
+      const auto entries = std::views::values(shards_[shard_index].revocations);
+      const std::vector<Revocation> revocations(entries.begin(), entries.end());
+      co_await run_blocking(loop_, [&] { files_.write_json(get_shard_name(shard_index), revocations); });
+    }
+  } catch (const std::exception& exception) {
+    log_warning("catalogue_snapshot_failed", {{"reason", exception.what()}});
+    dirty_shards_.merge(shard_indexes);
+    throw;
+  }
+}
+
+}  // namespace playhead

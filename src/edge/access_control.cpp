@@ -1,0 +1,170 @@
+#include "edge/access_control.hpp"
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration check_interval = 1s;
+constexpr Duration address_lifetime = 10min;
+constexpr std::size_t max_address_count = 100;
+constexpr std::size_t max_address_size = 45;
+
+/// A reverse proxy on this machine names the client in the last element of X-Forwarded-For.
+std::string find_client_address(const HttpRequest& request) {
+  const std::string& peer = request.remote_address;
+  const std::string_view forwarded = get_header(request.headers, "x-forwarded-for");
+  if (forwarded.empty() || !(peer.starts_with("127.") || peer.starts_with("::ffff:127.") || peer == "::1")) {
+    return peer;
+  }
+  return boost::trim_copy(std::string(forwarded.substr(forwarded.rfind(',') + 1))).substr(0, max_address_size);
+}
+
+bool is_permitted(const std::function<void()>& require_access) {
+  try {
+    require_access();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+Error make_closure_error(const std::string& message, std::string_view reason) {
+  return {ErrorCode::viewing_closed, message, {{"reason", reason}}};
+}
+
+}  // namespace
+
+AccessControl::AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, ViewingTable& viewings)
+    : loop_(loop), secrets_(secrets), revocations_(revocations), viewings_(viewings) {
+  loop.supervise("edge.check_access", [this] { return check_periodically(); });
+}
+
+Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler& handler, ApiRequest& request) {
+  if (role == Role::anonymous) {
+    co_return co_await (request.path_parameters.contains("viewing_id") ? handle_viewing_request(handler, request)
+                                                                       : handler(request));
+  }
+  const std::string token = get_bearer_token(request.http);
+  const TokenClaims& claims = request.claims = verify_token(secrets_, token);
+  if (claims.role < role) {
+    throw Error(ErrorCode::forbidden, "the route needs an admin token");
+  }
+  const auto require_access = [this, account = identify_member(claims, token), issued_at_s = claims.issued_at_s] {
+    if (is_member_revoked(account, issued_at_s)) {
+      throw Error(ErrorCode::unauthorized,
+                  "the member's access has been revoked; only a token whose iat claim is later is accepted",
+                  {{"reason", "member_revoked"}});
+    }
+  };
+  // An operator can examine a host that has not caught up, with a token that names nobody.
+  if (claims.role == Role::viewer || claims.subject) {
+    co_await revocations_.wait_until_current();
+  }
+  if (claims.role == Role::admin) {
+    require_access();
+    co_return co_await handler(request);
+  }
+  co_return co_await handle_while_permitted(require_access, handler, request);
+}
+
+std::int64_t AccessControl::count_addresses(const ViewerKey& viewer) const {
+  return addresses_.contains(viewer) ? std::ssize(addresses_.at(viewer)) : 0;
+}
+
+Task<HttpResponse> AccessControl::handle_viewing_request(const Handler& handler, ApiRequest& request) {
+  const std::string& text = request.path_parameters.at("viewing_id");
+  const auto viewing = viewings_.find_viewing(compute_viewer_key(text));
+  const ViewingId& id = request.viewing.emplace(viewing ? viewing->id : verify_viewing_id(secrets_, text));
+  // Closing is idempotent, and needs no access.
+  if (request.http.method == "DELETE") {
+    co_return co_await handler(request);
+  }
+  co_await revocations_.wait_until_current();
+  record_address(id, request.http);
+  co_return co_await handle_while_permitted([this, id] { require_viewing_access(id); }, handler, request);
+}
+
+Task<HttpResponse> AccessControl::handle_while_permitted(AccessCheck require_access, const Handler& handler,
+                                                         ApiRequest& request) {
+  require_access();
+  // The link to the connection's token must outlive a streamed body, which may keep `request.disconnected`.
+  const std::stop_source stop;
+  const auto stop_request = [stop] { stop.request_stop(); };
+  const auto on_disconnect = std::make_shared<std::stop_callback<std::function<void()>>>(
+      std::exchange(request.disconnected, stop.get_token()), stop_request);
+  const auto check = std::make_shared<Subscription>(request_checks_.subscribe([require_access, stop] {
+    if (!is_permitted(require_access)) {
+      stop.request_stop();
+    }
+  }));
+  HttpResponse response;
+  try {
+    response = co_await handler(request);
+  } catch (const Error&) {
+    require_access();
+    throw;
+  }
+  co_await revocations_.wait_until_current();
+  require_access();
+  if (response.stream) {
+    response.stream->write_parts = [write_parts = std::move(response.stream->write_parts), require_access,
+                                    on_disconnect, check](const BodyStream::Writer& write) {
+      return write_parts([write, require_access](Bytes part) {
+        require_access();
+        return write(std::move(part));
+      });
+    };
+  }
+  co_return response;
+}
+
+bool AccessControl::is_member_revoked(const AccountId& account, double token_issued_at_s) const {
+  const Revocation* revocation = revocations_.find_revocation(Revocation::make_member_key(account.value));
+  return revocation != nullptr && token_issued_at_s <= revocation->revoked_at_s;
+}
+
+void AccessControl::require_viewing_access(const ViewingId& id) const {
+  if (is_member_revoked(id.claims.member, id.claims.token_issued_at_s)) {
+    throw make_closure_error("the member's access has been revoked", "member_revoked");
+  }
+  if (revocations_.find_revocation(make_revocation_key(id.claims)) != nullptr) {
+    throw make_closure_error("the viewing or link has been revoked", "link_revoked");
+  }
+  if (get_unix_time_s() > static_cast<double>(id.claims.expires_at_s)) {
+    throw make_closure_error("the viewing or link has reached the end of its lifetime; open a new one", "expired");
+  }
+  if (!is_viewing_id_signed(secrets_, id.text)) {
+    throw make_closure_error("the secret that signed the viewing or link has been retired; open a new one",
+                             "secret_retired");
+  }
+}
+
+void AccessControl::record_address(const ViewingId& id, const HttpRequest& request) {
+  std::map<std::string, TimePoint>& addresses = addresses_[id.key];
+  const std::string address = find_client_address(request);
+  if ((addresses.size() < max_address_count || addresses.contains(address)) &&
+      addresses.insert_or_assign(address, loop_.now()).second && std::ssize(addresses) == shared_link_address_count) {
+    log_warning("link_shared", {{"viewer", id.key}, {"member", id.claims.member_name}, {"film", id.claims.film}});
+  }
+}
+
+Task<> AccessControl::check_periodically() {
+  while (true) {
+    co_await loop_.sleep_for(check_interval);
+    request_checks_.notify();
+    for (const auto& [key, viewing] : viewings_.get_viewings()) {
+      if (!viewing->is_closed && !is_permitted([&] { require_viewing_access(viewing->id); })) {
+        viewings_.close_viewing(viewing->id);
+      }
+    }
+    std::erase_if(addresses_, [this](const auto& entry) { return !viewings_.find_viewing(entry.first); });
+    for (auto& [key, addresses] : addresses_) {
+      std::erase_if(addresses, [this](const auto& entry) { return entry.second + address_lifetime < loop_.now(); });
+    }
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "cluster/revocations.hpp"
+#include "edge/api_request.hpp"
+#include "edge/viewing_table.hpp"
+
+namespace playhead {
+
+/// Checks the credential of each request when it arrives, while it is held, and before each part of its reply. It also
+/// closes the viewings whose access has ended, and counts the client addresses of the others.
+class AccessControl {
+ public:
+  using Handler = std::function<Task<HttpResponse>(const ApiRequest&)>;
+
+  AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, ViewingTable& viewings);
+
+  /// Sets the request's `claims` if `role` needs a token, or its `viewing` if the path has a viewing id, and calls
+  /// `handler`. Throws ErrorCode::unauthorized, forbidden, not_found or viewing_closed.
+  Task<HttpResponse> authorize_and_handle(Role role, const Handler& handler, ApiRequest& request);
+
+  /// Returns the number of client addresses that have used the viewing on this host in the last minutes.
+  std::int64_t count_addresses(const ViewerKey& viewer) const;
+
+ private:
+  /// Throws if the credential of a request is no longer valid.
+  using AccessCheck = std::function<void()>;
+
+  Task<HttpResponse> handle_viewing_request(const Handler& handler, ApiRequest& request);
+  Task<HttpResponse> handle_while_permitted(AccessCheck require_access, const Handler& handler, ApiRequest& request);
+  bool is_member_revoked(const AccountId& account, double token_issued_at_s) const;
+  void require_viewing_access(const ViewingId& id) const;
+  void record_address(const ViewingId& id, const HttpRequest& request);
+  Task<> check_periodically();
+
+  EventLoop& loop_;
+  const Secrets& secrets_;
+  Revocations& revocations_;
+  ViewingTable& viewings_;
+  /// One callback for each request in progress.
+  CallbackList<> request_checks_;
+  /// By viewing, the time of each address's latest request.
+  std::map<ViewerKey, std::map<std::string, TimePoint>> addresses_;
+};
+
+/// A link with this many addresses is reported as shared. One household on IPv4, IPv6 and a phone stays below it.
+inline constexpr std::int64_t shared_link_address_count = 4;
+
+}  // namespace playhead

@@ -1,0 +1,250 @@
+#include "edge/tokens.hpp"
+#include "edge/viewing_id.hpp"
+#include "edge_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration promised_delay = 5s;
+
+struct AccessTest : EdgeTest {
+  HttpRequest authorize(HttpRequest request, const std::string& token) const {
+    request.headers["authorization"] = "Bearer " + token;
+    return request;
+  }
+
+  std::string make_token(const std::string& member) const {
+    return issue_token(secrets, {.role = Role::viewer, .subject = member}, 1h);
+  }
+
+  HttpResponse call_admin(int number, HttpRequest request) {
+    return wait_for_response(
+        start_request(number, authorize(std::move(request), issue_token(secrets, {Role::admin}, 1h))));
+  }
+
+  int revoke(int number, const Json& body) {
+    return call_admin(number, {"POST", "/v1/revocations", {}, body.dump()}).status;
+  }
+
+  /// Returns "ok", or the refusal's reason, or else its code.
+  static std::string get_reason(const HttpResponse& response) {
+    return response.status == 200 ? "ok" : parse_body(response).value("reason", get_outcome(response));
+  }
+
+  std::string try_request(int number, HttpRequest request) {
+    return get_reason(wait_for_response(start_request(number, std::move(request))));
+  }
+
+  std::string try_token(int number, const std::string& token) {
+    return try_request(number, authorize({"GET", "/v1/films/film"}, token));
+  }
+
+  TestViewing open_as(const std::string& token, bool is_link) {
+    viewer_token = token;
+    return open_viewing(0, {{"plain", is_link}});
+  }
+
+  std::string try_viewing(const TestViewing& viewing) {
+    return try_request(viewing.hosts[0], viewing.make_segment_request(0));
+  }
+
+  void erase_revocation_files(int number) const {
+    for (const auto& file : fs::directory_iterator(cluster.get_data_directory(number) / "catalogue")) {
+      if (file.path().filename().string().starts_with("revocations-")) {
+        fs::remove(file);
+      }
+    }
+  }
+};
+
+TEST_F(AccessTest, RevocationEndsTheMembersTokensViewingsLinksAndHeldRequestsOnEveryHost) {
+  start_hosts(20);
+  const std::string token = make_token("ada");
+  const TestViewing viewing = open_as(token, false);
+  const TestViewing link = open_as(token, true);
+  const TestViewing other = open_as(make_token("bo"), true);
+  const auto held = start_request(viewing.hosts[0], viewing.make_segment_request(1));
+  const auto held_by_link = start_request(link.hosts[0], link.make_segment_request(100));
+  cluster.time.advance(100ms);
+  ASSERT_FALSE(held.is_ready() || held_by_link.is_ready());
+
+  ASSERT_EQ(revoke(7, {{"member", "ada"}}), 200);
+
+  EXPECT_EQ(get_reason(wait_for_response(held, 2s)), "member_revoked");
+  EXPECT_EQ(get_reason(wait_for_response(held_by_link, 2s)), "member_revoked");
+  for (int number = 0; number < 20; ++number) {
+    EXPECT_EQ(try_token(number, token), "member_revoked");
+  }
+  EXPECT_EQ(try_viewing(other), "ok");
+
+  const std::string new_token =
+      parse_body(call_admin(3, {"POST", "/v1/tokens", {}, R"({"member":"ada"})"})).at("token");
+  EXPECT_EQ(try_viewing(open_as(new_token, true)), "ok");
+  EXPECT_EQ(try_viewing(viewing), "member_revoked");
+  EXPECT_EQ(try_viewing(link), "member_revoked");
+  EXPECT_EQ(try_token(0, token), "member_revoked");
+}
+
+TEST_F(AccessTest, DeletedLinkStaysEndedAfterItsHostReturnsWithAnEmptyDisk) {
+  start_hosts(3);
+  const TestViewing link = open_as(make_token("ada"), true);
+  const TestViewing sibling = open_as(make_token("ada"), true);
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_EQ(try_request(link.hosts[0], {"DELETE", link.path}), "ok");
+  }
+  for (int number = 0; number < 3; ++number) {
+    kill_host(number);
+    erase_revocation_files(number);
+  }
+  for (int number = 0; number < 3; ++number) {
+    restart_host(number);
+  }
+  EXPECT_EQ(try_viewing(link), "link_revoked");
+  EXPECT_EQ(try_viewing(sibling), "ok");
+}
+
+TEST_F(AccessTest, RevokedLinkIsEndedUnderEveryProfile) {
+  start_hosts(1);
+  TestViewing link = open_as(make_token("ada"), true);
+  ASSERT_EQ(revoke(0, {{"link", " https://host" + link.path + "/master.m3u8?start_ms=1\n"}}), 200);
+  ViewingClaims claims = decode_viewing_id(link.path.substr(link.path.rfind('/') + 1)).claims;
+  claims.profile = ProfileId("next");
+  link.path = "/v1/viewings/" + sign_viewing_id(secrets, claims).text;
+  EXPECT_EQ(try_viewing(link), "link_revoked");
+}
+
+TEST_F(AccessTest, ClosingAPlayersViewingStoresNothing) {
+  start_hosts(3);
+  const TestViewing viewing = open_viewing();
+  EXPECT_EQ(try_request(viewing.hosts[0], {"DELETE", viewing.path}), "ok");
+  EXPECT_EQ(cluster.etcd.count_keys("revocations/"), 0);
+}
+
+TEST_F(AccessTest, HostWithAnOldDiskCatchesUpFromAPeerWhileEtcdIsDown) {
+  start_hosts(5);
+  const std::string token = make_token("ada");
+  cluster.time.advance(5s);
+  kill_host(4);
+  ASSERT_EQ(revoke(0, {{"member", "ada"}}), 200);
+  cluster.time.advance(1s);
+  cluster.etcd.set_available(false);
+
+  cluster.set_isolated(4, true);
+  restart_host(4);
+  EXPECT_EQ(try_token(4, token), "no_quorum");
+  cluster.set_isolated(4, false);
+  cluster.time.advance(2s);
+  EXPECT_EQ(try_token(4, token), "member_revoked");
+  EXPECT_EQ(try_token(4, make_token("bo")), "ok");
+}
+
+TEST_F(AccessTest, FleetThatRestartsWhileEtcdIsDownKeepsItsRevocations) {
+  start_hosts(3);
+  const std::string token = make_token("ada");
+  cluster.time.advance(5s);
+  ASSERT_EQ(revoke(0, {{"member", "ada"}}), 200);
+  cluster.time.advance(1s);
+  cluster.etcd.set_available(false);
+  for (int number = 0; number < 3; ++number) {
+    kill_host(number);
+  }
+  erase_revocation_files(0);
+  for (int number = 0; number < 3; ++number) {
+    restart_host(number);
+  }
+  for (int number = 0; number < 3; ++number) {
+    EXPECT_EQ(try_token(number, token), "member_revoked");
+    EXPECT_EQ(try_token(number, make_token("bo")), "ok");
+  }
+}
+
+TEST_F(AccessTest, PausedHostAnswersNothingBeforeItHasCaughtUp) {
+  start_hosts(3);
+  const std::string token = make_token("ada");
+  set_paused(2, true);
+  cluster.time.advance(3s);
+  ASSERT_EQ(revoke(0, {{"member", "ada"}}), 200);
+  cluster.time.advance(promised_delay);
+  const auto queued = start_request(2, authorize({"GET", "/v1/films/film"}, token));
+  set_paused(2, false);
+  EXPECT_EQ(get_reason(wait_for_response(queued)), "member_revoked");
+}
+
+TEST_F(AccessTest, RevocationDuringAnOutageSpreadsAndIsPublishedAfterIt) {
+  start_hosts(20);
+  const std::string token = make_token("ada");
+  cluster.etcd.set_available(false);
+  const TimePoint revoked_at = cluster.time.now();
+  ASSERT_EQ(revoke(0, {{"member", "ada"}}), 202);
+  cluster.time.advance(revoked_at + promised_delay - cluster.time.now());
+  for (int number = 0; number < 20; ++number) {
+    EXPECT_EQ(try_token(number, token), "member_revoked") << number;
+  }
+  kill_host(0);
+  cluster.etcd.set_available(true);
+  EXPECT_TRUE(cluster.time.advance_until([&] { return cluster.etcd.count_keys("revocations/") == 1; }, 30s));
+
+  cluster.etcd.erase_data();
+  EXPECT_TRUE(cluster.time.advance_until([&] { return cluster.etcd.count_keys("revocations/") == 1; }, 30s));
+}
+
+TEST_F(AccessTest, RevocationPassesAHungRelayInTime) {
+  start_hosts(40);
+  const std::string token = make_token("ada");
+  for (const int number : {1, 2, 3, 4, 5, 6}) {
+    set_paused(number, true);
+  }
+  ASSERT_EQ(revoke(0, {{"member", "ada"}}), 200);
+  cluster.time.advance(promised_delay - 1s);
+  for (int number = 7; number < 40; ++number) {
+    EXPECT_EQ(try_token(number, token), "member_revoked") << number;
+  }
+}
+
+TEST_F(AccessTest, ExpiredRevocationsAreDropped) {
+  start_hosts(2);
+  const std::unique_ptr<Etcd> etcd = cluster.etcd.connect_client(cluster.get_host(0).loop);
+  const Revocation expired{Revocation::make_viewing_key(std::lround(get_unix_time_s()) - 7200, "digest")};
+  cluster.run_task(0, etcd->write_key({.key = "revocations/" + expired.key, .value = dump_json(expired)}));
+  cluster.time.advance(1s);
+  EXPECT_EQ(cluster.get_host(1).cluster.get_revocations().count_revocations(), 0);
+
+  ASSERT_EQ(revoke(0, {{"link", open_viewing(0, {{"plain", true}}).path}}), 200);
+  ASSERT_EQ(revoke(0, {{"member", "ada"}}), 200);
+  EXPECT_EQ(cluster.etcd.count_keys("revocations/"), 2);
+  EXPECT_EQ(cluster.etcd.count_keys("revocations/" + expired.key), 0);
+}
+
+TEST_F(AccessTest, LinkInUseEndsWithItsLifetimeAndWithItsSecret) {
+  options.viewing_lifetime = 1h;
+  start_hosts(1);
+  const TestViewing link = open_viewing(0, {{"plain", true}});
+  ViewingClaims claims = decode_viewing_id(link.path.substr(link.path.rfind('/') + 1)).claims;
+  EXPECT_NEAR(static_cast<double>(claims.expires_at_s) - get_unix_time_s(), 3600 + 600, 30);
+  claims.expires_at_s = std::lround(get_unix_time_s()) - 2;
+  TestViewing old_link = link;
+  old_link.path = "/v1/viewings/" + sign_viewing_id(secrets, claims).text;
+  EXPECT_EQ(try_viewing(old_link), "expired");
+
+  secrets.values = {"next", "secret"};
+  EXPECT_EQ(try_viewing(link), "ok");
+  const auto held = start_request(0, link.make_segment_request(100));
+  cluster.time.advance(100ms);
+  secrets.values = {"next"};
+  EXPECT_EQ(get_reason(wait_for_response(held, 2s)), "secret_retired");
+}
+
+TEST_F(AccessTest, InvalidRevocationIsRefused) {
+  start_hosts(1);
+  for (const Json& body : {Json::object(), Json{{"member", ""}}, Json{{"member", 5}}, Json{{"key", "../films/film"}},
+                           Json{{"member", "ada"}, {"link", "x"}}, Json{{"member", std::string(257, 'a')}}}) {
+    EXPECT_EQ(revoke(0, body), 400) << body;
+  }
+  EXPECT_EQ(revoke(0, {{"link", "https://host/v1/viewings/unknown/master.m3u8"}}), 404);
+  EXPECT_EQ(cluster.etcd.count_keys("revocations/"), 0);
+}
+
+}  // namespace
+}  // namespace playhead
