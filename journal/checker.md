@@ -93,7 +93,34 @@ switches are exempt. The first version reported three violations, and none was o
 A split run then had seven: a worker's clock was 2 to 17 ms behind that of the owner who logged its run. The old window
 had hidden that. Logged changes now get the same 0.25 s of lookahead as causes.
 
-The 30 s after a fault remain unchecked.
+## Excusing only what a fault touches
+
+Every film and host was excused for 30 s after any fault. The faults of `evening-faults` are at most 30 s apart, so P4 was
+off from 45 s to its end. The window was also too short for two things, which gave false violations at scale:
+
+- After a tenth of 100 hosts had died for good, 12 changes for "a saved segment was evicted or lost" were reported. The
+  checker counted the copies on the dead hosts' disks as intact. It now asks whether the owner can *reach* a copy.
+- On 1,000 hosts, 58 expiries were reported. An open that times out at the viewer may still create a viewing, whose key
+  the viewer never learns, and which expires 60 s later, after the window. The checker now follows such opens.
+
+Hosts, viewings and films are now excused one by one, from the injected fault, the viewings' hosts and the logged
+ownership. Taking ownership from the proxy's log is a concession: computing it would need the membership as each host
+saw it. A false takeover still shows, because none of its owners is touched.
+
+## Progress
+
+All checks were of safety, and a viewer who waited 45 s behind a job that nobody needed passed them. The question is
+what "not computing" means for a job that holds a slot.
+
+- *CPU time from `/proc`* is independent of the proxy, but is zero for the sleeping encoder of scaled runs.
+- *A job's begin and end* would have counted the blocked job as busy, which is the defect itself.
+- *A logged state of each job* would trust the scheduler that is being checked, and release 0.2.0 has none.
+- Chosen: a job computes only for five times its CPU time before its end. That is lenient on a loaded machine, and a
+  job that is blocked for a minute gets almost no credit.
+
+The time is summed, not taken in one stretch. Twenty exact opens in `source` shared one process in turns, so each viewer
+saw its own job run for 60 ms every 1.2 s, and no single gap reached 2 s. The download is observed at the peers, every
+100 ms. That also moved the download of a `source` segment from the stage `plan` to `last_block`.
 
 ## Measuring another build
 

@@ -108,6 +108,9 @@ class Benchmark {
                                                  .settings = options_.fleet.settings,
                                                  .part_count = split_.get_part_count(),
                                                  .reference_binary = reference_binary_});
+    for (const FleetHost* host : local_hosts_) {
+      recorder_.record_event("host", {{"host_index", host->index}, {"host", host->id}});
+    }
   }
 
   /// Skips the remaining films once the loop has been stopped.
@@ -306,7 +309,8 @@ class Benchmark {
                              .films = films_.get_viewed_films(),
                              .viewer_token = fleet_.make_token("viewer"),
                              .find_best_floor_s = std::bind_front(&FilmLibrary::find_best_floor_s, &films_),
-                             .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_)};
+                             .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_),
+                             .make_download_probe = std::bind_front(&FilmLibrary::make_download_probe, &films_)};
   std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;

@@ -73,6 +73,11 @@ Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time
   Json fields = {{"type", get_name(fault.type)}, {"fault_index", fault_index}, {"for_s", duration_s}};
   if (is_host_fault(fault)) {
     fields["host_index"] = fault.host ? *fault.host : targets_.find_busiest_host();
+    fields["is_permanent"] = fault.type == FaultType::kill_host && !fault.restart_after_s;
+  } else if (fault.type == FaultType::partition) {
+    fields["hosts"] = fault.hosts;
+  } else if (is_swarm_fault(fault) && targets_.films.find_swarm(fault.film_index)) {
+    fields["film"] = targets_.films.get_viewed_films()[fault.film_index].id;
   }
   targets_.recorder.record_event("fault", fields);
   if (!is_host_fault(fault)) {

@@ -9,6 +9,11 @@
 namespace playhead::sim {
 namespace {
 
+/// A swarm that has sent nothing for longer has not been asked, because even a delayed peer answers after 5.5 s.
+constexpr double max_swarm_silence_s = 6;
+
+bool can_lose_data(const Workload& workload) { return !workload.faults.empty() || workload.hosts.store_quota_bytes; }
+
 SwarmNetworkOptions make_swarm_options(const Split& split) {
   SwarmNetworkOptions options{.thread_count = std::clamp(static_cast<int>(list_allowed_cpus().size()) / 2, 2, 8)};
   if (split.is_enabled()) {
@@ -69,12 +74,11 @@ ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceF
   if (!workload_.films[film_index].is_kept) {
     return bytes;
   }
-  const bool can_lose_segments = !workload_.faults.empty() || workload_.hosts.store_quota_bytes;
   for (const ViewerSpec* viewer : films_[film_index].viewers) {
     for (const auto& [rendition, range_s] : list_reachable_ranges(*viewer, workload_.duration_s)) {
       const SegmentRange segments{film.timeline.find_segment(range_s.begin),
                                   film.timeline.find_segment(range_s.end) + 1};
-      const bool skips_presaved = !can_lose_segments && film.presaved.contains(rendition);
+      const bool skips_presaved = !can_lose_data(workload_) && film.presaved.contains(rendition);
       for (const SegmentRange range :
            skips_presaved ? film.presaved.at(rendition).find_gaps(segments) : std::vector{segments}) {
         bytes.insert(reference.get_source_range(range));
@@ -100,7 +104,8 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
         {film.timeline.find_segment(range.from_s), film.timeline.find_segment(range.to_s - 0.001) + 1});
   }
   if (!split_.is_host_part()) {
-    recorder_.record_event("film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0});
+    recorder_.record_event(
+        "film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0, spec.is_kept});
   }
   presaver.presave_film(film, reference);
   ByteSet presaved_source = presaver.presave_source(film.id, *torrent, list_stored_source(film_index, reference));
@@ -151,6 +156,26 @@ std::function<Json()> FilmLibrary::observe_swarm(std::size_t film_index, const R
     return Json{{"floor_s", floor_s},
                 {"swarm_sent", ByteRange{before.sent_bytes, after.sent_bytes}},
                 {"swarm_wasted", ByteRange{before.wasted_bytes, after.wasted_bytes}}};
+  };
+}
+
+std::function<bool()> FilmLibrary::make_download_probe(std::size_t film_index, SegmentRange segments) const {
+  const Film& film = films_[film_index];
+  if (!film.swarm) {
+    return {};
+  }
+  const SwarmSpec& spec = workload_.films[film_index].swarm;
+  // The peers cannot tell which of the bytes that they have sent the fleet has since lost or rejected.
+  const bool can_lose_source = spec.corrupt_fraction > 0 || can_lose_data(workload_);
+  return [this, &film, &spec, segments, can_lose_source, previous = std::optional<SwarmCounters>(),
+          upload_time_s = get_unix_time_s()]() mutable {
+    const SwarmCounters current = swarms_.get_counters(*film.swarm);
+    const SwarmCounters before = std::exchange(previous, current).value_or(current);
+    upload_time_s = current.sent_bytes > before.sent_bytes ? get_unix_time_s() : upload_time_s;
+    const double floor_s = swarms_.compute_download_floor_s(*film.swarm, film.reference->get_read_range(segments));
+    const bool is_unasked =
+        get_unix_time_s() > upload_time_s + max_swarm_silence_s && std::isfinite(floor_s) && !spec.upload_slots;
+    return (floor_s > 0 && !is_unasked) || (can_lose_source && current.wasted_bytes > before.wasted_bytes);
   };
 }
 

@@ -25,6 +25,7 @@ class FilmLibrary {
   std::optional<double> find_best_floor_s(std::size_t film_index, const RenditionId& rendition,
                                           Interval<double> range_s) const;
   std::function<Json()> observe_swarm(std::size_t film_index, const RenditionId& rendition, SegmentIndex index) const;
+  std::function<bool()> make_download_probe(std::size_t film_index, SegmentRange segments) const;
 
  private:
   struct Film {

@@ -1,11 +1,11 @@
 #include "sim/check/cause_tracker.hpp"
 
+#include <ranges>
+
 namespace playhead::sim {
 namespace {
 
 constexpr double expiry_s = 60;
-/// Leases and failure detection delay the effects of an expiry or a fault by at most this much.
-constexpr double recovery_s = 30;
 
 bool is_heartbeat(const Json& previous, const Json& next) {
   for (const char* member : {"generation", "state", "rate", "rendition"}) {
@@ -29,13 +29,10 @@ void CauseTracker::Film::record_change(const Viewing& viewing, double time) {
 }
 
 void CauseTracker::observe(const Event& event) {
-  if (event.name == "fault") {
-    ++active_fault_count_;
-  } else if (event.name == "fault_ended") {
-    --active_fault_count_;
-    fault_end_time_ = event.time;
-  } else if (event.name == "open") {
+  if (event.name == "open") {
     films_[event.get_film()].change_times[event.get_track().rendition] = event.time;
+  } else if (event.is_request("open") && !event.is_success()) {
+    films_[event.get_film()].unanswered_opens.push_back({event.get_host(), event.get<double>("sent_time")});
   } else if (event.name == "close") {
     Film& film = films_[event.get_film()];
     film.record_change(film.viewings[event.get("viewer")], event.time);
@@ -44,6 +41,7 @@ void CauseTracker::observe(const Event& event) {
   } else if (event.name == "statement") {
     Film& film = films_[event.get_film()];
     Viewing& viewing = film.viewings[event.get("viewer")];
+    film.known_keys.insert(event.get("viewer"));
     viewing.last_statement_time = event.time;
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {
       film.record_change(viewing, event.time);
@@ -60,14 +58,34 @@ bool CauseTracker::has_changed_statement(const TrackKey& track, double time, dou
 }
 
 bool CauseTracker::has_expiry(const FilmId& film, double time) const {
-  return films_.contains(film) && std::ranges::any_of(films_.at(film).viewings, [time](const auto& entry) {
-           const double silence_s = time - entry.second.last_statement_time;
-           return silence_s >= expiry_s - 1 && silence_s <= expiry_s + recovery_s;
+  const auto is_expiring = [time](double statement_time) {
+    return time - statement_time >= expiry_s - 1 && time - statement_time <= expiry_s + max_recovery_s;
+  };
+  const auto found = films_.find(film);
+  return found != films_.end() &&
+         (std::ranges::any_of(found->second.viewings | std::views::values, is_expiring,
+                              &Viewing::last_statement_time) ||
+          std::ranges::any_of(found->second.unanswered_opens, is_expiring, &UnansweredOpen::time));
+}
+
+bool CauseTracker::has_touched_viewing(const TrackKey& track, double time, const FaultTracker& faults) const {
+  return films_.contains(track.film) && std::ranges::any_of(films_.at(track.film).viewings, [&](const auto& entry) {
+           const auto& [key, viewing] = entry;
+           return faults.is_viewer_touched(key, {time, max_recovery_s}) &&
+                  viewing.changed_statement.contains("rendition") &&
+                  viewing.changed_statement.at("rendition") == track.rendition.value;
          });
 }
 
-bool CauseTracker::has_fault(double time) const {
-  return active_fault_count_ > 0 || time - fault_end_time_ <= recovery_s;
+bool CauseTracker::is_viewing_touched(const FilmId& film, const std::string& key, double time,
+                                      const FaultTracker& faults) const {
+  const auto found = films_.find(film);
+  if (found == films_.end() || found->second.known_keys.contains(key)) {
+    return faults.is_viewer_touched(key, {time, max_recovery_s});
+  }
+  return std::ranges::any_of(found->second.unanswered_opens, [&](const UnansweredOpen& open) {
+    return faults.is_host_touched(open.host_index, {time, max_recovery_s});
+  });
 }
 
 }  // namespace playhead::sim

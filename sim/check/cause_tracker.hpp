@@ -4,7 +4,10 @@
 
 namespace playhead::sim {
 
-/// Knows, from the viewers' statements and the injected faults alone, when placement had a cause to change.
+/// Leases and failure detection delay the effects of an expiry or a fault by at most this much.
+inline constexpr double max_recovery_s = 30;
+
+/// Knows, from the viewers' statements alone, when placement had a cause to change.
 class CauseTracker {
  public:
   void observe(const Event& event);
@@ -13,24 +16,31 @@ class CauseTracker {
   /// `window_s` before `time`.
   bool has_changed_statement(const TrackKey& track, double time, double window_s) const;
   bool has_expiry(const FilmId& film, double time) const;
-  /// Returns whether a fault is in force or the fleet may still be recovering from one.
-  bool has_fault(double time) const;
+  /// Returns whether a fault may delay the statements of a viewing of `track`, or let its lease expire.
+  bool has_touched_viewing(const TrackKey& track, double time, const FaultTracker& faults) const;
+  /// The same for one viewing. A key that no viewer has learned may belong to any open whose reply was lost.
+  bool is_viewing_touched(const FilmId& film, const std::string& key, double time, const FaultTracker& faults) const;
 
  private:
   struct Viewing {
     Json changed_statement;
     double last_statement_time = 0;
   };
+  /// An open without a reply may have created a viewing, which can only expire.
+  struct UnansweredOpen {
+    int host_index = 0;
+    double time = 0;
+  };
   struct Film {
     std::map<std::string, Viewing> viewings;
+    std::set<std::string> known_keys;
+    std::vector<UnansweredOpen> unanswered_opens;
     std::map<RenditionId, double> change_times;
 
     void record_change(const Viewing& viewing, double time);
   };
 
   std::map<FilmId, Film> films_;
-  int active_fault_count_ = 0;
-  double fault_end_time_ = -infinite_time;
 };
 
 }  // namespace playhead::sim

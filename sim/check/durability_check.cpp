@@ -9,15 +9,14 @@ class DurabilityCheck : public Observer {
   void observe(const Event& event, CheckContext& context) override {
     if (event.name == "presaved") {
       hosts_[event.get_host()].presaved.insert_listed(event);
-      hosts_[event.get_host()].expected.insert_listed(event);
+      context.intact_copies[event.get_host()].insert_listed(event);
+      context.once_saved.insert_listed(event);
     } else if (event.name == "store_contents") {
       hosts_[event.get_host()].found.insert_listed(event);
       found_or_excused_.insert_listed(event);
     } else if (event.name == "segment_saved") {
-      hosts_[event.get_host()].expected.insert(event.get_segment());
-      if (const auto loss = context.loss_periods.find(event.get_segment()); loss != context.loss_periods.end()) {
-        loss->second.back().end = std::min(loss->second.back().end, event.time);
-      }
+      context.intact_copies[event.get_host()].insert(event.get_segment());
+      context.once_saved.insert(event.get_segment());
     } else if (event.name == "segment_corrupted") {
       hosts_[event.get_host()].corrupted.insert(event.get_segment());
       excuse_loss(event, context);
@@ -33,8 +32,8 @@ class DurabilityCheck : public Observer {
   }
 
   void finish(CheckContext& context, Json& /*summary*/) override {
-    for (auto& [host_index, host] : hosts_) {
-      report_missing(context, host.expected, host.found,
+    for (const auto& [host_index, expected] : context.intact_copies) {
+      report_missing(context, expected, hosts_[host_index].found,
                      fmt::format("host {} lacks a segment that it saved", host_index));
     }
     report_missing(context, expected_anywhere_, found_or_excused_, "no host has a segment that was served or moved");
@@ -43,7 +42,6 @@ class DurabilityCheck : public Observer {
  private:
   struct Host {
     SegmentKeySet presaved;
-    SegmentKeySet expected;
     SegmentKeySet corrupted;
     SegmentKeySet found;
   };
@@ -62,44 +60,24 @@ class DurabilityCheck : public Observer {
   }
 
   void excuse_loss(const Event& event, CheckContext& context) {
-    hosts_[event.get_host()].expected.erase(event.get_segment());
-    record_destroyed_copy(event.get_segment(), event.time, context);
-  }
-
-  void record_destroyed_copy(const SegmentKey& key, double time, CheckContext& context) {
-    found_or_excused_.insert(key);
-    if (std::ranges::none_of(hosts_, [&](const auto& entry) { return entry.second.expected.contains(key); })) {
-      std::vector<Interval<double>>& periods = context.loss_periods[key];
-      if (periods.empty() || periods.back().end != infinite_time) {
-        periods.push_back({time, infinite_time});
-      }
-    }
+    context.intact_copies[event.get_host()].erase(event.get_segment());
+    found_or_excused_.insert(event.get_segment());
   }
 
   void observe_disk_replacement(const Event& event, CheckContext& context) {
-    Host& host = hosts_[event.get_host()];
-    const SegmentKeySet previous =
-        std::exchange(host.expected, event.get("disk") == "old" ? host.presaved : SegmentKeySet());
+    const SegmentKeySet restored = event.get("disk") == "old" ? hosts_[event.get_host()].presaved : SegmentKeySet();
+    const SegmentKeySet previous = std::exchange(context.intact_copies[event.get_host()], restored);
     for (const auto& [track, segments] : previous.tracks) {
-      for (const SegmentRange range : segments) {
-        for (SegmentIndex index = range.begin; index < range.end; ++index) {
-          record_destroyed_copy({track, index}, event.time, context);
-        }
-      }
-    }
-    for (auto& [key, periods] : context.loss_periods) {
-      if (host.expected.contains(key)) {
-        periods.back().end = std::min(periods.back().end, event.time);
-      }
+      found_or_excused_.insert(track, segments);
     }
   }
 
   void observe_removal(const Event& event, CheckContext& context) {
-    Host& host = hosts_[event.get_host()];
+    const Host& host = hosts_[event.get_host()];
     const SegmentKey key = event.get_segment();
     const std::string reason = event.get("reason");
     if (reason == "moved") {
-      host.expected.erase(key);
+      context.intact_copies[event.get_host()].erase(key);
       expected_anywhere_.insert(key);
       return;
     }

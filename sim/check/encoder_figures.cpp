@@ -14,7 +14,7 @@ class EncoderFigures : public Observer {
       saved_.insert_listed(event);
     } else if (event.name == "statement") {
       observe_statement(event);
-    } else if (event.name == "segment_begun") {
+    } else if (event.name == "segment_begun" && event.is_transcoding()) {
       observe_begin(event);
     } else if (event.name == "segment_saved" && event.get("origin") == "encoded" && event.get<int>("index") >= 0) {
       observe_save(event);

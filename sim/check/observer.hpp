@@ -1,12 +1,11 @@
 #pragma once
 
+#include "sim/check/fault_tracker.hpp"
 #include "sim/check/wait.hpp"
 #include "sim/history/descriptions.hpp"
 #include "sim/history/segment_key_set.hpp"
 
 namespace playhead::sim {
-
-inline constexpr double infinite_time = std::numeric_limits<double>::infinity();
 
 /// What the observers of one history share.
 struct CheckContext {
@@ -20,11 +19,13 @@ struct CheckContext {
   RunDescription run;
   std::map<FilmId, FilmDescription> films;
   std::vector<Wait> waits;
-  /// The periods in which a segment that had been saved had no intact copy on any host. The last may be open.
-  std::map<SegmentKey, std::vector<Interval<double>>> loss_periods;
-  std::map<std::string, std::int64_t> violation_counts{{"wrong_bytes", 0},  {"lost_segment", 0},
-                                                       {"stale_served", 0}, {"placement_changed", 0},
-                                                       {"over_budget", 0},  {"hold_exceeded", 0}};
+  FaultTracker faults;
+  /// Every segment that any host has saved, and those of which each host must have an intact copy now.
+  SegmentKeySet once_saved;
+  std::map<int, SegmentKeySet> intact_copies;
+  std::map<std::string, std::int64_t> violation_counts{
+      {"wrong_bytes", 0}, {"lost_segment", 0},  {"stale_served", 0}, {"placement_changed", 0},
+      {"over_budget", 0}, {"hold_exceeded", 0}, {"starved", 0}};
   std::vector<Json> violation_examples;
 };
 
@@ -54,5 +55,7 @@ std::unique_ptr<Observer> make_refusal_figures();
 std::unique_ptr<Observer> make_stall_figures();
 std::unique_ptr<Observer> make_swarm_figures();
 std::unique_ptr<Observer> make_wait_figures();
+/// It adds their causes to the waits of make_wait_figures().
+std::unique_ptr<Observer> make_progress_check();
 
 }  // namespace playhead::sim

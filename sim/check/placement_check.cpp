@@ -15,29 +15,32 @@ constexpr double repair_time_s = 10;
 constexpr std::size_t max_context_switches_per_minute = 6;
 /// An encoder that has had no job for this long could have taken a run.
 constexpr double idle_encoder_s = 10;
+/// A run that a host still holds has a job at least this often, because it stays at most 80 s ahead of its playhead.
+constexpr double max_job_interval_s = 90;
 
 /// Events are judged this much later, because the record of a cause can follow that of its effect: a worker abandons
 /// a segment before it begins the one that displaces it, and the clocks of a split run differ.
 constexpr double lookahead_s = 0.25;
 
-/// Returns since when the change's "lost_index" has had no intact copy on any host, in the run's rendition or in an
-/// audio or subtitle rendition, which the run makes too. Such a loss can go unnoticed for any time after its fault.
-std::optional<double> find_loss_time(const Event& change, const CheckContext& context) {
-  std::optional<double> loss_time;
-  for (const auto& [key, periods] : context.loss_periods) {
-    const std::string& rendition = key.track.rendition.value;
-    if (key.index != change.get<SegmentIndex>("lost_index") || key.track.film != change.get_film() ||
-        !(rendition == change.get("rendition") || rendition.starts_with("audio-") ||
-          rendition.starts_with("subtitles-"))) {
-      continue;
-    }
-    for (const Interval<double>& period : periods) {
-      if (period.contains(change.time)) {
-        loss_time = std::max(period.begin, loss_time.value_or(period.begin));
-      }
+/// Returns whether the change's "lost_index" was saved and has no intact copy that its owner can reach, in the run's
+/// rendition or in an audio or subtitle rendition, which the run makes too. Such a loss can go unnoticed for any time.
+bool names_lost_segment(const Event& change, const CheckContext& context) {
+  const auto index = change.get<SegmentIndex>("lost_index");
+  const auto& tracks = context.once_saved.tracks;
+  for (auto entry = tracks.lower_bound({change.get_film()});
+       entry != tracks.end() && entry->first.film == change.get_film(); ++entry) {
+    const std::string& rendition = entry->first.rendition.value;
+    const auto has_reachable_copy = [&](const auto& host) {
+      return host.second.contains({entry->first, index}) &&
+             !context.faults.is_host_unreachable(change.get_host(), host.first, {change.time, max_recovery_s});
+    };
+    if ((rendition == change.get("rendition") || rendition.starts_with("audio-") ||
+         rendition.starts_with("subtitles-")) &&
+        entry->second.contains(index) && std::ranges::none_of(context.intact_copies, has_reachable_copy)) {
+      return true;
     }
   }
-  return loss_time;
+  return false;
 }
 
 /// P4: every logged change of placement has a real cause, and every segment that a worker begins carries out the
@@ -50,13 +53,18 @@ class PlacementCheck : public Observer {
     causes_.observe(event);
     if (event.name == "placement_changed") {
       runs_.record_change(event);
-    }
-    if (event.name == "placement_changed" || event.name == "segment_encoded" || event.name == "segment_abandoned" ||
-        event.name == "segment_verified") {
       pending_events_.push_back(event.fields);
-    } else if (event.name == "segment_begun") {
+      pending_events_.back()["is_new_loss"] = record_new_loss(event, context);
+    } else if (event.name == "run_dispatched") {
       pending_events_.push_back(event.fields);
-      hosts_[event.get_host()].tracks.insert(event.get_track());
+    } else if (event.name == "segment_verified" ||
+               ((event.name == "segment_encoded" || event.name == "segment_abandoned") && event.is_transcoding())) {
+      pending_events_.push_back(event.fields);
+    } else if (event.name == "segment_begun" && event.is_transcoding()) {
+      pending_events_.push_back(event.fields);
+      hosts_[event.get_host()].job_times[event.get_track()] = event.time;
+    } else if (event.name == "segment_saved") {
+      loss_discovery_times_.erase(event.get_segment());
     } else if (event.name == "segment_discarded" && context.films.at(event.get_film()).has_corrupt_peers) {
       corruption_times_[event.get_film()] = event.time;
     } else if (event.name == "open" || event.name == "statement") {
@@ -68,7 +76,9 @@ class PlacementCheck : public Observer {
 
   void finish(CheckContext& context, Json& summary) override {
     judge_events_before(context.run.duration_s, context);
-    summary["placement_check"] = {{"begun_count", begun_count_},
+    summary["placement_check"] = {{"change_count", change_count_},
+                                  {"fault_excused_change_count", fault_excused_change_count_},
+                                  {"begun_count", begun_count_},
                                   {"run_checked_count", run_checked_count_},
                                   {"slot_checked_count", slot_checked_count_}};
   }
@@ -82,37 +92,47 @@ class PlacementCheck : public Observer {
   };
   struct Host {
     std::map<int, Encoder> encoders;
-    /// The renditions that have had a job here.
-    std::set<TrackKey> tracks;
+    /// When each rendition last had a job here.
+    std::map<TrackKey, double> job_times;
   };
 
-  bool has_fault(const FilmId& film, double time) const {
-    return causes_.has_fault(time) ||
+  bool is_film_touched(const FilmId& film, double time, const CheckContext& context) const {
+    return context.faults.is_film_touched(film, {time, max_recovery_s}) ||
            (corruption_times_.contains(film) && time - corruption_times_.at(film) <= repair_time_s);
   }
 
+  /// Returns whether a fault touches the event's film, the host that logged it or the host that its run has had.
+  bool is_run_touched(const Event& event, const CheckContext& context) const {
+    const std::string run_id = event.get("run_id");
+    const auto is_touched = [&](std::optional<int> host_index) {
+      return host_index && context.faults.is_host_touched(*host_index, {event.time, max_recovery_s});
+    };
+    return is_film_touched(event.get_film(), event.time, context) || is_touched(event.get_host()) ||
+           is_touched(runs_.find_host(run_id)) ||
+           (assigned_hosts_.contains(run_id) && is_touched(assigned_hosts_.at(run_id)));
+  }
+
   /// A change to any of a host's runs may reassign all its slots.
-  bool is_host_steady(const Event& event) const {
-    return std::ranges::none_of(hosts_.at(event.get_host()).tracks, [&](const TrackKey& track) {
-      return causes_.has_changed_statement(track, event.time, settling_time_s) ||
-             causes_.has_expiry(track.film, event.time) || has_fault(track.film, event.time) ||
-             (loss_change_times_.contains(track) && event.time - loss_change_times_.at(track) <= settling_time_s);
-    });
+  bool is_host_steady(const Event& event, const CheckContext& context) const {
+    const auto has_cause = [&](const auto& entry) {
+      const auto& [track, job_time] = entry;
+      return event.time - job_time <= max_job_interval_s &&
+             (causes_.has_changed_statement(track, event.time, settling_time_s) ||
+              causes_.has_expiry(track.film, event.time) || is_film_touched(track.film, event.time, context) ||
+              causes_.has_touched_viewing(track, event.time, context.faults) ||
+              (fault_change_times_.contains(track) && event.time - fault_change_times_.at(track) <= settling_time_s));
+    };
+    return !context.faults.is_host_touched(event.get_host(), {event.time, max_recovery_s}) &&
+           std::ranges::none_of(hosts_.at(event.get_host()).job_times, has_cause);
   }
 
   /// Returns whether `change` names a real loss that no change before the last `plan_delay_s` has named.
   bool record_new_loss(const Event& change, const CheckContext& context) {
-    const std::optional<double> loss_time =
-        change.fields.contains("lost_index") ? find_loss_time(change, context) : std::nullopt;
-    if (!loss_time) {
+    if (!change.fields.contains("lost_index") || !names_lost_segment(change, context)) {
       return false;
     }
     const SegmentKey key{change.get_track(), change.get<SegmentIndex>("lost_index")};
-    if (change.time - loss_discovery_times_.try_emplace({key, *loss_time}, change.time).first->second > plan_delay_s) {
-      return false;
-    }
-    loss_change_times_[key.track] = change.time;
-    return true;
+    return change.time - loss_discovery_times_.try_emplace(key, change.time).first->second <= plan_delay_s;
   }
 
   void judge_events_before(double time, CheckContext& context) {
@@ -121,6 +141,8 @@ class PlacementCheck : public Observer {
       const Event event(pending_events_.front());
       if (event.name == "placement_changed") {
         observe_placement(event, context);
+      } else if (event.name == "run_dispatched") {
+        assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.get("host"));
       } else if (event.name == "segment_begun") {
         observe_begin(event, context);
       } else if (event.name == "segment_verified") {
@@ -133,7 +155,6 @@ class PlacementCheck : public Observer {
 
   void observe_verification(const Event& event, CheckContext& context) {
     runs_.set_repeatable(event.get_segment(), false);
-    // `source` takes no encoder, so no worker logs that it begins one of its segments.
     if (event.get("rendition") == source_rendition_name && !stated_tracks_.contains(event.get_track())) {
       context.report_violation("placement_changed", "a host remuxed a film whose source no viewer has stated",
                                event.fields);
@@ -143,7 +164,7 @@ class PlacementCheck : public Observer {
   void observe_end(const Event& event, CheckContext& context) {
     hosts_[event.get_host()].encoders[event.get<int>("slot")].idle_since = event.time;
     const bool is_abandoned = event.name == "segment_abandoned";
-    const bool is_steady = is_host_steady(event);
+    const bool is_steady = is_host_steady(event, context);
     // A host also discards a result that arrives just after it has preempted the job.
     runs_.set_repeatable(event.get_segment(), is_abandoned || !is_steady);
     if (is_abandoned && is_steady) {
@@ -152,15 +173,37 @@ class PlacementCheck : public Observer {
   }
 
   void observe_placement(const Event& event, CheckContext& context) {
-    const auto film = event.get_film();
-    const std::string cause = event.get("cause");
-    const bool is_statement = cause == "open" || cause == "statement" || cause == "close";
-    const bool is_real_loss = cause == "fault" && record_new_loss(event, context);
-    // A fault also delays statements and lets leases expire, so it excuses every cause.
-    if (!is_real_loss && !has_fault(film, event.time) && !(cause == "expiry" && causes_.has_expiry(film, event.time)) &&
-        !(is_statement && causes_.has_changed_statement(event.get_track(), event.time, plan_delay_s))) {
+    ++change_count_;
+    const bool has_viewer_cause = has_logged_viewer_cause(event);
+    if (!has_viewer_cause && has_fault_cause(event, context)) {
+      ++fault_excused_change_count_;
+      fault_change_times_[event.get_track()] = event.time;
+    } else if (!has_viewer_cause) {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
+    if (event.get("action") == "moved") {
+      assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.fields.value("host", ""));
+    }
+  }
+
+  bool has_logged_viewer_cause(const Event& change) const {
+    const std::string cause = change.get("cause");
+    return cause == "expiry" ? causes_.has_expiry(change.get_film(), change.time)
+                             : (cause == "open" || cause == "statement" || cause == "close") &&
+                                   causes_.has_changed_statement(change.get_track(), change.time, plan_delay_s);
+  }
+
+  /// A fault of an owner makes its successor plan anew, for any cause. One of a viewing's hosts delays its statements
+  /// and lets its lease expire.
+  bool has_fault_cause(const Event& change, const CheckContext& context) const {
+    if (is_film_touched(change.get_film(), change.time, context)) {
+      return true;
+    }
+    if (change.get("cause") == "fault") {
+      return change.fields.contains("lost_index") ? change.get<bool>("is_new_loss") : is_run_touched(change, context);
+    }
+    return change.fields.contains("viewer") &&
+           causes_.is_viewing_touched(change.get_film(), change.get("viewer"), change.time, context.faults);
   }
 
   void observe_begin(const Event& event, CheckContext& context) {
@@ -180,7 +223,7 @@ class PlacementCheck : public Observer {
     if (!stated_tracks_.contains(event.get_track())) {
       return "an encoder began a rendition that no viewer has stated";
     }
-    if (has_fault(event.get_film(), event.time)) {
+    if (is_run_touched(event, context)) {
       return "";
     }
     ++run_checked_count_;
@@ -193,7 +236,7 @@ class PlacementCheck : public Observer {
                               runs_.is_started(key.track, {previous.index, key.index});
     const bool switches_run =
         !goes_forward && runs_.has_begun(event.get("run_id")) && encoder.run_id != event.get("run_id");
-    if (switches_run && !is_host_steady(event)) {
+    if (switches_run && !is_host_steady(event, context)) {
       return "";
     }
     ++slot_checked_count_;
@@ -218,13 +261,17 @@ class PlacementCheck : public Observer {
   std::deque<Json> pending_events_;
   CauseTracker causes_;
   std::map<FilmId, double> corruption_times_;
-  /// When a change first named each segment, by the segment and the time of its loss.
-  std::map<std::pair<SegmentKey, double>, double> loss_discovery_times_;
-  /// The time of each rendition's latest change for a loss.
-  std::map<TrackKey, double> loss_change_times_;
+  /// When a change first named each segment as lost, since it was last saved.
+  std::map<SegmentKey, double> loss_discovery_times_;
+  /// The time of each rendition's latest change for a fault.
+  std::map<TrackKey, double> fault_change_times_;
+  /// By run id.
+  std::map<std::string, std::optional<int>> assigned_hosts_;
   std::map<int, Host> hosts_;
   RunTracker runs_;
   std::set<TrackKey> stated_tracks_;
+  int change_count_ = 0;
+  int fault_excused_change_count_ = 0;
   int begun_count_ = 0;
   int run_checked_count_ = 0;
   int slot_checked_count_ = 0;

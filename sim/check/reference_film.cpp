@@ -46,6 +46,13 @@ ByteRange ReferenceFilm::get_source_range(SegmentRange segments) const {
       .range;
 }
 
+ByteRange ReferenceFilm::get_read_range(SegmentRange segments) const {
+  const auto find_range = [this](SegmentIndex index) {
+    return index_.segments.at(own_timeline_.find_segment(timeline_.get_segment_start_s(index)).value).range;
+  };
+  return {find_range(segments.begin).begin, find_range(segments.end - 1).end};
+}
+
 Bytes ReferenceFilm::make_segment(const RenditionId& rendition, SegmentIndex index) const {
   if (binary_) {
     const double position_s = index == init_segment_index ? 0 : timeline_.get_segment_start_s(index);

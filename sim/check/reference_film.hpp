@@ -30,6 +30,8 @@ class ReferenceFilm {
   Bytes make_segment(const RenditionId& rendition, SegmentIndex index) const;
   /// Returns the bytes from the keyframe at or before the first of `segments` to the end of the last.
   ByteRange get_source_range(SegmentRange segments) const;
+  /// Returns the bytes that this build reads for `segments`.
+  ByteRange get_read_range(SegmentRange segments) const;
   /// Returns the time of start, pre-roll and encoding on four idle cores. For another build's timeline, it is that of
   /// this build's segment at the same position.
   double compute_encode_floor_s(const RenditionId& rendition, SegmentIndex index) const;

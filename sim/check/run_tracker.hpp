@@ -22,7 +22,11 @@ class RunTracker {
 
   /// Returns why `begin` does not carry out its run, or an empty string if it does.
   std::string_view judge_begin(const Event& begin) const;
-  bool has_begun(const std::string& run_id) const { return runs_.contains(run_id) && runs_.at(run_id).host; }
+  /// Returns the host that began the run's latest segment.
+  std::optional<int> find_host(const std::string& run_id) const {
+    return runs_.contains(run_id) ? runs_.at(run_id).host : std::nullopt;
+  }
+  bool has_begun(const std::string& run_id) const { return find_host(run_id).has_value(); }
   /// Returns whether the run contains `key` and no encoder has begun it.
   bool is_pending(const std::string& run_id, const SegmentKey& key) const;
   /// Returns whether each segment of `range` was presaved or begun.

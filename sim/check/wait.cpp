@@ -65,13 +65,26 @@ void classify_wait(const Wait& wait, DurationsByClass& classes) {
   }
 }
 
+std::string find_longest_part(const std::map<std::string, double>& parts_s, const std::string& default_name) {
+  const auto longest = std::ranges::max_element(parts_s, {}, [](const auto& entry) { return entry.second; });
+  return longest == parts_s.end() ? default_name : longest->first;
+}
+
 }  // namespace
+
+std::string describe_delay(const Wait& wait) {
+  return find_longest_part(wait.stages_s, "transfer") + ": " + find_longest_part(wait.causes_s, "unknown");
+}
 
 Json summarize_waits(const std::vector<Wait>& waits) {
   DurationsByClass classes{{"all", {}},  {"warm", {}},  {"cold", {}}, {"initially_unsaved", {}},
                            {"open", {}}, {"excess", {}}};
   DurationsByClass stages;
+  std::map<std::string, int> slow_wait_counts;
   for (const Wait& wait : waits) {
+    if (wait.wait_s > promised_wait_s) {
+      ++slow_wait_counts[describe_delay(wait)];
+    }
     classify_wait(wait, classes);
     for (const auto& [stage, duration_s] : wait.stages_s) {
       stages[stage].push_back(duration_s);
@@ -79,6 +92,7 @@ Json summarize_waits(const std::vector<Wait>& waits) {
   }
   return {{"waits", summarize_classes(classes)},
           {"wait_stages", summarize_classes(stages)},
+          {"slow_wait_counts", slow_wait_counts},
           {"unserved_count", std::ranges::count(waits, false, &Wait::is_served)}};
 }
 

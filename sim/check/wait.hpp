@@ -7,6 +7,9 @@
 
 namespace playhead::sim {
 
+/// A wait that is cut short earlier than this is dropped; a longer one is unserved.
+inline constexpr double promised_wait_s = 4;
+
 /// The stages of a cold wait, in order.
 inline constexpr std::array wait_stage_names{"statement", "plan",         "first_block", "last_block",
                                              "encode",    "verification", "sync",        "transfer"};
@@ -37,12 +40,17 @@ struct Wait {
   std::optional<double> best_floor_s;
   /// Empty for a warm wait.
   std::map<std::string, double> stages_s;
+  /// What held the viewer up, and for how long. Empty for a wait of up to 2 s.
+  std::map<std::string, double> causes_s;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Wait, viewer_id, kind, film, film_name, rendition, index, start_time,
                                                 wait_s, has_tolerance, is_served, is_presaved, is_cold,
-                                                has_corrupt_peers, refusal_s, floor_s, best_floor_s, stages_s)
+                                                has_corrupt_peers, refusal_s, floor_s, best_floor_s, stages_s, causes_s)
 
-/// Returns the members "waits", "wait_stages" and "unserved_count" of a summary.
+/// Returns the longest stage of `wait` and its longest cause, as in "plan: starved".
+std::string describe_delay(const Wait& wait);
+
+/// Returns the members "waits", "wait_stages", "slow_wait_counts" and "unserved_count" of a summary.
 Json summarize_waits(const std::vector<Wait>& waits);
 
 }  // namespace playhead::sim

@@ -3,8 +3,7 @@
 namespace playhead::sim {
 namespace {
 
-/// A wait that is cut short earlier than this is dropped; a longer one is unserved.
-constexpr double promised_wait_s = 4;
+constexpr double download_sampling_error_s = 0.05;
 
 /// Indexes into wait_stage_names.
 enum Stage { statement, plan, first_block, last_block, encode, verification, save };
@@ -14,6 +13,13 @@ using ViewingGeneration = std::pair<ViewerKey, Generation>;
 
 ViewingGeneration get_viewing_generation(const Event& event) {
   return {event.get<ViewerKey>("viewer"), event.get<Generation>("generation")};
+}
+
+std::optional<double> find_download_end_time(const Event& wait) {
+  const Json periods = wait.fields.value("download_ms", Json());
+  return periods.empty()
+             ? std::nullopt
+             : std::optional(wait.get<double>("start_time") + periods.back().at("end").get<double>() / 1000);
 }
 
 /// Classifies the viewers' waits and splits each cold one into its stages.
@@ -35,9 +41,8 @@ class WaitFigures : public Observer {
     }
   }
 
-  void finish(CheckContext& context, Json& summary) override {
+  void finish(CheckContext& context, Json& /*summary*/) override {
     std::ranges::sort(context.waits, std::greater(), &Wait::wait_s);
-    summary.update(summarize_waits(context.waits));
   }
 
  private:
@@ -55,6 +60,9 @@ class WaitFigures : public Observer {
       times[encode] = event.time;
     } else if (event.name == "segment_verified") {
       times[verification] = event.time;
+      // Release 0.2.0 logs no earlier stage of a job that remuxes.
+      std::replace(times.begin() + plan, times.begin() + verification, std::optional<double>(),
+                   std::optional(event.time));
     } else if (event.name == "segment_saved") {
       times[save] = event.time;
     }
@@ -88,13 +96,13 @@ class WaitFigures : public Observer {
     if (wait.is_cold) {
       wait.floor_s = event.fields.value("floor_s", std::optional<double>());
       wait.best_floor_s = event.fields.value("best_floor_s", std::optional<double>());
-      split_wait(wait, segments_[key]);
+      split_wait(wait, segments_[key], find_download_end_time(event));
     }
     context.waits.push_back(std::move(wait));
   }
 
   /// A stage that ended before the wait began takes no time, and the first that has not ended takes the rest.
-  void split_wait(Wait& wait, StageEndTimes times) {
+  void split_wait(Wait& wait, StageEndTimes times, std::optional<double> download_end_time) {
     const double end_time = wait.start_time + wait.wait_s;
     times[statement] = planning_times_[latest_generations_[wait.viewer_id]];
     if (!times[statement] && times[plan]) {
@@ -105,6 +113,13 @@ class WaitFigures : public Observer {
     for (std::size_t stage = 0; stage < times.size(); ++stage) {
       const double stage_end = std::clamp(times[stage].value_or(end_time), stage_start, end_time);
       wait.stages_s[wait_stage_names[stage]] = stage_end - std::exchange(stage_start, stage_end);
+    }
+    // A job may get its worker only once its bytes are there, and that download is no planning.
+    if (download_end_time && times[plan].value_or(infinite_time) >= *download_end_time - download_sampling_error_s) {
+      const double plan_start_time = wait.start_time + wait.stages_s["statement"];
+      const double download_s = std::clamp(*download_end_time - plan_start_time, 0.0, wait.stages_s["plan"]);
+      wait.stages_s["plan"] -= download_s;
+      wait.stages_s["last_block"] += download_s;
     }
   }
 

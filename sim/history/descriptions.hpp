@@ -6,7 +6,7 @@ namespace playhead::sim {
 
 /// The members of the `run` event, which is the first of a history.
 struct RunDescription {
-  static constexpr int current_version = 1;
+  static constexpr int current_version = 2;
 
   int version = current_version;
   std::string name;
@@ -38,7 +38,8 @@ struct FilmDescription {
   std::string name;
   ContentSpec content;
   bool has_corrupt_peers = false;
+  bool is_kept = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmDescription, film, name, content, has_corrupt_peers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmDescription, film, name, content, has_corrupt_peers, is_kept)
 
 }  // namespace playhead::sim

@@ -18,6 +18,8 @@ struct Event {
   TrackKey get_track() const { return {get_film(), {}, get<RenditionId>("rendition")}; }
   SegmentKey get_segment() const { return {get_track(), get<SegmentIndex>("index")}; }
   bool is_request(std::string_view kind) const { return name == "request" && get("kind") == kind; }
+  /// Whether a worker's event is that of a budgeted encoder, not of a process that remuxes or extracts.
+  bool is_transcoding() const { return std::isdigit(get("rendition").front()) != 0; }
   bool is_success() const { return get<int>("status") / 100 == 2; }
   bool is_refusal(std::string_view error) const { return name == "request" && fields.value("error", "") == error; }
 

@@ -71,6 +71,18 @@ std::string render_wait_splits(std::vector<Wait> waits) {
       render_legend({wait_stage_names.begin(), wait_stage_names.end()}), render_legend({"floor"}), rows);
 }
 
+std::string render_slow_waits(const std::vector<Wait>& waits) {
+  std::string rows;
+  for (const Wait& wait :
+       waits | std::views::take_while([](const Wait& next) { return next.wait_s > promised_wait_s; })) {
+    rows +=
+        fmt::format("<tr><td>{}<td>{:.2f}<td>{}", escape_html(describe_wait(wait)), wait.wait_s, describe_delay(wait));
+  }
+  return fmt::format(
+      R"(<h2>Waits over 4 s</h2><div class="scroll"><table><tr><th>Wait<th>Seconds<th>Stage: cause{}</table></div>)",
+      rows);
+}
+
 /// The charts whose horizontal axis is the time of the run.
 class TimeCharts {
  public:
@@ -171,7 +183,7 @@ std::string render_html_report(const std::filesystem::path& history_path, const 
   return fmt::format(
       R"(<!doctype html><html lang="en"><meta charset="utf-8"><title>{0}</title><style>{1}</style><h1>{0}</h1><pre>{2}</pre>{3}{4}{5}</html>)",
       escape_html(describe_run(result.summary)), style_sheet, escape_html(format_summary(result.summary)),
-      charts.render_waits(), render_wait_splits(result.waits), charts.render_films());
+      charts.render_waits() + render_slow_waits(result.waits), render_wait_splits(result.waits), charts.render_films());
 }
 
 }  // namespace playhead::sim

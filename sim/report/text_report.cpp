@@ -49,7 +49,8 @@ std::string format_slowest_waits(const std::vector<Wait>& waits) {
     for (const char* stage : wait_stage_names) {
       text += wait.is_cold ? fmt::format(" {} {:.2f}", stage, wait.stages_s.at(stage)) : "";
     }
-    text += wait.is_cold ? "\n" : " warm\n";
+    text += wait.is_cold ? "" : " warm";
+    text += wait.causes_s.empty() ? "\n" : fmt::format("; causes {}\n", format_figure(wait.causes_s));
   }
   return text;
 }

@@ -146,11 +146,9 @@ SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
 void Player::begin_wait(const Action& action) {
   finish_wait(false);
   if (get_buffer_end().value < film_.timeline.get_segment_count()) {
-    wait_ = {{{"viewer_id", spec_.id},
-              {"kind", get_name(action.type)},
-              {"start_time", get_unix_time_s()},
-              {"film", film_.id},
-              {"has_tolerance", action.tolerance_s > 0}}};
+    wait_.emplace(context_.loop, Json{{"kind", get_name(action.type)},
+                                      {"start_time", get_unix_time_s()},
+                                      {"has_tolerance", action.tolerance_s > 0}});
     observe_awaited_segment();
     if (action.tolerance_s > 0) {
       wait_->fields["best_floor_s"] = context_.find_best_floor_s(
@@ -182,9 +180,7 @@ void Player::append_rendition(const RenditionId& rendition) {
   }
   update_position();
   needed_from_s_ = film_.timeline.get_segment_start_s(get_buffer_end());
-  if (wait_) {
-    observe_awaited_segment();
-  }
+  observe_awaited_segment();
   restart_fetching(exact_start);
 }
 
@@ -199,8 +195,31 @@ void Player::restart_fetching(const Action& action) {
 }
 
 void Player::observe_awaited_segment() {
-  wait_->fields.update({{"rendition", rendition_}, {"index", get_buffer_end()}});
-  wait_->describe_swarm = context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end());
+  if (wait_) {
+    observe_download(*wait_);
+    wait_->describe_swarm = context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end());
+  }
+  if (stall_) {
+    observe_download(*stall_);
+  }
+}
+
+void Player::observe_download(Interruption& interruption) {
+  const SegmentIndex index = get_buffer_end();
+  const SegmentIndex first_index = find_first_needed_segment(index);
+  interruption.fields.update({{"rendition", rendition_}, {"first_index", first_index}, {"index", index}});
+  interruption.download.start_sampling(context_.make_download_probe(spec_.film_index, {first_index, index + 1}));
+}
+
+void Player::record_interruption(std::string_view event, std::optional<Interruption>& interruption) {
+  Json& fields = interruption->fields;
+  fields.update({{"viewer_id", spec_.id},
+                 {"film", film_.id},
+                 {"end_time", get_unix_time_s()},
+                 {"download_ms", interruption->download.describe_periods()}});
+  fields.update(interruption->describe_swarm());
+  context_.recorder.record_event(event, std::move(fields));
+  interruption.reset();
 }
 
 Task<> Player::choose_start(const Action& action, std::stop_token stop) {
@@ -254,16 +273,15 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
 }
 
 void Player::finish_wait(bool is_served) {
-  if (auto wait = std::exchange(wait_, std::nullopt)) {
-    wait->fields.update({{"is_served", is_served}, {"end_time", get_unix_time_s()}});
-    wait->fields.update(wait->describe_swarm());
-    context_.recorder.record_event("wait", std::move(wait->fields));
+  if (wait_) {
+    wait_->fields["is_served"] = is_served;
+    record_interruption("wait", wait_);
   }
 }
 
 void Player::finish_stall() {
-  if (auto stall = std::exchange(stall_, std::nullopt)) {
-    context_.recorder.record_event("stall", std::move(*stall));
+  if (stall_) {
+    record_interruption("stall", stall_);
   }
 }
 
@@ -304,13 +322,10 @@ void Player::on_segment_end() {
 
 void Player::begin_stall() {
   if (has_underrun_ && buffer_.empty() && !is_paused_) {
-    stall_.emplace(Json{{"viewer_id", spec_.id},
-                        {"start_time", get_unix_time_s()},
-                        {"film", film_.id},
-                        {"rendition", rendition_},
-                        {"index", current_index_},
-                        {"is_switching", wait_.has_value()},
-                        {"is_presaved", film_.is_presaved(rendition_, current_index_)}});
+    stall_.emplace(context_.loop, Json{{"start_time", get_unix_time_s()},
+                                       {"is_switching", wait_.has_value()},
+                                       {"is_presaved", film_.is_presaved(rendition_, current_index_)}});
+    observe_download(*stall_);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sim/viewer/download_sampler.hpp"
 #include "sim/viewer/viewing_client.hpp"
 
 namespace playhead::sim {
@@ -19,9 +20,13 @@ class Player {
   int get_host_index() const { return client_.get_host_index(); }
 
  private:
-  struct Wait {
+  /// A wait or a stall.
+  struct Interruption {
+    Interruption(EventLoop& loop, Json event_fields) : fields(std::move(event_fields)), download(loop) {}
+
     Json fields;
-    std::function<Json()> describe_swarm;
+    DownloadSampler download;
+    std::function<Json()> describe_swarm = [] { return Json::object(); };
   };
 
   struct BufferedSegment {
@@ -43,7 +48,10 @@ class Player {
   void append_rendition(const RenditionId& rendition);
   /// Raises the generation, after choosing a start if `action` has a tolerance. `action` must outlive the task.
   void restart_fetching(const Action& action);
+  /// Makes the segment after the buffer's end the one that the wait and the stall in progress are for.
   void observe_awaited_segment();
+  void observe_download(Interruption& interruption);
+  void record_interruption(std::string_view event, std::optional<Interruption>& interruption);
   /// Moves to the position that the host chooses within the action's tolerance, and states it.
   Task<> choose_start(const Action& action, std::stop_token stop);
   Task<> fetch_segments(const Action& action, std::stop_token stop);
@@ -85,8 +93,8 @@ class Player {
   /// From `current_index_` on.
   std::deque<BufferedSegment> buffer_;
 
-  std::optional<Wait> wait_;
-  std::optional<Json> stall_;
+  std::optional<Interruption> wait_;
+  std::optional<Interruption> stall_;
   double played_s_ = 0;
   double unsaved_played_s_ = 0;
   double fallback_played_s_ = 0;

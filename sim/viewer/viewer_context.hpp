@@ -29,6 +29,9 @@ struct ViewerEnvironment {
   std::function<std::optional<double>(std::size_t film_index, const RenditionId&, Interval<double>)> find_best_floor_s;
   /// Called when a wait begins. The result is called when it ends, and returns the swarm's members of the `wait` event.
   std::function<std::function<Json()>(std::size_t film_index, const RenditionId&, SegmentIndex)> observe_swarm;
+  /// The result tells whether the swarm is still to deliver source of the segments. It is empty unless the swarm is
+  /// local.
+  std::function<std::function<bool()>(std::size_t film_index, SegmentRange)> make_download_probe;
 };
 
 /// What the simulated viewers of one loop share.

@@ -106,6 +106,11 @@ Task<bool> ViewingClient::open_viewing() {
               .base_urls = reply.body.at("base_urls"),
               .opened_position_s = statement.position_s,
               .generation = reply.body.at("generation").get<Generation>()};
+  std::vector<int> host_indexes;
+  std::ranges::transform(viewing_->base_urls, std::back_inserter(host_indexes),
+                         std::bind_front(&ViewingClient::find_host_index, this));
+  context_.recorder.record_event("opened",
+                                 {{"viewer_id", spec_.id}, {"viewer", viewing_->key}, {"hosts", host_indexes}});
   record_statement(Statement{
       .generation = viewing_->generation, .position_s = statement.position_s, .rendition = statement.rendition});
   if (has_pending_seek_) {

@@ -65,6 +65,18 @@ TEST_F(FiguresTest, SplitsAColdWaitIntoStages) {
   }
 }
 
+TEST_F(FiguresTest, ADownloadBeforeTheJobIsNotPartOfThePlanStage) {
+  add_statement(10);
+  add_event(10, "playhead_changed", {{"generation", 1}});
+  add_worker_event(15, "segment_begun", 0);
+  add_worker_event(15.5, "segment_encoded", 0);
+  add_event(15.5, "segment_verified", {{"index", 0}});
+  save_segment(15.5, 0);
+  add_wait(10, 5.5, {{"download_ms", Json::array({{{"begin", 0}, {"end", 5000}}})}});
+
+  EXPECT_EQ(compute_summary().at("slow_wait_counts"), Json({{"last_block: download", 1}}));
+}
+
 TEST_F(FiguresTest, CountsStartsRepositionsAndDuplicates) {
   add_statement(0);
   encode_segment(1, 0);
@@ -86,13 +98,14 @@ TEST_F(FiguresTest, CountsStartsRepositionsAndDuplicates) {
 
 TEST_F(FiguresTest, DividesFrozenTimeByWatchTime) {
   add_event(11, "stall", {{"start_time", 10}, {"is_presaved", true}, {"is_switching", true}});
-  add_event(24, "stall", {{"start_time", 20}, {"is_presaved", false}, {"is_switching", false}});
-  add_event(100, "playback", {{"played_s", 95}, {"unsaved_played_s", 12}});
+  add_event(24, "stall", {{"start_time", 20}, {"index", 0}, {"is_presaved", false}, {"is_switching", false}});
+  add_event(100, "playback", {{"played_s", 95}, {"unsaved_played_s", 12}, {"fallback_played_s", 20}});
 
   const Json summary = compute_summary();
   EXPECT_EQ(summary["stall_ratio"], 0.05);
   EXPECT_EQ(summary["unsaved_stall_ratio"], 0.25);
   EXPECT_EQ(summary["switch_stall_s"], 1);
+  EXPECT_EQ(summary["fallback_ratio"], 0.2);
 }
 
 TEST_F(FiguresTest, TimesTheFirstRefusalOfAWait) {

@@ -74,10 +74,10 @@ class HistoryFixture : public testing::Test {
     add_event(time, "segment_saved", {{"index", index}, {"origin", "encoded"}});
   }
 
-  void add_fault(double time, double duration_s, std::string_view type) {
-    const Json fields = {{"type", type}, {"fault_index", 0}, {"for_s", duration_s}};
-    add_event(time, "fault", fields);
-    add_event(time + duration_s, "fault_ended", fields);
+  void add_fault(double time, double duration_s, std::string_view type, const Json& overrides = Json::object()) {
+    const Json fields = {{"type", type}, {"fault_index", fault_count_++}, {"for_s", duration_s}};
+    add_event(time, "fault", fields, overrides);
+    add_event(time + duration_s, "fault_ended", fields, overrides);
   }
 
   void add_wait(double start_time, double wait_s, const Json& overrides = Json::object()) {
@@ -94,6 +94,9 @@ class HistoryFixture : public testing::Test {
     Recorder frame(get_path("frame.log"));
     frame.record_event("run", run, -3);
     frame.record_event("film", film, -2);
+    for (int index = 0; index < run.host_count; ++index) {
+      frame.record_event("host", {{"host_index", index}, {"host", fmt::format("host-{}", index)}}, -2);
+    }
     frame.record_event("run_ended", {{"part_index", 0}}, end_time);
     frame.flush();
     recorder_.flush();
@@ -112,10 +115,11 @@ class HistoryFixture : public testing::Test {
   }
 
   static constexpr double end_time = 201;
-  RunDescription run{.name = "test", .duration_s = 200, .host_count = 2, .encoder_budget = 1};
+  RunDescription run{.name = "test", .duration_s = 200, .host_count = 3, .encoder_budget = 1};
   FilmDescription film{FilmId("film"), "film", {.seed = 1, .duration_s = 20, .size_bytes = 200'000}};
 
  private:
+  int fault_count_ = 0;
   TemporaryDirectory directory_;
   Recorder recorder_{get_path("events.log")};
 };

@@ -74,6 +74,89 @@ TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+/// Host 0 owns the film, host 1 encodes run "b", and the viewer uses host 2.
+class FaultScopeTest : public PlacementTest {
+ protected:
+  FaultScopeTest() {
+    run.host_count = 4;
+    add_event(0, "opened", {{"hosts", {2}}});
+    add_event(0, "ownership_started");
+    add_placement(0.1, {{"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
+    add_event(0.1, "run_dispatched", {{"run_id", "b"}, {"host", "host-1"}});
+  }
+
+  /// Expects one violation despite faults that touch nothing of the film, and none after a fault of `host_index`.
+  void expect_excuse_by_host(int host_index, const std::string& reason) {
+    add_fault(10, 15, "stop_etcd");
+    add_fault(19, 0, "corrupt_segment");
+    add_fault(19, 0, "swarm_exodus", {{"film", "other"}});
+    add_fault(19, 5, "partition", {{"hosts", {3}}});
+    add_fault(19, 0, "kill_host", {{"host_index", 3}});
+    expect_violation(reason);
+    add_fault(19, 0, "kill_host", {{"host_index", host_index}});
+    EXPECT_THAT(count_violations(), IsEmpty());
+  }
+};
+
+TEST_F(FaultScopeTest, AFaultOfTheOwnerExcusesItsSuccessorsPlan) {
+  add_event(20, "ownership_started", {{"host_index", 1}});
+  add_placement(20, {{"host_index", 1}, {"run_id", "c"}});
+  expect_excuse_by_host(0, "the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, OnlyAFaultOfARunsHostExcusesItsMove) {
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  add_fault(19, 0, "kill_host", {{"host_index", 2}});
+  expect_excuse_by_host(1, "the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, OnlyAFaultOfAViewingsHostExcusesItsEarlyExpiry) {
+  add_placement(32, {{"cause", "expiry"}});
+  add_fault(19, 0, "kill_host", {{"host_index", 1}});
+  expect_excuse_by_host(2, "the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, AnUnrelatedFaultExcusesNoDiscardedWork) {
+  add_worker_event(20, "segment_begun", 100, {{"host_index", 1}, {"run_id", "b"}});
+  add_worker_event(21, "segment_abandoned", 100, {{"host_index", 1}});
+  expect_excuse_by_host(1, "discarded work");
+}
+
+TEST_F(FaultScopeTest, AnUnrelatedFaultExcusesNoSkippedSegment) {
+  encode_segment(20, 150, {{"host_index", 1}, {"run_id", "b"}});
+  expect_excuse_by_host(1, "skipped an unsaved segment");
+}
+
+TEST_F(FaultScopeTest, AFaultOfAFormerOwnerIsNoExcuse) {
+  add_event(5, "ownership_ended");
+  add_event(5, "ownership_started", {{"host_index", 1}});
+  add_fault(19, 0, "kill_host");
+  add_placement(20, {{"host_index", 1}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, CopiesOnDeadHostsAreLostUntilTheseReturn) {
+  for (const int host_index : {1, 3}) {
+    add_segments(-1, "presaved", 10, host_index);
+    add_segments(end_time, "store_contents", 10, host_index);
+  }
+  add_placement(100, {{"cause", "fault"}, {"lost_index", 7}});
+  add_fault(10, 0, "kill_host", {{"host_index", 1}, {"is_permanent", true}});
+  add_fault(10, 5, "kill_host", {{"host_index", 3}});
+  expect_violation("the logged cause did not occur");
+
+  add_fault(20, 0, "kill_host", {{"host_index", 3}, {"is_permanent", true}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, AnOpenWithoutAReplyCanExpire) {
+  add_placement(161, {{"cause", "expiry"}, {"viewer", "unknown"}});
+  expect_violation("the logged cause did not occur");
+
+  add_request(100, 101, {{"kind", "open"}, {"status", 0}, {"error", "timeout"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
 /// Hosts 0 and 1 have segments 0 to 9. Host 0 loses its disk at time 10, and at time 100 a change names segment 7.
 class LateLossTest : public PlacementTest {
  protected:
@@ -247,8 +330,11 @@ TEST_F(PlacementAfterStatementTest, ReportsWorkThatIsDiscardedOverFiveSecondsLat
 
 TEST_F(PlacementAfterStatementTest, CountsTheSegmentsThatEachKindOfRuleChecked) {
   switch_runs(7);
-  EXPECT_EQ(compute_summary().at("placement_check"),
-            Json({{"begun_count", 9}, {"run_checked_count", 9}, {"slot_checked_count", 4}}));
+  EXPECT_EQ(compute_summary().at("placement_check"), Json({{"change_count", 2},
+                                                           {"fault_excused_change_count", 0},
+                                                           {"begun_count", 9},
+                                                           {"run_checked_count", 9},
+                                                           {"slot_checked_count", 4}}));
 }
 
 TEST_F(PlacementTest, ReportsAResultThatIsDiscardedInSteadyPlayback) {

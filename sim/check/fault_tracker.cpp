@@ -1,0 +1,96 @@
+#include "sim/check/fault_tracker.hpp"
+
+#include <ranges>
+
+namespace playhead::sim {
+
+void FaultTracker::observe(const Event& event) {
+  if (event.name == "fault") {
+    record_fault(event);
+  } else if (event.name == "fault_ended") {
+    faults_[event.get<int>("fault_index")].end_time = event.time;
+  } else if (event.name == "host") {
+    host_indexes_[event.get("host")] = event.get_host();
+  } else if (event.name == "ownership_started") {
+    ownerships_[event.get_film()].push_back({event.get_host()});
+  } else if (event.name == "ownership_ended") {
+    end_ownerships(ownerships_[event.get_film()], event);
+  } else if (event.name == "opened") {
+    viewer_hosts_[event.get("viewer")] = event.get<std::set<int>>("hosts");
+    viewer_hosts_[event.get("viewer_id")].merge(event.get<std::set<int>>("hosts"));
+  } else if (event.is_request("open") && !event.is_success()) {
+    viewer_hosts_[event.get("viewer_id")].insert(event.get_host());
+  }
+}
+
+void FaultTracker::record_fault(const Event& event) {
+  Fault& fault =
+      faults_.try_emplace(event.get<int>("fault_index"), Fault{.type = event.get("type"), .start_time = event.time})
+          .first->second;
+  if (fault.type == "partition") {
+    fault.hosts = event.get<std::set<int>>("hosts");
+  } else if (fault.type.starts_with("swarm_")) {
+    fault.film = event.fields.value("film", fault.film);
+  } else if (fault.type != "stop_etcd" && fault.type != "corrupt_segment") {
+    fault.hosts = {event.get_host()};
+  }
+  if (fault.type == "kill_host") {
+    fault.is_permanent = event.fields.value("is_permanent", false);
+    for (auto& [film, ownerships] : ownerships_) {
+      end_ownerships(ownerships, event);
+    }
+  }
+}
+
+void FaultTracker::end_ownerships(std::vector<Ownership>& ownerships, const Event& event) {
+  for (Ownership& ownership : ownerships) {
+    if (ownership.host_index == event.get_host()) {
+      ownership.end_time = std::min(ownership.end_time, event.time);
+    }
+  }
+}
+
+bool FaultTracker::is_host_touched(int host_index, Query query) const {
+  return std::ranges::any_of(faults_ | std::views::values, [&](const Fault& fault) {
+    return fault.is_active(query) && fault.hosts.contains(host_index);
+  });
+}
+
+bool FaultTracker::is_film_touched(const FilmId& film, Query query) const {
+  return std::ranges::any_of(faults_ | std::views::values, [&](const Fault& fault) {
+    const auto is_touched = [&](const Ownership& ownership) {
+      return fault.hosts.contains(ownership.host_index) && ownership.end_time >= fault.start_time;
+    };
+    return fault.is_active(query) && (fault.film == film || (ownerships_.contains(film) &&
+                                                             std::ranges::any_of(ownerships_.at(film), is_touched)));
+  });
+}
+
+bool FaultTracker::is_viewer_touched(const std::string& viewer, Query query) const {
+  const auto found = viewer_hosts_.find(viewer);
+  return found != viewer_hosts_.end() &&
+         std::ranges::any_of(found->second, [&](int host_index) { return is_host_touched(host_index, query); });
+}
+
+bool FaultTracker::is_host_unreachable(int source_host, int target_host, Query query) const {
+  return std::ranges::any_of(faults_ | std::views::values, [&](const Fault& fault) {
+    if (fault.type == "partition") {
+      return fault.is_active(query) && fault.hosts.contains(source_host) != fault.hosts.contains(target_host);
+    }
+    return (fault.type == "kill_host" || fault.type == "pause_host") && fault.hosts.contains(target_host) &&
+           fault.is_active({query.time, fault.is_permanent ? infinite_time : query.recovery_s});
+  });
+}
+
+std::optional<int> FaultTracker::find_owner(const FilmId& film) const {
+  const auto found = ownerships_.find(film);
+  return found == ownerships_.end() || found->second.empty() ? std::nullopt
+                                                             : std::optional(found->second.back().host_index);
+}
+
+std::optional<int> FaultTracker::find_host_index(const std::string& host_id) const {
+  const auto found = host_indexes_.find(host_id);
+  return found == host_indexes_.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace playhead::sim

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "sim/history/event.hpp"
+
+namespace playhead::sim {
+
+inline constexpr double infinite_time = std::numeric_limits<double>::infinity();
+
+/// Knows which hosts, films and viewings each injected fault touches. An etcd outage touches none, because etcd is on
+/// no viewer's path. A corrupted segment touches none either: it matters only once the segment has no intact copy.
+class FaultTracker {
+ public:
+  /// A time, and for how long after its end a fault still counts.
+  struct Query {
+    double time = 0;
+    double recovery_s = 0;
+  };
+
+  void observe(const Event& event);
+
+  bool is_host_touched(int host_index, Query query) const;
+  /// A fault touches a film through its swarm, or through a host that has owned it since the fault began.
+  bool is_film_touched(const FilmId& film, Query query) const;
+  /// A fault touches a viewing through its hosts. `viewer` is a viewing's key, or a viewer's id for all its viewings.
+  bool is_viewer_touched(const std::string& viewer, Query query) const;
+  /// Returns whether `target_host` is dead, paused or on the other side of a partition, as seen from `source_host`.
+  bool is_host_unreachable(int source_host, int target_host, Query query) const;
+
+  /// Returns the host that most recently became the film's owner.
+  std::optional<int> find_owner(const FilmId& film) const;
+  std::optional<int> find_host_index(const std::string& host_id) const;
+
+ private:
+  struct Fault {
+    bool is_active(Query query) const { return start_time <= query.time && query.time <= end_time + query.recovery_s; }
+
+    std::string type;
+    /// Of a partition, the side that the workload lists.
+    std::set<int> hosts;
+    FilmId film;
+    bool is_permanent = false;
+    double start_time = 0;
+    double end_time = infinite_time;
+  };
+  struct Ownership {
+    int host_index = 0;
+    double end_time = infinite_time;
+  };
+
+  void record_fault(const Event& event);
+  static void end_ownerships(std::vector<Ownership>& ownerships, const Event& event);
+
+  /// By "fault_index", because each part of a split run records every fault.
+  std::map<int, Fault> faults_;
+  std::map<FilmId, std::vector<Ownership>> ownerships_;
+  std::map<std::string, std::set<int>> viewer_hosts_;
+  std::map<std::string, int> host_indexes_;
+};
+
+}  // namespace playhead::sim

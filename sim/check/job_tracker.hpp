@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "sim/check/observer.hpp"
+
+namespace playhead::sim {
+
+/// One worker's attempt at one segment.
+struct Job {
+  /// A job also holds its worker while it is paused or lacks source bytes, so only its end counts as computing, for
+  /// as long as its CPU time would take on a fifth of a core.
+  bool is_computing(double time) const;
+
+  SegmentKey key;
+  int host_index = 0;
+  double begin_time = 0;
+  double end_time = infinite_time;
+  double cpu_s = 0;
+  bool is_made = false;
+};
+
+/// Follows the jobs of all workers, and the hosts to which the owners give their runs.
+class JobTracker {
+ public:
+  void observe(const Event& event, const FaultTracker& faults);
+
+  /// These return the jobs that overlap `period`, in the order of their beginning.
+  std::vector<Job> list_host_jobs(int host_index, Interval<double> period) const;
+  std::vector<Job> list_track_jobs(const TrackKey& track, SegmentRange segments, Interval<double> period) const;
+  /// Returns the host that has the run which contains `key` at present.
+  std::optional<int> find_run_host(const SegmentKey& key) const;
+
+ private:
+  Job& begin_job(const Event& event);
+  void record_change(const Event& change, const FaultTracker& faults);
+
+  std::deque<Job> jobs_;
+  std::map<int, std::vector<const Job*>> jobs_by_host_;
+  std::map<TrackKey, std::vector<const Job*>> jobs_by_track_;
+  /// The unverified jobs, by host index and segment.
+  std::map<std::pair<int, SegmentKey>, Job*> open_jobs_;
+  /// By run id.
+  std::map<TrackKey, std::map<std::string, SegmentRange>> run_ranges_;
+  std::map<std::string, std::optional<int>> run_hosts_;
+};
+
+}  // namespace playhead::sim

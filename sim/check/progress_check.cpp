@@ -1,0 +1,147 @@
+#include "sim/check/job_tracker.hpp"
+
+namespace playhead::sim {
+namespace {
+
+constexpr double max_starved_s = 2;
+constexpr double sample_interval_s = 0.02;
+/// A player retries a refusal after 0.25 s.
+constexpr double refusal_lifetime_s = 0.5;
+/// Failure detection and a takeover end this long after a fault at the latest.
+constexpr double failover_s = 5;
+/// An encoder that is at most this many segments before a viewer's is on its way there.
+constexpr std::int64_t approach_segment_count = 4;
+
+/// A wait or a stall, with what only the time of its end shows.
+struct Interruption {
+  Json fields;
+  bool was_saved = false;
+  /// The host to which the segment's run was given, or else the film's owner.
+  std::optional<int> planned_host;
+};
+
+/// Gives each moment of one wait or stall its cause.
+class CauseAnalysis {
+ public:
+  CauseAnalysis(const Interruption& interruption, const JobTracker& jobs, const std::vector<double>& refusal_times,
+                const CheckContext& context)
+      : event_(interruption.fields),
+        refusal_times_(refusal_times),
+        context_(context),
+        host_(interruption.planned_host) {
+    const SegmentKey key = event_.get_segment();
+    const SegmentRange needed{event_.fields.value("first_index", key.index), key.index + 1};
+    own_jobs_ = jobs.list_track_jobs(key.track, {needed.begin - approach_segment_count, needed.end}, period_);
+    const bool is_made = std::ranges::any_of(own_jobs_, [&](const Job& job) { return job.key == key && job.is_made; });
+    ready_time_ = interruption.was_saved || is_made ? period_.begin : infinite_time;
+    for (const Job& job : own_jobs_) {
+      if (needed.contains(job.key.index)) {
+        host_ = job.host_index;
+        ready_time_ = std::max(ready_time_, job.is_made ? job.end_time : period_.begin);
+      }
+    }
+    host_jobs_ = host_ ? jobs.list_host_jobs(*host_, period_) : std::vector<Job>();
+  }
+
+  std::map<std::string, double> sum_causes_s() const {
+    std::map<std::string, double> causes_s;
+    const auto sample_count = std::lround((period_.end - period_.begin) / sample_interval_s);
+    for (std::int64_t index = 0; index < sample_count; ++index) {
+      causes_s[find_cause(period_.begin + (static_cast<double>(index) + 0.5) * sample_interval_s)] += sample_interval_s;
+    }
+    return causes_s;
+  }
+
+ private:
+  const char* find_cause(double time) const {
+    const auto is_computing = [time](const Job& job) { return job.is_computing(time); };
+    const auto refusal_time = std::ranges::lower_bound(refusal_times_, time - refusal_lifetime_s);
+    if (refusal_time != refusal_times_.end() && *refusal_time <= time) {
+      return "refused";
+    }
+    if (download_ms_ && download_ms_->contains(std::llround(1000 * (time - period_.begin)))) {
+      return "download";
+    }
+    if (std::ranges::any_of(own_jobs_, is_computing)) {
+      return "computing";
+    }
+    if (is_touched({time, failover_s})) {
+      return "fault";
+    }
+    if (time >= ready_time_) {
+      return "delivery";
+    }
+    if (std::ranges::count_if(host_jobs_, is_computing) >= context_.run.encoder_budget) {
+      return "queued";
+    }
+    return download_ms_ || context_.films.at(event_.get_film()).is_kept ? "starved" : "unobserved";
+  }
+
+  bool is_touched(FaultTracker::Query query) const {
+    const FaultTracker& faults = context_.faults;
+    return faults.is_film_touched(event_.get_film(), query) ||
+           faults.is_viewer_touched(event_.get("viewer_id"), query) || (host_ && faults.is_host_touched(*host_, query));
+  }
+
+  Event event_;
+  const std::vector<double>& refusal_times_;
+  const CheckContext& context_;
+  Interval<double> period_{event_.get<double>("start_time"), event_.time};
+  std::optional<IntervalSet<std::int64_t>> download_ms_ =
+      event_.fields.value("download_ms", std::optional<IntervalSet<std::int64_t>>());
+  std::optional<int> host_;
+  /// From this time on, the segment only had to be saved and sent.
+  double ready_time_ = infinite_time;
+  std::vector<Job> own_jobs_;
+  std::vector<Job> host_jobs_;
+};
+
+/// No viewer is starved: none waits unrefused for over 2 s in which its segment is neither being downloaded nor being
+/// made, while its host has capacity that is not computing.
+class ProgressCheck : public Observer {
+ public:
+  void observe(const Event& event, CheckContext& context) override {
+    jobs_.observe(event, context.faults);
+    if (event.is_refusal("over_capacity") || event.is_refusal("swarm_unavailable") || event.is_refusal("disk_full")) {
+      refusal_times_[event.get("viewer_id")].push_back(event.time);
+    } else if ((event.name == "wait" || event.name == "stall") &&
+               event.time - event.get<double>("start_time") > max_starved_s) {
+      const std::optional<int> run_host = jobs_.find_run_host(event.get_segment());
+      interruptions_.push_back({event.fields, context.once_saved.contains(event.get_segment()),
+                                run_host ? run_host : context.faults.find_owner(event.get_film())});
+    }
+  }
+
+  void finish(CheckContext& context, Json& summary) override {
+    std::map<std::pair<std::string, double>, Wait*> waits;
+    for (Wait& wait : context.waits) {
+      waits[{wait.viewer_id, wait.start_time}] = &wait;
+    }
+    for (const Interruption& interruption : interruptions_) {
+      const Event event(interruption.fields);
+      const std::string viewer_id = event.get("viewer_id");
+      const auto causes_s = CauseAnalysis(interruption, jobs_, refusal_times_[viewer_id], context).sum_causes_s();
+      if (causes_s.contains("starved") && causes_s.at("starved") > max_starved_s) {
+        Json evidence = event.fields;
+        evidence["causes_s"] = causes_s;
+        context.report_violation("starved", "a viewer waited while its segment was neither downloaded nor made",
+                                 evidence);
+      }
+      if (const auto wait = waits.find({viewer_id, event.get<double>("start_time")}); wait != waits.end()) {
+        wait->second->causes_s = causes_s;
+      }
+    }
+    summary.update(summarize_waits(context.waits));
+  }
+
+ private:
+  JobTracker jobs_;
+  std::map<std::string, std::vector<double>> refusal_times_;
+  std::vector<Interruption> interruptions_;
+};
+
+}  // namespace
+
+std::unique_ptr<Observer> make_progress_check() { return std::make_unique<ProgressCheck>(); }
+
+}  // namespace playhead::sim

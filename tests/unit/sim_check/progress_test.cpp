@@ -1,0 +1,121 @@
+#include "history_fixture.hpp"
+
+namespace playhead::sim {
+namespace {
+
+using testing::IsEmpty;
+
+/// Host 0 owns a kept film and has two slots. A viewer waits for segment 50 from time 10 to time 15.
+class ProgressTest : public HistoryFixture {
+ protected:
+  ProgressTest() {
+    run.encoder_budget = 2;
+    film.is_kept = true;
+    add_event(0, "ownership_started");
+    add_event(0, "opened", {{"hosts", {1}}});
+  }
+
+  void add_long_wait(Json overrides = Json::object()) {
+    overrides["index"] = 50;
+    add_wait(10, 5, overrides);
+  }
+
+  void add_job(Interval<double> period, int index, double cpu_s, Json overrides = Json::object()) {
+    overrides["cpu_s"] = cpu_s;
+    add_worker_event(period.begin, "segment_begun", index, overrides);
+    add_worker_event(period.end, "segment_encoded", index, overrides);
+  }
+
+  int count_starved() { return count_violations()["starved"]; }
+  Json get_slow_wait_counts() { return compute_summary().at("slow_wait_counts"); }
+};
+
+TEST_F(ProgressTest, ReportsAWaitWhileTheSlotsAreIdle) {
+  add_long_wait({{"is_served", false}});
+  EXPECT_EQ(count_starved(), 1);
+  EXPECT_EQ(get_slow_wait_counts(), Json({{"plan: starved", 1}}));
+}
+
+TEST_F(ProgressTest, ReportsAStall) {
+  add_event(15, "stall", {{"start_time", 10}, {"index", 50}, {"is_presaved", false}, {"is_switching", false}});
+  EXPECT_EQ(count_starved(), 1);
+}
+
+TEST_F(ProgressTest, AllowsTwoSecondsBeforeTheJob) {
+  add_long_wait();
+  add_job({11.9, 14.95}, 50, 2);
+  EXPECT_EQ(count_starved(), 0);
+  EXPECT_EQ(get_slow_wait_counts(), Json({{"encode: computing", 1}}));
+}
+
+TEST_F(ProgressTest, ReportsAJobOfItsOwnThatDoesNotCompute) {
+  add_long_wait();
+  add_job({10, 15}, 50, 0.5);
+  EXPECT_EQ(count_starved(), 1);
+}
+
+TEST_F(ProgressTest, AllowsAQueueOnlyWhileEverySlotComputes) {
+  add_long_wait();
+  add_job({9, 16}, 1, 3);
+  add_worker_event(5, "segment_begun", 100, {{"slot", 1}, {"pid", 101}});
+  EXPECT_EQ(count_starved(), 1);
+
+  add_worker_event(16, "segment_encoded", 100, {{"slot", 1}, {"pid", 101}, {"cpu_s", 5}});
+  EXPECT_EQ(count_starved(), 0);
+}
+
+TEST_F(ProgressTest, JudgesTheSlotsOfTheRunsHost) {
+  add_long_wait();
+  add_job({9, 16}, 1, 3);
+  add_job({9, 16}, 100, 3, {{"slot", 1}, {"pid", 101}});
+  add_placement(10, {{"run_id", "b"}, {"first_index", 50}});
+  add_event(10, "run_dispatched", {{"run_id", "b"}, {"host", "host-2"}});
+  EXPECT_EQ(count_starved(), 1);
+}
+
+TEST_F(ProgressTest, AddsUpTheTimeBetweenTheJobsOfAnExactSeekInSource) {
+  add_long_wait({{"rendition", "source"}, {"first_index", 46}});
+  for (int index = 46; index <= 50; ++index) {
+    add_job({index - 35.06, index - 35.0}, index, 0.06, {{"rendition", "source"}});
+  }
+  EXPECT_EQ(count_starved(), 1);
+}
+
+TEST_F(ProgressTest, AllowsTheTimeOfTheDownloadButNoMore) {
+  add_long_wait({{"download_ms", Json::array({{{"begin", 0}, {"end", 3100}}})}});
+  EXPECT_EQ(count_starved(), 0);
+
+  add_wait(20, 5, {{"download_ms", Json::array({{{"begin", 0}, {"end", 2900}}})}});
+  EXPECT_EQ(count_starved(), 1);
+}
+
+TEST_F(ProgressTest, AllowsARefusalButNoHoldTimeout) {
+  add_long_wait();
+  for (const char* error : {"hold_timeout", "over_capacity"}) {
+    EXPECT_EQ(count_starved(), 1);
+    for (int step = 0; step < 20; ++step) {
+      add_request(10 + step / 4.0, 10 + step / 4.0, {{"status", 503}, {"error", error}});
+    }
+  }
+  EXPECT_EQ(count_starved(), 0);
+}
+
+TEST_F(ProgressTest, AllowsOnlyAFaultOfAHostThatIsInvolved) {
+  add_long_wait();
+  add_fault(9, 10, "pause_host", {{"host_index", 2}});
+  add_fault(9, 10, "stop_etcd");
+  EXPECT_EQ(count_starved(), 1);
+
+  add_fault(9, 10, "pause_host", {{"host_index", 1}});
+  EXPECT_EQ(count_starved(), 0);
+}
+
+TEST_F(ProgressTest, NamesTheDeliveryOfASavedSegment) {
+  presave_segments(60);
+  add_long_wait();
+  EXPECT_THAT(count_violations(), IsEmpty());
+  EXPECT_EQ(get_slow_wait_counts(), Json({{"transfer: delivery", 1}}));
+}
+
+}  // namespace
+}  // namespace playhead::sim
