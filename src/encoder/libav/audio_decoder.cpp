@@ -13,20 +13,16 @@ constexpr double minimum_gap_s = 0.015;
 /// A larger difference is always a gap or an overlap. In between, it is one only if the next timestamps repeat it.
 constexpr double maximum_jitter_s = 0.1;
 constexpr std::size_t confirming_timestamp_count = 3;
-/// The headroom of the integer downmix, in which up to eight channels add up.
-constexpr float downmix_headroom = 8;
+/// The headroom of the integer resampler's input, in which the channels of 22.2 add up.
+constexpr float downmix_headroom = 16;
 constexpr int vorbis_frame_size_divisor = 64;
 
-/// Resamples in integers, because the floating-point routines differ between processors. The matrix is not normalized,
-/// which would attenuate the dialogue of 5.1 by 8 dB.
+/// Resamples in integers, because the floating-point routines differ between processors.
 std::string describe_filters(const AVFrame& frame) {
-  std::array<char, 256> layout{};
-  av_channel_layout_describe(&frame.ch_layout, layout.data(), layout.size());
   return fmt::format(
-      "abuffer=sample_rate={}:sample_fmt={}:channel_layout={},"
-      "aresample={}:ochl=stereo:osf=flt:tsf=s32p:rematrix_maxval=100:rematrix_volume={}:async=1:min_hard_comp={},"
-      "abuffersink",
-      frame.sample_rate, frame.format, layout.data(), audio_sample_rate, 1 / downmix_headroom, minimum_gap_s);
+      "abuffer=sample_rate={}:sample_fmt=flt:channel_layout=stereo,aresample={}:osf=flt:tsf=s32p:async=1:"
+      "min_hard_comp={},abuffersink",
+      frame.sample_rate, audio_sample_rate, minimum_gap_s);
 }
 
 /// Returns the film time of the first sample of `frame`. If a rounded timestamp is about a whole number of frames from
@@ -72,12 +68,10 @@ std::vector<Frame> decode_packets(const AVStream& stream, std::span<const Packet
     }
     // A damaged packet yields no frame.
     avcodec_send_packet(decoder.get(), timed_packet.get());
-    for (Frame frame(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
-      frame->time_base = packet->time_base;
-      if (frame->ch_layout.order == AV_CHANNEL_ORDER_UNSPEC) {
-        av_channel_layout_default(&frame->ch_layout, frame->ch_layout.nb_channels);
-      }
-      frames.push_back(std::exchange(frame, Frame(av_frame_alloc())));
+    for (const Frame frame(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
+      frames.push_back(downmix_to_stereo(*frame, 1 / downmix_headroom));
+      frames.back()->time_base = packet->time_base;
+      frames.back()->best_effort_timestamp = frame->best_effort_timestamp;
     }
   }
   return frames;

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <array>
-
+#include "encoder/libav/downmix.hpp"
 #include "encoder/libav/segment_context.hpp"
 
 namespace playhead {
 
-using StereoSample = std::array<float, 2>;
 /// Counted at `audio_sample_rate` from the start of the film.
 using SampleRange = Interval<std::int64_t>;
 

@@ -36,35 +36,24 @@ class X264FilmEncoder final : public FilmEncoder {
                                 EncodeMonitor& monitor) override {
     const ByteRange range = media_.segments.at(index.value).range;
     cache_.clear();
-    if (select_renditions(renditions, RenditionKind::subtitles).size() < renditions.size()) {
+    if (get_rendition(renditions.back()).kind != RenditionKind::subtitles) {
       cache_.prefetch_range(range.begin, range.size());
     }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
     // x264 finishes its last frames while the audio waits for the bytes after the video.
-    std::map<RenditionId, std::future<Bytes>> pending_video;
-    for (const Rendition& rendition : select_renditions(renditions, RenditionKind::video)) {
-      pending_video[rendition.id] =
-          rendition.id == source_rendition
-              ? std::async(std::launch::deferred,
-                           [bytes = remux_video_segment(segment, rendition, monitor)] { return bytes; })
-              : transcoder_.start_segment(segment, rendition, monitor);
-    }
+    const Rendition& own = get_rendition(renditions.back());
+    std::future<Bytes> own_segment = start_own_segment(segment, own, monitor);
     RenditionBytes outputs;
-    std::vector<Rendition> optional_tracks;
-    for (const RenditionKind kind : {RenditionKind::audio, RenditionKind::subtitles}) {
-      for (const Rendition& track : select_renditions(renditions, kind)) {
-        if (track.is_optional() && !pending_video.empty()) {
-          optional_tracks.push_back(track);
-        } else {
-          outputs[track.id] = encode_track(segment, track);
+    // Optional tracks come last, so that they can use the bytes that the default audio has read.
+    for (const bool is_optional : {false, true}) {
+      for (const RenditionId& id : std::span(renditions).first(renditions.size() - 1)) {
+        if (const Rendition& track = get_rendition(id); track.is_optional() == is_optional) {
+          add_companion(outputs, segment, track, is_optional && own.kind == RenditionKind::video);
         }
       }
     }
-    outputs.merge(encode_cached_tracks(segment, optional_tracks));
-    for (auto& [id, video] : pending_video) {
-      outputs[id] = video.get();
-    }
+    outputs[own.id] = own_segment.get();
     return outputs;
   }
 
@@ -76,35 +65,44 @@ class X264FilmEncoder final : public FilmEncoder {
   }
 
  private:
+  const Rendition& get_rendition(const RenditionId& id) const {
+    const Rendition* rendition = media_.info.find_rendition(id);
+    if (!rendition) {
+      throw Error(ErrorCode::not_found, fmt::format("the film has no rendition {}", id));
+    }
+    return *rendition;
+  }
+
+  std::future<Bytes> start_own_segment(const SegmentContext& segment, const Rendition& rendition,
+                                       EncodeMonitor& monitor) {
+    if (rendition.kind == RenditionKind::video && rendition.id != source_rendition) {
+      return transcoder_.start_segment(segment, rendition, monitor);
+    }
+    std::promise<Bytes> result;
+    result.set_value(rendition.id == source_rendition ? remux_video_segment(segment, rendition, monitor)
+                                                      : encode_track(segment, rendition));
+    return result.get_future();
+  }
+
   Bytes encode_track(const SegmentContext& segment, const Rendition& track) {
     return track.kind == RenditionKind::audio ? encode_audio_segment(segment, track)
                                               : subtitles_.encode_segment(segment.index, track.id);
   }
 
-  /// Returns the segments of those `tracks` that can be made from the bytes that have been read.
-  RenditionBytes encode_cached_tracks(const SegmentContext& segment, const std::vector<Rendition>& tracks) {
-    cache_.set_cached_only(true);
+  /// Omits a track that fails. A job for that track alone makes it, or reports the cause.
+  void add_companion(RenditionBytes& outputs, const SegmentContext& segment, const Rendition& track,
+                     bool is_cached_only) {
+    cache_.set_cached_only(is_cached_only);
     const ScopeExit reset_cache_mode([this] { cache_.set_cached_only(false); });
-    RenditionBytes outputs;
-    for (const Rendition& track : tracks) {
-      try {
-        if (!layout_.tracks.at(track.id).file_index) {
-          outputs.emplace(track.id, encode_track(segment, track));
-        }
-      } catch (const Error&) {
-        // A job for the track alone makes it, or reports the cause.
-        continue;
+    try {
+      if (!is_cached_only || !layout_.tracks.at(track.id).file_index) {
+        outputs.emplace(track.id, encode_track(segment, track));
+      }
+    } catch (const Error& error) {
+      if (error.get_origin() == FailureOrigin::transient) {
+        throw;
       }
     }
-    return outputs;
-  }
-
-  std::vector<Rendition> select_renditions(const std::vector<RenditionId>& ids, RenditionKind kind) const {
-    std::vector<Rendition> selected;
-    std::ranges::copy_if(media_.info.renditions, std::back_inserter(selected), [&](const Rendition& rendition) {
-      return rendition.kind == kind && std::ranges::find(ids, rendition.id) != ids.end();
-    });
-    return selected;
   }
 
   const MediaIndex& media_;

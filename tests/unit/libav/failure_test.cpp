@@ -79,7 +79,7 @@ TEST_P(FailureTest, ACancelledJobLeavesNoTrace) {
   const auto encoder = film.backend->open_film(film.media, reader);
   for (const int call_count : {0, 1, 2, 3, 10, 31, 60, 95}) {
     monitor.remaining_call_count = call_count;
-    const auto encode = [&] { encoder->encode_segment(SegmentIndex(2), {video_rendition, audio_rendition}, monitor); };
+    const auto encode = [&] { encoder->encode_segment(SegmentIndex(2), {audio_rendition, video_rendition}, monitor); };
     EXPECT_THAT(encode, throws_error(ErrorCode::cancelled)) << call_count;
     const int index = 2 + call_count % 2;
     EXPECT_TRUE(film.encode_segment(*encoder, index) == expected[index]) << call_count;

@@ -53,7 +53,7 @@ TEST_P(SegmentSourcesTest, EverySeekPointReadsItsPredictedRange) {
       SCOPED_TRACE(fmt::format("segment {} of {}", point, rendition));
       RecordingReader reader(film.source);
       EncodeMonitor monitor;
-      film.backend->open_film(film.media, reader)->encode_segment(point, {rendition, audio_rendition}, monitor);
+      film.backend->open_film(film.media, reader)->encode_segment(point, {audio_rendition, rendition}, monitor);
       const ByteRange predicted = film.media.segments[point.value].range;
       EXPECT_GT(reader.requested_bytes.begin()->begin, predicted.begin - BlockCache::block_size);
       const std::int64_t read_end = std::prev(reader.read_bytes.end())->end;

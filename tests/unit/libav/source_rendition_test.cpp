@@ -59,7 +59,7 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
   EncodeMonitor monitor;
   std::vector<RenditionBytes> segments;
   for (SegmentIndex index; index < timeline.get_end(); ++index) {
-    segments.push_back(encoder->encode_segment(index, {source_rendition, audio_rendition}, monitor));
+    segments.push_back(encoder->encode_segment(index, {audio_rendition, source_rendition}, monitor));
     const Bytes& bytes = segments.back().at(source_rendition);
     EXPECT_TRUE(film.open_encoder()->encode_segment(index, {source_rendition}, monitor).at(source_rendition) == bytes);
     EXPECT_LE(8.0 * static_cast<double>(bytes.size()) / std::max(timeline.get_segment_duration_s(index), 1.0),

@@ -200,12 +200,12 @@ TEST(OptionalTracksTest, TheyAddNoBytesToASeekAndAreFreeDuringPlayback) {
   workspace.run_command(
       "mkvmerge -q -o film.mkv plain.mkv && ffmpeg -v error -i plain.mkv -map 0 -c copy -c:s mov_text film.mp4");
   const RenditionId subtitles("subtitles-0");
-  const std::vector all_renditions{video_rendition, audio_rendition, RenditionId("audio-1"), subtitles};
+  const std::vector all_renditions{audio_rendition, RenditionId("audio-1"), subtitles, video_rendition};
   for (const char* file_name : {"film.mkv", "film.mp4"}) {
     IndexedFilm film(workspace.get_path(file_name));
     for (int index = 0; index < std::ssize(film.media.segments); ++index) {
       RenditionBytes outputs;
-      const Json required_bytes = record_seek(film, index, {video_rendition, audio_rendition}, outputs);
+      const Json required_bytes = record_seek(film, index, {audio_rendition, video_rendition}, outputs);
       EXPECT_EQ(Json(record_seek(film, index, all_renditions, outputs)), required_bytes) << file_name << index;
       EXPECT_FALSE(index == 3 && outputs.contains(subtitles)) << file_name;
     }

@@ -88,17 +88,19 @@ IndexedFilm::IndexedFilm(const std::filesystem::path& path)
     : source(path), media(parse_media_index(serialize_media_index(build_media_index(source)))) {}
 
 RenditionBytes IndexedFilm::encode_segment(FilmEncoder& encoder, std::int64_t index) const {
-  std::vector<RenditionId> renditions{video_rendition};
+  std::vector<RenditionId> renditions;
   for (const Rendition& rendition : media.info.renditions) {
     if (rendition.kind != RenditionKind::video) {
       renditions.push_back(rendition.id);
     }
   }
+  renditions.push_back(video_rendition);
   EncodeMonitor monitor;
   RenditionBytes outputs = encoder.encode_segment(SegmentIndex(index), renditions, monitor);
-  std::erase_if(renditions, [&outputs](const RenditionId& id) { return outputs.contains(id); });
-  if (!renditions.empty()) {
-    outputs.merge(encoder.encode_segment(SegmentIndex(index), renditions, monitor));
+  for (const RenditionId& id : renditions) {
+    if (!outputs.contains(id)) {
+      outputs.merge(encoder.encode_segment(SegmentIndex(index), {id}, monitor));
+    }
   }
   return outputs;
 }
