@@ -24,6 +24,11 @@ using RenditionBytes = std::map<RenditionId, Bytes>;
 
 /// The name under which a film's poster is stored.
 inline const RenditionId poster_rendition("poster");
+/// The name under which the fonts of a film's styled subtitles are stored.
+inline const RenditionId fonts_rendition("fonts");
+
+/// Whether `id` names one resource for the whole film, which is stored with `init_segment_index`.
+inline bool is_film_resource(const RenditionId& id) { return id == poster_rendition || id == fonts_rendition; }
 
 /// Connects a running encode to its worker. It is thread-safe.
 class EncodeMonitor {
@@ -44,10 +49,11 @@ class FilmEncoder {
  public:
   virtual ~FilmEncoder() = default;
 
-  /// Returns segment `index` of each of `renditions`, of which at most one is video. Throws ErrorCode::source_damaged
-  /// if the source cannot be decoded there, or the exception that the SourceReader or `monitor` threw.
+  /// Returns segment `index` of the last of `renditions`, and of its companions, which are audio or subtitles. Throws
+  /// ErrorCode::source_damaged if the last cannot be made, or the exception that the SourceReader or `monitor` threw.
   ///
-  /// Together with video, an optional track is omitted if it needs bytes that the other renditions have not read.
+  /// A companion is omitted if it fails. An optional track also is if it would delay a video: if it needs bytes that
+  /// the other renditions have not read, or has very many cues.
   virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                         EncodeMonitor& monitor) = 0;
   /// Returns a JPEG file, from an image beside the film or from a frame.

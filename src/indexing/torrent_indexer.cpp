@@ -73,9 +73,6 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
   }
   const std::int64_t source_size = co_await open_source(describe_file(contents, file), stop);
   SidecarFiles sidecars{co_await run_blocking(loop_, [&] { return find_sidecars(contents.files, file); })};
-  if (const auto poster_index = co_await run_blocking(loop_, [&] { return find_poster_file(contents.files, file); })) {
-    sidecars.sidecars.push_back({.file_index = *poster_index, .is_poster = true});
-  }
   for (const Sidecar& sidecar : sidecars.sidecars) {
     if (sidecar.data_file_index) {
       sidecars.contents[sidecar.file_index] = co_await read_whole_file(

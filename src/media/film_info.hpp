@@ -35,6 +35,8 @@ struct Rendition {
   bool is_commentary = false;
   /// The cues of these subtitles are images.
   bool is_bitmap = false;
+  /// These subtitles are ASS or SSA, and their segments carry the original events besides the plain cues.
+  bool is_styled = false;
   /// A bound on the bit rate of any one segment; 0 if it is `peak_bit_rate_factor` times `bits_per_second`.
   std::int64_t peak_bits_per_second = 0;
 
@@ -44,7 +46,7 @@ struct Rendition {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rendition, id, kind, bits_per_second, codecs, width, height, language,
                                                 name, is_default, is_forced, is_hearing_impaired, is_visual_impaired,
-                                                is_commentary, is_bitmap, peak_bits_per_second)
+                                                is_commentary, is_bitmap, is_styled, peak_bits_per_second)
 
 struct Chapter {
   double start_s = 0;

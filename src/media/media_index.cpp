@@ -90,6 +90,7 @@ void validate_index(const MediaIndex& index) {
     require_between(chapter.start_s, 0, timeline.get_duration_s(), "chapter start");
     require_between(chapter.title.size(), 0, maximum_label_size, "chapter title");
   }
+  require_between(index.appended_audio_size, 0, index.source_size, "size of appended audio");
   require_valid(std::ssize(index.segments) == timeline.get_segment_count(), "segment count");
   for (const SegmentSource& segment : index.segments) {
     require_between(segment.range.begin, 0, segment.range.end, "segment range");
@@ -104,6 +105,7 @@ Bytes serialize_media_index(const MediaIndex& index) {
   Json header = {{"version", format_version},
                  {"info", index.info},
                  {"source_size", index.source_size},
+                 {"appended_audio_size", index.appended_audio_size},
                  {"segments", index.segments}};
   if (index.info.timeline.cuts) {
     header["cuts"] = *index.info.timeline.cuts;
@@ -119,7 +121,8 @@ MediaIndex parse_media_index(const Bytes& serialized) {
                   fmt::format("the media index has format version {}, and this release reads versions 1 to {}", version,
                               format_version));
     }
-    MediaIndex index{header.at("info"), header.at("source_size"), header.at("segments"), payload};
+    MediaIndex index{header.at("info"), header.at("source_size"), header.at("segments"), payload,
+                     header.value("appended_audio_size", 0L)};
     if (header.contains("cuts")) {
       index.info.timeline.set_cuts(header.at("cuts"));
     }

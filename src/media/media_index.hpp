@@ -23,6 +23,11 @@ struct MediaIndex {
   std::vector<SegmentSource> segments;
   /// Opaque to the host: what a worker needs to open the container without fetching its header again.
   Bytes container_state;
+  /// The size of the audio files beside the film, which are the end of its source.
+  std::int64_t appended_audio_size = 0;
+
+  /// Returns the size of the film's own file, or of all files of a DVD title.
+  std::int64_t get_film_size() const { return source_size - appended_audio_size; }
 };
 
 /// The stored format, which carries a version.

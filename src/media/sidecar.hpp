@@ -1,24 +1,29 @@
 #pragma once
 
+#include "core/interval_set.hpp"
 #include "media/film_info.hpp"
 
 namespace playhead {
 
-/// Larger files beside a film are ignored.
+/// Larger files beside a film are ignored, unless they are audio. It also limits the total size of a film's fonts.
 inline constexpr std::int64_t maximum_sidecar_size = 60 << 20;
 
 /// A larger file is fetched only when a viewer asks for it.
 inline constexpr std::int64_t maximum_small_sidecar_size = 4 << 20;
 
-/// A subtitle file or poster beside the film, with what its name says.
+enum class SidecarKind { subtitles, audio, font, poster };
+
+/// A file beside the film, with what its name says.
 struct Sidecar {
   int file_index = 0;
   /// For VobSub, `file_index` is the .idx file, and this is the .sub file.
   std::optional<int> data_file_index;
   /// Without an id.
   Rendition track;
-  bool is_poster = false;
+  SidecarKind kind = SidecarKind::subtitles;
+  /// An audio file is too large to be loaded whole, so it is appended to the film's source, where it has this range.
+  ByteRange source_range;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sidecar, file_index, data_file_index, track, is_poster)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sidecar, file_index, data_file_index, track, kind, source_range)
 
 }  // namespace playhead

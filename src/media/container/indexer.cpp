@@ -85,7 +85,7 @@ MediaIndex build_media_index(SourceReader& source) {
   info.chapters = list_chapters(demuxer, state.layout, info.timeline);
   info.title = get_title(demuxer);
   const std::vector<Sidecar> sidecars = source.list_sidecars();
-  if (const auto poster = std::ranges::find_if(sidecars, &Sidecar::is_poster); poster != sidecars.end()) {
+  if (const auto poster = std::ranges::find(sidecars, SidecarKind::poster, &Sidecar::kind); poster != sidecars.end()) {
     state.layout.poster_file_index = poster->file_index;
   }
   for (const auto& [rendition, track] : list_subtitle_tracks(demuxer, source)) {

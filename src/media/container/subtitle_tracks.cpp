@@ -24,6 +24,7 @@ Tracks list_embedded_tracks(const Demuxer& demuxer) {
       Rendition track = describe_stream(*stream);
       track.is_default = (stream->disposition & AV_DISPOSITION_DEFAULT) != 0;
       track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
+      track.is_styled = codec == AV_CODEC_ID_ASS;
       tracks.emplace_back(track, SourceTrack{stream->index});
     }
   }
@@ -47,7 +48,7 @@ void append_sidecar_tracks(Tracks& tracks, const Sidecar& sidecar, SourceReader&
 Tracks list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source) {
   Tracks tracks = list_embedded_tracks(demuxer);
   for (const Sidecar& sidecar : source.list_sidecars()) {
-    if (!sidecar.is_poster) {
+    if (sidecar.kind == SidecarKind::subtitles) {
       append_sidecar_tracks(tracks, sidecar, source);
     }
   }

@@ -42,6 +42,44 @@ void sort_largest_first(ReleaseFiles& files) {
   std::ranges::sort(files, {}, [](const ReleaseFile& file) { return std::pair(-file.size, file.index); });
 }
 
+/// The numbers in the name VTS_TITLE_PART.VOB. Part 0 is a menu.
+struct VobNumber {
+  int title_set = 0;
+  int part = 0;
+
+  bool operator==(const VobNumber&) const = default;
+};
+
+std::optional<VobNumber> parse_vob_name(const ReleaseFile& file) {
+  static const std::regex pattern(R"((?:vts_(\d\d)_(\d)|video_ts)\.vob)", std::regex::icase);
+  const std::string name = file.path.filename();
+  std::smatch match;
+  if (!std::regex_match(name, match, pattern)) {
+    return std::nullopt;
+  }
+  return match[1].matched ? VobNumber{std::stoi(match[1]), std::stoi(match[2])} : VobNumber();
+}
+
+/// Replaces the VOB files of each DVD by the first file of its largest title set, with the size of that set.
+ReleaseFiles join_title_sets(const ReleaseFiles& files) {
+  ReleaseFiles joined_files;
+  std::map<std::filesystem::path, std::map<int, ReleaseFile>> title_sets_by_directory;
+  for (const ReleaseFile& file : files) {
+    if (const std::optional<VobNumber> number = parse_vob_name(file); !number) {
+      joined_files.push_back(file);
+    } else if (number->part > 0) {
+      ReleaseFile& title_set = title_sets_by_directory[file.path.parent_path()][number->title_set];
+      const ReleaseFile& first = title_set.path.empty() || file.path < title_set.path ? file : title_set;
+      title_set = {first.index, first.path, title_set.size + file.size};
+    }
+  }
+  for (const auto& [directory, title_sets] : title_sets_by_directory) {
+    joined_files.push_back(
+        std::ranges::max_element(title_sets, {}, [](const auto& entry) { return entry.second.size; })->second);
+  }
+  return joined_files;
+}
+
 /// Returns the possible videos, and the largest volume of the archives with each count of markers.
 std::vector<Content> list_contents(ReleaseFiles files) {
   sort_largest_first(files);
@@ -87,7 +125,7 @@ std::pair<std::filesystem::path, std::string> get_video_key(const ReleaseFile& f
 }  // namespace
 
 ReleaseFiles list_main_files(const ReleaseFiles& files) {
-  const std::vector<Content> contents = list_contents(files);
+  const std::vector<Content> contents = list_contents(join_title_sets(files));
   ReleaseFiles main_files;
   for (const Content& content : contents) {
     if (std::ranges::none_of(contents, [&](const Content& other) { return is_extra_of(content, other); })) {
@@ -130,6 +168,22 @@ ReleaseFiles list_film_candidates(const ReleaseFiles& files) {
   }
   candidates.resize(std::min(candidates.size(), maximum_candidate_count));
   return candidates;
+}
+
+ReleaseFiles list_following_parts(const ReleaseFiles& files, const ReleaseFile& film) {
+  ReleaseFiles parts;
+  const std::optional<VobNumber> first = parse_vob_name(film);
+  while (first && first->part == 1) {
+    const VobNumber number{first->title_set, static_cast<int>(parts.size()) + 2};
+    const auto next = std::ranges::find_if(files, [&](const ReleaseFile& file) {
+      return file.path.parent_path() == film.path.parent_path() && parse_vob_name(file) == number;
+    });
+    if (next == files.end()) {
+      break;
+    }
+    parts.push_back(*next);
+  }
+  return parts;
 }
 
 bool are_versions_of_one_video(const ReleaseFile& left, const ReleaseFile& right) {

@@ -5,7 +5,8 @@
 namespace playhead {
 
 /// Returns the files that may be a film or an episode, largest first. Samples, trailers and other extras are not among
-/// them, nor are the files that accompany a film, such as subtitles, unless the release has nothing else.
+/// them, nor are the files that accompany a film, such as subtitles, unless the release has nothing else. Of a DVD,
+/// only the first file of the largest title set is, with the size of the whole set.
 ReleaseFiles list_main_files(const ReleaseFiles& files);
 
 /// Returns one file for each episode of a season pack, in the order of their paths; nothing for any other release.
@@ -14,6 +15,9 @@ ReleaseFiles list_episodes(const ReleaseFiles& files);
 /// Returns the files whose content indexing examines, in order. The first that is playable is the film. For a season
 /// pack, these are the versions of its largest episode.
 ReleaseFiles list_film_candidates(const ReleaseFiles& files);
+
+/// Returns the files that continue `film`, in order, if it is the first VOB file of a DVD title set.
+ReleaseFiles list_following_parts(const ReleaseFiles& files, const ReleaseFile& film);
 
 /// Returns whether the two differ only in their extension or quality, as an original and its derivative do.
 bool are_versions_of_one_video(const ReleaseFile& left, const ReleaseFile& right);

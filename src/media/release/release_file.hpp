@@ -15,7 +15,7 @@ struct ReleaseFile {
 using ReleaseFiles = std::vector<ReleaseFile>;
 
 /// What a file's extension suggests. Only its content proves a file to be a video.
-enum class FileKind { video, subtitles, image, archive, document, unknown };
+enum class FileKind { video, audio, subtitles, font, image, archive, document, unknown };
 
 FileKind guess_file_kind(const ReleaseFile& file);
 

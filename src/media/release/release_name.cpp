@@ -16,8 +16,10 @@ const std::regex season_episode_pattern(R"(\b(?:s(\d{1,2}) ?e(\d{1,3})|(\d{1,2})
 /// Replaces the dots and underscores that stand for spaces, and removes the tags in square brackets.
 std::string separate_words(std::string_view name) {
   static const std::regex bracketed_year_pattern(R"(\[((19|20)\d\d)\])");
+  static const std::regex bracketed_episode_pattern(R"( ?\[(\d\d)(v\d)?\])");
   static const std::regex tag_pattern(R"(\[[^\]]*\]|^www\.\S+ - )");
   std::string text = std::regex_replace(make_label(name, maximum_label_size), bracketed_year_pattern, " ($1)");
+  text = std::regex_replace(text, bracketed_episode_pattern, " - $1");
   text = boost::trim_copy(std::regex_replace(text, tag_pattern, ""));
   std::ranges::replace(text, '_', ' ');
   if (std::ranges::count(text, '.') > std::ranges::count(text, ' ')) {

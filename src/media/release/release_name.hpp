@@ -14,7 +14,8 @@ struct EpisodeNumber {
   auto operator<=>(const EpisodeNumber&) const = default;
 };
 
-/// Recognizes "S01E02", "1x02", "Episode 2", "CD2", "Show - 02" and "02 Title" in a name without its extension.
+/// Recognizes "S01E02", "1x02", "Episode 2", "CD2", "Show - 02", "Show [02]" and "02 Title" in a name without its
+/// extension.
 std::optional<EpisodeNumber> find_episode_number(std::string_view name);
 
 /// Removes the technical terms and the group from a release's name: "The.Film.1999.1080p.BluRay.x264-GROUP" becomes

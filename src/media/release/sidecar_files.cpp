@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 
+#include "core/error.hpp"
 #include "core/unicode.hpp"
 #include "media/language.hpp"
 #include "media/media_limits.hpp"
@@ -14,7 +15,20 @@
 namespace playhead {
 namespace {
 
+/// A language and two flags.
+constexpr int maximum_name_suffix_count = 3;
+/// Each is fetched and kept with the film.
+constexpr std::size_t maximum_audio_file_count = 16;
+
 std::string fold_stem(const ReleaseFile& file) { return fold_text(file.path.stem().string()); }
+
+const ReleaseFile& get_file(const ReleaseFiles& files, int index) {
+  const auto found = std::ranges::find(files, index, &ReleaseFile::index);
+  if (found == files.end()) {
+    throw Error(ErrorCode::invalid_torrent, fmt::format("the release has no file with index {}", index));
+  }
+  return *found;
+}
 
 /// Whether `text` is `prefix`, or continues it with further words.
 bool starts_with_words(const std::string& text, const std::string& prefix) {
@@ -35,7 +49,35 @@ ReleaseFiles list_nearby_files(const ReleaseFiles& files, const std::filesystem:
   return nearby_files;
 }
 
-/// Decides to which video of a directory a subtitle file belongs.
+/// Ignores trailing words such as ".eng.forced". In "Episode 5/2_English.srt", the 2 is the number of a track.
+std::optional<EpisodeNumber> find_sidecar_episode(const ReleaseFile& file) {
+  static const std::regex track_pattern(R"(\d+_\D+)");
+  const auto directory_number = find_episode_number(file.path.parent_path().filename().string());
+  std::filesystem::path stem = file.path.stem();
+  if (directory_number && std::regex_match(stem.string().substr(0, maximum_label_size), track_pattern)) {
+    return directory_number;
+  }
+  std::optional<EpisodeNumber> number = find_episode_number(stem.string());
+  for (int count = 0; !number && stem.has_extension() && count < maximum_name_suffix_count; ++count) {
+    stem = stem.stem();
+    number = find_episode_number(stem.string());
+  }
+  return number ? number : directory_number;
+}
+
+/// A name without a season may mean any season.
+bool may_be_same_episode(std::optional<EpisodeNumber> left, std::optional<EpisodeNumber> right) {
+  return left && right && left->episode == right->episode &&
+         (left->season == right->season || left->season == 0 || right->season == 0);
+}
+
+/// Whether the format of the audio `file` is also that of a soundtrack album.
+bool may_be_music(const ReleaseFile& file) {
+  static const std::regex pattern("m4a|mp3|flac|opus|og[ag]|wav");
+  return guess_file_kind(file) == FileKind::audio && std::regex_match(get_extension(file), pattern);
+}
+
+/// Decides to which video of a directory a subtitle or audio file belongs.
 class SidecarMatcher {
  public:
   SidecarMatcher(const ReleaseFiles& nearby_files, const ReleaseFile& film)
@@ -49,7 +91,11 @@ class SidecarMatcher {
         other_stems_.push_back(fold_stem(file));
       }
     }
-    is_only_film_ = std::ranges::none_of(list_main_files(nearby_files), is_other_video);
+    for (const ReleaseFile& file : list_main_files(nearby_files)) {
+      if (is_other_video(file)) {
+        other_episodes_.push_back(find_episode_number(file.path.stem().string()));
+      }
+    }
   }
 
   bool belongs_to_film(const ReleaseFile& file) const {
@@ -63,16 +109,34 @@ class SidecarMatcher {
                             [&](const std::string& other) { return get_match_size(other) > match_size; })) {
       return false;
     }
-    return match_size > 0 || is_only_film_ ||
-           (episode_ && episode_->season > 0 && episode_ == find_episode_number(file.path.stem().string()));
+    return match_size > 0 || (!may_be_music(file) && (other_episodes_.empty() || is_own_episode(file)));
   }
 
  private:
+  bool is_own_episode(const ReleaseFile& file) const {
+    const std::optional<EpisodeNumber> number = find_sidecar_episode(file);
+    const auto is_rival = [&](const auto& other) { return may_be_same_episode(other, number); };
+    return may_be_same_episode(episode_, number) &&
+           ((episode_ == number && number->season > 0) || std::ranges::none_of(other_episodes_, is_rival));
+  }
+
   std::string stem_;
   std::optional<EpisodeNumber> episode_;
   std::vector<std::string> other_stems_;
-  bool is_only_film_ = false;
+  /// One for each other film or episode.
+  std::vector<std::optional<EpisodeNumber>> other_episodes_;
 };
+
+/// Returns the files of `kind` that belong to `film`, with paths relative to its directory.
+ReleaseFiles list_own_files(const ReleaseFiles& files, const ReleaseFile& film, FileKind kind) {
+  ReleaseFiles nearby_files = list_nearby_files(files, film.path.parent_path());
+  const SidecarMatcher matcher(nearby_files, film);
+  std::erase_if(nearby_files, [&](const ReleaseFile& file) {
+    return guess_file_kind(file) != kind || file.index == film.index ||
+           (kind != FileKind::audio && file.size > maximum_sidecar_size) || !matcher.belongs_to_film(file);
+  });
+  return nearby_files;
+}
 
 /// Reads the language and the flags from the last words of a name, such as "Film.pt-BR.forced" or "2_English". Other
 /// words end the search, because those of a title can look like language codes.
@@ -117,15 +181,8 @@ Rendition describe_sidecar(const ReleaseFile& file, const std::string& film_stem
   return track;
 }
 
-}  // namespace
-
-std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile& film) {
-  ReleaseFiles nearby_files = list_nearby_files(files, film.path.parent_path());
-  const SidecarMatcher matcher(nearby_files, film);
-  std::erase_if(nearby_files, [&](const ReleaseFile& file) {
-    return guess_file_kind(file) != FileKind::subtitles || file.index == film.index ||
-           file.size > maximum_sidecar_size || !matcher.belongs_to_film(file);
-  });
+std::vector<Sidecar> find_subtitle_files(const ReleaseFiles& files, const ReleaseFile& film) {
+  ReleaseFiles nearby_files = list_own_files(files, film, FileKind::subtitles);
   const auto find_counterpart = [&](const ReleaseFile& file, std::string_view extension) -> std::optional<int> {
     const auto found = std::ranges::find_if(nearby_files, [&](const ReleaseFile& other) {
       return get_extension(other) == extension && other.path.parent_path() == file.path.parent_path() &&
@@ -140,6 +197,7 @@ std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile&
     Sidecar sidecar{file.index, extension == "idx" ? find_counterpart(file, "sub") : std::nullopt,
                     describe_sidecar(file, fold_stem(film))};
     sidecar.track.is_bitmap = extension == "idx" || extension == "sup";
+    sidecar.track.is_styled = extension == "ass" || extension == "ssa";
     // A .sub file without an .idx file is text.
     if (extension == "idx" ? sidecar.data_file_index.has_value()
                            : extension != "sub" || !find_counterpart(file, "idx")) {
@@ -147,6 +205,64 @@ std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile&
     }
   }
   return sidecars;
+}
+
+void append_fonts(std::vector<Sidecar>& sidecars, const ReleaseFiles& files, const ReleaseFile& film) {
+  std::int64_t total_size = 0;
+  for (const ReleaseFile& file : list_nearby_files(files, film.path.parent_path())) {
+    if (guess_file_kind(file) == FileKind::font && total_size + file.size <= maximum_sidecar_size) {
+      total_size += file.size;
+      sidecars.push_back({.file_index = file.index, .kind = SidecarKind::font});
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<int> list_appended_file_indexes(const ReleaseFiles& files, const ReleaseFile& film) {
+  ReleaseFiles audio_files = list_own_files(files, film, FileKind::audio);
+  audio_files.resize(std::min(audio_files.size(), maximum_audio_file_count));
+  std::vector<int> indexes;
+  std::ranges::transform(list_following_parts(files, film), std::back_inserter(indexes), &ReleaseFile::index);
+  std::ranges::transform(audio_files, std::back_inserter(indexes), &ReleaseFile::index);
+  return indexes;
+}
+
+std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile& film,
+                                   const std::vector<int>& appended_file_indexes) {
+  std::vector<Sidecar> sidecars = find_subtitle_files(files, film);
+  if (std::ranges::any_of(sidecars, [](const Sidecar& sidecar) { return sidecar.track.is_styled; })) {
+    append_fonts(sidecars, files, film);
+  }
+  if (const std::optional<int> poster_index = find_poster_file(files, film)) {
+    sidecars.push_back({.file_index = *poster_index, .kind = SidecarKind::poster});
+  }
+  ByteRange range{0, get_file(files, film.index).size};
+  for (const int index : appended_file_indexes) {
+    ReleaseFile file = get_file(files, index);
+    range = {range.end, range.end + file.size};
+    if (guess_file_kind(file) == FileKind::audio) {
+      file.path = film.path.has_parent_path() ? file.path.lexically_relative(film.path.parent_path()) : file.path;
+      Rendition track = describe_sidecar(file, fold_stem(film));
+      // Several dubs in one language differ by their directories.
+      if (track.name.empty() && track.language.empty()) {
+        track.name = make_label(file.path.parent_path().filename().string(), maximum_label_size);
+      }
+      sidecars.push_back({.file_index = index, .track = track, .kind = SidecarKind::audio, .source_range = range});
+    }
+  }
+  return sidecars;
+}
+
+std::vector<int> list_sidecar_file_indexes(const ReleaseFiles& files, const ReleaseFile& film) {
+  std::vector<int> indexes;
+  for (const Sidecar& sidecar : find_sidecars(files, film)) {
+    indexes.push_back(sidecar.file_index);
+    if (sidecar.data_file_index) {
+      indexes.push_back(*sidecar.data_file_index);
+    }
+  }
+  return indexes;
 }
 
 std::optional<int> find_poster_file(const ReleaseFiles& files, const ReleaseFile& film) {

@@ -38,7 +38,8 @@ std::vector<std::string> describe_sidecars(const std::vector<std::string>& paths
   }
   const ReleaseFiles files = make_files(sizes);
   std::vector<std::string> descriptions;
-  for (const auto& [file_index, data_file_index, track, is_poster] : find_sidecars(files, files.front())) {
+  for (const auto& [file_index, data_file_index, track, kind, source_range] :
+       find_sidecars(files, files.front(), list_appended_file_indexes(files, files.front()))) {
     descriptions.push_back(fmt::format("{} {}{}{}{}", files[file_index].path.filename().string(), track.language,
                                        track.is_forced ? " forced" : "", track.is_hearing_impaired ? " sdh" : "",
                                        track.is_bitmap ? " bitmap" : ""));
@@ -98,6 +99,48 @@ TEST(SidecarFilesTest, EachVideoGetsOnlyItsOwn) {
               ElementsAre("Show.S01E01.en.srt en", "1x01.it.srt it", "2_Spanish.srt es"));
   EXPECT_THAT(describe_sidecars({"film.mkv", "film-sample.mkv", "film-sample.srt", "English.srt"}),
               ElementsAre("English.srt en"));
+}
+
+TEST(SidecarFilesTest, AnEpisodeNumberMatchesWithoutASeason) {
+  EXPECT_THAT(describe_sidecars({"[Raws] Show - 02 [1080p].mkv", "[Raws] Show - 01 [1080p].mkv",
+                                 "Subs/[Team] Show - 01.srt", "Subs/[Team] Show - 02.srt", "Subs/Show [02].de.srt",
+                                 "Subs/Show 02.eng.forced.srt", "Subs/Show - 01/2_French.srt",
+                                 "Subs/Show - 02/1_Italian.srt", "Subs/Season 1/Show.S01E02.es.srt"}),
+              ElementsAre("Show.S01E02.es.srt es", "1_Italian.srt it", "Show 02.eng.forced.srt en forced",
+                          "Show [02].de.srt de", "[Team] Show - 02.srt "));
+  EXPECT_THAT(describe_sidecars({"Show.S01E02.mkv", "Show.S01E01.mkv", "01.srt", "02.srt"}), ElementsAre("02.srt "));
+  EXPECT_THAT(describe_sidecars({"Show.S01E02.mkv", "Show.S02E02.mkv", "02.srt"}), IsEmpty());
+}
+
+TEST(SidecarFilesTest, AudioFilesBelongToTheFilmUnlessTheyAreMusic) {
+  EXPECT_THAT(describe_sidecars({"Film.mkv", "Film.fra.flac", "Sound/Film.mka", "Russian.ac3", "OST/01 Theme.flac"}),
+              ElementsAre("Film.fra.flac fr", "Russian.ac3 ru", "Film.mka "));
+  EXPECT_THAT(describe_sidecars({"Show - 01.mkv", "Show - 02.mkv", "Dub/[A] Show - 01.mka", "Dub/[A] Show - 02.mka",
+                                 "OST/01 Opening.mp3"}),
+              ElementsAre("[A] Show - 01.mka "));
+}
+
+TEST(SidecarFilesTest, AFilmNeedsItsSubtitlesFontsAndPoster) {
+  const ReleaseFiles files = make_files(
+      {{"a.mkv", 900}, {"a.idx", 1}, {"a.sub", 2}, {"a.ass", 1}, {"Fonts/b.ttf", 1}, {"cover.jpg", 1}, {"a.nfo", 1}});
+  EXPECT_THAT(list_sidecar_file_indexes(files, files.front()), testing::UnorderedElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST(FilmFilesTest, ADvdIsItsLargestTitleSetInTheOrderOfItsParts) {
+  const ReleaseFiles files = make_files({{"VIDEO_TS/VIDEO_TS.VOB", 1200},
+                                         {"VIDEO_TS/VTS_01_1.VOB", 1000},
+                                         {"VIDEO_TS/VTS_02_3.VOB", 10},
+                                         {"VIDEO_TS/VTS_02_0.VOB", 1100},
+                                         {"VIDEO_TS/VTS_02_1.VOB", 900},
+                                         {"VIDEO_TS/VTS_02_2.VOB", 901},
+                                         {"VIDEO_TS/VTS_02_0.IFO", 50},
+                                         {"VIDEO_TS/Commentary.ac3", 70}});
+  EXPECT_THAT(list_episodes(files), IsEmpty());
+  const ReleaseFiles candidates = list_film_candidates(files);
+  ASSERT_THAT(list_names(candidates), ElementsAre("VTS_02_1.VOB"));
+  const std::vector<int> appended_indexes = list_appended_file_indexes(files, candidates.front());
+  EXPECT_THAT(appended_indexes, ElementsAre(5, 2, 7));
+  EXPECT_EQ(find_sidecars(files, candidates.front(), appended_indexes).at(0).source_range, (ByteRange{1811, 1881}));
 }
 
 TEST(SidecarFilesTest, APosterIsPreferredToOtherImages) {
