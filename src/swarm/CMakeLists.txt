@@ -1,4 +1,4 @@
 add_subdirectory(scheduling)
 add_subdirectory(verification)
-playhead_add_library(swarm playhead_store playhead_swarm_scheduling playhead_swarm_verification PkgConfig::curl
-                     PkgConfig::miniupnpc ${natpmp_LIBRARY})
+playhead_add_library(swarm playhead_store playhead_swarm_scheduling playhead_swarm_verification PkgConfig::cares
+                     PkgConfig::curl PkgConfig::miniupnpc ${natpmp_LIBRARY})

@@ -1,11 +1,26 @@
 #include "swarm/fleet_addresses.hpp"
 
+#include <boost/asio/io_context.hpp>
+
 #include "core/failure_policy.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr Duration resolution_timeout = 1s;
+
+/// Uses the system's resolver and routes, as the fleet's own connections do. It blocks.
+std::vector<Endpoint> resolve_host(boost::asio::io_context& context, const HostAndPort& name) {
+  boost::system::error_code error;
+  std::vector<Endpoint> endpoints;
+  for (const auto& entry : boost::asio::ip::tcp::resolver(context).resolve(name.host, "", {}, error)) {
+    endpoints.push_back(normalize_endpoint(entry.endpoint().address(), name.port));
+  }
+  if (error) {
+    throw Error(ErrorCode::host_unreachable, fmt::format("cannot resolve {}: {}", name.host, error.message()));
+  }
+  return endpoints;
+}
 
 }  // namespace
 
@@ -41,7 +56,8 @@ Task<> FleetAddresses::resolve_addresses() {
     for (const std::string& address : addresses) {
       try {
         if (!endpoints_.contains(address)) {
-          endpoints_[address] = co_await resolve_host(loop_, parse_authority(address), {});
+          endpoints_[address] = co_await run_blocking(
+              loop_, [&] { return resolve_host(loop_.get_io_context(), parse_authority(address)); });
         }
         endpoints.insert(endpoints_[address].begin(), endpoints_[address].end());
       } catch (const Error& error) {

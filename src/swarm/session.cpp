@@ -12,12 +12,12 @@
 namespace playhead {
 namespace {
 
-/// For DNS and port mapping.
-constexpr std::size_t blocking_thread_count = 6;
+/// For port mapping.
+constexpr std::size_t blocking_thread_count = 1;
 constexpr std::size_t remembered_peer_count = 20'000;
 constexpr std::int64_t maximum_connection_count = 4000;
 constexpr int maximum_incoming_handshake_count = 200;
-constexpr Duration update_interval = 5s;
+constexpr Duration update_interval = 2s;
 constexpr Duration shutdown_timeout = 1s;
 
 }  // namespace
@@ -26,6 +26,7 @@ Session::Session(const SwarmOptions& options, EventLoop::Failpoint failpoint)
     : loop_(blocking_thread_count, std::chrono::steady_clock::now, std::nullopt, std::move(failpoint)),
       network_(loop_, options, std::bind_front(&Session::accept_stream, this)),
       requires_encryption_(options.require_encryption),
+      maps_port_(options.port_mapping && !options.loopback_only),
       identity_{peer_id_prefix + encode_hex(generate_random_bytes(6)), parse_integer<4>(generate_random_bytes(4))},
       upload_limiter_(static_cast<double>(options.upload_limit_bytes_per_s)),
       remembered_peers_(remembered_peer_count),
@@ -50,18 +51,39 @@ void Session::start_discovery(const SwarmOptions& options) {
   if (!nodes.empty()) {
     dht_.emplace(network_, std::move(nodes));
   }
-  if (options.port_mapping && !options.loopback_only) {
-    keep_port_mapped(loop_, network_.get_port(), [](std::uint16_t port, Duration lease) {
-      return map_port_by_nat_pmp(port, lease) || map_port_by_upnp(port, lease);
-    });
-  }
+  start_port_mapping();
   // Without an allowed network, the filter would refuse every peer that it finds.
-  if (options.local_discovery && !options.loopback_only && !options.allowed_networks.empty()) {
+  if (options.local_discovery && !options.loopback_only && options.interface.empty() &&
+      !options.allowed_networks.empty()) {
     try {
       local_discovery_.emplace(loop_, LocalDiscovery::get_standard_group(), network_.get_port());
     } catch (const boost::system::system_error& error) {
       report_failure("local_discovery_failed", error);
     }
+  }
+}
+
+void Session::start_port_mapping() {
+  port_mapping_.reset();
+  network_.set_mapped_port(std::nullopt);
+  if (!maps_port_ || network_.get_port() == 0) {
+    return;
+  }
+  const auto map_port = [binding = network_.get_binding()](const PortMapping& request) {
+    const auto gateway = find_gateway(binding.interface);
+    const auto mapping = gateway ? map_port_by_nat_pmp(request, *gateway, binding) : std::nullopt;
+    // miniupnpc cannot bind its connections to an interface.
+    return mapping || !binding.interface.empty() ? mapping : map_port_by_upnp(request);
+  };
+  keep_port_mapped(loop_, network_.get_port(), map_port, std::bind_front(&Session::set_mapped_port, this),
+                   port_mapping_.emplace(loop_).get_token());
+}
+
+void Session::set_mapped_port(std::optional<std::uint16_t> port) {
+  const std::uint16_t previous_port = network_.get_announced_port(IpVersion::v4);
+  network_.set_mapped_port(port);
+  if (network_.get_announced_port(IpVersion::v4) != previous_port) {
+    std::ranges::for_each(tracker_lists_ | std::views::values, &TrackerList::restart);
   }
 }
 
@@ -78,6 +100,11 @@ void Session::run_loop() {
 }
 
 void Session::run_periodic_update() {
+  if (network_.update_interface()) {
+    start_port_mapping();
+    std::ranges::for_each(tracker_lists_ | std::views::values, &TrackerList::restart);
+    std::ranges::for_each(pools_ | std::views::values, &PeerPool::restart);
+  }
   std::erase_if(tracker_lists_, [](const auto& entry) {
     entry.second->update();
     return entry.second->is_finished();

@@ -40,6 +40,8 @@ class Session {
 
  private:
   void start_discovery(const SwarmOptions& options);
+  void start_port_mapping();
+  void set_mapped_port(std::optional<std::uint16_t> port);
   void run_loop();
   void run_periodic_update();
   void accept_stream(std::shared_ptr<ByteStream> stream, const Endpoint& endpoint, Transport transport);
@@ -48,6 +50,7 @@ class Session {
   EventLoop loop_;
   Network network_;
   bool requires_encryption_;
+  bool maps_port_;
   TrackerIdentity identity_;
   UploadLimiter upload_limiter_;
   PeerCache remembered_peers_;
@@ -58,6 +61,8 @@ class Session {
   std::map<std::string, std::shared_ptr<TrackerList>> tracker_lists_;
   std::map<std::string, PeerPool*> pools_;
   int incoming_handshake_count_ = 0;
+  /// Its token ends the renewals.
+  std::optional<TaskGroup> port_mapping_;
   TaskGroup tasks_;
   std::thread thread_;
 };

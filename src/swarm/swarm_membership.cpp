@@ -92,7 +92,7 @@ void SwarmMembership::update(bool needs_bytes, bool is_starved) {
   get_peer_gauge().Increment(peer_count - std::exchange(reported_peer_count_, peer_count));
   is_starved = is_starved ||
                (needs_bytes && connections_.empty() && session_.get_loop().now() > join_time_ + first_peer_timeout);
-  pool_.update(is_starved);
+  pool_.update(get_counters().left > 0, is_starved);
   finder_.update(is_starved);
   metadata_exchange_.update();
   uploader_.update();
@@ -139,7 +139,8 @@ void SwarmMembership::add_wire_connection(const std::shared_ptr<WireConnection>&
   metadata_exchange_.add_peer(connection);
   finder_.add_connection(connection);
   add_connection(connection);
-  connection->start({session_.get_network().get_port(), metadata_exchange_.get_metadata_size(), !finder_.is_private()});
+  const std::uint16_t port = session_.get_network().get_announced_port(get_ip_version(connection->get_peer().endpoint));
+  connection->start({port, metadata_exchange_.get_metadata_size(), !finder_.is_private()});
 }
 
 void SwarmMembership::add_connection(const std::shared_ptr<ConnectionBase>& connection) {

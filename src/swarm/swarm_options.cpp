@@ -10,6 +10,12 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
       {"swarm.allowed_networks", &options.allowed_networks,
        "The private or local addresses and networks, such as \"192.168.1.0/24\", in which peers, trackers, "
        "web seeds and DHT nodes may be. Otherwise only public addresses are contacted."});
+  settings.push_back({"swarm.interface", &options.interface,
+                      "The network interface, such as a VPN's, that carries all traffic of the swarm, DNS included. "
+                      "Nothing is sent while it is down. Empty for any."});
+  settings.push_back({"swarm.dns_servers", &options.dns_servers,
+                      "The addresses of the name servers for trackers, web seeds and DHT nodes. Empty for those of "
+                      "/etc/resolv.conf."});
   settings.push_back({"swarm.listen_port", &options.listen_port,
                       "The TCP and UDP port for peers, the DHT and UDP trackers, on all addresses; 0 takes a free one.",
                       0, 65535});

@@ -7,6 +7,8 @@ namespace playhead {
 struct SwarmOptions {
   bool loopback_only = false;
   std::vector<std::string> allowed_networks;
+  std::string interface;
+  std::vector<std::string> dns_servers;
   std::int64_t listen_port = 0;
   /// Hides the protocol from the network. It is off because it excludes peers without encryption and adds two round
   /// trips to each connection; turn it on where a network throttles BitTorrent. See journal/swarm-connections.md.

@@ -23,8 +23,8 @@ class DhtClient {
 
  private:
   class Lookup;
-  /// Nodes that have replied, with their ids.
-  using NodeCache = std::map<Endpoint, std::string>;
+  /// One node of each subnet that has replied, with its id.
+  using NodeCache = std::map<std::string, std::pair<Endpoint, std::string>>;
 
   Network& network_;
   std::string node_id_;

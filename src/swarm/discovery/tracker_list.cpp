@@ -12,6 +12,8 @@ constexpr Duration default_interval = 30min;
 constexpr Duration default_refill_interval = 1min;
 /// A tracker cannot ask for more frequent regular announces.
 constexpr Duration shortest_interval = 5s;
+/// How long a tier waits for the first reply of its first tracker, before each update() tries one more.
+constexpr Duration failover_delay = 2s;
 
 std::string describe_tracker(const std::string& url) {
   try {
@@ -65,16 +67,31 @@ void TrackerList::request_peers() {
   }
 }
 
+void TrackerList::restart() {
+  for (Tracker& tracker : trackers_) {
+    tracker.is_outdated = tracker.is_pending || tracker.start_counters;
+    tracker.due_time = {};
+    tracker.failure_backoff.reset();
+  }
+}
+
 void TrackerList::update() {
+  // The first tracker of each tier, and the tiers whose tracker in use has been passed.
+  std::map<int, Position> first_trackers;
   std::set<int> served_tiers;
   for (auto tracker = trackers_.begin(); tracker != trackers_.end(); ++tracker) {
-    const bool is_first = served_tiers.insert(is_private_ ? 0 : tracker->tier).second;
+    const int tier = is_private_ ? 0 : tracker->tier;
+    const Position first = first_trackers.try_emplace(tier, tracker).first->second;
+    if (tracker->is_pending && !tracker->start_counters && loop_.now() >= first->announce_time + failover_delay) {
+      continue;
+    }
+    const bool is_first = served_tiers.insert(tier).second;
     const bool is_used = listener_ != nullptr && (is_first || (is_starved_ && !is_private_));
     const bool is_dismissed = listener_ ? is_private_ && !is_first : loop_.now() >= stop_time_;
     if (tracker->is_pending) {
       continue;
     }
-    if (is_dismissed && tracker->start_counters) {
+    if ((is_dismissed || std::exchange(tracker->is_outdated, false)) && tracker->start_counters) {
       start_announce(tracker, AnnounceEvent::stopped);
     } else if (is_used && is_due(*tracker) && !tracker->start_counters) {
       start_announce(tracker, AnnounceEvent::started);
@@ -95,7 +112,10 @@ void TrackerList::start_announce(Position tracker, AnnounceEvent event) {
   const TransferCounters start = tracker->start_counters.value_or(counters_);
   const TransferCounters counters{counters_.uploaded - start.uploaded, counters_.downloaded - start.downloaded,
                                   counters_.left};
-  const AnnounceRequest request{tracker->url, info_hash_, event, counters, tracker->tracker_id};
+  const AnnounceRequest request{
+      tracker->url, info_hash_,          event,
+      counters,     tracker->tracker_id, std::bind_front(&TrackerList::add_other_peers, this, tracker->url)};
+  tracker->announce_time = loop_.now();
   tracker->is_pending = true;
   tracker->needs_peers = false;
   if (!is_starved_) {
@@ -128,6 +148,11 @@ void TrackerList::record_reply(Position tracker, AnnounceEvent event, TransferCo
   tracker->refill_time = now + std::max(reply.minimum_interval.value_or(default_refill_interval), shortest_interval);
   tracker->due_time = now + std::max(reply.interval.value_or(default_interval), shortest_interval);
   tracker->failure_backoff.reset();
+  const auto first =
+      std::ranges::find_if(trackers_, [&](const Tracker& other) { return is_same_group(other, *tracker); });
+  if (std::all_of(first, tracker, [](const Tracker& other) { return !other.start_counters; })) {
+    trackers_.splice(first, trackers_, tracker);
+  }
   if (listener_ == nullptr || (is_private_ && tracker != trackers_.begin())) {
     return;
   }
@@ -140,10 +165,16 @@ void TrackerList::record_reply(Position tracker, AnnounceEvent event, TransferCo
   listener_->on_tracker_peers(reply.peers);
 }
 
+void TrackerList::add_other_peers(const std::string& url, const std::vector<Endpoint>& peers) {
+  if (listener_ != nullptr && (!is_private_ || url == trackers_.front().url)) {
+    listener_->on_tracker_peers(peers);
+  }
+}
+
 void TrackerList::record_failure(Position tracker, const Error& error) {
   tracker->is_pending = false;
   tracker->due_time = tracker->refill_time = loop_.now() + tracker->failure_backoff.take_delay(loop_);
-  const auto is_in_later_tier = [&](const Tracker& other) { return !is_private_ && other.tier != tracker->tier; };
+  const auto is_in_later_tier = [&](const Tracker& other) { return !is_same_group(other, *tracker); };
   trackers_.splice(std::find_if(std::next(tracker), trackers_.end(), is_in_later_tier), trackers_, tracker);
   if (listener_) {
     listener_->on_tracker_failure(

@@ -11,7 +11,8 @@ namespace playhead {
 /// Decides when a torrent announces to which of its trackers.
 ///
 /// A public torrent uses one tracker of each tier (BEP 12), and all of them while it is starved. A private torrent uses
-/// one tracker at a time (BEP 27). A tracker that fails goes to the end of its tier, or of the whole list. No tracker
+/// one tracker at a time (BEP 27). A tracker that fails goes to the end of its tier, or of the whole list. While a
+/// first announce is overdue, the following trackers are tried too, and the first to reply takes the place. No tracker
 /// is asked again within its `min interval`, except that `stopped` does not wait for it. The list outlives a membership
 /// in the swarm, so leaving and joining again soon costs no announce.
 class TrackerList {
@@ -44,6 +45,8 @@ class TrackerList {
 
   /// Asks for more peers as soon as the trackers allow it.
   void request_peers();
+  /// Withdraws the announces and repeats them at once, because the host's port or interface has changed.
+  void restart();
   void set_starved(bool is_starved) { is_starved_ = is_starved; }
   /// Sends the announces that are due. Call it periodically.
   void update();
@@ -53,6 +56,9 @@ class TrackerList {
     std::string url;
     int tier = 0;
     bool is_pending = false;
+    TimePoint announce_time;
+    /// Set by restart().
+    bool is_outdated = false;
     /// The counters at the `started` event, while the tracker lists this host.
     std::optional<TransferCounters> start_counters;
     bool needs_peers = false;
@@ -68,6 +74,8 @@ class TrackerList {
   using Position = std::list<Tracker>::iterator;
 
   bool is_due(const Tracker& tracker) const;
+  bool is_same_group(const Tracker& left, const Tracker& right) const { return is_private_ || left.tier == right.tier; }
+  void add_other_peers(const std::string& url, const std::vector<Endpoint>& peers);
   void start_announce(Position tracker, AnnounceEvent event);
   void record_reply(Position tracker, AnnounceEvent event, TransferCounters start_counters, const AnnounceReply& reply);
   void record_failure(Position tracker, const Error& error);

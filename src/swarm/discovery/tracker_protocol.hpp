@@ -29,6 +29,8 @@ struct AnnounceRequest {
   TransferCounters counters;
   /// From the tracker's previous reply.
   std::string tracker_id;
+  /// Receives the peers of the reply over the other IP version, which may arrive after the announce has returned.
+  std::function<void(const std::vector<Endpoint>&)> on_other_peers;
 };
 
 struct AnnounceReply {
@@ -46,10 +48,14 @@ struct TrackerIdentity {
   std::uint32_t key = 0;
 };
 
-/// Announces by HTTP, HTTPS (BEP 3, 7 and 23) or UDP (BEP 15 and 41). Throws an Error if there is no valid reply.
+/// Announces by HTTP, HTTPS (BEP 3, 7 and 23) or UDP (BEP 15 and 41), once over each IP version that the tracker has.
+/// Returns the first reply that is no refusal, or else a refusal. Throws an Error if there is no valid reply.
 Task<AnnounceReply> announce_to_tracker(Network& network, TrackerIdentity identity, AnnounceRequest request,
                                         std::stop_token stop);
 
+/// Parses what follows the header of the reply to a UDP announce. Throws ErrorCode::protocol_mismatch if it is too
+/// short.
+AnnounceReply parse_udp_announce_reply(std::string_view body, IpVersion version);
 /// Throws ErrorCode::protocol_mismatch if `body` is no dictionary.
 AnnounceReply parse_http_announce_reply(std::string_view body);
 

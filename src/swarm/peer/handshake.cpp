@@ -17,7 +17,6 @@ constexpr std::uint32_t extension_protocol_flag = 0x100000;
 
 /// Few reachable peers take longer to accept a TCP connection.
 constexpr Duration utp_delay = 500ms;
-constexpr Duration connect_timeout = 5s;
 constexpr Duration handshake_timeout = 10s;
 constexpr Duration assumed_round_trip = 100ms;
 
@@ -64,7 +63,7 @@ GreetedPeer describe_peer(std::shared_ptr<PeerStream> stream, const Endpoint& en
 /// Starts each of `transports` once those before it have failed or `utp_delay` has passed, and returns the first stream
 /// that connects.
 Task<std::shared_ptr<PeerStream>> connect_stream(Network& network, Endpoint endpoint, std::vector<Transport> transports,
-                                                 std::stop_token stop) {
+                                                 Duration connect_timeout, std::stop_token stop) {
   EventLoop& loop = network.get_loop();
   const Condition change(loop);
   std::vector<std::shared_ptr<PeerStream>> streams;
@@ -102,11 +101,13 @@ Task<GreetedPeer> greet_peer(EventLoop& loop, std::shared_ptr<PeerStream> stream
 
 }  // namespace
 
-Task<GreetedPeer> dial_peer(Network& network, Endpoint endpoint, LocalPeer local, std::stop_token stop) {
+Task<GreetedPeer> dial_peer(Network& network, Endpoint endpoint, LocalPeer local, Duration connect_timeout,
+                            std::stop_token stop) {
   // A peer that refuses plain text, or TCP, shows that only by closing the connection during the handshake.
   std::vector transports{Transport::tcp, Transport::utp};
   for (bool is_encrypted = local.requires_encryption;; is_encrypted = !is_encrypted || local.requires_encryption) {
-    const std::shared_ptr<PeerStream> stream = co_await connect_stream(network, endpoint, transports, stop);
+    const std::shared_ptr<PeerStream> stream =
+        co_await connect_stream(network, endpoint, transports, connect_timeout, stop);
     try {
       co_return co_await greet_peer(network.get_loop(), stream, endpoint, local, is_encrypted, stop);
     } catch (const Error& error) {

@@ -32,7 +32,8 @@ struct GreetedPeer {
 
 /// Connects by TCP, and by uTP if that fails or is slow. Unless encryption is required, it greets in plain text, and
 /// once more with encryption if the peer then closes the connection. Throws an Error if the peer cannot be reached.
-Task<GreetedPeer> dial_peer(Network& network, Endpoint endpoint, LocalPeer local, std::stop_token stop);
+Task<GreetedPeer> dial_peer(Network& network, Endpoint endpoint, LocalPeer local, Duration connect_timeout,
+                            std::stop_token stop);
 
 /// Answers a peer that has connected to this host, if it asks for one of `torrents`.
 Task<GreetedPeer> answer_peer(EventLoop& loop, std::shared_ptr<PeerStream> stream, Endpoint endpoint,

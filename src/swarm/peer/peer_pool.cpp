@@ -7,7 +7,14 @@ namespace playhead {
 namespace {
 
 constexpr std::int64_t maximum_connection_count = 500;
-constexpr std::size_t maximum_candidate_count = 3000;
+/// A torrent gets this many connections even if the host is at its limit.
+constexpr std::int64_t minimum_connection_count = 20;
+/// While more dials than this are pending, no peer is retried, and new ones get the short timeout. That covers one lost
+/// SYN, so that a list of dead addresses passes quickly.
+constexpr std::int64_t maximum_slow_dial_count = 100;
+constexpr Duration connect_timeout = 5s;
+constexpr Duration short_connect_timeout = 800ms;
+constexpr std::size_t maximum_candidate_count = 10'000;
 /// Several clients can share a NAT.
 constexpr std::int64_t maximum_incoming_count_per_address = 8;
 /// After this many failures in a row, a peer has probably left the swarm.
@@ -27,7 +34,7 @@ PeerPool::~PeerPool() { std::ranges::for_each(connections_, &WireConnection::clo
 std::map<Endpoint, PeerSource> PeerPool::list_reachable_peers() const {
   std::map<Endpoint, PeerSource> peers;
   for (const auto& [endpoint, candidate] : candidates_) {
-    if (candidate.failure_count == 0) {
+    if (candidate.failure_count == 0 && candidate.dial_time != TimePoint()) {
       peers.emplace(endpoint, candidate.source);
     }
   }
@@ -39,24 +46,32 @@ void PeerPool::add_peers(const std::vector<Endpoint>& peers, PeerSource source) 
     std::erase_if(candidates_,
                   [](const auto& entry) { return !entry.second.is_active && entry.second.failure_count > 0; });
   }
-  for (const Endpoint& endpoint : peers) {
+  for (std::size_t index = 0; const Endpoint& endpoint : peers) {
     try {
       network_.get_filter().check_endpoint(endpoint);
     } catch (const Error& refusal) {
       callbacks_.on_refusal(refusal);
       continue;
     }
-    if (candidates_.size() < maximum_candidate_count || candidates_.contains(endpoint)) {
-      Candidate& candidate = candidates_.try_emplace(endpoint, source).first->second;
-      candidate.source = std::min(candidate.source, source);
-      candidate.retry_time = std::min(candidate.retry_time, candidate.dial_time + renewed_retry_delay);
-      dial_if_due(endpoint, candidate);
+    const auto [entry, is_new] = candidates_.try_emplace(endpoint, source);
+    Candidate& candidate = entry->second;
+    candidate.source = std::min(candidate.source, source);
+    candidate.retry_time = std::min(candidate.retry_time, candidate.dial_time + renewed_retry_delay);
+    if (is_new) {
+      new_peers_.emplace(index++, endpoint);
+    } else {
+      candidate.is_renewed = true;
     }
   }
+  while (candidates_.size() > maximum_candidate_count && !new_peers_.empty()) {
+    candidates_.erase(new_peers_.extract(std::prev(new_peers_.end())).mapped());
+  }
+  dial_new_peers();
 }
 
 void PeerPool::remove_peers(PeerSource source) {
   std::erase_if(candidates_, [source](const auto& entry) { return entry.second.source == source; });
+  std::erase_if(new_peers_, [this](const auto& entry) { return !candidates_.contains(entry.second); });
   for (const auto& connection : connections_) {
     if (const GreetedPeer& peer = connection->get_peer(); !peer.is_outgoing || !candidates_.contains(peer.endpoint)) {
       connection->close();
@@ -67,7 +82,9 @@ void PeerPool::remove_peers(PeerSource source) {
 void PeerPool::add_incoming_peer(GreetedPeer peer) {
   const PeerId id = WireConnection::identify_peer(peer.endpoint, false);
   const auto count = std::ranges::count(connections_, id, [](const auto& other) { return other->get_info().id; });
-  if (has_capacity() && count < maximum_incoming_count_per_address) {
+  // Pending dials take no room from a peer that is known to be alive.
+  const bool has_room = has_capacity() || (dial_count_ > 0 && std::ssize(connections_) < maximum_connection_count);
+  if (has_room && count < maximum_incoming_count_per_address) {
     add_connection(std::move(peer));
   }
 }
@@ -81,7 +98,7 @@ void PeerPool::ban_peer(PeerId peer) {
   }
 }
 
-void PeerPool::update(bool is_starved) {
+void PeerPool::update(bool lacks_pieces, bool is_starved) {
   std::erase_if(connections_, [this](const auto& connection) {
     connection->check_liveness();
     if (connection->is_banned()) {
@@ -92,28 +109,57 @@ void PeerPool::update(bool is_starved) {
     }
     return connection->is_closed();
   });
-  for (auto& [endpoint, candidate] : candidates_) {
-    if (is_starved || candidate.failure_count < maximum_failure_count) {
-      dial_if_due(endpoint, candidate);
+  dial_new_peers();
+  std::multimap<std::pair<int, TimePoint>, Endpoint> due_peers;
+  for (const auto& [endpoint, candidate] : candidates_) {
+    if (lacks_pieces && (is_starved || candidate.is_renewed || candidate.failure_count < maximum_failure_count) &&
+        is_due(endpoint, candidate)) {
+      due_peers.emplace(std::pair(candidate.failure_count, candidate.retry_time), endpoint);
+    }
+  }
+  for (const auto& [rank, endpoint] : due_peers) {
+    if (new_peers_.empty() && dial_count_ < maximum_slow_dial_count && has_capacity()) {
+      start_dial(endpoint, candidates_.at(endpoint));
     }
   }
 }
 
-bool PeerPool::has_capacity() const {
-  return count_connections() < maximum_connection_count && callbacks_.has_capacity();
+void PeerPool::restart() {
+  std::ranges::for_each(connections_, &WireConnection::close);
+  for (auto& [endpoint, candidate] : candidates_) {
+    candidate.failure_count = 0;
+    candidate.backoff.reset();
+    candidate.retry_time = {};
+  }
 }
 
-void PeerPool::dial_if_due(const Endpoint& endpoint, Candidate& candidate) {
-  const TimePoint now = network_.get_loop().now();
-  if (candidate.is_active || now < candidate.retry_time || !has_capacity() ||
-      banned_peers_.contains(WireConnection::identify_peer(endpoint, true))) {
-    return;
+bool PeerPool::has_capacity() const {
+  const std::int64_t count = count_connections();
+  return count < minimum_connection_count || (count < maximum_connection_count && callbacks_.has_capacity());
+}
+
+void PeerPool::dial_new_peers() {
+  while (!new_peers_.empty() && has_capacity()) {
+    const Endpoint endpoint = new_peers_.extract(new_peers_.begin()).mapped();
+    if (Candidate& candidate = candidates_.at(endpoint); is_due(endpoint, candidate)) {
+      start_dial(endpoint, candidate);
+    }
   }
+}
+
+bool PeerPool::is_due(const Endpoint& endpoint, const Candidate& candidate) const {
+  return !candidate.is_active && network_.get_loop().now() >= candidate.retry_time &&
+         !banned_peers_.contains(WireConnection::identify_peer(endpoint, true));
+}
+
+void PeerPool::start_dial(const Endpoint& endpoint, Candidate& candidate) {
+  const Duration timeout = dial_count_ < maximum_slow_dial_count ? connect_timeout : short_connect_timeout;
   candidate.is_active = true;
-  candidate.dial_time = now;
+  candidate.is_renewed = false;
+  candidate.dial_time = network_.get_loop().now();
   ++dial_count_;
   dials_.start(
-      dial_peer(network_, endpoint, local_, dials_.get_token()),
+      dial_peer(network_, endpoint, local_, timeout, dials_.get_token()),
       [this, endpoint](GreetedPeer peer) {
         --dial_count_;
         // The messages that add_connection() passes on can remove the candidate.
@@ -127,6 +173,7 @@ void PeerPool::dial_if_due(const Endpoint& endpoint, Candidate& candidate) {
         log_debug("peer_dial_failed", {{"address", format_endpoint(endpoint)}, {"message", error.what()}});
         --dial_count_;
         release_candidate(endpoint, false);
+        dial_new_peers();
       });
 }
 

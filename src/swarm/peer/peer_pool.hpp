@@ -16,7 +16,7 @@ enum class PeerSource {
 };
 
 /// The connections of one torrent: at most one to each known peer. It dials a new peer at once, and a lost one again
-/// with a backoff.
+/// with a backoff. New peers go first and have most of the capacity, and the lists that name them take turns.
 class PeerPool {
  public:
   struct Callbacks {
@@ -48,15 +48,19 @@ class PeerPool {
   /// Takes a peer that has connected to this host, unless it is banned or connected already.
   void add_incoming_peer(GreetedPeer peer);
   void ban_peer(PeerId peer);
-  /// Call it periodically. Peers that failed many times in a row are dialled
-  /// again only while `is_starved`.
-  void update(bool is_starved);
+  /// Call it periodically. A peer is dialled again only while `lacks_pieces`, and after many failures in a row only
+  /// while `is_starved`.
+  void update(bool lacks_pieces, bool is_starved);
+  /// Closes every connection, and dials every peer as if it were new.
+  void restart();
 
  private:
   struct Candidate {
     PeerSource source;
     /// Whether it is being dialled, or its connection is in `connections_`.
     bool is_active = false;
+    /// Whether it has been named again since its last dial.
+    bool is_renewed = false;
     int failure_count = 0;
     ExponentialBackoff backoff{1s, 60s};
     TimePoint dial_time;
@@ -64,7 +68,9 @@ class PeerPool {
   };
 
   bool has_capacity() const;
-  void dial_if_due(const Endpoint& endpoint, Candidate& candidate);
+  void dial_new_peers();
+  bool is_due(const Endpoint& endpoint, const Candidate& candidate) const;
+  void start_dial(const Endpoint& endpoint, Candidate& candidate);
   /// Returns false if `peer` is connected already.
   bool add_connection(GreetedPeer peer);
   /// Schedules the next dial, after a failure or the end of a connection.
@@ -74,6 +80,8 @@ class PeerPool {
   LocalPeer local_;
   Callbacks callbacks_;
   std::map<Endpoint, Candidate> candidates_;
+  /// The candidates that were never dialled, by their index in the list that named them.
+  std::multimap<std::size_t, Endpoint> new_peers_;
   std::vector<std::shared_ptr<WireConnection>> connections_;
   std::int64_t dial_count_ = 0;
   PeerSet banned_peers_;

@@ -83,8 +83,8 @@ void WebSeedConnection::continue_transfer(TransferPosition transfer) {
   }
   const auto redirect = redirected_urls_.find(index);
   tasks_.start(
-      http_.fetch(redirect == redirected_urls_.end() ? get_file_url(index) : redirect->second,
-                  ByteRange{part.begin - file.begin, part.end - file.begin},
+      http_.fetch({redirect == redirected_urls_.end() ? get_file_url(index) : redirect->second,
+                   ByteRange{part.begin - file.begin, part.end - file.begin}},
                   std::bind_front(&WebSeedConnection::receive_bytes, this, std::ref(*transfer)), tasks_.get_token()),
       [this, transfer, index](std::string url) {
         has_delivered_ = true;

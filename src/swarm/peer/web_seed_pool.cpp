@@ -32,7 +32,9 @@ void WebSeedPool::update(const std::shared_ptr<const lt::torrent_info>& torrent,
       if (connection->has_delivered()) {
         backoff.reset();
       }
-      retry_time = connection->is_banned() ? no_deadline : loop_.now() + backoff.take_delay(loop_);
+      retry_time = connection->is_banned()
+                       ? no_deadline
+                       : std::max(loop_.now() + backoff.take_delay(loop_), http_.get_retry_time(url));
       connection.reset();
     }
     if (!connection && loop_.now() >= retry_time) {

@@ -1,11 +1,10 @@
 #include "swarm/transport/endpoint.hpp"
 
 #include <boost/algorithm/string/trim.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/lexical_cast.hpp>
 #include <curl/curl.h>
 
-#include "core/future.hpp"
+#include "core/error.hpp"
 #include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
@@ -25,6 +24,13 @@ Address parse_address(std::string_view bytes) {
 Endpoint normalize_endpoint(const IpAddress& address, std::uint16_t port) {
   const bool is_mapped = address.is_v6() && address.to_v6().is_v4_mapped();
   return {is_mapped ? ip::make_address_v4(ip::v4_mapped, address.to_v6()) : address, port};
+}
+
+Endpoint convert_socket_address(const sockaddr& address, std::size_t size) {
+  Endpoint endpoint;
+  endpoint.resize(size);
+  std::memcpy(endpoint.data(), &address, size);
+  return endpoint;
 }
 
 std::string format_endpoint(const Endpoint& endpoint) { return boost::lexical_cast<std::string>(endpoint); }
@@ -48,39 +54,12 @@ HostAndPort parse_authority(const std::string& url) {
   }
   const auto get_part = [&parts](CURLUPart part, const char* default_text) {
     char* text = nullptr;
-    curl_url_get(parts.get(), part, &text, CURLU_DEFAULT_PORT);
+    curl_url_get(parts.get(), part, &text, CURLU_DEFAULT_PORT | CURLU_PUNYCODE);
     const std::unique_ptr<char, decltype(&curl_free)> owner(text, &curl_free);
     return std::string(text ? text : default_text);
   };
   return {boost::trim_copy_if(get_part(CURLUPART_HOST, ""), boost::is_any_of("[]")),
           static_cast<std::uint16_t>(std::stoi(get_part(CURLUPART_PORT, "0")))};
-}
-
-Task<std::vector<Endpoint>> resolve_host(EventLoop& loop, HostAndPort name, std::stop_token stop) {
-  boost::system::error_code parse_error;
-  if (const IpAddress address = ip::make_address(name.host, parse_error); !parse_error) {
-    co_return std::vector{normalize_endpoint(address, name.port)};
-  }
-  const Future<std::vector<Endpoint>> result(loop);
-  // Asio's asynchronous resolver has one thread, on which a tracker with a dead name server would delay all others.
-  loop.post_blocking([&loop, result, name, stop] {
-    if (stop.stop_requested()) {
-      return;
-    }
-    boost::system::error_code error;
-    std::vector<Endpoint> endpoints;
-    for (const auto& entry : ip::tcp::resolver(loop.get_io_context()).resolve(name.host, "", error)) {
-      endpoints.push_back(normalize_endpoint(entry.endpoint().address(), name.port));
-    }
-    loop.post([result, name, error, endpoints] {
-      if (error) {
-        result.set_error(
-            {ErrorCode::host_unreachable, fmt::format("cannot resolve {}: {}", name.host, error.message())});
-      }
-      result.set_value(endpoints);
-    });
-  });
-  co_return co_await result.get(no_deadline, std::move(stop));
 }
 
 }  // namespace playhead

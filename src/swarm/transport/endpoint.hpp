@@ -21,6 +21,7 @@ inline IpVersion get_ip_version(const Endpoint& endpoint) {
 
 /// Replaces an IPv4-mapped IPv6 address by its IPv4 address.
 Endpoint normalize_endpoint(const IpAddress& address, std::uint16_t port);
+Endpoint convert_socket_address(const sockaddr& address, std::size_t size);
 std::string format_endpoint(const Endpoint& endpoint);
 
 /// Returns the size of an endpoint in the compact form of BEP 23 and BEP 7.
@@ -38,8 +39,5 @@ struct HostAndPort {
 
 /// Takes a URL or "host:port". The port is 0 if neither it nor a known scheme is given. Throws ErrorCode::bad_request.
 HostAndPort parse_authority(const std::string& url);
-
-/// Looks `name` up, unless it is an address. Throws ErrorCode::host_unreachable.
-Task<std::vector<Endpoint>> resolve_host(EventLoop& loop, HostAndPort name, std::stop_token stop);
 
 }  // namespace playhead

@@ -3,20 +3,16 @@
 #include <map>
 
 #include <boost/algorithm/string/replace.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <curl/curl.h>
 
 #include "core/file.hpp"
-#include "core/future.hpp"
+#include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "swarm/client_identity.hpp"
-#include "swarm/transport/tcp_stream.hpp"
+#include "swarm/transport/socket_watcher.hpp"
 
 namespace playhead {
 namespace {
-
-using Descriptor = boost::asio::posix::stream_descriptor;
 
 constexpr int maximum_redirect_count = 5;
 constexpr long connect_timeout_s = 10;
@@ -24,6 +20,14 @@ constexpr long silence_timeout_s = 15;
 /// For a request without a range.
 constexpr long total_timeout_s = 30;
 constexpr std::int64_t maximum_redirect_body_size = 64 << 10;
+constexpr Duration maximum_retry_delay = 24h;
+constexpr std::size_t remembered_server_count = 1000;
+
+using StringList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+StringList make_string_list(const std::string& text) {
+  return {curl_slist_append(nullptr, text.c_str()), &curl_slist_free_all};
+}
 
 }  // namespace
 
@@ -36,12 +40,16 @@ std::string escape_url_component(std::string_view text) {
 /// Runs libcurl's multi interface on the loop.
 class HttpFetcher::Driver {
  public:
-  explicit Driver(EventLoop& loop) : loop_(loop) {
+  explicit Driver(EventLoop& loop)
+      : loop_(loop), watcher_(loop, [this](int descriptor, bool is_input) {
+          run_action(descriptor, is_input ? CURL_CSELECT_IN : CURL_CSELECT_OUT);
+        }) {
     curl_multi_setopt(multi_.get(), CURLMOPT_SOCKETDATA, this);
     curl_multi_setopt(multi_.get(), CURLMOPT_TIMERDATA, this);
     curl_multi_setopt(
         multi_.get(), CURLMOPT_SOCKETFUNCTION, +[](CURL*, int descriptor, int events, void* driver, void*) {
-          static_cast<Driver*>(driver)->watch_socket(descriptor, events);
+          static_cast<Driver*>(driver)->watcher_.watch_socket(descriptor, (events & CURL_POLL_IN) != 0,
+                                                              (events & CURL_POLL_OUT) != 0);
           return 0;
         });
     curl_multi_setopt(
@@ -63,38 +71,6 @@ class HttpFetcher::Driver {
   }
 
  private:
-  void watch_socket(int descriptor, int events) {
-    watches_.erase(descriptor);
-    if (events == CURL_POLL_REMOVE) {
-      return;
-    }
-    // libcurl owns the descriptor, and closes it only after CURL_POLL_REMOVE.
-    const std::shared_ptr<Descriptor> watch(new Descriptor(loop_.get_io_context(), descriptor), [](Descriptor* owner) {
-      owner->release();
-      delete owner;
-    });
-    watches_[descriptor] = watch;
-    for (const int event : {CURL_POLL_IN, CURL_POLL_OUT}) {
-      if ((events & event) != 0) {
-        await_event(watch, event);
-      }
-    }
-  }
-
-  void await_event(const std::weak_ptr<Descriptor>& watch, int event) {
-    const bool is_input = event == CURL_POLL_IN;
-    watch.lock()->async_wait(is_input ? Descriptor::wait_read : Descriptor::wait_write,
-                             [this, watch, event, is_input](const boost::system::error_code& /*error*/) {
-                               if (!watch.expired()) {
-                                 const int descriptor = watch.lock()->native_handle();
-                                 run_action(descriptor, is_input ? CURL_CSELECT_IN : CURL_CSELECT_OUT);
-                               }
-                               if (!watch.expired()) {
-                                 await_event(watch, event);
-                               }
-                             });
-  }
-
   void set_timer(Duration delay) {
     timer_ = delay < 0s ? Subscription()
                         : loop_.schedule(loop_.now() + delay, [this] { run_action(CURL_SOCKET_TIMEOUT, 0); });
@@ -110,17 +86,17 @@ class HttpFetcher::Driver {
 
   EventLoop& loop_;
   std::map<CURL*, Future<CURLcode>> results_;
-  std::map<int, std::shared_ptr<Descriptor>> watches_;
+  SocketWatcher watcher_;
   Subscription timer_;
-  /// Last, because its destruction calls watch_socket() and set_timer().
+  /// Last, because its destruction calls back.
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(), &curl_multi_cleanup};
 };
 
 /// One request, without redirects.
 class HttpFetcher::Transfer {
  public:
-  Transfer(const HttpFetcher& fetcher, const std::string& url, std::optional<ByteRange> range,
-           const BodyReceiver& receive_body, std::stop_token stop)
+  Transfer(const HttpFetcher& fetcher, const std::string& url, const std::vector<Endpoint>& endpoints,
+           std::optional<ByteRange> range, const BodyReceiver& receive_body, std::stop_token stop)
       : fetcher_(fetcher), range_(range), receive_body_(receive_body), stop_(std::move(stop)) {
     CURL* handle = get_handle();
     curl_easy_setopt(handle, CURLOPT_URL, boost::replace_all_copy(url, " ", "%20").c_str());
@@ -129,8 +105,7 @@ class HttpFetcher::Transfer {
     // Through a proxy from the environment, the filter would see only the proxy's address.
     curl_easy_setopt(handle, CURLOPT_PROXY, "");
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
-    // Otherwise a cancelled transfer blocks the loop until its DNS query ends.
-    curl_easy_setopt(handle, CURLOPT_QUICK_EXIT, 1L);
+    set_endpoints(endpoints);
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, connect_timeout_s);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, silence_timeout_s);
@@ -155,8 +130,13 @@ class HttpFetcher::Transfer {
     return location;
   }
 
+  Duration get_retry_delay() const {
+    curl_off_t delay_s = 0;
+    curl_easy_getinfo(get_handle(), CURLINFO_RETRY_AFTER, &delay_s);
+    return get_status() >= 400 ? std::clamp<curl_off_t>(delay_s, 0, maximum_retry_delay / 1s) * 1s : 0s;
+  }
+
   void check_result(CURLcode code) const {
-    // One address of a name may be refused while another is used.
     if (failure_ && (code == CURLE_WRITE_ERROR || code == CURLE_COULDNT_CONNECT)) {
       std::rethrow_exception(failure_);
     }
@@ -170,18 +150,27 @@ class HttpFetcher::Transfer {
   }
 
  private:
+  /// Makes libcurl connect to `endpoints` under an alias, whatever the URL names, and look nothing up itself.
+  void set_endpoints(const std::vector<Endpoint>& endpoints) {
+    std::string addresses;
+    for (const Endpoint& endpoint : endpoints) {
+      const std::string text = format_endpoint(endpoint);
+      addresses += (addresses.empty() ? "" : ",") + text.substr(0, text.rfind(':'));
+    }
+    const std::string alias = fmt::format("a{:x}.invalid:{}", compute_checksum(addresses), endpoints.front().port());
+    connect_target_ = make_string_list("::" + alias);
+    alias_addresses_ = make_string_list(fmt::format("+{}:{}", alias, addresses));
+    curl_easy_setopt(get_handle(), CURLOPT_CONNECT_TO, connect_target_.get());
+    curl_easy_setopt(get_handle(), CURLOPT_RESOLVE, alias_addresses_.get());
+    curl_easy_setopt(get_handle(), CURLOPT_RESOLVER_START_FUNCTION, +[](void*, void*, void*) { return 1; });
+  }
+
   static int open_socket(void* context, curlsocktype /*purpose*/, curl_sockaddr* address) {
     Transfer& transfer = *static_cast<Transfer*>(context);
     try {
-      Endpoint endpoint;
-      endpoint.resize(address->addrlen);
-      std::memcpy(endpoint.data(), &address->addr, address->addrlen);
-      transfer.fetcher_.filter_.check_endpoint(endpoint);
       FileDescriptor socket(
           check_system_call(::socket(address->family, address->socktype | SOCK_CLOEXEC, address->protocol), "socket"));
-      if (!transfer.fetcher_.source_address_.is_unspecified()) {
-        bind_source_address(socket.get(), transfer.fetcher_.source_address_);
-      }
+      transfer.fetcher_.binding_.bind_outgoing_socket(socket.get());
       return socket.release();
     } catch (const std::exception&) {
       transfer.failure_ = std::current_exception();
@@ -196,7 +185,9 @@ class HttpFetcher::Transfer {
       return size;
     }
     try {
-      transfer.check_status();
+      if (transfer.range_) {
+        transfer.check_status();
+      }
       if (transfer.range_ && transfer.received_size_ > transfer.range_->size()) {
         throw Error(ErrorCode::host_unreachable, "the server does not support range requests");
       }
@@ -233,20 +224,40 @@ class HttpFetcher::Transfer {
   std::stop_token stop_;
   std::int64_t received_size_ = 0;
   std::exception_ptr failure_;
+  StringList connect_target_{nullptr, &curl_slist_free_all};
+  StringList alias_addresses_{nullptr, &curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), &curl_easy_cleanup};
 };
 
-HttpFetcher::HttpFetcher(EventLoop& loop, const AddressFilter& filter, IpAddress source_address)
-    : filter_(filter), source_address_(std::move(source_address)), driver_(std::make_unique<Driver>(loop)) {}
+HttpFetcher::HttpFetcher(EventLoop& loop, Resolver& resolver, SocketBinding binding)
+    : loop_(loop),
+      resolver_(resolver),
+      binding_(std::move(binding)),
+      retry_times_(remembered_server_count),
+      driver_(std::make_unique<Driver>(loop)) {}
 
 HttpFetcher::~HttpFetcher() = default;
 
-Task<std::string> HttpFetcher::fetch(std::string url, std::optional<ByteRange> range, BodyReceiver receive_body,
-                                     std::stop_token stop) {
+TimePoint HttpFetcher::get_retry_time(const std::string& url) {
+  return retry_times_.find(parse_authority(url)).value_or(TimePoint());
+}
+
+Task<std::string> HttpFetcher::fetch(Request request, BodyReceiver receive_body, std::stop_token stop) {
+  std::string url = request.url;
   for (int redirect_count = 0; redirect_count <= maximum_redirect_count; ++redirect_count) {
-    filter_.check_host_name(parse_authority(url).host);
-    Transfer transfer(*this, url, range, receive_body, stop);
+    if (const Duration delay = get_retry_time(url) - loop_.now(); delay > 0s) {
+      throw Error(ErrorCode::host_unreachable, fmt::format("the server's Retry-After lasts {} s more", delay / 1s + 1));
+    }
+    std::vector<Endpoint> endpoints = co_await resolver_.resolve(parse_authority(url), stop);
+    if (request.ip_version && !select_endpoints(endpoints, *request.ip_version).empty()) {
+      endpoints = select_endpoints(endpoints, *request.ip_version);
+    }
+    Transfer transfer(*this, url, endpoints, request.range, receive_body, stop);
     const CURLcode code = co_await driver_->perform(transfer.get_handle(), stop);
+    if (const Duration delay = transfer.get_retry_delay(); delay > 0s) {
+      retry_times_.insert(parse_authority(url), loop_.now() + delay, 1);
+      retry_times_.insert(parse_authority(request.url), loop_.now() + delay, 1);
+    }
     if (const char* location = transfer.find_redirect()) {
       url = location;
     } else {

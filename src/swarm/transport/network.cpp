@@ -47,7 +47,8 @@ Network::Network(EventLoop& loop, const SwarmOptions& options, Acceptor accept_s
     : loop_(loop),
       filter_(options),
       accept_stream_(std::move(accept_stream)),
-      local_address_(choose_local_address(loop, options)),
+      binding_{options.interface, choose_local_address(loop, options)},
+      configured_port_(static_cast<std::uint16_t>(options.listen_port)),
       listener_(loop.get_io_context()),
       udp_socket_(loop.get_io_context()),
       datagram_(maximum_datagram_size + 1, 0),
@@ -55,9 +56,38 @@ Network::Network(EventLoop& loop, const SwarmOptions& options, Acceptor accept_s
            [this](std::shared_ptr<ByteStream> stream, const Endpoint& peer) {
              accept_stream_(std::move(stream), peer, Transport::utp);
            }),
-      http_(loop, filter_, local_address_) {
+      resolver_(loop, filter_, binding_, options.dns_servers),
+      http_(loop, resolver_, binding_) {
+  if (binding_.interface.empty()) {
+    start_listening();
+  }
+  update_interface();
+}
+
+bool Network::update_interface() {
+  if (binding_.interface.empty()) {
+    return false;
+  }
+  const unsigned index = binding_.find_interface_index();
+  if (interface_index_ == index) {
+    return false;
+  }
+  accept_timer_ = {};
+  listener_.close();
+  udp_socket_.close();
+  if (index == 0) {
+    log_warning("swarm_interface_down", {{"interface", binding_.interface}});
+  } else {
+    start_listening();
+  }
+  interface_index_ = index;
+  return true;
+}
+
+void Network::start_listening() {
+  const std::uint16_t preferred_port = port_ == 0 ? configured_port_ : std::exchange(port_, 0);
   for (int attempt = 1; port_ == 0; ++attempt) {
-    const auto port = static_cast<std::uint16_t>(attempt == 1 ? options.listen_port : 0);
+    const std::uint16_t port = attempt == 1 ? preferred_port : 0;
     try {
       open_sockets(port);
     } catch (const boost::system::system_error& error) {
@@ -77,12 +107,14 @@ Network::Network(EventLoop& loop, const SwarmOptions& options, Acceptor accept_s
 }
 
 void Network::open_sockets(std::uint16_t port) {
-  open_socket(listener_, {local_address_, port});
+  open_socket(listener_, {binding_.source_address, port});
+  binding_.bind_interface(listener_.native_handle());
   listener_.set_option(ip::tcp::acceptor::reuse_address(true));
-  listener_.bind({local_address_, port});
+  listener_.bind({binding_.source_address, port});
   listener_.listen();
-  const ip::udp::endpoint udp_endpoint(local_address_, listener_.local_endpoint().port());
+  const ip::udp::endpoint udp_endpoint(binding_.source_address, listener_.local_endpoint().port());
   open_socket(udp_socket_, udp_endpoint);
+  binding_.bind_interface(udp_socket_.native_handle());
   udp_socket_.bind(udp_endpoint);
   udp_socket_.non_blocking(true);
   udp_socket_.set_option(ip::udp::socket::receive_buffer_size(udp_buffer_size));
@@ -92,7 +124,7 @@ void Network::open_sockets(std::uint16_t port) {
 
 void Network::start_accept() {
   listener_.async_accept([this](const error_code& error, ip::tcp::socket socket) {
-    if (error == boost::asio::error::operation_aborted) {
+    if (error == boost::asio::error::operation_aborted || !listener_.is_open()) {
       return;
     }
     if (error) {
@@ -111,7 +143,7 @@ void Network::start_accept() {
 void Network::start_receive() {
   udp_socket_.async_receive_from(
       boost::asio::buffer(datagram_), datagram_sender_, [this](const error_code& error, std::size_t size) {
-        if (error == boost::asio::error::operation_aborted) {
+        if (error == boost::asio::error::operation_aborted || !udp_socket_.is_open()) {
           return;
         }
         const Endpoint sender = normalize_endpoint(datagram_sender_.address(), datagram_sender_.port());
@@ -125,7 +157,7 @@ void Network::start_receive() {
 
 void Network::send_datagram(const Endpoint& receiver, std::string_view datagram) {
   if (filter_.allows(receiver)) {
-    const bool needs_mapping = local_address_.is_v6() && receiver.address().is_v4();
+    const bool needs_mapping = binding_.source_address.is_v6() && receiver.address().is_v4();
     const IpAddress address =
         needs_mapping ? ip::make_address_v6(ip::v4_mapped, receiver.address().to_v4()) : receiver.address();
     error_code error;
@@ -140,21 +172,8 @@ std::shared_ptr<ByteStream> Network::connect(const Endpoint& peer, Transport tra
   }
   ip::tcp::socket socket(loop_.get_io_context());
   open_socket(socket, peer);
-  if (!local_address_.is_unspecified()) {
-    bind_source_address(socket.native_handle(), local_address_);
-  }
+  binding_.bind_outgoing_socket(socket.native_handle());
   return connect_tcp_stream(std::move(socket), peer);
-}
-
-Task<std::vector<Endpoint>> Network::resolve(HostAndPort name, std::stop_token stop) {
-  filter_.check_host_name(name.host);
-  std::vector<Endpoint> endpoints = co_await resolve_host(loop_, std::move(name), std::move(stop));
-  const Endpoint first = endpoints.at(0);
-  std::erase_if(endpoints, [this](const Endpoint& endpoint) { return !filter_.allows(endpoint); });
-  if (endpoints.empty()) {
-    filter_.check_endpoint(first);
-  }
-  co_return endpoints;
 }
 
 }  // namespace playhead

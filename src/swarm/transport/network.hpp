@@ -8,7 +8,8 @@
 
 namespace playhead {
 
-/// The sockets of the swarm: one port for TCP and UDP, and the outgoing connections. All of them obey the filter.
+/// The sockets of the swarm: one port for TCP and UDP, and the outgoing connections. All of them obey the filter
+/// and the binding.
 class Network final : public DatagramSocket {
  public:
   /// Must set the stream's observer, or close it.
@@ -20,17 +21,29 @@ class Network final : public DatagramSocket {
   EventLoop& get_loop() const { return loop_; }
   AddressFilter& get_filter() { return filter_; }
   HttpFetcher& get_http() { return http_; }
+  Resolver& get_resolver() { return resolver_; }
+  const SocketBinding& get_binding() const { return binding_; }
+  /// It is 0 until `swarm.interface` has been up.
   std::uint16_t get_port() const { return port_; }
+  /// Returns the port under which peers reach this host.
+  std::uint16_t get_announced_port(IpVersion version) const {
+    return version == IpVersion::v4 ? mapped_port_.value_or(port_) : port_;
+  }
+  /// The port that the IPv4 gateway forwards to this host.
+  std::optional<std::uint16_t> get_mapped_port() const { return mapped_port_; }
+  void set_mapped_port(std::optional<std::uint16_t> port) { mapped_port_ = port; }
+  /// Call it periodically. Returns whether `swarm.interface` has gone down, come up or been replaced, which ends every
+  /// connection.
+  bool update_interface();
 
   /// Throws ErrorCode::forbidden if the filter refuses `peer`.
   std::shared_ptr<ByteStream> connect(const Endpoint& peer, Transport transport);
-  /// Returns the allowed endpoints of `name`. Throws the filter's refusal if there is none.
-  Task<std::vector<Endpoint>> resolve(HostAndPort name, std::stop_token stop);
 
   void send_datagram(const Endpoint& receiver, std::string_view datagram) override;
   Subscription receive_datagrams(Receiver receiver) override { return receivers_.subscribe(std::move(receiver)); }
 
  private:
+  void start_listening();
   void open_sockets(std::uint16_t port);
   void start_accept();
   void start_receive();
@@ -38,8 +51,11 @@ class Network final : public DatagramSocket {
   EventLoop& loop_;
   AddressFilter filter_;
   Acceptor accept_stream_;
-  /// Unspecified unless the swarm is confined to loopback.
-  IpAddress local_address_;
+  SocketBinding binding_;
+  /// The index of the interface to which the sockets are bound; 0 while they are closed.
+  std::optional<unsigned> interface_index_;
+  std::uint16_t configured_port_;
+  std::optional<std::uint16_t> mapped_port_;
   std::uint16_t port_ = 0;
   boost::asio::ip::tcp::acceptor listener_;
   Subscription accept_timer_;
@@ -48,6 +64,7 @@ class Network final : public DatagramSocket {
   std::string datagram_;
   CallbackList<const Endpoint&, std::string_view> receivers_;
   UtpMultiplexer utp_;
+  Resolver resolver_;
   HttpFetcher http_;
 };
 

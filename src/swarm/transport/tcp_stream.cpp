@@ -4,8 +4,6 @@
 #include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
-#include "core/error.hpp"
-
 namespace playhead {
 namespace {
 
@@ -89,12 +87,6 @@ class TcpStream final : public ByteStream, public std::enable_shared_from_this<T
 };
 
 }  // namespace
-
-void bind_source_address(int descriptor, const IpAddress& address) {
-  enable_option(descriptor, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT);
-  const Endpoint source(address, 0);
-  check_system_call(::bind(descriptor, source.data(), source.size()), "bind");
-}
 
 std::shared_ptr<ByteStream> connect_tcp_stream(Socket socket, const Endpoint& peer) {
   const auto stream = std::make_shared<TcpStream>(std::move(socket));

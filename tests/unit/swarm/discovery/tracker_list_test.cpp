@@ -35,6 +35,7 @@ class TrackerListTest : public testing::Test, TrackerList::Listener {
   TrackerList trackers{loop, "hash", std::bind_front(&TrackerListTest::announce, this)};
   AnnounceReply reply{.interval = 30min, .minimum_interval = 15min};
   std::set<std::string> failing_trackers;
+  std::set<std::string> silent_trackers;
   TransferCounters reported_counters;
   int change_count = 0;
 
@@ -43,8 +44,8 @@ class TrackerListTest : public testing::Test, TrackerList::Listener {
     const std::array events{"", "completed", "started", "stopped"};
     announces_.push_back(request.url + ":" + events.at(static_cast<std::size_t>(request.event)));
     reported_counters = request.counters;
-    co_await loop.sleep_for(100ms, std::move(stop));
-    if (failing_trackers.contains(request.url)) {
+    co_await loop.sleep_for(silent_trackers.contains(request.url) ? 30s : 100ms, std::move(stop));
+    if (failing_trackers.contains(request.url) || silent_trackers.contains(request.url)) {
       throw Error(ErrorCode::timeout, "no reply");
     }
     co_return reply;
@@ -67,6 +68,25 @@ TEST_F(TrackerListTest, AnnouncesAtTheIntervalAndNeverWithinTheMinimumInterval) 
 
   EXPECT_THAT(advance(15min - 3s), IsEmpty());
   EXPECT_THAT(advance(3s), ElementsAre("a:"));
+}
+
+TEST_F(TrackerListTest, APrivateTorrentPassesSilentTrackersQuicklyAndStaysWithTheOneThatReplies) {
+  silent_trackers = {"a", "b", "c"};
+  trackers.set_private();
+  join({{"a"}, {"b"}, {"c"}, {"d"}, {"e"}});
+
+  EXPECT_THAT(advance(4s), ElementsAre("a:started", "b:started", "c:started", "d:started"));
+  EXPECT_THAT(advance(31min), ElementsAre("d:"));
+  EXPECT_EQ(change_count, 0);
+}
+
+TEST_F(TrackerListTest, ReplacesItsAnnounceAtOnceAfterARestart) {
+  join({{"a"}});
+  advance(1s);
+
+  trackers.restart();
+
+  EXPECT_THAT(advance(10min), ElementsAre("a:stopped", "a:started"));
 }
 
 TEST_F(TrackerListTest, BacksOffToAMinuteWhileStarvedWithoutAMinimumInterval) {
