@@ -2,6 +2,7 @@
 
 #include "core/semaphore.hpp"
 #include "encoder/cost_model.hpp"
+#include "sim/bench/bare_transfer.hpp"
 #include "sim/bench/fault_injector.hpp"
 #include "sim/bench/part_barrier.hpp"
 #include "sim/history/descriptions.hpp"
@@ -41,20 +42,26 @@ std::filesystem::path find_reference_binary(const FleetOptions& options) {
                                                                    : std::filesystem::absolute(options.playhead_binary);
 }
 
+double get_output_rate(const RenditionId& rendition, const Scale& scale) {
+  return static_cast<double>(get_rendition_cost(rendition).output_bits_per_second) / 8 /
+         static_cast<double>(scale.byte_divisor);
+}
+
+double get_byte_rate(const FilmSpec& film, const RenditionId& rendition, const Scale& scale) {
+  return rendition.value == source_rendition_name
+             ? static_cast<double>(film.content.size_bytes) / film.content.duration_s
+             : get_output_rate(rendition, scale);
+}
+
 /// Counts the presaved segments and source, what the swarms can send (which also bounds a kept film's source) and what
 /// the encoders can make during the run.
 double estimate_disk_bytes(const Workload& workload, const Scale& scale) {
-  const auto get_output_rate = [&](const RenditionId& rendition) {
-    return static_cast<double>(get_rendition_cost(rendition).output_bits_per_second) / 8 /
-           static_cast<double>(scale.byte_divisor);
-  };
-  double size =
-      2 * workload.hosts.count * workload.hosts.cores * workload.duration_s * get_output_rate(RenditionId("1080p"));
+  double size = 2 * workload.hosts.count * workload.hosts.cores * workload.duration_s *
+                get_output_rate(RenditionId("1080p"), scale);
   for (const FilmSpec& film : workload.films) {
     const double source_rate = static_cast<double>(film.content.size_bytes) / film.content.duration_s;
     for (const PresavedRange& range : film.presaved) {
-      const double rate =
-          range.rendition.value == source_rendition_name ? source_rate : get_output_rate(range.rendition);
+      const double rate = get_byte_rate(film, range.rendition, scale);
       size += (range.to_s - range.from_s) * (rate + (workload.has_presaved_source ? source_rate : 0));
     }
     const double fetched_fraction = film.swarm.throughput_ratio * workload.duration_s / film.content.duration_s;
@@ -201,6 +208,9 @@ class Benchmark {
     faults_.emplace(
         FaultInjector::Targets{loop_, recorder_, fleet_, *sampler_, films_, [this] { return find_busiest_host(); }},
         workload_);
+    if (split_.is_enabled() && !options_.scale) {
+      bare_transfers_.emplace(loop_, split_);
+    }
     const TimePoint start_time = co_await wait_for_start();
     const TimePoint end_time = start_time + from_seconds(workload_.duration_s);
     const SwarmCounters before = swarms_.get_total_counters();
@@ -233,7 +243,22 @@ class Benchmark {
     for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
       tasks.push_back(start_task(loop_, faults_->inject_fault(index, start_time)));
     }
+    if (bare_transfers_) {
+      tasks.push_back(start_task(loop_, bare_transfers_->measure_transfers(recorder_, list_segment_sizes(), end_time)));
+    }
     return tasks;
+  }
+
+  /// Returns, for each local viewer, the mean size of a segment of the rendition that it opens.
+  std::vector<std::int64_t> list_segment_sizes() const {
+    std::vector<std::int64_t> sizes;
+    for (const ViewerSpec* viewer : films_.get_local_viewers()) {
+      const FilmSpec& film = workload_.films[viewer->film_index];
+      const auto segment_count = static_cast<double>(viewers_.films[viewer->film_index].timeline.get_segment_count());
+      sizes.push_back(std::llround(get_byte_rate(film, viewer->actions.front().rendition, scale_) *
+                                   film.content.duration_s / segment_count));
+    }
+    return sizes;
   }
 
   void start_viewers(TimePoint start_time) {
@@ -314,6 +339,7 @@ class Benchmark {
   std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;
+  std::optional<BareTransfers> bare_transfers_;
   double start_time_s_ = 0;
 };
 

@@ -10,18 +10,6 @@ namespace {
 using DurationsByClass = std::map<std::string, std::vector<double>>;
 
 /// Returns the count, the nearest-rank percentiles and the maximum of `durations_s`; they are 0 if there is none.
-Json compute_percentiles(std::vector<double> durations_s) {
-  std::ranges::sort(durations_s);
-  const auto get_percentile = [&](std::size_t percent) {
-    return durations_s.empty() ? 0 : durations_s[(durations_s.size() * percent + 99) / 100 - 1];
-  };
-  return {{"count", durations_s.size()},
-          {"p50_s", get_percentile(50)},
-          {"p95_s", get_percentile(95)},
-          {"p99_s", get_percentile(99)},
-          {"max_s", get_percentile(100)}};
-}
-
 Json summarize_classes(const DurationsByClass& classes) {
   Json summary = Json::object();
   for (const auto& [name, durations_s] : classes) {
@@ -74,6 +62,18 @@ std::string find_longest_part(const std::map<std::string, double>& parts_s, cons
 
 std::string describe_delay(const Wait& wait) {
   return find_longest_part(wait.stages_s, "transfer") + ": " + find_longest_part(wait.causes_s, "unknown");
+}
+
+Json compute_percentiles(std::vector<double> durations_s) {
+  std::ranges::sort(durations_s);
+  const auto get_percentile = [&](std::size_t percent) {
+    return durations_s.empty() ? 0 : durations_s[(durations_s.size() * percent + 99) / 100 - 1];
+  };
+  return {{"count", durations_s.size()},
+          {"p50_s", get_percentile(50)},
+          {"p95_s", get_percentile(95)},
+          {"p99_s", get_percentile(99)},
+          {"max_s", get_percentile(100)}};
 }
 
 Json summarize_waits(const std::vector<Wait>& waits) {

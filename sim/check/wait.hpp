@@ -50,6 +50,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Wait, viewer_id, kind, film, fil
 /// Returns the longest stage of `wait` and its longest cause, as in "plan: starved".
 std::string describe_delay(const Wait& wait);
 
+/// Returns the count, the nearest-rank percentiles and the maximum.
+Json compute_percentiles(std::vector<double> durations_s);
+
 /// Returns the members "waits", "wait_stages", "slow_wait_counts" and "unserved_count" of a summary.
 Json summarize_waits(const std::vector<Wait>& waits);
 

@@ -36,12 +36,15 @@ class WaitFigures : public Observer {
       observe_segment(event);
     } else if (event.name == "wait") {
       observe_wait(event, context);
+    } else if (event.name == "bare_transfer" && event.time >= context.run.warmup_s) {
+      bare_transfers_s_.push_back(event.get<double>("duration_s"));
     } else if (event.is_refusal("over_capacity")) {
       refusal_times_[event.get("viewer_id")].push_back(event.time);
     }
   }
 
-  void finish(CheckContext& context, Json& /*summary*/) override {
+  void finish(CheckContext& context, Json& summary) override {
+    summary["bare_transfer"] = compute_percentiles(bare_transfers_s_);
     std::ranges::sort(context.waits, std::greater(), &Wait::wait_s);
   }
 
@@ -129,6 +132,7 @@ class WaitFigures : public Observer {
   std::map<ViewingGeneration, double> planning_times_;
   std::map<std::string, std::vector<double>> refusal_times_;
   std::map<SegmentKey, StageEndTimes> segments_;
+  std::vector<double> bare_transfers_s_;
 };
 
 }  // namespace

@@ -148,7 +148,8 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
   // The second delay makes every host hedge.
   const std::vector<std::pair<Duration, bool>> cases{{1ms, false}, {40ms, false}, {1ms, true}, {40ms, true}};
   for (const auto& [delay, has_duplicates] : cases) {
-    network.set_conditions({.minimum_delay = delay / 2, .maximum_delay = delay});
+    // Every message takes the same time, so the bound does not depend on the seed.
+    network.set_conditions({.minimum_delay = 3 * delay / 4, .maximum_delay = 3 * delay / 4});
     ++key.index;
     const std::map<int, int> previous_counts = payload_counts;
     publish_segment(0, key);
@@ -158,7 +159,7 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
       fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
       fetch_on_all_hosts({});
     }
-    time.advance((has_duplicates ? 18 : 10) * delay);
+    time.advance((has_duplicates ? 16 : 10) * delay);
     for (const auto& [number, count] : payload_counts) {
       EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
       EXPECT_LE(count - previous_counts.at(number), 16) << number;
