@@ -338,6 +338,7 @@ paths:
                 max_s: {type: number}
                 rendition: {type: string, description: A video rendition. The default is the highest of the ladder.}
                 plain: {type: boolean, default: false, description: Opens a plain link that needs no statements.}
+                include_timeline: {type: boolean, default: false}
       responses:
         "200":
           description: The viewing, in state `waiting` with sequence 0.
@@ -353,6 +354,17 @@ paths:
                   generation: {type: integer}
                   base_urls: {type: array, minItems: 1, items: {type: string}, description: The preferred host first.}
                   position_s: {type: number, description: Where the viewing starts.}
+                  timeline:
+                    type: object
+                    description: With `include_timeline`. It says the same as a media playlist.
+                    required: [frame_duration_s, intervals, has_seek_points]
+                    properties:
+                      frame_duration_s: {type: number}
+                      intervals:
+                        type: array
+                        description: The frame count of each segment, grouped by keyframe interval.
+                        items: {type: array, items: {type: integer}}
+                      has_seek_points: {type: boolean, description: Whether each interval begins at a seek point.}
                   playlist_url: {type: string, description: The plain link.}
                   m3u_url: {type: string, description: An .m3u file with the plain link.}
         default: *error

@@ -1,5 +1,6 @@
 set(output_directory ${PROJECT_BINARY_DIR}/share/playhead/web)
 set(installed_packages ${CMAKE_CURRENT_SOURCE_DIR}/node_modules/.package-lock.json)
+set(jassub node_modules/jassub/dist)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/* static/*)
 
 add_custom_command(
@@ -12,8 +13,11 @@ add_custom_command(
 add_custom_command(
   OUTPUT ${output_directory}/index.html
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${output_directory}
-  COMMAND node_modules/.bin/esbuild player=src/pages/player/main.tsx operator=src/pages/operator/main.tsx --bundle
+  COMMAND node_modules/.bin/esbuild player=src/pages/player/main.tsx operator=src/pages/operator/main.tsx
+          ass_renderer=src/pages/player/ass_renderer.ts ass_worker=${jassub}/worker/worker.js --bundle
           --minify --format=esm --target=es2022 --log-level=warning --outdir=${output_directory}/assets
+  COMMAND ${CMAKE_COMMAND} -E copy ${jassub}/wasm/jassub-worker.wasm ${jassub}/wasm/jassub-worker-modern.wasm
+          ${jassub}/default.woff2 ${output_directory}/assets
   COMMAND ${CMAKE_COMMAND} -E copy_directory static ${output_directory}
   DEPENDS ${installed_packages} ${sources} tsconfig.json
   WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}

@@ -93,7 +93,7 @@ struct Edge::Parts {
   PlainLinkAdapter plain_links{host.loop, host.segments, viewings, delivery};
   SeekPointFinder seek_points{host.indexes, host.owners};
   ViewingApi viewing_api{rpc,      host.membership, host.catalogue, host.secrets, host.options, host.generate_bytes,
-                         viewings, generations,     seek_points};
+                         viewings, generations,     host.indexes,   seek_points};
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
   LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
                              host.indexes, host.secrets,    viewing_api};

@@ -52,6 +52,20 @@ Statement parse_opening_statement(const RequestBody& body, const FilmInfo& info)
                                                   : info.renditions.front().id};
 }
 
+/// About 3 bytes a segment, a tenth of a media playlist, so that the reply fits TCP's initial window for most films.
+Json describe_timeline(const Timeline& timeline) {
+  Json intervals = Json::array();
+  for (SegmentIndex index(0); index < timeline.get_end(); ++index) {
+    if (intervals.empty() || timeline.is_seek_point(index)) {
+      intervals.push_back(Json::array());
+    }
+    intervals.back().push_back(timeline.get_first_frame(index + 1) - timeline.get_first_frame(index));
+  }
+  return {{"frame_duration_s", timeline.get_frame_time_s(1)},
+          {"intervals", std::move(intervals)},
+          {"has_seek_points", !timeline.get_seek_points().empty()}};
+}
+
 void log_statement(const ViewingId& id, const Statement& statement) {
   log_debug("statement_accepted", {{"film", id.claims.film},
                                    {"viewer", id.key},
@@ -63,7 +77,7 @@ void log_statement(const ViewingId& id, const Statement& statement) {
 
 ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Secrets& secrets,
                        const EdgeOptions& options, ByteGenerator generate_bytes, ViewingTable& viewings,
-                       GenerationRegister& generations, SeekPointFinder& seek_points)
+                       GenerationRegister& generations, FilmIndexes& indexes, SeekPointFinder& seek_points)
     : loop_(rpc.get_loop()),
       rpc_(rpc),
       membership_(membership),
@@ -73,6 +87,7 @@ ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, c
       generate_bytes_(std::move(generate_bytes)),
       viewings_(viewings),
       generations_(generations),
+      indexes_(indexes),
       seek_points_(seek_points),
       assigner_(rpc, membership, viewings, options.target_viewing_count, compute_checksum(generate_bytes_(8))) {}
 
@@ -115,6 +130,12 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
         (co_await seek_points_.find_start(film, query, deadline + 1s, request.disconnected)).position_s;
   }
 
+  Json reply = Json::object();
+  if (body.contains("include_timeline") && body.get_boolean("include_timeline")) {
+    const auto complete = co_await indexes_.load_timeline(film, deadline + 1s, request.disconnected);
+    reply["timeline"] = describe_timeline(complete->info.timeline);
+  }
+
   HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
   if (is_plain) {
     assignment.hosts.resize(1);
@@ -137,11 +158,11 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
       {{"viewer", id.key}, {"member", id.claims.member_name}, {"film", film_id}, {"is_link", id.claims.is_link()}});
   log_statement(id, statement);
   const std::vector<std::string> base_urls = list_base_urls(id);
-  Json reply = {{"viewing_id", id.text},
+  reply.update({{"viewing_id", id.text},
                 {"viewer_key", id.key},
                 {"generation", statement.generation},
                 {"base_urls", base_urls},
-                {"position_s", statement.position_s}};
+                {"position_s", statement.position_s}});
   if (is_plain) {
     const auto start_ms = static_cast<std::int64_t>(std::ceil(statement.position_s * 1000));
     reply.update({{"playlist_url", make_link_url(id, "master.m3u8", start_ms)},

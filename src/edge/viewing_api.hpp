@@ -21,7 +21,7 @@ class ViewingApi {
 
   ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Secrets& secrets, const EdgeOptions& options,
              ByteGenerator generate_bytes, ViewingTable& viewings, GenerationRegister& generations,
-             SeekPointFinder& seek_points);
+             FilmIndexes& indexes, SeekPointFinder& seek_points);
 
   ViewingId authenticate_viewing(const ApiRequest& request) const;
   /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
@@ -53,6 +53,7 @@ class ViewingApi {
   ByteGenerator generate_bytes_;
   ViewingTable& viewings_;
   GenerationRegister& generations_;
+  FilmIndexes& indexes_;
   SeekPointFinder& seek_points_;
   HostAssigner assigner_;
 };

@@ -11,11 +11,15 @@ const std::map<std::string, std::string> content_types = {{".html", "text/html; 
                                                           {".css", "text/css; charset=utf-8"},
                                                           {".map", "application/json"},
                                                           {".svg", "image/svg+xml"},
-                                                          {".png", "image/png"}};
+                                                          {".png", "image/png"},
+                                                          {".wasm", "application/wasm"},
+                                                          {".woff2", "font/woff2"}};
 
-/// The player reaches other hosts, and hls.js uses blob and data URLs for its media source, worker and text tracks.
+/// The player reaches other hosts, has a blob URL for its media source and data URLs for bitmap subtitles, and runs
+/// libass as WebAssembly.
 constexpr const char* content_security_policy =
-    "default-src 'self'; connect-src *; media-src * blob: data:; worker-src 'self' blob:; img-src 'self' blob: data:";
+    "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src *; media-src * blob: data:; "
+    "img-src 'self' blob: data:";
 
 bool is_safe_name(const std::string& name) {
   return !name.empty() && !name.starts_with('.') && std::ranges::all_of(name, [](unsigned char character) {

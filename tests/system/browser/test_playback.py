@@ -56,7 +56,8 @@ def test_silent_ntsc_film_plays_through_a_damaged_range(environment, host):
     intact_size = len(content) // 4
     path.write_bytes(content[:intact_size] + bytes(len(content) - 2 * intact_size) + content[-intact_size:])
     film_id = host.add_film(environment.start_swarm(path).torrent_path)
-    assert run_scenario("playback.playToEnd", host, film_id)[-1] == [0, 15]
+    times_s = run_scenario("playback.playToEnd", host, film_id)
+    assert {round(time_s) for time_s in times_s} == set(range(16))
 
 
 def test_segments_that_cannot_be_made_are_skipped(host, film_id):

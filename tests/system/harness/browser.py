@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -30,7 +31,9 @@ def format_release_video(duration_s: int) -> str:
     return f"-c:v libx264 -preset ultrafast -crf 28 -bf 3 -g 9999 -force_key_frames {times}"
 
 
-def make_numbered_film(path: Path, duration_s: int, size: str, video_options: str = UNIFORM_VIDEO) -> Path:
+def make_numbered_film(
+    path: Path, duration_s: int, size: str, video_options: str = UNIFORM_VIDEO, pixel_format: str = "yuv420p"
+) -> Path:
     """Write a 24 fps film that shows each frame's number in binary along its top edge.
 
     It has audio tracks of 440 Hz (English) and 1000 Hz (French), continuous subtitles and two chapters.
@@ -56,7 +59,7 @@ def make_numbered_film(path: Path, duration_s: int, size: str, video_options: st
     arguments = (
         f"-f lavfi -i testsrc2=size={size}:rate=24,drawbox=h=16:c=black:t=fill,{blocks}"
         " -f lavfi -i sine=440:r=48000 -f lavfi -i sine=1000:r=48000 -map 2 -map 3 -map 4 -map 0"
-        f" -t {duration_s} {video_options} -pix_fmt yuv420p -c:a aac -aac_coder fast"
+        f" -t {duration_s} {video_options} -pix_fmt {pixel_format} -c:a aac -aac_coder fast"
         " -c:s srt -metadata:s:a:0 language=eng -metadata:s:a:1 language=fra -metadata:s:s:0 language=eng"
     )
     run_command("ffmpeg", "-v", "error", "-i", subtitles_path, "-i", chapters_path, *arguments.split(), path)
@@ -68,7 +71,13 @@ def get_host_pids(cluster: Cluster) -> dict[str, int]:
 
 
 def run_scenario(
-    name: str, host: Host, film_id: str | None, browser: str = "chromium", device: str = "desktop", **parameters: Any
+    name: str,
+    host: Host,
+    film_id: str | None,
+    browser: str = "chromium",
+    device: str = "desktop",
+    timeout_s: float = 600,
+    **parameters: Any,
 ) -> Any:
     """Return the result of the scenario name, "module.function", which must pass.
 
@@ -83,4 +92,5 @@ def run_scenario(
         "output_directory": str(host.log_path.parent),
     }
     film = host.wait_until_indexed(film_id) if film_id else {}
-    return json.loads(run_command("node", SCENARIO_RUNNER, name, json.dumps(film | common_parameters | parameters)))
+    command = ["node", str(SCENARIO_RUNNER), name, json.dumps(film | common_parameters | parameters)]
+    return json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL, timeout=timeout_s))

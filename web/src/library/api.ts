@@ -18,9 +18,14 @@ export interface Track {
   /** Distinct among the film's tracks of its kind. */
   label: string;
   language: string;
+  /** The language as a BCP 47 tag, if it is known. */
+  language_tag?: string;
   is_default: boolean;
   is_forced: boolean;
   is_bitmap: boolean;
+  is_hearing_impaired?: boolean;
+  /** The segments carry ASS events beside their plain cues. */
+  is_styled?: boolean;
 }
 
 export interface Chapter {
@@ -57,6 +62,14 @@ export interface UnplayableFilm {
 
 export type Film = ReadyFilm | UnplayableFilm;
 
+export interface TimelineDescription {
+  frame_duration_s: number;
+  /** The frame count of each segment, grouped by keyframe interval. */
+  intervals: number[][];
+  /** Whether each interval begins at a seek point. */
+  has_seek_points: boolean;
+}
+
 /** The reply to `GET {base_url}/status`, which is about the video segment at the playhead. */
 export interface WaitStatus {
   /** "ready", "downloading", "encoding", "queued" or an error code. */
@@ -86,6 +99,8 @@ export interface ErrorBody {
 
 /** The `reason` of `viewing_closed` after which the film's timeline, renditions and tracks may differ. */
 export const PROFILE_CHANGED = "profile_changed";
+/** The values of `reason` with which an operator has ended a viewing. */
+export const REVOCATION_REASONS = ["member_revoked", "link_revoked"];
 
 /** An error reply of the proxy, or one of the library's: `network_error`, `playback_failed`, `unsupported_browser`. */
 export class PlayheadError extends Error {
@@ -146,6 +161,18 @@ export async function callApi<Reply>(url: string, request: ApiRequest): Promise<
   } catch (error) {
     throw PlayheadError.from(error);
   }
+}
+
+export type Bytes = Uint8Array<ArrayBuffer>;
+
+export function concatenateBytes(chunks: Bytes[]): Bytes {
+  const bytes = new Uint8Array(chunks.reduce((sum, { length }) => sum + length, 0));
+  let offset = 0;
+  for (const chunk of chunks) {
+    bytes.set(chunk, offset);
+    offset += chunk.length;
+  }
+  return bytes;
 }
 
 export function sleepFor(durationMs: number): Promise<void> {

@@ -23,6 +23,7 @@ function createImage(video: HTMLVideoElement, { canvas, rectangle, image }: Bitm
   const left = (offsetWidth - canvas[0] * scale) / 2 + x;
   const top = Math.max(Math.min((offsetHeight - canvas[1] * scale) / 2 + y, offsetHeight - height), 0);
   const element = Object.assign(new Image(), { src: image, alt: "", className: "playhead-subtitle" });
+  element.dataset.edge = top + height / 2 > offsetHeight / 2 ? "bottom" : "top";
   Object.assign(element.style, {
     position: "absolute",
     left: `${video.offsetLeft + left}px`,

@@ -1,7 +1,22 @@
-import type { PlayheadError, ReadyFilm } from "./api.js";
+import type { Bytes, PlayheadError, ReadyFilm, SeekRange } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 import type { QualitySelector } from "./quality.js";
 import type { VideoPlayhead } from "./video_playhead.js";
+import type { AssEvent, AssScript } from "./webvtt.js";
+
+/** Draws ASS subtitles over a video element. */
+export interface AssRenderer {
+  /** Each event is passed once. If it rejects, the track continues as plain text. */
+  addEvents(events: AssEvent[]): Promise<void>;
+  addFonts(fonts: Bytes[]): Promise<void>;
+}
+
+/** The renderer must remove itself when `signal` aborts. */
+export type AssRendererFactory = (
+  video: HTMLVideoElement,
+  script: AssScript,
+  signal: AbortSignal,
+) => Promise<AssRenderer>;
 
 export interface TrackSelection {
   audioTrack?: string;
@@ -25,7 +40,10 @@ export interface EngineContext {
   selector: QualitySelector;
   /** Aborts when the engine must close its viewing and release the video element. */
   signal: AbortSignal;
+  createAssRenderer?: AssRendererFactory;
   onChange: () => void;
+  /** Called when the video element's text tracks have been changed from outside. */
+  onSubtitlesChosen: (id: string | undefined) => void;
   onFailure: (error: PlayheadError) => void;
 }
 
@@ -34,8 +52,8 @@ export interface Engine {
   getStatus(): EngineStatus;
   /** Returns undefined while no viewing is open. */
   getBaseUrl(): string | undefined;
-  /** Returns the start of the segment that contains `positionS`, or `positionS` if the timeline is not known. */
-  findSegmentStartS(positionS: number): number;
+  /** Returns where an approximate seek to `positionS` starts, or undefined if only the proxy knows. */
+  findStartS(positionS: number, range: SeekRange): number | undefined;
   seek(positionS: number): void;
   selectTracks(selection: TrackSelection): void;
   /** Called after each event of the video element, after a change of the selector's quality, and twice a second. */

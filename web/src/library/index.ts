@@ -10,7 +10,8 @@ export type {
   VideoRendition,
   WaitStatus,
 } from "./api.js";
-export type { TrackSelection } from "./engine.js";
+export type { AssRenderer, AssRendererFactory, TrackSelection } from "./engine.js";
 export { fetchFilm, type TokenSource } from "./fleet_client.js";
 export { Player, type PlayerOptions, type PlayerStatus } from "./player.js";
 export type { PlaybackState } from "./viewing.js";
+export type { AssEvent, AssScript } from "./webvtt.js";

@@ -1,13 +1,17 @@
-import { PlayheadError } from "./api.js";
+import { PlayheadError, SOURCE_RENDITION, type SeekRange } from "./api.js";
 import { showBitmapSubtitles } from "./bitmap_subtitles.js";
 import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
-import { MediaPipeline } from "./media_pipeline.js";
-import { EMPTY_BUFFER_S } from "./video_playhead.js";
+import { attachMediaSource, MediaPipeline } from "./media_pipeline.js";
+import { ProgressMonitor } from "./progress_monitor.js";
+import { SubtitleTracks } from "./subtitle_tracks.js";
+import { Timeline } from "./timeline.js";
 import { Viewing, type Playhead } from "./viewing.js";
-import { fetchWaitStatus } from "./viewing_api.js";
+import { fetchWaitStatus, type OpenReply } from "./viewing_api.js";
 
 /** A switch whose first segment has not arrived is abandoned when the buffer has shrunk to this. */
 const ABANDON_SWITCH_BUFFER_S = 3;
+/** The first segment of a switch needs at least this long to arrive. */
+const MIN_SWITCH_DELAY_S = 0.3;
 const STALL_CHECK_INTERVAL_MS = 1000;
 const ENCODER_WAIT_REASONS = ["encoding", "queued"];
 
@@ -15,11 +19,15 @@ const ENCODER_WAIT_REASONS = ["encoding", "queued"];
 export class MediaSourceEngine implements Engine {
   readonly #context: EngineContext;
   readonly #viewing: Viewing;
-  readonly #pipeline: MediaPipeline;
+  readonly #mediaSource: Promise<MediaSource>;
+  readonly #subtitles: SubtitleTracks;
+  /** Set once the viewing and the media source are open. */
+  #media?: { timeline: Timeline; pipeline: MediaPipeline; monitor: ProgressMonitor };
+  /** The rendition of the current generation. */
   #rendition: string;
-  /** Set from a switch until its first segment has arrived. */
-  #pendingSwitch?: { previousRendition: string; secondsToStall: number };
+  #audioTrack?: string;
   #takeoverS = 0;
+  #secondsToStallAtSwitch = 0;
   #stated: Pick<Playhead, "state" | "rate"> = { state: "waiting", rate: 1 };
   #hasPlayedSinceSeek = false;
   #stallCheckedAtMs = -Infinity;
@@ -28,19 +36,22 @@ export class MediaSourceEngine implements Engine {
   constructor(context: EngineContext) {
     const { video, film, fleet, playhead, selector, signal, onFailure } = context;
     this.#context = context;
-    this.#rendition = selector.selectRendition(undefined, 0, performance.now());
+    this.#rendition = selector.selectStartRendition(0, performance.now());
     this.#viewing = new Viewing({
       fleet,
       filmId: film.film_id,
       getPlayhead: () => this.#getPlayhead(),
       getStartRange: () => playhead.startRange,
-      onOpened: (positionS) => playhead.resolveStartRange(positionS),
+      onOpened: (reply) => void this.#handleOpening(reply),
       onTransfer: (transfer) => selector.recordTransfer(transfer),
       onRefusal: (error) => this.#handleRefusal(error),
       onFailure,
     });
-    // This listener precedes those of hls.js, so its request after a seek carries the new generation.
-    video.addEventListener("seeking", () => this.#handleSeeking(), { signal });
+    void this.#viewing.statePlayhead();
+    this.#mediaSource = attachMediaSource(video, signal);
+    this.#subtitles = new SubtitleTracks(context, this.#viewing);
+    video.addEventListener("loadedmetadata", () => playhead.seekToStart(), { signal });
+    video.addEventListener("seeking", () => playhead.isOwnSeek() || this.#handleSeek(), { signal });
     const reportMediaError = (): void =>
       onFailure(PlayheadError.createFatal("playback_failed", `the browser failed: ${video.error?.message ?? ""}`));
     video.addEventListener("error", reportMediaError, { signal });
@@ -49,57 +60,68 @@ export class MediaSourceEngine implements Engine {
     document.addEventListener("visibilitychange", () => document.hidden || void this.#viewing.statePlayhead(), {
       signal,
     });
-    this.#pipeline = new MediaPipeline(video, playhead, this.#viewing, this.#rendition, {
-      onSegmentLoaded: (rendition) => this.#handleSegment(rendition),
-      onFailure,
-    });
     signal.addEventListener("abort", () => {
-      this.#pipeline.destroy();
+      this.#media?.pipeline.stop();
+      this.#media?.monitor.stop();
       this.#viewing.close();
     });
   }
 
   getStatus(): EngineStatus {
-    const displayedRendition = this.#pipeline.getDisplayedRendition() ?? this.#rendition;
-    return { rendition: this.#rendition, displayedRendition, refusal: this.#refusal };
+    const displayed = this.#media?.pipeline.video.run.getRenditionAt(this.#context.playhead.getPositionS());
+    return { rendition: this.#rendition, displayedRendition: displayed ?? this.#rendition, refusal: this.#refusal };
   }
 
   getBaseUrl(): string | undefined {
     return this.#viewing.getBaseUrl();
   }
 
-  findSegmentStartS(positionS: number): number {
-    return this.#pipeline.findSegmentStartS(positionS);
+  findStartS(positionS: number, range: SeekRange): number | undefined {
+    const timeline = this.#media?.timeline;
+    const candidatesS = timeline?.listSeekPointsS(range) ?? [];
+    if (!timeline || candidatesS.length > 1) {
+      return undefined;
+    }
+    // Without a seek point in the range, the segment's start costs the same wait and leaves more to play.
+    const segmentStartS = Math.min(timeline.getStartS(timeline.findIndex(positionS)), positionS);
+    return candidatesS.at(0) ?? Math.max(segmentStartS, range.minS);
   }
 
   seek(positionS: number): void {
-    if (!this.#context.playhead.seek(positionS)) {
-      this.#stateSeek();
-      this.#pipeline.restartAt(positionS);
-    }
+    this.#context.playhead.seek(positionS);
+    this.#handleSeek();
   }
 
-  selectTracks(selection: TrackSelection): void {
-    this.#pipeline.selectTracks(selection);
+  selectTracks({ audioTrack, subtitleTrack }: TrackSelection): void {
+    if (audioTrack !== undefined && audioTrack !== this.#audioTrack) {
+      this.#audioTrack = audioTrack;
+      this.#media?.pipeline.audio?.restart(audioTrack);
+    }
+    this.#subtitles.select(subtitleTrack);
   }
 
   update(): void {
     const { video, playhead } = this.#context;
-    if (video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA && playhead.startPositionS === 0) {
-      playhead.startPositionS = undefined;
+    if (!playhead.isOwnSeek() && video.seeking) {
+      // The video element has yet to dispatch `seeking`.
+      return;
     }
-    this.#updateRendition();
+    if (this.#media) {
+      this.#media.pipeline.update();
+      this.#updateRendition(this.#media.pipeline, this.#media.timeline);
+      this.#subtitles.update(this.#media.timeline);
+    }
     const current = this.#getPlayhead();
     if (current.state !== this.#stated.state || current.rate !== this.#stated.rate) {
       this.#stated = current;
       void this.#viewing.statePlayhead();
     }
     if (current.state === "waiting") {
-      this.#skipDamagedSegment();
       void this.#checkStallCause();
     } else if (!video.seeking) {
       this.#hasPlayedSinceSeek = true;
     }
+    this.#media?.monitor.update();
   }
 
   #getPlayhead(): Playhead {
@@ -115,71 +137,117 @@ export class MediaSourceEngine implements Engine {
     };
   }
 
-  #handleSeeking(): void {
-    const { video, playhead } = this.#context;
-    const isInitialSeek = Math.abs(video.currentTime - (playhead.startPositionS ?? Infinity)) < EMPTY_BUFFER_S;
-    playhead.startPositionS = undefined;
-    if (!isInitialSeek) {
-      this.#stateSeek();
+  async #handleOpening(reply: OpenReply): Promise<void> {
+    const { video, film, playhead, selector, signal, onChange, onFailure } = this.#context;
+    playhead.resolveStartRange(reply.position_s);
+    const mediaSource = await this.#mediaSource;
+    if (this.#media || signal.aborted) {
+      return;
+    }
+    try {
+      if (!reply.timeline) {
+        throw new Error("the host sent no timeline, so it is older than this library");
+      }
+      const timeline = new Timeline(reply.timeline);
+      const pipeline = new MediaPipeline({
+        mediaSource,
+        film,
+        timeline,
+        playhead,
+        viewing: this.#viewing,
+        rendition: this.#selectStartRendition(timeline),
+        audioTrack: this.#audioTrack,
+        estimateBitsPerSecond: () => selector.estimateBitsPerSecond(this.#rendition),
+        onProgress: () => {
+          this.#refusal = undefined;
+          queueMicrotask(onChange);
+        },
+        onSourceRefused: () => {
+          selector.excludeRendition(SOURCE_RENDITION, performance.now());
+          onChange();
+        },
+        onFailure,
+      });
+      this.#media = { timeline, pipeline, monitor: new ProgressMonitor(video, playhead, pipeline, onFailure) };
+      onChange();
+    } catch (error) {
+      onFailure(PlayheadError.createFatal("playback_failed", String(error)));
     }
   }
 
-  #stateSeek(): void {
+  #selectStartRendition(timeline: Timeline): string {
+    const positionS = this.#context.playhead.getPositionS();
+    const keyframeS = timeline.getStartS(timeline.findPreviousStart(SOURCE_RENDITION, timeline.findIndex(positionS)));
+    return this.#context.selector.selectStartRendition(positionS - keyframeS, performance.now());
+  }
+
+  #handleSeek(): void {
+    const { playhead, onChange } = this.#context;
+    playhead.adoptSeek();
+    if (this.#media) {
+      const { video, audio } = this.#media.pipeline;
+      const positionS = playhead.getPositionS();
+      if (!video.reaches(positionS)) {
+        video.restart(this.#selectStartRendition(this.#media.timeline));
+      } else if (video.takeover) {
+        video.switchRendition(undefined);
+      }
+      if (audio && !audio.reaches(positionS)) {
+        audio.restart(audio.rendition);
+      }
+      this.#rendition = video.rendition;
+    }
     this.#takeoverS = 0;
-    this.#refusal = this.#pendingSwitch = undefined;
-    this.#hasPlayedSinceSeek = false;
-    this.#viewing.advanceGeneration();
-    this.#context.onChange();
-  }
-
-  #handleSegment(rendition: string): void {
     this.#refusal = undefined;
-    if (rendition === this.#rendition) {
-      this.#pendingSwitch = undefined;
-    }
+    this.#hasPlayedSinceSeek = false;
+    this.#viewing.advanceGeneration("seek");
+    onChange();
   }
 
   #handleRefusal(error: PlayheadError): void {
     this.#refusal = error;
     const offeredIds = error.body.available_renditions;
     if (offeredIds) {
-      const previousIds = this.#pendingSwitch ? [this.#pendingSwitch.previousRendition] : [];
+      const loader = this.#media?.pipeline.video;
+      const previousIds = loader?.takeover ? [loader.run.rendition] : [];
       this.#context.selector.restrictRenditions([...offeredIds, ...previousIds], performance.now());
     }
     this.#context.onChange();
   }
 
-  #updateRendition(): void {
+  #updateRendition({ video: loader }: MediaPipeline, timeline: Timeline): void {
     const { playhead, selector } = this.#context;
-    const isPlaying = playhead.getState() === "playing";
-    const secondsToStall = selector.quality === "auto" || isPlaying ? playhead.getSecondsToStall() : Infinity;
-    if (isPlaying) {
-      this.#abandonLateSwitch(secondsToStall);
+    const [state, position, nowMs] = [playhead.getState(), playhead.getPosition(), performance.now()];
+    const secondsToStall = selector.quality === "auto" || state === "playing" ? playhead.getSecondsToStall() : Infinity;
+    const isLate = secondsToStall < ABANDON_SWITCH_BUFFER_S && this.#secondsToStallAtSwitch > ABANDON_SWITCH_BUFFER_S;
+    if (state === "playing" && loader.takeover && isLate) {
+      selector.abandonSwitch(loader.run.rendition, loader.rendition, nowMs);
     }
-    const rendition = selector.selectRendition(this.#rendition, secondsToStall, performance.now());
+    const rendition = selector.selectRendition(loader.rendition, secondsToStall, nowMs);
+    const soon = { ...position, positionS: position.positionS + MIN_SWITCH_DELAY_S * position.rate };
     // An automatic switch keeps the buffer, so no position is encoded or transferred twice.
-    const replacesBuffer = rendition === selector.quality;
-    if (rendition === this.#rendition && !(replacesBuffer && this.#pipeline.hasReplaceableVideo())) {
-      return;
+    const isManual = rendition === selector.quality;
+    const index = isManual ? loader.run.findReplacement(rendition, soon) : loader.run.findLastTakeover(rendition, soon);
+    const isChange = rendition !== loader.rendition;
+    if (isChange && state === "waiting" && !loader.run.hasPassed(position.positionS)) {
+      loader.restart(rendition);
+      playhead.seek(position.positionS);
+    } else if (isChange && rendition === loader.run.rendition) {
+      loader.switchRendition(undefined);
+    } else if (index !== undefined && (isChange || (isManual && !loader.takeover))) {
+      this.#secondsToStallAtSwitch = secondsToStall;
+      loader.switchRendition({ rendition, index });
+      this.#stateSwitch(rendition, timeline.getStartS(index));
     }
-    const takeoverS = this.#pipeline.findTakeoverS(rendition, replacesBuffer);
-    if (takeoverS === undefined) {
-      return;
+    if (loader.rendition !== this.#rendition) {
+      this.#stateSwitch(loader.rendition, timeline.getStartS(loader.run.endIndex));
     }
-    const previousRendition = this.getStatus().displayedRendition;
-    this.#pendingSwitch = previousRendition === rendition ? undefined : { previousRendition, secondsToStall };
-    this.#rendition = rendition;
-    this.#takeoverS = playhead.clampPosition(takeoverS);
-    this.#viewing.advanceGeneration();
-    void this.#pipeline.switchRendition(rendition, takeoverS);
   }
 
-  /** Returns to the previous rendition before the buffer runs out. */
-  #abandonLateSwitch(secondsToStall: number): void {
-    const pending = this.#pendingSwitch;
-    if (pending && secondsToStall < ABANDON_SWITCH_BUFFER_S && pending.secondsToStall > ABANDON_SWITCH_BUFFER_S) {
-      this.#context.selector.abandonSwitch(pending.previousRendition, this.#rendition, performance.now());
-    }
+  #stateSwitch(rendition: string, takeoverS: number): void {
+    this.#rendition = rendition;
+    this.#takeoverS = this.#context.playhead.clampPosition(takeoverS);
+    this.#viewing.advanceGeneration("switch");
   }
 
   /** Another rendition helps only if playback stalls on the encoder; all renditions need the same source bytes. */
@@ -193,13 +261,6 @@ export class MediaSourceEngine implements Engine {
       } else if (ENCODER_WAIT_REASONS.includes(status?.reason ?? "")) {
         this.#context.selector.recordEncoderStall(rendition, nowMs);
       }
-    }
-  }
-
-  #skipDamagedSegment(): void {
-    const endS = this.#pipeline.takeDamageEndS();
-    if (endS !== undefined) {
-      this.seek(endS);
     }
   }
 }

@@ -5,6 +5,7 @@ import { closeViewing, isHostAnswering, openViewing, type OpenReply, type OpenRe
 /** The browser does not tell a failed host from media that it cannot play, so this many links are tried in a row. */
 const MAX_FAILURE_COUNT = 3;
 const HOST_CHECK_INTERVAL_MS = 500;
+/** The link names its start position too, but a seek may have followed, and not every browser reads it. */
 const START_TOLERANCE_S = 0.5;
 
 /** TypeScript's DOM library lacks this member, which only Safari enables. */
@@ -30,7 +31,7 @@ export class NativeEngine implements Engine {
     this.#rendition = selector.selectRendition(undefined, 0, performance.now());
     const addListener = (target: EventTarget | undefined, name: string, listener: () => void): void =>
       target?.addEventListener(name, listener, { signal });
-    addListener(video, "loadedmetadata", () => this.#seekToStart());
+    addListener(video, "loadedmetadata", () => playhead.seekToStart(START_TOLERANCE_S));
     addListener(video, "playing", () => (this.#failureCount = 0));
     addListener(video, "error", () => void this.#recoverFromError());
     addListener(video.textTracks, "addtrack", () => this.selectTracks(this.#selection));
@@ -55,8 +56,8 @@ export class NativeEngine implements Engine {
     return this.#link?.base_urls[0];
   }
 
-  findSegmentStartS(positionS: number): number {
-    return positionS;
+  findStartS(): undefined {
+    return undefined;
   }
 
   seek(positionS: number): void {
@@ -148,16 +149,6 @@ export class NativeEngine implements Engine {
     if (this.#link) {
       closeViewing(this.#link.base_urls[0]);
       this.#link = undefined;
-    }
-  }
-
-  /** The link names its start position too, but a seek may have followed, and not every browser reads it. */
-  #seekToStart(): void {
-    const { video, playhead } = this.#context;
-    const positionS = playhead.getPositionS();
-    playhead.startPositionS = undefined;
-    if (Math.abs(video.currentTime - positionS) > START_TOLERANCE_S) {
-      video.currentTime = positionS;
     }
   }
 

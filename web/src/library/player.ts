@@ -1,5 +1,3 @@
-import Hls from "hls.js";
-
 import {
   PlayheadError,
   PROFILE_CHANGED,
@@ -13,12 +11,13 @@ import {
   type VideoRendition,
   type WaitStatus,
 } from "./api.js";
-import type { Engine, EngineStatus, TrackSelection } from "./engine.js";
+import type { AssRendererFactory, Engine, EngineStatus, TrackSelection } from "./engine.js";
 import { FleetClient, getFilmPath, type TokenSource } from "./fleet_client.js";
+import { formatVideoType, getMediaSourceClass } from "./media_pipeline.js";
 import { MediaSourceEngine } from "./media_source_engine.js";
 import { NativeEngine } from "./native_engine.js";
 import { QualitySelector } from "./quality.js";
-import { selectInitialTracks } from "./tracks.js";
+import { selectDefaultSubtitles, selectInitialTracks } from "./tracks.js";
 import { getSeekTargetS, VideoPlayhead } from "./video_playhead.js";
 import type { PlaybackState } from "./viewing.js";
 import { fetchSeekPoint, fetchWaitStatus } from "./viewing_api.js";
@@ -36,6 +35,8 @@ export interface PlayerOptions {
   quality?: string;
   /** Replaces the film's default tracks. An id that the film lacks is ignored. */
   tracks?: TrackSelection;
+  /** Called when an ASS track is first shown. Without it, such a track shows as plain text. */
+  createAssRenderer?: AssRendererFactory;
 }
 
 export interface PlayerStatus extends EngineStatus, TrackSelection {
@@ -64,8 +65,8 @@ interface Session {
 }
 
 const STATUS_EVENTS = ["play", "playing", "pause", "waiting", "canplay", "seeked", "ratechange", "timeupdate"];
-/** A browser may claim a codec and still fail on the stream, and only a transcode conceals damage. */
-const SOURCE_FAILURE_CODES = ["playback_failed", "source_damaged"];
+/** A browser may claim a codec and still fail on the stream. After this many renditions, the fault is not theirs. */
+const MAX_FAILED_RENDITION_COUNT = 2;
 /** A device that sleeps may lose its decoder, so one failure within this time only restarts playback. */
 const RESTART_INTERVAL_MS = 30_000;
 const UPDATE_INTERVAL_MS = 500;
@@ -86,8 +87,9 @@ export class Player extends EventTarget {
   readonly #fleet: FleetClient;
   readonly #listeners = new AbortController();
   #film: ReadyFilm;
-  #isNative = !Hls.isSupported();
-  #hasSourceFailed = false;
+  readonly #createAssRenderer?: AssRendererFactory;
+  #isNative = !getMediaSourceClass();
+  readonly #failedRenditions = new Set<string>();
   #restartedAtMs = -Infinity;
   #session: Session;
   #tracks: TrackSelection;
@@ -105,6 +107,7 @@ export class Player extends EventTarget {
     checkId("quality", quality, ["auto", ...film.renditions.map(({ id }) => id)]);
     this.#video = video;
     this.#film = film;
+    this.#createAssRenderer = options.createAssRenderer;
     this.#fleet = new FleetClient(serverUrl, token);
     this.#tracks = selectInitialTracks(this.#listTracks(), tracks);
     this.#session = this.#createSession(quality, positionS, startRange);
@@ -147,14 +150,16 @@ export class Player extends EventTarget {
       engine.seek(targetS);
       return;
     }
-    const pendingSeek = (this.#pendingSeek = { positionS: targetS });
-    const { rendition } = engine.getStatus();
     const limits = playhead.clampRange(targetS, range);
-    void fetchSeekPoint(baseUrl, rendition, targetS, limits).then((chosenS) => {
+    const startS = engine.findStartS(targetS, limits);
+    if (startS !== undefined) {
+      engine.seek(getSeekTargetS(targetS, startS));
+      return;
+    }
+    const pendingSeek = (this.#pendingSeek = { positionS: targetS });
+    void fetchSeekPoint(baseUrl, engine.getStatus().rendition, targetS, limits).then((chosenS) => {
       if (this.#pendingSeek === pendingSeek) {
-        // Without a seek point in the range, the segment's start costs the same wait and leaves more to play.
-        const startS = chosenS === targetS ? Math.max(engine.findSegmentStartS(targetS), limits.minS) : chosenS;
-        this.seek(getSeekTargetS(targetS, startS));
+        this.seek(getSeekTargetS(targetS, chosenS));
       }
     });
     this.#update();
@@ -167,9 +172,15 @@ export class Player extends EventTarget {
     this.#update();
   }
 
+  /** The subtitles that went with the previous audio track give way to those of the new one. */
   selectAudioTrack(id: string): void {
     checkId("audio track", id, this.#listTrackIds("audio"));
-    this.#selectTracks({ audioTrack: id });
+    const [tracks, { audioTrack, subtitleTrack }] = [this.#listTracks(), this.#tracks];
+    const isDefault = subtitleTrack === selectDefaultSubtitles(tracks, audioTrack);
+    this.#selectTracks({
+      audioTrack: id,
+      subtitleTrack: isDefault ? selectDefaultSubtitles(tracks, id) : subtitleTrack,
+    });
   }
 
   /** undefined turns subtitles off. */
@@ -199,6 +210,13 @@ export class Player extends EventTarget {
     for (const name of STATUS_EVENTS) {
       this.#video.addEventListener(name, () => this.#update(), { signal });
     }
+    const dropPendingSeek = (): void => {
+      if (!this.#session.playhead.isOwnSeek()) {
+        this.#pendingSeek = undefined;
+      }
+    };
+    // It captures, so that it runs before the engine adopts a seek through the video element.
+    this.#video.addEventListener("seeking", dropPendingSeek, { signal, capture: true });
     // The buffer and the throughput also change while the video element dispatches no event.
     const timer = setInterval(() => this.#update(), UPDATE_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
@@ -219,7 +237,9 @@ export class Player extends EventTarget {
       playhead,
       selector,
       signal: closing.signal,
-      onChange: () => this.#update(),
+      createAssRenderer: this.#createAssRenderer,
+      onChange: () => closing.signal.aborted || this.#update(),
+      onSubtitlesChosen: (id) => this.selectSubtitleTrack(id),
       onFailure: (error) => closing.signal.aborted || void this.#handleFailure(error),
     });
     engine.selectTracks(this.#tracks);
@@ -245,14 +265,11 @@ export class Player extends EventTarget {
     this.#update();
   }
 
-  /** Every supported browser decodes the transcodes. */
+  /** Every supported browser claims to decode the transcodes. */
   #canDecode({ id, codecs }: VideoRendition): boolean {
-    if (id !== SOURCE_RENDITION) {
-      return true;
-    }
-    const type = `video/mp4; codecs="${codecs}"`;
-    const isSupported = this.#isNative ? this.#video.canPlayType(type) : Hls.getMediaSource()?.isTypeSupported(type);
-    return Boolean(isSupported) && !this.#hasSourceFailed;
+    const type = formatVideoType(codecs);
+    const isSupported = this.#isNative ? this.#video.canPlayType(type) : getMediaSourceClass()?.isTypeSupported(type);
+    return (id !== SOURCE_RENDITION || Boolean(isSupported)) && !this.#failedRenditions.has(id);
   }
 
   #listTracks(): Track[] {
@@ -281,11 +298,8 @@ export class Player extends EventTarget {
         await this.#reloadFilm();
       } else if (error.code === "playback_failed" && performance.now() > this.#restartedAtMs + RESTART_INTERVAL_MS) {
         this.#restartedAtMs = performance.now();
-      } else if (
-        SOURCE_FAILURE_CODES.includes(error.code) &&
-        [rendition, displayedRendition].includes(SOURCE_RENDITION)
-      ) {
-        this.#hasSourceFailed = true;
+      } else if (error.code === "playback_failed" && this.#hasRenditionToTry()) {
+        this.#failedRenditions.add(rendition === SOURCE_RENDITION ? rendition : displayedRendition);
       } else {
         throw error;
       }
@@ -297,6 +311,10 @@ export class Player extends EventTarget {
       this.destroy();
       this.dispatchEvent(new Event("change"));
     }
+  }
+
+  #hasRenditionToTry(): boolean {
+    return this.#session.renditions.length > 1 && this.#failedRenditions.size < MAX_FAILED_RENDITION_COUNT;
   }
 
   async #reloadFilm(): Promise<void> {

@@ -48,7 +48,7 @@ export class QualitySelector {
   recordTransfer(transfer: Transfer): void {
     if (transfer.durationS >= LONG_TRANSFER_S) {
       this.#transfers = [transfer];
-    } else if (transfer.byteCount >= MIN_TRANSFER_BYTES && !this.#transfers.includes(transfer)) {
+    } else if (transfer.isComplete && transfer.byteCount >= MIN_TRANSFER_BYTES) {
       this.#transfers = [...this.#transfers, transfer].slice(-TRANSFER_WINDOW_SIZE);
     }
   }
@@ -59,6 +59,10 @@ export class QualitySelector {
       this.#exclusions.clear();
       this.#excludeRenditions(({ id }) => !availableIds.includes(id), nowMs);
     }
+  }
+
+  excludeRendition(excludedId: string, nowMs: number): void {
+    this.#excludeRenditions(({ id }) => id === excludedId, nowMs);
   }
 
   /** Returns to `previousId` for a while, unless the switch to `nextId` was forced by the link or by a refusal. */
@@ -90,7 +94,7 @@ export class QualitySelector {
     const manual = this.#renditions.find(({ id }) => id === this.#quality);
     const candidates = this.#listCandidates(manual, nowMs);
     const fitsLink = (rendition: VideoRendition, utilization: number): boolean =>
-      rendition.bits_per_second <= (manual?.bits_per_second ?? utilization * this.#estimateBitsPerSecond(rendition));
+      rendition.bits_per_second <= (manual?.bits_per_second ?? utilization * this.estimateBitsPerSecond(rendition.id));
     const best =
       candidates.find((rendition) => rendition === manual) ??
       candidates.find((rendition) => fitsLink(rendition, SELECT_UTILIZATION)) ??
@@ -104,6 +108,22 @@ export class QualitySelector {
         ? secondsToStall >= (manual ? MANUAL_UPSWITCH_BUFFER_S : AUTOMATIC_UPSWITCH_BUFFER_S)
         : manual !== undefined || !fitsLink(current, KEEP_UTILIZATION);
     return shouldSwitch ? best.id : current.id;
+  }
+
+  /** Returns the link's throughput. Until it has been measured, the guess depends on the rendition. */
+  estimateBitsPerSecond(id: string): number {
+    if (this.#transfers.length === 0) {
+      return id === SOURCE_RENDITION ? INITIAL_SOURCE_BITS_PER_SECOND : INITIAL_BITS_PER_SECOND;
+    }
+    const sumField = (key: "byteCount" | "durationS"): number =>
+      this.#transfers.reduce((sum, transfer) => sum + transfer[key], 0);
+    return (8 * sumField("byteCount")) / sumField("durationS");
+  }
+
+  /** Returns the rendition for an empty buffer. `preRollS` is the time from the preceding seek point to the playhead. */
+  selectStartRendition(preRollS: number, nowMs: number): string {
+    const id = this.selectRendition(undefined, 0, nowMs);
+    return id;
   }
 
   /** A transcode with more bits than `source` is worse in every way, so only the viewer may select it. */
@@ -129,13 +149,5 @@ export class QualitySelector {
   /** 0 is the highest quality. */
   #getRank(renditionId: string): number {
     return this.#renditions.findIndex(({ id }) => id === renditionId);
-  }
-
-  #estimateBitsPerSecond({ id }: VideoRendition): number {
-    if (this.#transfers.length === 0) {
-      return id === SOURCE_RENDITION ? INITIAL_SOURCE_BITS_PER_SECOND : INITIAL_BITS_PER_SECOND;
-    }
-    const sumField = (key: keyof Transfer): number => this.#transfers.reduce((sum, transfer) => sum + transfer[key], 0);
-    return (8 * sumField("byteCount")) / sumField("durationS");
   }
 }

@@ -1,36 +1,52 @@
-import { SOURCE_RENDITION } from "./api.js";
+import { SOURCE_RENDITION, type SeekRange, type TimelineDescription } from "./api.js";
 
-export interface TimelineSegment {
-  startS: number;
-  isSeekPoint: boolean;
-}
-
-/** Playlists and browsers round times. The proxy plans nothing before a position, so doubt selects the later segment. */
+/** Browsers round times. The proxy plans nothing before a position, so doubt selects the later segment. */
 const POSITION_TOLERANCE_S = 1e-3;
 
 /** The segments that all renditions of a film share. Their durations differ. */
 export class Timeline {
-  readonly #segments: TimelineSegment[];
-  readonly #durationS: number;
+  /** The start of each segment, and then the film's end. */
+  readonly #startsS = [0];
+  readonly #seekPoints = new Set<number>();
 
-  constructor(segments: TimelineSegment[], durationS: number) {
-    this.#segments = segments;
-    this.#durationS = durationS;
+  constructor({ frame_duration_s, intervals, has_seek_points }: TimelineDescription) {
+    let frameCount = 0;
+    for (const frameCounts of intervals) {
+      if (has_seek_points) {
+        this.#seekPoints.add(this.segmentCount);
+      }
+      for (const count of frameCounts) {
+        this.#startsS.push((frameCount += count) * frame_duration_s);
+      }
+    }
+  }
+
+  get segmentCount(): number {
+    return this.#startsS.length - 1;
   }
 
   /** Returns the film's end for an index after the last. */
   getStartS(index: number): number {
-    return this.#segments.at(index)?.startS ?? this.#durationS;
+    return this.#startsS[Math.min(index, this.segmentCount)];
   }
 
-  /** Returns the index of the segment that contains `positionS`, or the segment count from the film's end on. */
+  getDurationS(index: number): number {
+    return this.getStartS(index + 1) - this.getStartS(index);
+  }
+
+  /** Returns the index of the segment that contains `positionS`, or of the nearest one. */
   findIndex(positionS: number): number {
-    let [low, high] = [0, this.#segments.length];
+    let [low, high] = [0, this.segmentCount - 1];
     while (low < high) {
       const middle = Math.ceil((low + high) / 2);
       [low, high] = this.getStartS(middle) <= positionS + POSITION_TOLERANCE_S ? [middle, high] : [low, middle - 1];
     }
     return low;
+  }
+
+  /** Returns the start times of the seek points in `range`. */
+  listSeekPointsS({ minS, maxS }: SeekRange): number[] {
+    return [...this.#seekPoints].map((index) => this.getStartS(index)).filter((time) => time >= minS && time <= maxS);
   }
 
   /** Returns the last index up to `index` at which a decoder can start on `rendition`. */
@@ -41,7 +57,7 @@ export class Timeline {
     return index;
   }
 
-  /** Returns the first index from `index` on at which a decoder can start on `rendition`, or the segment count. */
+  /** Returns the first index from `index` on at which a decoder can start on `rendition`, or one after the last. */
   findNextStart(rendition: string, index: number): number {
     while (!this.#canStartAt(rendition, index)) {
       index += 1;
@@ -50,6 +66,6 @@ export class Timeline {
   }
 
   #canStartAt(rendition: string, index: number): boolean {
-    return rendition !== SOURCE_RENDITION || index === 0 || (this.#segments.at(index)?.isSeekPoint ?? true);
+    return rendition !== SOURCE_RENDITION || index === 0 || index >= this.segmentCount || this.#seekPoints.has(index);
   }
 }

@@ -1,4 +1,5 @@
 import type { SeekRange } from "./api.js";
+import type { Position } from "./segment_run.js";
 import type { PlaybackState } from "./viewing.js";
 
 /** Browsers stop this far before the end of the buffer. */
@@ -21,6 +22,8 @@ export class VideoPlayhead {
   startRange?: SeekRange;
   readonly #video: HTMLVideoElement;
   readonly #durationS: number;
+  /** The target of the latest seek that the library knows of. */
+  #seekTargetS = NaN;
 
   constructor(video: HTMLVideoElement, durationS: number, positionS: number, range?: SeekRange) {
     this.#video = video;
@@ -56,8 +59,31 @@ export class VideoPlayhead {
     this.startPositionS = hasMedia ? undefined : positionS;
     if (hasMedia) {
       this.#video.currentTime = positionS;
+      this.adoptSeek();
     }
     return hasMedia;
+  }
+
+  /** Call it once the video element has media. */
+  seekToStart(toleranceS = 0): void {
+    const positionS = this.getPositionS();
+    this.startPositionS = undefined;
+    if (Math.abs(this.#video.currentTime - positionS) > toleranceS) {
+      this.seek(positionS);
+    }
+  }
+
+  /** Returns false if the seek in progress came through the video element, and adoptSeek() has not followed. */
+  isOwnSeek(): boolean {
+    return Math.abs(this.#video.currentTime - this.#seekTargetS) < SEEK_POINT_OFFSET_S;
+  }
+
+  adoptSeek(): void {
+    this.#seekTargetS = this.#video.currentTime;
+  }
+
+  getPosition(): Position {
+    return { positionS: this.getPositionS(), rate: this.getState() === "playing" ? this.#video.playbackRate : 0 };
   }
 
   getPositionS(): number {

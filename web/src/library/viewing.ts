@@ -1,16 +1,19 @@
 import {
   callApi,
   checkResponse,
+  concatenateBytes,
   getRetryDelayMs,
   HELD_REQUEST_TIMEOUT_MS,
   PlayheadError,
   PROFILE_CHANGED,
   RETRY_DELAY_MS,
+  REVOCATION_REASONS,
   sleepFor,
+  type Bytes,
   type SeekRange,
 } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
-import { closeViewing, openViewing, type OpenRequest } from "./viewing_api.js";
+import { closeViewing, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
 
 export type PlaybackState = "playing" | "paused" | "waiting";
 
@@ -26,7 +29,11 @@ export interface Playhead {
 export interface Transfer {
   byteCount: number;
   durationS: number;
+  isComplete: boolean;
 }
+
+/** Gets the next bytes of a resource, and the number of those that are still to come. */
+export type ChunkHandler = (chunk: Bytes, remainingCount: number) => Promise<void> | void;
 
 export interface ViewingOptions {
   fleet: FleetClient;
@@ -35,8 +42,8 @@ export interface ViewingOptions {
   getPlayhead: () => Playhead;
   /** Returns the range in which the viewing may open, or undefined to open it exactly at the playhead. */
   getStartRange: () => SeekRange | undefined;
-  /** Called with the position that the proxy chose. */
-  onOpened: (positionS: number) => void;
+  /** Only the first reply has the timeline. */
+  onOpened: (reply: OpenReply) => void;
   /** Called for each chunk of a video segment, with one object for all chunks of a response. */
   onTransfer: (transfer: Transfer) => void;
   /** Called for each error that will be retried. */
@@ -63,9 +70,12 @@ const SCRUB_INTERVAL_MS = 150;
 /** A majority of the viewing's hosts counts as lost when no statement has been acknowledged for this time. */
 const REOPEN_TIMEOUT_MS = 5000;
 
-/** A viewing that is lost this way can be replaced, and its playlists and init segments stay valid. */
+/** A viewing that is lost this way can be replaced, and its timeline and init segments stay valid. */
 function isReplaceable({ code, body }: PlayheadError): boolean {
-  return code === "not_found" || (code === "viewing_closed" && body.reason !== PROFILE_CHANGED);
+  return (
+    code === "not_found" ||
+    (code === "viewing_closed" && ![PROFILE_CHANGED, ...REVOCATION_REASONS].includes(body.reason ?? ""))
+  );
 }
 
 /**
@@ -78,14 +88,16 @@ export class Viewing {
   readonly #options: ViewingOptions;
   readonly #closing = new AbortController();
   #opened?: OpenedViewing;
+  #hasTimeline = false;
   #jumpCount = 0;
   #sequence = 0;
-  #lastJumpAtMs = -Infinity;
+  #lastSeekAtMs = -Infinity;
   #scrubEndsAtMs = 0;
   #isStatementDue = false;
   #delivery?: Promise<void>;
   #heartbeat?: ReturnType<typeof setTimeout>;
   readonly #requests = new Set<AbortController>();
+  readonly #initSegments = new Map<string, Promise<Bytes>>();
 
   constructor(options: ViewingOptions) {
     this.#options = options;
@@ -104,52 +116,67 @@ export class Viewing {
     return (this.#delivery ??= this.#deliverStatements());
   }
 
-  /** States a seek or a switch. Segment requests in progress resolve as superseded. */
-  advanceGeneration(): void {
+  /** States a seek or a switch. A segment request that is still held is repeated with the new generation. */
+  advanceGeneration(cause: "seek" | "switch"): void {
     const nowMs = performance.now();
-    if (nowMs - this.#lastJumpAtMs < SCRUB_INTERVAL_MS) {
-      this.#scrubEndsAtMs = nowMs + SCRUB_INTERVAL_MS;
+    if (cause === "seek") {
+      this.#scrubEndsAtMs = nowMs - this.#lastSeekAtMs < SCRUB_INTERVAL_MS ? nowMs + SCRUB_INTERVAL_MS : 0;
+      this.#lastSeekAtMs = nowMs;
     }
-    this.#lastJumpAtMs = nowMs;
     this.#jumpCount += 1;
-    this.#abortRequests();
     void this.statePlayhead();
   }
 
   /**
-   * Returns the resource at `path` below the base URL, after any number of retries. Returns undefined if the request
-   * is aborted, or is for a segment that the playhead no longer needs. Throws only errors that are not retryable.
+   * Passes the resource at `path` below the base URL to `onChunk`, from the byte at `offset` on. Every host has the same
+   * bytes, so a retry continues where the previous attempt ended. Throws only if `signal` aborts, the viewing is
+   * closed, or an error is not retryable.
    */
-  async fetchResource(path: string, signal: AbortSignal): Promise<ArrayBuffer | undefined> {
-    const jumpCount = this.#jumpCount;
+  async streamResource(path: string, offset: number, signal: AbortSignal, onChunk: ChunkHandler): Promise<void> {
     const isSegment = /\/\d+\.\w+$/.test(path);
-    const isSuperseded = (): boolean =>
-      signal.aborted || this.#isClosed || (isSegment && jumpCount !== this.#jumpCount);
-    await this.#waitForScrubEnd();
-    while (!isSuperseded()) {
-      const opened = this.#opened;
+    const isVideoSegment = isSegment && path.startsWith(`${this.#options.getPlayhead().rendition}/`);
+    const progress = { offset, size: Infinity };
+    const throwIfAborted = (): void => [signal, this.#closing.signal].forEach((each) => each.throwIfAborted());
+    while (progress.offset < progress.size) {
+      await this.#waitForScrubEnd();
+      throwIfAborted();
+      const [opened, jumpCount] = [this.#opened, this.#jumpCount];
       if (!opened) {
         await (this.#delivery ?? this.statePlayhead());
         continue;
       }
       const earliestRetry = sleepFor(RETRY_DELAY_MS);
-      const query = isSegment ? `?generation=${jumpCount + opened.generationOffset}` : "";
-      const isVideoSegment = isSegment && path.startsWith(`${this.#options.getPlayhead().rendition}/`);
+      const url = `${opened.activeUrl}/${path}${isSegment ? `?generation=${jumpCount + opened.generationOffset}` : ""}`;
       try {
-        return await this.#downloadBody(`${opened.activeUrl}/${path}${query}`, signal, isVideoSegment);
+        await this.#downloadBody(url, progress, signal, isVideoSegment, onChunk);
+        return;
       } catch (cause) {
-        if (isSuperseded()) {
-          break;
-        }
+        throwIfAborted();
         const error = PlayheadError.from(cause);
-        await this.#recoverFromRefusal(opened, error, path.endsWith(".vtt"));
-        await earliestRetry;
-        if (error.code === "not_planned") {
-          break;
+        if (error.code === "range_not_satisfiable") {
+          return;
+        }
+        if (jumpCount === this.#jumpCount || !error.body.retryable) {
+          await this.#recoverFromRefusal(opened, error, !/\.(m4s|mp4)$/.test(path));
+          await earliestRetry;
         }
       }
     }
-    return undefined;
+  }
+
+  async fetchResource(path: string, signal: AbortSignal): Promise<Bytes> {
+    const chunks: Bytes[] = [];
+    await this.streamResource(path, 0, signal, (chunk) => void chunks.push(chunk));
+    return concatenateBytes(chunks);
+  }
+
+  /** Each is fetched once. The result need not be awaited. */
+  fetchInitSegment(rendition: string): Promise<Bytes> {
+    const request =
+      this.#initSegments.get(rendition) ?? this.fetchResource(`${rendition}/init.mp4`, this.#closing.signal);
+    this.#initSegments.set(rendition, request);
+    request.catch(() => undefined);
+    return request;
   }
 
   /** Returns the base URL that acknowledged the latest statement, or undefined while no viewing is open. */
@@ -183,38 +210,45 @@ export class Viewing {
     }
   }
 
-  async #downloadBody(url: string, signal: AbortSignal, isMeasured: boolean): Promise<ArrayBuffer> {
+  async #downloadBody(
+    url: string,
+    progress: { offset: number; size: number },
+    signal: AbortSignal,
+    isMeasured: boolean,
+    onChunk: ChunkHandler,
+  ): Promise<void> {
     const request = new AbortController();
     const abortRequest = (): void => request.abort();
     let idleTimer = setTimeout(abortRequest, HELD_REQUEST_TIMEOUT_MS);
     signal.addEventListener("abort", abortRequest);
     this.#requests.add(request);
     try {
-      const response = await checkResponse(await fetch(url, { signal: request.signal }));
+      const headers = progress.offset > 0 ? { Range: `bytes=${progress.offset}-` } : undefined;
+      const response = await checkResponse(await fetch(url, { headers, signal: request.signal }));
       const startedAtMs = performance.now();
-      const transfer: Transfer = { byteCount: 0, durationS: 0 };
-      const chunks: Uint8Array[] = [];
+      const transfer: Transfer = { byteCount: 0, durationS: 0, isComplete: false };
+      // A reverse proxy may ignore the range, or drop the length.
+      let offset = response.status === 206 ? progress.offset : 0;
+      const length = response.headers.has("Content-Encoding") ? null : response.headers.get("Content-Length");
+      progress.size = offset + Number(length ?? Infinity);
       // A Response could collect the chunks, but Firefox then reports each aborted request as an error of the page.
-      const meter = new WritableStream<Uint8Array>({
-        write: (chunk) => {
+      const sink = new WritableStream<Bytes>({
+        write: async (chunk) => {
           clearTimeout(idleTimer);
           idleTimer = setTimeout(abortRequest, HELD_REQUEST_TIMEOUT_MS);
-          transfer.byteCount += chunk.byteLength;
+          const newBytes = chunk.subarray(Math.min(progress.offset - offset, chunk.length));
+          offset += chunk.length;
+          progress.offset += newBytes.length;
+          transfer.byteCount += chunk.length;
           transfer.durationS = (performance.now() - startedAtMs) / 1000;
-          chunks.push(chunk);
+          transfer.isComplete = offset >= progress.size;
           if (isMeasured) {
             this.#options.onTransfer(transfer);
           }
+          await onChunk(newBytes, length === null ? 0 : progress.size - offset);
         },
       });
-      await response.body?.pipeTo(meter);
-      const body = new Uint8Array(transfer.byteCount);
-      let offset = 0;
-      for (const chunk of chunks) {
-        body.set(chunk, offset);
-        offset += chunk.byteLength;
-      }
-      return body.buffer;
+      await response.body?.pipeTo(sink);
     } finally {
       clearTimeout(idleTimer);
       signal.removeEventListener("abort", abortRequest);
@@ -222,7 +256,7 @@ export class Viewing {
     }
   }
 
-  /** Playback does not wait for subtitles, so their refusals are not reported. */
+  /** Playback does not wait for subtitles and their fonts, so their refusals are not reported. */
   async #recoverFromRefusal(opened: OpenedViewing, error: PlayheadError, isSubtitle: boolean): Promise<void> {
     if (!error.body.retryable && !isReplaceable(error)) {
       throw error;
@@ -322,7 +356,13 @@ export class Viewing {
     const createRequest = (): OpenRequest => {
       const playhead = getPlayhead();
       [jumpCount, state] = [this.#jumpCount, playhead.state];
-      return { filmId, positionS: playhead.position_s, range: getStartRange(), rendition: playhead.rendition };
+      return {
+        filmId,
+        positionS: playhead.position_s,
+        range: getStartRange(),
+        rendition: playhead.rendition,
+        includesTimeline: !this.#hasTimeline,
+      };
     };
     const reply = await openViewing(fleet, createRequest, onRefusal, this.#closing.signal);
     if (reply) {
@@ -330,7 +370,8 @@ export class Viewing {
       this.#opened = { baseUrls, activeUrl: baseUrls[0], generationOffset: reply.generation - jumpCount };
       this.#isStatementDue ||= state !== "waiting";
       this.#abortRequests();
-      onOpened(reply.position_s);
+      this.#hasTimeline = true;
+      onOpened(reply);
     }
   }
 }

@@ -1,22 +1,31 @@
 /** The requests that viewings with statements and plain links have in common. */
-import { callApi, getRetryDelayMs, PlayheadError, sleepFor, type SeekRange, type WaitStatus } from "./api.js";
+import { callApi, getRetryDelayMs, PlayheadError, sleepFor } from "./api.js";
+import type { SeekRange, TimelineDescription, WaitStatus } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 
 export interface OpenRequest {
   filmId: string;
   positionS: number;
   range?: SeekRange;
-  rendition: string;
+  rendition?: string;
+  /** Asks for a link to the film's own file. */
+  isOriginal?: boolean;
   isPlain?: boolean;
+  includesTimeline?: boolean;
 }
 
 export interface OpenReply {
   generation: number;
   position_s: number;
   base_urls: string[];
-  /** These two are set for a plain link. */
-  playlist_url: string;
-  m3u_url: string;
+  timeline?: TimelineDescription;
+  /** Set for a plain link. */
+  playlist_url?: string;
+  /** These two are set for a link to the film's own file. */
+  file_url?: string;
+  subtitle_urls?: string[];
+  /** Set for both kinds of link. */
+  m3u_url?: string;
 }
 
 /** A later answer would cost more time than the seek point saves. */
@@ -27,15 +36,17 @@ function getServerUrl(baseUrl: string): string {
   return baseUrl.slice(0, baseUrl.lastIndexOf("/v1/"));
 }
 
-export async function postViewing(fleet: FleetClient, request: OpenRequest): Promise<OpenReply> {
-  const { filmId, positionS, range, rendition, isPlain } = request;
+async function postViewing(fleet: FleetClient, request: OpenRequest): Promise<OpenReply> {
+  const { filmId, positionS, range, rendition, isOriginal, isPlain, includesTimeline } = request;
   const body = {
     film_id: filmId,
     position_s: positionS,
     min_s: range?.minS,
     max_s: range?.maxS,
     rendition,
+    original: isOriginal,
     plain: isPlain,
+    include_timeline: includesTimeline,
   };
   const reply = await fleet.callApi<OpenReply>("/v1/viewings", { method: "POST", body });
   fleet.addServerUrls(reply.base_urls.map(getServerUrl));

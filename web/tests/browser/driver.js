@@ -51,7 +51,7 @@ export function launchBrowser({ browser, device, server_url }) {
 }
 
 /** Runs in the page. Records each presented frame with the number that its 16 blocks along the top edge encode. */
-function installFrameRecorder() {
+function installFrameRecorder(recordsFrames) {
   window.presentedFrames = [];
   const context = new OffscreenCanvas(16, 1).getContext("2d", { willReadFrequently: true });
   const readFrameNumber = (frame) => {
@@ -59,11 +59,11 @@ function installFrameRecorder() {
     const { data } = context.getImageData(0, 0, 16, 1);
     return Array.from({ length: 16 }).reduce((number, _, bit) => number + (data[4 * bit] > 127 ? 2 ** bit : 0), 0);
   };
-  window.readShownFrameNumber = () => {
-    const frame = new VideoFrame(document.querySelector("video"));
-    const number = readFrameNumber(frame);
+  window.readShownFrame = (video = document.querySelector("video")) => {
+    const frame = new VideoFrame(video);
+    const picture = { number: readFrameNumber(frame), pictureTime: frame.timestamp / 1e6 };
     frame.close();
-    return number;
+    return picture;
   };
   const recordFrames = (video) =>
     video.requestVideoFrameCallback((_, { mediaTime, expectedDisplayTime, height }) => {
@@ -71,15 +71,16 @@ function installFrameRecorder() {
       if (video.readyState < HTMLMediaElement.HAVE_CURRENT_DATA) {
         return;
       }
-      const frame = new VideoFrame(video);
-      const [number, pictureTime] = [readFrameNumber(frame), frame.timestamp / 1e6];
-      frame.close();
-      window.presentedFrames.push({ number, pictureTime, mediaTime, expectedDisplayTime, height });
+      window.presentedFrames.push({ ...window.readShownFrame(video), mediaTime, expectedDisplayTime, height });
     });
   // The pictures of a plain link on another host can be read only with CORS.
   const enableCors = () => document.querySelector("video:not([crossorigin])")?.setAttribute("crossorigin", "anonymous");
   new MutationObserver(enableCors).observe(document, { childList: true, subtree: true });
-  document.addEventListener("loadstart", ({ target }) => recordFrames(target), { capture: true });
+  document.addEventListener("loadstart", ({ target }) => recordsFrames && recordFrames(target), { capture: true });
+}
+
+function hideCredentials(url) {
+  return url.replace(/[\w.-]{40,}/g, "*");
 }
 
 export class Driver {
@@ -96,6 +97,9 @@ export class Driver {
     this.parameters = parameters;
     page.setDefaultTimeout(TIMEOUT_MS);
     page.on("pageerror", (error) => this.pageErrors.push(error));
+    page.on("requestfailed", (request) =>
+      console.error(process.uptime().toFixed(2), request.failure()?.errorText, hideCredentials(request.url())),
+    );
     page.on("dialog", (dialog) => void dialog.accept(this.promptText));
     page.on("response", (response) => {
       const request = response.request();
@@ -104,7 +108,7 @@ export class Driver {
         process.uptime().toFixed(2),
         response.status(),
         request.method(),
-        request.url().replace(/[\w.-]{40,}/g, "*"),
+        hideCredentials(request.url()),
         body,
       );
       if (body) {
@@ -115,8 +119,8 @@ export class Driver {
     });
   }
 
-  async openPage(path) {
-    await this.page.evaluateOnNewDocument(installFrameRecorder);
+  async openPage(path, { recordsFrames = true } = {}) {
+    await this.page.evaluateOnNewDocument(installFrameRecorder, recordsFrames);
     await this.page.goto(this.parameters.server_url + path);
   }
 

@@ -13,7 +13,7 @@ const LADDER = [
 function createSelector(bitsPerSecond) {
   const selector = new QualitySelector(LADDER);
   for (let count = 0; count < 3; count += 1) {
-    selector.recordTransfer({ byteCount: 1e6, durationS: 8e6 / bitsPerSecond });
+    selector.recordTransfer({ byteCount: 1e6, durationS: 8e6 / bitsPerSecond, isComplete: true });
   }
   return selector;
 }
@@ -38,13 +38,13 @@ test("switches down during the first slow transfer, and stays down after the nex
   const selector = createSelector(1e9);
   selector.recordTransfer({ byteCount: 300_000, durationS: 1 });
   assert.equal(selector.selectRendition("1080p", 30, 0), "480p");
-  selector.recordTransfer({ byteCount: 60_000, durationS: 0.2 });
+  selector.recordTransfer({ byteCount: 60_000, durationS: 0.2, isComplete: true });
   assert.equal(selector.selectRendition("480p", 30, 0), "480p");
 });
 
 test("ignores transfers that are too small to measure", () => {
   const selector = new QualitySelector(LADDER);
-  selector.recordTransfer({ byteCount: 2000, durationS: 0.1 });
+  selector.recordTransfer({ byteCount: 2000, durationS: 0.1, isComplete: true });
   assert.equal(selector.selectRendition("720p", 30, 0), "720p");
 });
 

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleepFor } from "node:timers/promises";
 
 import { FleetClient } from "../../src/library/fleet_client.ts";
 import { Viewing } from "../../src/library/viewing.ts";
@@ -19,8 +20,8 @@ function waitForAbort(request) {
 /** Opens a viewing on the fake hosts a, b and c. `fleet.intercept` may return a reply in place of the default. */
 async function openViewing(context) {
   const fleet = { requests: [], transfers: [], failures: [], viewingCount: 0, intercept: () => undefined };
-  context.mock.method(globalThis, "fetch", async (url, { method = "GET", body, signal }) => {
-    const request = { url, host: new URL(url).host, method, body: body && JSON.parse(body), signal };
+  context.mock.method(globalThis, "fetch", async (url, { method = "GET", headers, body, signal }) => {
+    const request = { url, host: new URL(url).host, method, headers, body: body && JSON.parse(body), signal };
     fleet.requests.push(request);
     const reply = await fleet.intercept(request);
     if (reply || method !== "POST") {
@@ -52,22 +53,40 @@ async function fetchSegment(viewing) {
   return new TextDecoder().decode(await viewing.fetchResource(SEGMENT_PATH, signal));
 }
 
-test("a seek supersedes held requests, and later ones carry its generation", async (context) => {
+test("a request that a seek has made stale is repeated with the new generation", async (context) => {
   const { fleet, viewing } = await openViewing(context);
-  fleet.intercept = (request) => {
+  fleet.intercept = () => {
     fleet.intercept = () => undefined;
-    setImmediate(() => viewing.advanceGeneration());
-    return waitForAbort(request);
+    viewing.advanceGeneration("seek");
+    return createRefusal("stale_generation");
   };
-  assert.equal(await viewing.fetchResource(SEGMENT_PATH, signal), undefined);
   assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/1/720p/3.m4s?generation=2");
 });
+
+for (const honoursRange of [true, false]) {
+  test(`a cut body continues at its next byte, with a host that ${honoursRange ? "honours" : "ignores"} ranges`, async (context) => {
+    const { fleet, viewing } = await openViewing(context);
+    const chunks = [new TextEncoder().encode("0123")];
+    const cutBody = new ReadableStream({
+      pull: (controller) =>
+        chunks.length > 0 ? controller.enqueue(chunks.pop()) : sleepFor(10).then(() => controller.error()),
+    });
+    fleet.intercept = ({ method, headers }) => {
+      if (method !== "GET" || !headers) {
+        return method === "GET" && new Response(cutBody, { headers: { "Content-Length": 10 } });
+      }
+      assert.equal(headers.Range, "bytes=4-");
+      return honoursRange ? new Response("456789", { status: 206 }) : new Response("0123456789");
+    };
+    assert.equal(await fetchSegment(viewing), "0123456789");
+  });
+}
 
 test("scrubbing states only its first and last position", async (context) => {
   const { fleet, playhead, viewing } = await openViewing(context);
   const clock = context.mock.method(performance, "now", () => 0);
   for (playhead.position_s = 100; playhead.position_s < 120; playhead.position_s += 1) {
-    viewing.advanceGeneration();
+    viewing.advanceGeneration("seek");
     await new Promise(setImmediate);
   }
   clock.mock.restore();
@@ -84,7 +103,7 @@ test("the hold is not part of the transfer time", async (context) => {
   context.mock.method(performance, "now", () => nowMs);
   fleet.intercept = () => void (nowMs += 5000);
   const body = await fetchSegment(viewing);
-  assert.deepEqual(fleet.transfers, [{ byteCount: body.length, durationS: 0 }]);
+  assert.deepEqual(fleet.transfers, [{ byteCount: body.length, durationS: 0, isComplete: false }]);
 });
 
 test("a restate token is echoed in the next statement", async (context) => {
@@ -105,7 +124,7 @@ for (const [fault, createReply] of Object.entries({
   test(`the next host serves a seek when the first ${fault}`, async (context) => {
     const { fleet, viewing } = await openViewing(context);
     fleet.intercept = (request) => request.host === "a" && createReply(request);
-    viewing.advanceGeneration();
+    viewing.advanceGeneration("seek");
     assert.equal(await fetchSegment(viewing), "http://b/v1/viewings/1/720p/3.m4s?generation=2");
   });
 }
@@ -120,12 +139,14 @@ test("a refused wait status is no failure", async (context) => {
   assert.deepEqual(fleet.failures, []);
 });
 
-test("a viewing that a move to another profile has closed is not replaced", async (context) => {
-  const { fleet, viewing } = await openViewing(context);
-  fleet.intercept = () => createRefusal("viewing_closed", { retryable: false, reason: "profile_changed" });
-  await viewing.statePlayhead();
-  assert.deepEqual([fleet.failures, fleet.viewingCount], [["viewing_closed"], 1]);
-});
+for (const reason of ["profile_changed", "member_revoked", "link_revoked"]) {
+  test(`a viewing that was closed with ${reason} is not replaced`, async (context) => {
+    const { fleet, viewing } = await openViewing(context);
+    fleet.intercept = () => createRefusal("viewing_closed", { retryable: false, reason });
+    await viewing.statePlayhead();
+    assert.deepEqual([fleet.failures, fleet.viewingCount], [["viewing_closed"], 1]);
+  });
+}
 
 test("a waiting viewer leaves a host that hangs after acknowledging a seek", async (context) => {
   context.mock.timers.enable({ apis: ["setTimeout"] });
@@ -150,7 +171,7 @@ for (const [code, retryable] of Object.entries({ viewing_closed: false, no_quoru
       url === "http://a/v1/viewings"
         ? Promise.reject(new TypeError("fetch failed"))
         : url.includes("/viewings/1") && createRefusal(code, { retryable });
-    viewing.advanceGeneration();
+    viewing.advanceGeneration("seek");
     assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/2/720p/3.m4s?generation=1");
     assert.equal(fleet.requests.findLast(({ method }) => method === "POST").body.position_s, 7);
   });

@@ -18,6 +18,9 @@ export const SKIP_S = 10;
 const SEEK_TOLERANCE_SHARE = 1 / 500;
 const MIN_SEEK_TOLERANCE_S = 2;
 const MAX_SEEK_TOLERANCE_S = 15;
+const SKIP_ROW_INTERVAL_MS = 1000;
+
+const latestSkips = new WeakMap<Player, { targetS: number; timeMs: number }>();
 
 function createRange(positionS: number, toleranceS: number): SeekRange {
   return { minS: positionS - toleranceS, maxS: positionS + toleranceS };
@@ -36,9 +39,17 @@ export function seekNear({ player, status: { film } }: Playback, positionS: numb
   player.seek(positionS, isInside ? createRange(positionS, toleranceS) : undefined);
 }
 
+/** Skips in a row add up from their targets, because the errors of their approximate starts would add up too. */
 export function seekBy({ player }: Playback, offsetS: number): void {
-  const positionS = player.getStatus().positionS + offsetS;
-  player.seek(positionS, createRange(positionS, Math.abs(offsetS) / 2));
+  const { positionS, state, film } = player.getStatus();
+  const [previous, timeMs, toleranceS] = [latestSkips.get(player), performance.now(), Math.abs(offsetS) / 2];
+  const isInRow =
+    previous &&
+    Math.abs(positionS - previous.targetS) <= toleranceS + SKIP_ROW_INTERVAL_MS / 1000 &&
+    (state === "waiting" || timeMs < previous.timeMs + SKIP_ROW_INTERVAL_MS);
+  const targetS = Math.min(Math.max((isInRow ? previous.targetS : positionS) + offsetS, 0), film.duration_s);
+  latestSkips.set(player, { targetS, timeMs });
+  player.seek(targetS, targetS > 0 && targetS < film.duration_s ? createRange(targetS, toleranceS) : undefined);
 }
 
 export function startPlayback({ video }: Pick<Playback, "video">): void {

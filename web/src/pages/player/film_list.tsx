@@ -14,7 +14,7 @@ import "./film_list.css";
 
 const STATE_ICONS = { ready: Play, indexing: Hourglass, failed: CircleAlert };
 
-export function FilmList(): JSX.Element {
+export function FilmList({ onSelect }: { onSelect: (film: Film) => void }): JSX.Element {
   const list = usePagedList<{ films: Film[]; total_count: number }>("/v1/films", "Search films", 5000);
   return (
     <>
@@ -30,7 +30,7 @@ export function FilmList(): JSX.Element {
       )}
       <ul class="film-grid">
         {list.value?.films.map((film) => (
-          <FilmCard key={film.film_id} film={film} />
+          <FilmCard key={film.film_id} film={film} onSelect={onSelect} />
         ))}
       </ul>
       {list.pager}
@@ -54,13 +54,14 @@ function usePosterUrl(film: Film): string | undefined {
   return poster;
 }
 
-function FilmCard({ film }: { film: Film }): JSX.Element {
-  const resumeS = film.state === "ready" ? loadResumePosition(film) : 0;
+function FilmCard({ film, onSelect }: { film: Film; onSelect: (film: Film) => void }): JSX.Element {
+  const { token } = useContext(SessionContext);
+  const resumeS = film.state === "ready" ? loadResumePosition(token, film) : 0;
   const Icon = STATE_ICONS[film.state];
   const posterUrl = usePosterUrl(film);
   return (
     <li>
-      <a class="film-card" href={`#film=${film.film_id}`}>
+      <a class="film-card" href={`#film=${film.film_id}`} onClick={() => onSelect(film)}>
         <div class="poster" style={{ "--hue": parseInt(film.film_id.slice(0, 4), 16) % 360 }}>
           {posterUrl && <img class="backdrop" src={posterUrl} alt="" />}
           {posterUrl && <img src={posterUrl} alt="" />}

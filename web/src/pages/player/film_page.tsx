@@ -1,6 +1,6 @@
 import { ArrowLeft, Tv } from "lucide-preact";
-import type { ComponentChildren, JSX } from "preact";
-import { useState } from "preact/hooks";
+import type { ComponentChildren, JSX, TargetedMouseEvent } from "preact";
+import { useEffect, useState } from "preact/hooks";
 
 import { getFilmPath } from "../../library/fleet_client.js";
 import type { Film, ReadyFilm } from "../../library/index.js";
@@ -18,9 +18,16 @@ interface FilmPageProps {
   listUrl: string;
 }
 
-export function FilmPage(props: FilmPageProps): JSX.Element {
+export function FilmPage({ listedFilm, ...props }: FilmPageProps & { listedFilm?: Film }): JSX.Element {
   const [attemptCount, setAttemptCount] = useState(0);
-  return <FilmView key={attemptCount} {...props} onRetry={() => setAttemptCount(attemptCount + 1)} />;
+  const onRetry = (): void => setAttemptCount(attemptCount + 1);
+  // The film as the list had it when the member chose it saves a round trip.
+  const [film] = useState(listedFilm);
+  return film?.state === "ready" && attemptCount === 0 ? (
+    <ReadyFilmView film={film} listUrl={props.listUrl} onRetry={onRetry} />
+  ) : (
+    <FilmView key={attemptCount} {...props} onRetry={onRetry} />
+  );
 }
 
 function FilmView({ filmId, listUrl, onRetry }: FilmPageProps & { onRetry: () => void }): JSX.Element {
@@ -37,6 +44,11 @@ function FilmView({ filmId, listUrl, onRetry }: FilmPageProps & { onRetry: () =>
 
 function FilmHeading(props: { film?: Film; listUrl: string; children: ComponentChildren }): JSX.Element {
   const { film, listUrl, children } = props;
+  useEffect(() => {
+    const pageTitle = document.title;
+    document.title = film ? `${film.title} · ${pageTitle}` : pageTitle;
+    return () => void (document.title = pageTitle);
+  }, [film?.title]);
   return (
     <div class="toolbar">
       {film && (
@@ -60,7 +72,11 @@ function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () =>
   const { playback, failure } = usePlayback(props.film, video);
   const [linkPositionS, setLinkPositionS] = useState<number>();
   const film = playback?.status.film ?? props.film;
-  const showLink = (): void => {
+  const showLink = ({ detail, currentTarget }: TargetedMouseEvent<HTMLElement>): void => {
+    // A dialog returns the focus when it closes. After a click, Space must then be the shortcut again.
+    if (detail > 0) {
+      currentTarget.blur();
+    }
     video?.pause();
     setLinkPositionS(video?.ended ? 0 : Math.floor(playback?.status.positionS ?? 0));
   };

@@ -1,13 +1,67 @@
 import { Copy, Download } from "lucide-preact";
 import type { JSX } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useContext, useEffect, useRef, useState } from "preact/hooks";
 
-import { rankRenditions, type ReadyFilm } from "../../library/api.js";
-import { postViewing, type OpenReply } from "../../library/viewing_api.js";
+import { PlayheadError, rankRenditions, type ReadyFilm } from "../../library/api.js";
+import { Timeline } from "../../library/timeline.js";
+import { openViewing, type OpenReply, type OpenRequest } from "../../library/viewing_api.js";
 import { formatBitRate, formatTime } from "../shared/format.js";
-import { useAction } from "../shared/resource.js";
+import { SessionContext } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
 import { describeError, nameRendition } from "./messages.js";
+
+/** The choice of the film's own file. Every other is a rendition id. */
+const OWN_FILE = "file";
+
+interface Link {
+  url: string;
+  m3uUrl: string;
+  startS: number;
+  subtitleUrls: string[];
+}
+
+/** Most players begin with a whole playlist entry, so a stream's link names the start of one. */
+function describeLink(choice: string, reply: OpenReply): Link {
+  const { file_url, playlist_url = "", m3u_url = "", subtitle_urls = [], position_s } = reply;
+  if (file_url !== undefined || !reply.timeline) {
+    return { url: file_url ?? playlist_url, m3uUrl: m3u_url, startS: position_s, subtitleUrls: subtitle_urls };
+  }
+  const timeline = new Timeline(reply.timeline);
+  const startS = timeline.getStartS(timeline.findPreviousStart(choice, timeline.findIndex(position_s)));
+  const setStart = (url: string): string => url.replace(/(?<=start_ms=)\d+/, String(Math.ceil(1000 * startS)));
+  return { url: setStart(playlist_url), m3uUrl: setStart(m3u_url), startS, subtitleUrls: [] };
+}
+
+/** Retries while the proxy is unavailable. An expired token is reported here, and does not end the film. */
+function useLink(film: ReadyFilm, positionS: number, choice: string): { link?: Link; error?: PlayheadError } {
+  const { fleet } = useContext(SessionContext);
+  const [links, setLinks] = useState<Partial<Record<string, Link>>>({});
+  const [error, setError] = useState<PlayheadError>();
+  useEffect(() => {
+    const opening = new AbortController();
+    const kind =
+      choice === OWN_FILE ? { isOriginal: true } : { rendition: choice, isPlain: true, includesTimeline: true };
+    const createRequest = (): OpenRequest => ({ filmId: film.film_id, positionS, ...kind });
+    setError(undefined);
+    if (!links[choice]) {
+      openViewing(fleet, createRequest, setError, opening.signal).then(
+        (reply) => reply && setLinks((previous) => ({ ...previous, [choice]: describeLink(choice, reply) })),
+        (cause: unknown) => setError(PlayheadError.from(cause)),
+      );
+    }
+    return () => opening.abort();
+  }, [choice]);
+  return { link: links[choice], error: links[choice] ? undefined : error };
+}
+
+function quoteArgument(text: string): string {
+  return `'${text.replaceAll("'", "%27")}'`;
+}
+
+function formatMpvCommand({ url, startS, subtitleUrls }: Link): string {
+  const subtitleOptions = subtitleUrls.map((subtitleUrl) => `--sub-file=${quoteArgument(subtitleUrl)}`);
+  return ["mpv", `--start=${startS}`, ...subtitleOptions, quoteArgument(url)].join(" ");
+}
 
 interface LinkDialogProps {
   film: ReadyFilm;
@@ -15,54 +69,60 @@ interface LinkDialogProps {
   onClose: () => void;
 }
 
-/** Gives a plain link for a player that is not a browser. */
+/** Gives a link for a player that is not a browser. */
 export function LinkDialog({ film, positionS, onClose }: LinkDialogProps): JSX.Element {
   const dialog = useRef<HTMLDialogElement>(null);
   const field = useRef<HTMLInputElement>(null);
-  const renditions = rankRenditions(film);
-  // Every TV decodes H.264.
-  const [rendition, setRendition] = useState(renditions.find(({ codecs }) => codecs.startsWith("avc"))?.id ?? "");
-  const [links, setLinks] = useState<Partial<Record<string, OpenReply>>>({});
-  const [isCopied, setCopied] = useState(false);
-  const action = useAction();
-  const link = links[rendition];
+  const [choice, setChoice] = useState(OWN_FILE);
+  const [copiedUrl, setCopiedUrl] = useState<string>();
+  const { link, error } = useLink(film, positionS, choice);
   useEffect(() => dialog.current?.showModal(), []);
-  useEffect(() => {
-    setCopied(false);
-    if (!link) {
-      action.run(async (fleet) => {
-        const reply = await postViewing(fleet, { filmId: film.film_id, positionS, rendition, isPlain: true });
-        setLinks((previous) => ({ ...previous, [rendition]: reply }));
-      });
-    }
-  }, [rendition]);
   const copyLink = (): void => {
     field.current?.select();
     // eslint-disable-next-line @typescript-eslint/no-deprecated -- navigator.clipboard exists only with HTTPS.
-    setCopied(document.execCommand("copy"));
+    setCopiedUrl(document.execCommand("copy") ? link?.url : undefined);
   };
+  const start = formatTime(link?.startS ?? positionS);
   return (
     <dialog ref={dialog} class="panel" aria-labelledby="link-heading" onClose={onClose}>
       <h2 id="link-heading">Play on another device</h2>
-      <p class="muted">
-        Open this link or file in VLC, mpv, Kodi or your TV’s player. It starts at {formatTime(positionS)}, and works
-        for a day on one device. Anyone who has it can watch this film.
-      </p>
-      <select aria-label="Link quality" value={rendition} onChange={(event) => setRendition(event.currentTarget.value)}>
-        {renditions.map(({ id, bits_per_second }) => (
-          <option key={id} value={id}>
-            {nameRendition(id)} · {formatBitRate(bits_per_second)}
-          </option>
-        ))}
+      <select aria-label="Kind of link" value={choice} onChange={(event) => setChoice(event.currentTarget.value)}>
+        <option value={OWN_FILE}>For VLC, mpv and Kodi: the film’s own file</option>
+        <optgroup label="For a TV, an Apple device or a slow connection">
+          {rankRenditions(film).map(({ id, bits_per_second }) => (
+            <option key={id} value={id}>
+              Stream: {nameRendition(id)} · {formatBitRate(bits_per_second)}
+            </option>
+          ))}
+        </optgroup>
       </select>
-      <input ref={field} aria-label="Link" readOnly value={link?.playlist_url ?? ""} />
-      <ErrorMessage message={describeError(action.error)} />
+      <p class="muted">
+        {choice === OWN_FILE
+          ? `It has the film’s full picture, sound and subtitles. ${
+              positionS > 0 ? `The link starts at the beginning; in VLC, the .m3u file starts at ${start}.` : ""
+            }`
+          : `It starts at ${start}.`}{" "}
+        The link works for a day on one device. Anyone who has it can watch this film.
+      </p>
+      <input ref={field} aria-label="Link" readOnly value={link?.url ?? ""} />
+      {link && choice === OWN_FILE && (
+        <details class="muted">
+          <summary>Command for mpv, from {start}</summary>
+          <input
+            aria-label="Command for mpv"
+            readOnly
+            value={formatMpvCommand(link)}
+            onFocus={(event) => event.currentTarget.select()}
+          />
+        </details>
+      )}
+      <ErrorMessage message={describeError(error)} />
       <div class="button-row">
         <button class="primary" disabled={!link} onClick={copyLink}>
-          <Copy size={16} /> {isCopied ? "Copied" : "Copy link"}
+          <Copy size={16} /> {link && copiedUrl === link.url ? "Copied" : "Copy link"}
         </button>
         {link && (
-          <a class="button" href={link.m3u_url} download>
+          <a class="button" href={link.m3uUrl} download>
             <Download size={16} /> Save .m3u file
           </a>
         )}

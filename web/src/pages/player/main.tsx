@@ -1,6 +1,7 @@
 import { render, type JSX } from "preact";
 import { useRef } from "preact/hooks";
 
+import type { Film } from "../../library/index.js";
 import { useFragment } from "../shared/hooks.js";
 import { Shell } from "../shared/shell.js";
 import { FilmList } from "./film_list.js";
@@ -10,10 +11,18 @@ function PlayerPages(): JSX.Element {
   const fragment = useFragment();
   const filmId = fragment.get("film");
   const listUrl = useRef("#");
+  const listedFilm = useRef<Film>();
+  if (listedFilm.current?.film_id !== filmId) {
+    listedFilm.current = undefined;
+  }
   if (!filmId) {
     listUrl.current = `#${fragment.toString()}`;
   }
-  return filmId ? <FilmPage key={filmId} filmId={filmId} listUrl={listUrl.current} /> : <FilmList />;
+  return filmId ? (
+    <FilmPage key={filmId} filmId={filmId} listedFilm={listedFilm.current} listUrl={listUrl.current} />
+  ) : (
+    <FilmList onSelect={(film) => (listedFilm.current = film)} />
+  );
 }
 
 render(

@@ -23,7 +23,10 @@ const INDEXING_TEXTS: Partial<Record<string, string>> = {
   no_owner: "Not ready yet: no server can prepare this film. Please tell the club.",
 };
 
+/** The keys are error codes, and the values of an error's `reason`. */
 const ERROR_TEXTS: Partial<Record<string, string>> = {
+  member_revoked: "The club has ended your access. Ask the club if you think this is a mistake.",
+  link_revoked: "The club has ended this viewing.",
   unauthorized: "Your link has expired. Ask the club for a new link.",
   forbidden: "Your link is for another film. Ask the club for a link to this one.",
   not_found: "This film is not in the club's library any more.",
@@ -52,7 +55,7 @@ export function describeWait(refusal?: PlayheadError, status?: WaitStatus): stri
 
 export function describeError(error?: PlayheadError): string | undefined {
   const fallback = error?.body.retryable ? describeConnection() : "Something went wrong. Please tell the club.";
-  return error && (ERROR_TEXTS[error.code] ?? fallback);
+  return error && (ERROR_TEXTS[error.body.reason ?? ""] ?? ERROR_TEXTS[error.code] ?? fallback);
 }
 
 export function describeFilm(film: Film): string {

@@ -6,6 +6,7 @@ import { useWindowEvent } from "../shared/hooks.js";
 import { toggleFullscreen, togglePlayback } from "./actions.js";
 import { Controls } from "./controls.js";
 import { FailureNotice, PlaybackNotice } from "./notices.js";
+import { useRaisedCues } from "./raised_cues.js";
 import { handleShortcut } from "./shortcuts.js";
 import type { PlaybackResult } from "./use_playback.js";
 import "./stage.css";
@@ -40,23 +41,33 @@ export function Stage({ film, playback, failure, onVideo, onRetry }: StageProps)
       handleShortcut(event, playback);
     }
   });
-  // A tap only reveals the controls.
+  const areControlsHidden = isIdle && playback?.status.state === "playing";
+  useRaisedCues(playback?.video, !areControlsHidden);
+  // A tap only reveals the controls, and a click beside an open menu only closes that.
+  const isPlainPress = useRef(false);
+  const handlePointerDown = (): void => void (isPlainPress.current = !document.querySelector("[role=menu]"));
   const handlePointerUp = ({ pointerType, button }: PointerEvent): void => {
-    if (playback && pointerType === "mouse" && button === 0) {
+    if (playback && pointerType === "mouse" && button === 0 && isPlainPress.current) {
       togglePlayback(playback);
     }
+    isPlainPress.current = false;
   };
   const [{ width, height }] = film.renditions;
   return (
     <section
-      class={isIdle && playback?.status.state === "playing" ? "stage idle" : "stage"}
+      class={areControlsHidden ? "stage idle" : "stage"}
       style={{ "--aspect-ratio": width / height }}
       aria-label="Player"
       onPointerMove={({ pointerType }) => pointerType === "mouse" && recordActivity()}
       onTouchMove={recordActivity}
       onClick={recordActivity}
     >
-      <div class="screen" onPointerUp={handlePointerUp} onDblClick={playback && (() => toggleFullscreen(playback))}>
+      <div
+        class="screen"
+        onPointerDown={handlePointerDown}
+        onPointerUp={handlePointerUp}
+        onDblClick={playback && (() => toggleFullscreen(playback))}
+      >
         <video
           ref={onVideo}
           playsInline

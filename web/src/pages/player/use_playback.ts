@@ -1,6 +1,6 @@
-import { useContext, useEffect, useState } from "preact/hooks";
+import { useContext, useLayoutEffect, useState } from "preact/hooks";
 
-import { Player, PlayheadError, type ReadyFilm } from "../../library/index.js";
+import { Player, PlayheadError, type AssRendererFactory, type ReadyFilm } from "../../library/index.js";
 import { SessionContext } from "../shared/resource.js";
 import { getResumeRange, startPlayback, type Playback } from "./actions.js";
 import { loadResumePosition, loadTrackSelection, saveProgress } from "./resume.js";
@@ -10,20 +10,34 @@ export interface PlaybackResult {
   failure?: PlayheadError;
 }
 
+const createAssRenderer: AssRendererFactory = async (...parameters) => {
+  const url = new URL("ass_renderer.js", import.meta.url).href;
+  return ((await import(url)) as typeof import("./ass_renderer.js")).createAssRenderer(...parameters);
+};
+
 /** Plays `film` in `video` from where the member left it, and keeps the member's progress. */
 export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): PlaybackResult {
   const { fleet, token } = useContext(SessionContext);
   const [result, setResult] = useState<PlaybackResult>({});
-  useEffect(() => {
+  // A deferred effect would delay the first request by a frame.
+  useLayoutEffect(() => {
     if (!video) {
       return;
     }
-    const positionS = loadResumePosition(film);
+    const positionS = loadResumePosition(token, film);
     const startRange = positionS > 0 ? getResumeRange(positionS) : undefined;
-    const tracks = loadTrackSelection(film);
+    const tracks = loadTrackSelection(token, film);
     let player: Player;
     try {
-      player = new Player(video, { serverUrl: fleet.listServerUrls(), token, film, positionS, startRange, tracks });
+      player = new Player(video, {
+        serverUrl: fleet.listServerUrls(),
+        token,
+        film,
+        positionS,
+        startRange,
+        tracks,
+        createAssRenderer,
+      });
     } catch (error) {
       setResult({ failure: PlayheadError.from(error) });
       return;
@@ -33,7 +47,7 @@ export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): Pl
       const status = player.getStatus();
       // An approximate start moves the position back, which must not add up over visits that play nothing.
       const progress = video.played.length > 0 ? status : { ...status, positionS };
-      saveProgress(previous, progress);
+      saveProgress(token, previous, progress);
       previous = progress;
       setResult({ playback: { player, status, video }, failure: status.failure });
     };

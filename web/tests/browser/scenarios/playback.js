@@ -194,7 +194,9 @@ export async function fallBackUnderOverload(driver) {
   await driver.waitForHeight(360);
 }
 
+/** Returns the times of the presented frames, which outlast a restart of the media source. */
 export async function playToEnd(driver) {
   await driver.openFilmPage();
-  return driver.waitForEnd();
+  await driver.waitForEnd();
+  return (await driver.takeFrames()).map(({ mediaTime }) => mediaTime);
 }

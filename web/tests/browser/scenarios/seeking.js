@@ -18,7 +18,7 @@ async function seekAndCheckPicture(driver, runSeek) {
   await runSeek();
   await driver.page.waitForFunction(() => window.hasSeeked && !document.querySelector("video").seeking);
   const positionS = await driver.getPositionS();
-  const showsFrame = (number) => window.readShownFrameNumber() === number;
+  const showsFrame = (number) => window.readShownFrame().number === number;
   await driver.page.waitForFunction(showsFrame, { polling: 50 }, Math.floor(positionS * FRAME_RATE + 1e-3));
   assert.ok(Math.abs((await getShownPositionS(driver)) - positionS) < 1e-3);
   return positionS;

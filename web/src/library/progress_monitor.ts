@@ -1,0 +1,80 @@
+import { PlayheadError } from "./api.js";
+import type { MediaPipeline } from "./media_pipeline.js";
+import { EMPTY_BUFFER_S, type VideoPlayhead } from "./video_playhead.js";
+
+/** A browser that has its media and still shows no new frame for this long has failed. Pre-roll takes seconds. */
+const STUCK_TIMEOUT_MS = 6000;
+/** A longer time between two updates means that the page was suspended. */
+const MAX_UPDATE_INTERVAL_MS = 1000;
+/** Browsers round `currentTime` down. */
+const GAP_END_OFFSET_S = 1e-3;
+
+/** Guarantees that playback moves on, or fails, once its media has been loaded. */
+export class ProgressMonitor {
+  readonly #video: HTMLVideoElement;
+  readonly #playhead: VideoPlayhead;
+  readonly #pipeline: MediaPipeline;
+  readonly #onFailure: (error: PlayheadError) => void;
+  #previous = { positionS: NaN, timeMs: 0 };
+  #stuckDurationMs = 0;
+  #gapTimer?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    video: HTMLVideoElement,
+    playhead: VideoPlayhead,
+    pipeline: MediaPipeline,
+    onFailure: (error: PlayheadError) => void,
+  ) {
+    this.#video = video;
+    this.#playhead = playhead;
+    this.#pipeline = pipeline;
+    this.#onFailure = onFailure;
+  }
+
+  update(): void {
+    const video = this.#video;
+    const [positionS, timeMs] = [this.#playhead.getPositionS(), performance.now()];
+    const shouldMove = video.seeking || video.readyState === 0 || !(video.paused || video.ended || !video.playbackRate);
+    const isStuck = shouldMove && positionS === this.#previous.positionS && this.#pipeline.hasLoaded(positionS);
+    const elapsedMs = Math.min(timeMs - this.#previous.timeMs, MAX_UPDATE_INTERVAL_MS);
+    this.#stuckDurationMs = isStuck && !document.hidden ? this.#stuckDurationMs + elapsedMs : 0;
+    this.#previous = { positionS, timeMs };
+    if (this.#stuckDurationMs > STUCK_TIMEOUT_MS / Math.min(video.playbackRate || 1, 1)) {
+      const message = `the browser does not play the loaded media at ${positionS.toFixed(1)} s`;
+      this.#onFailure(PlayheadError.createFatal("playback_failed", message));
+    } else {
+      this.#skipGap();
+    }
+  }
+
+  stop(): void {
+    clearTimeout(this.#gapTimer);
+  }
+
+  /**
+   * A damaged segment leaves a gap, and so does a switch from `source` between seek points: its last B-frames depend on
+   * a frame that has been replaced. Chromium plays the sound on through a gap in the video, so the skip is timed.
+   */
+  #skipGap(): void {
+    this.stop();
+    const { buffered } = this.#video;
+    const { positionS, rate } = this.#playhead.getPosition();
+    const starts = Array.from({ length: buffered.length }, (_, index) => buffered.start(index));
+    const nextIndex = starts.findIndex((startS) => startS > positionS);
+    const gapEndS = nextIndex < 0 ? undefined : starts[nextIndex];
+    const gapStartS = Math.max(nextIndex > 0 ? buffered.end(nextIndex - 1) : 0, positionS);
+    if (
+      gapEndS === undefined ||
+      gapStartS - positionS > EMPTY_BUFFER_S ||
+      !this.#pipeline.isGapFinal(gapStartS, gapEndS)
+    ) {
+      return;
+    }
+    const skipGap = (): void => void this.#playhead.seek(gapEndS + GAP_END_OFFSET_S);
+    if (rate > 0 && !this.#video.seeking && this.#video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) {
+      this.#gapTimer = setTimeout(skipGap, (1000 * (gapStartS - positionS)) / rate);
+    } else if (gapStartS === positionS || this.#stuckDurationMs > 0) {
+      skipGap();
+    }
+  }
+}

@@ -1,0 +1,58 @@
+/** Draws ASS subtitles with libass. It is a bundle of its own, which the page loads when a track first needs it. */
+import JASSUB from "jassub";
+
+import type { AssRendererFactory } from "../../library/index.js";
+
+/** The fallback font lacks these characters, which the browser's own fonts can show in plain cues. */
+const UNCOVERED_PATTERN = /[^\p{sc=Latin}\p{sc=Greek}\p{sc=Cyrillic}\p{sc=Common}\p{sc=Inherited}]/u;
+/** The number of fields before an event's text. */
+const TEXT_FIELD_INDEX = 8;
+
+function getAssetUrl(name: string): string {
+  return new URL(name, import.meta.url).href;
+}
+
+export const createAssRenderer: AssRendererFactory = async (video, { header, has_fonts }, signal) => {
+  const jassub = new JASSUB({
+    video,
+    subContent: header,
+    workerUrl: getAssetUrl("ass_worker.js"),
+    wasmUrl: getAssetUrl("jassub-worker.wasm"),
+    modernWasmUrl: getAssetUrl("jassub-worker-modern.wasm"),
+    fonts: [getAssetUrl("default.woff2")],
+    queryFonts: false,
+  });
+  const destroyRenderer = (): void => void jassub.destroy().catch(() => undefined);
+  if (signal.aborted) {
+    destroyRenderer();
+  }
+  signal.addEventListener("abort", destroyRenderer);
+  await jassub.ready;
+  // libass otherwise draws only when the video presents a frame.
+  const redrawIfStill = async (): Promise<void> => {
+    const { currentTime: mediaTime, videoWidth: width, videoHeight: height } = video;
+    if (!signal.aborted && width > 0 && (video.paused || video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA)) {
+      await jassub.manualRender({ mediaTime, width, height, expectedDisplayTime: performance.now() }, true);
+    }
+  };
+  return {
+    addEvents: async (events) => {
+      for (const { fields, start_ms, end_ms } of events) {
+        const text = fields
+          .split(",")
+          .slice(TEXT_FIELD_INDEX)
+          .join()
+          .replace(/{[^}]*}/g, "");
+        if (!has_fonts && UNCOVERED_PATTERN.test(text)) {
+          throw new Error("the film has no font for the track's script");
+        }
+        void jassub.renderer.processChunk(fields, start_ms, end_ms - start_ms);
+      }
+      await redrawIfStill();
+    },
+    addFonts: async (fonts) => {
+      await jassub.renderer.addFonts(fonts);
+      await redrawIfStill();
+    },
+  };
+};
