@@ -97,8 +97,11 @@ export class Driver {
     this.parameters = parameters;
     page.setDefaultTimeout(TIMEOUT_MS);
     page.on("pageerror", (error) => this.pageErrors.push(error));
-    page.on("requestfailed", (request) =>
-      console.error(process.uptime().toFixed(2), request.failure()?.errorText, hideCredentials(request.url())),
+    page.on(
+      "requestfailed",
+      (request) =>
+        !request.response() &&
+        console.error(process.uptime().toFixed(2), request.failure()?.errorText, hideCredentials(request.url())),
     );
     page.on("dialog", (dialog) => void dialog.accept(this.promptText));
     page.on("response", (response) => {

@@ -224,8 +224,11 @@ export async function showBitmapSubtitles(driver) {
   await driver.openFilm("360p");
   await driver.selectMenuItem("Subtitles", "English");
   await page.waitForFunction(() => document.querySelector(".playhead-subtitle")?.naturalWidth > 0);
-  await driver.pressControl("Pause");
+  await driver.showControls();
+  const [raised, seekBar] = [await getBox(driver, ".playhead-subtitle"), await getBox(driver, ".seek-bar")];
+  assert.ok(raised.bottom <= seekBar.top, "the subtitle lies under the controls");
   await driver.saveScreenshot("bitmap");
+  await page.waitForSelector(".stage.idle");
   const [video, image] = [await getBox(driver, "video"), await getBox(driver, ".playhead-subtitle")];
   const lengths = [image.x - video.x, image.y - video.y, image.width, image.height];
   assert.deepEqual(
