@@ -208,7 +208,7 @@ class Benchmark {
     faults_.emplace(
         FaultInjector::Targets{loop_, recorder_, fleet_, *sampler_, films_, [this] { return find_busiest_host(); }},
         workload_);
-    if (split_.is_enabled() && !options_.scale) {
+    if (split_.is_enabled()) {
       bare_transfers_.emplace(loop_, split_);
     }
     const TimePoint start_time = co_await wait_for_start();

@@ -194,6 +194,7 @@ def test_parts_of_a_split_run_merge_into_one_result(bench_command, tmp_path, has
 
     run_command(SIMULATOR, "merge", *directories, "--output-dir", tmp_path / "merged")
     assert_complete_run(tmp_path / "merged")
+    assert json.loads((tmp_path / "merged/summary.json").read_text())["bare_transfer"]["count"] > 0
 
 
 def test_interrupted_run_leaves_no_process_and_no_data(bench_command, tmp_path):

@@ -233,7 +233,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     check_read(error);
     auto& message = parser.get();
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), copy_headers(message)};
-    request.remote_address = socket_.remote_endpoint().address().to_string();
+    const asio::ip::address peer = socket_.remote_endpoint().address();
+    request.remote_address = peer.to_string();
+    is_client_local_ = peer.is_loopback() && !request.headers.contains("x-forwarded-for");
     if (parser.is_done()) {
       co_return request;
     }
@@ -299,7 +301,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     set_timeout(get_options().client_timeout, response.body.size());
     ResponseMessage message = make_message(response, is_persistent);
     message.body() = {response.body.data(), is_head ? 0 : response.body.size()};
-    if (response.max_bytes_per_second == 0 || socket_.remote_endpoint().address().is_loopback()) {
+    if (response.max_bytes_per_second == 0 || is_client_local_) {
       co_await http::async_write(socket_, message, asio::use_awaitable);
       co_return;
     }
@@ -332,6 +334,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   ConnectionTable::Handle handle_;
   std::stop_source disconnected_;
   bool is_sending_ = false;
+  /// The latest request came from this machine, and not through a reverse proxy, so its response does not use the link.
+  bool is_client_local_ = false;
   /// What the last streamed response has left unsent, or -1 if its header is invalid.
   std::int64_t unstreamed_size_ = 0;
   char peeked_byte_ = 0;

@@ -32,6 +32,20 @@ TEST_P(HeldRequestTest, IsAnsweredAsSoonAsItsSegmentExists) {
   EXPECT_EQ(wait_for_response(held, immediately).body, make_test_bytes(key));
 }
 
+TEST_P(HeldRequestTest, OnlyRunAheadIsPaced) {
+  const auto get_send_rate = [&] {
+    return wait_for_response(start_request(0, viewing.make_segment_request(0))).max_bytes_per_second;
+  };
+  EXPECT_EQ(get_send_rate(), 0);
+  EXPECT_EQ(get_send_rate(), 0);
+  viewing.statement.state = PlaybackState::playing;
+  ASSERT_EQ(send_statement(viewing, 0), "ok");
+  EXPECT_GT(get_send_rate(), 0);
+  ASSERT_EQ(seek(viewing, 0, 0), "ok");
+  EXPECT_EQ(get_send_rate(), 0);
+  EXPECT_GT(get_send_rate(), 0);
+}
+
 TEST_P(HeldRequestTest, TimesOutAfterSevenSeconds) {
   for (const HttpRequest& request : {viewing.make_segment_request(5), viewing.make_segment_request(0, Generation(2)),
                                      HttpRequest{"GET", viewing.path + "/360p/init.mp4"}}) {

@@ -33,7 +33,8 @@ class HttpTest : public testing::TestWithParam<int> {
     if (request.target == "/stream") {
       co_return HttpResponse{.stream = BodyStream{streamed_size, std::bind_front(&HttpTest::write_parts, this)}};
     }
-    co_return HttpResponse{.body = request.target == "/large" ? large_body : Bytes(request.body)};
+    co_return HttpResponse{.body = request.target == "/large" ? large_body : Bytes(request.body),
+                           .max_bytes_per_second = send_rate};
   }
 
   Task<> write_parts(BodyStream::Writer write_part) const {
@@ -66,6 +67,7 @@ class HttpTest : public testing::TestWithParam<int> {
   Future<> hold_ended{loop};
   Bytes large_body;
   std::int64_t streamed_size = 0;
+  double send_rate = 0;
 };
 
 TEST_P(HttpTest, RefusesConnectionsUntilItIsStarted) {
@@ -104,6 +106,18 @@ TEST_P(HttpTest, LimitsBodiesAndUploads) {
 TEST_P(HttpTest, SendsABodyLargerThanTheSocketBuffer) {
   large_body = Bytes(generate_random_bytes(9'000'000));
   EXPECT_TRUE(run_until_complete(loop, post("/large")).body == large_body);
+}
+
+TEST_P(HttpTest, PacesABodyOnlyForAClientOnAnotherMachine) {
+  large_body = Bytes(generate_random_bytes(2'200'000));
+  send_rate = 1;
+  EXPECT_TRUE(run_until_complete(loop, post("/large")).body == large_body);
+  send_rate = 10e6;
+  const TimePoint start_time = loop.now();
+  const HttpRequest request{
+      "GET", "http://" + server.get_address().to_string() + "/large", {{"X-Forwarded-For", "192.0.2.1"}}};
+  EXPECT_TRUE(run_until_complete(loop, client.send(request, 1min)).body == large_body);
+  EXPECT_GE(loop.now() - start_time, 200ms);
 }
 
 TEST_P(HttpTest, StreamsABodyAndKeepsTheConnection) {
