@@ -8,6 +8,9 @@
 
 namespace playhead {
 
+struct FileRead;
+struct FileReader;
+
 /// An edge's connection to film owners. It finds each film's owner and follows takeovers.
 class OwnerClient {
  public:
@@ -26,6 +29,11 @@ class OwnerClient {
   /// not exist soon: `over_capacity` (with "available_renditions"), `swarm_unavailable`, `disk_full`,
   /// `profile_mismatch` or `source_damaged`.
   virtual Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
+
+  /// Returns a verified prefix of the range. Throws ErrorCode::timeout at `deadline` or after a few seconds.
+  virtual Task<Bytes> read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) = 0;
+  /// Returns whether the film's swarm can supply a further reader of its file.
+  virtual Task<bool> admit_reader(FilmId film, const FileReader& reader) = 0;
 
   /// Returns the result of select_seek_point() for what the owner knows. It never steers, and takes at most 300 ms.
   virtual Task<std::optional<SegmentIndex>> find_seek_point(FilmId film, SeekQuery query) = 0;

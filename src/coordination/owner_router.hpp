@@ -2,6 +2,7 @@
 
 #include "coordination/ownership.hpp"
 #include "coordination/protocol.hpp"
+#include "core/linked_stop_source.hpp"
 
 namespace playhead {
 
@@ -59,7 +60,8 @@ class OwnerRouter {
     const std::stop_source host_lost;
     const Subscription subscription = membership_.stop_when_unreachable(host, host_lost);
     const Subscription monitor = options.timeout > poll_duration ? membership_.monitor_host(host) : Subscription();
-    options.stop = host_lost.get_token();
+    const LinkedStopSource stop(options.stop, host_lost.get_token());
+    options.stop = stop.get_token();
     co_return co_await rpc_.call(host, method, std::move(request), std::move(options));
   }
 

@@ -1,5 +1,6 @@
 #include "coordination/rpc_owner_client.hpp"
 
+#include "coordination/file_protocol.hpp"
 #include "core/log.hpp"
 
 namespace playhead {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Duration seek_point_timeout = 300ms;
 constexpr Duration recovery_timeout = 4s;
+constexpr Duration file_read_timeout = 4s;
 constexpr Duration operator_call_timeout = 5s;
 
 }  // namespace
@@ -28,6 +30,15 @@ Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline,
       co_return *std::move(bytes);
     }
   }
+}
+
+Task<Bytes> RpcOwnerClient::read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) {
+  const Duration timeout = std::min(deadline - loop_.now(), file_read_timeout);
+  return router_.call_owner(std::move(film), read_file_method, read, {timeout, std::move(stop), true});
+}
+
+Task<bool> RpcOwnerClient::admit_reader(FilmId film, const FileReader& reader) {
+  return router_.call_owner(std::move(film), admit_reader_method, reader);
 }
 
 Task<std::optional<SegmentIndex>> RpcOwnerClient::find_seek_point(FilmId film, SeekQuery query) {

@@ -20,6 +20,8 @@ class RpcOwnerClient final : public OwnerClient {
   }
   void close_playhead(const FilmId& film, const ViewerKey& viewer) override { forwarder_.close_playhead(film, viewer); }
   Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override;
+  Task<Bytes> read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) override;
+  Task<bool> admit_reader(FilmId film, const FileReader& reader) override;
   Task<std::optional<SegmentIndex>> find_seek_point(FilmId film, SeekQuery query) override;
   Task<Json> explain_wait(SegmentKey key) override;
   Task<Json> describe_film(FilmId film) override;

@@ -3,6 +3,7 @@
 #include "coordination/ownership.hpp"
 #include "edge/film_api.hpp"
 #include "edge/media_api.hpp"
+#include "planner/original_file.hpp"
 
 namespace playhead {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration indexing_timeout = 4s;
 
 Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiRequest& request) {
   ViewingClaims claims = viewing_api_.authenticate_viewing(request).claims;
+  if (claims.plain_rendition == original_rendition) {
+    co_return co_await handler(request);
+  }
   std::shared_ptr<const FilmRecord> film = catalogue_.find_film(claims.film);
   if (claims.plain_rendition && film && film->profile == claims.profile) {
     co_await move_if_incomplete(film, *claims.plain_rendition, request.disconnected);

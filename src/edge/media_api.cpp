@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "edge/byte_ranges.hpp"
 #include "edge/fragment_retimer.hpp"
 #include "edge/stock_players.hpp"
 #include "media/playlist.hpp"
@@ -64,40 +65,11 @@ SegmentRange parse_plain_name(const std::string& name, const Timeline& timeline,
   return {seek_points[number], number + 1 < std::ssize(seek_points) ? seek_points[number + 1] : timeline.get_end()};
 }
 
-/// Returns nullopt for anything but a single valid range, which a server may ignore (RFC 9110, section 14.2).
-std::optional<ByteRange> parse_range(std::string_view header, std::int64_t size) {
-  constexpr std::string_view unit = "bytes=";
-  const std::size_t dash = header.find('-');
-  if (!header.starts_with(unit) || dash == std::string_view::npos) {
-    return std::nullopt;
-  }
-  const std::optional<std::int64_t> first = parse_unsigned(header.substr(unit.size(), dash - unit.size()));
-  const std::optional<std::int64_t> last = parse_unsigned(header.substr(dash + 1));
-  if (dash == unit.size() && last) {
-    return ByteRange{std::max(size - *last, 0L), size};
-  }
-  if (first && (dash + 1 == header.size() || last >= first)) {
-    return ByteRange{*first, std::min(last.value_or(size), size - 1) + 1};
-  }
-  return std::nullopt;
-}
-
 HttpResponse make_media_response(const ApiRequest& request, const std::string& content_type, const Bytes& body) {
-  HttpResponse response{
-      200, {{"Content-Type", content_type}, {"Cache-Control", "no-store"}, {"Accept-Ranges", "bytes"}}, body};
-  const std::optional<ByteRange> range = parse_range(get_header(request.http.headers, "range"), std::ssize(body));
-  if (!range || request.http.headers.contains("if-range")) {
-    return response;
+  auto [response, range] = make_range_response(request.http, content_type, std::ssize(body));
+  if (range) {
+    response.body = body.slice(range->begin, range->size());
   }
-  if (range->empty()) {
-    response = refuse_request(
-        {ErrorCode::range_not_satisfiable, fmt::format("the range is outside the {} bytes of the body", body.size())});
-    response.headers["Content-Range"] = fmt::format("bytes */{}", body.size());
-    return response;
-  }
-  response.status = 206;
-  response.headers["Content-Range"] = fmt::format("bytes {}-{}/{}", range->begin, range->end - 1, body.size());
-  response.body = body.slice(range->begin, range->size());
   return response;
 }
 
@@ -130,10 +102,7 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
 Task<HttpResponse> MediaApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const std::string url = viewing_api_.make_link_url(id, "master.m3u8", get_start_ms(request));
-  HttpResponse response = make_media_response(request, "audio/x-mpegurl", Bytes(format_link_file(film->title, url)));
-  response.headers["Content-Disposition"] =
-      fmt::format("attachment; filename*=UTF-8''{}.m3u", encode_url_component(film->title));
-  co_return response;
+  co_return make_link_file_response(film->title, format_link_file(film->title, url));
 }
 
 Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {

@@ -29,14 +29,12 @@ struct RequestHistory {
 
 namespace {
 
-/// A player that reads further ahead than this drags the playhead along, so it is not limited to real time.
-constexpr double max_buffer_s = 20;
 /// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
 /// there.
 constexpr Duration subtitle_grace_period = 400ms;
 
 bool is_within_buffer(double position_s, double segment_start_s) {
-  return position_s <= segment_start_s && segment_start_s <= position_s + max_buffer_s;
+  return position_s <= segment_start_s && segment_start_s <= position_s + max_link_buffer_s;
 }
 
 }  // namespace
@@ -84,7 +82,7 @@ Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
   const bool is_saved = (co_await segments_.fetch(request.key, {})).has_value();
   std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
   if (!viewing) {
-    viewing = make_statement(request.id, start_s, PlaybackState::waiting);
+    viewing = infer_statement(viewings_, loop_, request.id, start_s, PlaybackState::waiting);
   }
   if (!viewing->request_history) {
     viewing->request_history = std::make_shared<RequestHistory>(Condition(loop_));
@@ -100,11 +98,12 @@ Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
     }
   }
   if (history.pending_count > 0) {
-    make_statement(request.id, get_position_s(), viewing->playhead.statement.state);
+    infer_statement(viewings_, loop_, request.id, get_position_s(), viewing->playhead.statement.state);
   } else if (!is_saved || request.key.track.rendition == request.id.claims.plain_rendition) {
-    const double position_s = is_sequential ? std::clamp(get_position_s(), start_s - max_buffer_s, start_s) : start_s;
-    make_statement(request.id, position_s,
-                   is_saved || position_s < start_s ? PlaybackState::playing : PlaybackState::waiting);
+    const double position_s =
+        is_sequential ? std::clamp(get_position_s(), start_s - max_link_buffer_s, start_s) : start_s;
+    infer_statement(viewings_, loop_, request.id, position_s,
+                    is_saved || position_s < start_s ? PlaybackState::playing : PlaybackState::waiting);
   }
 
   const Subscription pending = is_saved ? Subscription() : history.track_pending_request();
@@ -132,19 +131,20 @@ Task<Bytes> PlainLinkAdapter::deliver_subtitles(SegmentRequest request, const Vi
   co_return Bytes();
 }
 
-std::shared_ptr<Viewing> PlainLinkAdapter::make_statement(const ViewingId& id, double position_s, PlaybackState state) {
-  viewings_.require_open(id.key);
+std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop, const ViewingId& id,
+                                         double position_s, PlaybackState state) {
+  viewings.require_open(id.key);
   // After a restart of this host, the film's owner may still hold an earlier statement, which the Unix time exceeds.
-  const auto previous = viewings_.find_viewing(id.key);
+  const auto previous = viewings.find_viewing(id.key);
   const Statement statement{
       .generation = first_generation,
       .sequence = previous ? previous->playhead.statement.sequence + 1 : std::lround(get_unix_time_s() * 1e6),
       .position_s = position_s,
       .state = state,
       .rendition = *id.claims.plain_rendition};
-  auto viewing = viewings_.merge_statement(id, {statement, loop_.now()}, viewings_.issue_restate_token());
+  auto viewing = viewings.merge_statement(id, {statement, loop.now()}, viewings.issue_restate_token());
   viewing->is_attached = true;
-  viewings_.forward_statements(*viewing);
+  viewings.forward_statements(*viewing);
   return viewing;
 }
 

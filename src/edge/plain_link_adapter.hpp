@@ -1,8 +1,19 @@
 #pragma once
 
 #include "edge/segment_delivery.hpp"
+#include "net/http/http.hpp"
 
 namespace playhead {
+
+/// A stock player that reads further ahead than this drags the playhead along, so it is not limited to real time.
+inline constexpr double max_link_buffer_s = 20;
+
+/// A response that has begun is aborted after this time without a byte. Players give up no later.
+inline constexpr Duration link_progress_timeout = 60s;
+
+/// Makes a statement on behalf of a link's player, and returns the viewing.
+std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop, const ViewingId& id,
+                                         double position_s, PlaybackState state);
 
 /// The one position source of a viewing whose player makes no statements: it infers them from segment requests.
 ///
@@ -24,7 +35,6 @@ class PlainLinkAdapter {
   Task<Bytes> retry_until_deadline(const SegmentRequest& request);
   Task<Bytes> steer_and_deliver(const SegmentRequest& request);
   Task<Bytes> deliver_subtitles(SegmentRequest request, const Viewing& viewing);
-  std::shared_ptr<Viewing> make_statement(const ViewingId& id, double position_s, PlaybackState state);
 
   EventLoop& loop_;
   SegmentService& segments_;

@@ -4,7 +4,17 @@
 
 #include <fmt/format.h>
 
+#include "net/url.hpp"
+
 namespace playhead {
+namespace {
+
+std::string replace_control_characters(std::string text) {
+  std::ranges::replace_if(text, [](unsigned char character) { return character < ' '; }, ' ');
+  return text;
+}
+
+}  // namespace
 
 PlayerTraits identify_player(const HttpRequest& request) {
   const std::string_view user_agent = get_header(request.headers, "user-agent");
@@ -12,15 +22,38 @@ PlayerTraits identify_player(const HttpRequest& request) {
     // It gives up on a segment after about one target duration, which is at least 6 s.
     return {.max_hold = 5s};
   }
-  if (user_agent.starts_with("Lavf/") || user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ")) {
-    return {.needs_dash = true, .ignores_start_tag = true, .needs_positive_offsets = true};
+  if (const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
+      is_mpv || user_agent.starts_with("Lavf/")) {
+    return {.needs_dash = true, .ignores_start_tag = true, .needs_positive_offsets = true, .is_mpv = is_mpv};
   }
   return {.ignores_start_tag = user_agent.starts_with("VLC/") || user_agent.starts_with("Kodi/")};
 }
 
-std::string format_link_file(std::string title, const std::string& playlist_url) {
-  std::ranges::replace_if(title, [](unsigned char character) { return character < ' '; }, ' ');
-  return fmt::format("#EXTM3U\n#EXTINF:-1,{}\n{}\n", title, playlist_url);
+std::string format_link_file(std::string title, const std::string& url, double start_s) {
+  std::string text = fmt::format("#EXTM3U\n#EXTINF:-1,{}\n", replace_control_characters(std::move(title)));
+  if (start_s > 0) {
+    text += fmt::format("#EXTVLCOPT:start-time={:.3f}\n", start_s);
+  }
+  return text + url + "\n";
+}
+
+std::string format_edl_url(const std::string& file_url, const std::vector<std::string>& subtitle_urls) {
+  // Without a title, the first chapter would show the URL.
+  std::string url = fmt::format("edl://!no_clip;%{}%{},title=Start", file_url.size(), file_url);
+  for (const std::string& subtitle_url : subtitle_urls) {
+    const std::string name = parse_target(parse_url(subtitle_url).target).path_segments.back();
+    url += fmt::format(";!new_stream;!no_clip;!no_chapters;!delay_open,media_type=sub;!track_meta,title=%{}%{};%{}%{}",
+                       name.size(), replace_control_characters(name), subtitle_url.size(), subtitle_url);
+  }
+  return url;
+}
+
+HttpResponse make_link_file_response(const std::string& title, std::string link_file) {
+  return {200,
+          {{"Content-Type", "audio/x-mpegurl"},
+           {"Cache-Control", "no-store"},
+           {"Content-Disposition", fmt::format("attachment; filename*=UTF-8''{}.m3u", encode_url_component(title))}},
+          Bytes(std::move(link_file))};
 }
 
 }  // namespace playhead

@@ -4,6 +4,7 @@
 #include "core/log.hpp"
 #include "edge/film_api.hpp"
 #include "edge/local_host.hpp"
+#include "planner/original_file.hpp"
 
 namespace playhead {
 namespace {
@@ -91,15 +92,19 @@ ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, c
       seek_points_(seek_points),
       assigner_(rpc, membership, viewings, options.target_viewing_count, compute_checksum(generate_bytes_(8))) {}
 
-Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request) const {
+Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request, bool is_for_original) const {
   ViewingId id = authenticate_viewing(request);
   viewings_.require_open(id.key);
+  if ((id.claims.plain_rendition == original_rendition) != is_for_original) {
+    throw Error(ErrorCode::not_found, is_for_original ? "the viewing is no link to the film's own file"
+                                                      : "a link to the film's own file has no playlists or segments");
+  }
   refuse_if_in_minority(id);
   std::shared_ptr<const FilmRecord> film = catalogue_.find_film(id.claims.film);
   if (!film || film->state != FilmState::ready) {
     film = co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, options_.hold_timeout, request.disconnected);
   }
-  if (film->profile != id.claims.profile) {
+  if (film->profile != id.claims.profile && !is_for_original) {
     throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing",
                 {{"reason", "profile_changed"}});
   }
@@ -114,7 +119,11 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   const auto film =
       co_await wait_for_ready_film(loop_, catalogue_, film_id, options_.hold_timeout, request.disconnected);
   Statement statement = parse_opening_statement(body, film->info);
-  const bool is_plain = body.contains("plain") && body.get_boolean("plain");
+  const bool is_original = body.contains("original") && body.get_boolean("original");
+  const bool is_plain = is_original || (body.contains("plain") && body.get_boolean("plain"));
+  if (is_original && body.contains("rendition")) {
+    throw Error(ErrorCode::bad_request, "a link with original has no rendition");
+  }
   if (is_plain) {
     // Nobody waits until a player has the link.
     statement.state = PlaybackState::paused;
@@ -128,6 +137,10 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
     const SeekQuery query{statement.rendition, statement.position_s, get_bound_s("min_s"), get_bound_s("max_s")};
     statement.position_s =
         (co_await seek_points_.find_start(film, query, deadline + 1s, request.disconnected)).position_s;
+  }
+
+  if (is_original) {
+    statement.rendition = original_rendition;
   }
 
   Json reply = Json::object();
@@ -165,8 +178,10 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
                 {"position_s", statement.position_s}});
   if (is_plain) {
     const auto start_ms = static_cast<std::int64_t>(std::ceil(statement.position_s * 1000));
-    reply.update({{"playlist_url", make_link_url(id, "master.m3u8", start_ms)},
-                  {"m3u_url", make_link_url(id, "film.m3u", start_ms)}});
+    reply["m3u_url"] = make_link_url(id, is_original ? "original.m3u" : "film.m3u", start_ms);
+    if (!is_original) {
+      reply["playlist_url"] = make_link_url(id, "master.m3u8", start_ms);
+    }
   }
   co_return make_json_response(reply);
 }

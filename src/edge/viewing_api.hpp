@@ -26,7 +26,8 @@ class ViewingApi {
   ViewingId authenticate_viewing(const ApiRequest& request) const;
   /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
   /// another profile, whose segments a player must not mix with those that it has.
-  Task<ViewedFilm> resolve_viewing(const ApiRequest& request) const;
+  /// Throws ErrorCode::not_found unless `is_for_original` says whether it is a link to the film's own file.
+  Task<ViewedFilm> resolve_viewing(const ApiRequest& request, bool is_for_original = false) const;
 
   Task<HttpResponse> open_viewing(const ApiRequest& request);
   Task<HttpResponse> find_seek_point(const ApiRequest& request);

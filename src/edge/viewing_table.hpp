@@ -13,6 +13,7 @@ namespace playhead {
 
 inline constexpr Generation first_generation{1};
 
+struct ReadHistory;
 struct RequestHistory;
 
 /// This host's replica of a viewing's register, and the state of the requests that it serves for the viewing.
@@ -38,6 +39,8 @@ struct Viewing {
   RateCounter statement_counter;
   /// The state of PlainLinkAdapter.
   std::shared_ptr<RequestHistory> request_history;
+  /// The state of FileLinkAdapter.
+  std::shared_ptr<ReadHistory> read_history;
   Subscription expiry_timer;
 };
 

@@ -57,6 +57,13 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
     }
     co_return state_.cheapest_seek_point;
   }
+  Task<Bytes> read_file(FilmId /*film*/, const FileRead& /*read*/, TimePoint /*deadline*/,
+                        std::stop_token /*stop*/) override {
+    throw std::logic_error("unexpected call");
+  }
+  Task<bool> admit_reader(FilmId /*film*/, const FileReader& /*reader*/) override {
+    throw std::logic_error("unexpected call");
+  }
   Task<Json> explain_wait(SegmentKey key) override { co_return key; }
   Task<Json> describe_film(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
   Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {
