@@ -33,6 +33,8 @@ class Options:
     simulated: bool
     encoder: str
     rendition: str
+    mpv: str | None
+    mpv_options: list[str]
     tolerance_s: float
     seek_count: int
     open_delay_s: float
@@ -73,7 +75,9 @@ def add_swarm_arguments(parser: argparse.ArgumentParser) -> None:
 def add_viewer_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("host and viewer").add_argument
     add("--encoder", default="simulated", choices=["simulated", "x264"], help="x264 needs a real film")
-    add("--rendition", default="720p", help="a video rendition, or source")
+    add("--rendition", default="720p", help="a video rendition, or source; with --mpv also original")
+    add("--mpv", choices=["exact", "keyframes"], help="play a link in mpv, with this kind of seek")
+    add("--mpv-option", dest="mpv_options", action="append", default=[], help="for example sid=no")
     add("--tolerance-s", type=float, default=0, help="of each open and seek; 0 is exact")
     add("--seek-count", type=int, default=32, help="per seed; a two-hour film allows 48")
     add("--open-delay-s", type=float, default=8, help="from the end of indexing to the first open")

@@ -57,6 +57,7 @@ def summarize_results(options: Options, results: list[Json]) -> Json:
         "unserved_count": sum(not wait["is_served"] for wait in list_waits(results)),
         "stall_ratio": round(sum(wait["stall_s"] for wait in seeks) / play_s, 4) if play_s else None,
         "index_s": describe_samples(result["index_s"] for result in results),
+        "idle_utilization": describe_samples(result["idle_utilization"] for result in results),
         "open_s": describe_samples(wait["wait_s"] for wait in list_waits(results, "open")),
         "rejoin_s": describe_samples(wait["wait_s"] for wait in list_waits(results, "rejoin")),
         "fair_throughput_ratio": round(options.throughput_ratio * compute_host_share(options), 2),

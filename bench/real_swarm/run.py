@@ -16,6 +16,7 @@ from pathlib import Path
 from harness import Host, send_request, wait_until
 from harness.process import Json
 from realtime_player import Player
+from stock_players import Mpv
 
 from .options import Options
 from .peers import Peer, compute_floor_s, draw_peers, list_initial_seeders
@@ -30,6 +31,8 @@ WAIT_TIMEOUT_S = 30
 # The time from one seek to the next. Playback lasts at least MIN_PLAYBACK_S.
 SEEK_INTERVAL_RANGE_S = (10, 14)
 MIN_PLAYBACK_S = 2
+# mpv shows a picture once it has this much of the film, for its decoders' delay and its audio buffer.
+MPV_START_S = 0.3
 # Targets are further apart than the host reads ahead, so that no seek profits from an earlier one.
 TARGET_SPACING_S, TARGET_JITTER_S, TARGET_MARGIN_S = 140, 20, 100
 
@@ -71,23 +74,60 @@ class Measurement:
         self._headers = {"Authorization": f"Bearer {self.host.make_token('admin')}"}
 
     def measure_run(self) -> Json:
-        first_s, *seek_targets_s, last_s = draw_targets(self.source, self.options.seek_count + 2, self.generator)
+        targets_s = draw_targets(self.source, self.options.seek_count + 2, self.generator)
         film_id, index_s = self._add_film()
-        player = Player(self.host, film_id, self.options.rendition, self.options.tolerance_s)
+        idle_utilization = self._measure_idle_download(film_id)
+        measure = self._measure_mpv if self.options.mpv else self._measure_player
+        return (
+            measure(film_id, targets_s)
+            | {
+                "index_s": index_s,
+                "idle_utilization": idle_utilization,
+                "replaced_peer_count": sum(peer.end_s < time.monotonic() - self._start_time for peer in self.peers),
+                "limits_bytes_per_s": self._sum_limits(),
+            }
+            | self.swarm.describe_run()
+        )
+
+    def _measure_idle_download(self, film_id: str) -> float:
+        """Wait until the first open, and return the source that the host stored meanwhile over what the limits allow."""
+
+        def get_stored_size() -> int:
+            film = send_request("GET", f"{self.host.url}/v1/films/{film_id}", headers=self._headers).json()
+            return int((film.get("source") or {}).get("stored_bytes", 0))
+
+        start_time, start_size = time.monotonic(), get_stored_size()
         time.sleep(self.options.open_delay_s)
+        return (get_stored_size() - start_size) / (time.monotonic() - start_time) / sum(self._sum_limits().values())
+
+    def _measure_player(self, film_id: str, targets_s: list[float]) -> Json:
+        first_s, *seek_targets_s, last_s = targets_s
+        player = Player(self.host, film_id, self.options.rendition, self.options.tolerance_s)
         waits = [self._measure_wait(player, "open", first_s)]
         waits += [self._measure_wait(player, "seek", target_s) for target_s in seek_targets_s]
         player.close_viewing()
         self.host.restart()
         waits.append(self._measure_wait(player, "rejoin", last_s))
-        return {
-            "index_s": index_s,
-            "waits": waits,
-            "refusal_counts": player.refusal_counts,
-            "received": sorted(player.received),
-            "replaced_peer_count": sum(peer.end_s < time.monotonic() - self._start_time for peer in self.peers),
-            "limits_bytes_per_s": self._sum_limits(),
-        } | self.swarm.describe_run()
+        return {"waits": waits, "refusal_counts": player.refusal_counts, "received": sorted(player.received)}
+
+    def _measure_mpv(self, film_id: str, targets_s: list[float]) -> Json:
+        is_original = self.options.rendition == "original"
+        body = {"original": True} if is_original else {"plain": True, "rendition": self.options.rendition}
+        link = self.host.call_api("POST", "/v1/viewings", json={"film_id": film_id, **body})
+        mpv, waits = Mpv(self.host.config_path.parent, self.options.mpv_options), []
+        for index, target_s in enumerate(targets_s[:-1]):
+            sizes_before, start_time = self.swarm.count_sent_bytes(), time.monotonic()
+            if index == 0:
+                mpv.open_url(link["file_url" if is_original else "playlist_url"], target_s)
+            else:
+                mpv.seek(target_s, self.options.mpv == "exact")
+            wait = self._describe_wait("seek" if index else "open", target_s, start_time, sizes_before)
+            position_s, play_time = mpv.get_position_s(), time.monotonic()
+            stall_s = mpv.play_until(self._draw_end_time(start_time))
+            needed_size = self.source.count_needed_bytes(position_s, position_s + MPV_START_S)
+            waits.append(wait | self._describe_playback(position_s, needed_size, play_time, stall_s))
+        mpv.close()
+        return {"waits": waits, "refusal_counts": {}, "received": []}
 
     def _sum_limits(self) -> dict[str, int]:
         seeders = list_initial_seeders(self.peers)
@@ -122,20 +162,33 @@ class Measurement:
         index = player.find_segment(position_s)
         needed_indexes = range(player.find_first_segment(position_s), index + 1)
         is_served = all(player.fetch_segment(needed, start_time + WAIT_TIMEOUT_S) for needed in needed_indexes)
-        play_time, sizes_after = time.monotonic(), self.swarm.count_sent_bytes()
-        end_time = max(start_time + self.generator.uniform(*SEEK_INTERVAL_RANGE_S), play_time + MIN_PLAYBACK_S)
-        stall_s = player.play_until(index, end_time) if is_served else 0
+        wait = self._describe_wait(kind, target_s, start_time, sizes_before)
+        play_time = time.monotonic()
+        stall_s = player.play_until(index, self._draw_end_time(start_time)) if is_served else 0
         needed_size = self.source.count_needed_bytes(*player.segment_starts_s[index : index + 2])
+        playback = self._describe_playback(position_s, needed_size, play_time, stall_s)
+        return wait | playback | {"indexes": list(needed_indexes), "is_served": is_served}
+
+    def _draw_end_time(self, start_time: float) -> float:
+        return max(start_time + self.generator.uniform(*SEEK_INTERVAL_RANGE_S), time.monotonic() + MIN_PLAYBACK_S)
+
+    def _describe_wait(self, kind: str, target_s: float, start_time: float, sizes_before: dict[str, int]) -> Json:
+        """Call it when the wait ends."""
+        sizes = self.swarm.count_sent_bytes()
         return {
             "kind": kind,
             "target_s": target_s,
+            "indexes": [],
+            "is_served": True,
+            "wait_s": time.monotonic() - start_time,
+            "sent_bytes": {client: size - sizes_before[client] for client, size in sizes.items()},
+        }
+
+    def _describe_playback(self, position_s: float, needed_size: int, play_time: float, stall_s: float) -> Json:
+        return {
             "position_s": position_s,
-            "indexes": list(needed_indexes),
-            "is_served": is_served,
-            "wait_s": play_time - start_time,
             "floor_s": compute_floor_s(self.options, self.peers, needed_size),
             "needed_bytes": needed_size,
-            "sent_bytes": {client: size - sizes_before[client] for client, size in sizes_after.items()},
             "play_s": time.monotonic() - play_time,
             "stall_s": stall_s,
             "reported_throughput_ratio": self._read_reported_ratio(),

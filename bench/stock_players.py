@@ -1,0 +1,62 @@
+"""mpv without a display, playing in real time and driven through its JSON IPC socket."""
+
+import json
+import socket
+import time
+from pathlib import Path
+from typing import Any
+
+from harness import Process, wait_until
+
+EVENT_TIMEOUT_S = 60
+
+
+class Mpv:
+    def __init__(self, directory: Path, settings: list[str]) -> None:
+        """Each of settings is an option without its dashes, such as sid=no."""
+        path = directory / "mpv.socket"
+        path.unlink(missing_ok=True)
+        defaults = f"no-config no-ytdl idle vo=null ao=null msg-level=all=warn input-ipc-server={path}".split()
+        self._process = Process(["mpv", *(f"--{setting}" for setting in defaults + settings)], directory / "mpv.log")
+        self._process.spawn()
+        wait_until(path.exists, "mpv to listen")
+        self._socket = socket.socket(socket.AF_UNIX)
+        self._socket.settimeout(EVENT_TIMEOUT_S)
+        self._socket.connect(str(path))
+        self._messages = map(json.loads, self._socket.makefile())
+
+    def open_url(self, url: str, position_s: float) -> None:
+        """Return once the first picture is shown."""
+        self._run_command("set", "start", str(position_s))
+        self._run_command("loadfile", url)
+        self._wait_for_picture()
+
+    def seek(self, position_s: float, is_exact: bool) -> None:
+        """Return once the picture at position_s, or at the keyframe before it, is shown."""
+        self._run_command("seek", position_s, "absolute+exact" if is_exact else "absolute+keyframes")
+        self._wait_for_picture()
+
+    def get_position_s(self) -> float:
+        return float(self._run_command("get_property", "time-pos"))
+
+    def play_until(self, end_time: float) -> float:
+        """Return the stalled seconds."""
+        start_time, start_s = time.monotonic(), self.get_position_s()
+        time.sleep(max(0, end_time - start_time))
+        return max(0, time.monotonic() - start_time - (self.get_position_s() - start_s))
+
+    def close(self) -> None:
+        self._socket.close()
+        self._process.kill()
+
+    def _run_command(self, *command: object) -> Any:
+        self._socket.sendall(json.dumps({"command": command}).encode() + b"\n")
+        reply = next(message for message in self._messages if "error" in message)
+        if reply["error"] != "success":
+            raise RuntimeError(f"mpv refused {command}: {reply}")
+        return reply.get("data")
+
+    def _wait_for_picture(self) -> None:
+        event = next(message for message in self._messages if message.get("event") in ("playback-restart", "end-file"))
+        if event["event"] == "end-file":
+            raise RuntimeError(f"mpv stopped playing: {event}\n{self._process.read_log()[-2000:]}")
