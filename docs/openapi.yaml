@@ -67,8 +67,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [film_id, videos]
-                properties: {film_id: {type: string}, videos: {$ref: "#/components/schemas/Videos"}}
+                required: [film_id, videos, added_film_ids]
+                properties:
+                  film_id: {type: string}
+                  videos: {$ref: "#/components/schemas/Videos"}
+                  added_film_ids: {type: array, items: {type: string}, description: The films that were new.}
         default: *error
 
   /v1/films/{film_id}:
@@ -87,17 +90,36 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [title], properties: {title: {type: string, description: 1 to 200 bytes.}}}
+            schema: {type: object, required: [title], properties: {title: {type: string, description: 1 to 200 characters.}}}
             example: {title: Amélie}
       responses:
         "200": *film_reply
         default: *error
     delete:
-      summary: Remove a film, with its segments and source pieces, from every host
+      summary: Remove a film, with its source and segments, from every host
       security: *admin
-      responses:
-        "200": {$ref: "#/components/responses/FilmId"}
+      responses: &film_change
+        "200":
+          description: The change is durable. It has not touched `sibling_film_ids`, the other films of the same torrent.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [film_id, sibling_film_ids]
+                properties: {film_id: {type: string}, sibling_film_ids: {type: array, items: {type: string}}}
         default: *error
+
+  /v1/films/{film_id}/keep:
+    parameters: *film
+    put:
+      summary: Put a film into the library
+      description: The film's `source` then shows whether it fits.
+      security: *admin
+      responses: *film_change
+    delete:
+      summary: Take a film out of the library, so that its source may be evicted
+      security: *admin
+      responses: *film_change
 
   /v1/films/{film_id}/videos:
     parameters: *film
@@ -152,8 +174,9 @@ paths:
       summary: Encode a whole film with spare capacity
       description: >-
         The fleet goes on until the film is complete, also after restarts; meanwhile the film has the member
-        `preparation`. Repeat the request to read the progress. It fails with `disk_full` if the film does not fit, and
-        with `source_damaged` once only damaged segments are missing. A failure is reported once.
+        `preparation`. The preparation fails with `disk_full` if the film does not fit, and
+        with `source_damaged` once only damaged segments are missing. This request reports such a failure once, and
+        the next one starts again.
       security: *admin
       requestBody:
         content:
@@ -163,16 +186,30 @@ paths:
               properties:
                 renditions: {type: array, items: {type: string}, description: The default is every video rendition.}
             example: {renditions: [360p]}
-      responses:
+      responses: &progress
         "200":
           description: The progress in stored segments.
           content:
             application/json:
               schema:
                 type: object
-                required: [saved_count, total_count]
-                properties: {saved_count: {type: integer}, total_count: {type: integer}}
+                required: [saved_count, total_count, is_running, failure]
+                properties:
+                  saved_count: {type: integer}
+                  total_count: {type: integer}
+                  is_running: {type: boolean, description: "False once it is complete, cancelled or failed."}
+                  failure: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Error"}]}
         default: *error
+    get:
+      summary: Read the progress of a preparation, without changing it
+      security: *admin
+      parameters:
+        - name: renditions
+          in: query
+          description: Separated by commas. The default is those of the preparation, or else all.
+          schema: {type: string}
+          example: 360p
+      responses: *progress
     delete:
       summary: Cancel the film's preparation
       security: *admin
@@ -275,14 +312,16 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [counts, problems, active_films]
+                required: [counts, problems, active_films, lost_hosts]
                 additionalProperties: false
                 properties:
                   counts:
                     type: object
                     description: >
-                      up_hosts, draining_hosts, etcd_connected, store_used_bytes, store_quota_bytes, viewers,
-                      waiting_viewers, films, active_films, and the number of problems of each kind. An absent one is 0.
+                      up_hosts, draining_hosts, etcd_connected, viewers, waiting_viewers, films, active_films, preparations;
+                      store_used_bytes, store_quota_bytes, store_library_bytes, store_library_limit_bytes,
+                      store_cache_bytes; the films in each state of `source`, such as kept_films; and the number of
+                      problems of each kind. An absent one is 0.
                     additionalProperties: {type: integer}
                   problems:
                     type: array
@@ -292,6 +331,7 @@ paths:
                     type: array
                     description: At most 48, by waiting viewers and then by viewers.
                     items: {type: object, required: [film, title, playhead_count, waiting_count]}
+                  lost_hosts: {type: array, items: {type: string}}
         default: *error
 
   /v1/servers:
@@ -319,7 +359,87 @@ paths:
           content: {application/json: {schema: {type: object, required: [encoder_budget, runs]}}}
         default: *error
 
+  /v1/revocations:
+    get:
+      summary: List the revoked members, the latest first
+      security: *admin
+      parameters:
+        - {$ref: "#/components/parameters/Query"}
+        - {$ref: "#/components/parameters/Offset"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+      responses:
+        "200":
+          description: One page, the number of matches on all pages, and the number of revoked links.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [revocations, total_count, link_count]
+                properties:
+                  revocations: {type: array, items: {type: object, required: [key, member, revoked_at_s]}}
+        default: *error
+    post:
+      summary: End a member's access, or one link or viewing
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Exactly one of these.
+              properties:
+                member: {type: string, description: "A `sub` claim. Ends the tokens issued so far, and their viewings and links."}
+                link: {type: string, description: Any URL of the link or viewing.}
+                key: {type: string, description: A `member_key` or `viewing_key` of GET /v1/viewings.}
+            example: {member: ada}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        "202": &unconfirmed
+          description: >-
+            etcd is unavailable, and `is_confirmed` is false. The revocation is on this host's disk and spreads from
+            there; repeat the request until it gets a 200.
+          content: {application/json: {schema: {type: object, required: [is_confirmed]}}}
+        default: *error
+
+  /v1/tokens:
+    post:
+      summary: Issue a viewer token, which admits a revoked member again
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [member]
+              properties: {member: {type: string}, lifetime_s: {type: number, minimum: 1, default: 86400}}
+            example: {member: ada}
+      responses:
+        "200": {description: The token., content: {application/json: {schema: {type: object, required: [token]}}}}
+        default: *error
+
   /v1/viewings:
+    get:
+      summary: List who is watching what, in the whole fleet
+      security: *admin
+      parameters: [{$ref: "#/components/parameters/Query"}]
+      responses:
+        "200":
+          description: Up to 100 viewings, the shared ones first and then by member, and the number of all matches.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [viewings, total_count, unreachable_host_count]
+                properties:
+                  viewings:
+                    type: array
+                    items:
+                      type: object
+                      required: [member, member_key, viewing_key, film, title, host, is_link, state, rendition,
+                                 position_s, address_count, is_shared]
+        default: *error
     post:
       summary: Open a viewing
       description: The request is held while the film is being indexed.
@@ -372,9 +492,10 @@ paths:
   /v1/viewings/{viewing_id}:
     parameters: &viewing [{$ref: "#/components/parameters/ViewingId"}]
     delete:
-      summary: Close a viewing
+      summary: Close a viewing, or revoke a link
       responses:
         "200": {$ref: "#/components/responses/Object"}
+        "202": *unconfirmed
         default: *error
 
   /v1/viewings/{viewing_id}/playhead:
@@ -522,7 +643,7 @@ components:
     Query:
       name: query
       in: query
-      description: Words that the film's title or the host's address must all contain, ignoring case and accents.
+      description: Words that the film's title, the member's name or the host's address must all contain, ignoring case and accents.
       schema: {type: string}
 
   responses:
@@ -545,6 +666,7 @@ components:
         retryable: {type: boolean}
         message: {type: string}
         restate_token: {type: string, description: With `restate_required`.}
+        reason: {enum: [profile_changed, member_revoked, link_revoked, expired, secret_retired]}
         available_renditions: {type: array, items: {type: string}, description: With `over_capacity`.}
 
     Statement:
@@ -578,6 +700,18 @@ components:
           properties:
             renditions: {type: array, items: {type: string}, description: Empty for every video rendition.}
             failure: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Error"}]}
+        prepared_renditions: {type: array, items: {type: string}, description: For an admin. They are evicted last.}
+        source:
+          type: [object, "null"]
+          description: For an admin, what the library holds of the film. Null if the film's owner does not answer.
+          required: [state, size_bytes, stored_bytes, copy_count, reason, is_at_risk]
+          properties:
+            state: {enum: [fetching, kept, degraded, incomplete, not_kept]}
+            size_bytes: {type: integer, description: With the files beside the film; 0 until it is indexed.}
+            stored_bytes: {type: integer}
+            copy_count: {type: integer, description: That of the chunk with the fewest copies.}
+            reason: {type: string, description: Why the state is not `kept`.}
+            is_at_risk: {type: boolean, description: The film is a problem in /v1/health.}
         indexing:
           type: object
           description: Why the film is still in state `indexing`.

@@ -15,10 +15,11 @@ enum ExitCode {
 
 /// Registers the commands that work on local files: serve, config, token, reference and verify.
 void add_host_commands(CLI::App& app);
-/// Registers add, list, remove, prepare and move-profile.
+/// Registers the commands that list and change films.
 void add_film_commands(CLI::App& app);
 void add_link_command(CLI::App& app);
-void add_revoke_command(CLI::App& app);
+/// Registers viewers and revoke.
+void add_access_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
 /// Registers catalogue.
 void add_fleet_commands(CLI::App& app);

@@ -1,6 +1,7 @@
+#include <set>
 #include <thread>
 
-#include <fmt/chrono.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include "cli/api_command.hpp"
@@ -8,12 +9,15 @@
 #include "cli/terminal.hpp"
 #include "core/file.hpp"
 #include "net/url.hpp"
+#include "source/library.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr Duration poll_interval = 500ms;
 constexpr Duration indexing_poll_interval = 100ms;
+/// How long the owner of a film gets to find space for it.
+constexpr Duration keep_timeout = 5s;
 
 std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
 
@@ -59,6 +63,9 @@ void add_film(const ApiCommand& command) {
   const Json reply = command.call_api(request);
   const std::string film = reply.at("film_id");
   write_all(STDOUT_FILENO, (command.has_argument("--json") ? dump_json(reply) : film) + "\n");
+  if (!command.has_argument("--json") && reply.value("added_film_ids", Json()) == Json::array()) {
+    fmt::print(stderr, "the catalogue already has this film; it gains any new trackers\n");
+  }
   if (!command.has_argument("--json") && reply.at("videos").size() > 1) {
     print_videos(reply.at("videos"), stderr);
   }
@@ -85,23 +92,97 @@ void rename_film(const ApiCommand& command) {
   command.call_api({"PATCH", get_film_path(command.get_argument("FILM")), {}, body});
 }
 
+std::string format_source_state(const SourceStatus& source) {
+  const std::string state = Json(source.state);
+  const bool is_partial = source.state == SourceState::fetching || source.state == SourceState::incomplete;
+  return is_partial && source.size_bytes > 0
+             ? fmt::format("{}:{}%", state, 100 * source.stored_bytes / source.size_bytes)
+             : state;
+}
+
 void list_films(const ApiCommand& command) {
   const Json films = command.fetch_list("films", command.get_argument("--search"));
-  Table table{{"ID", "STATE", "DURATION", "TITLE"}};
+  Table table{{"ID", "STATE", "DURATION", "SOURCE", "SIZE", "COPIES", "TITLE"}};
   for (const Json& film : films) {
     const auto duration = film.value("duration_s", std::optional<Duration>());
+    const auto source = film.value("source", std::optional<SourceStatus>());
     table.push_back({film.at("film_id"),
                      film.contains("indexing") ? fmt::format("indexing ({})", film.at("indexing").value("reason", ""))
                                                : film.value("state", ""),
-                     duration ? fmt::format("{:%T}", std::chrono::round<std::chrono::seconds>(*duration)) : "-",
+                     duration ? format_duration(*duration) : "-", source ? format_source_state(*source) : "-",
+                     source ? format_bytes(source->size_bytes) : "-", source ? std::to_string(source->copy_count) : "-",
                      film.at("title")});
   }
   command.has_argument("--json") ? fmt::print("{}\n", dump_json(films)) : print_table(table);
 }
 
-void remove_films(const ApiCommand& command) {
-  for (const std::string& film : command.get_argument<std::vector<std::string>>("FILM")) {
-    command.call_api({"DELETE", get_film_path(film)});
+/// Sends a request for each of the command's films, and returns them. The id of a season is also that of its first
+/// episode, so the films of a torrent that stay unchanged are named.
+std::set<std::string> change_films(const ApiCommand& command, const std::string& method, const std::string& suffix) {
+  auto pending = command.get_argument<std::vector<std::string>>("FILM");
+  std::set<std::string> changed;
+  std::set<std::string> siblings;
+  for (std::size_t index = 0; index < pending.size(); ++index) {
+    if (changed.insert(pending[index]).second) {
+      const Json reply = command.call_api({method, get_film_path(pending[index]) + suffix});
+      for (const std::string& sibling : reply.value("sibling_film_ids", std::vector<std::string>())) {
+        if (siblings.insert(sibling).second && command.has_argument("--all-episodes")) {
+          pending.push_back(sibling);
+        }
+      }
+    }
+  }
+  std::erase_if(siblings, [&](const std::string& film) { return changed.contains(film); });
+  if (!siblings.empty()) {
+    fmt::print(stderr, "other films of the same torrent are unchanged; --all-episodes includes them:\n{}\n",
+               fmt::join(siblings, "\n"));
+  }
+  return changed;
+}
+
+void remove_films(const ApiCommand& command) { change_films(command, "DELETE", ""); }
+
+void release_films(const ApiCommand& command) { change_films(command, "DELETE", "/keep"); }
+
+/// Fails with the reason for each film that the library does not take.
+void keep_films(const ApiCommand& command) {
+  const std::set<std::string> films = change_films(command, "PUT", "/keep");
+  const TimePoint deadline = std::chrono::steady_clock::now() + keep_timeout;
+  bool are_all_taken = true;
+  for (const std::string& film : films) {
+    const auto fetch_source = [&] {
+      return command.call_api({.target = get_film_path(film)})
+          .value("source", std::optional<SourceStatus>())
+          .value_or(SourceStatus());
+    };
+    SourceStatus source = fetch_source();
+    for (; source.state == SourceState::not_kept && std::chrono::steady_clock::now() < deadline;
+         source = fetch_source()) {
+      std::this_thread::sleep_for(indexing_poll_interval);
+    }
+    if (source.state == SourceState::not_kept) {
+      fmt::print(stderr, "{} is not kept yet: {}\n", film, remove_control_characters(source.reason));
+      are_all_taken = false;
+    }
+  }
+  if (!are_all_taken) {
+    throw CLI::RuntimeError(exit_failure);
+  }
+}
+
+/// Repeats `request` through retryable errors, because preparing takes hours, during which hosts restart.
+Json call_until_answered(const ApiCommand& command, const HttpRequest& request) {
+  for (std::string printed_message;; std::this_thread::sleep_for(poll_interval)) {
+    try {
+      return command.call_api(request);
+    } catch (const Error& error) {
+      if (!is_retryable(error.get_code()) || error.get_code() == ErrorCode::disk_full) {
+        throw;
+      }
+      if (std::exchange(printed_message, error.what()) != error.what()) {
+        fmt::print(stderr, "retrying: {}\n", remove_control_characters(error.what()));
+      }
+    }
   }
 }
 
@@ -116,30 +197,28 @@ void prepare_film(const ApiCommand& command) {
   if (!command.call_api({.target = get_film_path(film)}).value("/preparation/failure"_json_pointer, Json()).is_null()) {
     command.call_api({"DELETE", path});
   }
-  const std::string body = dump_json({{"renditions", command.get_argument<std::vector<std::string>>("--rendition")}});
-  for (Json previous;; std::this_thread::sleep_for(poll_interval)) {
-    Json progress;
-    try {
-      progress = command.call_api({"POST", path, {}, body});
-    } catch (const Error& error) {
-      // Preparing takes hours, during which hosts restart.
-      if (!is_retryable(error.get_code()) || error.get_code() == ErrorCode::disk_full) {
-        throw;
-      }
-      if (std::exchange(previous, error.what()) != error.what()) {
-        fmt::print(stderr, "retrying: {}\n", remove_control_characters(error.what()));
-      }
-      continue;
-    }
-    const bool is_finished = progress.at("saved_count") == progress.at("total_count");
-    if (std::exchange(previous, progress) != progress) {
-      fmt::print(stderr, "{} segments{}", format_progress_bar(progress.at("saved_count"), progress.at("total_count")),
+  const auto renditions = command.get_argument<std::vector<std::string>>("--rendition");
+  const HttpRequest poll{.target = fmt::format("{}?renditions={}", path, fmt::join(renditions, ","))};
+  Json progress = call_until_answered(command, {"POST", path, {}, dump_json({{"renditions", renditions}})});
+  for (std::int64_t printed_count = -1;; progress = call_until_answered(command, poll)) {
+    const std::int64_t saved_count = progress.at("saved_count");
+    const bool is_finished = saved_count == progress.at("total_count");
+    if (std::exchange(printed_count, saved_count) != saved_count) {
+      fmt::print(stderr, "{} segments{}", format_progress_bar(saved_count, progress.at("total_count")),
                  is_finished || ::isatty(STDERR_FILENO) == 0 ? '\n' : '\r');
     }
     if (is_finished || command.has_argument("--detach")) {
-      fmt::print("{}", command.has_argument("--json") ? dump_json(progress) + "\n" : "");
+      const Json counts = {{"saved_count", saved_count}, {"total_count", progress.at("total_count")}};
+      fmt::print("{}", command.has_argument("--json") ? dump_json(counts) + "\n" : "");
       return;
     }
+    if (const Json failure = progress.value("failure", Json()); !failure.is_null()) {
+      throw Error::from_json(failure);
+    }
+    if (!progress.value("is_running", true)) {
+      throw Error(ErrorCode::conflict, "the preparation has been cancelled");
+    }
+    std::this_thread::sleep_for(poll_interval);
   }
 }
 
@@ -159,6 +238,13 @@ void move_films_to_profile(const ApiCommand& command) {
 
 CLI::Option* add_film_list(CLI::App& command) {
   return command.add_option("FILM")->description("Film ids")->expected(1, -1)->allow_extra_args();
+}
+
+void add_change_command(CLI::App& app, const std::string& name, const std::string& description,
+                        void (*run)(const ApiCommand&)) {
+  CLI::App& command = ApiCommand::add_to(app, name, description, run);
+  add_film_list(command)->required();
+  command.add_flag("--all-episodes")->description("Also every other film of the same torrent");
 }
 
 }  // namespace
@@ -183,7 +269,9 @@ void add_film_commands(CLI::App& app) {
   rename.add_option("FILM")->description("The film id")->required();
   rename.add_option("TITLE")->description("The new title")->required();
 
-  add_film_list(ApiCommand::add_to(app, "remove", "Remove films and their saved segments", remove_films))->required();
+  add_change_command(app, "remove", "Remove films, with their source and saved segments", remove_films);
+  add_change_command(app, "keep", "Put films into the library, which never evicts their source", keep_films);
+  add_change_command(app, "release", "Take films out of the library; they then play from their swarms", release_films);
 
   CLI::App& prepare =
       add_json_flag(ApiCommand::add_to(app, "prepare", "Fetch and encode a film with spare capacity", prepare_film));

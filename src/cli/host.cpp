@@ -227,7 +227,7 @@ class Host {
   ReplicatingSwarm replicating_swarm_{loop_, *bittorrent_, segments_, storage_.get_quota(), config_.source};
   Swarm& swarm_ = config_.source.keep ? replicating_swarm_ : *bittorrent_;
   SwarmSourceManager source_manager_{swarm_};
-  [[maybe_unused]] Library& library_ = source_manager_;
+  Library& library_ = source_manager_;
   Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
   Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, source_manager_, directory_, config_.encoder};
@@ -242,7 +242,7 @@ class Host {
   std::optional<SourcePrefetcher> prefetcher_;
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_producer(), remuxer_, config_.coordination);
-  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), segments_, indexes_,
+  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), segments_, library_, indexes_,
               coordination_.get_owner_client(), secrets_, config_.edge,
               [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
 };

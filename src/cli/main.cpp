@@ -29,7 +29,7 @@ int run_command(int argc, char** argv) {
   add_host_commands(app);
   add_film_commands(app);
   add_link_command(app);
-  add_revoke_command(app);
+  add_access_commands(app);
   add_status_command(app);
   add_fleet_commands(app);
   try {

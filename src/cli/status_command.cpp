@@ -17,7 +17,8 @@ std::vector<std::string> format_host(const Json& host) {
           std::to_string(host.at("films").size()),
           load.at("run_count").dump(),
           fmt::format("{:.1f}/{}", load.at("committed_core_count").get<double>(), load.at("core_count").get<double>()),
-          fmt::format("{:.1f} GB", host.at("store").at("used_bytes").get<double>() / 1e9),
+          format_bytes(host.at("store").at("used_bytes")),
+          format_bytes(host.at("store").value("library_bytes", 0L)),
           host.at("etcd"),
           host.at("profile")};
 }
@@ -25,13 +26,23 @@ std::vector<std::string> format_host(const Json& host) {
 /// The fleet's list has only registered hosts.
 Json list_hosts_with_lost_ones(const ApiCommand& command, const Json& health) {
   Json hosts = command.fetch_list("hosts");
-  for (const Json& problem : health.at("problems")) {
-    if (problem.at("kind") == "host_lost") {
-      const Error cause(ErrorCode::host_unreachable, problem.at("cause"));
-      hosts.push_back({{"host", problem.at("host")}, {"is_lost", true}, {"error", cause.to_json()}});
-    }
+  const Error cause(ErrorCode::host_unreachable, "it left the fleet without draining");
+  for (const Json& host : health.value("lost_hosts", Json::array())) {
+    hosts.push_back({{"host", host}, {"is_lost", true}, {"error", cause.to_json()}});
   }
   return hosts;
+}
+
+void print_library(const Json& counts) {
+  const auto get_count = [&counts](const std::string& name) { return counts.value(name, 0L); };
+  std::string line = fmt::format("library: {} of {}", format_bytes(get_count("store_library_bytes")),
+                                 format_bytes(get_count("store_library_limit_bytes")));
+  for (const std::string state : {"kept", "fetching", "degraded", "incomplete", "not_kept"}) {
+    if (const std::int64_t count = get_count(state + "_films"); count > 0) {
+      line += fmt::format(", {} {}", count, state);
+    }
+  }
+  fmt::print(stderr, "{}\n", line);
 }
 
 /// Problems go to stderr, so stdout has one line per host.
@@ -59,10 +70,13 @@ void print_status(const ApiCommand& command) {
   }
   const Json health = command.call_api({.target = "/v1/health"});
   const Json hosts = list_hosts_with_lost_ones(command, health);
-  Table table{{"HOST", "STATE", "VIEWERS", "FILMS", "RUNS", "CORES", "STORE", "ETCD", "PROFILE"}};
+  Table table{{"HOST", "STATE", "VIEWERS", "FILMS", "RUNS", "CORES", "STORE", "LIBRARY", "ETCD", "PROFILE"}};
   std::ranges::transform(hosts, std::back_inserter(table), format_host);
   command.has_argument("--json") ? fmt::print("{}\n", dump_json(hosts)) : print_table(table);
   std::ignore = std::fflush(stdout);
+  if (!command.has_argument("--json") && health.at("counts").value("films", 0) > 0) {
+    print_library(health.at("counts"));
+  }
   print_problems(health);
   if (std::ranges::any_of(health.at("problems"),
                           [](const Json& problem) { return problem.at("severity") == "critical"; })) {

@@ -2,6 +2,7 @@
 
 #include "coordination/ownership.hpp"
 #include "core/log.hpp"
+#include "core/metrics.hpp"
 
 namespace playhead {
 namespace {
@@ -35,6 +36,25 @@ PreparationRunner::PreparationRunner(EventLoop& loop, HostId local_host, Members
   loop.supervise("owner.run_preparations", [this] { return run_preparations(); });
 }
 
+Json PreparationRunner::describe_preparations() const {
+  Json preparations = Json::array();
+  for (const FilmId& film : selected_films_) {
+    if (const auto found = films_.find(film); found != films_.end()) {
+      const Progress& progress = found->second;
+      preparations.push_back({{"film", film},
+                              {"saved_count", progress.saved_count},
+                              {"total_count", progress.total_count},
+                              {"is_stalled", is_stalled(progress)},
+                              {"failure", progress.failure}});
+    }
+  }
+  return preparations;
+}
+
+bool PreparationRunner::is_stalled(const Progress& progress) const {
+  return progress.changed_at <= loop_.now() - stall_timeout;
+}
+
 void PreparationRunner::handle_film_change(const FilmId& film) {
   const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
   if (record && record->state == FilmState::ready && record->preparation && record->preparation->failure.is_null()) {
@@ -54,26 +74,48 @@ std::vector<std::shared_ptr<const FilmRecord>> PreparationRunner::select_films()
     }
     if (auto record = catalogue_.find_film(film); find_film_owner(membership_, *record) == local_host_) {
       selected.push_back(std::move(record));
-      progressing_count += progress.changed_at > loop_.now() - stall_timeout ? 1 : 0;
+      progressing_count += is_stalled(progress) ? 0 : 1;
     }
   }
   return selected;
 }
 
 Task<> PreparationRunner::run_preparations() {
+  auto& stalled_gauge =
+      get_gauge("playhead_stalled_preparations", "Preparations on this host that have saved no segment for a minute.");
+  // After a start, this lets the membership and the catalogue catch up.
+  co_await loop_.sleep_for(renewal_interval);
   while (true) {
-    if (films_.empty()) {
-      co_await film_added_.wait();
-    }
-    // After a start, this also lets the membership and the catalogue catch up.
-    co_await loop_.sleep_for(renewal_interval + delay_per_film * std::ssize(films_));
-    for (const auto& film : select_films()) {
-      try {
-        co_await renew_preparation(film);
-      } catch (const Error& error) {
-        log_debug("preparation_not_renewed", {{"film", film->id}, {"cause", error.to_json()}});
+    const std::vector<std::shared_ptr<const FilmRecord>> selected = select_films();
+    selected_films_.clear();
+    std::ranges::transform(selected, std::back_inserter(selected_films_), &FilmRecord::id);
+    for (const auto& film : selected) {
+      // An earlier renewal of this pass may have outlasted a cancellation.
+      if (films_.contains(film->id)) {
+        co_await try_renewal(catalogue_.find_film(film->id));
       }
     }
+    const auto is_film_stalled = [this](const FilmId& film) {
+      return films_.contains(film) && is_stalled(films_.at(film));
+    };
+    stalled_gauge.Set(static_cast<double>(std::ranges::count_if(selected_films_, is_film_stalled)));
+    co_await film_added_.wait(films_.empty() ? no_deadline : loop_.now() + renewal_interval);
+    co_await loop_.sleep_for(delay_per_film * std::ssize(films_));
+  }
+}
+
+Task<> PreparationRunner::try_renewal(std::shared_ptr<const FilmRecord> film) {
+  Progress& progress = films_.at(film->id);
+  progress.changed_at = std::min(progress.changed_at, loop_.now());
+  std::string failure;
+  try {
+    co_await renew_preparation(film);
+  } catch (const Error& error) {
+    log_debug("preparation_not_renewed", {{"film", film->id}, {"cause", error.to_json()}});
+    failure = error.what();
+  }
+  if (films_.contains(film->id)) {
+    films_.at(film->id).failure = std::move(failure);
   }
 }
 
@@ -83,9 +125,11 @@ Task<> PreparationRunner::renew_preparation(std::shared_ptr<const FilmRecord> fi
   try {
     const Json progress = co_await owners_.prepare_film(film->id, renditions);
     const std::int64_t saved_count = progress.at("saved_count");
-    if (const auto known = films_.find(film->id); known != films_.end() && (known->second.saved_count != saved_count ||
-                                                                            known->second.changed_at == no_deadline)) {
-      known->second = {saved_count, loop_.now()};
+    if (const auto known = films_.find(film->id); known != films_.end()) {
+      known->second.total_count = progress.at("total_count");
+      if (std::exchange(known->second.saved_count, saved_count) != saved_count) {
+        known->second.changed_at = loop_.now();
+      }
     }
     if (saved_count != progress.at("total_count")) {
       co_return;

@@ -16,16 +16,25 @@ class PreparationRunner {
   PreparationRunner(EventLoop& loop, HostId local_host, Membership& membership, Catalogue& catalogue,
                     OwnerClient& owners);
 
+  /// Returns [{"film", "saved_count", "total_count", "is_stalled", "failure"}] for the films that are being prepared.
+  /// "failure" is why the latest renewal failed, or empty.
+  Json describe_preparations() const;
+
  private:
   struct Progress {
     std::int64_t saved_count = 0;
+    std::int64_t total_count = 0;
+    /// Set once the film is selected.
     TimePoint changed_at = no_deadline;
+    std::string failure;
   };
 
+  bool is_stalled(const Progress& progress) const;
   /// Returns the first owned films. One that makes no progress, as on a dead swarm, lets another start.
   std::vector<std::shared_ptr<const FilmRecord>> select_films() const;
   void handle_film_change(const FilmId& film);
   Task<> run_preparations();
+  Task<> try_renewal(std::shared_ptr<const FilmRecord> film);
   Task<> renew_preparation(std::shared_ptr<const FilmRecord> film);
 
   EventLoop& loop_;
@@ -35,6 +44,7 @@ class PreparationRunner {
   OwnerClient& owners_;
   /// The ready films with a preparation that has not failed, whoever owns them.
   std::map<FilmId, Progress> films_;
+  std::vector<FilmId> selected_films_;
   Condition film_added_{loop_};
   Subscription catalogue_subscription_;
 };

@@ -130,16 +130,23 @@ void ApiRequest::require_film_access(const FilmId& film) const {
   }
 }
 
-PageSelector::PageSelector(const ApiRequest& request, std::int64_t default_limit, std::int64_t max_limit)
-    : offset_(request.find_query_integer("offset").value_or(0)),
-      limit_(request.find_query_integer("limit", max_limit).value_or(default_limit)) {
-  boost::split(words_, fold_text(request.get_query("query")), boost::is_space());
+SearchQuery::SearchQuery(const std::string& text) {
+  boost::split(words_, fold_text(text), boost::is_space());
   std::erase(words_, "");
 }
 
+bool SearchQuery::matches(std::string_view folded) const {
+  return std::ranges::all_of(words_,
+                             [&](const std::string& word) { return folded.find(word) != std::string_view::npos; });
+}
+
+PageSelector::PageSelector(const ApiRequest& request, std::int64_t default_limit, std::int64_t max_limit)
+    : query_(request.get_query("query")),
+      offset_(request.find_query_integer("offset").value_or(0)),
+      limit_(request.find_query_integer("limit", max_limit).value_or(default_limit)) {}
+
 bool PageSelector::select_folded_item(std::string_view folded) {
-  if (!std::ranges::all_of(words_,
-                           [&](const std::string& word) { return folded.find(word) != std::string_view::npos; })) {
+  if (!query_.matches(folded)) {
     return false;
   }
   const std::int64_t index = match_count_++;

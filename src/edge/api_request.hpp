@@ -64,6 +64,19 @@ struct ApiRequest {
   void require_film_access(const FilmId& film) const;
 };
 
+/// The words that a user searches for.
+class SearchQuery {
+ public:
+  explicit SearchQuery(const std::string& text);
+
+  bool empty() const { return words_.empty(); }
+  /// Returns whether `folded`, a result of fold_text(), contains each word.
+  bool matches(std::string_view folded) const;
+
+ private:
+  std::vector<std::string> words_;
+};
+
 /// Selects the page of a list that the parameters `query`, `offset` and `limit` ask for.
 class PageSelector {
  public:
@@ -74,11 +87,11 @@ class PageSelector {
   bool select_item(const std::string& text) { return select_folded_item(has_query() ? fold_text(text) : ""); }
   /// The same for the result of fold_text(), which only matters if has_query().
   bool select_folded_item(std::string_view folded);
-  bool has_query() const { return !words_.empty(); }
+  bool has_query() const { return !query_.empty(); }
   std::int64_t get_match_count() const { return match_count_; }
 
  private:
-  std::vector<std::string> words_;
+  SearchQuery query_;
   std::int64_t offset_;
   std::int64_t limit_;
   std::int64_t match_count_ = 0;

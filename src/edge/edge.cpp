@@ -8,6 +8,7 @@
 #include "edge/link_upgrader.hpp"
 #include "edge/local_host.hpp"
 #include "edge/media_api.hpp"
+#include "edge/preparation_api.hpp"
 #include "edge/router.hpp"
 #include "edge/status_api.hpp"
 #include "edge/web_pages.hpp"
@@ -54,6 +55,7 @@ struct Edge::Parts {
         {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
         {"DELETE", viewing, anonymous, bind_front(&AccessApi::delete_viewing, &access_api)},
         {"POST", "/v1/viewings", viewer, bind_front(&ViewingApi::open_viewing, &viewing_api)},
+        {"GET", "/v1/viewings", admin, bind_front(&HealthApi::list_viewings, &health_api)},
         {"POST", "/v1/revocations", admin, bind_front(&AccessApi::revoke_access, &access_api)},
         {"GET", "/v1/revocations", admin, bind_front(&AccessApi::list_revoked_members, &access_api)},
         {"POST", "/v1/tokens", admin, bind_front(&AccessApi::issue_viewer_token, &access_api)},
@@ -65,8 +67,11 @@ struct Edge::Parts {
         {"POST", "/v1/films", admin, with_context(&add_film)},
         {"DELETE", "/v1/films/{film_id}", admin, with_context(&remove_film)},
         {"GET", "/v1/films/{film_id}/activity", admin, with_context(&get_film_activity)},
-        {"POST", "/v1/films/{film_id}/prepare", admin, with_context(&prepare_film)},
+        {"POST", "/v1/films/{film_id}/prepare", admin, with_context(&start_preparation)},
+        {"GET", "/v1/films/{film_id}/prepare", admin, with_context(&get_preparation)},
         {"DELETE", "/v1/films/{film_id}/prepare", admin, with_context(&cancel_preparation)},
+        {"PUT", "/v1/films/{film_id}/keep", admin, with_context(&keep_or_release_film)},
+        {"DELETE", "/v1/films/{film_id}/keep", admin, with_context(&keep_or_release_film)},
         {"PUT", "/v1/films/{film_id}/profile", admin, with_context(&set_film_profile)},
         {"GET", "/v1/catalogue", admin, with_context(&export_catalogue)},
         {"POST", "/v1/catalogue", admin, with_context(&restore_catalogue)},
@@ -98,12 +103,13 @@ struct Edge::Parts {
   LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
                              host.indexes, host.secrets,    viewing_api};
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
-  FilmApiContext film_context{
-      host.loop,     host.rpc,    host.membership, host.catalogue,
-      host.segments, host.owners, host.options,    get_local_host_info(host.membership, rpc).profile};
-  StatusApi status_api{rpc, host.membership, viewings, host.describe_placement, host.describe_roles};
+  FilmApiContext film_context{host.loop,      host.rpc,      host.membership,
+                              host.catalogue, host.segments, host.library,
+                              host.owners,    host.options,  get_local_host_info(host.membership, rpc).profile};
+  StatusApi status_api{rpc,      host.membership, host.catalogue,          host.library,
+                       viewings, access,          host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
-                       [this] { return status_api.describe_host(); }};
+                       std::bind_front(&StatusApi::report_health, &status_api)};
   Router router{access, list_routes()};
 };
 

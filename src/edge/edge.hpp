@@ -11,6 +11,7 @@
 #include "net/http/http.hpp"
 #include "net/rpc/rpc.hpp"
 #include "net/secrets.hpp"
+#include "source/library.hpp"
 
 namespace playhead {
 
@@ -22,6 +23,7 @@ struct EdgeDependencies {
   Catalogue& catalogue;
   Revocations& revocations;
   SegmentService& segments;
+  Library& library;
   FilmIndexes& indexes;
   OwnerClient& owners;
   const Secrets& secrets;

@@ -17,21 +17,21 @@ Task<std::shared_ptr<const FilmRecord>> fetch_existing_film(Catalogue& catalogue
   co_return film;
 }
 
-bool erase_preparation(FilmRecord& film) { return std::exchange(film.preparation, std::nullopt).has_value(); }
+/// The id of a film begins with the info hash of its torrent.
+std::vector<FilmId> list_sibling_films(const Catalogue& catalogue, const FilmId& film) {
+  const std::string info_hash = film.value.substr(0, film.value.find('-'));
+  std::vector<FilmId> siblings;
+  for (auto next = catalogue.get_films().lower_bound(FilmId(info_hash));
+       next != catalogue.get_films().end() && next->first.value.starts_with(info_hash); ++next) {
+    if (next->first != film) {
+      siblings.push_back(next->first);
+    }
+  }
+  return siblings;
+}
 
-/// Returns whether the film's preparation lacked one of `renditions`.
-bool extend_preparation(const std::vector<RenditionId>& renditions, FilmRecord& film) {
-  if (!film.preparation) {
-    film.preparation = {renditions};
-    return true;
-  }
-  std::vector<RenditionId>& current = film.preparation->renditions;
-  std::set<RenditionId> merged;
-  if (!current.empty() && !renditions.empty()) {
-    merged.insert(current.begin(), current.end());
-    merged.insert(renditions.begin(), renditions.end());
-  }
-  return std::exchange(current, {merged.begin(), merged.end()}).size() != merged.size();
+HttpResponse acknowledge_change(const Catalogue& catalogue, const FilmId& film) {
+  return make_json_response({{"film_id", film}, {"sibling_film_ids", list_sibling_films(catalogue, film)}});
 }
 
 }  // namespace
@@ -84,8 +84,8 @@ RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name)
 Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
   co_await context.catalogue.remove_film(film->id);
-  log_info("film_removed", {{"film", film->id}});
-  co_return make_json_response({{"film_id", film->id}});
+  log_info("film_removed", {{"film", film->id}, {"operator", request.claims.subject}});
+  co_return acknowledge_change(context.catalogue, film->id);
 }
 
 Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& request) {
@@ -93,33 +93,14 @@ Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& 
   co_return make_json_response(co_await context.owners.describe_film(film->id));
 }
 
-Task<HttpResponse> prepare_film(FilmApiContext& context, const ApiRequest& request) {
-  const RequestBody body(request.http.body);
-  const auto film =
-      co_await wait_for_ready_film(context.loop, context.catalogue, FilmId(request.path_parameters.at("film_id")),
-                                   context.options.hold_timeout, request.disconnected);
-  std::vector<RenditionId> renditions;
-  if (body.contains("renditions")) {
-    for (const std::string& name : body.get_strings("renditions")) {
-      renditions.push_back(parse_video_rendition(film->info, name));
-    }
-  }
-  if (film->preparation && !film->preparation->failure.is_null()) {
-    co_await context.catalogue.modify_film(film->id, &erase_preparation, std::nullopt);
-    throw Error::from_json(film->preparation->failure);
-  }
-  const Json progress = co_await context.owners.prepare_film(film->id, renditions);
-  FilmRecord known = *film;
-  if (progress.at("saved_count") != progress.at("total_count") && extend_preparation(renditions, known)) {
-    co_await context.catalogue.modify_film(film->id, std::bind_front(&extend_preparation, renditions), std::nullopt);
-  }
-  co_return make_json_response(progress);
-}
-
-Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest& request) {
+Task<HttpResponse> keep_or_release_film(FilmApiContext& context, const ApiRequest& request) {
+  const bool should_keep = request.http.method == "PUT";
   const auto film = co_await fetch_requested_film(context, request);
-  co_await context.catalogue.modify_film(film->id, &erase_preparation, std::nullopt);
-  co_return make_json_response({{"film_id", film->id}});
+  co_await context.catalogue.modify_film(
+      film->id, [should_keep](FilmRecord& record) { return record.set_keep(should_keep); }, std::nullopt);
+  log_info(should_keep ? "film_keep_requested" : "film_released",
+           {{"film", film->id}, {"operator", request.claims.subject}});
+  co_return acknowledge_change(context.catalogue, film->id);
 }
 
 Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& request) {

@@ -9,6 +9,7 @@
 #include "edge/api_request.hpp"
 #include "edge/edge_options.hpp"
 #include "net/rpc/rpc.hpp"
+#include "source/library.hpp"
 
 namespace playhead {
 
@@ -18,6 +19,7 @@ struct FilmApiContext {
   Membership& membership;
   Catalogue& catalogue;
   SegmentService& segments;
+  Library& library;
   OwnerClient& owners;
   const EdgeOptions& options;
   /// The encoder profile of this host.
@@ -40,8 +42,8 @@ RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name)
 // The handlers of /v1/catalogue, and those of /v1/films that operate on a film.
 Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& request);
-Task<HttpResponse> prepare_film(FilmApiContext& context, const ApiRequest& request);
-Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest& request);
+/// PUT keeps the film, and DELETE releases it.
+Task<HttpResponse> keep_or_release_film(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> export_catalogue(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> restore_catalogue(FilmApiContext& context, const ApiRequest& request);

@@ -1,5 +1,6 @@
 #include "edge/health_api.hpp"
 
+#include "edge/access_control.hpp"
 #include "indexing/indexing_status.hpp"
 
 namespace playhead {
@@ -9,7 +10,10 @@ Task<HttpResponse> HealthApi::get_fleet_health(const ApiRequest& /*request*/) {
   add_catalogue_problems(report);
   report.sort_and_truncate();
   co_await explain_indexing(report.problems);
-  Json body = {{"counts", report.counts}, {"problems", Json::array()}, {"active_films", Json::array()}};
+  Json body = {{"counts", report.counts},
+               {"problems", Json::array()},
+               {"active_films", Json::array()},
+               {"lost_hosts", report.lost_hosts}};
   for (const Problem& problem : report.problems) {
     body["problems"].push_back(add_title(problem));
     body["problems"].back().update(
@@ -19,6 +23,18 @@ Task<HttpResponse> HealthApi::get_fleet_health(const ApiRequest& /*request*/) {
     body["active_films"].push_back(add_title(film));
   }
   co_return make_json_response(body);
+}
+
+Task<HttpResponse> HealthApi::list_viewings(const ApiRequest& request) {
+  HealthReport report = co_await collector_.get_fleet_report(request.get_query("query"));
+  Json viewings = Json::array();
+  for (const ActiveViewing& viewing : report.viewings) {
+    viewings.push_back(add_title(viewing));
+    viewings.back()["is_shared"] = viewing.address_count >= shared_link_address_count;
+  }
+  co_return make_json_response({{"viewings", std::move(viewings)},
+                                {"total_count", report.counts["viewings"]},
+                                {"unreachable_host_count", report.counts["host_unreachable"]}});
 }
 
 Task<HttpResponse> HealthApi::forget_host(const ApiRequest& request) {
@@ -55,6 +71,11 @@ void HealthApi::add_catalogue_problems(HealthReport& report) const {
     } else if (film->state == FilmState::indexing) {
       report.add_problem({ProblemKind::film_indexing, {}, id});
     }
+    if (film->preparation && film->preparation->failure.is_null()) {
+      ++report.counts["preparations"];
+    } else if (film->preparation) {
+      report.add_problem({ProblemKind::preparation_failed, {}, id, film->preparation->failure.at("message")});
+    }
   }
 }
 
@@ -68,7 +89,8 @@ Task<> HealthApi::explain_indexing(std::vector<Problem>& problems) const {
   const std::map<FilmId, IndexingStatus> statuses =
       co_await fetch_indexing_statuses(rpc_, membership_, std::move(films));
   for (Problem& problem : problems) {
-    if (const auto found = statuses.find(problem.film); found != statuses.end()) {
+    if (const auto found = statuses.find(problem.film);
+        found != statuses.end() && problem.kind == ProblemKind::film_indexing) {
       const IndexingStatus& status = found->second;
       problem.cause = status.detail.empty() ? status.message : fmt::format("{}; {}", status.message, status.detail);
     }

@@ -10,16 +10,16 @@ namespace playhead {
 /// Reports the state of the whole fleet and of its films. No report starts an owner, a download or an encoder.
 class HealthApi {
  public:
-  /// `describe_local_host` returns this host's entry in /v1/hosts.
   HealthApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-            std::function<Json()> describe_local_host)
+            LocalHealthReporter report_local_health)
       : rpc_(rpc),
         membership_(membership),
         catalogue_(catalogue),
         segments_(segments),
-        collector_(rpc, membership, std::move(describe_local_host)) {}
+        collector_(rpc, membership, std::move(report_local_health)) {}
 
   Task<HttpResponse> get_fleet_health(const ApiRequest& request);
+  Task<HttpResponse> list_viewings(const ApiRequest& request);
   Task<HttpResponse> forget_host(const ApiRequest& request);
   Task<HttpResponse> list_saved_segments(const ApiRequest& request) const;
 

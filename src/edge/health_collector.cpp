@@ -14,17 +14,22 @@ constexpr Duration report_lifetime_per_host = 1ms;
 
 }  // namespace
 
-HealthCollector::HealthCollector(Rpc& rpc, Membership& membership, std::function<Json()> describe_local_host)
-    : rpc_(rpc), membership_(membership), describe_local_host_(std::move(describe_local_host)) {
+HealthCollector::HealthCollector(Rpc& rpc, Membership& membership, LocalHealthReporter report_local_health)
+    : rpc_(rpc), membership_(membership), report_local_health_(std::move(report_local_health)) {
   rpc.register_method(collect_health_method, [this](HealthRequest request, const RpcContext& /*call*/) {
     return collect_reports(std::move(request));
   });
 }
 
-Task<HealthReport> HealthCollector::get_fleet_report() {
+Task<HealthReport> HealthCollector::get_fleet_report(std::optional<std::string> viewing_query) {
   const Duration lifetime = min_report_lifetime + report_lifetime_per_host * std::ssize(membership_.get_hosts());
-  const bool is_current = latest_ && (!latest_->is_ready() || rpc_.get_loop().now() < latest_started_at_ + lifetime);
-  HealthReport report = co_await (is_current ? *latest_ : start_collection(std::nullopt)).get();
+  std::erase_if(collections_, [&](const Collection& collection) {
+    return collection.report.is_ready() && rpc_.get_loop().now() >= collection.started_at + lifetime;
+  });
+  const auto recent = std::ranges::find(collections_, viewing_query, &Collection::viewing_query);
+  HealthReport report =
+      co_await (recent == collections_.end() ? start_collection({.viewing_query = viewing_query}) : recent->report)
+          .get();
   for (const HostId& host : std::exchange(report.lost_hosts, {})) {
     if (!membership_.get_hosts().contains(host)) {
       report.lost_hosts.insert(host);
@@ -34,24 +39,30 @@ Task<HealthReport> HealthCollector::get_fleet_report() {
   co_return report;
 }
 
-Task<> HealthCollector::forget_host(HostId host) { co_await start_collection(std::move(host)).get(); }
+Task<> HealthCollector::forget_host(HostId host) {
+  collections_.clear();
+  co_await start_collection({.forgotten_host = std::move(host)}).get();
+}
 
-Future<HealthReport> HealthCollector::start_collection(std::optional<HostId> forgotten_host) {
-  const auto hosts = std::views::keys(membership_.get_hosts());
-  latest_started_at_ = rpc_.get_loop().now();
-  latest_ = start_task(rpc_.get_loop(), collect_reports({{hosts.begin(), hosts.end()}, std::move(forgotten_host)}));
-  return *latest_;
+Future<HealthReport> HealthCollector::start_collection(HealthRequest request) {
+  std::ranges::copy(std::views::keys(membership_.get_hosts()), std::back_inserter(request.hosts));
+  request.known_kind_count = problem_kind_count;
+  EventLoop& loop = rpc_.get_loop();
+  return collections_.emplace_back(request.viewing_query, loop.now(), start_task(loop, collect_reports(request)))
+      .report;
 }
 
 Task<HealthReport> HealthCollector::collect_reports(HealthRequest request) {
   if (request.hosts == std::vector{rpc_.get_local_host()}) {
-    co_return report_local_host(request.forgotten_host);
+    co_return report_local_host(request);
   }
   const auto group_size = static_cast<std::ptrdiff_t>((request.hosts.size() + fan_out - 1) / fan_out);
   std::vector<Future<HealthReport>> group_reports;
   for (auto begin = request.hosts.begin(); begin != request.hosts.end();) {
     const auto end = std::ranges::next(begin, group_size, request.hosts.end());
-    group_reports.push_back(start_task(rpc_.get_loop(), ask_group({{begin, end}, request.forgotten_host})));
+    group_reports.push_back(
+        start_task(rpc_.get_loop(),
+                   ask_group({{begin, end}, request.forgotten_host, request.viewing_query, request.known_kind_count})));
     begin = end;
   }
   HealthReport report;
@@ -79,11 +90,15 @@ Task<HealthReport> HealthCollector::ask_group(HealthRequest request) {
   co_return co_await collect_reports(std::move(request));
 }
 
-HealthReport HealthCollector::report_local_host(const std::optional<HostId>& forgotten_host) const {
-  if (forgotten_host) {
-    membership_.forget_lost_host(*forgotten_host);
+HealthReport HealthCollector::report_local_host(const HealthRequest& request) const {
+  if (request.forgotten_host) {
+    membership_.forget_lost_host(*request.forgotten_host);
   }
-  HealthReport report = HealthReport::from_host(describe_local_host_());
+  HealthReport report = report_local_health_(request.viewing_query);
+  std::erase_if(report.problems, [&](const Problem& problem) {
+    return static_cast<std::size_t>(problem.kind) >= request.known_kind_count;
+  });
+  report.sort_and_truncate();
   report.lost_hosts = membership_.get_lost_hosts();
   return report;
 }

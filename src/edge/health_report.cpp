@@ -2,12 +2,44 @@
 
 #include <array>
 
+#include "edge/access_control.hpp"
+#include "source/library.hpp"
+
 namespace playhead {
 namespace {
 
-constexpr std::array problem_names{"etcd_unavailable", "host_lost",   "host_unreachable", "disk_failing",
-                                   "disk_full",        "host_sick",   "film_starved",     "viewers_waiting",
-                                   "host_defects",     "film_failed", "film_indexing"};
+enum class Severity { critical, warning, info };
+
+struct ProblemDescription {
+  std::string_view name;
+  Severity severity;
+};
+
+/// In the order of ProblemKind.
+constexpr auto problem_descriptions = std::to_array<ProblemDescription>({
+    {"etcd_unavailable", Severity::critical},
+    {"host_lost", Severity::critical},
+    {"host_unreachable", Severity::critical},
+    {"disk_failing", Severity::critical},
+    {"disk_full", Severity::critical},
+    {"host_sick", Severity::critical},
+    {"film_starved", Severity::critical},
+    {"viewers_waiting", Severity::warning},
+    {"host_defects", Severity::warning},
+    {"film_failed", Severity::warning},
+    {"film_indexing", Severity::info},
+    {"film_incomplete", Severity::critical},
+    {"film_degraded", Severity::warning},
+    {"film_not_kept", Severity::warning},
+    {"preparation_stalled", Severity::warning},
+    {"preparation_failed", Severity::warning},
+    {"link_shared", Severity::warning},
+});
+static_assert(problem_descriptions.size() == problem_kind_count);
+
+const ProblemDescription& get_description(ProblemKind kind) {
+  return problem_descriptions.at(static_cast<std::size_t>(kind));
+}
 
 /// The causes of a wait, by the reasons of OwnerClient::explain_wait().
 const std::map<std::string, std::string, std::less<>> wait_causes{
@@ -20,8 +52,9 @@ const std::map<std::string, std::string, std::less<>> wait_causes{
     {"ready", "the segment is saved, and has not reached the viewer"}};
 
 void assess_store(HealthReport& report, const HostId& host, const Json& store) {
-  report.counts["store_used_bytes"] = store.at("used_bytes");
-  report.counts["store_quota_bytes"] = store.at("quota_bytes");
+  for (const std::string name : {"used_bytes", "quota_bytes", "library_bytes", "library_limit_bytes", "cache_bytes"}) {
+    report.counts["store_" + name] = store.value(name, 0L);
+  }
   if (store.at("state") == "failing") {
     report.add_problem({ProblemKind::disk_failing, host, {}, "the disk of data_dir returns errors"});
   } else if (store.at("state") == "full") {
@@ -57,15 +90,47 @@ void assess_film(HealthReport& report, const HostId& owner, const Json& descript
   }
 }
 
+void assess_library(HealthReport& report, const HostId& owner, const LibrarySummary& library) {
+  for (const auto& [film, status] : library.films_at_risk) {
+    const ProblemKind kind = status.state == SourceState::incomplete ? ProblemKind::film_incomplete
+                             : status.state == SourceState::degraded ? ProblemKind::film_degraded
+                                                                     : ProblemKind::film_not_kept;
+    report.problems.push_back({kind, owner, film, status.reason});
+  }
+  for (const auto& [state, count] : library.film_counts) {
+    report.counts[state + "_films"] = count;
+  }
+  // The summary lists only some of the films at risk.
+  const std::int64_t incomplete_count = report.counts["film_incomplete"] = report.counts["incomplete_films"];
+  const std::int64_t degraded_count = report.counts["film_degraded"] = report.counts["degraded_films"];
+  report.counts["film_not_kept"] = library.at_risk_count - incomplete_count - degraded_count;
+}
+
+/// `films` are those that the preparation's host owns.
+void assess_preparation(HealthReport& report, const HostId& owner, const Json& preparation, const Json& films) {
+  if (!preparation.at("is_stalled").get<bool>()) {
+    return;
+  }
+  std::string cause = preparation.at("failure");
+  if (const auto film =
+          std::ranges::find(films, preparation.at("film"), [](const Json& entry) { return entry.at("film"); });
+      cause.empty() && film != films.end()) {
+    const Json& swarm = film->at("swarm");
+    cause = fmt::format("its source does not arrive or no encoder is spare; {} peers are connected{}{}",
+                        swarm.at("peer_count").dump(), swarm.value("detail", "").empty() ? "" : "; ",
+                        swarm.value("detail", ""));
+  }
+  report.add_problem({ProblemKind::preparation_stalled, owner, preparation.at("film"),
+                      fmt::format("{} of {} segments, and none for a minute: {}", preparation.at("saved_count").dump(),
+                                  preparation.at("total_count").dump(), cause)});
+}
+
 }  // namespace
 
-std::string_view get_problem_name(ProblemKind kind) { return problem_names.at(static_cast<std::size_t>(kind)); }
+std::string_view get_problem_name(ProblemKind kind) { return get_description(kind).name; }
 
 std::string_view get_severity(ProblemKind kind) {
-  if (kind == ProblemKind::film_indexing) {
-    return "info";
-  }
-  return kind <= ProblemKind::film_starved ? "critical" : "warning";
+  return std::array{"critical", "warning", "info"}.at(static_cast<std::size_t>(get_description(kind).severity));
 }
 
 HealthReport HealthReport::from_host(const Json& description) {
@@ -89,6 +154,10 @@ HealthReport HealthReport::from_host(const Json& description) {
   for (const Json& film : description.at("films")) {
     assess_film(report, host, film);
   }
+  assess_library(report, host, description.at("library"));
+  for (const Json& preparation : description.at("preparations")) {
+    assess_preparation(report, host, preparation, description.at("films"));
+  }
   return report;
 }
 
@@ -104,12 +173,13 @@ void HealthReport::merge(const HealthReport& other) {
   problems.insert(problems.end(), other.problems.begin(), other.problems.end());
   active_films.insert(active_films.end(), other.active_films.begin(), other.active_films.end());
   lost_hosts.insert(other.lost_hosts.begin(), other.lost_hosts.end());
+  viewings.insert(viewings.end(), other.viewings.begin(), other.viewings.end());
 }
 
 void HealthReport::sort_and_truncate() {
   std::ranges::sort(problems, {}, [](const Problem& problem) {
-    return std::tuple(problem.kind, -problem.waiting_count, std::string_view(problem.host.value),
-                      std::string_view(problem.film.value));
+    return std::tuple(get_description(problem.kind).severity, problem.kind, -problem.waiting_count,
+                      std::string_view(problem.host.value), std::string_view(problem.film.value));
   });
   std::map<ProblemKind, std::size_t> kept_counts;
   for (Problem& problem : std::exchange(problems, {})) {
@@ -123,6 +193,11 @@ void HealthReport::sort_and_truncate() {
     return std::tuple(-film.waiting_count, -film.playhead_count, std::string_view(film.film.value));
   });
   active_films.resize(std::min(active_films.size(), max_active_films));
+  std::ranges::sort(viewings, {}, [](const ActiveViewing& viewing) {
+    return std::tuple(viewing.address_count < shared_link_address_count, viewing.member.empty(),
+                      std::string_view(viewing.member), std::string_view(viewing.viewing_key));
+  });
+  viewings.resize(std::min(viewings.size(), max_viewings));
 }
 
 }  // namespace playhead

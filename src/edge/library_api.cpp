@@ -1,12 +1,14 @@
 #include "edge/library_api.hpp"
 
+#include <ranges>
+
 #include "coordination/ownership.hpp"
+#include "core/future.hpp"
 #include "core/unicode.hpp"
 #include "extraction/extraction_protocol.hpp"
 #include "indexing/film_library.hpp"
 #include "indexing/indexing_status.hpp"
 #include "media/language.hpp"
-#include "media/media_limits.hpp"
 #include "media/track_labels.hpp"
 
 namespace playhead {
@@ -14,6 +16,7 @@ namespace {
 
 constexpr std::int64_t default_page_size = 100;
 constexpr std::int64_t max_page_size = 1000;
+constexpr std::int64_t max_title_character_count = 200;
 
 Json describe_film_record(const FilmRecord& film) {
   Json description = {{"film_id", film.id}, {"state", film.state}, {"title", film.title}, {"profile", film.profile}};
@@ -44,10 +47,19 @@ Json describe_film_record(const FilmRecord& film) {
 }
 
 Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::shared_ptr<const FilmRecord>> films) {
+  const auto ids = std::views::transform(films, &FilmRecord::id);
+  const auto fetching_sources =
+      start_task(context.loop, context.library.fetch_statuses(role == Role::admin ? std::vector(ids.begin(), ids.end())
+                                                                                  : std::vector<FilmId>()));
   const auto statuses = co_await fetch_indexing_statuses(context.rpc, context.membership, films);
+  const std::map<FilmId, SourceStatus> sources = co_await fetching_sources.get();
   Json descriptions = Json::array();
   for (const auto& film : films) {
     descriptions.push_back(describe_film_record(*film));
+    if (role == Role::admin) {
+      descriptions.back().update({{"source", sources.contains(film->id) ? Json(sources.at(film->id)) : Json()},
+                                  {"prepared_renditions", film->prepared_renditions}});
+    }
     if (statuses.contains(film->id)) {
       descriptions.back()["indexing"] = statuses.at(film->id);
       if (role != Role::admin) {
@@ -109,7 +121,7 @@ Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) 
   FilmLibrary library = make_library(context);
   const FilmId film = co_await library.add_torrent(parse_torrent_description(context.options, request));
   const std::vector<TorrentVideo> videos = co_await library.list_videos(film);
-  co_return make_json_response({{"film_id", film}, {"videos", videos}});
+  co_return make_json_response({{"film_id", film}, {"videos", videos}, {"added_film_ids", library.get_added_films()}});
 }
 
 Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
@@ -133,9 +145,10 @@ Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) 
 
 Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request) {
   const std::string title = make_label(RequestBody(request.http.body).get_string("title"), SIZE_MAX);
-  if (title.empty() || title.size() > maximum_label_size) {
+  const auto is_first_byte = [](char byte) { return (static_cast<unsigned char>(byte) & 0xC0U) != 0x80; };
+  if (const auto count = std::ranges::count_if(title, is_first_byte); count == 0 || count > max_title_character_count) {
     throw Error(ErrorCode::bad_request,
-                fmt::format("title has {} bytes; it must have 1 to {}", title.size(), maximum_label_size));
+                fmt::format("title has {} characters; it must have 1 to {}", count, max_title_character_count));
   }
   const auto set_title = [&title](FilmRecord& record) {
     record.title = title;

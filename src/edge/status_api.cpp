@@ -17,11 +17,15 @@ constexpr std::int64_t max_page_size = 200;
 
 }  // namespace
 
-StatusApi::StatusApi(Rpc& rpc, Membership& membership, ViewingTable& viewings, std::function<Json()> describe_placement,
+StatusApi::StatusApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, Library& library, ViewingTable& viewings,
+                     AccessControl& access, std::function<Json()> describe_placement,
                      std::function<Json()> describe_roles)
     : rpc_(rpc),
       membership_(membership),
+      catalogue_(catalogue),
+      library_(library),
       viewings_(viewings),
+      access_(access),
       describe_placement_(std::move(describe_placement)),
       describe_roles_(std::move(describe_roles)) {
   rpc.register_method(describe_host_method,
@@ -40,6 +44,11 @@ Task<HttpResponse> StatusApi::get_metrics(const ApiRequest& /*request*/) {
       .Set(static_cast<double>(viewings_.count_attached()));
   get_gauge("playhead_held_requests", "Requests that wait for a segment or a statement.")
       .Set(static_cast<double>(count_held_requests()));
+  const auto is_shared = [](const ActiveViewing& viewing) {
+    return viewing.address_count >= shared_link_address_count;
+  };
+  get_gauge("playhead_shared_links", "Viewings and links that many client addresses use on this host.")
+      .Set(static_cast<double>(std::ranges::count_if(list_active_viewings(), is_shared)));
   co_return HttpResponse{
       200, {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}}, Bytes(serialize_metrics())};
 }
@@ -78,6 +87,44 @@ Task<HttpResponse> StatusApi::list_hosts(const ApiRequest& request) {
   co_return make_json_response({{"hosts", std::move(descriptions)}, {"total_count", page.get_match_count()}});
 }
 
+HealthReport StatusApi::report_health(const std::optional<std::string>& viewing_query) const {
+  HealthReport report = HealthReport::from_host(describe_host());
+  const SearchQuery query(viewing_query.value_or(""));
+  for (const ActiveViewing& viewing : list_active_viewings()) {
+    if (viewing.address_count >= shared_link_address_count) {
+      report.add_problem({ProblemKind::link_shared, viewing.host, viewing.film,
+                          fmt::format("{} addresses use a link of {}", viewing.address_count,
+                                      viewing.member.empty() ? "a token without a member name" : viewing.member)});
+    }
+    const auto film = catalogue_.find_film(viewing.film);
+    if (viewing_query && film && query.matches(fold_text(viewing.member + " " + film->title))) {
+      ++report.counts["viewings"];
+      report.viewings.push_back(viewing);
+    }
+  }
+  return report;
+}
+
+std::vector<ActiveViewing> StatusApi::list_active_viewings() const {
+  std::vector<ActiveViewing> viewings;
+  for (const auto& [key, viewing] : viewings_.get_viewings()) {
+    const ViewingClaims& claims = viewing->id.claims;
+    if (viewing->is_attached) {
+      viewings.push_back({.member = claims.member_name,
+                          .member_key = Revocation::make_member_key(claims.member.value),
+                          .viewing_key = make_revocation_key(claims),
+                          .film = claims.film,
+                          .host = rpc_.get_local_host(),
+                          .is_link = claims.is_link(),
+                          .state = viewing->playhead.statement.state,
+                          .rendition = viewing->playhead.statement.rendition,
+                          .position_s = viewing->playhead.get_position_s(rpc_.get_loop().now()),
+                          .address_count = access_.count_addresses(key)});
+    }
+  }
+  return viewings;
+}
+
 std::int64_t StatusApi::count_held_requests() const {
   std::int64_t count = 0;
   for (const auto& [key, viewing] : viewings_.get_viewings()) {
@@ -95,6 +142,7 @@ Json StatusApi::describe_host() const {
                       {"is_draining", host.is_draining},
                       {"viewing_count", viewings_.count_attached()},
                       {"held_request_count", count_held_requests()},
+                      {"library", library_.summarize_owned_films()},
                       {"defect_count", get_defect_count()}});
   return description;
 }

@@ -1,7 +1,9 @@
 #pragma once
 
-#include "edge/api_request.hpp"
-#include "edge/viewing_table.hpp"
+#include "cluster/catalogue.hpp"
+#include "edge/access_control.hpp"
+#include "edge/health_report.hpp"
+#include "source/library.hpp"
 
 namespace playhead {
 
@@ -10,8 +12,8 @@ class StatusApi {
  public:
   /// `describe_placement` returns the body of /v1/placement, and `describe_roles` an object with the other roles' part
   /// of this host's entry in /v1/hosts.
-  StatusApi(Rpc& rpc, Membership& membership, ViewingTable& viewings, std::function<Json()> describe_placement,
-            std::function<Json()> describe_roles);
+  StatusApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, Library& library, ViewingTable& viewings,
+            AccessControl& access, std::function<Json()> describe_placement, std::function<Json()> describe_roles);
 
   Task<HttpResponse> get_health(const ApiRequest& request);
   Task<HttpResponse> get_metrics(const ApiRequest& request);
@@ -19,15 +21,21 @@ class StatusApi {
   Task<HttpResponse> list_servers(const ApiRequest& request) const;
   Task<HttpResponse> list_hosts(const ApiRequest& request);
 
-  /// Returns this host's entry in /v1/hosts.
-  Json describe_host() const;
+  /// See LocalHealthReporter.
+  HealthReport report_health(const std::optional<std::string>& viewing_query) const;
 
  private:
+  /// Returns this host's entry in /v1/hosts.
+  Json describe_host() const;
+  std::vector<ActiveViewing> list_active_viewings() const;
   std::int64_t count_held_requests() const;
 
   Rpc& rpc_;
   Membership& membership_;
+  Catalogue& catalogue_;
+  Library& library_;
   ViewingTable& viewings_;
+  AccessControl& access_;
   std::function<Json()> describe_placement_;
   std::function<Json()> describe_roles_;
 };

@@ -27,6 +27,7 @@ Task<Json> FilmPreparation::renew_preparation(std::vector<RenditionId> rendition
       throw Error(ErrorCode::bad_request, fmt::format("the film has no video rendition {}", rendition));
     }
   }
+  const std::int64_t cancellation_count = cancellation_count_;
   const Subscription lock = co_await mutex_.acquire();
   if (failure_) {
     throw Error(*failure_);
@@ -46,6 +47,9 @@ Task<Json> FilmPreparation::renew_preparation(std::vector<RenditionId> rendition
     failure_timer_ = film_.loop.schedule(film_.loop.now() + failure_lifetime, [this] { failure_.reset(); });
     throw;
   }
+  if (cancellation_count != cancellation_count_) {
+    throw Error(ErrorCode::cancelled, "the preparation has been cancelled");
+  }
   std::ranges::for_each(renditions, std::bind_front(&FilmDemand::renew_preparation, &demand_));
   film_.request_update();
   co_return Json{{"saved_count", stored_count},
@@ -53,6 +57,7 @@ Task<Json> FilmPreparation::renew_preparation(std::vector<RenditionId> rendition
 }
 
 void FilmPreparation::cancel_preparation() {
+  ++cancellation_count_;
   demand_.cancel_preparations("preparation was cancelled or has failed");
   film_.request_update();
   progress_.clear();

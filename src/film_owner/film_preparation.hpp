@@ -32,6 +32,8 @@ class FilmPreparation {
   const RunPlacement& placement_;
   Semaphore mutex_{film_.loop, 1};
   std::map<RenditionId, Progress> progress_;
+  /// Keeps a renewal that was in progress during a cancellation from restarting the work.
+  std::int64_t cancellation_count_ = 0;
   /// Segments that were saved before this time may have been lost for another reason than a lack of space.
   TimePoint stable_since_ = no_deadline;
   /// Repeated until `failure_timer_` ends, so that every caller learns of it.

@@ -27,7 +27,6 @@ FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& cat
       profile_(membership.get_hosts().at(local_host).profile),
       launcher_(launcher),
       builder_(loop, sources, local_host, launcher),
-      library_(loop, catalogue, profile_),
       queue_(loop, std::bind_front(&FilmIndexer::reconcile_film, this)),
       catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
       membership_subscription_(membership.subscribe([this] { handle_membership_change(); })) {
@@ -129,9 +128,10 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     throw make_missing_film_error(film);
   }
   FilmRecord outcome{.state = FilmState::ready};
+  FilmLibrary library(loop_, catalogue_, profile_);
   // The source stays open until the record is updated, so that a viewer who waits for the film finds its peers
   // connected.
-  TorrentIndexer indexer(loop_, source_manager_, library_, builder_, *record, torrent);
+  TorrentIndexer indexer(loop_, source_manager_, library, builder_, *record, torrent);
   try {
     const IndexedFilm indexed = co_await indexer.build_index(stop);
     co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);

@@ -56,7 +56,6 @@ class FilmIndexer {
   ProfileId profile_;
   WorkerLauncher& launcher_;
   IndexBuilder builder_;
-  FilmLibrary library_;
   /// The films in state `indexing`, and those that failed under another profile, whoever owns them.
   std::set<FilmId> unindexed_films_;
   std::map<FilmId, std::shared_ptr<Indexing>> indexings_;

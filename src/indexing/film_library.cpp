@@ -154,8 +154,12 @@ Task<> FilmLibrary::add_film(const Release& release, FilmId film, std::optional<
   }
   const std::string title =
       co_await run_blocking(loop_, [&] { return make_film_title(release.contents, file, is_main_film); });
+  const bool is_new = !catalogue_.find_film(film);
   co_await catalogue_.add_film({.id = film, .title = title, .profile = profile_, .is_file_undecided = is_main_film},
                                std::move(torrent));
+  if (is_new) {
+    added_films_.push_back(film);
+  }
   log_info("film_added", {{"film", film}});
 }
 

@@ -33,6 +33,8 @@ class FilmLibrary {
   Task<> add_other_episodes(TorrentDescription torrent);
   /// Returns the videos of the torrent of `film` in the order of their paths, or none while its files are unknown.
   Task<std::vector<TorrentVideo>> list_videos(FilmId film);
+  /// Returns the films that this object has added, and that the catalogue lacked.
+  const std::vector<FilmId>& get_added_films() const { return added_films_; }
 
  private:
   struct Release;
@@ -46,6 +48,7 @@ class FilmLibrary {
   EventLoop& loop_;
   Catalogue& catalogue_;
   ProfileId profile_;
+  std::vector<FilmId> added_films_;
 };
 
 /// Returns the title that the names in a torrent give to `file`, or to the torrent while its files are unknown.

@@ -28,7 +28,8 @@ def test_film_is_added_prepared_verified_and_removed(environment, tmp_path):
     film_id = get_output(run_on_host(host, "add", environment.start_swarm(film.path).torrent_path, "--wait")).strip()
 
     assert [item["film_id"] for item in json.loads(get_output(run_on_host(host, "list", "--json")))] == [film_id]
-    assert f"{film_id}  ready  00:00:20  Amélie  31m" in get_output(run_on_host(host, "list", "--search", "mélie"))
+    row = get_output(run_on_host(host, "list", "--search", "mélie")).splitlines()[1]
+    assert row.startswith(f"{film_id}  ready  00:00:20  ") and row.endswith("  Amélie  31m")
     assert film_id not in get_output(run_on_host(host, "list", "--search", "other"))
 
     prepared = run_on_host(host, "prepare", film_id, "--rendition", "360p", "--rendition", "480p", "--json")

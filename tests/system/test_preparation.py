@@ -1,6 +1,9 @@
 """`playhead prepare` as a job of the fleet."""
 
-from harness import wait_until
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import send_request, wait_until
 from harness.commands import get_output, run_on_host
 
 RENDITION = "360p"
@@ -33,6 +36,34 @@ def test_cancelled_preparation_stops(host, film_id):
     get_output(run_on_host(host, "prepare", film_id, "--cancel"))
     wait_until(lambda: not host.call_api("GET", "/v1/placement")["runs"], "the runs to end", 20)
     assert get_preparation(host, film_id) is None
+
+
+def test_cancellation_ends_a_command_that_shows_the_progress(host, film_id):
+    with ThreadPoolExecutor() as executor:
+        attached = executor.submit(run_on_host, host, "prepare", film_id, "--rendition", RENDITION)
+        host.wait_for_event("segment_begun")
+        get_output(run_on_host(host, "prepare", film_id, "--cancel"))
+        assert attached.result().returncode == 1 and "cancelled" in attached.result().stderr
+    film = host.call_api("GET", f"/v1/films/{film_id}")
+    assert "preparation" not in film and film["prepared_renditions"] == []
+
+
+def test_preparation_after_a_cancellation_is_durable_at_a_host_that_missed_it(cluster, swarm):
+    path = f"/v1/films/{cluster.add_film(swarm.torrent_path)}/prepare"
+    first, second, _ = cluster.hosts
+    headers = {"Authorization": f"Bearer {first.make_token('admin')}"}
+    for _ in range(10):
+        first.call_api("POST", path)
+        wait_until(lambda: second.call_api("GET", path)["is_running"], "the preparation to reach the second host")
+        # The request then reaches the second host together with the cancellation.
+        second.pause()
+        first.call_api("DELETE", path)
+        with ThreadPoolExecutor() as executor:
+            reply = executor.submit(send_request, "POST", second.url + path, headers=headers)
+            time.sleep(0.05)
+            second.resume()
+        assert reply.result().json()["is_running"]
+        wait_until(lambda: first.call_api("GET", path)["is_running"], "the new preparation", 10)
 
 
 def test_preparation_fails_with_the_cause_if_the_film_does_not_fit(environment, synthetic_film):

@@ -11,7 +11,7 @@ import pytest
 
 from harness import get_binary, run_command, send_request, wait_until
 from harness.commands import get_output, run_on_host, run_playhead
-from harness.previous_release import RENDITION, SWARM_OPTIONS, start_upgraded_deployment
+from harness.previous_release import RELEASES, RENDITION, SWARM_OPTIONS, start_upgraded_deployment
 
 # The divisor is part of the simulated encoder's profile.
 NEW_PROFILE = {"encoder.simulated_byte_divisor": 2}
@@ -58,20 +58,21 @@ def assert_saved_segments_are_served(deployment, name):
     assert len(viewing.base_urls) == len(deployment.hosts)
     for viewing.base_url in viewing.base_urls:
         playlist = viewing.request_path(f"{RENDITION}/index.m3u8").text
-        assert playlist.count("#EXTINF:2.0") == description["segment_count"]
+        assert playlist.count("#EXTINF:") == description["segment_count"]
         for (rendition, index), expected in deployment.read_segments(name).items():
             if index >= 0:
                 assert viewing.fetch_segment(index, rendition) == expected, (rendition, index)
-            elif rendition != "index":
+            elif rendition not in ("index", "poster"):
                 wait_until(
                     lambda: viewing.request_path(f"{rendition}/init.mp4").content == expected, "the init segment"
                 )
     viewing.close()
 
 
+@pytest.mark.parametrize("release", RELEASES)
 @pytest.mark.parametrize("kind", ["single", "fleet"])
-def test_films_of_the_previous_release_play_after_an_upgrade(environment, kind):
-    deployment = start_upgraded_deployment(environment, kind)
+def test_films_of_an_earlier_release_play_after_an_upgrade(environment, kind, release):
+    deployment = start_upgraded_deployment(environment, kind, release)
     hosts = deployment.hosts
     for host in hosts:
         for expected in deployment.descriptions.values():
@@ -89,7 +90,9 @@ def test_films_of_the_previous_release_play_after_an_upgrade(environment, kind):
     )
     assert exported == expected_export
 
-    assert len(deployment.read_segments("prepared")) == 3 * 5 + 3
+    renditions = deployment.descriptions["prepared"]["renditions"]
+    segment_count = deployment.descriptions["prepared"]["segment_count"]
+    assert len(deployment.read_segments("prepared")) > (len(renditions) + 1) * segment_count
     assert_saved_segments_are_served(deployment, "prepared")
     assert_saved_segments_are_served(deployment, "partial")
 

@@ -13,6 +13,10 @@ namespace {
 
 const std::regex season_episode_pattern(R"(\b(?:s(\d{1,2}) ?e(\d{1,3})|(\d{1,2})x(\d{2,3})\b))", std::regex::icase);
 
+constexpr std::string_view technical_terms =
+    R"(\d{3,4}[pi]|\d{3,4}x\d{3,4}|[48]k|uhd|blu-?ray|b[dr]-?(rip|remux)|remux|web[ -]?(dl|rip)|hd(tv|rip)|)"
+    R"(dvd(rip|scr|[59])?|[xh] ?26[45]|hevc|xvid|divx|10 ?bit|aac|ac3|dts)";
+
 /// Replaces the dots and underscores that stand for spaces, and removes the tags in square brackets.
 std::string separate_words(std::string_view name) {
   static const std::regex bracketed_year_pattern(R"(\[((19|20)\d\d)\])");
@@ -22,17 +26,20 @@ std::string separate_words(std::string_view name) {
   text = std::regex_replace(text, bracketed_episode_pattern, " - $1");
   text = boost::trim_copy(std::regex_replace(text, tag_pattern, ""));
   std::ranges::replace(text, '_', ' ');
-  if (std::ranges::count(text, '.') > std::ranges::count(text, ' ')) {
+  // After a title with spaces, dots can still separate the year, the episode and the technical terms.
+  static const std::regex dotted_suffix_pattern(
+      fmt::format(R"(\d\d?\.\d\d?\.\d{{4}}|(\.)(\(?(19|20)\d\d|s\d\d?(e\d+)*|{})\b)", technical_terms),
+      std::regex::icase);
+  if (std::smatch match; std::ranges::count(text, '.') > std::ranges::count(text, ' ')) {
     std::ranges::replace(text, '.', ' ');
+  } else if (std::regex_search(text, match, dotted_suffix_pattern) && match[1].matched) {
+    std::replace(text.begin() + match.position(1), text.end(), '.', ' ');
   }
   return text;
 }
 
 std::string remove_technical_terms(const std::string& text) {
-  static const std::regex pattern(
-      R"([ (-]+(\d{3,4}[pi]|\d{3,4}x\d{3,4}|[48]k|uhd|blu-?ray|b[dr]-?(rip|remux)|remux|web[ -]?(dl|rip)|hd(tv|rip)|)"
-      R"(dvd(rip|scr|[59])?|[xh] ?26[45]|hevc|xvid|divx|10 ?bit|aac|ac3|dts)\b.*)",
-      std::regex::icase);
+  static const std::regex pattern(fmt::format(R"([ (-]+({})\b.*)", technical_terms), std::regex::icase);
   return boost::trim_copy_if(std::regex_replace(text, pattern, ""), boost::is_any_of(" -"));
 }
 

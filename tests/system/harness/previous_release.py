@@ -1,6 +1,6 @@
 """Data directories that an earlier release wrote.
 
-To write the archive: PLAYHEAD_BIN_DIR=<that release's programs> python3 -m harness.previous_release, in tests/system.
+To write an archive: PLAYHEAD_BIN_DIR=<that release's programs> python3 -m harness.previous_release, in tests/system.
 """
 
 import json
@@ -12,13 +12,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Cluster, Etcd
-from .commands import get_output, run_on_host
+from .commands import get_output, run_on_host, run_playhead
 from .environment import Environment
 from .films import Film
 from .host import Host
 from .process import Json, run_command, wait_until
 
-ARCHIVE_PATH = Path(__file__).parents[1] / "data/release-0.1.0.tar.xz"
+RELEASES = ["0.1.0", "0.2.0"]
 HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "source.keep": None}
 RENDITION = "360p"
 SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}
@@ -26,7 +26,10 @@ SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}
 
 @dataclass
 class Deployment:
-    """A single host or a fleet of three, with the film "prepared" fully saved and the start of the film "partial"."""
+    """A single host or a fleet of three, with the film "prepared" fully saved and the start of the film "partial".
+
+    From release 0.2.0 on, it also has the whole source of the film "unwatched", and no segment of that film.
+    """
 
     directory: Path
     hosts: list[Host]
@@ -42,9 +45,13 @@ class Deployment:
         return {(path.parent.name, int(path.stem)): path.read_bytes()[24:] for path in paths}
 
 
-def start_upgraded_deployment(environment: Environment, kind: str) -> Deployment:
-    """Start this release on copies of the data directories of kind, "single" or "fleet"."""
-    with tarfile.open(ARCHIVE_PATH) as archive:
+def get_archive_path(release: str) -> Path:
+    return Path(__file__).parents[1] / f"data/release-{release}.tar.xz"
+
+
+def start_upgraded_deployment(environment: Environment, kind: str, release: str) -> Deployment:
+    """Start this release on copies of the data directories of kind, "single" or "fleet", that release wrote."""
+    with tarfile.open(get_archive_path(release)) as archive:
         archive.extractall(environment.directory / "archive")
     directory = environment.directory / "archive" / kind
     config = dict(HOST_CONFIG)
@@ -76,19 +83,36 @@ def write_film(path: Path, duration_s: int) -> None:
     subtitles.unlink()
 
 
-def fill_deployment(environment: Environment, directory: Path) -> None:
-    config = HOST_CONFIG | {"owner.prefetch_whole_film": False}
-    cluster = environment.start_cluster(3, config) if directory.name == "fleet" else None
-    hosts = cluster.hosts if cluster else [environment.start_host(config)]
+def add_unwatched_film(environment: Environment, hosts: list[Host], path: Path) -> str:
+    """Return the film's id once the hosts have its whole source."""
+    film_id = hosts[0].add_film(environment.start_swarm(path, **SWARM_OPTIONS).torrent_path)
+
+    def count_copies() -> int:
+        return sum(any(host.data_directory.glob(f"source-replicas/{film_id}/source/*/0.seg")) for host in hosts)
+
+    wait_until(lambda: count_copies() >= min(len(hosts), 2), "the copies of the film's only chunk")
+    return film_id
+
+
+def fill_deployment(environment: Environment, directory: Path, release: str) -> None:
+    cluster = environment.start_cluster(3, HOST_CONFIG) if directory.name == "fleet" else None
+    hosts = cluster.hosts if cluster else [environment.start_host(HOST_CONFIG)]
+    film_ids = {}
+    if release != "0.1.0":
+        film_ids["unwatched"] = add_unwatched_film(environment, hosts, directory.parent / "unwatched.mkv")
+    for host in hosts:
+        host.config["owner.prefetch_whole_film"] = False
+        host.restart()
     swarms = {
         name: environment.start_swarm(directory.parent / f"{name}.mkv", **SWARM_OPTIONS)
         for name in ("prepared", "partial")
     }
-    film_ids = {name: hosts[0].add_film(swarm.torrent_path) for name, swarm in swarms.items()}
+    film_ids |= {name: hosts[0].add_film(swarm.torrent_path) for name, swarm in swarms.items()}
     get_output(run_on_host(hosts[0], "prepare", film_ids["prepared"]))
     viewing = hosts[0].open_viewing(film_ids["partial"], rendition=RENDITION)
-    for index in range(0, 40, 5):
-        viewing.send_statement(position_s=2 * index, state="playing")
+    partial = hosts[0].call_api("GET", f"/v1/films/{film_ids['partial']}")
+    for index in range(0, partial["segment_count"] // 2, 5):
+        viewing.send_statement(position_s=index * partial["duration_s"] / partial["segment_count"], state="playing")
         viewing.fetch_segment(index + 5)
     viewing.close()
     wait_until(
@@ -107,14 +131,16 @@ def fill_deployment(environment: Environment, directory: Path) -> None:
 
 
 def write_archive() -> None:
+    release = get_output(run_playhead("--version")).strip()
     with tempfile.TemporaryDirectory() as name, closing(Environment(Path(name))) as environment:
         content = environment.directory / "archive"
         content.mkdir()
         write_film(content / "prepared.mkv", 10)
         write_film(content / "partial.mkv", 160)
+        write_film(content / "unwatched.mkv", 20)
         for kind in ("single", "fleet"):
-            fill_deployment(environment, content / kind)
-        with tarfile.open(ARCHIVE_PATH, "w:xz") as archive:
+            fill_deployment(environment, content / kind, release)
+        with tarfile.open(get_archive_path(release), "w:xz") as archive:
             archive.add(content, ".")
 
 

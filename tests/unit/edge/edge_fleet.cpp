@@ -40,6 +40,7 @@ EdgeFleet::Host::Host(EdgeFleet& fleet, TestFleet::Host& base)
             base.catalogue,
             base.cluster.get_revocations(),
             base.segments,
+            library,
             owner,
             owner,
             fleet.secrets,

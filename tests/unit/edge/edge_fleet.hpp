@@ -26,6 +26,13 @@ struct TestViewing {
   void record_restate_token(const HttpResponse& response);
 };
 
+struct EmptyLibrary : Library {
+  Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> /*films*/) override {
+    co_return std::map<FilmId, SourceStatus>();
+  }
+  LibrarySummary summarize_owned_films() const override { return {}; }
+};
+
 /// Real edges on real clusters in virtual time, with one fake owner. "film" has 300 segments, of which 0 is saved.
 class EdgeFleet {
  public:
@@ -62,6 +69,7 @@ class EdgeFleet {
 
     EventLoop& loop;
     FakeOwner owner;
+    EmptyLibrary library;
     Edge edge;
   };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "source/library.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
@@ -28,15 +29,21 @@ class HealthCollectorTest : public testing::Test, public TestFleet {
   void start_collectors(int host_count) {
     start_hosts(host_count);
     for (auto& [number, host] : hosts) {
-      collectors.try_emplace(number, *host.rpc, host.membership, [this, number] { return describe_host(number); });
+      collectors.try_emplace(number, *host.rpc, host.membership, [this, number](const auto& /*viewing_query*/) {
+        return HealthReport::from_host(describe_host(number));
+      });
     }
   }
 
   Json describe_host(int number) {
     ++description_count;
     Json description = get_host(number).cluster.describe_host();
-    description.update(
-        {{"host", get_host_id(number)}, {"is_draining", false}, {"defect_count", 0}, {"films", Json::array()}});
+    description.update({{"host", get_host_id(number)},
+                        {"is_draining", false},
+                        {"defect_count", 0},
+                        {"films", Json::array()},
+                        {"preparations", Json::array()},
+                        {"library", LibrarySummary()}});
     description.merge_patch(patches.contains(number) ? patches.at(number) : Json::object());
     return description;
   }
@@ -52,6 +59,25 @@ class HealthCollectorTest : public testing::Test, public TestFleet {
   std::map<int, Json> patches;
   int description_count = 0;
 };
+
+TEST_F(HealthCollectorTest, FilmsAtRiskAreProblemsForCallersThatKnowThem) {
+  start_collectors(2);
+  const LibrarySummary library{
+      {{"kept", 5}, {"incomplete", 1}, {"degraded", 30}, {"not_kept", 7}},
+      33,
+      {{FilmId("thin"), {SourceState::degraded}}, {FilmId("lost"), {SourceState::incomplete}}}};
+  patches[1] = {{"library", library}};
+  const HealthReport report = collect_report();
+  EXPECT_THAT(report.problems, ElementsAre(is_problem(ProblemKind::film_incomplete, "lost"),
+                                           is_problem(ProblemKind::film_degraded, "thin")));
+  EXPECT_EQ(report.counts.at("film_degraded"), 30);
+  EXPECT_EQ(report.counts.at("film_not_kept"), 2);
+
+  const Json request_of_0_2_0 = {{"hosts", {get_host_id(1)}}, {"forgotten_host", nullptr}};
+  const Json reply = run_task(
+      0, get_host(0).rpc->call(get_host_id(1), RpcMethod<Json, Json>{"edge.collect_health"}, request_of_0_2_0));
+  EXPECT_THAT(reply.at("problems"), IsEmpty());
+}
 
 TEST_F(HealthCollectorTest, TreeReportsEveryHostOnceAlthoughADelegateIsCutOff) {
   start_collectors(130);

@@ -13,6 +13,11 @@ TEST(ReleaseNameTest, TechnicalTermsAreRemoved) {
                                     {"[Group] Show - 02 (1080p) [ABCD1234]", "Show - 02"},
                                     {"Show.2005.S01E02.Pilot.HDTV.x264", "Show 2005 S01E02 Pilot"},
                                     {"Mr. Smith in 1939 and After", "Mr. Smith in 1939 and After"},
+                                    {"Ο Θίασος.1975", "Ο Θίασος (1975)"},
+                                    {"Dr. No and the Long Way Home.1962.720p", "Dr. No and the Long Way Home (1962)"},
+                                    {"A Very Long Show Name.S01E02.Pilot", "A Very Long Show Name S01E02 Pilot"},
+                                    {"A Film of Some Kind.BluRay", "A Film of Some Kind"},
+                                    {"Live at the Hall 12.05.2019", "Live at the Hall 12.05.2019"},
                                     {"a\xFFz", "a\uFFFDz"},
                                     {"[1080p]", "[1080p]"}}) {
     EXPECT_EQ(clean_release_name(name), title);

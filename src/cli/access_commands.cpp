@@ -1,0 +1,62 @@
+#include "cli/api_command.hpp"
+#include "cli/commands.hpp"
+#include "cli/terminal.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+namespace {
+
+void list_viewers(const ApiCommand& command) {
+  const Json reply =
+      command.call_api({.target = "/v1/viewings?query=" + encode_url_component(command.get_argument("--search"))});
+  const Json& viewings = reply.at("viewings");
+  Table table{{"KEY", "KIND", "STATE", "POSITION", "RENDITION", "ADDRESSES", "MEMBER: TITLE"}};
+  for (const Json& viewing : viewings) {
+    const std::string member = viewing.at("member");
+    table.push_back({viewing.at("viewing_key"), viewing.at("is_link").get<bool>() ? "link" : "player",
+                     viewing.at("state"), format_duration(viewing.at("position_s")), viewing.at("rendition"),
+                     viewing.at("address_count").dump(),
+                     fmt::format("{}: {}", member.empty() ? "-" : member, viewing.at("title").get<std::string>())});
+  }
+  command.has_argument("--json") ? fmt::print("{}\n", dump_json(viewings)) : print_table(table);
+  if (const std::size_t total_count = reply.at("total_count"); total_count > viewings.size()) {
+    fmt::print(stderr, "and {} more; --search narrows the list\n", total_count - viewings.size());
+  }
+  if (reply.at("unreachable_host_count") > 0) {
+    fmt::print(stderr, "{} hosts did not answer\n", reply.at("unreachable_host_count").dump());
+  }
+}
+
+void revoke_access(const ApiCommand& command) {
+  const std::string subject = command.has_argument("--member") ? "member"
+                              : command.has_argument("--link") ? "link"
+                                                               : "key";
+  const Json reply =
+      command.call_api({"POST", "/v1/revocations", {}, dump_json({{subject, command.get_argument("--" + subject)}})});
+  if (!reply.at("is_confirmed").get<bool>()) {
+    throw Error(ErrorCode::catalogue_unavailable,
+                "the revocation is in effect on this host and spreads to the hosts that reach it, but etcd has not "
+                "stored it yet; repeat the command until it succeeds");
+  }
+}
+
+}  // namespace
+
+void add_access_commands(CLI::App& app) {
+  add_json_flag(ApiCommand::add_to(app, "viewers", "List who is watching what; shared links come first", list_viewers))
+      .add_option("--search")
+      ->description("Only viewings whose member or film title contains this text")
+      ->type_name("TEXT");
+
+  CLI::App& revoke = ApiCommand::add_to(app, "revoke", "End a member's access, or one link", revoke_access);
+  CLI::App& subject = *revoke.add_option_group("What to revoke")->require_option(1);
+  subject.add_option("--member")
+      ->description("End this member's tokens, viewings and links; a token that is issued later admits them again")
+      ->type_name("NAME");
+  subject.add_option("--link")->description("End the link or viewing that this URL belongs to")->type_name("URL");
+  subject.add_option("--key")
+      ->description("End the link or viewing with this KEY in `playhead viewers`")
+      ->type_name("KEY");
+}
+
+}  // namespace playhead

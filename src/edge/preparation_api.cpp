@@ -1,0 +1,98 @@
+#include "edge/preparation_api.hpp"
+
+#include <boost/algorithm/string/split.hpp>
+
+#include "coordination/preparation.hpp"
+
+namespace playhead {
+namespace {
+
+std::vector<RenditionId> parse_renditions(const FilmInfo& info, const std::vector<std::string>& names) {
+  std::set<RenditionId> renditions;
+  for (const std::string& name : names) {
+    renditions.insert(parse_video_rendition(info, name));
+  }
+  return {renditions.begin(), renditions.end()};
+}
+
+Task<std::shared_ptr<const FilmRecord>> wait_for_requested_film(FilmApiContext& context, const ApiRequest& request) {
+  return wait_for_ready_film(context.loop, context.catalogue, FilmId(request.path_parameters.at("film_id")),
+                             context.options.hold_timeout, request.disconnected);
+}
+
+/// The segments are counted after `film` was read, so a preparation that is not running has no segment yet to come.
+Task<HttpResponse> describe_progress(FilmApiContext& context, std::shared_ptr<const FilmRecord> film,
+                                     std::vector<RenditionId> renditions) {
+  renditions = resolve_renditions(*film, std::move(renditions));
+  std::int64_t saved_count = 0;
+  for (const RenditionId& rendition : renditions) {
+    saved_count += co_await count_prepared_segments(context.segments, film, rendition);
+  }
+  const Json failure = film->preparation ? film->preparation->failure : Json();
+  co_return make_json_response({{"saved_count", saved_count},
+                                {"total_count", film->info.timeline.get_segment_count() * std::ssize(renditions)},
+                                {"is_running", film->preparation && failure.is_null()},
+                                {"failure", failure}});
+}
+
+}  // namespace
+
+Task<HttpResponse> start_preparation(FilmApiContext& context, const ApiRequest& request) {
+  const RequestBody body(request.http.body);
+  const auto film = co_await wait_for_requested_film(context, request);
+  const std::vector<RenditionId> renditions = parse_renditions(
+      film->info, body.contains("renditions") ? body.get_strings("renditions") : std::vector<std::string>());
+  // The durable record decides, because this host's snapshot may lack a cancellation.
+  FilmRecord stored;
+  Json failure;
+  const auto start = [&](FilmRecord& record) {
+    failure = record.preparation ? record.preparation->failure : Json();
+    const bool is_changed =
+        failure.is_null() ? extend_preparation(renditions, record) : std::exchange(record.preparation, {}).has_value();
+    stored = record;
+    return is_changed;
+  };
+  co_await context.catalogue.modify_film(film->id, start, std::nullopt);
+  // A client that polls with this request learns of a failure once.
+  if (!failure.is_null()) {
+    throw Error::from_json(failure);
+  }
+  co_return co_await describe_progress(context, std::make_shared<FilmRecord>(std::move(stored)), renditions);
+}
+
+Task<HttpResponse> get_preparation(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await wait_for_requested_film(context, request);
+  std::vector<RenditionId> renditions = film->preparation.value_or(Preparation()).renditions;
+  if (const std::string text = request.get_query("renditions"); !text.empty()) {
+    std::vector<std::string> names;
+    renditions =
+        parse_renditions(film->info, boost::split(names, text, [](char character) { return character == ','; }));
+  }
+  co_return co_await describe_progress(context, film, std::move(renditions));
+}
+
+Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await fetch_requested_film(context, request);
+  std::set<RenditionId> complete_renditions;
+  for (const RenditionId& rendition : resolve_renditions(*film, {})) {
+    if (co_await count_prepared_segments(context.segments, film, rendition) ==
+        film->info.timeline.get_segment_count()) {
+      complete_renditions.insert(rendition);
+    }
+  }
+  const auto cancel = [&](FilmRecord& record) {
+    if (!record.preparation) {
+      return false;
+    }
+    for (const RenditionId& rendition : resolve_renditions(record, std::exchange(record.preparation, {})->renditions)) {
+      if (!complete_renditions.contains(rendition)) {
+        record.prepared_renditions.erase(rendition);
+      }
+    }
+    return true;
+  };
+  co_await context.catalogue.modify_film(film->id, cancel, std::nullopt);
+  co_return make_json_response({{"film_id", film->id}});
+}
+
+}  // namespace playhead
