@@ -1,9 +1,13 @@
-"""mpv without a display, playing in real time and driven through its JSON IPC socket."""
+"""mpv and VLC without a display, playing in real time."""
 
 import json
+import os
 import socket
+import subprocess
 import time
 from pathlib import Path
+from queue import Queue
+from threading import Thread
 from typing import Any
 
 from harness import Process, wait_until
@@ -12,6 +16,8 @@ EVENT_TIMEOUT_S = 60
 
 
 class Mpv:
+    """It is driven through its JSON IPC socket."""
+
     def __init__(self, directory: Path, settings: list[str]) -> None:
         """Each of settings is an option without its dashes, such as sid=no."""
         path = directory / "mpv.socket"
@@ -31,7 +37,7 @@ class Mpv:
         self._run_command("loadfile", url)
         self._wait_for_picture()
 
-    def seek(self, position_s: float, is_exact: bool) -> None:
+    def seek(self, position_s: float, is_exact: bool = True) -> None:
         """Return once the picture at position_s, or at the keyframe before it, is shown."""
         self._run_command("seek", position_s, "absolute+exact" if is_exact else "absolute+keyframes")
         self._wait_for_picture()
@@ -60,3 +66,38 @@ class Mpv:
         event = next(message for message in self._messages if message.get("event") in ("playback-restart", "end-file"))
         if event["event"] == "end-file":
             raise RuntimeError(f"mpv stopped playing: {event}\n{self._process.read_log()[-2000:]}")
+
+
+class Vlc:
+    """It is driven through its command interface, and its debug log says when it shows a picture."""
+
+    def __init__(self) -> None:
+        # VLC refuses to run as root.
+        launcher = "setpriv --reuid nobody --regid nogroup --clear-groups --reset-env" if os.getuid() == 0 else ""
+        options = "-vv -I cli --aout dummy --vout dummy --no-dbus --ignore-config"
+        self._process = subprocess.Popen(
+            f"{launcher} vlc {options}".split(),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+        self._lines: Queue[str] = Queue()
+        Thread(target=lambda: list(map(self._lines.put, self._process.stderr or [])), daemon=True).start()
+
+    def open_url(self, url: str, position_s: float) -> None:
+        self._run_until_picture(f"add {url} :start-time={position_s}")
+
+    def seek(self, position_s: float) -> None:
+        self._run_until_picture(f"seek {round(position_s)}")
+
+    def close(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def _run_until_picture(self, command: str) -> None:
+        while not self._lines.empty():
+            self._lines.get()
+        print(command, file=self._process.stdin, flush=True)
+        while "Decoder wait done" not in self._lines.get(timeout=EVENT_TIMEOUT_S):
+            pass
