@@ -16,7 +16,7 @@ LAYERS = [
     {"coordination"},
     {"source"},
     {"indexing"},
-    {"extraction"},
+    {"jobs"},
     {"encoder_host", "film_owner", "edge"},
     {"cli"},
 ]

@@ -17,7 +17,6 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
-#include "extraction/worker_remuxer.hpp"
 #include "indexing/source_prefetcher.hpp"
 #include "net/rpc/socket_rpc.hpp"
 #include "source/library.hpp"
@@ -238,10 +237,9 @@ class Host {
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
-  WorkerRemuxer remuxer_{rpc_, catalogue_, segments_, source_manager_, indexes_, production_.get_launcher()};
   std::optional<SourcePrefetcher> prefetcher_;
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
-                                            production_.get_producer(), remuxer_, config_.coordination);
+                                            production_.get_jobs(), config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), segments_, library_, indexes_,
               coordination_.get_owner_client(), secrets_, config_.edge,
               [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};

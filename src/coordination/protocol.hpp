@@ -131,10 +131,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AssignmentReply, declined, epoch_to_exceed, t
 struct SegmentReport {
   SegmentKey key;
   HostId host;
-  /// Null if the segment is saved with the job's other outputs, or else Error::to_json().
+  /// Null if the segment is saved, or else Error::to_json().
   Json failure;
+  /// The audio and subtitle tracks whose segments are not saved with it.
+  std::vector<RenditionId> omitted;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentReport, key, host, failure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SegmentReport, key, host, failure, omitted)
 
 /// Where an encoder is working.
 struct RunLocation {

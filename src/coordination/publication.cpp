@@ -20,18 +20,22 @@ void require_profile(const ProfileId& local, const ProfileId& requested) {
   }
 }
 
-Task<> publish_outputs(EventLoop& loop, SegmentService& segments, SegmentKey last_key, RenditionBytes outputs) {
+Task<> publish_concurrently(EventLoop& loop, SegmentService& segments, SegmentKey key, RenditionBytes outputs) {
   std::vector<Future<>> publications;
   for (const auto& [rendition, bytes] : outputs) {
-    if (rendition != last_key.track.rendition) {
-      const SegmentKey key{{last_key.track.film, last_key.track.profile, rendition}, last_key.index};
-      publications.push_back(start_task(loop, segments.publish(key, bytes)));
-    }
+    key.track.rendition = rendition;
+    publications.push_back(start_task(loop, segments.publish(key, bytes)));
   }
   for (const Future<>& publication : publications) {
     co_await publication.get();
   }
-  co_await segments.publish(last_key, outputs.at(last_key.track.rendition));
+}
+
+Task<> publish_outputs(EventLoop& loop, SegmentService& segments, SegmentKey last_key, RenditionBytes outputs) {
+  const Bytes last_output = outputs.at(last_key.track.rendition);
+  outputs.erase(last_key.track.rendition);
+  co_await publish_concurrently(loop, segments, last_key, std::move(outputs));
+  co_await segments.publish(last_key, last_output);
 }
 
 }  // namespace playhead

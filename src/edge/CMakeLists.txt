@@ -1,1 +1,1 @@
-playhead_add_library(edge playhead_extraction)
+playhead_add_library(edge playhead_jobs)

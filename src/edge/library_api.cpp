@@ -5,9 +5,9 @@
 #include "coordination/ownership.hpp"
 #include "core/future.hpp"
 #include "core/unicode.hpp"
-#include "extraction/extraction_protocol.hpp"
 #include "indexing/film_library.hpp"
 #include "indexing/indexing_status.hpp"
+#include "jobs/job_protocol.hpp"
 #include "media/language.hpp"
 #include "media/track_labels.hpp"
 

@@ -44,6 +44,10 @@ void declare_settings(EncoderOptions& options, Settings& settings) {
         .minimum = 1}});
 }
 
+double count_worker_cores(const EncoderOptions& options) {
+  return options.cores > 0 ? options.cores : static_cast<double>(list_allowed_cpus().size());
+}
+
 ChildOptions make_worker_command(const EncoderOptions& options, const std::string& subcommand) {
   std::vector<std::string> environment;
   if (const char* library_path = std::getenv("LD_LIBRARY_PATH")) {

@@ -24,6 +24,9 @@ struct EncoderOptions {
 
 void declare_settings(EncoderOptions& options, Settings& settings);
 
+/// Returns the number of cores that the workers share.
+double count_worker_cores(const EncoderOptions& options);
+
 /// Returns how to start `playhead-worker <subcommand>` with the configured back end and a clean environment.
 ChildOptions make_worker_command(const EncoderOptions& options, const std::string& subcommand);
 

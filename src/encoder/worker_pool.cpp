@@ -15,19 +15,21 @@ constexpr Duration maximum_start_interval = 1s;
 
 }  // namespace
 
-WorkerPool::WorkerPool(EventLoop& loop, const std::filesystem::path& data_directory, WorkerLauncher& launcher)
+ProcessPool::ProcessPool(EventLoop& loop, const std::filesystem::path& data_directory, WorkerLauncher& launcher,
+                         Kind kind)
     : loop_(loop),
-      lock_directory_(data_directory / "encoder-slots"),
+      subcommand_(kind == Kind::encoder ? "encode" : "remux"),
+      lock_directory_(data_directory / (kind == Kind::encoder ? "encoder-slots" : "remux-slots")),
       launcher_(launcher),
       options_(launcher.get_options()),
-      slots_(options_.budget),
+      slots_(options_.budget + (kind == Kind::encoder ? 0 : 1)),
       worker_started_(loop) {
   for (std::size_t slot = 0; options_.prestart_workers && slot < slots_.size(); ++slot) {
     start_supervision(slot);
   }
 }
 
-Task<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(std::size_t slot, std::stop_token stop) {
+Task<std::shared_ptr<Worker>> ProcessPool::acquire_worker(std::size_t slot, std::stop_token stop) {
   start_supervision(slot);
   const Slot& state = slots_[slot];
   const TimePoint deadline = loop_.now() + maximum_start_interval + options_.hang_timeout;
@@ -39,13 +41,13 @@ Task<std::shared_ptr<WorkerProcess>> WorkerPool::acquire_worker(std::size_t slot
   co_return state.worker;
 }
 
-void WorkerPool::start_supervision(std::size_t slot) {
+void ProcessPool::start_supervision(std::size_t slot) {
   if (!std::exchange(slots_.at(slot).is_supervised, true)) {
     loop_.supervise("encoder.supervise_slot", [this, slot] { return supervise_slot(slot); });
   }
 }
 
-Task<> WorkerPool::supervise_slot(std::size_t slot) {
+Task<> ProcessPool::supervise_slot(std::size_t slot) {
   Slot& state = slots_[slot];
   for (ExponentialBackoff backoff(initial_start_interval, maximum_start_interval);;) {
     const TimePoint start_time = loop_.now();
@@ -57,7 +59,7 @@ Task<> WorkerPool::supervise_slot(std::size_t slot) {
       state.last_failure = failure.what();
     }
     state.worker.reset();
-    log_warning("worker_failed", {{"slot", slot}, {"reason", state.last_failure}});
+    log_warning("worker_failed", {{"pool", subcommand_}, {"slot", slot}, {"reason", state.last_failure}});
     get_counter("playhead_worker_failures_total", "Encoder processes that exited, hung or did not start.").Increment();
     launcher_.report_failure();
     const Duration lifetime = loop_.now() - start_time;
@@ -68,14 +70,14 @@ Task<> WorkerPool::supervise_slot(std::size_t slot) {
   }
 }
 
-std::shared_ptr<WorkerProcess> WorkerPool::start_worker(std::size_t slot, const FileDescriptor& lock) {
-  ChildOptions command = launcher_.make_command("encode");
+std::shared_ptr<WorkerProcess> ProcessPool::start_worker(std::size_t slot, const FileDescriptor& lock) {
+  ChildOptions command = launcher_.make_command(subcommand_);
   command.arguments.push_back(fmt::format("--slot={}", slot));
   command.descriptors[worker_slot_lock_descriptor] = lock.get();
   return std::make_shared<WorkerProcess>(loop_, options_, std::move(command));
 }
 
-FileDescriptor WorkerPool::lock_slot(std::size_t slot) const {
+FileDescriptor ProcessPool::lock_slot(std::size_t slot) const {
   std::filesystem::create_directories(lock_directory_);
   const std::filesystem::path path = lock_directory_ / fmt::format("{}.lock", slot);
   FileDescriptor lock = open_file(path, O_RDONLY | O_CREAT);

@@ -55,15 +55,6 @@ void add_output(RenditionBytes& outputs, const WorkerMessage& message) {
 
 }  // namespace
 
-void WorkerResult::require_outputs(const EncodeRequest& request, const FilmInfo& info) {
-  std::vector<RenditionId> optional;
-  std::vector<RenditionId> required;
-  std::ranges::partition_copy(
-      request.renditions, std::back_inserter(optional), std::back_inserter(required),
-      [&](const RenditionId& id) { return id != request.key.track.rendition && info.is_optional_track(id); });
-  require_outputs(required, optional);
-}
-
 void WorkerResult::require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional) {
   std::ranges::copy_if(optional, std::back_inserter(expected), [this](const auto& id) { return outputs.contains(id); });
   if (!failure && !std::ranges::is_permutation(std::views::keys(outputs), expected)) {

@@ -37,29 +37,38 @@ struct WorkerResult {
 
   /// Sets `failure`, if there is none, unless the outputs are all of `expected` and any of `optional`.
   void require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional = {});
-  /// The same for the renditions of `request`, whose optional tracks may be omitted unless they are all that it asks
-  /// for.
-  void require_outputs(const EncodeRequest& request, const FilmInfo& info);
 };
 
 /// A worker that gets less than this part of a core, and so makes almost no progress, counts as hung.
 inline constexpr double starvation_core_count = 0.1;
 
-/// The host's end of one worker process, which runs one job at a time. Nothing that the worker sends or omits can
-/// block the loop, exhaust the host's memory or keep a job from ending.
-class WorkerProcess {
+/// Runs one job at a time.
+class Worker {
  public:
-  /// `options` must outlive this object.
-  WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command);
+  virtual ~Worker() = default;
 
   /// When it returns or throws, the worker is idle or has been reaped. Throws ErrorCode::cancelled, the source's
   /// Error, ErrorCode::profile_mismatch if the worker is not the one that the host expects, or
   /// ErrorCode::encoder_failed if it could not start, was starved or was killed by another process.
-  Task<WorkerResult> run_job(WorkerJob job, std::stop_token stop);
+  virtual Task<WorkerResult> run_job(WorkerJob job, std::stop_token stop) = 0;
+
   /// Applies to the current job only, and not once it is being abandoned: a stopped worker could not confirm that.
-  void set_paused(bool is_paused);
-  void set_core_share(double core_count) { core_share_ = core_count; }
-  double get_progress() const { return progress_; }
+  virtual void set_paused(bool is_paused) = 0;
+  virtual void set_core_share(double core_count) = 0;
+  virtual double get_progress() const = 0;
+};
+
+/// The host's end of one worker process. Nothing that the worker sends or omits can block the loop, exhaust the host's
+/// memory or keep a job from ending.
+class WorkerProcess final : public Worker {
+ public:
+  /// `options` must outlive this object.
+  WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command);
+
+  Task<WorkerResult> run_job(WorkerJob job, std::stop_token stop) override;
+  void set_paused(bool is_paused) override;
+  void set_core_share(double core_count) override { core_share_ = core_count; }
+  double get_progress() const override { return progress_; }
 
   /// Reaps the process when it exits, interrupts its job, and returns the reason.
   Task<std::string> wait_for_exit();

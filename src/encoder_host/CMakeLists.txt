@@ -1,1 +1,1 @@
-playhead_add_library(encoder_host playhead_extraction)
+playhead_add_library(encoder_host playhead_jobs)

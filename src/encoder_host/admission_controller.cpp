@@ -5,12 +5,12 @@
 
 namespace playhead {
 
-AdmissionController::AdmissionController(EventLoop& loop, SegmentProducer& producer, const JobRunner& runner,
+AdmissionController::AdmissionController(EventLoop& loop, SegmentJobQueue& queue, const JobRunner& runner,
                                          Duration run_ahead, HostedFilms& films)
     : loop_(loop),
-      producer_(producer),
+      queue_(queue),
       runner_(runner),
-      costs_{std::bind_front(&SegmentProducer::estimate_cost, &producer)},
+      costs_{std::bind_front(&SegmentJobQueue::estimate_cost, &queue)},
       run_ahead_(run_ahead),
       films_(films) {}
 
@@ -46,7 +46,7 @@ void AdmissionController::update_throttles() {
 }
 
 EncodingCosts AdmissionController::describe_costs(const HostedFilm& film) const {
-  EncodingCosts costs{.core_count = producer_.get_core_count()};
+  EncodingCosts costs{.core_count = queue_.get_core_count()};
   for (const Rendition& rendition : film.record->info.renditions) {
     if (rendition.kind == RenditionKind::video) {
       costs.by_rendition[rendition.id] = costs_.estimate_cost(*film.record, rendition.id);
@@ -69,7 +69,7 @@ AdmissionController::MeasuredLoad AdmissionController::measure_load(const Hosted
       }
     }
   }
-  MeasuredLoad measured{{producer_.get_core_count(), std::ssize(snapshot.slots)}};
+  MeasuredLoad measured{{queue_.get_core_count(), std::ssize(snapshot.slots)}};
   measured.load.unavailable_core_count = measured.load.core_count - snapshot.core_count;
   for (const auto& [time, entry] : active_runs) {
     measured.load.add_run(entry.second, is_run_urgent(snapshot, entry.first->id));

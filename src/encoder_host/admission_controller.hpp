@@ -8,7 +8,7 @@ namespace playhead {
 /// Knows this host's load, and carries out the decisions of admission and of the fair share for the runs of `films`.
 class AdmissionController {
  public:
-  AdmissionController(EventLoop& loop, SegmentProducer& producer, const JobRunner& runner, Duration run_ahead,
+  AdmissionController(EventLoop& loop, SegmentJobQueue& queue, const JobRunner& runner, Duration run_ahead,
                       HostedFilms& films);
 
   HostLoad get_load() const { return measure_load().load; }
@@ -31,7 +31,7 @@ class AdmissionController {
   static void throttle_run(const MeasuredLoad& measured, std::size_t index);
 
   EventLoop& loop_;
-  SegmentProducer& producer_;
+  SegmentJobQueue& queue_;
   const JobRunner& runner_;
   RunCosts costs_;
   Duration run_ahead_;

@@ -34,14 +34,14 @@ void update_gauges(const HostLoad& load) {
 }  // namespace
 
 EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmIndexes& indexes,
-                         SegmentProducer& producer, Duration run_ahead)
+                         SegmentJobQueue& queue, Duration run_ahead)
     : loop_(loop),
       rpc_(rpc),
       membership_(membership),
       catalogue_(catalogue),
       indexes_(indexes),
-      runner_(loop, rpc, producer, run_ahead, films_),
-      admission_(loop, producer, runner_, run_ahead, films_) {
+      runner_(loop, rpc, queue, run_ahead, films_),
+      admission_(loop, queue, runner_, run_ahead, films_) {
   rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) { return get_load(); });
   rpc.register_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
   update_gauges({});

@@ -12,7 +12,7 @@ class EncoderHost {
  public:
   /// Runs encode `run_ahead` ahead of their playheads.
   EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmIndexes& indexes,
-              SegmentProducer& producer, Duration run_ahead);
+              SegmentJobQueue& queue, Duration run_ahead);
 
   std::vector<Json> describe_runs() const;
   HostLoad get_load() const;

@@ -14,15 +14,15 @@ constexpr Duration disk_full_probe_interval = 2s;
 
 }  // namespace
 
-JobRunner::JobRunner(EventLoop& loop, Rpc& rpc, SegmentProducer& producer, Duration run_ahead, HostedFilms& films)
+JobRunner::JobRunner(EventLoop& loop, Rpc& rpc, SegmentJobQueue& queue, Duration run_ahead, HostedFilms& films)
     : loop_(loop),
       rpc_(rpc),
-      producer_(producer),
-      costs_{std::bind_front(&SegmentProducer::estimate_cost, &producer)},
+      queue_(queue),
+      costs_{std::bind_front(&SegmentJobQueue::estimate_cost, &queue)},
       run_ahead_(run_ahead),
       films_(films),
-      slots_(producer.get_slot_count()),
-      producer_subscription_(producer.subscribe([this] { request_scheduling(); })) {}
+      slots_(queue.get_slot_count()),
+      queue_subscription_(queue.subscribe([this] { request_scheduling(); })) {}
 
 void JobRunner::request_scheduling() {
   if (!scheduling_timer_) {
@@ -38,7 +38,7 @@ void JobRunner::record_cause(TimePoint time) { steady_from_ = std::max(steady_fr
 HostSnapshot JobRunner::take_snapshot() const {
   const TimePoint now = loop_.now();
   HostSnapshot snapshot{.now = now,
-                        .core_count = capacity_.estimate_core_count(producer_.get_core_count(), now),
+                        .core_count = capacity_.estimate_core_count(queue_.get_core_count(), now),
                         .is_steady = now >= steady_from_};
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     snapshot.slots.push_back(slots_[slot].state);
@@ -51,7 +51,7 @@ HostSnapshot JobRunner::take_snapshot() const {
       const std::optional<SegmentWork> next = find_next_work(film, run, get_run_horizon(snapshot, id, run_ahead_));
       const bool has_job =
           std::ranges::any_of(slots_, [&](const Slot& slot) { return slot.is_busy && slot.state.run == run.id; });
-      if (next || (run.active_until > snapshot.now && (has_job || film.find_next_segment(run)))) {
+      if (next || has_job || (run.active_until > snapshot.now && film.find_next_segment(run))) {
         snapshot.runs.push_back({id, next, next && film.unfetched.contains(next->key.index)});
       }
     }
@@ -62,10 +62,10 @@ HostSnapshot JobRunner::take_snapshot() const {
 JobSnapshot JobRunner::describe_job(std::size_t slot) const {
   const ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
   const SegmentJob& job = active.job;
-  const SlotStatus status = producer_.get_slot_status(slot);
+  const SlotStatus status = queue_.get_slot_status(slot);
   const double cpu_s = costs_.estimate_segment_cpu_s(*active.film->record, job.key);
   const auto measure_age = [this](std::optional<TimePoint> start) { return start ? loop_.now() - *start : Duration(); };
-  return {.work = {job.key, {job.urgency, job.deadline}, cpu_s},
+  return {.work = {job.key, job.priority, cpu_s},
           .progress = status.progress,
           .is_waiting_for_source = status.is_waiting_for_source,
           .is_paused = status.is_paused,
@@ -113,7 +113,7 @@ void JobRunner::schedule_slots() {
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     if (auto& job = snapshot.slots[slot].job; job && !slots_[slot].is_cancelled && job->is_paused != is_paused[slot]) {
       job->is_paused = is_paused[slot];
-      producer_.set_paused(slot, is_paused[slot]);
+      queue_.set_paused(slot, is_paused[slot]);
     }
   }
   capacity_.record_snapshot(snapshot);
@@ -140,18 +140,17 @@ void JobRunner::update_jobs() {
     SegmentJob& job = active.job;
     const std::optional<Priority> needed =
         find_job_priority(active.film->find_run(key), RunId(job.run_id), key.index, loop_.now() + run_ahead_);
-    const SlotStatus status = producer_.get_slot_status(active.slot);
+    const SlotStatus status = queue_.get_slot_status(active.slot);
     update_start(active.orphaned_since, !needed);
     update_start(active.blocked_since, status.is_waiting_for_source && !status.is_paused);
 
     // Each renewal shifts the deadlines by its transmission delay, which is not worth a message to the source host.
     if (const Priority priority = needed.value_or(orphan_priority);
-        job.urgency != priority.urgency || job.source_host != active.film->owner ||
-        std::chrono::abs(job.deadline - priority.deadline) > deadline_tolerance) {
-      job.urgency = priority.urgency;
-      job.deadline = priority.deadline;
+        job.priority.urgency != priority.urgency || job.source_host != active.film->owner ||
+        std::chrono::abs(job.priority.deadline - priority.deadline) > deadline_tolerance) {
+      job.priority = priority;
       job.source_host = active.film->owner;
-      producer_.update_job(active.slot, job);
+      queue_.update_job(job);
     }
   }
 }
@@ -172,11 +171,7 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   }
   const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
   HostedFilm* film = &films_.at(work.key.track.film);
-  const SegmentJob job{work.key,
-                       list_audio_and_subtitle_renditions(film->record->info),
-                       film->owner,
-                       work.priority.urgency,
-                       work.priority.deadline,
+  const SegmentJob job{work.key, list_audio_and_subtitle_renditions(film->record->info), film->owner, work.priority,
                        assignment.run.value};
   slot.state.last_key = work.key;
   slot.state.last_busy_time = loop_.now();
@@ -184,22 +179,25 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   film->mark_begun(work.key);
   ++film->unreported_job_count;
   jobs_[work.key] = {film, job, assignment.slot};
-  loop_.spawn(finish_job(work.key, producer_.start_job(assignment.slot, job)));
+  loop_.spawn(finish_job(work.key, queue_.start_job(assignment.slot, job)));
 }
 
 void JobRunner::cancel_job(std::size_t slot) {
   if (!std::exchange(slots_[slot].is_cancelled, true)) {
-    producer_.cancel_job(slot);
+    queue_.cancel_job(slot);
   }
 }
 
-Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started) {
+Task<> JobRunner::finish_job(SegmentKey key, StartedJob started) {
   HostedFilm* film = jobs_.at(key).film;
   const ScopeExit on_exit([film] { --film->unreported_job_count; });
   bool is_finished = false;
+  OmittedTracks omitted;
   std::optional<Error> failure;
   try {
-    is_finished = co_await wait_until_saved(jobs_.at(key).slot, std::move(started));
+    const std::optional<OmittedTracks> saved = co_await wait_until_saved(jobs_.at(key).slot, std::move(started));
+    is_finished = saved.has_value();
+    omitted = saved.value_or(OmittedTracks());
     if (HostedRun* run = film->find_run(key)) {
       run->backoff.reset();
     }
@@ -214,14 +212,14 @@ Task<> JobRunner::finish_job(SegmentKey key, SegmentProducer::StartedJob started
   }
   if (is_finished || failure) {
     const auto acknowledged =
-        co_await report_result(*film, {key, rpc_.get_local_host(), failure ? failure->to_json() : Json()});
+        co_await report_result(*film, {key, rpc_.get_local_host(), failure ? failure->to_json() : Json(), omitted});
     if (is_finished) {
       film->mark_reported(key, acknowledged);
     }
   }
 }
 
-Task<bool> JobRunner::wait_until_saved(std::size_t slot, SegmentProducer::StartedJob started) {
+Task<std::optional<OmittedTracks>> JobRunner::wait_until_saved(std::size_t slot, StartedJob started) {
   {
     const ScopeExit release_slot([this, slot] {
       slots_[slot] = {slots_[slot].state};

@@ -2,18 +2,18 @@
 
 #include "coordination/run_costs.hpp"
 #include "encoder_host/hosted_film.hpp"
-#include "encoder_host/segment_producer.hpp"
+#include "jobs/segment_job_queue.hpp"
 #include "planner/capacity_estimator.hpp"
 #include "planner/slot_scheduler.hpp"
 
 namespace playhead {
 
-/// Carries out the slot scheduler's decisions for the runs of `films` with the SegmentProducer, and reports each
+/// Carries out the slot scheduler's decisions for the runs of `films` with the SegmentJobQueue, and reports each
 /// result to the film's owner.
 class JobRunner {
  public:
   /// Runs encode `run_ahead` ahead of their playheads.
-  JobRunner(EventLoop& loop, Rpc& rpc, SegmentProducer& producer, Duration run_ahead, HostedFilms& films);
+  JobRunner(EventLoop& loop, Rpc& rpc, SegmentJobQueue& queue, Duration run_ahead, HostedFilms& films);
 
   /// Schedules the slots again, in a later iteration of the loop.
   void request_scheduling();
@@ -50,15 +50,15 @@ class JobRunner {
   void apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment);
   void cancel_job(std::size_t slot);
 
-  Task<> finish_job(SegmentKey key, SegmentProducer::StartedJob started);
-  Task<bool> wait_until_saved(std::size_t slot, SegmentProducer::StartedJob started);
+  Task<> finish_job(SegmentKey key, StartedJob started);
+  Task<std::optional<OmittedTracks>> wait_until_saved(std::size_t slot, StartedJob started);
   /// Delays the next job of the run. Returns the failure if the owner is to be told.
   std::optional<Error> handle_failure(HostedFilm& film, const SegmentKey& key, const Error& error) const;
   Task<PlanVersion> report_result(const HostedFilm& film, SegmentReport report);
 
   EventLoop& loop_;
   Rpc& rpc_;
-  SegmentProducer& producer_;
+  SegmentJobQueue& queue_;
   RunCosts costs_;
   Duration run_ahead_;
   HostedFilms& films_;
@@ -67,7 +67,7 @@ class JobRunner {
   TimePoint steady_from_;
   CapacityEstimator capacity_;
   Subscription scheduling_timer_;
-  Subscription producer_subscription_;
+  Subscription queue_subscription_;
 };
 
 }  // namespace playhead

@@ -1,1 +1,1 @@
-playhead_add_library(film_owner playhead_extraction)
+playhead_add_library(film_owner playhead_jobs)

@@ -5,8 +5,8 @@
 namespace playhead {
 namespace {
 
-Task<Bytes> read_file(EventLoop& loop, Catalogue& catalogue, FilmSourceManager& source_manager,
-                      OwnerRequest<FileRead> request, RpcContext context) {
+Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager& source_manager,
+                        OwnerRequest<FileRead> request, RpcContext context) {
   const auto& [file_index, range, urgency, due_in] = request.body;
   std::shared_ptr<FilmSource> source = file_index ? nullptr : source_manager.find_source(request.film);
   if (!source) {
@@ -24,7 +24,7 @@ Task<Bytes> read_file(EventLoop& loop, Catalogue& catalogue, FilmSourceManager& 
 }  // namespace
 
 void register_file_service(Rpc& rpc, Catalogue& catalogue, FilmSourceManager& source_manager) {
-  rpc.register_method(read_file_method, std::bind_front(read_file, std::ref(rpc.get_loop()), std::ref(catalogue),
+  rpc.register_method(read_file_method, std::bind_front(handle_read, std::ref(rpc.get_loop()), std::ref(catalogue),
                                                         std::ref(source_manager)));
 }
 

@@ -34,7 +34,6 @@ void FilmOwner::start_planning() {
 void FilmOwner::stop_planning() {
   film_.stop.request_stop();
   update_timer_ = {};
-  remux_.cancel_jobs();
 }
 
 void FilmOwner::cancel_runs(const PlacementCause& cause) {
@@ -93,7 +92,7 @@ PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
   check_profile(report.key);
   std::optional<Error> failure;
   if (report.failure.is_null()) {
-    saved_.record_saved(report.key, report.host);
+    dispatcher_.record_saved_video(report.key, report.host, report.omitted);
   } else if (const Error error = Error::from_json(report.failure); error.get_code() == ErrorCode::source_damaged) {
     saved_.record_damaged(report.key, error);
   } else {
@@ -158,7 +157,7 @@ void FilmOwner::update_plan() {
   if (download_.is_open()) {
     download_.set_run_demands(placement_.get_runs(), saved_);
     placement_.dispatch_runs();
-    remux_.update_jobs();
+    dispatcher_.update_run_jobs();
   }
   waiters_.answer_polls();
 }

@@ -55,8 +55,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
                           {[this](SegmentIndex index) { return download_.lacks_source(index); },
                            [this] { return download_.get_throughput_ratio(); }}};
   FilmDownload download_{film_};
-  RemuxRunner remux_{film_, saved_, placement_};
-  SegmentWaiters waiters_{film_, saved_, placement_, remux_, download_};
+  JobDispatcher dispatcher_{film_, saved_, placement_, download_};
+  SegmentWaiters waiters_{film_, saved_, placement_, dispatcher_, download_};
   FilmPreparation preparation_{film_, demand_, saved_, placement_};
   TimePoint last_demand_at_;
   TimePoint earliest_update_at_;

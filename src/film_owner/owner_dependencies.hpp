@@ -4,8 +4,8 @@
 #include "coordination/coordination_options.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/run_costs.hpp"
-#include "extraction/remuxer.hpp"
 #include "indexing/film_indexes.hpp"
+#include "jobs/job_service.hpp"
 #include "net/rpc/rpc.hpp"
 #include "source/film_source_manager.hpp"
 
@@ -20,7 +20,7 @@ struct OwnerDependencies {
   SegmentService& segments;
   FilmSourceManager& source_manager;
   FilmIndexes& indexes;
-  Remuxer& remuxer;
+  JobService& jobs;
   RunCosts costs;
   CoordinationOptions options;
 

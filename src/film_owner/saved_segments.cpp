@@ -3,7 +3,6 @@
 #include "coordination/protocol.hpp"
 #include "coordination/publication.hpp"
 #include "core/scope_exit.hpp"
-#include "extraction/extraction_protocol.hpp"
 
 namespace playhead {
 namespace {
@@ -20,6 +19,8 @@ SavedSegments::SavedSegments(FilmContext& film, LossHandler on_loss) : film_(fil
     if (rendition.kind == RenditionKind::video) {
       video_renditions_.push_back(rendition.id);
       tracks_.try_emplace(rendition.id);
+    } else {
+      companions_.try_emplace(rendition.id);
     }
   }
 }
@@ -45,22 +46,25 @@ SegmentIndex SavedSegments::find_first_unknown(const RenditionId& rendition, Seg
 }
 
 std::optional<std::vector<HostId>> SavedSegments::find_encoder_hosts(const SegmentKey& key) const {
-  std::optional<std::vector<HostId>> hosts;
-  const Error* damage = nullptr;
+  const auto companion = companions_.find(key.track.rendition);
+  const auto& damaged =
+      companion == companions_.end() ? tracks_.at(key.track.rendition).damaged : companion->second.damaged;
+  if (damaged.contains(key.index)) {
+    throw Error(damaged.at(key.index));
+  }
+  if (companion != companions_.end() && companion->second.hosts.contains(key.index)) {
+    return std::vector{companion->second.hosts.at(key.index)};
+  }
+  std::vector<HostId> hosts;
+  bool is_saved = false;
   for (const RenditionId& rendition : list_producing_renditions(key.track.rendition)) {
     const Track& track = tracks_.at(rendition);
-    if (track.damaged.contains(key.index)) {
-      damage = &track.damaged.at(key.index);
-    } else if (track.origins.contains(key.index)) {
-      return std::vector{track.origins.at(key.index).host};
-    } else if (track.finished.contains(key.index)) {
-      hosts.emplace();
+    is_saved = is_saved || track.finished.contains(key.index);
+    if (track.origins.contains(key.index)) {
+      hosts.push_back(track.origins.at(key.index).host);
     }
   }
-  if (!hosts && damage) {
-    throw Error(*damage);
-  }
-  return hosts;
+  return is_saved && !is_omitted(key) ? std::optional(hosts) : std::nullopt;
 }
 
 void SavedSegments::request_listing(const RenditionId& rendition, SegmentRange range) {
@@ -78,27 +82,64 @@ Task<> SavedSegments::wait_for_listing(RenditionId rendition, SegmentRange range
   }
 }
 
-void SavedSegments::record_saved(const SegmentKey& key, const HostId& host) {
+void SavedSegments::record_saved(const SegmentKey& key, const HostId& host, const OmittedTracks& omitted) {
+  if (const auto companion = companions_.find(key.track.rendition); companion != companions_.end()) {
+    companion->second.omitted.erase(key.index);
+    companion->second.hosts[key.index] = host;
+    return;
+  }
   Track& track = tracks_.at(key.track.rendition);
   track.known.insert(key.index);
   track.finished.insert(key.index);
   track.origins[key.index] = {host, film_.loop.now()};
+  for (auto& [rendition, companion] : companions_) {
+    if (std::ranges::count(omitted, rendition) > 0) {
+      record_omitted({film_.make_track(rendition), key.index});
+    } else {
+      companion.omitted.erase(key.index);
+    }
+  }
 }
 
 void SavedSegments::record_damaged(const SegmentKey& key, const Error& cause) {
+  if (const auto companion = companions_.find(key.track.rendition); companion != companions_.end()) {
+    companion->second.omitted.erase(key.index);
+    companion->second.damaged.emplace(key.index, cause);
+    return;
+  }
   Track& track = tracks_.at(key.track.rendition);
   track.known.insert(key.index);
   track.finished.insert(key.index);
   track.damaged.emplace(key.index, cause);
+  for (const RenditionId& rendition : std::views::keys(companions_)) {
+    record_omitted({film_.make_track(rendition), key.index});
+  }
+}
+
+void SavedSegments::record_omitted(const SegmentKey& key) {
+  CompanionTrack& track = companions_.at(key.track.rendition);
+  if (!track.hosts.contains(key.index) && !track.damaged.contains(key.index)) {
+    track.omitted.insert(key.index);
+  }
+}
+
+bool SavedSegments::is_omitted(const SegmentKey& key) const {
+  const auto companion = companions_.find(key.track.rendition);
+  return companion != companions_.end() && companion->second.omitted.contains(key.index);
 }
 
 Task<std::optional<Bytes>> SavedSegments::recover_segment(SegmentKey key) {
   const TimePoint started_at = film_.loop.now();
   std::optional<Bytes> bytes =
       co_await film_.segments.fetch(key, find_encoder_hosts(key).value_or(std::vector<HostId>()));
-  if (!bytes && film_.record->info.is_optional_track(key.track.rendition)) {
-    bytes = co_await film_.rpc.call(film_.rpc.get_local_host(), extract_segment_method, key, {poll_duration});
-  } else if (!bytes) {
+  if (bytes || is_omitted(key)) {
+    co_return bytes;
+  }
+  const auto companion = companions_.find(key.track.rendition);
+  const bool had_own_job = companion != companions_.end() && companion->second.hosts.erase(key.index) > 0;
+  if (had_own_job || film_.record->info.is_optional_track(key.track.rendition)) {
+    record_omitted(key);
+  } else {
     for (const RenditionId& rendition : list_producing_renditions(key.track.rendition)) {
       co_await erase_lost_segments(rendition, key.index, started_at);
     }
@@ -147,16 +188,22 @@ std::vector<TrackKey> SavedSegments::list_job_tracks(const RenditionId& renditio
 }
 
 Task<SegmentSet> SavedSegments::query_block(RenditionId rendition, SegmentRange block) {
-  std::vector<Future<SegmentSet>> listings;
+  std::map<RenditionId, Future<SegmentSet>> listings;
   for (const TrackKey& track : list_job_tracks(rendition)) {
     if (!film_.record->info.is_optional_track(track.rendition)) {
-      listings.push_back(start_task(film_.loop, film_.segments.list_saved(track, block)));
+      listings.emplace(track.rendition, start_task(film_.loop, film_.segments.list_saved(track, block)));
     }
   }
   SegmentSet saved;
   saved.insert(block);
-  for (const Future<SegmentSet>& listing : listings) {
-    const SegmentSet listed = co_await listing.get();
+  for (const auto& [track, listing] : listings) {
+    SegmentSet listed = co_await listing.get();
+    // Damaged audio does not make the video count as missing.
+    if (const auto companion = companions_.find(track); companion != companions_.end()) {
+      for (const SegmentIndex index : std::views::keys(companion->second.damaged)) {
+        listed.insert(index);
+      }
+    }
     for (const SegmentRange gap : listed.find_gaps(block)) {
       saved.erase(gap);
     }

@@ -34,9 +34,15 @@ class SavedSegments {
   void request_listing(const RenditionId& rendition, SegmentRange range);
   /// Like request_listing(), and returns when `range` is known or at `deadline`.
   Task<> wait_for_listing(RenditionId rendition, SegmentRange range, TimePoint deadline);
-  void record_saved(const SegmentKey& key, const HostId& host);
+  /// A video segment is saved together with that of each audio and subtitle track that is not `omitted`.
+  void record_saved(const SegmentKey& key, const HostId& host, const OmittedTracks& omitted);
+  /// Concerns only the track of `key`.
   void record_damaged(const SegmentKey& key, const Error& cause);
-  /// Returns the bytes of `key` if any host still has them. Otherwise a segment of an optional track is extracted; any
+  /// Records that no video job makes an audio or subtitle segment, unless it is saved or damaged.
+  void record_omitted(const SegmentKey& key);
+  /// Returns whether `key` is an audio or subtitle segment that needs a job of its own.
+  bool is_omitted(const SegmentKey& key) const;
+  /// Returns the bytes of `key` if any host still has them. Otherwise a segment of an optional track is omitted; any
   /// other no longer counts as saved, nor do the others that its block has lost.
   Task<std::optional<Bytes>> recover_segment(SegmentKey key);
   struct Inventory {
@@ -68,6 +74,14 @@ class SavedSegments {
     std::map<SegmentRange, std::vector<Subscription>> protections;
   };
 
+  /// The segments of an audio or subtitle track whose state differs from that of the video.
+  struct CompanionTrack {
+    SegmentSet omitted;
+    /// The hosts of those that were made by jobs of their own.
+    std::map<SegmentIndex, HostId> hosts;
+    std::map<SegmentIndex, Error> damaged;
+  };
+
   std::vector<SegmentRange> list_blocks(SegmentRange range, std::int64_t block_size) const;
   std::vector<TrackKey> list_job_tracks(const RenditionId& rendition) const;
   Task<SegmentSet> query_block(RenditionId rendition, SegmentRange block);
@@ -82,6 +96,7 @@ class SavedSegments {
   Condition block_listed_{film_.loop};
   std::vector<RenditionId> video_renditions_;
   std::map<RenditionId, Track> tracks_;
+  std::map<RenditionId, CompanionTrack> companions_;
 };
 
 }  // namespace playhead

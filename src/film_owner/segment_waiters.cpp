@@ -40,16 +40,24 @@ PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
   if (PollReply hosts = saved_.find_encoder_hosts(key)) {
     return hosts;
   }
-  for (const std::optional<Error>& refusal : {placement_.find_refusal(key), remux_.find_refusal(key)}) {
+  const bool is_omitted = saved_.is_omitted(key);
+  for (const auto& refusal :
+       {is_omitted ? std::nullopt : placement_.find_refusal(key), dispatcher_.find_refusal(key)}) {
     if (refusal) {
       throw Error(*refusal);
     }
   }
-  download_.check_availability(key.index);
+  // An omitted track may be made from another file.
+  if (!is_omitted) {
+    download_.check_availability(key.index);
+  }
   return std::nullopt;
 }
 
 bool SegmentWaiters::answer_poll(const SegmentKey& key, const Poll& poll) const {
+  if (saved_.is_omitted(key)) {
+    dispatcher_.request_omitted_segment(key);
+  }
   try {
     if (PollReply hosts = find_reply(key)) {
       poll.hosts.set_value(*std::move(hosts));

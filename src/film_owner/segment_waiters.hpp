@@ -1,16 +1,16 @@
 #pragma once
 
 #include "film_owner/film_download.hpp"
-#include "film_owner/remux_runner.hpp"
+#include "film_owner/job_dispatcher.hpp"
 
 namespace playhead {
 
-/// The polls that wait for segments of one film. They have no effect on the plan.
+/// The polls that wait for segments of one film. They have no effect on the runs.
 class SegmentWaiters {
  public:
   SegmentWaiters(const FilmContext& film, const SavedSegments& saved, const RunPlacement& placement,
-                 const RemuxRunner& remux, const FilmDownload& download)
-      : film_(film), saved_(saved), placement_(placement), remux_(remux), download_(download) {}
+                 JobDispatcher& dispatcher, const FilmDownload& download)
+      : film_(film), saved_(saved), placement_(placement), dispatcher_(dispatcher), download_(download) {}
 
   /// Returns the hosts that have `key` besides its replica hosts once it is saved. Throws the reason why it will not be
   /// saved soon, or ErrorCode::timeout after `poll_duration`.
@@ -36,7 +36,7 @@ class SegmentWaiters {
   const FilmContext& film_;
   const SavedSegments& saved_;
   const RunPlacement& placement_;
-  const RemuxRunner& remux_;
+  JobDispatcher& dispatcher_;
   const FilmDownload& download_;
   std::map<SegmentKey, Poll> polls_;
 };

@@ -12,7 +12,8 @@ constexpr double established_utilization = 0.95;
 constexpr double new_viewing_utilization = 0.82;
 constexpr double pool_new_viewing_utilization = 0.6;
 constexpr double spare_core_utilization = 0.5;
-/// The same for the measured rate of a host whose encoders do not get all its cores. Context switches take the rest.
+/// The same for a host whose buffers are empty, or for the measured rate of one whose encoders do not get all its
+/// cores. Context switches take the rest.
 constexpr double degraded_utilization = 0.9;
 
 /// A run that is mostly saved or played slowly still needs its context switches, of which a slot has six a minute.
@@ -52,7 +53,7 @@ double compute_unsaved_fraction(const SegmentSet& saved, SegmentRange range) {
 
 double HostLoad::get_sustainable_core_count() const {
   const double measured_core_count = expected_encoder_utilization * get_available_core_count();
-  return unavailable_core_count > 0 ? degraded_utilization * measured_core_count : core_count;
+  return degraded_utilization * (unavailable_core_count > 0 ? measured_core_count : core_count);
 }
 
 bool HostLoad::can_admit(const RunLoad& run) const {

@@ -42,7 +42,7 @@ struct HostLoad {
   std::vector<RunLoad> runs;
 
   double get_available_core_count() const { return core_count - unavailable_core_count; }
-  /// Returns the load under which the runs still build up a lead: `core_count`, unless other work takes the CPU.
+  /// Returns the load under which the runs still build up a lead, although they have none.
   double get_sustainable_core_count() const;
   bool has_free_slot() const { return run_count < slot_count; }
   /// Returns whether the host can keep up with `run` besides its own. A part of the CPU is reserved for viewers who are

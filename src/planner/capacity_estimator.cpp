@@ -50,6 +50,15 @@ double CapacityEstimator::get_sample_weight(TimePoint now) const {
   return std::exp(-to_seconds(now - recorded_at_) / averaging_time_s);
 }
 
+void CpuRate::record_cpu_time(Duration cpu_time, TimePoint now) {
+  rate_ = get_rate(now) + to_seconds(cpu_time) / averaging_time_s;
+  recorded_at_ = now;
+}
+
+double CpuRate::get_rate(TimePoint now) const {
+  return rate_ * std::exp(-to_seconds(now - recorded_at_) / averaging_time_s);
+}
+
 double UrgencyAverage::record_count(std::int64_t urgent_run_count, TimePoint now) {
   const Duration elapsed = std::min(now - std::exchange(recorded_at_, now), maximum_sample_duration);
   mean_ = std::lerp(static_cast<double>(urgent_run_count), mean_,

@@ -34,6 +34,17 @@ class CapacityEstimator {
   double saturated_cpu_s_ = 0;
 };
 
+/// The cores that short jobs have been using, weighted exponentially over about 20 s.
+class CpuRate {
+ public:
+  void record_cpu_time(Duration cpu_time, TimePoint now);
+  double get_rate(TimePoint now) const;
+
+ private:
+  TimePoint recorded_at_;
+  double rate_ = 0;
+};
+
 /// An exponentially weighted mean of the number of urgent runs over about 10 s.
 class UrgencyAverage {
  public:

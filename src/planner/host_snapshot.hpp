@@ -50,7 +50,7 @@ struct SlotSnapshot {
 struct HostSnapshot {
   TimePoint now;
   double core_count = 0;
-  /// The runs that have work now or within seconds. No other run holds a slot.
+  /// The runs that have a job, or work within seconds. No other run holds a slot.
   std::vector<RunSnapshot> runs;
   std::vector<SlotSnapshot> slots;
   /// Whether `settling_time` has passed since the last change of the host's runs.

@@ -66,15 +66,18 @@ std::size_t count_steady_switches(const HostSnapshot& host, const SlotSnapshot& 
                                [&](TimePoint time) { return time + switch_count_window >= host.now; });
 }
 
-/// A blocked job holds its slot until a statement allows its cancellation. So on an oversubscribed host a job begins
-/// without its source only early in a wait, while there is time to cancel it, or just before its viewer stalls.
+/// A blocked job holds its slot until a statement allows its cancellation. So a job begins without its source only
+/// where a viewer gains from encoding during the download: just before a stall, or in a wait. On an oversubscribed host
+/// that is early in the wait, while there is time to cancel it. Speculative work takes a spare slot without its source,
+/// because a full store fetches speculative bytes only for a reader.
 bool has_runnable_work(const HostSnapshot& host, const RunSnapshot& run) {
-  if (!run.next || !run.lacks_source || !host.is_oversubscribed()) {
+  if (!run.next || !run.lacks_source) {
     return run.next.has_value();
   }
   const auto& [urgency, deadline] = run.next->priority;
-  return urgency == Urgency::waiting ? host.now <= deadline + early_wait_duration
-                                     : compute_laxity(host, *run.next) <= low_laxity;
+  return (urgency != Urgency::playback && !host.is_oversubscribed()) ||
+         (urgency == Urgency::waiting ? host.now <= deadline + early_wait_duration
+                                      : compute_laxity(host, *run.next) <= low_laxity);
 }
 
 /// A job does not count if a viewer waits for an earlier segment of its run, which was lost or discarded.

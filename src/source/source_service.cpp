@@ -62,7 +62,7 @@ Task<bool> handle_verify(EventLoop& loop, FilmSourceManager& source_manager, Ver
 
 }  // namespace
 
-SourceService::SourceService(Rpc& rpc, FilmSourceManager& source_manager) : rpc_(rpc) {
+SourceService::SourceService(Rpc& rpc, FilmSourceManager& source_manager) : rpc_(rpc), source_manager_(source_manager) {
   rpc.register_method(read_method, std::bind_front(handle_read, std::ref(rpc.get_loop()), std::ref(source_manager)));
   rpc.register_method(verify_method,
                       std::bind_front(handle_verify, std::ref(rpc.get_loop()), std::ref(source_manager)));
@@ -70,6 +70,11 @@ SourceService::SourceService(Rpc& rpc, FilmSourceManager& source_manager) : rpc_
 
 Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,
                                             std::stop_token stop) {
+  if (route.host != rpc_.get_local_host()) {
+    if (Bytes bytes = co_await source_manager_.read_stored(film, range, stop); !bytes.empty()) {
+      co_return SourceChunk{std::move(bytes)};
+    }
+  }
   const ReadRequest request{make_call(std::move(film), route, rpc_.get_loop().now()), range, allow_unverified};
   const auto reply = co_await rpc_.call(route.host, read_method, request, {call_timeout, std::move(stop), true});
   co_return SourceChunk{reply.payload, reply.body};

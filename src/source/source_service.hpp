@@ -22,7 +22,7 @@ class SourceService {
  public:
   SourceService(Rpc& rpc, FilmSourceManager& source_manager);
 
-  /// See FilmSource::read().
+  /// See FilmSource::read(). Bytes that the library has do not pass through another host than the one that stores them.
   Task<SourceChunk> read_range(FilmId film, SourceRoute route, ByteRange range, bool allow_unverified,
                                std::stop_token stop);
   /// See FilmSource::verify().
@@ -31,6 +31,7 @@ class SourceService {
 
  private:
   Rpc& rpc_;
+  FilmSourceManager& source_manager_;
 };
 
 }  // namespace playhead

@@ -69,7 +69,12 @@ void SourceStream::prefetch(ByteRange range) {
 
 void SourceStream::close() {
   closure_.request_stop();
+  parameters_.on_fetch = nullptr;
   clear_buffer();
+}
+
+bool SourceStream::is_fetching(ByteRange range) const {
+  return !fetch_failure_ && buffered_.find_gaps(range) != requested_.find_gaps(range);
 }
 
 void SourceStream::set_route(const SourceRoute& route) {
@@ -121,6 +126,9 @@ Task<> SourceStream::fetch_range(std::shared_ptr<SourceStream> self, ByteRange r
       self->fetch_failure_ = std::make_exception_ptr(Error::from_exception(failure));
     }
     self->fetch_progress_.notify_all();
+    if (self->parameters_.on_fetch) {
+      self->parameters_.on_fetch();
+    }
   }
 }
 

@@ -18,6 +18,8 @@ class SourceStream final : public SourceFeed, public std::enable_shared_from_thi
     bool allow_unverified = true;
     /// Called with each new value of is_waiting().
     std::function<void(bool)> on_waiting_change;
+    /// If set, it is called whenever a fetch delivers bytes or fails, until close().
+    std::function<void()> on_fetch;
   };
 
   SourceStream(EventLoop& loop, SourceService& service, Parameters parameters, SourceRoute route);
@@ -30,6 +32,8 @@ class SourceStream final : public SourceFeed, public std::enable_shared_from_thi
 
   /// Whether a read is blocked.
   bool is_waiting() const { return is_waiting_; }
+  /// Whether a part of `range` has been requested and may still arrive.
+  bool is_fetching(ByteRange range) const;
   std::int64_t get_last_read_offset() const { return last_read_offset_; }
   /// Repeats the calls that are in progress on the new route.
   void set_route(const SourceRoute& route);

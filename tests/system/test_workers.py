@@ -59,7 +59,7 @@ def test_a_failed_worker_is_replaced_within_the_budget(environment, swarm, synth
     worker.send_signal(signal_number)
 
     def is_replaced():
-        children = host.list_children()
+        children = host.list_encoders()
         assert len(children) <= 1
         return children and children != [worker]
 

@@ -1,1 +1,1 @@
-playhead_add_library(roles playhead_encoder_host playhead_extraction playhead_film_owner)
+playhead_add_library(roles playhead_encoder_host playhead_jobs playhead_film_owner)

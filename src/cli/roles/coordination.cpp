@@ -15,12 +15,11 @@ constexpr Duration drain_poll_interval = 50ms;
 
 struct Coordination::Roles {
   Roles(EventLoop& loop, Rpc& transport, Membership& fleet, Catalogue& catalogue, SegmentService& segments,
-        FilmSourceManager& source_manager, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
-        const CoordinationOptions& options)
+        FilmSourceManager& source_manager, FilmIndexes& indexes, JobService& jobs, const CoordinationOptions& options)
       : membership(fleet),
-        encoder_budget(producer.get_slot_count()),
+        encoder_budget(jobs.get_queue().get_slot_count()),
         rpc(transport, fleet),
-        encoder_host(loop, rpc, fleet, catalogue, indexes, producer, options.run_ahead),
+        encoder_host(loop, rpc, fleet, catalogue, indexes, jobs.get_queue(), options.run_ahead),
         owner_service({loop,
                        rpc,
                        fleet,
@@ -28,8 +27,8 @@ struct Coordination::Roles {
                        segments,
                        source_manager,
                        indexes,
-                       remuxer,
-                       {std::bind_front(&SegmentProducer::estimate_cost, &producer)},
+                       jobs,
+                       {std::bind_front(&SegmentJobQueue::estimate_cost, &jobs.get_queue())},
                        options}),
         owner_client(loop, rpc, fleet, catalogue, segments),
         preparations(loop, rpc.get_local_host(), fleet, catalogue, owner_client) {}
@@ -45,9 +44,9 @@ struct Coordination::Roles {
 
 Coordination::Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
                            SegmentService& segments, FilmSourceManager& source_manager, FilmIndexes& indexes,
-                           SegmentProducer& producer, Remuxer& remuxer, const CoordinationOptions& options)
-    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, source_manager, indexes, producer,
-                                     remuxer, options)) {}
+                           JobService& jobs, const CoordinationOptions& options)
+    : roles_(std::make_unique<Roles>(loop, rpc, membership, catalogue, segments, source_manager, indexes, jobs,
+                                     options)) {}
 
 Coordination::~Coordination() = default;
 

@@ -5,9 +5,8 @@
 #include "cluster/segment_service.hpp"
 #include "coordination/coordination_options.hpp"
 #include "coordination/owner_client.hpp"
-#include "encoder_host/segment_producer.hpp"
-#include "extraction/remuxer.hpp"
 #include "indexing/film_indexes.hpp"
+#include "jobs/job_service.hpp"
 #include "net/rpc/rpc.hpp"
 #include "source/film_source_manager.hpp"
 
@@ -18,7 +17,7 @@ namespace playhead {
 class Coordination {
  public:
   Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-               FilmSourceManager& source_manager, FilmIndexes& indexes, SegmentProducer& producer, Remuxer& remuxer,
+               FilmSourceManager& source_manager, FilmIndexes& indexes, JobService& jobs,
                const CoordinationOptions& options);
   Coordination(const Coordination&) = delete;
   Coordination& operator=(const Coordination&) = delete;

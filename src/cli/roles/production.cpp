@@ -1,10 +1,8 @@
 #include "cli/roles/production.hpp"
 
-#include "encoder_host/worker_segment_producer.hpp"
-#include "extraction/initial_backfill.hpp"
-#include "extraction/track_extractor.hpp"
 #include "indexing/indexing_status.hpp"
 #include "indexing/stored_film_indexes.hpp"
+#include "jobs/initial_backfill.hpp"
 
 namespace playhead {
 namespace {
@@ -24,8 +22,10 @@ struct Production::Parts {
         indexer(loop, membership, catalogue, segments, source_manager, sources, rpc.get_local_host(), launcher),
         mover(loop, membership, catalogue, source_manager),
         indexes(loop, rpc, membership, catalogue, segments, indexer, mover),
-        extractor(loop, rpc, catalogue, segments, source_manager, indexes, launcher),
-        producer(make_segment_producer(loop, rpc, sources, indexes, segments, data_directory, launcher)) {
+        encoder_pool(loop, data_directory, launcher, ProcessPool::Kind::encoder),
+        remux_pool(loop, data_directory, launcher, ProcessPool::Kind::remux),
+        queue({loop, sources, indexes, segments, launcher}, encoder_pool, remux_pool),
+        jobs(rpc, catalogue, segments, source_manager, indexes, queue, launcher.get_profile()) {
     register_indexing_status_method(rpc, source_manager);
     // The simulated back end makes no posters, and omits no track.
     if (options.backend.name != "simulated") {
@@ -39,8 +39,10 @@ struct Production::Parts {
   FilmIndexer indexer;
   ProfileMover mover;
   StoredFilmIndexes indexes;
-  TrackExtractor extractor;
-  std::unique_ptr<SegmentProducer> producer;
+  ProcessPool encoder_pool;
+  ProcessPool remux_pool;
+  SegmentJobQueue queue;
+  JobService jobs;
   Subscription initial_backfill;
 };
 
@@ -52,7 +54,7 @@ Production::Production(EventLoop& loop, Rpc& rpc, Membership& membership, Catalo
 
 Production::~Production() = default;
 
-SegmentProducer& Production::get_producer() { return *parts_->producer; }
+JobService& Production::get_jobs() { return parts_->jobs; }
 
 FilmIndexes& Production::get_indexes() { return parts_->indexes; }
 

@@ -4,8 +4,8 @@
 #include "cluster/membership.hpp"
 #include "cluster/segment_service.hpp"
 #include "encoder/worker_launcher.hpp"
-#include "encoder_host/segment_producer.hpp"
 #include "indexing/film_indexes.hpp"
+#include "jobs/job_service.hpp"
 #include "net/rpc/rpc.hpp"
 #include "source/film_source_manager.hpp"
 
@@ -20,7 +20,7 @@ class Production {
              const EncoderOptions& options);
   ~Production();
 
-  SegmentProducer& get_producer();
+  JobService& get_jobs();
   FilmIndexes& get_indexes();
   WorkerLauncher& get_launcher();
 

@@ -53,8 +53,8 @@ std::unique_ptr<Backend> make_backend(const BackendOptions& options) {
   return options.name == "simulated" ? make_simulated_backend(options) : make_x264_backend();
 }
 
-void serve_encode_jobs(HostConnection& host, Backend& backend, int slot) {
-  OpenFilms films(host, backend, 3);
+void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::size_t open_film_count) {
+  OpenFilms films(host, backend, open_film_count);
   while (true) {
     const auto request = host.receive_job().get<EncodeRequest>();
     const auto log_event = [&](std::string_view event, Json fields) {
@@ -68,29 +68,16 @@ void serve_encode_jobs(HostConnection& host, Backend& backend, int slot) {
     };
     log_event("segment_begun", {{"run_id", request.run_id}});
     try {
-      const RenditionBytes outputs =
-          films.prepare_encoder(request).encode_segment(request.key.index, request.renditions, host);
+      FilmEncoder& encoder = films.prepare_encoder(request);
+      const RenditionBytes outputs = request.key.track.rendition == poster_rendition
+                                         ? RenditionBytes{{poster_rendition, encoder.make_poster(host)}}
+                                         : encoder.encode_segment(request.key.index, request.renditions, host);
       const auto [cpu_time, first_read_time, last_read_time] = host.get_statistics();
       log_event("segment_encoded",
                 {{"cpu_s", cpu_time}, {"first_read_time", first_read_time}, {"last_read_time", last_read_time}});
       host.send_outputs(outputs);
     } catch (const std::exception& failure) {
       log_event("segment_abandoned", {{"reason", failure.what()}, {"cpu_s", host.get_statistics().cpu_time}});
-      host.send_failure(failure);
-    }
-  }
-}
-
-void serve_extraction_jobs(HostConnection& host, Backend& backend) {
-  OpenFilms films(host, backend, 8);
-  while (true) {
-    const auto request = host.receive_job().get<EncodeRequest>();
-    try {
-      FilmEncoder& encoder = films.prepare_encoder(request);
-      host.send_outputs(request.key.track.rendition == poster_rendition
-                            ? RenditionBytes{{poster_rendition, encoder.make_poster(host)}}
-                            : encoder.encode_segment(request.key.index, request.renditions, host));
-    } catch (const std::exception& failure) {
       host.send_failure(failure);
     }
   }

@@ -6,10 +6,9 @@ namespace playhead {
 
 std::unique_ptr<Backend> make_backend(const BackendOptions& options);
 
-/// Encodes one segment after another until the host disconnects, and then throws. `slot` is for logs.
-[[noreturn]] void serve_encode_jobs(HostConnection& host, Backend& backend, int slot);
-/// The same for jobs without video, and for posters.
-[[noreturn]] void serve_extraction_jobs(HostConnection& host, Backend& backend);
+/// Makes one segment or poster after another until the host disconnects, and then throws. `slot` is for logs. The films
+/// of the latest jobs stay open.
+[[noreturn]] void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::size_t open_film_count);
 
 /// Indexes one film. The outputs are its init segments and, as `media_index_rendition`, its serialized index.
 void serve_index_job(HostConnection& host, Backend& backend);

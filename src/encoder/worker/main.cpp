@@ -12,7 +12,7 @@
 namespace playhead {
 namespace {
 
-/// Lets the host's event loop preempt the encoders with which it shares its cores.
+/// Lets the host's event loop and the short jobs of the remux pool preempt the encoders with which they share cores.
 constexpr int nice_increment = 5;
 
 struct Arguments {
@@ -30,7 +30,6 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
   // Ctrl-C and a hangup reach the whole process group, and the host needs its workers while it drains.
   std::ignore = std::signal(SIGINT, SIG_IGN);
   std::ignore = std::signal(SIGHUP, SIG_IGN);
-  std::ignore = ::nice(nice_increment);
   try {
     const auto backend = make_backend(arguments.backend);
     // An upgrade under a running host replaces this program or its libraries.
@@ -60,7 +59,10 @@ CLI::App* add_sandboxed_command(CLI::App& app, const std::string& name, const st
   CLI::App* command = app.add_subcommand(name, description + " for the host that started this process");
   command->add_option("--identity", arguments.expected_identity, "The protocol and profile that the host expects")
       ->required();
-  return command->callback([&arguments, serve] { run_sandboxed(arguments, serve); });
+  return command->callback([&arguments, name, serve] {
+    std::ignore = ::nice(name == "remux" ? 0 : nice_increment);
+    run_sandboxed(arguments, serve);
+  });
 }
 
 void add_reference_command(CLI::App& app, Arguments& arguments) {
@@ -81,12 +83,16 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
 }
 
 void add_host_commands(CLI::App& app, Arguments& arguments) {
-  add_sandboxed_command(
-      app, "encode", "Encode segments", arguments,
-      [&arguments](HostConnection& host, Backend& backend) { serve_encode_jobs(host, backend, arguments.slot); })
-      ->add_option("--slot", arguments.slot, "The slot of the encoder budget, for logs");
-  add_sandboxed_command(app, "extract", "Make subtitle and audio segments", arguments, serve_extraction_jobs);
-  add_sandboxed_command(app, "remux", "Make segments of the source rendition", arguments, serve_extraction_jobs);
+  const auto add_pool_command = [&](const std::string& name, const std::string& description,
+                                    std::size_t open_film_count) {
+    add_sandboxed_command(app, name, description, arguments,
+                          [&arguments, open_film_count](HostConnection& host, Backend& backend) {
+                            serve_segment_jobs(host, backend, arguments.slot, open_film_count);
+                          })
+        ->add_option("--slot", arguments.slot, "The slot of the pool, for logs");
+  };
+  add_pool_command("encode", "Encode segments", 3);
+  add_pool_command("remux", "Make the segments that need no video encoder", 8);
   add_sandboxed_command(app, "index", "Index one film", arguments, serve_index_job);
   add_sandboxed_command(app, "check", "Test the sandbox and the CPU", arguments, serve_check);
   app.add_subcommand("profile", "Print the encoder profile")->callback([&arguments] {

@@ -9,26 +9,41 @@ namespace {
 constexpr std::int64_t segment_count = 3600;
 constexpr std::int64_t source_bytes_per_segment = 1000;
 
-FilmInfo make_film_info() {
-  return {.timeline = {.frame_count = segment_count * 48},
-          .renditions = {{RenditionId("1080p")},
-                         {RenditionId("720p")},
-                         {RenditionId("480p")},
-                         {RenditionId("360p")},
-                         {.id = RenditionId("audio-0"), .kind = RenditionKind::audio, .is_default = true}}};
+FilmInfo make_film_info(const CoordinatedFleet& fleet, const FilmId& film) {
+  FilmInfo info{
+      .timeline = {.frame_count = segment_count * 48},
+      .renditions = {{RenditionId("1080p")}, {RenditionId("720p")}, {RenditionId("480p")}, {RenditionId("360p")}}};
+  if (fleet.has_source_rendition) {
+    info.renditions.push_back({source_rendition});
+  }
+  info.renditions.push_back({.id = RenditionId("audio-0"), .kind = RenditionKind::audio, .is_default = true});
+  if (fleet.has_second_audio_track) {
+    info.renditions.push_back({.id = RenditionId("audio-1"), .kind = RenditionKind::audio});
+  }
+  if (const auto cost = fleet.encoders.decoding_costs.find(film); cost != fleet.encoders.decoding_costs.end()) {
+    // The size of picture for which the hosts expect that cost.
+    info.source_pixel_count = std::lround(1920 * 1080 * (1 + 1.5 * cost->second));
+  }
+  return info;
 }
 
 class ModelIndexes final : public FilmIndexes {
  public:
+  explicit ModelIndexes(const CoordinatedFleet& fleet) : fleet_(fleet) {}
+
   void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
-  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, ProfileId /*profile*/,
                                                            std::stop_token /*stop*/) override {
-    auto index = std::make_shared<MediaIndex>(make_film_info(), segment_count * source_bytes_per_segment);
-    for (std::int64_t offset = 0; offset < index->source_size; offset += source_bytes_per_segment) {
-      index->segments.push_back({{offset, offset + source_bytes_per_segment}});
+    std::shared_ptr<MediaIndex>& index = indexes_[film];
+    if (!index) {
+      index = std::make_shared<MediaIndex>(make_film_info(fleet_, film), segment_count * source_bytes_per_segment);
+      for (std::int64_t offset = 0; offset < index->source_size; offset += source_bytes_per_segment) {
+        index->segments.push_back({{offset, offset + source_bytes_per_segment}});
+      }
     }
     co_return index;
   }
+
   Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film, TimePoint /*deadline*/,
                                                         std::stop_token /*stop*/) override {
     if (film->info.find_rendition(source_rendition) == nullptr) {
@@ -43,25 +58,27 @@ class ModelIndexes final : public FilmIndexes {
   Task<Bytes> load_init_segment(TrackKey /*track*/, std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
+
+ private:
+  const CoordinatedFleet& fleet_;
+  std::map<FilmId, std::shared_ptr<MediaIndex>> indexes_;
 };
 
 }  // namespace
 
 CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
     : loop(base.loop),
-      swarm(fleet.is_swarm_dead, fleet.swarm_throughput_ratio),
-      producer(loop, base.rpc->get_local_host(), base.segments, fleet.encoders),
-      remuxer(loop, base.segments, fleet.is_swarm_dead),
-      coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, producer,
-                   remuxer, fleet.options) {}
+      swarm(loop, fleet),
+      workers(loop, base.rpc->get_local_host(), fleet.encoders),
+      launcher(loop, fleet.encoder_options_, ProfileId("profile")),
+      sources(*base.rpc, swarm),
+      queue({loop, sources, *fleet.indexes_, base.segments, launcher}, workers.encoder_pool, workers.remux_pool),
+      jobs(*base.rpc, base.catalogue, base.segments, swarm, *fleet.indexes_, queue, launcher.get_profile()),
+      coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, jobs,
+                   fleet.options) {}
 
-CoordinatedFleet::CoordinatedFleet(std::uint64_t seed) : cluster(seed), indexes_(std::make_unique<ModelIndexes>()) {
-  encoders.can_read_source = [this](const SegmentJob& job) {
-    const FilmId& film = job.key.track.film;
-    return !is_swarm_dead[film] &&
-           std::ranges::count(list_swarm_hosts(film.value), find_host_number(job.source_host)) > 0;
-  };
-}
+CoordinatedFleet::CoordinatedFleet(std::uint64_t seed)
+    : cluster(seed), indexes_(std::make_unique<ModelIndexes>(*this)) {}
 
 void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& films) {
   cluster.start_hosts(count);
@@ -69,10 +86,8 @@ void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& fi
     hosts_.try_emplace(number, *this, host);
   }
   for (const std::string& film : films) {
-    FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"), make_film_info()};
-    if (has_source_rendition) {
-      record.info.renditions.insert(record.info.renditions.end() - 1, {source_rendition});
-    }
+    const FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"),
+                            make_film_info(*this, FilmId(film))};
     cluster.run_task(0, cluster.get_host(0).catalogue.add_film(record, make_test_torrent(film)));
   }
   advance_time(2s);

@@ -3,18 +3,17 @@
 #include <list>
 
 #include "cli/roles/coordination.hpp"
-#include "model_producer.hpp"
-#include "model_remuxer.hpp"
 #include "model_swarm.hpp"
 #include "model_viewer.hpp"
+#include "model_workers.hpp"
 #include "support/error_matchers.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
 
-/// The real planner, coordination and cluster code of several hosts in virtual time, with modelled encoders, swarms and
-/// viewers. Films last two hours and have four video renditions and one audio rendition.
-class CoordinatedFleet {
+/// The real planner, job, coordination and cluster code of several hosts in virtual time, with modelled workers, swarms
+/// and viewers. Films last two hours and have four video renditions and one audio rendition.
+class CoordinatedFleet : public SwarmWorld {
   UnsyncedDisk disk_;
 
  public:
@@ -24,8 +23,11 @@ class CoordinatedFleet {
 
     EventLoop& loop;
     ModelSwarm swarm;
-    ModelProducer producer;
-    ModelRemuxer remuxer;
+    ModelWorkers workers;
+    WorkerLauncher launcher;
+    SourceService sources;
+    SegmentJobQueue queue;
+    JobService jobs;
     Coordination coordination;
   };
 
@@ -54,12 +56,11 @@ class CoordinatedFleet {
   CoordinationOptions options;
   /// For the films that are added afterwards. Every fourth of their segments is a seek point.
   bool has_source_rendition = false;
-  std::map<FilmId, bool> is_swarm_dead;
-  /// If set, every swarm reports this multiple of the bitrate and no verified bytes.
-  std::optional<double> swarm_throughput_ratio;
+  bool has_second_audio_track = false;
   std::list<ModelViewer> viewers;
 
  private:
+  EncoderOptions encoder_options_{.cores = 4};
   std::unique_ptr<FilmIndexes> indexes_;
   std::map<int, Host> hosts_;
 };

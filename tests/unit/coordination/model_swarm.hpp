@@ -1,32 +1,36 @@
 #pragma once
 
+#include <list>
 #include <map>
 
+#include "core/future.hpp"
 #include "source/film_source_manager.hpp"
 
 namespace playhead {
 
-/// A source that records its demands. ModelProducer needs only that it is open.
+/// The conditions of the swarms of a whole fleet.
+struct SwarmWorld {
+  std::map<FilmId, bool> is_swarm_dead;
+  /// If set, every swarm delivers this multiple of the bitrate. Otherwise a live swarm supplies any byte at once.
+  std::optional<double> swarm_throughput_ratio;
+  /// Whether every host can read every film from the library.
+  bool is_library_complete = false;
+};
+
+/// A source of zero bytes that downloads one piece at a time, that of the demand with the highest priority first.
 class ModelSource final : public FilmSource {
  public:
-  ModelSource(const bool& is_swarm_dead, const std::optional<double>& throughput_ratio)
-      : is_swarm_dead_(is_swarm_dead), throughput_ratio_(throughput_ratio) {}
+  /// `verified` holds the pieces that the host has stored.
+  ModelSource(EventLoop& loop, SwarmWorld& world, FilmId film, ByteSet& verified);
 
   void set_demands(std::vector<ByteDemand> new_demands, double bytes_per_second) override {
     demands = std::move(new_demands);
     playback_bytes_per_second = bytes_per_second;
   }
-  SwarmStatus get_status() const override {
-    SwarmStatus status{.capacity_bytes_per_second = throughput_ratio_.value_or(0) * playback_bytes_per_second,
-                       .is_unavailable = is_swarm_dead_};
-    status.verified.insert({0, is_swarm_dead_ || throughput_ratio_ ? 0 : std::numeric_limits<std::int64_t>::max()});
-    return status;
-  }
+  SwarmStatus get_status() const override;
+  Task<SourceChunk> read(ByteDemand demand, bool allow_unverified, std::stop_token stop) override;
 
   Task<SourceMetadata> wait_for_metadata(std::stop_token /*stop*/) override {
-    throw std::logic_error("unexpected call");
-  }
-  Task<SourceChunk> read(ByteDemand /*demand*/, bool /*allow_unverified*/, std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");
   }
   Task<bool> verify(std::vector<ReadChecksum> /*read_checksums*/, Urgency /*urgency*/, TimePoint /*deadline*/,
@@ -34,42 +38,49 @@ class ModelSource final : public FilmSource {
     throw std::logic_error("unexpected call");
   }
 
+  /// Returns whether a part of `range` is missing and is demanded for a viewer.
+  bool is_downloading(ByteRange range) const;
+
   std::vector<ByteDemand> demands;
   double playback_bytes_per_second = 0;
 
  private:
-  const bool& is_swarm_dead_;
-  const std::optional<double>& throughput_ratio_;
+  ByteSet get_available_bytes() const;
+  std::vector<ByteDemand> list_unmet_demands() const;
+  void download_pieces();
+
+  EventLoop& loop_;
+  SwarmWorld& world_;
+  FilmId film_;
+  ByteSet& verified_;
+  std::list<ByteDemand> reads_;
+  /// The bytes that the swarm has delivered towards the next piece.
+  double credit_ = 0;
+  Condition progress_{loop_};
+  Subscription timer_;
 };
 
 class ModelSwarm final : public FilmSourceManager {
  public:
-  ModelSwarm(std::map<FilmId, bool>& is_swarm_dead, const std::optional<double>& throughput_ratio)
-      : is_swarm_dead_(is_swarm_dead), throughput_ratio_(throughput_ratio) {}
+  ModelSwarm(EventLoop& loop, SwarmWorld& world) : loop_(loop), world_(world) {}
 
-  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& /*torrent*/) override {
-    std::shared_ptr<ModelSource> source = sources[film].lock();
-    if (!source) {
-      source = std::make_shared<ModelSource>(is_swarm_dead_[film], throughput_ratio_);
-      sources[film] = source;
-    }
-    return source;
-  }
+  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override;
   std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources[film].lock(); }
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
                                         int file_index) override {
     return open_source(FilmId(fmt::format("{}/{}", film, file_index)), torrent);
   }
   void set_viewer_positions(const FilmId& /*film*/, const SegmentSet& /*positions*/) override {}
-  Task<Bytes> read_stored(FilmId /*film*/, ByteRange /*range*/, std::stop_token /*stop*/) override {
-    co_return Bytes();
+  Task<Bytes> read_stored(FilmId /*film*/, ByteRange range, std::stop_token /*stop*/) override {
+    co_return Bytes(std::string(world_.is_library_complete ? range.size() : 0, '\0'));
   }
 
   std::map<FilmId, std::weak_ptr<ModelSource>> sources;
 
  private:
-  std::map<FilmId, bool>& is_swarm_dead_;
-  const std::optional<double>& throughput_ratio_;
+  EventLoop& loop_;
+  SwarmWorld& world_;
+  std::map<FilmId, ByteSet> verified_;
 };
 
 }  // namespace playhead

@@ -198,7 +198,7 @@ TEST_F(SingleHostTest, JobThatASeekLeavesBehindIsCancelledBeforePlaybackIsSteady
   is_swarm_dead[FilmId("film")] = true;
   ModelViewer& viewer = open_viewing(0, 3000);
   advance_time(1s);
-  for (const double position_s : {1000, 5000}) {
+  for (const double position_s : {5000, 1000}) {
     encoders.cancellation_times.clear();
     viewer.seek_to(position_s);
     advance_time(4500ms);

@@ -11,6 +11,22 @@ class SourceRenditionTest : public CoordinationTest {
  protected:
   SourceRenditionTest() { has_source_rendition = true; }
 
+  static SegmentKey make_key(const std::string& rendition, std::int64_t index) {
+    SegmentKey key = make_test_key(index);
+    key.track.rendition = RenditionId(rendition);
+    return key;
+  }
+
+  std::vector<std::int64_t> list_remuxed_indexes(const std::string& rendition = "source") const {
+    std::vector<std::int64_t> indexes;
+    for (const auto& segment : encoders.remuxed_segments) {
+      if (segment.key.track.rendition.value == rendition) {
+        indexes.push_back(segment.key.index.value);
+      }
+    }
+    return indexes;
+  }
+
   std::optional<SegmentIndex> find_seek_point(int edge, const std::string& rendition, double position_s) {
     const SeekQuery query{RenditionId(rendition), position_s, position_s - 15, position_s + 15};
     return cluster.run_task(edge,
@@ -26,7 +42,7 @@ TEST_F(SourceRenditionTest, ManyMoreViewersThanSlotsPlayWithoutAnEncoderAndEachS
   advance_time(120s);
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(encoders.begun_segments, IsEmpty());
-  const std::vector<std::int64_t>& indexes = get_host(0).remuxer.remuxed_indexes;
+  const std::vector<std::int64_t> indexes = list_remuxed_indexes();
   EXPECT_EQ(std::set(indexes.begin(), indexes.end()).size(), indexes.size());
   // The first viewer's run begins at the seek point before it, and stays 40 s ahead.
   EXPECT_THAT(indexes, testing::AllOf(Contains(0), Contains(82), testing::Not(Contains(85))));
@@ -51,16 +67,16 @@ TEST_F(SourceRenditionTest, SeekAwayFromADeadRangeEndsItsJob) {
   advance_time(1s);
   is_swarm_dead[FilmId("film")] = false;
   advance_time(10s);
-  EXPECT_THAT(get_host(0).remuxer.remuxed_indexes, testing::AllOf(Contains(400), Each(testing::Ge(400))));
+  EXPECT_THAT(list_remuxed_indexes(), testing::AllOf(Contains(400), Each(testing::Ge(400))));
 }
 
 TEST_F(SourceRenditionTest, HostFailureIsARetryableRefusalUntilItEnds) {
   start_hosts(1);
-  get_host(0).remuxer.failure = ErrorCode::disk_full;
+  encoders.failures[make_key("source", 0)] = ErrorCode::disk_full;
   const ModelViewer& viewer = open_viewing(0, 0, "source");
   advance_time(5s);
   EXPECT_THAT(viewer.refusals, testing::AllOf(testing::Not(IsEmpty()), Each(has_error_code(ErrorCode::disk_full))));
-  get_host(0).remuxer.failure.reset();
+  encoders.failures.clear();
   advance_time(4s);
   EXPECT_THAT(viewer, is_playing_without_stalls());
 }

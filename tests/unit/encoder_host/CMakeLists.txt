@@ -1,2 +1,1 @@
-playhead_add_test(encoder_host playhead_encoder_host playhead_worker)
-add_dependencies(encoder_host_test playhead-worker)
+playhead_add_test(encoder_host playhead_encoder_host)

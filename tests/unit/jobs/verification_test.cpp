@@ -1,14 +1,14 @@
 #include <csignal>
 
-#include "producer_test.hpp"
+#include "job_queue_test.hpp"
 
 namespace playhead {
 namespace {
 
-using VerificationTest = ProducerTest;
+using VerificationTest = JobQueueTest;
 
 TEST_F(VerificationTest, EncodesAheadOfVerificationAndPublishesAfterIt) {
-  start_producer();
+  start_queue();
   const auto job = start_blocked_job(1);
   source->receive_range(get_range(1));
   wait_for(job.encoded);
@@ -23,7 +23,7 @@ TEST_F(VerificationTest, EncodesAheadOfVerificationAndPublishesAfterIt) {
 }
 
 TEST_F(VerificationTest, DiscardsOutputsThatOneCorruptByteWentInto) {
-  start_producer();
+  start_queue();
   source->corrupt_range({100, 101});
   source->receive_range(get_range(0));
   const auto job = start_job(0);
@@ -36,11 +36,11 @@ TEST_F(VerificationTest, DiscardsOutputsThatOneCorruptByteWentInto) {
 }
 
 TEST_F(VerificationTest, DiscardsTheSuccessorsOfACorruptSegmentButNotAJobThatStartsAfresh) {
-  start_producer();
+  start_queue();
   source->corrupt_range({100, 101});
   source->receive_range(get_range(1));
   source->verify_range({get_range(1).end, film.media.source_size});
-  std::vector<SegmentProducer::StartedJob> jobs;
+  std::vector<StartedJob> jobs;
   for (const std::int64_t index : {1, 2, 3}) {
     wait_for(jobs.emplace_back(start_job(index)).encoded);
   }
@@ -54,11 +54,11 @@ TEST_F(VerificationTest, DiscardsTheSuccessorsOfACorruptSegmentButNotAJobThatSta
 
 TEST_F(VerificationTest, VerifiedReadsOnlyKeepsCorruptBytesFromTheWorker) {
   options.verified_reads_only = true;
-  start_producer();
+  start_queue();
   source->corrupt_range({100, 101});
   source->receive_range(get_range(0));
   const auto job = start_job(0);
-  wait_until([&] { return producer->get_slot_status(0).is_waiting_for_source && !source->demands.empty(); });
+  wait_until([&] { return queue->get_slot_status(0).is_waiting_for_source && !source->demands.empty(); });
   source->verify_range(get_range(0));
 
   ASSERT_TRUE(wait_for(job.saved));
@@ -66,9 +66,9 @@ TEST_F(VerificationTest, VerifiedReadsOnlyKeepsCorruptBytesFromTheWorker) {
 }
 
 TEST_F(VerificationTest, CrashesOnCorruptBytesDoNotMarkTheSourceAsDamaged) {
-  start_producer();
+  start_queue();
   source->corrupt_range({100, 101});
-  std::vector<SegmentProducer::StartedJob> jobs;
+  std::vector<StartedJob> jobs;
   for (int attempt = 0; attempt < 4; ++attempt) {
     jobs.push_back(start_blocked_job(0));
     ::kill(list_children().at(0), SIGABRT);
@@ -83,23 +83,29 @@ TEST_F(VerificationTest, CrashesOnCorruptBytesDoNotMarkTheSourceAsDamaged) {
 }
 
 TEST_F(VerificationTest, CrashesOnVerifiedBytesDoNotMarkTheSegmentAsDamaged) {
-  start_producer();
+  start_queue();
   source->verify_range({0, get_range(0).size() / 2});
   for (int attempt = 0; attempt < 4; ++attempt) {
     const auto job = start_blocked_job(0);
     ::kill(list_children().at(0), SIGABRT);
     EXPECT_THAT([&] { wait_for(job.encoded); }, throws_error(ErrorCode::encoder_failed));
   }
-  expect_job_saves_reference(0);
+  // A companion may have been the cause.
+  source->verify_range(source->get_whole_range());
+  EXPECT_THAT(wait_for(start_job(0).saved), testing::Optional(testing::ElementsAre(RenditionId("audio-0"))));
+  SegmentJob audio = make_job(0);
+  audio.key.track.rendition = std::exchange(audio.companions, {}).front();
+  wait_for(start_task(loop, queue->run_remux_job(audio, {})));
+  expect_reference_saved(0);
 }
 
 TEST_F(VerificationTest, AJobKeepsItsProgressAndVerifiesAtTheNewOwner) {
-  start_producer();
+  start_queue();
   const auto job = start_blocked_job(0);
 
   SegmentJob update = make_job(0);
   update.source_host = HostId("runner-up");
-  producer->update_job(0, update);
+  queue->update_job(update);
   run_for(100ms);
 
   const auto new_source = runner_up.swarm.sources[film_id] = std::make_shared<FakeFilmSource>(loop, film.content);
@@ -111,11 +117,11 @@ TEST_F(VerificationTest, AJobKeepsItsProgressAndVerifiesAtTheNewOwner) {
 }
 
 TEST_F(VerificationTest, ANewUrgencyReachesAPendingReadAndAPendingVerification) {
-  start_producer();
+  start_queue();
   const auto expect_urgency_applied = [this](Urgency urgency) {
     SegmentJob update = make_job(0);
-    update.urgency = urgency;
-    producer->update_job(0, update);
+    update.priority.urgency = urgency;
+    queue->update_job(update);
     EXPECT_NO_THROW(wait_until([&] { return source->demands.back().urgency == urgency; }));
   };
   const auto job = start_blocked_job(0);
@@ -126,7 +132,7 @@ TEST_F(VerificationTest, ANewUrgencyReachesAPendingReadAndAPendingVerification) 
 }
 
 TEST_F(VerificationTest, ReportsAFullDiskAndAnotherProfile) {
-  start_producer();
+  start_queue();
   source->verify_range(get_range(0));
   segments.is_full = true;
   EXPECT_THAT([&] { wait_for(start_job(0).saved); }, throws_error(ErrorCode::disk_full));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "encoder/worker/jobs.hpp"
-#include "encoder_host/worker_segment_producer.hpp"
+#include "jobs/segment_job_queue.hpp"
 #include "support/memory_source_reader.hpp"
 #include "support/production_fakes.hpp"
 #include "support/real_time_test.hpp"
@@ -9,10 +9,10 @@
 
 namespace playhead {
 
-/// A producer with real worker processes that reads its source from another host.
-struct ProducerTest : RealTimeTest {
+/// A queue with real worker processes that reads its source from another host.
+struct JobQueueTest : RealTimeTest {
   struct Host {
-    Host(ProducerTest& test, const std::string& name)
+    Host(JobQueueTest& test, const std::string& name)
         : rpc(test.network.add_host(test.loop, HostId(name))), sources(*rpc, swarm) {}
 
     std::unique_ptr<Rpc> rpc;
@@ -20,14 +20,20 @@ struct ProducerTest : RealTimeTest {
     SourceService sources;
   };
 
-  ~ProducerTest() override { loop.shut_down(); }
+  ~JobQueueTest() override { loop.shut_down(); }
 
-  void start_producer() {
+  void start_queue() {
     profile = query_encoder_profile(options);
     indexes.media = std::make_shared<MediaIndex>(film.media);
     source = owner.swarm.sources[film_id] = std::make_shared<FakeFilmSource>(loop, film.content);
-    producer = make_segment_producer(loop, *local.rpc, local.sources, indexes, segments, directory.get_path(),
-                                     launcher.emplace(loop, options, profile));
+    launcher.emplace(loop, options, profile);
+    encoder_pool.emplace(loop, directory.get_path(), *launcher, ProcessPool::Kind::encoder);
+    // The remux pool starts its workers on demand, so that tests of the encoder pool see no other child process.
+    remux_options = options;
+    remux_options.prestart_workers = false;
+    remux_pool.emplace(loop, directory.get_path(), remux_launcher.emplace(loop, remux_options, profile),
+                       ProcessPool::Kind::remux);
+    queue.emplace(JobDependencies{loop, local.sources, indexes, segments, *launcher}, *encoder_pool, *remux_pool);
   }
 
   SegmentJob make_job(std::int64_t index) const {
@@ -36,15 +42,15 @@ struct ProducerTest : RealTimeTest {
             HostId("owner")};
   }
 
-  SegmentProducer::StartedJob start_job(std::int64_t index) const { return producer->start_job(0, make_job(index)); }
+  StartedJob start_job(std::int64_t index) { return queue->start_job(0, make_job(index)); }
 
   /// Starts a job, and waits until it has used the first half of its source, unverified, and blocks.
-  SegmentProducer::StartedJob start_blocked_job(std::int64_t index) {
+  StartedJob start_blocked_job(std::int64_t index) {
     const ByteRange range = get_range(index);
     source->receive_range({range.begin, range.begin + range.size() / 2});
     source->demands.clear();
     const auto job = start_job(index);
-    wait_until([&] { return source->demands.size() > 1 && producer->get_slot_status(0).is_waiting_for_source; });
+    wait_until([&] { return source->demands.size() > 1 && queue->get_slot_status(0).is_waiting_for_source; });
     return job;
   }
 
@@ -57,7 +63,7 @@ struct ProducerTest : RealTimeTest {
     const SegmentJob job = make_job(index);
     return make_backend(options.backend)
         ->open_film(film.media, reader)
-        ->encode_segment(job.key.index, {job.key.track.rendition, job.audio_and_subtitle_renditions.front()}, monitor);
+        ->encode_segment(job.key.index, {job.key.track.rendition, job.companions.front()}, monitor);
   }
 
   void expect_reference_saved(std::int64_t index) {
@@ -83,7 +89,11 @@ struct ProducerTest : RealTimeTest {
   FakeIndexes indexes;
   FakeSegments segments;
   std::optional<WorkerLauncher> launcher;
-  std::unique_ptr<SegmentProducer> producer;
+  EncoderOptions remux_options;
+  std::optional<WorkerLauncher> remux_launcher;
+  std::optional<ProcessPool> encoder_pool;
+  std::optional<ProcessPool> remux_pool;
+  std::optional<SegmentJobQueue> queue;
 };
 
 }  // namespace playhead

@@ -2,14 +2,14 @@
 
 #include <sys/file.h>
 
-#include "producer_test.hpp"
+#include "job_queue_test.hpp"
 
 namespace playhead {
 namespace {
 
 using testing::HasSubstr;
 using testing::IsEmpty;
-using WorkerLifecycleTest = ProducerTest;
+using WorkerLifecycleTest = JobQueueTest;
 
 std::string read_process_file(pid_t pid, std::string_view name) {
   return read_file(fmt::format("/proc/{}/{}", pid, name));
@@ -17,7 +17,7 @@ std::string read_process_file(pid_t pid, std::string_view name) {
 
 TEST_F(WorkerLifecycleTest, PrestartedWorkersAreReusedAcrossJobsAndFilms) {
   options.budget = 3;
-  start_producer();
+  start_queue();
   wait_until([] { return list_children().size() == 3; });
   const std::vector<pid_t> workers = list_children();
 
@@ -32,7 +32,7 @@ TEST_F(WorkerLifecycleTest, PrestartedWorkersAreReusedAcrossJobsAndFilms) {
 
 TEST_F(WorkerLifecycleTest, AWorkerStartsOnlyWhenNeededAndOnlyWithTheSlotLock) {
   options.prestart_workers = false;
-  start_producer();
+  start_queue();
   run_for(50ms);
   EXPECT_THAT(list_children(), IsEmpty());
 
@@ -52,7 +52,7 @@ TEST_F(WorkerLifecycleTest, AWorkerStartsOnlyWhenNeededAndOnlyWithTheSlotLock) {
 }
 
 TEST_F(WorkerLifecycleTest, ASlotGetsANewWorkerAfterItsSupervisorHasThrown) {
-  start_producer();
+  start_queue();
   expect_job_saves_reference(0);
   failing_task = "encoder.supervise_slot";
   ::kill(list_children().at(0), SIGKILL);
@@ -64,7 +64,7 @@ TEST_F(WorkerLifecycleTest, ASlotGetsANewWorkerAfterItsSupervisorHasThrown) {
 TEST_F(WorkerLifecycleTest, AWorkerIsSandboxedAndInheritsNothing) {
   ::setenv("PLAYHEAD_TOKEN", "secret", 1);
   const FileDescriptor inheritable(::fcntl(STDERR_FILENO, F_DUPFD, 10));
-  start_producer();
+  start_queue();
   expect_job_saves_reference(0);
 
   const pid_t worker = list_children().at(0);
@@ -74,7 +74,7 @@ TEST_F(WorkerLifecycleTest, AWorkerIsSandboxedAndInheritsNothing) {
 }
 
 TEST_F(WorkerLifecycleTest, KilledWorkersAreReplacedAndNeverBlameTheSource) {
-  start_producer();
+  start_queue();
   source->verify_range({0, get_range(0).size() / 2});
   for (int attempt = 0; attempt < 4; ++attempt) {
     const auto job = start_blocked_job(0);
@@ -86,18 +86,18 @@ TEST_F(WorkerLifecycleTest, KilledWorkersAreReplacedAndNeverBlameTheSource) {
 }
 
 TEST_F(WorkerLifecycleTest, AHungWorkerIsReplacedButAWaitingOrPausedOneIsNot) {
-  start_producer();
+  start_queue();
   const auto job = start_blocked_job(0);
   const pid_t worker = list_children().at(0);
   options.hang_timeout = 100ms;
   run_for(300ms);
-  producer->set_paused(0, true);
+  queue->set_paused(0, true);
   wait_until([&] { return read_process_file(worker, "status").find("stopped") != std::string::npos; });
   source->verify_range(source->get_whole_range());
   run_for(300ms);
   EXPECT_FALSE(job.encoded.is_ready());
   options.hang_timeout = timeout;
-  producer->set_paused(0, false);
+  queue->set_paused(0, false);
   EXPECT_TRUE(wait_for(job.saved));
 
   options.hang_timeout = 100ms;
@@ -111,9 +111,9 @@ TEST_F(WorkerLifecycleTest, AHungWorkerIsReplacedButAWaitingOrPausedOneIsNot) {
 TEST_F(WorkerLifecycleTest, CancellationKeepsTheWorkerInEveryState) {
   options.backend.simulated_cost = "sleep";
   options.cores = 1;
-  start_producer();
-  const auto expect_cancellation = [this](const SegmentProducer::StartedJob& job) {
-    producer->cancel_job(0);
+  start_queue();
+  const auto expect_cancellation = [this](const StartedJob& job) {
+    queue->cancel_job(0);
     EXPECT_THAT([&] { wait_for(job.encoded); }, throws_error(ErrorCode::cancelled));
     EXPECT_THAT([&] { wait_for(job.saved); }, throws_error(ErrorCode::cancelled));
   };
@@ -124,8 +124,8 @@ TEST_F(WorkerLifecycleTest, CancellationKeepsTheWorkerInEveryState) {
   expect_cancellation(start_job(0));
   for (const bool is_paused : {false, true}) {
     const auto job = start_job(0);
-    wait_until([&] { return producer->get_slot_status(0).progress > 0; });
-    producer->set_paused(0, is_paused);
+    wait_until([&] { return queue->get_slot_status(0).progress > 0; });
+    queue->set_paused(0, is_paused);
     expect_cancellation(job);
   }
   EXPECT_THAT(segments.saved, IsEmpty());
@@ -137,12 +137,12 @@ TEST_F(WorkerLifecycleTest, SleepingWorkersShareTheModelledCores) {
   options.backend.simulated_cost = "sleep";
   options.budget = 3;
   options.cores = 3;
-  start_producer();
+  start_queue();
   source->verify_range(source->get_whole_range());
   const TimePoint start_time = loop.now();
 
   Duration cpu_time{};
-  for (const auto& job : {start_job(0), producer->start_job(1, make_job(2)), producer->start_job(2, make_job(4))}) {
+  for (const auto& job : {start_job(0), queue->start_job(1, make_job(2)), queue->start_job(2, make_job(4))}) {
     cpu_time += wait_for(job.encoded);
   }
 

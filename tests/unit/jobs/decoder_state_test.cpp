@@ -1,22 +1,22 @@
+#include "job_queue_test.hpp"
 #include "media/container/indexer.hpp"
-#include "producer_test.hpp"
 #include "support/real_film.hpp"
 
 namespace playhead {
 namespace {
 
 /// Runs the x264 back end, whose decoder carries corrupt reference frames from segment 3 into segment 4.
-struct DecoderStateTest : ProducerTest {
+struct DecoderStateTest : JobQueueTest {
   DecoderStateTest() {
     film.content = generate_real_film();
     MemorySourceReader reader(film.content);
     film.media = build_media_index(reader);
     options.backend.name = "x264";
-    start_producer();
+    start_queue();
   }
 
   /// Encodes segment 3 with a corrupt bit  that would change segment 4.
-  SegmentProducer::StartedJob taint_decoder() {
+  StartedJob taint_decoder() {
     const RenditionBytes reference = encode_reference(film.content, 4);
     std::int64_t offset = get_range(3).begin + 2000;
     while (encode_with_inverted_bit(offset) == reference) {
@@ -54,9 +54,9 @@ TEST_F(DecoderStateTest, TheSuccessorIsCleanAfterACancelledJobOnAnotherFilm) {
   taint_decoder();
   SegmentJob other = make_job(0);
   other.key.track.film = FilmId("other");
-  const auto job = producer->start_job(0, other);
-  wait_until([this] { return producer->get_slot_status(0).is_waiting_for_source; });
-  producer->cancel_job(0);
+  const auto job = queue->start_job(0, other);
+  wait_until([this] { return queue->get_slot_status(0).is_waiting_for_source; });
+  queue->cancel_job(0);
   EXPECT_THAT([&] { wait_for(job.encoded); }, throws_error(ErrorCode::cancelled));
 
   expect_job_saves_reference(4);

@@ -1,6 +1,6 @@
-#include "extraction/initial_backfill.hpp"
+#include "jobs/initial_backfill.hpp"
 
-#include "extraction/extraction_protocol.hpp"
+#include "jobs/job_protocol.hpp"
 
 namespace playhead {
 namespace {

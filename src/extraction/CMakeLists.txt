@@ -1,1 +1,0 @@
-playhead_add_library(extraction playhead_indexing)

@@ -1,0 +1,190 @@
+#include "film_owner/job_dispatcher.hpp"
+
+#include "cluster/membership/rendezvous.hpp"
+#include "coordination/publication.hpp"
+#include "core/failure_policy.hpp"
+#include "core/linked_stop_source.hpp"
+#include "core/log.hpp"
+#include "planner/remux_scheduler.hpp"
+
+namespace playhead {
+namespace {
+
+/// The source of a subtitle segment is fetched after that of this much of the film. With a swarm at twice the bitrate,
+/// the picture is then far enough ahead to outlast the download of another 2 MiB piece.
+constexpr Duration subtitle_deadline_delay = 10s;
+/// The segments from a seek point to a waiting viewer's position are made at once, up to this many.
+constexpr std::int64_t maximum_parallel_job_count = 8;
+constexpr Duration failed_host_lifetime = 30s;
+
+}  // namespace
+
+JobDispatcher::JobDispatcher(FilmContext& film, SavedSegments& saved, const RunPlacement& placement,
+                             const FilmDownload& download)
+    : film_(film),
+      saved_(saved),
+      placement_(placement),
+      download_(download),
+      failed_hosts_(film.loop, failed_host_lifetime) {}
+
+void JobDispatcher::update_run_jobs() {
+  const std::map<SegmentKey, Priority> due = list_due_segments();
+  for (const auto& [key, priority] : due) {
+    if (const auto request = requests_.find(key); request == requests_.end() || request->second.priority != priority) {
+      const auto next = due.find({key.track, key.index + 1});
+      start_request(key, priority, next != due.end() && next->second == priority);
+    }
+  }
+  std::erase_if(requests_, [&](const auto& entry) {
+    const auto& [key, request] = entry;
+    return key.track.rendition == source_rendition && !due.contains(key) && request.withdrawal.request_stop();
+  });
+}
+
+void JobDispatcher::record_saved_video(const SegmentKey& key, const HostId& host, const OmittedTracks& omitted) {
+  saved_.record_saved(key, host, omitted);
+  for (const RenditionId& track : omitted) {
+    if (const SegmentKey other{film_.make_track(track), key.index};
+        saved_.is_omitted(other) && !requests_.contains(other) && download_.is_open()) {
+      start_request(other, {Urgency::speculative, film_.loop.now()});
+    }
+  }
+}
+
+void JobDispatcher::request_omitted_segment(const SegmentKey& key) {
+  if (const auto request = requests_.find(key);
+      request == requests_.end() || request->second.priority.urgency == Urgency::speculative) {
+    const bool is_subtitles = film_.record->info.find_rendition(key.track.rendition)->kind == RenditionKind::subtitles;
+    start_request(key, {Urgency::playback, film_.loop.now() + (is_subtitles ? subtitle_deadline_delay : Duration())});
+  }
+}
+
+std::optional<Error> JobDispatcher::find_refusal(const SegmentKey& key) const {
+  const auto failure = failures_.find(key.track.rendition);
+  return failure == failures_.end() ? std::nullopt : std::optional(failure->second);
+}
+
+std::map<SegmentKey, Priority> JobDispatcher::list_due_segments() const {
+  std::map<SegmentKey, Priority> due;
+  for (const PlacedRun& placed : placement_.get_runs()) {
+    const auto first_priority =
+        placed.is_remuxed ? placement_.find_cursor_priority(placed, film_.get_encoding_horizon()) : std::nullopt;
+    if (!first_priority) {
+      continue;
+    }
+    const TrackKey track = film_.make_track(placed.run.rendition);
+    const SegmentIndex cursor = placement_.find_cursor(placed);
+    due.emplace(SegmentKey{track, cursor}, *first_priority);
+    const SegmentRange window = placed.run.range.intersect({cursor + 1, cursor + maximum_parallel_job_count});
+    const SegmentSet missing = saved_.find_missing(track.rendition, window);
+    for (SegmentIndex index = window.begin; index < window.end; ++index) {
+      const auto priority = find_priority(placed.run.demands, index, film_.get_encoding_horizon());
+      if (priority && priority->urgency == Urgency::waiting && missing.contains(index)) {
+        due.emplace(SegmentKey{track, index}, *priority);
+      }
+    }
+  }
+  return due;
+}
+
+void JobDispatcher::start_request(const SegmentKey& key, const Priority& priority, bool is_lead_in) {
+  SegmentJob job{.key = key, .priority = priority};
+  if (key.track.rendition == source_rendition) {
+    job.companions = select_companions(priority, is_lead_in);
+    // A viewer who asks for another track need not wait for this job to end.
+    for (const RenditionId& track : list_audio_and_subtitle_renditions(film_.record->info)) {
+      if (std::ranges::count(job.companions, track) == 0) {
+        saved_.record_omitted({film_.make_track(track), key.index});
+      }
+    }
+  }
+  const Request request{priority};
+  film_.spawn_task(run_request(std::move(job), request.withdrawal));
+  std::exchange(requests_[key], request).withdrawal.request_stop();
+}
+
+Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
+  const SegmentKey key = job.key;
+  const ScopeExit on_exit([&] {
+    if (!withdrawal.stop_requested()) {
+      requests_.erase(key);
+    }
+    film_.request_update();
+  });
+  const LinkedStopSource stop(withdrawal.get_token(), film_.stop.get_token());
+  try {
+    if (key.track.rendition == source_rendition) {
+      co_await remux_segment(job, stop.get_token());
+    } else {
+      // A backfill outlasts the ownership, which ends seconds after the last viewer has left.
+      co_await film_.jobs.extract_segment(key, job.priority, withdrawal.get_token());
+      saved_.record_saved(key, film_.rpc.get_local_host(), {});
+    }
+    failures_.erase(key.track.rendition);
+    backoff_.reset();
+    co_return;
+  } catch (const std::exception& exception) {
+    const Error error = Error::from_exception(exception);
+    if (error.get_code() == ErrorCode::cancelled || error.get_code() == ErrorCode::not_planned) {
+      log_debug("job_ended", {{"key", key}, {"cause", error.to_json()}});
+    } else {
+      report_failure("job_failed", exception, {{"key", key}});
+    }
+    if (error.get_origin() == FailureOrigin::source) {
+      saved_.record_damaged(key, {ErrorCode::source_damaged, error.what()});
+      co_return;
+    }
+    if (error.get_origin() == FailureOrigin::host) {
+      failures_.insert_or_assign(key.track.rendition, error);
+      film_.request_update();
+    }
+  }
+  if (!stop.get_token().stop_requested()) {
+    co_await backoff_.wait(film_.loop);
+  }
+}
+
+Task<> JobDispatcher::remux_segment(SegmentJob job, std::stop_token stop) {
+  while (true) {
+    const HostId host = select_remux_host(job);
+    try {
+      const OmittedTracks omitted = co_await film_.jobs.remux_segment(host, job, stop);
+      co_return record_saved_video(job.key, host, omitted);
+    } catch (const Error& error) {
+      if (host == film_.rpc.get_local_host() || stop.stop_requested() || error.get_origin() == FailureOrigin::source) {
+        throw;
+      }
+      log_debug("remote_remux_failed", {{"key", job.key}, {"host", host}, {"cause", error.to_json()}});
+      failed_hosts_.insert(host);
+    }
+  }
+}
+
+/// Audio takes most of a remux's time. So a waiting viewer's segment comes with only the default audio track, and the
+/// segments that lead up to it from the seek point with none.
+std::vector<RenditionId> JobDispatcher::select_companions(const Priority& priority, bool is_lead_in) const {
+  std::vector<RenditionId> companions = list_audio_and_subtitle_renditions(film_.record->info);
+  std::erase_if(companions, [&](const RenditionId& id) {
+    const Rendition& track = *film_.record->info.find_rendition(id);
+    return priority.urgency == Urgency::waiting &&
+           (is_lead_in || (track.kind == RenditionKind::audio && track.is_optional()));
+  });
+  return companions;
+}
+
+HostId JobDispatcher::select_remux_host(const SegmentJob& job) const {
+  // Bytes that no peer is supplying are at rest in the library.
+  const RemuxSite site{.is_fetched = download_.is_fetched(job.key.index),
+                       .is_in_library = download_.get_peer_count() == 0,
+                       .jobs_per_slot = film_.jobs.get_queue().get_remux_jobs_per_slot()};
+  if (film_.options.pool_encoders && should_remux_at_replica(site, job.priority, film_.loop.now())) {
+    const HostId replica = film_.membership.rank_hosts(SegmentShard(job.key).get_rendezvous_key(), 1).front();
+    if (const HostInfo& info = film_.membership.get_hosts().at(replica);
+        info.profile == job.key.track.profile && !info.is_sick && !failed_hosts_.contains(replica)) {
+      return replica;
+    }
+  }
+  return film_.rpc.get_local_host();
+}
+
+}  // namespace playhead

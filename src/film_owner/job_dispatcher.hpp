@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/expiring_set.hpp"
+#include "film_owner/film_download.hpp"
+#include "film_owner/run_placement.hpp"
+
+namespace playhead {
+
+/// Requests the film's jobs that need no encoder from the remux pools, and records their results: the due segments of
+/// the runs of `source_rendition`, and the audio and subtitle segments that a video job has omitted.
+class JobDispatcher {
+ public:
+  JobDispatcher(FilmContext& film, SavedSegments& saved, const RunPlacement& placement, const FilmDownload& download);
+
+  /// Requests the segments that the runs need now, and withdraws those that they no longer need.
+  void update_run_jobs();
+  /// Records a saved video segment, and has its `omitted` tracks made with spare capacity.
+  void record_saved_video(const SegmentKey& key, const HostId& host, const OmittedTracks& omitted);
+  /// Has an omitted segment made for a viewer who has asked for it.
+  void request_omitted_segment(const SegmentKey& key);
+
+  /// Returns the failure of the last job of the track, if it was this host's.
+  std::optional<Error> find_refusal(const SegmentKey& key) const;
+
+ private:
+  struct Request {
+    Priority priority;
+    std::stop_source withdrawal;
+  };
+
+  std::map<SegmentKey, Priority> list_due_segments() const;
+  /// Replaces the request for `key`, if there is one. The job continues at the new priority.
+  void start_request(const SegmentKey& key, const Priority& priority, bool is_lead_in = false);
+  Task<> run_request(SegmentJob job, std::stop_source withdrawal);
+  Task<> remux_segment(SegmentJob job, std::stop_token stop);
+  std::vector<RenditionId> select_companions(const Priority& priority, bool is_lead_in) const;
+  HostId select_remux_host(const SegmentJob& job) const;
+
+  FilmContext& film_;
+  SavedSegments& saved_;
+  const RunPlacement& placement_;
+  const FilmDownload& download_;
+  std::map<SegmentKey, Request> requests_;
+  std::map<RenditionId, Error> failures_;
+  /// The hosts that have recently failed to make a segment.
+  ExpiringSet<HostId> failed_hosts_;
+  ExponentialBackoff backoff_{200ms, 2s};
+};
+
+}  // namespace playhead

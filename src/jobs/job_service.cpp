@@ -1,0 +1,115 @@
+#include "jobs/job_service.hpp"
+
+#include "core/linked_stop_source.hpp"
+#include "core/log.hpp"
+#include "media/sidecar.hpp"
+#include "source/whole_file.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration extraction_timeout = 90s;
+/// Beyond this many extractions, a segment is made only on request.
+constexpr std::size_t maximum_extraction_count = 1024;
+/// A host that takes longer for a segment whose bytes are fetched is overloaded or has failed.
+constexpr Duration remote_remux_timeout = 2s;
+
+}  // namespace
+
+JobService::JobService(Rpc& rpc, Catalogue& catalogue, SegmentService& segments, FilmSourceManager& sources,
+                       FilmIndexes& indexes, SegmentJobQueue& queue, ProfileId profile)
+    : loop_(rpc.get_loop()),
+      rpc_(rpc),
+      catalogue_(catalogue),
+      segments_(segments),
+      sources_(sources),
+      indexes_(indexes),
+      queue_(queue),
+      profile_(std::move(profile)) {
+  rpc.register_method(extract_segment_method, std::bind_front(&JobService::handle_extract, this));
+  rpc.register_method(backfill_segments_method, std::bind_front(&JobService::handle_backfill, this));
+  rpc.register_method(remux_segment_method, std::bind_front(&JobService::handle_remux, this));
+}
+
+Task<OmittedTracks> JobService::remux_segment(HostId host, SegmentJob job, std::stop_token stop) {
+  if (host != rpc_.get_local_host()) {
+    RemuxRequest request{job.key, job.companions, job.priority.urgency, job.priority.deadline - loop_.now()};
+    return rpc_.call(std::move(host), remux_segment_method, std::move(request),
+                     {remote_remux_timeout, std::move(stop)});
+  }
+  check_profile(job.key, job.priority);
+  job.source_host = host;
+  return queue_.run_remux_job(std::move(job), std::move(stop));
+}
+
+Task<> JobService::extract_segment(SegmentKey key, Priority priority, std::stop_token stop) {
+  if (priority.urgency == Urgency::speculative && extraction_count_ >= maximum_extraction_count) {
+    throw Error(ErrorCode::not_planned, fmt::format("{} extractions are in progress", extraction_count_));
+  }
+  ++extraction_count_;
+  const ScopeExit on_exit([this] { --extraction_count_; });
+  const std::stop_source timeout;
+  const Subscription timer = loop_.schedule(loop_.now() + extraction_timeout, [&timeout] { timeout.request_stop(); });
+  const LinkedStopSource stop_or_timeout(stop, timeout.get_token());
+
+  check_profile(key, priority);
+  const FilmId& film = key.track.film;
+  std::shared_ptr<FilmSource> source = sources_.find_source(film);
+  if (!source) {
+    source = sources_.open_source(film, co_await catalogue_.load_torrent(film));
+  }
+  co_await queue_.run_remux_job({.key = key,
+                                 .source_host = rpc_.get_local_host(),
+                                 .priority = priority,
+                                 .load_file = std::bind_front(&JobService::load_file, this, film)},
+                                stop_or_timeout.get_token());
+}
+
+Task<Bytes> JobService::handle_extract(SegmentKey key, RpcContext context) {
+  if (key.index != init_segment_index) {
+    throw Error(ErrorCode::not_found, fmt::format("segment {} is made only by the film's plan", key.index));
+  }
+  const auto extraction = start_task(loop_, extract_segment(key, {Urgency::playback, loop_.now()}, {}));
+  co_await extraction.get(no_deadline, context.stop);
+  if (std::optional<Bytes> bytes = co_await segments_.fetch(key, {})) {
+    co_return *std::move(bytes);
+  }
+  throw Error(ErrorCode::disk_full,
+              fmt::format("{} of film {} was evicted at once", key.track.rendition, key.track.film));
+}
+
+NoMessage JobService::handle_backfill(const std::vector<SegmentKey>& keys, const RpcContext& /*context*/) {
+  for (const SegmentKey& key : keys) {
+    // Its failure is ignored, because a request for the segment makes it too.
+    if (sources_.find_source(key.track.film)) {
+      start_task(loop_, extract_segment(key, {Urgency::speculative, loop_.now()}, {}));
+    }
+  }
+  return {};
+}
+
+Task<OmittedTracks> JobService::handle_remux(RemuxRequest request, RpcContext context) {
+  if (request.key.track.rendition != source_rendition) {
+    throw Error(ErrorCode::bad_request, fmt::format("rendition {} needs an encoder", request.key.track.rendition));
+  }
+  return queue_.run_remux_job(
+      {request.key, request.companions, context.caller, {request.urgency, loop_.now() + request.due_in}}, context.stop);
+}
+
+Task<Bytes> JobService::load_file(FilmId film, int file_index, Priority priority, std::stop_token stop) {
+  const auto file = sources_.open_file(film, co_await catalogue_.load_torrent(film), file_index);
+  // A large file, such as bitmap subtitles, must not take the swarm from the picture.
+  if ((co_await file->wait_for_metadata(stop)).size > maximum_small_sidecar_size &&
+      std::exchange(priority.urgency, Urgency::speculative) == Urgency::speculative) {
+    throw Error(ErrorCode::not_planned, fmt::format("no viewer has asked for the large file {}", file_index));
+  }
+  co_return co_await read_whole_file(file, {{}, priority.urgency, priority.deadline}, stop);
+}
+
+void JobService::check_profile(const SegmentKey& key, const Priority& priority) {
+  if (key.track.profile != profile_ && priority.urgency != Urgency::speculative) {
+    indexes_.request_profile_move(key.track.film, key.track.profile);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,190 @@
+#include "jobs/segment_job_queue.hpp"
+
+#include "encoder/cost_model.hpp"
+#include "planner/remux_scheduler.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t remembered_failure_count = 64;
+
+/// Returns the core-seconds per film second that `rendition` is expected to take before it has been measured. Decoding
+/// and scaling a source beyond 1080p adds to every rendition alike: at 2160p, twice the cost of a 1080p encoder.
+double get_nominal_cost(const FilmInfo& film, const RenditionId& rendition) {
+  constexpr double full_hd_pixel_count = 1920 * 1080;
+  constexpr double cost_per_extra_picture = 2.0 / 3;
+  const double extra_pictures = std::max(static_cast<double>(film.source_pixel_count) / full_hd_pixel_count - 1, 0.0);
+  return get_rendition_cost(rendition).cpu_s_per_film_s + cost_per_extra_picture * extra_pictures;
+}
+
+std::vector<WorkerSlot> make_slots(WorkerPool& pool) {
+  std::vector<WorkerSlot> slots;
+  while (slots.size() < pool.get_slot_count()) {
+    slots.push_back({&pool, slots.size()});
+  }
+  return slots;
+}
+
+}  // namespace
+
+SegmentJobQueue::SegmentJobQueue(JobDependencies host, WorkerPool& encoder_pool, WorkerPool& remux_pool)
+    : host_(host),
+      core_count_(count_worker_cores(host.launcher.get_options())),
+      encoder_slots_(make_slots(encoder_pool)),
+      failed_segments_(remembered_failure_count),
+      remux_slots_(make_slots(remux_pool)) {}
+
+double SegmentJobQueue::estimate_cost(const FilmRecord& film, const RenditionId& rendition) const {
+  return costs_.estimate_cost(film.id, rendition, get_nominal_cost(film.info, rendition));
+}
+
+StartedJob SegmentJobQueue::start_job(std::size_t slot, SegmentJob job) {
+  if (encoder_slots_.at(slot).job != nullptr) {
+    throw std::logic_error(fmt::format("slot {} already has a job", slot));
+  }
+  if (failed_segments_.find(job.key)) {
+    job.companions.clear();
+  }
+  update_job(job);
+  const auto execution =
+      encoder_jobs_.emplace(encoder_jobs_.end(), host_, std::move(job), [this] { handle_encoder_change(); });
+  execution->assign_slot(encoder_slots_[slot]);
+  host_.loop.spawn(execute_encoder_job(execution));
+  return execution->get_result();
+}
+
+void SegmentJobQueue::update_job(const SegmentJob& job) {
+  for (JobExecution& execution : encoder_jobs_) {
+    if (const SegmentJob& request = execution.get_request(); request.key.track.film == job.key.track.film) {
+      execution.set_route(job.source_host, request.key == job.key ? job.priority : request.priority);
+    }
+  }
+}
+
+void SegmentJobQueue::cancel_job(std::size_t slot) {
+  if (const JobExecution* job = encoder_slots_.at(slot).job) {
+    job->cancel();
+  }
+}
+
+void SegmentJobQueue::set_paused(std::size_t slot, bool is_paused) {
+  if (JobExecution* job = encoder_slots_.at(slot).job) {
+    job->set_paused(is_paused);
+    handle_encoder_change();
+  }
+}
+
+SlotStatus SegmentJobQueue::get_slot_status(std::size_t slot) const {
+  const JobExecution* job = encoder_slots_.at(slot).job;
+  return job != nullptr ? job->get_status() : SlotStatus();
+}
+
+Task<> SegmentJobQueue::execute_encoder_job(std::list<JobExecution>::iterator job) {
+  const ScopeExit removal([this, job] { encoder_jobs_.erase(job); });
+  const JobExecution::Outcome outcome = co_await job->execute();
+  const SegmentKey& key = job->get_request().key;
+  if (outcome.has_worker_failed) {
+    failed_segments_.insert(key, true, 1);
+  } else if (outcome.is_successor) {
+    const FilmInfo& film = outcome.media->info;
+    costs_.record_cost(key.track.film, key.track.rendition, get_nominal_cost(film, key.track.rendition),
+                       to_seconds(outcome.cpu_time) / film.timeline.get_segment_duration_s(key.index));
+  }
+  handle_encoder_change();
+}
+
+void SegmentJobQueue::handle_encoder_change() {
+  const auto running_count = std::max<std::int64_t>(1, std::ranges::count_if(encoder_jobs_, &JobExecution::uses_cpu));
+  for (const JobExecution& job : encoder_jobs_) {
+    job.set_core_share(core_count_ / static_cast<double>(running_count));
+  }
+  encoder_callbacks_.notify();
+}
+
+Task<OmittedTracks> SegmentJobQueue::run_remux_job(SegmentJob job, std::stop_token stop) {
+  const auto request_scheduling = [this] { request_remux_scheduling(host_.loop.now()); };
+  std::shared_ptr<RemuxJob> shared = remux_jobs_[job.key];
+  if (!shared) {
+    shared = remux_jobs_[job.key] = std::make_shared<RemuxJob>(host_, job, request_scheduling);
+    host_.loop.spawn(execute_remux_job(shared));
+  }
+  const auto priority = shared->priorities.insert(job.priority);
+  const ScopeExit on_exit([&] {
+    shared->priorities.erase(priority);
+    request_scheduling();
+  });
+  shared->execution.set_route(job.source_host, *shared->priorities.begin());
+  request_scheduling();
+  // The job reads only verified bytes, so it is never discarded.
+  co_return (co_await shared->execution.get_result().saved.get(no_deadline, std::move(stop))).value();
+}
+
+double SegmentJobQueue::get_remux_jobs_per_slot() const {
+  const auto job_count = std::ranges::count_if(remux_jobs_, [](const auto& entry) {
+    return entry.second->execution.get_request().priority.urgency != Urgency::speculative;
+  });
+  return static_cast<double>(job_count) / static_cast<double>(remux_slots_.size());
+}
+
+Task<> SegmentJobQueue::execute_remux_job(std::shared_ptr<RemuxJob> job) {
+  const ScopeExit removal([&] {
+    if (!job->execution.is_cancelled()) {
+      remux_jobs_.erase(job->execution.get_request().key);
+    }
+    request_remux_scheduling(host_.loop.now());
+  });
+  const Duration cpu_time = (co_await job->execution.execute()).cpu_time;
+  remux_cpu_rate_.record_cpu_time(cpu_time, host_.loop.now());
+}
+
+void SegmentJobQueue::request_remux_scheduling(TimePoint time) {
+  if (time < remux_scheduling_time_) {
+    remux_scheduling_time_ = time;
+    remux_scheduling_timer_ = host_.loop.schedule(time, [this] {
+      remux_scheduling_time_ = no_deadline;
+      update_remux_jobs();
+      schedule_remux_slots();
+    });
+  }
+}
+
+void SegmentJobQueue::update_remux_jobs() {
+  std::erase_if(remux_jobs_, [](const auto& entry) {
+    auto& [execution, priorities] = *entry.second;
+    if (!priorities.empty()) {
+      execution.set_route(execution.get_request().source_host, *priorities.begin());
+    } else if (!execution.uses_cpu() && execution.get_state() != JobExecution::State::saving) {
+      execution.cancel();
+    }
+    return execution.is_cancelled();
+  });
+}
+
+void SegmentJobQueue::schedule_remux_slots() {
+  const TimePoint now = host_.loop.now();
+  std::vector<JobExecution*> jobs;
+  std::vector<RemuxWork> queued;
+  for (const auto& [key, job] : remux_jobs_) {
+    const bool is_queued = job->execution.get_state() == JobExecution::State::queued;
+    if (is_queued || job->execution.can_start_early()) {
+      jobs.push_back(&job->execution);
+      queued.push_back({key, job->execution.get_request().priority, is_queued});
+    }
+  }
+  std::vector<RemuxSlotSnapshot> slots;
+  for (const WorkerSlot& slot : remux_slots_) {
+    RemuxSlotSnapshot& snapshot = slots.emplace_back(slot.previous_key);
+    if (const JobExecution* job = slot.job) {
+      const TimePoint timeout_at = job->is_blocked() ? job->get_blocking_time() + remux_blocking_timeout : no_deadline;
+      snapshot.job = job->get_request().priority;
+      snapshot.is_preemptible = job->is_preempted() || timeout_at <= now;
+      request_remux_scheduling(snapshot.is_preemptible || jobs.empty() ? no_deadline : timeout_at);
+    }
+  }
+  for (const auto& [job, index] : assign_remux_slots(queued, slots, now)) {
+    WorkerSlot& slot = remux_slots_[index];
+    slot.job != nullptr ? slot.job->preempt() : jobs[job]->assign_slot(slot);
+  }
+}
+
+}  // namespace playhead

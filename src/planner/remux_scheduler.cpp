@@ -1,0 +1,63 @@
+#include "planner/remux_scheduler.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace playhead {
+namespace {
+
+constexpr Duration urgent_deadline_distance = 4s;
+constexpr double maximum_jobs_per_slot = 2;
+
+/// Orders the slots that a job may take, the cheapest first.
+auto compute_slot_cost(const RemuxSlotSnapshot& slot, const SegmentKey& key) {
+  const bool has_film_open = slot.last_key && slot.last_key->track.film == key.track.film;
+  return std::tuple(slot.job.has_value(), slot.last_key != SegmentKey{key.track, key.index - 1}, !has_film_open);
+}
+
+}  // namespace
+
+bool is_remux_urgent(const Priority& priority, TimePoint now) {
+  return priority.urgency == Urgency::waiting ||
+         (priority.urgency == Urgency::playback && priority.deadline < now + urgent_deadline_distance);
+}
+
+std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queued,
+                                                std::span<const RemuxSlotSnapshot> slots, TimePoint now) {
+  std::vector<std::size_t> available_slots;
+  std::size_t background_count = 0;
+  for (std::size_t slot = 0; slot < slots.size(); ++slot) {
+    if (const std::optional<Priority>& job = slots[slot].job; !job || slots[slot].is_preemptible) {
+      available_slots.push_back(slot);
+    } else if (!is_remux_urgent(*job, now)) {
+      ++background_count;
+    }
+  }
+  std::vector<std::size_t> order(queued.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](std::size_t job) {
+    return std::pair(!queued[job].has_source, std::tie(queued[job].priority, queued[job].key));
+  });
+
+  std::vector<RemuxAssignment> assignments;
+  for (const std::size_t job : order) {
+    if (available_slots.empty() ||
+        (!is_remux_urgent(queued[job].priority, now) && ++background_count >= slots.size())) {
+      continue;
+    }
+    const auto slot = std::ranges::min_element(
+        available_slots, {}, [&](std::size_t index) { return compute_slot_cost(slots[index], queued[job].key); });
+    if (queued[job].has_source || !slots[*slot].job) {
+      assignments.push_back({job, *slot});
+      available_slots.erase(slot);
+    }
+  }
+  return assignments;
+}
+
+bool should_remux_at_replica(const RemuxSite& site, const Priority& priority, TimePoint now) {
+  return site.is_fetched &&
+         (site.jobs_per_slot >= maximum_jobs_per_slot || (site.is_in_library && !is_remux_urgent(priority, now)));
+}
+
+}  // namespace playhead

@@ -1,0 +1,130 @@
+#include "model_workers.hpp"
+
+#include "encoder/cost_model.hpp"
+#include "unit/cluster/test_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration time_step = 20ms;
+constexpr double segment_duration_s = 2;
+constexpr double reposition_cpu_s = 0.1;
+/// Amdahl's law for four threads and 22% of serial work.
+constexpr double maximum_cores_per_job = 2.4;
+
+}  // namespace
+
+std::vector<EncoderWorld::BegunSegment> EncoderWorld::list_starts(TimePoint since) const {
+  std::vector<BegunSegment> starts;
+  std::ranges::copy_if(begun_segments, std::back_inserter(starts),
+                       [&](const BegunSegment& begun) { return begun.is_start && begun.time >= since; });
+  return starts;
+}
+
+std::int64_t EncoderWorld::count_duplicates() const {
+  return std::ranges::count_if(encode_counts, [](const auto& entry) { return entry.second > 1; });
+}
+
+std::int64_t EncoderWorld::count_reversals() const {
+  std::map<std::string, SegmentIndex> index_by_run;
+  return std::ranges::count_if(begun_segments, [&](const BegunSegment& begun) {
+    return std::exchange(index_by_run[begun.run_id], begun.key.index) > begun.key.index;
+  });
+}
+
+Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
+  EncoderWorld& world = host_.world;
+  const auto request = job.request.get<EncodeRequest>();
+  const SegmentKey& key = request.key;
+  const bool is_start = std::exchange(last_key_, key) != SegmentKey{key.track, key.index - 1};
+  const EncoderWorld::BegunSegment begun{host_.id, slot_, key, is_start, host_.loop.now(), request.run_id};
+  cpu_s_ =
+      get_rendition_cost(is_encoder_ ? key.track.rendition : source_rendition).cpu_s_per_film_s * segment_duration_s;
+  if (is_encoder_) {
+    cpu_s_ += world.decoding_costs[key.track.film] * segment_duration_s + (is_start ? reposition_cpu_s : 0);
+    world.begun_segments.push_back(begun);
+  }
+  std::exception_ptr interruption;
+  try {
+    co_await compute_segment(job, stop);
+  } catch (const Error&) {
+    interruption = std::current_exception();
+  }
+  if (interruption) {
+    if (is_encoder_ && stop.stop_requested()) {
+      world.cancellation_times.push_back(host_.loop.now());
+    }
+    co_await host_.loop.sleep_for(world.cancellation_latency);
+    std::rethrow_exception(interruption);
+  }
+  if (const auto failure = world.failures.find(key); failure != world.failures.end()) {
+    const Error error(failure->second, "injected failure");
+    co_return failure->second == ErrorCode::source_damaged ? WorkerResult{.failure = error} : throw Error(error);
+  }
+  is_encoder_ ? void(++world.encode_counts[key]) : world.remuxed_segments.push_back(begun);
+  WorkerResult result{.cpu_time = from_seconds(cpu_s_)};
+  for (const RenditionId& rendition : request.renditions) {
+    if (const SegmentKey output{{key.track.film, key.track.profile, rendition}, key.index};
+        !world.failures.contains(output)) {
+      result.outputs[rendition] = make_test_bytes(output);
+    }
+  }
+  co_return result;
+}
+
+Task<> ModelWorker::compute_segment(const WorkerJob& job, std::stop_token stop) {
+  const ScopeExit on_exit([this] {
+    completion_.reset();
+    progress_ = 0;
+    is_paused_ = false;
+  });
+  for (ByteRange range = job.media->segments.at(last_key_->index.value).range; !range.empty();) {
+    range.begin += std::ssize(co_await job.source->read(range, stop));
+  }
+  completion_.emplace(host_.loop);
+  host_.start_clock();
+  co_await completion_->get(no_deadline, stop);
+}
+
+void ModelWorker::spend_cpu(double core_count, Duration duration) {
+  progress_ += std::min(core_count, is_encoder_ ? maximum_cores_per_job : 1) * to_seconds(duration) / cpu_s_;
+  if (progress_ >= 1) {
+    completion_->set_value();
+  }
+}
+
+ModelWorkers::ModelWorkers(EventLoop& host_loop, HostId host_id, EncoderWorld& shared_world)
+    : loop(host_loop), id(std::move(host_id)), world(shared_world) {
+  for (std::size_t slot = 0; slot <= world.slot_count; ++slot) {
+    if (slot < world.slot_count) {
+      encoder_pool.workers.push_back(std::make_shared<ModelWorker>(*this, slot, true));
+    }
+    remux_pool.workers.push_back(std::make_shared<ModelWorker>(*this, slot, false));
+  }
+}
+
+void ModelWorkers::start_clock() {
+  if (!timer_) {
+    timer_ = loop.schedule(loop.now() + time_step, [this] { advance_jobs(); });
+  }
+}
+
+void ModelWorkers::advance_jobs() {
+  timer_ = {};
+  std::vector<ModelWorker*> running;
+  for (const ModelPool* pool : {&encoder_pool, &remux_pool}) {
+    for (const std::shared_ptr<ModelWorker>& worker : pool->workers) {
+      if (worker->find_computed_segment()) {
+        start_clock();
+      }
+      if (worker->uses_cpu()) {
+        running.push_back(worker.get());
+      }
+    }
+  }
+  for (ModelWorker* worker : running) {
+    worker->spend_cpu(world.available_core_count / static_cast<double>(running.size()), time_step);
+  }
+}
+
+}  // namespace playhead
