@@ -20,5 +20,5 @@ playhead_add_fuzzer(media_index SOURCES media/media_index.cpp LIBRARIES playhead
 playhead_add_fuzzer(rpc_frame SOURCES net/rpc/rpc_frame.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(url SOURCES net/url.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(worker_message SOURCES encoder/worker_protocol.cpp LIBRARIES playhead_encoder)
-playhead_add_fuzzer(film SOURCES media/container/container_scan.cpp media/container/backward_seek.cpp
+playhead_add_fuzzer(film SOURCES media/container/matroska_scan.cpp media/container/backward_seek.cpp
                     media/container/demuxer.cpp encoder/libav/subtitle_encoder.cpp LIBRARIES playhead_libav)

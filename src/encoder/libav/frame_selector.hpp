@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "encoder/libav/segment_context.hpp"
 #include "encoder/libav/video_decoder.hpp"

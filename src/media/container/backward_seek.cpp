@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "media/container/cluster_tail.hpp"
+#include "media/container/matroska_scan.hpp"
 
 namespace playhead {
 namespace {
@@ -140,10 +141,6 @@ void BackwardSeek::position_demuxer() {
     // Audio may be stored before the first indexed keyframe.
     demuxer_.seek_to_offset(is_at_start() ? 0 : get_offset());
   }
-}
-
-const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s) {
-  return *std::prev(std::ranges::upper_bound(points.begin() + 1, points.end(), time_s, {}, &SeekPoint::time_s));
 }
 
 }  // namespace playhead

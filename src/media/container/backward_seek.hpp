@@ -40,7 +40,4 @@ class BackwardSeek {
 /// over the timestamps in the file. `high` is the end of the stream.
 SeekPoint search_position(Demuxer& demuxer, const AVStream& stream, SeekPoint low, SeekPoint high, double time_s);
 
-/// Returns the last of `points` at or before `time_s`, or else the first. `points` must not be empty.
-const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s);
-
 }  // namespace playhead

@@ -30,6 +30,22 @@ std::string BlockCache::read_range(ByteRange range) {
   return bytes;
 }
 
+std::int64_t BlockCache::find_signature(std::int64_t offset, std::string_view signature) {
+  for (offset = std::max(offset, 0L); offset < get_size();) {
+    const std::string_view bytes = read_block_suffix(offset);
+    for (std::size_t index = bytes.find(signature.front()); index != std::string_view::npos;
+         index = bytes.find(signature.front(), index + 1)) {
+      const std::int64_t candidate = offset + static_cast<std::int64_t>(index);
+      if (signature.starts_with(bytes.substr(index, signature.size())) &&
+          read_range({candidate, candidate + std::ssize(signature)}) == signature) {
+        return candidate;
+      }
+    }
+    offset += std::ssize(bytes);
+  }
+  return get_size();
+}
+
 void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   const std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());

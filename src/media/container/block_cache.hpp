@@ -29,6 +29,8 @@ class BlockCache {
   std::string_view read_block_suffix(std::int64_t offset);
   /// Returns the part of `range` that lies inside the file. Throws like read_block_suffix().
   std::string read_range(ByteRange range);
+  /// Returns the offset of the first `signature` at or after `offset`, or the size of the file.
+  std::int64_t find_signature(std::int64_t offset, std::string_view signature);
   /// Passes the blocks of the range that lie inside the file to SourceReader::prefetch.
   void prefetch_range(std::int64_t offset, std::int64_t size);
 

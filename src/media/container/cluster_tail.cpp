@@ -1,7 +1,7 @@
 #include "media/container/cluster_tail.hpp"
 
 #include "media/container/audio_packets.hpp"
-#include "media/container/container_scan.hpp"
+#include "media/container/matroska_scan.hpp"
 
 namespace playhead {
 namespace {

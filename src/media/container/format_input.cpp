@@ -64,6 +64,11 @@ int FormatInput::seek_to_time(const AVStream& stream, double time_s, int extra_f
   return check_source(av_seek_frame(format_.get(), stream.index, timestamp, AVSEEK_FLAG_BACKWARD | extra_flags));
 }
 
+void FormatInput::seek_frame(int stream_index, std::int64_t target, int flags) {
+  check_libav_call(check_source(av_seek_frame(format_.get(), stream_index, target, flags)), "seek in the container",
+                   ErrorCode::source_damaged);
+}
+
 Packet FormatInput::read_packet() {
   Packet packet(av_packet_alloc());
   int result = format_ ? AVERROR(EAGAIN) : AVERROR_EOF;

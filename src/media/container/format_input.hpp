@@ -2,10 +2,16 @@
 
 #include <exception>
 
-#include "media/container/container_scan.hpp"
+#include "media/container/block_cache.hpp"
 #include "media/container/libav.hpp"
 
 namespace playhead {
+
+/// Bytes that replace those of the file at `offset`, to make a demuxer skip a range without reading it.
+struct Overlay {
+  std::int64_t offset = 0;
+  std::string bytes;
+};
 
 /// An AVFormatContext that reads from a BlockCache, and can open nothing else.
 class FormatInput {
@@ -30,6 +36,8 @@ class FormatInput {
   /// Seeks to a keyframe of the stream with the index of `stream`, at or before `time_s`. Returns the result of
   /// av_seek_frame.
   int seek_to_time(const AVStream& stream, double time_s, int extra_flags = 0);
+  /// Calls av_seek_frame. Throws ErrorCode::source_damaged if that fails.
+  void seek_frame(int stream_index, std::int64_t target, int flags);
   /// Returns null at the end, or if the format is not open.
   Packet read_packet();
 

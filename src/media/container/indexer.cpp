@@ -1,6 +1,6 @@
 #include "media/container/indexer.hpp"
 
-#include "media/container/container_scan.hpp"
+#include "media/container/box_reader.hpp"
 #include "media/container/film_timeline.hpp"
 #include "media/container/index_scan.hpp"
 #include "media/container/segment_sources.hpp"
@@ -46,8 +46,8 @@ void prefetch_header(BlockCache& source) {
   source.prefetch_range(0, head_prefetch_size);
   source.prefetch_range(source.get_size() - tail_prefetch_size, tail_prefetch_size);
   const bool is_mp4 = source.read_block_suffix(0).find("ftyp") == 4;
-  if (const auto movie_box = is_mp4 ? find_top_level_box(source, "moov") : std::nullopt) {
-    source.prefetch_range(movie_box->begin, movie_box->size() + head_prefetch_size);
+  if (const auto movie_box = is_mp4 ? BoxReader(source).find_box("moov") : std::nullopt) {
+    source.prefetch_range(movie_box->range.begin, movie_box->range.size() + head_prefetch_size);
   }
 }
 

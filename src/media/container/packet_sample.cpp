@@ -1,5 +1,9 @@
 #include "media/container/packet_sample.hpp"
 
+#include <set>
+
+#include "media/container/matroska_scan.hpp"
+
 namespace playhead {
 namespace {
 

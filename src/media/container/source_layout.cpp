@@ -12,6 +12,10 @@ double get_rounding_fraction(const std::vector<RoundingThreshold>& thresholds, d
 
 }  // namespace
 
+const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s) {
+  return *std::prev(std::ranges::upper_bound(points.begin() + 1, points.end(), time_s, {}, &SeekPoint::time_s));
+}
+
 std::int64_t SourceLayout::get_frame_number(double time_s) const {
   return std::llround((time_s - start_s) * frames_per_second + 0.5 -
                       get_rounding_fraction(rounding_thresholds, time_s));

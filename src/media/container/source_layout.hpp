@@ -20,6 +20,9 @@ struct SeekPoint {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeekPoint, time_s, offset)
 
+/// Returns the last of `points` at or before `time_s`, or else the first. `points` must not be empty.
+const SeekPoint& find_seek_point(const std::vector<SeekPoint>& points, double time_s);
+
 /// Where the packets of an audio stream are. The default value stands for an unknown extent.
 struct AudioExtent {
   SeekPoint first{std::numeric_limits<double>::lowest()};

@@ -4,7 +4,7 @@ extern "C" {
 #include <libavutil/dovi_meta.h>
 }
 
-#include "media/container/container_scan.hpp"
+#include "media/container/matroska_scan.hpp"
 #include "media/ladder.hpp"
 #include "media/media_limits.hpp"
 

@@ -203,7 +203,7 @@ double measure_video_end_s(const Demuxer& demuxer, const PacketSample& tail, dou
   }
   for (const AVIndexEntry& entry : list_index_entries(stream)) {
     if ((entry.flags & AVINDEX_DISCARD_FRAME) == 0 && entry.pos < demuxer.get_source().get_size()) {
-      last_time_s = demuxer.estimate_entry_time_s(stream, entry);
+      last_time_s = std::max(last_time_s, demuxer.get_presentation_time_s(entry));
     }
   }
   return last_time_s + frame_duration_s;

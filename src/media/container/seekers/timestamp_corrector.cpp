@@ -1,4 +1,4 @@
-#include "media/container/timestamp_corrector.hpp"
+#include "media/container/seekers/timestamp_corrector.hpp"
 
 namespace playhead {
 namespace {

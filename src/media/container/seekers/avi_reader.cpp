@@ -1,4 +1,4 @@
-#include "media/container/avi_reader.hpp"
+#include "media/container/seekers/avi_reader.hpp"
 
 namespace playhead {
 namespace {
