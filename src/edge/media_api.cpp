@@ -3,7 +3,6 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "edge/byte_ranges.hpp"
-#include "edge/fragment_retimer.hpp"
 #include "edge/stock_players.hpp"
 #include "media/playlist.hpp"
 
@@ -154,15 +153,13 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
   try {
     segment.film = co_await indexes_.load_timeline(segment.film, segment.deadline, request.disconnected);
     const SegmentRange range = parse_plain_name(name, segment.film->info.timeline, kind);
-    const bool needs_retiming = segment.key.track.rendition == source_rendition &&
-                                name.starts_with(interval_name_prefix) &&
-                                identify_player(request.http).needs_positive_offsets;
-    const Bytes bytes = co_await plain_links_.deliver_range(std::move(segment), range);
+    const bool needs_positive_offsets =
+        name.starts_with(interval_name_prefix) && identify_player(request.http).needs_positive_offsets;
+    const Bytes bytes = co_await plain_links_.deliver_range(std::move(segment), range, needs_positive_offsets);
     if (bytes.empty()) {
       co_return HttpResponse{307, {{"Location", "../gap.vtt"}, {"Cache-Control", "no-store"}}};
     }
-    co_return make_media_response(request, get_content_type(kind),
-                                  needs_retiming ? remove_negative_offsets(bytes.view()) : bytes);
+    co_return make_media_response(request, get_content_type(kind), bytes);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::hold_timeout) {
       throw;

@@ -2,6 +2,7 @@
 
 #include "core/exponential_backoff.hpp"
 #include "core/linked_stop_source.hpp"
+#include "media/source_segment.hpp"
 
 namespace playhead {
 
@@ -39,20 +40,21 @@ bool is_within_buffer(double position_s, double segment_start_s) {
 
 }  // namespace
 
-Task<Bytes> PlainLinkAdapter::deliver_range(SegmentRequest request, SegmentRange range) {
+Task<Bytes> PlainLinkAdapter::deliver_range(SegmentRequest request, SegmentRange range, bool needs_positive_offsets) {
   const LinkedStopSource stop(request.disconnected, stopping_.get_token());
   request.disconnected = stop.get_token();
   try {
     std::string content;
     for (request.key.index = range.begin; request.key.index < range.end; ++request.key.index) {
       try {
-        const Bytes segment = co_await retry_until_deadline(request);
+        const Bytes stored = co_await retry_until_deadline(request);
+        const Bytes segment = needs_positive_offsets ? select_positive_offsets(stored) : stored;
         if (range.size() == 1) {
           co_return segment;
         }
         content += segment.view();
       } catch (const Error& error) {
-        // While a picture stands still, a segment of `source` can have no frame. The others still decode.
+        // Release 0.2.0 refuses a segment of `source` that has no frame. The others still decode.
         if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
           throw;
         }

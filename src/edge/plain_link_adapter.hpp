@@ -27,7 +27,7 @@ class PlainLinkAdapter {
   /// Returns the segments in `range` of the request's track, concatenated. It retries on the player's behalf, so the
   /// only retryable refusal is ErrorCode::hold_timeout. Returns no bytes for a subtitle segment that is so late that a
   /// player which waits for it would delay the picture. Leaves out any damaged segment but the first.
-  Task<Bytes> deliver_range(SegmentRequest request, SegmentRange range);
+  Task<Bytes> deliver_range(SegmentRequest request, SegmentRange range, bool needs_positive_offsets = false);
   /// Ends every hold, present and future, with ErrorCode::hold_timeout.
   void stop_holding() { stopping_.request_stop(); }
 

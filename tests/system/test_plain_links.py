@@ -1,5 +1,6 @@
 """Stock players play and seek through a plain link, on a host with one encoder and nothing saved."""
 
+import array
 import os
 import signal
 import time
@@ -55,12 +56,16 @@ def play_with_mpv(link, start_s, directory):
     return decode_frames(directory / "played.nut")
 
 
-def play_with_vlc(link, start_s, directory):
+def run_vlc(link, start_s, *output_options):
     # VLC refuses to run as root.
     launcher = "setpriv --reuid nobody --regid nogroup --clear-groups --reset-env".split() if os.getuid() == 0 else []
     options = f"-q -I dummy --aout dummy --no-dbus --ignore-config --play-and-exit --start-time {start_s}".split()
+    return run_command(*launcher, "vlc", *options, *output_options, link)
+
+
+def play_with_vlc(link, start_s, directory):
     output = "#es{access=file,mux=raw,dst-video=-,dst-audio=/dev/null}"
-    (directory / "played.h264").write_bytes(run_command(*launcher, "vlc", *options, "--sout", output, link))
+    (directory / "played.h264").write_bytes(run_vlc(link, start_s, "--sout", output))
     return decode_frames(directory / "played.h264")
 
 
@@ -96,6 +101,13 @@ def list_frames(source, *input_options):
     return [(int(row[2]) / 1000, row[5]) for row in rows]
 
 
+def measure_tone_s(source):
+    """Return the total duration of the windows of 10 ms in which the sine, of amplitude 4096, is audible."""
+    output = run_command("ffmpeg", "-v", "error", "-i", source, *"-vn -ac 1 -ar 8000 -f s16le -".split())
+    samples = array.array("h", output)
+    return sum(max(samples[offset : offset + 80]) > 2000 for offset in range(0, len(samples), 80)) / 100
+
+
 @pytest.mark.parametrize(
     "options",
     [
@@ -105,7 +117,7 @@ def list_frames(source, *input_options):
         "-vf select='lt(t,2)+gt(t,6.5)' -fps_mode vfr",
     ],
 )
-def test_ffmpeg_shows_each_frame_of_the_source_at_its_time(environment, host, tmp_path, options):
+def test_players_give_each_frame_and_all_sound_of_the_source(environment, host, tmp_path, options):
     path = tmp_path / "release.mp4"
     arguments = (
         "-v error -f lavfi -i testsrc2=size=128x72:rate=25 -f lavfi -i sine -t 14 -c:v libx264 -preset veryfast -g 999"
@@ -120,6 +132,11 @@ def test_ffmpeg_shows_each_frame_of_the_source_at_its_time(environment, host, tm
     assert list_frames(link, "-ss", "9") == [frame for frame in expected if frame[0] >= 9]
     for play in (play_with_mpv, play_with_vlc):
         assert play(link, 0, tmp_path) == [checksum for _, checksum in expected]
+
+    output = "#transcode{acodec=s16l}:std{access=file,mux=wav,dst=-}"
+    (tmp_path / "played.wav").write_bytes(run_vlc(link, 0, "--no-sout-video", "--sout", output))
+    for sound in (link, tmp_path / "played.nut", tmp_path / "played.wav"):
+        assert measure_tone_s(sound) == pytest.approx(measure_tone_s(path), abs=0.2), sound
 
 
 @pytest.mark.parametrize("play", PLAYERS)

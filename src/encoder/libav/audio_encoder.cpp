@@ -5,7 +5,7 @@
 
 #include "encoder/libav/audio_decoder.hpp"
 #include "encoder/libav/codec.hpp"
-#include "encoder/libav/fragment_muxer.hpp"
+#include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/peak_limiter.hpp"
 #include "encoder/libav/settings.hpp"
 
@@ -110,10 +110,10 @@ Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendi
                           get_first_sample(segment.timeline, segment.index + 1)};
   const std::vector<StereoSample> samples = read_samples(segment, segment.layout.tracks.at(rendition.id), range);
   const CodecContext encoder = open_aac_encoder(rendition);
-  FragmentMuxer muxer(*encoder, segment.index);
+  std::vector<Mp4Sample> frames;
   const auto write_packet = [&](Packet packet) {
-    if (range.contains(packet->pts)) {
-      muxer.write_packet(*packet);
+    if (const std::int64_t time = packet->pts; range.contains(time)) {
+      frames.push_back({share_packet_data(std::move(packet)), time, aac_frame_size});
     }
   };
   for (std::int64_t offset = -priming_frame_count * aac_frame_size; offset < std::ssize(samples);
@@ -123,7 +123,7 @@ Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendi
     encode_frame(*encoder, frame.get(), write_packet);
   }
   encode_frame(*encoder, nullptr, write_packet);
-  return muxer.finish_fragment();
+  return write_audio_segment(segment.index, frames);
 }
 
 }  // namespace playhead

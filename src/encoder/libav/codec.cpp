@@ -46,6 +46,11 @@ void set_libav_options(void* object, const std::string& options) {
   check_libav_call(av_set_options_string(object, options.c_str(), "=", ","), "set the options " + options);
 }
 
+Bytes share_packet_data(Packet packet) {
+  const std::string_view data = get_packet_data(*packet);
+  return {std::shared_ptr<AVPacket>(std::move(packet)), data};
+}
+
 void encode_frame(AVCodecContext& encoder, const AVFrame* frame, const std::function<void(Packet)>& on_packet) {
   check_libav_call(avcodec_send_frame(&encoder, frame), "submit a frame to the encoder");
   while (true) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/bytes.hpp"
 #include "media/container/libav.hpp"
 
 namespace playhead {
@@ -17,6 +18,9 @@ CodecContext allocate_encoder(const char* name);
 /// `options` is a comma-separated list of "key=value".
 void open_codec(AVCodecContext& context, const std::string& options = "");
 void set_libav_options(void* object, const std::string& options);
+
+/// The result shares the memory of `packet`.
+Bytes share_packet_data(Packet packet);
 
 /// Passes the packets that become ready to `on_packet`. A null `frame` ends the input.
 void encode_frame(AVCodecContext& encoder, const AVFrame* frame, const std::function<void(Packet)>& on_packet);

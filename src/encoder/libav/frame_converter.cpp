@@ -6,19 +6,18 @@
 namespace playhead {
 namespace {
 
-/// Players assume BT.601 for untagged standard-definition video, and BT.709 for the rest.
 const char* get_input_matrix_name(const AVFrame& frame) {
   if (frame.colorspace != AVCOL_SPC_UNSPECIFIED) {
     return "auto";
   }
-  return frame.width < 1280 && frame.height <= 576 ? "bt601" : "bt709";
+  return get_default_matrix(frame.width, frame.height) == AVCOL_SPC_BT709 ? "bt709" : "bt601";
 }
 
 }  // namespace
 
 FrameConverter::FrameConverter(int width, int height, Orientation orientation, std::function<void(Frame)> on_output)
     : width_(width), height_(height), orientation_(orientation), filter_([forward = std::move(on_output)](Frame frame) {
-        forward(is_high_dynamic_range(*frame) ? tone_map_frame(*frame) : std::move(frame));
+        forward(is_high_dynamic_range(frame->color_trc) ? tone_map_frame(*frame) : std::move(frame));
       }) {}
 
 std::string FrameConverter::describe_filters(const AVFrame& frame) const {
@@ -26,7 +25,7 @@ std::string FrameConverter::describe_filters(const AVFrame& frame) const {
                                                 orientation_.is_flipped_horizontally ? "hflip," : "",
                                                 orientation_.is_flipped_vertically ? "vflip," : "");
   const std::string color_conversion =
-      is_high_dynamic_range(frame)
+      is_high_dynamic_range(frame.color_trc)
           ? "out_range=tv,format=yuv420p10"
           : fmt::format("out_range=tv:in_color_matrix={}:out_color_matrix=bt709,format=yuv420p",
                         get_input_matrix_name(frame));

@@ -57,9 +57,7 @@ Bytes encode_jpeg(const AVFrame& frame) {
 Frame decode_image(std::string_view file, AVCodecID codec) {
   const CodecContext decoder(avcodec_alloc_context3(avcodec_find_decoder(codec)));
   open_codec(*decoder, "threads=1,max_pixels=50M");
-  const Packet packet(av_packet_alloc());
-  check_libav_call(av_new_packet(packet.get(), static_cast<int>(file.size())), "allocate a packet");
-  file.copy(reinterpret_cast<char*>(packet->data), file.size());
+  const Packet packet = make_packet(file);
   Frame frame(av_frame_alloc());
   const bool is_decoded =
       avcodec_send_packet(decoder.get(), packet.get()) >= 0 && avcodec_receive_frame(decoder.get(), frame.get()) >= 0;

@@ -133,10 +133,6 @@ void tone_map_row(const ColorTable& table, const AVFrame& input, const AVFrame& 
 
 }  // namespace
 
-bool is_high_dynamic_range(const AVFrame& frame) {
-  return frame.color_trc == AVCOL_TRC_SMPTE2084 || frame.color_trc == AVCOL_TRC_ARIB_STD_B67;
-}
-
 Frame tone_map_frame(const AVFrame& frame) {
   const ColorTable& table =
       frame.color_trc == AVCOL_TRC_SMPTE2084 ? get_color_table<decode_pq>() : get_color_table<decode_hlg>();

@@ -4,9 +4,6 @@
 
 namespace playhead {
 
-/// Whether `frame` has the PQ or the HLG transfer function.
-bool is_high_dynamic_range(const AVFrame& frame);
-
 /// Converts a BT.2020 HDR frame in yuv420p10 to BT.709 in yuv420p, both with limited range and even dimensions.
 /// It interpolates a table in integers, so unlike the zscale filter it gives the same result on every processor.
 Frame tone_map_frame(const AVFrame& frame);

@@ -1,7 +1,8 @@
 #include "encoder/libav/video_encoder.hpp"
 
 #include "encoder/libav/codec.hpp"
-#include "encoder/libav/fragment_muxer.hpp"
+#include "encoder/libav/mp4_writer.hpp"
+#include "media/container/video_bitstream.hpp"
 #include "media/ladder.hpp"
 
 namespace playhead {
@@ -60,11 +61,14 @@ void VideoEncoder::add_frame(const AVFrame& frame) {
 EncodedVideo VideoEncoder::finish_segment() {
   converter_.flush();
   submit_frame(nullptr);
-  FragmentMuxer muxer(*encoder_, index_);
+  const int timescale = get_video_timescale(timeline_);
+  const std::int64_t duration = timescale / timeline_.frame_rate_numerator * timeline_.frame_rate_denominator;
+  std::vector<Mp4Sample> samples;
   for (const Packet& packet : packets_) {
-    muxer.write_packet(*packet);
+    samples.push_back({Bytes(replace_start_codes(get_packet_data(*packet))), packet->pts * duration, duration,
+                       (packet->flags & AV_PKT_FLAG_KEY) != 0});
   }
-  const Bytes segment = muxer.finish_fragment();
+  const Bytes segment = write_video_segment(index_, samples, timescale);
   return {segment, choose_retry_limit(static_cast<double>(segment.size()) / budget_size_)};
 }
 
@@ -106,7 +110,6 @@ void VideoEncoder::submit_frame(const AVFrame* frame) {
   encode_frame(*encoder_, frame, [this, frame](Packet packet) {
     // A new rate factor reaches x264 only together with a frame.
     controller_->record_frame(packet->size, frame != nullptr);
-    packet->duration = 1;
     packets_.push_back(std::move(packet));
     report_progress();
   });

@@ -1,7 +1,11 @@
 #include "encoder/libav/video_remuxer.hpp"
 
-#include "encoder/libav/fragment_muxer.hpp"
+#include "core/base64.hpp"
+#include "encoder/libav/codec.hpp"
+#include "encoder/libav/mp4_writer.hpp"
 #include "media/container/backward_seek.hpp"
+#include "media/container/source_rendition.hpp"
+#include "media/container/video_bitstream.hpp"
 
 namespace playhead {
 namespace {
@@ -9,6 +13,10 @@ namespace {
 /// Matroska rounds times to milliseconds, so a time this close to the frame grid is on it.
 constexpr double grid_tolerance_s = 0.001;
 constexpr std::int64_t maximum_segment_size = 60 << 20;
+/// If a seek point has no packet with the keyframe flag, it begins with the first packet that is this much later.
+constexpr double keyframe_search_duration_s = 0.5;
+/// No frame is shown further than this from its segment, because no keyframe interval is longer than half of it.
+constexpr double maximum_frame_distance_s = 60;
 
 /// Stands in for a source of which only the header is needed.
 class HeaderOnlySource final : public SourceReader {
@@ -24,44 +32,17 @@ class HeaderOnlySource final : public SourceReader {
   std::int64_t size_;
 };
 
-/// A multiple of the frame rate's numerator, so that frames on the grid have whole times.
-AVRational get_time_base(const Timeline& timeline) {
-  constexpr std::int64_t minimum_ticks_per_second = 48'000;
-  std::int64_t ticks_per_second = timeline.frame_rate_numerator;
-  while (ticks_per_second < minimum_ticks_per_second) {
-    ticks_per_second *= 2;
-  }
-  return {1, static_cast<int>(ticks_per_second)};
+double get_time_s(const SegmentContext& segment, const AVPacket& packet) {
+  return to_source_time_s(packet.pts, segment.demuxer.get_video_stream());
 }
-
-FragmentMuxer open_muxer(const AVStream& input, const Rendition& rendition, const Timeline& timeline,
-                         SegmentIndex index) {
-  return {get_time_base(timeline), index, [&](AVStream& output) {
-            AVCodecParameters& codec = *output.codecpar;
-            check_libav_call(avcodec_parameters_copy(&codec, input.codecpar), "describe the output stream");
-            const std::string& name = rendition.codecs;
-            codec.codec_tag = MKTAG(name.at(0), name.at(1), name.at(2), name.at(3));
-            if (input.sample_aspect_ratio.num > 0) {
-              codec.sample_aspect_ratio = input.sample_aspect_ratio;
-            }
-            output.sample_aspect_ratio = codec.sample_aspect_ratio;
-            if (codec.codec_id == AV_CODEC_ID_VP9) {
-              codec.format = name.ends_with(".10") ? AV_PIX_FMT_YUV420P10LE : AV_PIX_FMT_YUV420P;
-            }
-          }};
-}
-
-struct SegmentPackets {
-  std::vector<Packet> packets;
-  /// The source time of the next segment's first packet, or the end of the video.
-  double end_s = 0;
-};
 
 /// Returns the first output frame at or after the presentation time of `packet`.
 std::int64_t get_output_frame(const SegmentContext& segment, const AVPacket& packet) {
-  const double time_s = to_source_time_s(packet.pts, segment.demuxer.get_video_stream());
-  return (segment.layout.get_frame_number(time_s) + segment.layout.frame_step - 1) / segment.layout.frame_step;
+  const SourceLayout& layout = segment.layout;
+  return (layout.get_frame_number(get_time_s(segment, packet)) + layout.frame_step - 1) / layout.frame_step;
 }
+
+bool has_keyframe_flag(const AVPacket& packet) { return (packet.flags & AV_PKT_FLAG_KEY) != 0; }
 
 /// The first packet for which this holds begins `segment` and ends the one before.
 bool reaches_segment(const SegmentContext& segment, const AVPacket& packet) {
@@ -71,51 +52,132 @@ bool reaches_segment(const SegmentContext& segment, const AVPacket& packet) {
   }
   // The timeline was cut at the keyframe's time in the index, rounded to an output frame. Other packets can be shown
   // between that cut and the keyframe.
-  const AVStream& stream = demuxer.get_video_stream();
-  const double time_s = demuxer.has_packet_index() ? demuxer.estimate_entry_time_s(stream, {.timestamp = packet.dts})
-                                                   : to_source_time_s(packet.pts, stream);
   const double keyframe_time_s = find_seek_point(demuxer.get_keyframes(), segment.get_seek_time_s()).time_s;
-  return (packet.flags & AV_PKT_FLAG_KEY) != 0 &&
-         layout.get_frame_number(time_s) >= layout.get_frame_number(keyframe_time_s);
+  const double time_s = get_time_s(segment, packet);
+  return has_keyframe_flag(packet) ? layout.get_frame_number(time_s) >= layout.get_frame_number(keyframe_time_s)
+                                   : time_s > keyframe_time_s + keyframe_search_duration_s;
 }
+
+/// Skips the packets that are never shown: those that an edit cuts off, and those that precede the first keyframe.
+Packet read_shown_packet(const SegmentContext& segment, EncodeMonitor& monitor) {
+  while (Packet packet = segment.demuxer.read_video_packet()) {
+    monitor.report_progress(0);
+    if (packet->pts != AV_NOPTS_VALUE && (packet->flags & AV_PKT_FLAG_DISCARD) == 0 &&
+        segment.layout.get_frame_number(get_time_s(segment, *packet)) >= 0) {
+      return packet;
+    }
+  }
+  return nullptr;
+}
+
+struct SegmentPackets {
+  std::vector<Packet> packets;
+  /// The first packet after them, or null at the end of the film.
+  Packet next;
+};
 
 /// Returns nullopt if the demuxer may be past the segment's first packet.
 std::optional<SegmentPackets> read_packets(const SegmentContext& segment, bool is_at_start, EncodeMonitor& monitor) {
   const auto& [demuxer, layout, timeline, index] = segment;
   const SegmentContext next_segment{demuxer, layout, timeline, index + 1};
-  SegmentPackets result{.end_s =
-                            layout.start_s + static_cast<double>(layout.video_frames.end) / layout.frames_per_second};
+  SegmentPackets result;
   std::int64_t size = 0;
   bool has_keyframe = is_at_start;
-  while (Packet packet = demuxer.read_video_packet()) {
-    monitor.report_progress(0);
-    if (packet->pts == AV_NOPTS_VALUE) {
-      continue;
-    }
+  while ((result.next = read_shown_packet(segment, monitor))) {
+    const AVPacket& packet = *result.next;
     // No packet before a keyframe is shown after it.
-    if ((packet->flags & AV_PKT_FLAG_KEY) != 0 &&
-        (get_output_frame(segment, *packet) <= segment.get_frames().begin || timeline.is_seek_point(index))) {
-      has_keyframe = true;
-    }
-    const bool is_past_end = reaches_segment(next_segment, *packet);
-    if (result.packets.empty() && !is_past_end && !reaches_segment(segment, *packet)) {
+    has_keyframe |= has_keyframe_flag(packet) &&
+                    (get_output_frame(segment, packet) <= segment.get_frames().begin || timeline.is_seek_point(index));
+    const bool is_past_end = reaches_segment(next_segment, packet);
+    if (result.packets.empty() && !is_past_end && !reaches_segment(segment, packet)) {
       continue;
     }
     if (!has_keyframe) {
       return std::nullopt;
     }
     if (is_past_end) {
-      result.end_s = to_source_time_s(packet->pts, demuxer.get_video_stream());
       break;
     }
-    size += packet->size;
+    size += packet.size;
     if (size > maximum_segment_size) {
       throw Error(ErrorCode::source_damaged,
                   fmt::format("segment {} of the source exceeds {} MiB", index, maximum_segment_size >> 20));
     }
-    result.packets.push_back(std::move(packet));
+    result.packets.push_back(std::move(result.next));
   }
   return result;
+}
+
+/// Returns the source time at which the frame of `last_time_s` ends, where `next` is the packet after its segment. It
+/// reads the frames that are stored after `next` but shown before it, until one leaves no room for another.
+double find_end_s(const SegmentContext& segment, double last_time_s, Packet next, EncodeMonitor& monitor) {
+  const auto& [demuxer, layout, timeline, index] = segment;
+  double end_s = next ? get_time_s(segment, *next) : layout.start_s + timeline.get_duration_s();
+  for (const double anchor_s = end_s; next && end_s - last_time_s > 1.5 / layout.frames_per_second;) {
+    next = read_shown_packet(segment, monitor);
+    if (!next || get_time_s(segment, *next) > anchor_s) {
+      break;
+    }
+    end_s = std::min(end_s, get_time_s(segment, *next));
+  }
+  return end_s;
+}
+
+/// Returns the film time of `source_time_s` in ticks.
+std::int64_t convert_time(const SegmentContext& segment, double source_time_s) {
+  const auto& [demuxer, layout, timeline, index] = segment;
+  const double time_s = source_time_s - layout.start_s;
+  if (std::abs(time_s - timeline.get_segment_start_s(index)) > maximum_frame_distance_s) {
+    throw Error(ErrorCode::source_damaged,
+                fmt::format("segment {} of the source has a frame at {:.3f} s; use another rendition", index, time_s));
+  }
+  const double grid_s = std::round(time_s * layout.frames_per_second) / layout.frames_per_second;
+  const double exact_s = std::abs(time_s - grid_s) <= grid_tolerance_s ? grid_s : std::max(time_s, 0.0);
+  return std::llround(exact_s * get_video_timescale(timeline));
+}
+
+/// Makes each of `samples` last until the next one is shown, or until `end_time`.
+void assign_durations(std::vector<Mp4Sample>& samples, std::int64_t end_time) {
+  std::vector<Mp4Sample*> shown_samples;
+  std::ranges::transform(samples, std::back_inserter(shown_samples), [](Mp4Sample& sample) { return &sample; });
+  std::ranges::sort(shown_samples, std::greater(), [](Mp4Sample* sample) { return std::pair(sample->time, sample); });
+  for (Mp4Sample* sample : shown_samples) {
+    sample->duration = std::max(std::exchange(end_time, sample->time) - sample->time, 1L);
+  }
+}
+
+bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets) {
+  if (segment.timeline.is_seek_point(segment.index) &&
+      (packets.empty() || !bitstream.is_random_access_point(*packets.front()))) {
+    return false;
+  }
+  const RemuxFormat& format = segment.layout.remux_format.value();
+  const std::string configuration = decode_base64(format.configuration);
+  return std::ranges::all_of(packets, [&](const Packet& packet) {
+    return bitstream.is_well_formed(*packet) &&
+           (!bitstream.changes_configuration(*packet, configuration) ||
+            probe_picture_format(segment.demuxer.get_video_stream(), *packet) == format.picture);
+  });
+}
+
+void describe_stream(AVStream& output, const AVStream& input, const RemuxFormat& format,
+                     const std::string& codec_name) {
+  const PictureFormat& picture = format.picture;
+  AVCodecParameters& codec = *output.codecpar;
+  codec.codec_type = AVMEDIA_TYPE_VIDEO;
+  codec.codec_id = input.codecpar->codec_id;
+  codec.codec_tag = MKTAG(codec_name.at(0), codec_name.at(1), codec_name.at(2), codec_name.at(3));
+  codec.width = picture.width;
+  codec.height = picture.height;
+  codec.format = picture.bit_depth == 10 ? AV_PIX_FMT_YUV420P10LE : AV_PIX_FMT_YUV420P;
+  codec.sample_aspect_ratio = {picture.pixel_aspect_numerator, picture.pixel_aspect_denominator};
+  output.sample_aspect_ratio = codec.sample_aspect_ratio;
+  codec.color_space = static_cast<AVColorSpace>(picture.matrix);
+  codec.color_primaries = static_cast<AVColorPrimaries>(picture.primaries);
+  codec.color_trc = static_cast<AVColorTransferCharacteristic>(picture.transfer);
+  codec.color_range = picture.is_full_range ? AVCOL_RANGE_JPEG : AVCOL_RANGE_MPEG;
+  set_extradata(codec,
+                VideoBitstream(*input.codecpar).relabel_configuration(decode_base64(format.configuration), picture));
 }
 
 }  // namespace
@@ -125,11 +187,13 @@ Bytes make_remuxed_init_segment(const MediaIndex& index) {
   HeaderOnlySource source(index.source_size);
   BlockCache cache(source, std::move(state.header_blocks));
   const Demuxer demuxer(cache, state.layout);
-  return open_muxer(demuxer.get_video_stream(), *index.info.find_rendition(source_rendition), index.info.timeline, {})
-      .get_init_segment();
+  return write_init_segment(get_video_timescale(index.info.timeline), [&](AVStream& output) {
+    describe_stream(output, demuxer.get_video_stream(), state.layout.remux_format.value(),
+                    index.info.find_rendition(source_rendition)->codecs);
+  });
 }
 
-Bytes remux_video_segment(const SegmentContext& segment, const Rendition& rendition, EncodeMonitor& monitor) {
+Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor) {
   const auto& [demuxer, layout, timeline, index] = segment;
   const AVStream& stream = demuxer.get_video_stream();
   BackwardSeek seek(demuxer, layout, stream, segment.get_seek_time_s());
@@ -137,37 +201,26 @@ Bytes remux_video_segment(const SegmentContext& segment, const Rendition& rendit
   while (!(result = read_packets(segment, seek.is_at_start(), monitor))) {
     seek.step_back();
   }
-  const auto& [packets, end_s] = *result;
-  if (packets.empty()) {
-    throw Error(ErrorCode::source_damaged, fmt::format("segment {} of the source has no {}; use another rendition",
-                                                       index, timeline.is_seek_point(index) ? "keyframe" : "frame"));
+  const VideoBitstream bitstream(*stream.codecpar);
+  const bool is_segment_playable = is_playable(segment, bitstream, result->packets);
+  std::vector<Mp4Sample> samples;
+  double last_time_s = layout.start_s;
+  for (Packet& packet : result->packets) {
+    last_time_s = std::max(last_time_s, get_time_s(segment, *packet));
+    // Stock players do start at the recovery points that make a segment unplayable for browsers.
+    const bool is_sync =
+        has_keyframe_flag(*packet) && (!is_segment_playable || bitstream.is_random_access_point(*packet));
+    const std::int64_t time = convert_time(segment, get_time_s(segment, *packet));
+    std::optional<std::string> relabeled = bitstream.relabel_packet(*packet, layout.remux_format.value().picture);
+    samples.push_back(
+        {relabeled ? Bytes(std::move(*relabeled)) : share_packet_data(std::move(packet)), time, 0, is_sync});
   }
-
-  const auto get_ticks = [&segment](double source_time_s) {
-    const double time_s = source_time_s - segment.layout.start_s;
-    const double grid_s = std::round(time_s * segment.layout.frames_per_second) / segment.layout.frames_per_second;
-    return std::llround((std::abs(time_s - grid_s) <= grid_tolerance_s ? grid_s : time_s) *
-                        get_time_base(segment.timeline).den);
-  };
-  // The decoding times run evenly from this segment's first presentation time to the next one's, so they never have a
-  // gap or an overlap, whichever segment a player loads first.
-  const std::int64_t count = std::ssize(packets);
-  const std::int64_t begin = get_ticks(to_source_time_s(packets.front()->pts, stream));
-  const std::int64_t duration = std::max<std::int64_t>(get_ticks(end_s) - begin, count);
-  // The muxer wants no decoding time after its presentation time, and shifts them all until the first two are equal.
-  const std::int64_t shift = duration + std::int64_t{10} * get_time_base(timeline).den;
-  FragmentMuxer muxer = open_muxer(stream, rendition, timeline, index);
-  for (std::int64_t number = 0; const Packet& packet : packets) {
-    const std::int64_t offset = duration * number / count;
-    packet->dts = begin + offset - shift;
-    packet->pts = std::max<std::int64_t>(get_ticks(to_source_time_s(packet->pts, stream)), packet->dts);
-    packet->duration = duration * ++number / count - offset;
-    packet->stream_index = 0;
-    packet->flags &= AV_PKT_FLAG_KEY;
-    av_packet_free_side_data(packet.get());
-    muxer.write_packet(*packet);
-  }
-  return muxer.finish_fragment();
+  const double end_s = samples.empty() && result->next
+                           ? get_time_s(segment, *result->next)
+                           : find_end_s(segment, last_time_s, std::move(result->next), monitor);
+  const std::int64_t end_time = convert_time(segment, end_s);
+  assign_durations(samples, end_time);
+  return write_source_segment(index, samples, get_video_timescale(timeline), end_time, is_segment_playable);
 }
 
 }  // namespace playhead

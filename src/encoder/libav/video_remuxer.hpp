@@ -13,7 +13,9 @@ namespace playhead {
 
 Bytes make_remuxed_init_segment(const MediaIndex& index);
 
-/// Throws ErrorCode::source_damaged if no frame begins in the segment, or if a seek point has no keyframe.
-Bytes remux_video_segment(const SegmentContext& segment, const Rendition& rendition, EncodeMonitor& monitor);
+/// Each frame lasts until the next is shown, so while a picture stands still a segment can have none. The segment is
+/// marked as unplayable if its bitstream shows that a browser would fail on it. Throws ErrorCode::source_damaged if its
+/// timestamps or its size are implausible.
+Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor);
 
 }  // namespace playhead

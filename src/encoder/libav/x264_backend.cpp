@@ -11,7 +11,7 @@ extern "C" {
 #include "encoder/backend.hpp"
 #include "encoder/libav/audio_encoder.hpp"
 #include "encoder/libav/codec.hpp"
-#include "encoder/libav/fragment_muxer.hpp"
+#include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/poster.hpp"
 #include "encoder/libav/settings.hpp"
 #include "encoder/libav/subtitle_encoder.hpp"
@@ -79,7 +79,7 @@ class X264FilmEncoder final : public FilmEncoder {
       return transcoder_.start_segment(segment, rendition, monitor);
     }
     std::promise<Bytes> result;
-    result.set_value(rendition.id == source_rendition ? remux_video_segment(segment, rendition, monitor)
+    result.set_value(rendition.id == source_rendition ? remux_video_segment(segment, monitor)
                                                       : encode_track(segment, rendition));
     return result.get_future();
   }
@@ -152,11 +152,11 @@ class X264Backend final : public Backend {
     for (const Rendition& rendition : index.info.renditions) {
       if (rendition.id == source_rendition) {
         segments[rendition.id] = make_remuxed_init_segment(index);
-      } else if (rendition.kind != RenditionKind::subtitles) {
-        const CodecContext encoder = rendition.kind == RenditionKind::video
-                                         ? open_x264_encoder(rendition, index.info.timeline)
-                                         : open_aac_encoder(rendition);
-        segments[rendition.id] = FragmentMuxer(*encoder, {}).get_init_segment();
+      } else if (rendition.kind == RenditionKind::video) {
+        segments[rendition.id] = write_init_segment(get_video_timescale(index.info.timeline),
+                                                    *open_x264_encoder(rendition, index.info.timeline));
+      } else if (rendition.kind == RenditionKind::audio) {
+        segments[rendition.id] = write_init_segment(audio_sample_rate, *open_aac_encoder(rendition));
       }
     }
     return segments;

@@ -52,6 +52,19 @@ Orientation get_orientation(const AVStream& stream) {
   return std::abs(b) > std::abs(a) ? Orientation{true, c < 0, b < 0} : Orientation{false, a < 0, d < 0};
 }
 
+void set_extradata(AVCodecParameters& codec, std::string_view extradata) {
+  av_free(codec.extradata);
+  codec.extradata = static_cast<std::uint8_t*>(av_mallocz(extradata.size() + AV_INPUT_BUFFER_PADDING_SIZE));
+  codec.extradata_size = static_cast<int>(extradata.copy(reinterpret_cast<char*>(codec.extradata), extradata.size()));
+}
+
+Packet make_packet(std::string_view data) {
+  Packet packet(av_packet_alloc());
+  check_libav_call(av_new_packet(packet.get(), static_cast<int>(data.size())), "allocate a packet");
+  std::ranges::copy(data, packet->data);
+  return packet;
+}
+
 bool is_interlaced(const AVFrame& frame) {
 #ifdef AV_FRAME_FLAG_INTERLACED
   return (frame.flags & AV_FRAME_FLAG_INTERLACED) != 0;

@@ -62,6 +62,27 @@ struct Orientation {
 
 Orientation get_orientation(const AVStream& stream);
 
+/// Whether `transfer` is PQ or HLG.
+inline bool is_high_dynamic_range(AVColorTransferCharacteristic transfer) {
+  return transfer == AVCOL_TRC_SMPTE2084 || transfer == AVCOL_TRC_ARIB_STD_B67;
+}
+
+/// Returns the matrix that players assume for a picture that states none: BT.601 in standard definition, else BT.709.
+inline AVColorSpace get_default_matrix(int width, int height) {
+  return width < 1280 && height <= 576 ? AVCOL_SPC_SMPTE170M : AVCOL_SPC_BT709;
+}
+
+inline std::string_view get_packet_data(const AVPacket& packet) {
+  return {reinterpret_cast<const char*>(packet.data), static_cast<std::size_t>(packet.size)};
+}
+
+inline std::string_view get_extradata(const AVCodecParameters& codec) {
+  return {reinterpret_cast<const char*>(codec.extradata), static_cast<std::size_t>(codec.extradata_size)};
+}
+
+void set_extradata(AVCodecParameters& codec, std::string_view extradata);
+Packet make_packet(std::string_view data);
+
 bool is_interlaced(const AVFrame& frame);
 
 std::string remove_invalid_utf8(std::string_view text);

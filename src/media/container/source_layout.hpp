@@ -76,6 +76,32 @@ struct ScannedEntry {
   std::int16_t flags = 0;
 };
 
+/// How the ladder displays a picture of the source, and so how a player must.
+struct PictureFormat {
+  int width = 0;
+  int height = 0;
+  int bit_depth = 8;
+  int pixel_aspect_numerator = 1;
+  int pixel_aspect_denominator = 1;
+  /// Code points of ITU-T H.273. None is unspecified.
+  int matrix = 1;
+  int primaries = 1;
+  int transfer = 1;
+  bool is_full_range = false;
+
+  bool operator==(const PictureFormat&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PictureFormat, width, height, bit_depth, pixel_aspect_numerator,
+                                   pixel_aspect_denominator, matrix, primaries, transfer, is_full_range)
+
+/// What the init segment of `source_rendition` states.
+struct RemuxFormat {
+  PictureFormat picture;
+  /// The result of VideoBitstream::read_configuration(), in base64.
+  std::string configuration;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemuxFormat, picture, configuration)
+
 /// What indexing measured that the container's header does not state.
 struct SourceLayout {
   /// The source times at which the film begins and ends. They cover the video and every audio track.
@@ -88,6 +114,8 @@ struct SourceLayout {
   Interval<std::int64_t> video_frames{0, std::numeric_limits<int>::max()};
   std::map<RenditionId, SourceTrack> tracks;
   std::optional<int> poster_file_index;
+  /// Present if the film has `source_rendition`.
+  std::optional<RemuxFormat> remux_format;
   /// Both are sorted.
   std::vector<TimestampJump> timestamp_jumps;
   std::vector<RoundingThreshold> rounding_thresholds;
@@ -108,7 +136,7 @@ struct SourceLayout {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, frames_per_second, frame_step,
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
-                                                poster_file_index)
+                                                poster_file_index, remux_format)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

@@ -95,9 +95,7 @@ struct SidecarCues::ParsedTrack {
     AVCodecParameters& codec = *stream.codecpar;
     codec.codec_type = AVMEDIA_TYPE_SUBTITLE;
     codec.codec_id = AV_CODEC_ID_DVD_SUBTITLE;
-    codec.extradata = static_cast<std::uint8_t*>(av_mallocz(index_text.size() + AV_INPUT_BUFFER_PADDING_SIZE));
-    codec.extradata_size =
-        static_cast<int>(index_text.copy(reinterpret_cast<char*>(codec.extradata), index_text.size()));
+    set_extradata(codec, index_text);
     stream.time_base = {1, 1000};
     const VobSubTrack track = parse_vobsub_index(index_text).at(track_number);
     for (const auto& [time_s, offset] : track.cues) {

@@ -65,9 +65,7 @@ Packet AviReader::read_packet() {
 }
 
 Packet AviReader::make_packet(std::string_view bytes, std::int64_t timestamp) const {
-  Packet packet(av_packet_alloc());
-  check_libav_call(av_new_packet(packet.get(), static_cast<int>(bytes.size())), "allocate a packet");
-  std::ranges::copy(bytes, packet->data);
+  Packet packet = playhead::make_packet(bytes);
   packet->stream_index = stream_.index;
   packet->time_base = time_base_;
   packet->dts = timestamp;

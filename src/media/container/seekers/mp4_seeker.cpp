@@ -9,9 +9,7 @@ namespace {
 void adopt_new_extradata(const AVPacket& packet, AVCodecParameters& codec) {
   std::size_t size = 0;
   if (const std::uint8_t* extradata = av_packet_get_side_data(&packet, AV_PKT_DATA_NEW_EXTRADATA, &size)) {
-    av_free(codec.extradata);
-    codec.extradata = static_cast<std::uint8_t*>(av_memdup(extradata, size + AV_INPUT_BUFFER_PADDING_SIZE));
-    codec.extradata_size = static_cast<int>(size);
+    set_extradata(codec, {reinterpret_cast<const char*>(extradata), size});
   }
 }
 

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+
+#include "core/bytes.hpp"
+#include "core/timeline.hpp"
+#include "media/container/libav.hpp"
+
+namespace playhead {
+
+// Writes one track as fMP4, with absolute timestamps and no edit list. libavformat writes the init segment. It cannot
+// write the fragments, because it derives each sample's duration from the decoding times.
+
+struct Mp4Sample {
+  Bytes data;
+  /// The presentation time and duration, in ticks.
+  std::int64_t time = 0;
+  std::int64_t duration = 0;
+  bool is_sync = true;
+};
+
+/// Returns the ticks per second of every video rendition. Frames on the grid of `timeline` have whole times.
+int get_video_timescale(const Timeline& timeline);
+
+/// `describe_stream` fills in the parameters of the track.
+Bytes write_init_segment(int timescale, const std::function<void(AVStream&)>& describe_stream);
+Bytes write_init_segment(int timescale, const AVCodecContext& encoder);
+
+/// `samples` are in decoding order. Their decoding times begin at the earliest presentation time, so composition
+/// offsets can be negative.
+Bytes write_audio_segment(SegmentIndex index, std::span<const Mp4Sample> samples);
+/// The same in fragments of about 0.25 s, so that a player can show the first while the others arrive.
+Bytes write_video_segment(SegmentIndex index, std::span<const Mp4Sample> samples, int timescale);
+/// The same after the box that media/source_segment.hpp describes. Without `samples`, it has an empty fragment at
+/// `time`.
+Bytes write_source_segment(SegmentIndex index, std::span<const Mp4Sample> samples, int timescale, std::int64_t time,
+                           bool is_playable);
+
+}  // namespace playhead

@@ -1,0 +1,255 @@
+#include "media/container/video_bitstream.hpp"
+
+extern "C" {
+#include <libavcodec/bsf.h>
+}
+
+#include "core/byte_order.hpp"
+
+namespace playhead {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::string_view long_start_code = "\0\0\0\1"sv;
+constexpr std::string_view start_code = long_start_code.substr(1);
+/// The offsets of lengthSizeMinusOne in `avcC` and `hvcC` (ISO/IEC 14496-15). The parameter sets follow it.
+constexpr std::size_t avc_length_size_offset = 4;
+constexpr std::size_t hevc_length_size_offset = 21;
+
+/// Removes a big-endian integer of `size` bytes from `input`, or as much of it as there is.
+std::size_t take_integer(std::string_view& input, std::size_t size) {
+  std::size_t value = 0;
+  for (const unsigned char byte : input.substr(0, size)) {
+    value = value << 8 | byte;
+    input.remove_prefix(1);
+  }
+  return value;
+}
+
+/// Moves up to `count` NAL units from `input` to `units`. Returns false if the input ends within one.
+bool take_units(std::string_view& input, std::size_t length_size, std::size_t count,
+                std::vector<std::string_view>& units) {
+  for (; count > 0 && !input.empty(); --count) {
+    const std::size_t size = take_integer(input, length_size);
+    if (size > input.size()) {
+      return false;
+    }
+    if (size > 0) {
+      units.push_back(input.substr(0, size));
+    }
+    input.remove_prefix(size);
+  }
+  return true;
+}
+
+std::vector<std::string_view> split_at_start_codes(std::string_view stream) {
+  std::vector<std::string_view> units;
+  for (std::size_t offset = stream.find(start_code); offset != std::string_view::npos;) {
+    stream.remove_prefix(offset + start_code.size());
+    offset = stream.find(start_code);
+    const std::string_view unit = stream.substr(0, offset);
+    if (const std::size_t last = unit.find_last_not_of('\0'); last != std::string_view::npos) {
+      units.push_back(unit.substr(0, last + 1));
+    }
+  }
+  return units;
+}
+
+std::string format_filter(AVCodecID codec, const PictureFormat& format) {
+  const int range = format.is_full_range ? 1 : 0;
+  if (codec == AV_CODEC_ID_VP9) {
+    static const std::map<int, const char*> names{{AVCOL_SPC_BT709, "bt709"}, {AVCOL_SPC_BT2020_NCL, "bt2020"}};
+    return fmt::format("vp9_metadata=color_space={}:color_range={}",
+                       names.contains(format.matrix) ? names.at(format.matrix) : "bt601", range);
+  }
+  const std::string colors =
+      fmt::format("transfer_characteristics={}:matrix_coefficients={}", format.transfer, format.matrix);
+  if (codec == AV_CODEC_ID_AV1) {
+    return fmt::format("av1_metadata={}:color_primaries={}:color_range={}", colors, format.primaries, range);
+  }
+  return fmt::format("{}_metadata={}:colour_primaries={}:video_full_range_flag={}:sample_aspect_ratio={}/{}",
+                     avcodec_get_name(codec), colors, format.primaries, range, format.pixel_aspect_numerator,
+                     format.pixel_aspect_denominator);
+}
+
+/// Returns `packet`, or `extradata` if that is null, as the codec's metadata filter rewrites it.
+std::string run_filter(AVCodecID codec, const PictureFormat& format, std::string_view extradata,
+                       const AVPacket* packet = nullptr) {
+  const auto check_call = [](int result) { check_libav_call(result, "relabel the video", ErrorCode::source_damaged); };
+  AVBSFContext* context = nullptr;
+  check_libav_call(av_bsf_list_parse_str(format_filter(codec, format).c_str(), &context), "create a bitstream filter");
+  const LibavPointer<AVBSFContext, av_bsf_free> filter(context);
+  filter->par_in->codec_id = codec;
+  if (!extradata.empty()) {
+    set_extradata(*filter->par_in, extradata);
+  }
+  check_call(av_bsf_init(context));
+  if (!packet) {
+    return std::string(get_extradata(*filter->par_out));
+  }
+  const Packet copy(av_packet_clone(packet));
+  check_call(av_bsf_send_packet(context, copy.get()));
+  check_call(av_bsf_receive_packet(context, copy.get()));
+  return std::string(get_packet_data(*copy));
+}
+
+/// For VP9 and AV1.
+bool is_parsed_as_keyframe(const AVCodecParameters& codec, const AVPacket& packet) {
+  const std::unique_ptr<AVCodecParserContext, decltype(&av_parser_close)> parser(av_parser_init(codec.codec_id),
+                                                                                 av_parser_close);
+  const CodecContext context(avcodec_alloc_context3(nullptr));
+  check_libav_call(avcodec_parameters_to_context(context.get(), &codec), "configure a parser");
+  std::uint8_t* frame = nullptr;
+  int frame_size = 0;
+  parser->flags |= PARSER_FLAG_COMPLETE_FRAMES;
+  av_parser_parse2(parser.get(), context.get(), &frame, &frame_size, packet.data, packet.size, AV_NOPTS_VALUE,
+                   AV_NOPTS_VALUE, 0);
+  return parser->key_frame == 1;
+}
+
+}  // namespace
+
+VideoBitstream::VideoBitstream(const AVCodecParameters& codec) : codec_(codec) {
+  if (codec.codec_id == AV_CODEC_ID_H264 || codec.codec_id == AV_CODEC_ID_HEVC) {
+    const std::size_t offset = codec.codec_id == AV_CODEC_ID_H264 ? avc_length_size_offset : hevc_length_size_offset;
+    length_size_ = (get_extradata(codec).at(offset) & 3) + 1;
+  }
+}
+
+bool VideoBitstream::is_well_formed(const AVPacket& packet) const { return split_packet(packet).has_value(); }
+
+bool VideoBitstream::is_random_access_point(const AVPacket& packet) const {
+  if (!has_units()) {
+    return is_parsed_as_keyframe(codec_, packet);
+  }
+  const Units units = split_packet(packet).value_or(Units());
+  const auto first_slice =
+      std::ranges::find_if(units, [this](auto unit) { return get_kind(unit) <= UnitKind::other_slice; });
+  return first_slice != units.end() && get_kind(*first_slice) == UnitKind::random_access_slice;
+}
+
+std::optional<std::string> VideoBitstream::read_configuration(const AVPacket& first_keyframe) const {
+  if (!has_units()) {
+    // `av1C` has 4 bytes before the optional sequence header. VP9 needs nothing.
+    return std::string(codec_.codec_id == AV_CODEC_ID_AV1 ? get_extradata(codec_) : "");
+  }
+  const Units header_units = split_header();
+  const Units packet_units = split_packet(first_keyframe).value_or(Units());
+  std::string configuration;
+  for (const UnitKind kind : {UnitKind::video_set, UnitKind::sequence_set, UnitKind::picture_set}) {
+    const Units& units = has_kind(header_units, kind) ? header_units : packet_units;
+    if (!has_kind(units, kind) && (kind != UnitKind::video_set || codec_.codec_id == AV_CODEC_ID_HEVC)) {
+      return std::nullopt;
+    }
+    for (const std::string_view unit : units) {
+      if (get_kind(unit) == kind) {
+        configuration.append(long_start_code).append(unit);
+      }
+    }
+  }
+  return configuration;
+}
+
+bool VideoBitstream::changes_configuration(const AVPacket& packet, std::string_view configuration) const {
+  return std::ranges::any_of(split_packet(packet).value_or(Units()), [&](std::string_view unit) {
+    return get_kind(unit) == UnitKind::sequence_set && configuration.find(unit) == std::string_view::npos;
+  });
+}
+
+std::string VideoBitstream::relabel_configuration(std::string_view configuration, const PictureFormat& format) const {
+  if (!has_units()) {
+    constexpr std::size_t av1_record_header_size = 4;
+    return configuration.size() > av1_record_header_size ? run_filter(codec_.codec_id, format, configuration)
+                                                         : std::string(configuration);
+  }
+  std::string relabeled;
+  for (const std::string_view unit : split_at_start_codes(configuration)) {
+    relabeled.append(long_start_code).append(relabel_unit(unit, format));
+  }
+  return relabeled;
+}
+
+std::optional<std::string> VideoBitstream::relabel_packet(const AVPacket& packet, const PictureFormat& format) const {
+  if (!has_units()) {
+    const bool has_header = (packet.flags & AV_PKT_FLAG_KEY) != 0 && is_random_access_point(packet);
+    const std::string_view extradata = codec_.codec_id == AV_CODEC_ID_AV1 ? get_extradata(codec_) : "";
+    return has_header ? std::optional(run_filter(codec_.codec_id, format, extradata, &packet)) : std::nullopt;
+  }
+  const std::optional<Units> units = split_packet(packet);
+  if (!units || (length_size_ == 4 && !has_kind(*units, UnitKind::sequence_set))) {
+    return std::nullopt;
+  }
+  std::string sample;
+  for (const std::string_view unit : *units) {
+    const std::string relabeled = relabel_unit(unit, format);
+    sample.append(encode_integer<4>(relabeled.size())).append(relabeled);
+  }
+  return sample;
+}
+
+/// ITU-T H.264 and H.265, table 7-1 of each.
+VideoBitstream::UnitKind VideoBitstream::get_kind(std::string_view unit) const {
+  using enum UnitKind;
+  const int header = static_cast<unsigned char>(unit.front());
+  if (codec_.codec_id == AV_CODEC_ID_H264) {
+    constexpr std::array kinds{other, other_slice,  other_slice, other_slice, other_slice, random_access_slice,
+                               other, sequence_set, picture_set};
+    const std::size_t type = header & 31;
+    return type < kinds.size() ? kinds.at(type) : other;
+  }
+  const int type = header >> 1 & 63;
+  if (type < 32) {
+    return type >= 16 && type <= 21 ? random_access_slice : other_slice;
+  }
+  return type <= 34 ? std::array{video_set, sequence_set, picture_set}.at(type - 32) : other;
+}
+
+bool VideoBitstream::has_kind(const Units& units, UnitKind kind) const {
+  return std::ranges::any_of(units, [&](std::string_view unit) { return get_kind(unit) == kind; });
+}
+
+std::optional<VideoBitstream::Units> VideoBitstream::split_packet(const AVPacket& packet) const {
+  Units units;
+  std::string_view input = has_units() ? get_packet_data(packet) : "";
+  return take_units(input, length_size_, input.size(), units) ? std::optional(std::move(units)) : std::nullopt;
+}
+
+VideoBitstream::Units VideoBitstream::split_header() const {
+  Units units;
+  if (codec_.codec_id == AV_CODEC_ID_H264) {
+    std::string_view input = get_extradata(codec_).substr(avc_length_size_offset + 1);
+    for (const std::size_t count_mask : {31, 255}) {
+      const std::size_t count = take_integer(input, 1) & count_mask;
+      take_units(input, 2, count, units);
+    }
+    return units;
+  }
+  std::string_view input = get_extradata(codec_).substr(hevc_length_size_offset + 1);
+  for (std::size_t array_count = take_integer(input, 1); array_count > 0; --array_count) {
+    // The type of the array precedes its count.
+    const std::size_t count = take_integer(input, 3) & 0xFFFF;
+    take_units(input, 2, count, units);
+  }
+  return units;
+}
+
+std::string VideoBitstream::relabel_unit(std::string_view unit, const PictureFormat& format) const {
+  if (get_kind(unit) != UnitKind::sequence_set) {
+    return std::string(unit);
+  }
+  const std::string stream = run_filter(codec_.codec_id, format, std::string(long_start_code).append(unit));
+  const Units units = split_at_start_codes(stream);
+  // The filter drops the sets of an enhancement layer.
+  return std::string(units.empty() ? unit : units.front());
+}
+
+std::string replace_start_codes(std::string_view stream) {
+  std::string sample;
+  for (const std::string_view unit : split_at_start_codes(stream)) {
+    sample.append(encode_integer<4>(unit.size())).append(unit);
+  }
+  return sample;
+}
+
+}  // namespace playhead

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "core/bytes.hpp"
+
+namespace playhead {
+
+// A segment of `source_rendition` begins with a box that players ignore. Its content is a second fragment header for
+// the samples that follow, with the same presentation times and with decoding times that are never later than those.
+// See journal/source-rendition.md.
+
+/// The type of that box: whether a browser can show the segment, and at a seek point can start with it.
+inline constexpr std::string_view playable_segment_box_type = "free";
+inline constexpr std::string_view unplayable_segment_box_type = "skip";
+
+/// Returns `segment` with the second header in effect, for players that mistime negative composition offsets. At the
+/// film's start, its decoding times are negative, which only libavformat is known to accept. A segment that release
+/// 0.2.0 made has no such header, and is returned as it is.
+inline Bytes select_positive_offsets(const Bytes& segment) {
+  constexpr std::size_t box_header_size = 8;
+  const std::string_view header = segment.view().substr(0, box_header_size);
+  const bool has_second_header =
+      header.ends_with(playable_segment_box_type) || header.ends_with(unplayable_segment_box_type);
+  return has_second_header ? segment.slice(header.size()) : segment;
+}
+
+}  // namespace playhead
