@@ -25,7 +25,8 @@ double compute_transfer_time_s(const SwarmState& swarm, const std::vector<PeerPr
 }  // namespace
 
 double compute_download_floor_s(const SwarmState& swarm, std::vector<PeerProfile> peers, ByteRange range) {
-  std::erase_if(peers, [](const PeerProfile& peer) { return peer.is_corrupt || peer.is_stalling; });
+  std::erase_if(peers,
+                [](const PeerProfile& peer) { return peer.is_corrupt || peer.is_stalling || peer.is_super_seeding; });
   std::ranges::sort(peers, {}, &PeerProfile::get_latency);
   const Torrent& torrent = *swarm.torrent;
   range = torrent.align_to_verification_units(range);

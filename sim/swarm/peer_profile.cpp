@@ -18,10 +18,26 @@ double hash_to_fraction(std::string_view key, std::uint64_t seed) {
   return static_cast<double>(compute_checksum(key, seed)) * 0x1p-64;
 }
 
+/// The kinds overlap only if their fractions sum to more than 1. `generator` is a copy, so that the fractions change no
+/// other draw.
+void assign_protocol_variants(std::vector<PeerProfile>& profiles, const SwarmSpec& spec, std::mt19937_64 generator) {
+  std::vector<std::reference_wrapper<PeerProfile>> shuffled(profiles.begin(), profiles.end());
+  std::ranges::shuffle(shuffled, generator);
+  std::size_t index = 0;
+  for (const auto& [flag, fraction] : {std::pair(&PeerProfile::skips_requests, spec.skipping_fraction),
+                                       std::pair(&PeerProfile::requires_whole_blocks, spec.whole_block_fraction),
+                                       std::pair(&PeerProfile::is_super_seeding, spec.super_seeding_fraction)}) {
+    for (std::size_t count = count_peers(fraction, profiles.size()); count > 0; --count) {
+      shuffled[index++ % shuffled.size()].get().*flag = true;
+    }
+  }
+}
+
 }  // namespace
 
 bool PeerProfile::has_piece(std::int64_t piece_index) const {
-  return is_seeder || hash_to_fraction(encode_big_endian<8>(piece_index), seed) < partial_piece_fraction;
+  return is_seeder || is_super_seeding ||
+         hash_to_fraction(encode_big_endian<8>(piece_index), seed) < partial_piece_fraction;
 }
 
 double PeerProfile::get_rate_factor(TimePoint time) const {
@@ -54,6 +70,7 @@ std::vector<PeerProfile> draw_peer_profiles(const SwarmSpec& spec, std::mt19937_
   for (PeerProfile& profile : std::span(profiles).last(count_peers(spec.bursty_fraction, spec.peer_count))) {
     profile.is_bursty = true;
   }
+  assign_protocol_variants(profiles, spec, generator);
   profiles.insert(profiles.end(), count_peers(spec.stalling_fraction, spec.peer_count),
                   {.is_seeder = true, .is_stalling = true});
   for (PeerProfile& profile : profiles) {

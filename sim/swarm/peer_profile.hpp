@@ -17,6 +17,10 @@ struct PeerProfile {
   bool is_stalling = false;
   bool is_delayed = false;
   bool is_bursty = false;
+  bool skips_requests = false;
+  bool requires_whole_blocks = false;
+  /// It has every piece, and tells each client of two at a time.
+  bool is_super_seeding = false;
   Duration rtt{};
   /// Determines the peer id, the pieces of a peer that is no seeder, and the variation of its rate.
   std::uint64_t seed = 0;

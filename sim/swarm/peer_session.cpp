@@ -1,5 +1,7 @@
 #include "sim/swarm/peer_session.hpp"
 
+#include <numeric>
+
 #include <libtorrent/bitfield.hpp>
 
 #include "sim/swarm/wire.hpp"
@@ -8,6 +10,8 @@ namespace playhead::sim {
 namespace {
 
 constexpr Duration delayed_unchoke_time = 5s;
+constexpr double skip_probability = 0.05;
+constexpr std::size_t have_size = 4;
 constexpr std::size_t request_size = 12;
 constexpr std::size_t hash_request_size = sha256_size + 16;
 constexpr char extension_handshake_id = 0;
@@ -20,6 +24,8 @@ constexpr int metadata_reject = 2;
 
 bool has_valid_size(MessageType type, std::string_view payload) {
   switch (type) {
+    case MessageType::have:
+      return payload.size() == have_size;
     case MessageType::request:
     case MessageType::cancel:
       return payload.size() == request_size;
@@ -80,6 +86,8 @@ void PeerSession::on_message(std::string_view message) {
     update_slot_request();
   } else if (type == MessageType::request) {
     handle_request(payload);
+  } else if (type == MessageType::have) {
+    handle_have(read_word(payload, 0));
   } else if (type == MessageType::cancel) {
     handle_cancel(payload);
   } else if (type == MessageType::hash_request) {
@@ -125,7 +133,32 @@ void PeerSession::send_handshake(const std::string& info_hash, std::uint32_t ext
                    .serialize());
 }
 
+void PeerSession::offer_piece() {
+  if (!unoffered_pieces_.empty()) {
+    offered_pieces_.insert(unoffered_pieces_.back());
+    send_message(make_message(MessageType::have, encode_big_endian<4>(unoffered_pieces_.back())));
+    unoffered_pieces_.pop_back();
+  }
+}
+
+void PeerSession::handle_have(std::int64_t piece_index) {
+  std::erase(unoffered_pieces_, piece_index);
+  if (offered_pieces_.erase(piece_index) > 0) {
+    offer_piece();
+  }
+}
+
 void PeerSession::send_piece_availability() {
+  if (profile_.is_super_seeding) {
+    unoffered_pieces_.resize(torrent_.get_piece_count());
+    std::iota(unoffered_pieces_.begin(), unoffered_pieces_.end(), 0);
+    std::ranges::shuffle(unoffered_pieces_, generator_);
+    send_message(
+        make_message(MessageType::bitfield, std::string(count_units(torrent_.get_piece_count(), CHAR_BIT), 0)));
+    offer_piece();
+    offer_piece();
+    return;
+  }
   if (profile_.is_seeder && has_fast_extension_) {
     send_message(make_message(MessageType::have_all));
     return;
@@ -171,14 +204,23 @@ std::optional<ByteRange> PeerSession::find_requested_range(std::string_view payl
   // libtorrent 2.0 pads a v2 file to whole pieces, so it requests all of the last block and expects zeros past the end.
   const std::int64_t max_end = torrent_.get_merkle_tree() ? piece.begin + torrent_.get_piece_size() : piece.end;
   if (range.empty() || range.size() > block_size || !piece.contains(offset) || range.end > max_end ||
-      !profile_.has_piece(piece_index)) {
+      !(profile_.is_super_seeding ? offered_pieces_.contains(piece_index) : profile_.has_piece(piece_index))) {
     return std::nullopt;
   }
   return range;
 }
 
 void PeerSession::handle_request(std::string_view payload) {
-  if (const auto range = find_requested_range(payload); range && !is_choking_) {
+  if (profile_.skips_requests && std::bernoulli_distribution(skip_probability)(generator_)) {
+    return;
+  }
+  const auto range = find_requested_range(payload);
+  const auto is_whole_block = [this](ByteRange block) {
+    return block.begin % block_size == 0 && (block.size() == block_size || block.end == torrent_.get_size());
+  };
+  if (range && profile_.requires_whole_blocks && !is_whole_block(*range)) {
+    close();
+  } else if (range && !is_choking_) {
     const std::string_view piece_and_offset = payload.substr(0, 8);
     peer_.uplink.push(*socket_, make_message(MessageType::piece, piece_and_offset, range->size()), *range);
   } else {

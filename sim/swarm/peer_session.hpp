@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "sim/swarm/peer_context.hpp"
 
 namespace playhead::sim {
@@ -25,11 +27,14 @@ class PeerSession final : public PeerSocket::Listener {
  private:
   void handle_handshake(std::string_view message);
   void handle_request(std::string_view payload);
+  void handle_have(std::int64_t piece_index);
   void handle_cancel(std::string_view payload);
   void handle_hash_request(std::string_view payload);
   void handle_extended(std::string_view payload);
 
   void send_piece_availability();
+  /// Announces a random piece that the client lacks, if there is one.
+  void offer_piece();
   void send_extension_handshake();
   void send_metadata(std::int64_t block_index);
   void send_handshake(const std::string& info_hash, std::uint32_t extra_flags);
@@ -59,6 +64,10 @@ class PeerSession final : public PeerSocket::Listener {
   /// The client's extended message id for ut_metadata; 0 if it has none.
   std::int64_t client_metadata_id_ = 0;
   Subscription unchoke_timer_;
+  std::minstd_rand generator_{static_cast<std::uint32_t>(profile_.seed)};
+  /// For a super-seeder: the pieces that it serves, and those that it could offer next.
+  std::set<std::int64_t> offered_pieces_;
+  std::vector<std::int64_t> unoffered_pieces_;
 };
 
 }  // namespace playhead::sim

@@ -97,6 +97,12 @@ void add_peer_options(CLI::App& command, Json& swarm) {
                           "Peers that unchoke after 5 s, add 0.5 s of latency and ignore cancel");
   add_json_option<double>(command, "--bursty-fraction", swarm, "bursty_fraction",
                           "Peers that send about 1 s of their rate at once");
+  add_json_option<double>(command, "--skipping-fraction", swarm, "skipping_fraction",
+                          "Peers that ignore one request in 20");
+  add_json_option<double>(command, "--whole-block-fraction", swarm, "whole_block_fraction",
+                          "Peers that disconnect on a request for part of a block");
+  add_json_option<double>(command, "--super-seeding-fraction", swarm, "super_seeding_fraction",
+                          "Seeders that offer two pieces at a time");
   add_json_option<int>(command, "--upload-slots", swarm, "upload_slots", "Downloaders that each peer unchokes");
   add_json_option<int>(command, "--leecher-count", swarm, "leecher_count",
                        "Other downloaders, which compete for slots and upload");

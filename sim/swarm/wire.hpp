@@ -18,6 +18,7 @@ enum class MessageType : std::uint8_t {
   unchoke = 1,
   interested = 2,
   not_interested = 3,
+  have = 4,
   bitfield = 5,
   request = 6,
   piece = 7,

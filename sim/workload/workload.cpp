@@ -105,6 +105,9 @@ SwarmSpec read_swarm(JsonNode& node) {
   node.read_optional_number("stalling_fraction", swarm.stalling_fraction, 0, 1);
   node.read_optional_number("delayed_fraction", swarm.delayed_fraction, 0, 1);
   node.read_optional_number("bursty_fraction", swarm.bursty_fraction, 0, 1);
+  node.read_optional_number("skipping_fraction", swarm.skipping_fraction, 0, 1);
+  node.read_optional_number("whole_block_fraction", swarm.whole_block_fraction, 0, 1);
+  node.read_optional_number("super_seeding_fraction", swarm.super_seeding_fraction, 0, 1);
   node.read_optional_number("leecher_count", swarm.leecher_count, 0, 1000);
   node.read_optional_number("tracker_min_interval_s", swarm.tracker_min_interval_s, 0, 1800);
   if (const auto slots = node.find_member("upload_slots")) {

@@ -54,6 +54,9 @@ struct SwarmSpec {
   double stalling_fraction = 0;
   double delayed_fraction = 0;
   double bursty_fraction = 0;
+  double skipping_fraction = 0;
+  double whole_block_fraction = 0;
+  double super_seeding_fraction = 0;
   std::optional<int> upload_slots;
   int leecher_count = 0;
   double tracker_min_interval_s = 5;

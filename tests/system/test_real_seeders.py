@@ -12,6 +12,8 @@ from harness.libtorrent_peer import LibtorrentPeer, edit_torrent
 from harness.seeders import (
     Aria2Seeder,
     LibtorrentSeeder,
+    QbittorrentSeeder,
+    RtorrentSeeder,
     TransmissionLeecher,
     TransmissionSeeder,
     find_free_port,
@@ -57,6 +59,28 @@ def test_film_plays_from_one_seeder(
     host = environment.start_host({"swarm.require_encryption": require_encryption})
 
     assert_film_plays(environment, host, synthetic_film, seeder_type, write_torrent(release), tracker_scheme)
+
+
+@pytest.mark.parametrize("seeder_type", [RtorrentSeeder, QbittorrentSeeder])
+def test_a_magnet_link_with_several_metadata_blocks_plays(environment, host, synthetic_film, release, seeder_type):
+    with (release / "notes.txt").open("wb") as file:
+        file.truncate(100_000_000)
+    torrent_path = write_torrent(release, piece_size=32 << 10)
+    assert torrent_path.stat().st_size > 3 * 16384
+
+    assert_film_plays(environment, host, synthetic_film, seeder_type, torrent_path, "http")
+
+
+def test_a_super_seeder_supplies_a_film_among_other_files(host, synthetic_film, release):
+    with (release / "notes.txt").open("wb") as file:
+        file.truncate(5_000_000)
+    torrent_path = write_torrent(release, piece_size=1 << 20)
+    seeder = LibtorrentPeer(torrent_path)
+    seeder.torrent.set_flags(libtorrent.torrent_flags.super_seeding)
+
+    viewing = host.open_viewing(add_film_with_peer(host, make_magnet(torrent_path), seeder.endpoint), 400)
+
+    assert viewing.fetch_segment(200) == synthetic_film.compute_reference("360p", 200)
 
 
 @pytest.mark.parametrize("flags", [libtorrent.create_torrent.v2_only, 0], ids=["v2", "hybrid"])

@@ -38,6 +38,13 @@ def test_a_swarm_without_peers_obeys_the_minimum_interval(host, torrent_path):
         assert [announce["event"] for announce in tracker.list_announces()] == ["started"]
 
 
+def test_a_failure_reason_under_an_error_status_is_reported(host, torrent_path):
+    with run_http_server(lambda _request: (403, {}, b"d14:failure reason14:unknown cliente")) as tracker:
+        host.post_torrent(edit_torrent(torrent_path, "added", {"announce": tracker.url + "/announce"}))
+
+        assert host.wait_for_event("tracker_failed")["message"] == "tracker 127.0.0.1: unknown client"
+
+
 def test_a_private_torrent_uses_only_its_first_working_tracker(host, torrent_path):
     private_path = edit_torrent(torrent_path, "private", {}, is_private=True)
     seeder = LibtorrentPeer(private_path)

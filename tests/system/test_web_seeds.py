@@ -1,6 +1,7 @@
 """A film plays from a web server alone."""
 
 import shutil
+import time
 
 import libtorrent
 import pytest
@@ -50,6 +51,19 @@ def test_a_single_file_plays_through_a_redirect(host, synthetic_film, release, p
         assert_film_plays(host, synthetic_film, write_torrent(release / "the film?.mkv"), server.url + path)
 
         assert len(server.targets) < len(mirror.targets)
+
+
+def test_a_web_seed_is_asked_again_only_after_its_retry_after(host, release):
+    request_times, serve_file = [], serve_files(release)
+
+    def respond(request):
+        request_times.append(time.monotonic())
+        return (429, {"Retry-After": "5"}, b"") if request_times[-1] < request_times[0] + 5 else serve_file(request)
+
+    with run_http_server(respond) as server:
+        host.add_film(edit_torrent(write_torrent(release / "the film?.mkv"), "added", {"url-list": [server.url + "/"]}))
+
+    assert not [request_time for request_time in request_times if 1 < request_time - request_times[0] < 5]
 
 
 def test_broken_web_seeds_do_not_stop_a_working_one(host, synthetic_film, release):

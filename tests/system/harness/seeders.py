@@ -52,11 +52,11 @@ def run_tracker(scheme: str, seeder_port: int) -> Iterator[str]:
             server.shutdown()
 
 
-def write_torrent(content: Path, flags: int = libtorrent.create_torrent.v1_only) -> Path:
+def write_torrent(content: Path, flags: int = libtorrent.create_torrent.v1_only, piece_size: int = 256 << 10) -> Path:
     """Write a torrent without trackers beside the file or directory content, and return its path."""
     files = libtorrent.file_storage()
     libtorrent.add_files(files, str(content))
-    creator = libtorrent.create_torrent(files, 256 * 1024, flags)
+    creator = libtorrent.create_torrent(files, piece_size, flags)
     libtorrent.set_piece_hashes(creator, str(content.parent))
     path = content.with_suffix(".torrent")
     path.write_bytes(libtorrent.bencode(creator.generate()))
@@ -119,6 +119,60 @@ class TransmissionLeecher(TransmissionSeeder):
     """Keeps what it downloads in its write cache, and uploads so slowly that a host's requests are short."""
 
     SETTINGS = {"cache-size-mb": 256, "speed-limit-up": 150, "speed-limit-up-enabled": True}
+
+
+class RtorrentSeeder(Seeder):
+    def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
+        # Without the DHT, rTorrent loads no torrent that lacks a tracker.
+        torrent_path.write_bytes(read_torrent(torrent_path, f"http://{LOOPBACK}:{find_free_port()}/announce"))
+        self._ready_path = torrent_path.with_name("rtorrent.ready")
+        config_path = torrent_path.with_name("rtorrent.rc")
+        config_path.write_text(
+            f"""
+            system.daemon.set = true
+            directory.default.set = {torrent_path.parent}
+            dht.mode.set = disable
+            network.bind_address.set = {LOOPBACK}
+            network.port_range.set = {port}-{port}
+            method.set_key = event.download.resumed, report, "execute.throw=touch,{self._ready_path}"
+            schedule2 = load, 0, 0, "load.start={torrent_path}"
+            """
+        )
+        return ["rtorrent", "-n", "-o", f"import={config_path}"]
+
+    def is_ready(self) -> bool:
+        return self._ready_path.exists()
+
+
+class QbittorrentSeeder(Seeder):
+    def prepare_command(self, torrent_path: Path, port: int) -> list[str | Path]:
+        profile_directory = torrent_path.with_name("qbittorrent")
+        self._log_path = profile_directory / "qBittorrent/data/logs/qbittorrent.log"
+        config_path = profile_directory / "qBittorrent/config/qBittorrent.conf"
+        config_path.parent.mkdir(parents=True)
+        config_path.write_text(
+            rf"""
+            [LegalNotice]
+            Accepted=true
+            [BitTorrent]
+            Session\DefaultSavePath={torrent_path.parent}
+            Session\InterfaceAddress={LOOPBACK}
+            Session\Port={port}
+            Session\DHTEnabled=false
+            Session\LSDEnabled=false
+            [Network]
+            PortForwardingEnabled=false
+            [Preferences]
+            Connection\ResolvePeerCountries=false
+            WebUI\Address={LOOPBACK}
+            WebUI\Port={find_free_port()}
+            WebUI\UseUPnP=false
+            """
+        )
+        return ["qbittorrent-nox", f"--profile={profile_directory}", "--skip-hash-check", torrent_path]
+
+    def is_ready(self) -> bool:
+        return self._log_path.exists() and "Added new torrent" in self._log_path.read_text()
 
 
 class LibtorrentSeeder(Seeder):

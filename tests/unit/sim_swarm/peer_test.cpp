@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "unit/sim_swarm/peer_fixture.hpp"
 
 namespace playhead::sim {
@@ -152,6 +154,30 @@ TEST_F(PeerTest, HalfOfTheDeparturesAreSilentAndEachIsReplaced) {
     silent_count += client.is_closed ? 0 : 1;
   }
   EXPECT_NEAR(silent_count, 20, 8);
+}
+
+TEST_F(PeerTest, AWholeBlockPeerClosesOnAPartialRequest) {
+  spec.whole_block_fraction = 1;
+  Client client = open_session();
+  client.send_bytes(make_request(1));
+  expect_input(client, make_piece(1));
+
+  client.send_bytes(make_request(2, 0, 128));
+
+  EXPECT_EQ(receive_bytes(client, 1), "");
+  EXPECT_TRUE(client.is_closed);
+}
+
+TEST_F(PeerTest, ASkippingPeerAnswersMostRequests) {
+  spec.skipping_fraction = 1;
+  Client client = open_session();
+  for (int index = 0; index < 400; ++index) {
+    client.send_bytes(make_request(0, index, 1));
+  }
+
+  const std::size_t reply_size = make_piece(0, 0, 1).size();
+  EXPECT_THAT(receive_bytes(client, 400 * reply_size).size() / reply_size,
+              testing::AllOf(testing::Gt(360), testing::Lt(395)));
 }
 
 }  // namespace

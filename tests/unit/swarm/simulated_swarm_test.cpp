@@ -64,6 +64,27 @@ TEST_P(SimulatedSwarmTest, ReadsToTheEndAfterEveryPeerIsReplaced) {
   EXPECT_TRUE(host.read_range(*source, range) == read_film(range));
 }
 
+TEST_P(SimulatedSwarmTest, ReadsFromALonePeerThatSkipsRequestsAndRequiresWholeBlocks) {
+  join_swarm({.peer_count = 1,
+              .throughput_ratio = 10,
+              .seeder_fraction = 1,
+              .mean_session_s = 1e6,
+              .rtt_ms = {5, 5},
+              .skipping_fraction = 1,
+              .whole_block_fraction = 1});
+
+  const ByteRange range{22'000'000, film->get_size()};
+  EXPECT_TRUE(host.read_range(*source, range) == read_film(range));
+}
+
+TEST_P(SimulatedSwarmTest, ReadsAnyRangeFromALoneSuperSeeder) {
+  join_swarm(
+      {.peer_count = 1, .throughput_ratio = 200, .mean_session_s = 1e6, .rtt_ms = {5, 5}, .super_seeding_fraction = 1});
+
+  const ByteRange range{10'000'000, 12'000'000};
+  EXPECT_TRUE(host.read_range(*source, range) == read_film(range));
+}
+
 INSTANTIATE_TEST_SUITE_P(Versions, SimulatedSwarmTest,
                          testing::Values(sim::TorrentVersion::v1, sim::TorrentVersion::v2,
                                          sim::TorrentVersion::hybrid));

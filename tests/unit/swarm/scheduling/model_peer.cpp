@@ -1,7 +1,6 @@
 #include "model_peer.hpp"
 
-#include <cmath>
-#include <span>
+#include "sim/swarm/libtorrent_limiter.hpp"
 
 namespace playhead {
 namespace {
@@ -27,115 +26,30 @@ class PacedPeer final : public ModelPeer {
   }
 };
 
-/// Each connection keeps a quota of about a second of its mean rate, and asks a shared bucket for what it has used. The
-/// bucket fills at each tick at which a connection waits, and a waiting connection gets nothing until it can have all.
-class LibtorrentPeer final : public ModelPeer {
+class LibtorrentPeer final : public ModelPeer, sim::LibtorrentLimiter::Client {
  public:
   LibtorrentPeer(const ModelPeerProfile& profile, ModelClock& clock, unsigned seed, ProgressHandler on_progress)
       : ModelPeer(profile, clock, seed, std::move(on_progress)),
-        limit_(profile.is_link_limited ? unlimited : profile.bytes_per_second),
-        bucket_(profile.competitor_count > 0 ? 0 : limit_),
-        connections_(1 + profile.competitor_count) {
-    for (Connection& competitor : std::span(connections_).subspan(1)) {
-      competitor.mean_rate = limit_ / profile.competitor_count;
-    }
-    repeat(tick_interval, [this] { distribute_quota(); });
-  }
+        limiter_(
+            {.get_time = [&clock] { return clock.now(); },
+             .get_rate = [this] { return this->profile.is_link_limited ? unlimited : this->profile.bytes_per_second; },
+             .get_leecher_count = [this] { return this->profile.competitor_count; },
+             .schedule_tick =
+                 [this](TimePoint time) {
+                   clock_.schedule(time - clock_.now(), [this] { limiter_.distribute_credit(); });
+                 }},
+            clock.now() - 1ms * std::uniform_int_distribution(0, 999)(generator_),
+            profile.is_link_limited ? 2 * unlimited : 0) {}
 
  private:
-  static constexpr double ip_header_size = 40;
-  static constexpr double minimum_watermark = 10 << 10;
-  static constexpr double competitor_request_size = 16 << 10;
-
-  struct Connection {
-    double buffered_size = 0;
-    double quota = 0;
-    double awaited_quota = 0;
-    double assigned_quota = 0;
-    double mean_rate = 0;
-    double last_second_size = 0;
-    // Of the current second.
-    double sent_size = 0;
-    double overhead_size = 0;
-  };
-
   void on_request() override {
-    connections_[0].overhead_size += clock_.now() == std::exchange(request_time_, clock_.now()) ? 0 : ip_header_size;
-    clock_.schedule(200us, [this] { send_answers(connections_[0]); });
+    limiter_.record_request(*this);
+    clock_.schedule(200us, [this] { limiter_.flush_client(*this); });
   }
+  std::int64_t buffer_message() override { return requests_.empty() ? 0 : buffer_request(); }
+  void write_bytes(std::int64_t size) override { write_buffer(static_cast<double>(size)); }
 
-  void send_answers(Connection& connection) {
-    const bool is_competitor = &connection != connections_.data();
-    while (true) {
-      // Quota is requested when the first answer has been read, for the larger of that and the others.
-      double first_size = connection.buffered_size;
-      while ((is_competitor || !requests_.empty()) &&
-             connection.buffered_size < std::max(minimum_watermark, connection.last_second_size / 2)) {
-        connection.buffered_size += is_competitor ? competitor_request_size : static_cast<double>(buffer_request());
-        first_size = first_size > 0 ? first_size : connection.buffered_size;
-      }
-      if (connection.buffered_size > 0) {
-        request_quota(connection, std::max(first_size, connection.buffered_size - first_size));
-      }
-      const double size = std::min(connection.buffered_size, connection.quota);
-      if (size == 0) {
-        return;
-      }
-      write_buffer(is_competitor ? 0 : size);
-      connection.buffered_size -= size;
-      connection.quota -= size;
-      connection.sent_size += size;
-      connection.overhead_size += std::ceil(size / packet_size) * ip_header_size;
-    }
-  }
-
-  void request_quota(Connection& connection, double buffered_size) {
-    const double size = std::ceil(std::max(buffered_size, connection.mean_rate) - connection.quota);
-    if (connection.awaited_quota > 0 || size <= 0) {
-      return;
-    }
-    if (bucket_ - size < limit_) {
-      connection.awaited_quota = size;
-    } else {
-      bucket_ -= size;
-      connection.quota += size;
-    }
-  }
-
-  void distribute_quota() {
-    const auto waiting_count = std::ranges::count_if(connections_, &Connection::awaited_quota);
-    if (waiting_count > 0) {
-      bucket_ = std::min(bucket_ + limit_ * to_seconds(tick_interval), 3 * limit_);
-      const double fair_share = std::max(bucket_, 0.0) / static_cast<double>(waiting_count);
-      for (Connection& connection : connections_) {
-        const double share = std::min(fair_share, connection.awaited_quota - connection.assigned_quota);
-        bucket_ -= share;
-        connection.assigned_quota += share;
-      }
-    }
-    bucket_ = profile.is_link_limited ? 3 * limit_ : bucket_;
-    const bool is_full_second = ++tick_count_ % 2 == 0;
-    for (Connection& connection : connections_) {
-      if (connection.assigned_quota > connection.awaited_quota - 0.5) {
-        connection.quota += std::exchange(connection.awaited_quota, 0);
-        connection.assigned_quota = 0;
-        send_answers(connection);
-      }
-      if (is_full_second) {
-        connection.last_second_size = std::exchange(connection.sent_size, 0);
-        const double size = connection.last_second_size + connection.overhead_size;
-        connection.mean_rate = std::lerp(connection.mean_rate, size, 0.2);
-        bucket_ -= std::exchange(connection.overhead_size, 0);
-      }
-    }
-  }
-
-  double limit_;
-  double bucket_;
-  /// The first is the scheduler's.
-  std::vector<Connection> connections_;
-  TimePoint request_time_;
-  int tick_count_ = 0;
+  sim::LibtorrentLimiter limiter_;
 };
 
 /// Reads its queue only at each tick, and then sends up to a tick's worth of its limit. It saves no credit.
