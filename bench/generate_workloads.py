@@ -364,6 +364,18 @@ def make_evening_faults(rng: random.Random, host_count: int) -> Json:
     return workload
 
 
+def make_evening_overlapping_faults(rng: random.Random, host_count: int) -> Json:
+    """The faults of evening-faults, twice, each time all within 40 s. No host is killed or paused twice at once."""
+    workload = make_evening_faults(rng, host_count)
+    faults = []
+    for start_s in (50, 150):
+        hosts = cycle(rng.sample(range(host_count), host_count))
+        for fault in workload["faults"]:
+            target = {"host": next(hosts)} if fault["type"] in ("kill_host", "pause_host") else {}
+            faults.append(fault | target | {"at_s": round(start_s + rng.uniform(0, 40), 3)})
+    return workload | {"faults": faults}
+
+
 def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json]]:
     within_budget, over_budget = ["720p", "720p", "480p"], ["480p", "480p", "360p", "480p", "360p"]
     competition = {"throughput_ratio": 16, "seeder_fraction": 1, "upload_slots": 4, "leecher_count": 7}
@@ -393,6 +405,7 @@ def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json
         "evening-overload": partial(make_evening_library, host_count=host_count, viewers_per_host=90),
         "evening-loss": partial(make_evening_loss, host_count=host_count),
         "evening-faults": partial(make_evening_faults, host_count=host_count),
+        "evening-faults-overlapping": partial(make_evening_overlapping_faults, host_count=host_count),
     }
 
 
