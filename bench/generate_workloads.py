@@ -26,6 +26,7 @@ SMALL_UNIT_TORRENTS = [(256 * KIB, "v1"), (256 * KIB, "v1"), (2 * MIB, "v2"), (4
 SEEK_BAR_TOLERANCE_S = 15
 H264_FILM_FRACTION = 0.7
 REAL_CLIENT_MIX = {"bursty_fraction": 0.75, "delayed_fraction": 0.2, "tracker_min_interval_s": 300}
+PEER_VARIANT_MIX = {"skipping_fraction": 0.1, "whole_block_fraction": 0.1, "super_seeding_fraction": 0.1}
 
 
 def make_film(
@@ -391,6 +392,7 @@ def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json
         "seek-typical": make_seek_typical,
         "seek-bursty": partial(make_seek_real_peers, swarm_fields=REAL_CLIENT_MIX),
         "seek-choked": partial(make_seek_real_peers, swarm_fields=REAL_CLIENT_MIX | competition),
+        "seek-2x-variants": partial(make_seek_real_peers, swarm_fields=PEER_VARIANT_MIX),
         "seek-release": partial(make_seek_release, has_tolerance=True, swarm_fields={}),
         "seek-release-exact": partial(make_seek_release, has_tolerance=False, swarm_fields={}),
         "seek-release-bursty": partial(make_seek_release, has_tolerance=True, swarm_fields=REAL_CLIENT_MIX),

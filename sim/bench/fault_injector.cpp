@@ -15,11 +15,13 @@ namespace fs = std::filesystem;
 
 fs::path get_snapshot_directory(const FleetHost& host) { return host.data_directory.string() + "-old"; }
 
-/// Segment files are never modified in place, so links to them keep their state.
+/// Segment and chunk files are never modified in place, so links to them keep their state.
 void copy_data_directory(const fs::path& source, const fs::path& target) {
   fs::create_directory(target);
   for (const fs::path& path : fs::directory_iterator(source)) {
-    const auto method = path.filename() == "segments" ? fs::copy_options::create_hard_links : fs::copy_options::none;
+    const auto method = path.filename() == "segments" || path.filename() == "source-replicas"
+                            ? fs::copy_options::create_hard_links
+                            : fs::copy_options::none;
     fs::copy(path, target / path.filename(), fs::copy_options::recursive | method);
   }
 }
@@ -162,10 +164,12 @@ void FaultInjector::corrupt_segments(int host_index, int count) {
 void FaultInjector::corrupt_source(int host_index, int count) {
   std::vector<fs::path> pieces;
   std::error_code no_source_directory;
-  for (const auto& entry :
-       fs::recursive_directory_iterator(hosts_[host_index].data_directory / "source", no_source_directory)) {
-    if (entry.is_regular_file() && entry.path().extension() != temporary_file_extension) {
-      pieces.push_back(entry);
+  for (const char* name : {"source", "source-replicas"}) {
+    for (const auto& entry :
+         fs::recursive_directory_iterator(hosts_[host_index].data_directory / name, no_source_directory)) {
+      if (entry.is_regular_file() && entry.path().extension() != temporary_file_extension) {
+        pieces.push_back(entry);
+      }
     }
   }
   std::ranges::shuffle(pieces, random_);
