@@ -12,8 +12,8 @@ struct RpcCallOptions {
   /// Set if the request or the reply has a large payload. Such calls use a connection of their own, so that they do not
   /// delay control messages.
   bool is_bulk = false;
-  /// Set for a bulk call that no viewer is waiting for. A host sends the replies to such calls in turns, so that they
-  /// neither fill its link's queue nor stand before other replies.
+  /// Set for a bulk call that no viewer is waiting for. A host sends the payloads of such calls in turns, so that they
+  /// neither fill its link's queue nor stand before other payloads.
   bool is_background = false;
 };
 

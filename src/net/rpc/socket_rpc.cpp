@@ -17,10 +17,20 @@ constexpr Duration outgoing_idle_timeout = 4min;
 constexpr Duration incoming_idle_timeout = 5min;
 /// After a timeout with this much silence, later calls reconnect instead of waiting for TCP's retransmission backoff.
 constexpr Duration silence_limit = 1s;
-/// One reply is sent while the previous one drains from its socket.
+/// One payload is sent while the previous one drains from its socket.
 constexpr std::size_t background_turn_count = 1;
-/// Bounds how long a caller that does not read keeps the turn from the others.
+/// Bounds how long a host that does not read keeps the turn from the others.
 constexpr Duration max_turn_duration = 100ms;
+
+bool needs_turn(const RpcMessage& message, bool is_background) { return is_background && !message.payload.empty(); }
+
+void release_when_sent(EventLoop& loop, const RpcChannel& channel, Subscription turn) {
+  if (turn) {
+    loop.spawn([](Task<> sending, Subscription /*turn*/) -> Task<> {
+      co_await std::move(sending);
+    }(channel.wait_until_sent(loop.now() + max_turn_duration), std::move(turn)));
+  }
+}
 
 }  // namespace
 
@@ -36,13 +46,15 @@ class SocketRpc::OutgoingConnection {
   bool is_usable() const { return is_usable_; }
   bool is_idle() const { return pending_calls_.empty() && loop_.now() > last_call_time_ + outgoing_idle_timeout; }
 
-  Task<RpcMessage> call(std::string method, RpcMessage request, RpcCallOptions options) {
+  /// `turn` is released once the request has been sent.
+  Task<RpcMessage> call(std::string method, RpcMessage request, RpcCallOptions options, Subscription turn) {
     const std::uint64_t call_id = next_call_id_++;
     if (pending_calls_.size() >= max_pending_call_count ||
         !channel_.send(
             {RpcFrame::Type::request, call_id, std::move(method), std::move(request), options.is_background})) {
       throw Error(ErrorCode::host_unreachable, fmt::format("the queue of calls to host {} is full", host_));
     }
+    release_when_sent(loop_, channel_, std::move(turn));
     last_call_time_ = loop_.now();
     silent_since_ = std::min(silent_since_, last_call_time_);
     const TimePoint deadline = last_call_time_ + options.timeout;
@@ -139,19 +151,18 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
       reply.type = RpcFrame::Type::error;
       reply.message.body = error.to_json();
     }
-    const bool needs_turn = request.is_background && !reply.message.payload.empty();
     Subscription turn;
-    if (needs_turn) {
+    if (needs_turn(reply.message, request.is_background)) {
       turn = co_await self->rpc_.background_turns_.acquire();
     }
     self->running_calls_.erase(request.call_id);
     if (stop.stop_requested() || !self->channel_) {
       co_return;
     }
-    if (!self->channel_->send(std::move(reply))) {
+    if (self->channel_->send(std::move(reply))) {
+      release_when_sent(self->rpc_.get_loop(), *self->channel_, std::move(turn));
+    } else {
       self->close();
-    } else if (needs_turn) {
-      co_await self->channel_->wait_until_sent(self->rpc_.get_loop().now() + max_turn_duration);
     }
   }
 
@@ -195,12 +206,16 @@ void SocketRpc::on_secrets_changed() {
 }
 
 Task<RpcMessage> SocketRpc::call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) {
+  Subscription turn;
+  if (needs_turn(request, options.is_background)) {
+    turn = co_await background_turns_.acquire();
+  }
   auto& current = outgoing_[{host, options.is_bulk}];
   if (!current || !current->is_usable()) {
     current = std::make_shared<OutgoingConnection>(get_loop(), host, handshake_);
   }
   const std::shared_ptr connection = current;
-  co_return co_await connection->call(std::move(method), std::move(request), std::move(options));
+  co_return co_await connection->call(std::move(method), std::move(request), std::move(options), std::move(turn));
 }
 
 void SocketRpc::schedule_sweep() {
