@@ -155,6 +155,11 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
     const SegmentRange range = parse_plain_name(name, segment.film->info.timeline, kind);
     const bool needs_positive_offsets =
         name.starts_with(interval_name_prefix) && identify_player(request.http).needs_positive_offsets;
+    if (range.size() > 1 && identify_player(request.http).is_mpv) {
+      HttpResponse response{200, {{"Content-Type", get_content_type(kind)}, {"Cache-Control", "no-store"}}};
+      response.stream = co_await plain_links_.stream_range(std::move(segment), range);
+      co_return response;
+    }
     const Bytes bytes = co_await plain_links_.deliver_range(std::move(segment), range, needs_positive_offsets);
     if (bytes.empty()) {
       co_return HttpResponse{307, {{"Location", "../gap.vtt"}, {"Cache-Control", "no-store"}}};

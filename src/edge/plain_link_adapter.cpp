@@ -2,6 +2,7 @@
 
 #include "core/exponential_backoff.hpp"
 #include "core/linked_stop_source.hpp"
+#include "edge/gradual_writer.hpp"
 #include "media/source_segment.hpp"
 
 namespace playhead {
@@ -41,29 +42,51 @@ bool is_within_buffer(double position_s, double segment_start_s) {
 }  // namespace
 
 Task<Bytes> PlainLinkAdapter::deliver_range(SegmentRequest request, SegmentRange range, bool needs_positive_offsets) {
+  request.key.index = range.begin;
+  const Bytes first = co_await deliver_part(request, range, needs_positive_offsets);
+  if (range.size() == 1) {
+    co_return first;
+  }
+  std::string content(first.view());
+  while (++request.key.index < range.end) {
+    content += (co_await deliver_part(request, range, needs_positive_offsets)).view();
+  }
+  co_return Bytes(std::move(content));
+}
+
+Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentRange range) {
+  request.key.index = range.begin;
+  Bytes first = co_await deliver_part(request, range, true);
+  co_return BodyStream{
+      std::nullopt, std::bind_front(&PlainLinkAdapter::write_parts, this, std::move(request), range, std::move(first))};
+}
+
+Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range, Bytes part, BodyStream::Writer write) {
+  const double bytes_per_second =
+      static_cast<double>(request.film->info.find_rendition(request.key.track.rendition)->bits_per_second) / 8;
+  while (++request.key.index < range.end) {
+    request.deadline = loop_.now() + link_progress_timeout;
+    const auto next = start_task(loop_, deliver_part(request, range, true));
+    co_await write_until_ready(write, part, bytes_per_second, next, loop_);
+    part = co_await next.get();
+  }
+  co_await write(part);
+}
+
+/// Returns the requested segment of `range`.
+Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange range, bool needs_positive_offsets) {
   const LinkedStopSource stop(request.disconnected, stopping_.get_token());
   request.disconnected = stop.get_token();
   try {
-    std::string content;
-    for (request.key.index = range.begin; request.key.index < range.end; ++request.key.index) {
-      try {
-        const Bytes stored = co_await retry_until_deadline(request);
-        const Bytes segment = needs_positive_offsets ? select_positive_offsets(stored) : stored;
-        if (range.size() == 1) {
-          co_return segment;
-        }
-        content += segment.view();
-      } catch (const Error& error) {
-        // Release 0.2.0 refuses a segment of `source` that has no frame. The others still decode.
-        if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
-          throw;
-        }
-      }
-    }
-    co_return Bytes(std::move(content));
+    const Bytes stored = co_await retry_until_deadline(request);
+    co_return needs_positive_offsets ? select_positive_offsets(stored) : stored;
   } catch (const Error& error) {
-    throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, error.what()) : error;
+    // Release 0.2.0 refuses a segment of `source` that has no frame. The others still decode.
+    if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
+      throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, error.what()) : error;
+    }
   }
+  co_return Bytes();
 }
 
 Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request) {

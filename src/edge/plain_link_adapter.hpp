@@ -28,10 +28,15 @@ class PlainLinkAdapter {
   /// only retryable refusal is ErrorCode::hold_timeout. Returns no bytes for a subtitle segment that is so late that a
   /// player which waits for it would delay the picture. Leaves out any damaged segment but the first.
   Task<Bytes> deliver_range(SegmentRequest request, SegmentRange range, bool needs_positive_offsets = false);
+  /// Like deliver_range() with positive offsets, but returns once the first segment is there, so that the player
+  /// decodes while the others are made. The body is aborted if one of them fails or takes `link_progress_timeout`.
+  Task<BodyStream> stream_range(SegmentRequest request, SegmentRange range);
   /// Ends every hold, present and future, with ErrorCode::hold_timeout.
   void stop_holding() { stopping_.request_stop(); }
 
  private:
+  Task<> write_parts(SegmentRequest request, SegmentRange range, Bytes part, BodyStream::Writer write);
+  Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, bool needs_positive_offsets);
   Task<Bytes> retry_until_deadline(const SegmentRequest& request);
   Task<Bytes> steer_and_deliver(const SegmentRequest& request);
   Task<Bytes> deliver_subtitles(SegmentRequest request, const Viewing& viewing);

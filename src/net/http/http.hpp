@@ -33,7 +33,8 @@ struct BodyStream {
   /// `http.idle_timeout_s`.
   using Writer = std::function<Task<>(Bytes part)>;
 
-  std::int64_t size = 0;
+  /// If it is nullopt, the body is sent in chunks, which needs a client of HTTP/1.1.
+  std::optional<std::int64_t> size = 0;
   /// Runs on the loop, except for a HEAD request. The connection is reset unless it writes exactly `size` bytes.
   std::function<Task<>(Writer)> write_parts;
 };

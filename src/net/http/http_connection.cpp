@@ -35,6 +35,7 @@ constexpr Duration linger_timeout = 2s;
 constexpr int max_unsent_socket_bytes = 128 * 1024;
 constexpr std::size_t paced_write_size = 128 * 1024;
 constexpr int switching_protocols_status = 101;
+constexpr std::string_view last_chunk = "0\r\n\r\n";
 
 Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpRequest request,
                                         std::optional<FileDescriptor> upgraded_socket, std::stop_token disconnected) {
@@ -57,8 +58,10 @@ ResponseMessage make_message(const HttpResponse& response, bool is_persistent) {
   ResponseMessage message(static_cast<http::status>(response.status), 11);
   set_headers(message, response.headers);
   message.keep_alive(is_persistent);
-  if (message.result() != http::status::no_content && message.result() != http::status::not_modified) {
-    message.content_length(response.stream ? response.stream->size : std::ssize(response.body));
+  if (response.stream && !response.stream->size) {
+    message.chunked(true);
+  } else if (message.result() != http::status::no_content && message.result() != http::status::not_modified) {
+    message.content_length(response.stream ? *response.stream->size : std::ssize(response.body));
   }
   return message;
 }
@@ -169,10 +172,13 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     unstreamed_size_ = -1;
     try {
       Bytes header((std::ostringstream() << make_message(response, is_persistent).base()).str());
-      unstreamed_size_ = std::ssize(header) + (is_head ? 0 : response.stream->size);
+      unstreamed_size_ = std::ssize(header) + (is_head ? 0 : response.stream->size.value_or(std::ssize(last_chunk)));
       co_await stream_part(std::move(header));
-      if (!is_head) {
+      if (!is_head && response.stream->size) {
         co_await response.stream->write_parts(std::bind_front(&HttpConnection::stream_part, this));
+      } else if (!is_head) {
+        co_await response.stream->write_parts(std::bind_front(&HttpConnection::stream_chunk, this));
+        co_await stream_part(Bytes(std::string(last_chunk)));
       }
     } catch (const std::exception& exception) {
       log_debug("response_aborted", {{"reason", exception.what()}});
@@ -195,6 +201,15 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       throw Error(ErrorCode::cancelled, "the client has disconnected");
     }
     unstreamed_size_ -= std::ssize(part);
+  }
+
+  /// Runs on the loop.
+  Task<> stream_chunk(Bytes part) {
+    if (!part.empty()) {
+      Bytes chunk(fmt::format("{:x}\r\n{}\r\n", part.size(), part.view()));
+      unstreamed_size_ += std::ssize(chunk);
+      co_await stream_part(std::move(chunk));
+    }
   }
 
   static Task<> write_part(std::shared_ptr<HttpConnection> self, Bytes part) {
