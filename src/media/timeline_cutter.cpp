@@ -1,15 +1,14 @@
 #include "media/timeline_cutter.hpp"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
+#include <utility>
 
 namespace playhead {
 namespace {
 
-/// The lengths of the first parts after a keyframe, over the nominal length. The first is likely to lie within one
-/// piece of a torrent, and both together are likely to as well, and to outlast the download of the next piece.
-constexpr std::array short_part_fractions{0.58, 0.84};
+/// The first parts after a keyframe have half the nominal length. The more finely the first piece of a torrent is cut,
+/// the more of it plays while the next piece downloads. See journal/keyframe-timeline.md.
+constexpr int short_part_count = 3;
 
 /// Returns the keyframes that begin a segment: of those that leave room for one, each is the nearest to a nominal
 /// length after the previous.
@@ -32,12 +31,9 @@ std::vector<std::int64_t> select_keyframes(std::span<const std::int64_t> keyfram
 void split_interval(std::int64_t begin, std::int64_t end, std::int64_t nominal,
                     std::vector<std::int64_t>& first_frames) {
   const std::int64_t minimum = (nominal + 1) / 2;
-  for (const double fraction : short_part_fractions) {
-    const std::int64_t length = std::max(std::lround(fraction * static_cast<double>(nominal)), minimum);
-    if (end - begin < length + minimum) {
-      break;
-    }
-    first_frames.push_back(std::exchange(begin, begin + length));
+  const bool is_long = end - begin > nominal + minimum / 2;
+  for (int count = 0; is_long && count < short_part_count && end - begin >= 2 * minimum; ++count) {
+    first_frames.push_back(std::exchange(begin, begin + minimum));
   }
   const std::int64_t part_count = std::max(1L, (end - begin + nominal / 2) / nominal);
   for (std::int64_t part = 0; part < part_count; ++part) {

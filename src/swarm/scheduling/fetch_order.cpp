@@ -17,13 +17,13 @@ constexpr double playback_horizon_s = 4;
 constexpr double playback_expiry_s = 1;
 /// The slack below which playback is urgent, and that above which it is relaxed or spare.
 constexpr double urgent_slack_s = 1;
-constexpr double relaxed_slack_s = 4;
+constexpr double relaxed_slack_s = 3;
 constexpr double spare_slack_s = 20;
 /// A piece takes this much longer than its size at the swarm's rate, mostly because its last bytes are late.
 constexpr double piece_delay_factor = 1.3;
 /// A wait is lengthened by at most this much, and to at most this much, to prevent a stall just after it.
-constexpr double maximum_prebuffer_s = 0.6;
-constexpr double maximum_prebuffered_wait_s = 3.5;
+constexpr double maximum_prebuffer_s = 1.1;
+constexpr double maximum_prebuffered_wait_s = 3.6;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
 constexpr std::int64_t minimum_prebuffer_unit_size = 1 << 20;

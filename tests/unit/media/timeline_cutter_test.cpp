@@ -34,8 +34,8 @@ TEST(TimelineCutterTest, KeyframesOnTheGridKeepIt) {
 
 TEST(TimelineCutterTest, SplitsLongIntervalsAndJoinsShortOnes) {
   const Timeline timeline = cut_film(400, {0, 10, 50, 300, 390});
-  EXPECT_THAT(timeline.cuts->first_frames, ElementsAre(0, 50, 78, 118, 163, 209, 254, 300, 328, 368));
-  EXPECT_THAT(timeline.get_seek_points(), ElementsAre(SegmentIndex(0), SegmentIndex(1), SegmentIndex(7)));
+  EXPECT_THAT(timeline.cuts->first_frames, ElementsAre(0, 50, 74, 98, 122, 166, 211, 255, 300, 324, 348, 372));
+  EXPECT_THAT(timeline.get_seek_points(), ElementsAre(SegmentIndex(0), SegmentIndex(1), SegmentIndex(8)));
   EXPECT_EQ(timeline.find_preceding_seek_point(SegmentIndex(6)), SegmentIndex(1));
 }
 
