@@ -17,6 +17,7 @@ constexpr double audio_lookahead_s = 0.25;
 /// See FrameOffsets::keyframe_weight_.
 constexpr std::int64_t default_keyframe_weight = 8;
 constexpr std::int64_t maximum_keyframe_weight = 48;
+constexpr double significant_fit_ratio = 1.005;
 /// Audio further than this from its video is not interleaved with it, and is left out of the range.
 constexpr std::int64_t maximum_audio_distance = 4 << 20;
 
@@ -67,8 +68,8 @@ class FrameOffsets {
     ByteRange bytes;
   };
 
-  /// Returns the weight with which neighbouring keyframe intervals have the most similar sizes per frame. Matroska's
-  /// index has no frame sizes, but a large keyframe makes a short interval denser than a long one.
+  /// Returns the least weight with which neighbouring keyframe intervals have the most similar sizes per frame.
+  /// Matroska's index has no frame sizes, but a large keyframe makes a short interval denser than a long one.
   std::int64_t estimate_keyframe_weight() const {
     const auto sum_differences = [this](std::int64_t weight) {
       const auto get_log_density = [weight](const Extent& extent) {
@@ -79,10 +80,16 @@ class FrameOffsets {
       for (std::size_t index = 1; index < extents_.size(); ++index) {
         sum += std::abs(get_log_density(extents_[index]) - get_log_density(extents_[index - 1]));
       }
-      // Equal intervals say nothing about the weight.
-      return sum + 0.01 * static_cast<double>(std::abs(weight - default_keyframe_weight));
+      return sum;
     };
-    return std::ranges::min(std::views::iota(0L, maximum_keyframe_weight + 1), {}, sum_differences);
+    std::vector<double> sums(maximum_keyframe_weight + 1);
+    std::ranges::transform(std::views::iota(0L, std::ssize(sums)), sums.begin(), sum_differences);
+    const auto is_good_fit = [limit = significant_fit_ratio * std::ranges::min(sums)](double sum) {
+      return sum <= limit;
+    };
+    // Equal intervals say nothing about the weight.
+    return std::ranges::all_of(sums, is_good_fit) ? default_keyframe_weight
+                                                  : std::ranges::find_if(sums, is_good_fit) - sums.begin();
   }
 
   std::vector<Extent> extents_;
