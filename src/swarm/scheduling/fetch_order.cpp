@@ -23,7 +23,7 @@ constexpr double spare_slack_s = 20;
 constexpr double piece_delay_factor = 1.3;
 /// A wait is lengthened by at most this much, and to at most this much, to prevent a stall just after it.
 constexpr double maximum_prebuffer_s = 1.1;
-constexpr double maximum_prebuffered_wait_s = 3.6;
+constexpr double maximum_prebuffered_wait_s = 3.5;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
 constexpr std::int64_t minimum_prebuffer_unit_size = 1 << 20;

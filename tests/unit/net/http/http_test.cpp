@@ -66,7 +66,7 @@ class HttpTest : public testing::TestWithParam<int> {
   Future<> hold_began{loop};
   Future<> hold_ended{loop};
   Bytes large_body;
-  std::int64_t streamed_size = 0;
+  std::optional<std::int64_t> streamed_size;
   double send_rate = 0;
 };
 
@@ -123,6 +123,9 @@ TEST_P(HttpTest, PacesABodyOnlyForAClientOnAnotherMachine) {
 TEST_P(HttpTest, StreamsABodyAndKeepsTheConnection) {
   large_body = Bytes(generate_random_bytes(9'500'000));
   streamed_size = std::ssize(large_body);
+  EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
+  EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
+  streamed_size = std::nullopt;
   EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
   EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
 }

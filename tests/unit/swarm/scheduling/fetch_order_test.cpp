@@ -46,7 +46,7 @@ TEST_F(FetchOrderTest, ALaterReadJustBeforeAWaitComesFirst) {
 
 TEST_F(FetchOrderTest, PlaybackWithSlackYieldsToAWait) {
   EXPECT_THAT(order_demands({wait, {get_pieces(50), Urgency::playback, now + 3500ms}}),
-              ElementsAre(awaited, FetchRange{get_pieces(50)}));
+              ElementsAre(awaited, FetchRange{get_pieces(50), FetchClass::relaxed}));
 }
 
 TEST_F(FetchOrderTest, ClassifiesPlaybackByItsSlack) {
@@ -113,7 +113,7 @@ TEST_F(PrebufferTest, AddsTheStartOfTheNextPieceIfThatPreventsAShortStall) {
 
 TEST_F(PrebufferTest, AddsNothingWithoutAStallOrForALongOneOrToALongWait) {
   EXPECT_EQ(count_urgent_bytes(3s), piece_size);
-  EXPECT_EQ(count_urgent_bytes(1s), piece_size);
+  EXPECT_EQ(count_urgent_bytes(500ms), piece_size);
   EXPECT_EQ(count_urgent_bytes(2s, 1500ms), piece_size);
 }
 
