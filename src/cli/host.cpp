@@ -17,12 +17,10 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
-#include "indexing/source_prefetcher.hpp"
 #include "net/rpc/socket_rpc.hpp"
-#include "source/library.hpp"
+#include "source/fleet_source_manager.hpp"
 #include "store/segment_store.hpp"
 #include "swarm/bittorrent_swarm.hpp"
-#include "swarm/lingering_swarm.hpp"
 
 namespace playhead {
 namespace {
@@ -58,31 +56,6 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
   return {HostId(address.to_string()), public_url, query_encoder_profile(config.encoder)};
 }
 
-/// Presents the swarm wrappers through the interfaces that replace them.
-class SwarmSourceManager final : public FilmSourceManager, public Library {
- public:
-  explicit SwarmSourceManager(Swarm& swarm) : swarm_(swarm) {}
-
-  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
-    return swarm_.open_source(film, torrent);
-  }
-  std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent, int index) override {
-    return swarm_.open_file(film, torrent, index);
-  }
-  std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return swarm_.find_source(film); }
-  void set_viewer_positions(const FilmId& /*film*/, const SegmentSet& /*positions*/) override {}
-  Task<Bytes> read_stored(FilmId /*film*/, ByteRange /*range*/, std::stop_token /*stop*/) override {
-    co_return Bytes();
-  }
-  Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> /*films*/) override {
-    co_return std::map<FilmId, SourceStatus>();
-  }
-  LibrarySummary summarize_owned_films() const override { return {}; }
-
- private:
-  Swarm& swarm_;
-};
-
 /// The composition root. Each member may refer to those before it.
 class Host {
  public:
@@ -109,10 +82,7 @@ class Host {
   Task<> serve_and_drain() {
     co_await cluster_.start();
     started_.set_value();
-    if (config_.source.keep && config_.source.fetch_without_viewers && config_.coordination.prefetch_whole_film) {
-      prefetcher_.emplace(loop_, info_.id, membership_, catalogue_, segments_, indexes_, replicating_swarm_,
-                          config_.source);
-    }
+    source_manager_.start();
     co_await termination_requested_.get();
     log_info("drain_begun");
     co_await cluster_.begin_drain();
@@ -190,18 +160,12 @@ class Host {
     for (const auto& [id, host] : membership_.get_hosts()) {
       addresses.push_back(id.value);
     }
-    swarm_.set_fleet_addresses(std::move(addresses));
+    swarm_->set_fleet_addresses(std::move(addresses));
   }
 
-  void update_source(const FilmId& film) {
-    if (!catalogue_.find_film(film)) {
-      swarm_.remove_film(film);
-    } else if (swarm_.find_source(film)) {
-      loop_.spawn(update_trackers(film));
-    }
+  Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, ProfileId profile) {
+    return indexes_.load_media_index(std::move(film), std::move(profile), {});
   }
-
-  Task<> update_trackers(FilmId film) { swarm_.update_torrent(film, co_await catalogue_.load_torrent(film)); }
 
   const Config& config_;
   const std::filesystem::path& directory_ = config_.data_directory;
@@ -220,14 +184,16 @@ class Host {
   Membership& membership_ = cluster_.get_membership();
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
-  std::unique_ptr<Swarm> bittorrent_ = make_lingering_swarm(
-      loop_, make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm), config_.swarm.linger_time,
-      [this] { return config_.source.fetch_without_viewers ? storage_.get_spare_bytes() : 0; });
-  ReplicatingSwarm replicating_swarm_{loop_, *bittorrent_, segments_, storage_.get_quota(), config_.source};
-  Swarm& swarm_ = config_.source.keep ? replicating_swarm_ : *bittorrent_;
-  SwarmSourceManager source_manager_{swarm_};
-  Library& library_ = source_manager_;
-  Subscription film_changes_ = catalogue_.subscribe(std::bind_front(&Host::update_source, this));
+  std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
+  FleetSourceManager source_manager_{{{loop_, rpc_, cluster_.get_host_directory(), catalogue_, config_.source},
+                                      *swarm_,
+                                      segments_,
+                                      storage_.get_segment_store(),
+                                      storage_.get_quota(),
+                                      storage_.get_library_space(),
+                                      std::bind_front(&Host::load_media_index, this),
+                                      config_.cluster.repair_bytes_per_second}};
+  Library& library_ = source_manager_.get_library();
   Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, source_manager_, directory_, config_.encoder};
   HostHealth health_{loop_,
@@ -237,7 +203,6 @@ class Host {
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
-  std::optional<SourcePrefetcher> prefetcher_;
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_jobs(), config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), segments_, library_, indexes_,

@@ -41,7 +41,9 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
        3600},
       {"cluster.cache_bytes", &options.cache_bytes, "The memory for recently served segments."},
       {"cluster.repair_bytes_per_second", &options.repair_bytes_per_second,
-       "The rate at which a host sends segments to replica hosts that lack them after the fleet has changed.", 100'000},
+       "The rate at which a host sends segments, and at which it sends copies of kept films, to hosts that lack "
+       "them.",
+       100'000},
   };
   std::ranges::copy(own_settings, std::back_inserter(settings));
 }
@@ -138,6 +140,8 @@ Task<> Cluster::leave() {
 }
 
 Membership& Cluster::get_membership() { return parts_->hosts; }
+
+HostDirectory& Cluster::get_host_directory() { return parts_->hosts; }
 
 Catalogue& Cluster::get_catalogue() {
   return parts_->etcd ? static_cast<Catalogue&>(*parts_->etcd_catalogue) : *parts_->disk_catalogue;

@@ -10,6 +10,8 @@
 
 namespace playhead {
 
+class HostDirectory;
+
 struct ClusterOptions {
   EtcdOptions etcd;
   Duration lease_time_to_live = 9s;
@@ -40,6 +42,7 @@ class Cluster {
   Task<> leave();
 
   Membership& get_membership();
+  HostDirectory& get_host_directory();
   Catalogue& get_catalogue();
   Revocations& get_revocations();
   SegmentService& get_segments();

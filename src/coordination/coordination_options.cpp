@@ -7,9 +7,6 @@ void declare_settings(CoordinationOptions& options, Settings& settings) {
                       "Whether a film's owner places runs on other hosts when its own encoders are busy."});
   settings.push_back({"owner.run_ahead_s", &options.run_ahead,
                       "How far an encoder runs ahead of a playhead. It should exceed the players' buffer.", 32, 600});
-  settings.push_back({"owner.prefetch_whole_film", &options.prefetch_whole_film,
-                      "Whether spare swarm throughput downloads all of a film that is being encoded, after the likely "
-                      "seek targets."});
 }
 
 }  // namespace playhead

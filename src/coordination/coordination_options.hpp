@@ -7,7 +7,6 @@ namespace playhead {
 struct CoordinationOptions {
   bool pool_encoders = true;
   Duration run_ahead = 40s;
-  bool prefetch_whole_film = true;
 };
 
 void declare_settings(CoordinationOptions& options, Settings& settings);

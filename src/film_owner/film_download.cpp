@@ -5,17 +5,8 @@
 #include "planner/byte_demands.hpp"
 
 namespace playhead {
-namespace {
 
-constexpr Duration layout_poll_interval = 2ms;
-
-}  // namespace
-
-FilmDownload::FilmDownload(FilmContext& film) : film_(film), map_{film.timeline} {
-  for (const Chapter& chapter : film.record->info.chapters) {
-    chapters_s_.push_back(chapter.start_s);
-  }
-}
+FilmDownload::FilmDownload(FilmContext& film) : film_(film), map_{film.timeline}, source_changed_(film.loop) {}
 
 void FilmDownload::open_source() {
   if ((!source_ || map_.ranges.empty()) && !std::exchange(is_opening_, true)) {
@@ -27,6 +18,7 @@ void FilmDownload::close_source() {
   if (source_) {
     source_->set_demands({}, 0);
   }
+  status_subscription_ = {};
   source_.reset();
   current_demands_.clear();
   status_ = {};
@@ -36,7 +28,7 @@ void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const Sav
   if (!source_ || map_.ranges.empty()) {
     return;
   }
-  std::vector<ByteDemand> demands = likely_demands_;
+  std::vector<ByteDemand> demands;
   for (const PlacedRun& placed : runs) {
     const SegmentSet& finished = saved.get_finished(placed.run.rendition);
     if (!placed.refusal) {
@@ -51,26 +43,16 @@ void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const Sav
 }
 
 void FilmDownload::refresh_targets(const SegmentSet& positions) {
-  if (!source_ || map_.ranges.empty()) {
-    return;
+  if (source_) {
+    film_.source_manager.set_viewer_positions(film_.record->id, positions);
+    refresh_status();
   }
-  refresh_status();
-  // The first plan assumes a throughput, and the second has measured it.
-  if (const bool is_measured = map_.capacity_bytes_per_second > 0;
-      film_.options.prefetch_whole_film && map_.unit_size > 0 &&
-      (prefetch_plan_.empty() || (is_measured && !is_plan_measured_))) {
-    is_plan_measured_ = is_measured;
-    prefetch_plan_ = plan_seek_point_prefetch(map_);
-    prefetch_plan_.push_back({0, map_.file_size});
-  }
-  likely_demands_ = list_likely_byte_demands(positions, chapters_s_, prefetch_plan_, map_);
 }
 
 Task<> FilmDownload::load_source_map(TimePoint deadline) {
   open_source();
   // The media index and the torrent's layout are read in the background.
-  for (refresh_status(); map_.unit_size == 0 && film_.loop.now() < deadline; refresh_status()) {
-    co_await film_.loop.sleep_for(layout_poll_interval);
+  for (refresh_status(); map_.unit_size == 0 && co_await source_changed_.wait(deadline); refresh_status()) {
   }
 }
 
@@ -131,12 +113,14 @@ Task<> FilmDownload::load_source() {
     const auto loading_index =
         start_task(film_.loop, film_.indexes.load_media_index(film, film_.record->profile, film_.stop.get_token()));
     source_ = film_.source_manager.open_source(film, co_await film_.catalogue.load_torrent(film));
+    status_subscription_ = source_->subscribe_status([this] { source_changed_.notify_all(); });
     film_.request_update();
     const std::shared_ptr<const MediaIndex> index = co_await loading_index.get();
     map_.file_size = index->source_size;
     map_.ranges.resize(index->segments.size());
     std::ranges::transform(index->segments, map_.ranges.begin(), &SegmentSource::range);
     open_backoff_.reset();
+    source_changed_.notify_all();
     film_.request_update();
     co_return;
   } catch (const Error& error) {

@@ -5,7 +5,7 @@
 
 namespace playhead {
 
-/// A film's one swarm session, and the order in which it downloads.
+/// A film's open source, and the demands that its runs make on it.
 class FilmDownload {
  public:
   explicit FilmDownload(FilmContext& film);
@@ -17,7 +17,7 @@ class FilmDownload {
 
   /// Both are ignored while the source is closed.
   void set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved);
-  /// Chooses the likely seek targets of viewers at `positions`, and reads the swarm's status.
+  /// Tells the prefetch that the viewers are at `positions`, and reads the source's status.
   void refresh_targets(const SegmentSet& positions);
 
   /// Opens the source, and brings get_source_map() up to date as far as that is possible by `deadline`.
@@ -42,17 +42,15 @@ class FilmDownload {
   Task<> load_source();
 
   FilmContext& film_;
-  std::vector<double> chapters_s_;
   std::shared_ptr<FilmSource> source_;
   bool is_opening_ = false;
   ExponentialBackoff open_backoff_{200ms, 1s};
   /// Its ranges are empty until the media index is loaded.
   SourceMap map_;
-  std::vector<ByteRange> prefetch_plan_;
-  bool is_plan_measured_ = false;
-  std::vector<ByteDemand> likely_demands_;
   std::vector<ByteDemand> current_demands_;
   SwarmStatus status_;
+  Condition source_changed_;
+  Subscription status_subscription_;
 };
 
 }  // namespace playhead

@@ -38,16 +38,21 @@ Bytes read_regular_file(const std::filesystem::path& path) {
   return {buffer, std::string_view(buffer.get(), read_size)};
 }
 
-/// `content` is a prefix of the file. Only the magic and the version keep their offsets in every version.
-void require_known_version(const std::filesystem::path& path, std::string_view content) {
+/// Returns the header of a file of `file_size` bytes that begins with `prefix`, or throws if it is of a later version.
+///
+/// Only the magic and the version keep their offsets in every version. The next version, which no single flipped bit
+/// gives, may also keep this header. Those after it must move the size, so with the size in place they are damage.
+Header parse_header(const std::filesystem::path& path, std::string_view prefix, std::size_t file_size) {
   Header header({});
   const auto magic = header.magic;
-  if (content.size() >= sizeof magic + sizeof header.version) {
-    content.copy(reinterpret_cast<char*>(&header), sizeof header);
-    if (header.magic == magic && header.version > format_version && header.version <= maximum_future_version) {
-      throw UnknownVersionError(path, header.version);
-    }
+  prefix.copy(reinterpret_cast<char*>(&header), sizeof header);
+  const bool has_version = prefix.size() >= sizeof magic + sizeof header.version && header.magic == magic;
+  const bool has_size = prefix.size() >= sizeof header && header.size == file_size - sizeof header;
+  if (has_version && header.version > format_version &&
+      header.version <= (has_size ? format_version + 1 : maximum_future_version)) {
+    throw UnknownVersionError(path, header.version);
   }
+  return header;
 }
 
 }  // namespace
@@ -55,7 +60,8 @@ void require_known_version(const std::filesystem::path& path, std::string_view c
 UnknownVersionError::UnknownVersionError(const std::filesystem::path& path, std::uint32_t version)
     : Error(ErrorCode::internal,
             fmt::format("{} has format version {}, and this release reads version {}; run the release that wrote it",
-                        path.string(), version, format_version)) {}
+                        (path.parent_path().filename() / path.filename()).string(), version, format_version)),
+      path_(path) {}
 
 ChecksummedBytes attach_checksum(std::string_view name, Bytes bytes) {
   const std::uint64_t checksum = compute_checksum(bytes.view(), compute_checksum(name));
@@ -77,18 +83,22 @@ std::optional<ChecksummedBytes> read_checksummed_file(const std::filesystem::pat
       throw;
     }
   }
-  require_known_version(path, file.view());
+  Header header = parse_header(path, file.view(), file.size());
   if (file.size() < sizeof(Header)) {
     return std::nullopt;
   }
-  const ChecksummedBytes content = attach_checksum(name, file.slice(sizeof(Header)));
-  return file.view().starts_with(Header(content).view()) ? std::optional(content) : std::nullopt;
+  ChecksummedBytes content = attach_checksum(name, file.slice(sizeof(Header)));
+  content.has_damaged_version = std::exchange(header.version, format_version) != format_version;
+  return header.view() == Header(content).view() ? std::optional(content) : std::nullopt;
 }
 
 void require_known_version(const std::filesystem::path& path) {
-  std::array<char, sizeof(Header)> content{};
-  std::ifstream file(path, std::ios::binary);
-  require_known_version(path, std::string_view(content.data(), file.read(content.data(), content.size()).gcount()));
+  std::array<char, sizeof(Header)> prefix{};
+  if (std::ifstream file(path, std::ios::binary); file) {
+    std::error_code error;
+    parse_header(path, std::string_view(prefix.data(), file.read(prefix.data(), prefix.size()).gcount()),
+                 std::filesystem::file_size(path, error));
+  }
 }
 
 std::int64_t get_file_size(const ChecksummedBytes& content) {

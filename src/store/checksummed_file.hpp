@@ -12,14 +12,22 @@ namespace playhead {
 struct ChecksummedBytes {
   Bytes bytes;
   std::uint64_t checksum = 0;
+  /// The content comes from a file that is intact but for its version field, and should be written again.
+  bool has_damaged_version = false;
 };
 
 ChecksummedBytes attach_checksum(std::string_view name, Bytes bytes);
 
-/// A later release wrote the file. The functions below throw this instead of reading or replacing it.
+/// A later release wrote the file. The functions below throw this instead of reading or replacing it. The message
+/// names only the file and its directory, because a viewer may be told it.
 class UnknownVersionError : public Error {
  public:
   UnknownVersionError(const std::filesystem::path& path, std::uint32_t version);
+
+  const std::filesystem::path& get_path() const { return path_; }
+
+ private:
+  std::filesystem::path path_;
 };
 
 /// Writes a versioned header and `content` with write_file_durably().

@@ -1,35 +1,45 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "core/event_loop.hpp"
 
 namespace playhead {
 
-/// A store whose files count against the host's disk quota: segments, source pieces or source chunks.
+/// The kinds of stored data that eviction tells apart. All but `library_chunks` make up the cache.
+enum class Content {
+  /// The source of kept films, which is never evicted.
+  library_chunks,
+  /// The source of films that the library has released.
+  cached_chunks,
+  /// The segments of the rendition `source`.
+  remuxed_segments,
+  encoded_segments,
+  prepared_segments,
+  source_pieces,
+  /// The pieces that lie ahead of a film's viewers. Their size counts in `source_pieces`.
+  pieces_ahead,
+};
+
+/// A store whose files count against the host's disk quota.
 class QuotaConsumer {
  public:
   virtual ~QuotaConsumer() = default;
 
-  virtual std::int64_t get_used_bytes() const = 0;
+  virtual std::int64_t get_used_bytes(Content content) const = 0;
   /// Deletes about `size` bytes, least recently used first, and none that a playhead needs. Returns the bytes freed.
-  virtual Task<std::int64_t> evict(std::int64_t size) = 0;
+  virtual Task<std::int64_t> evict(Content content, std::int64_t size) = 0;
 };
 
 /// Keeps the sum of its consumers within the quota.
 class DiskQuota {
  public:
-  enum class Content { source_pieces, source_chunks, segments };
-
   virtual ~DiskQuota() = default;
 
-  virtual Subscription add_consumer(Content content, QuotaConsumer& consumer) = 0;
+  virtual Subscription add_consumer(std::vector<Content> contents, QuotaConsumer& consumer) = 0;
   /// Evicts until `size` more bytes fit, and reserves them until the result is destroyed, by which time they count in
   /// get_used_bytes(). Throws ErrorCode::disk_full.
   virtual Task<Subscription> reserve(std::int64_t size) = 0;
-  /// Returns whether source that no viewer has asked for may be stored, which then causes no eviction.
-  virtual bool has_spare_space() const = 0;
 };
 
 }  // namespace playhead

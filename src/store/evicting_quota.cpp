@@ -1,6 +1,7 @@
 #include "store/evicting_quota.hpp"
 
-#include "store/source_chunks.hpp"
+#include <array>
+#include <ranges>
 
 namespace playhead {
 namespace {
@@ -10,6 +11,27 @@ constexpr std::int64_t reserve_divisor = 20;
 constexpr std::int64_t maximum_reserve_bytes = 1'000'000'000;
 constexpr Duration measurement_interval = 1s;
 
+struct EvictionRule {
+  Content content;
+  /// The rule applies while the content uses at least this fraction of the cache's limit.
+  double minimum_share;
+};
+
+/// The cheapest to make again comes first. The shares leave each kind of content room for what has just been written:
+/// without them, a full store would evict a new segment before its viewer has fetched it.
+constexpr auto eviction_rules = std::to_array<EvictionRule>({
+    {Content::cached_chunks, 0},
+    {Content::remuxed_segments, 0.1},
+    {Content::source_pieces, 0.3},
+    {Content::encoded_segments, 0.05},
+    {Content::source_pieces, 0},
+    {Content::remuxed_segments, 0.05},
+    {Content::prepared_segments, 0},
+    {Content::remuxed_segments, 0},
+    {Content::encoded_segments, 0},
+    {Content::pieces_ahead, 0},
+});
+
 }  // namespace
 
 EvictingQuota::EvictingQuota(EventLoop& loop, std::int64_t quota_bytes, SpaceQuery query_space)
@@ -18,9 +40,12 @@ EvictingQuota::EvictingQuota(EventLoop& loop, std::int64_t quota_bytes, SpaceQue
       query_space_(std::move(query_space)),
       eviction_mutex_(loop, 1) {}
 
-Subscription EvictingQuota::add_consumer(Content content, QuotaConsumer& consumer) {
-  consumers_[content] = &consumer;
-  return Subscription([this, content] { consumers_.erase(content); });
+Subscription EvictingQuota::add_consumer(std::vector<Content> contents, QuotaConsumer& consumer) {
+  for (const Content content : contents) {
+    consumers_[content] = &consumer;
+  }
+  return Subscription(
+      [this, &consumer] { std::erase_if(consumers_, [&](const auto& entry) { return entry.second == &consumer; }); });
 }
 
 Task<Subscription> EvictingQuota::reserve(std::int64_t size) {
@@ -32,12 +57,21 @@ Task<Subscription> EvictingQuota::reserve(std::int64_t size) {
 }
 
 std::int64_t EvictingQuota::get_used_bytes(Content content) const {
-  return consumers_.contains(content) ? consumers_.at(content)->get_used_bytes() : 0;
+  return consumers_.contains(content) ? consumers_.at(content)->get_used_bytes(content) : 0;
 }
 
 std::int64_t EvictingQuota::get_used_bytes() const {
-  return get_used_bytes(Content::source_pieces) + get_used_bytes(Content::source_chunks) +
-         get_used_bytes(Content::segments);
+  std::int64_t used_bytes = 0;
+  for (const Content content : std::views::keys(consumers_)) {
+    used_bytes += get_used_bytes(content);
+  }
+  return used_bytes;
+}
+
+Task<> EvictingQuota::refresh_limit() {
+  if (loop_.now() >= next_measurement_time_) {
+    co_await update_limit();
+  }
 }
 
 Task<> EvictingQuota::update_limit() {
@@ -54,13 +88,13 @@ Task<> EvictingQuota::update_limit() {
 Task<> EvictingQuota::make_room(std::int64_t size) {
   const Subscription lock = co_await eviction_mutex_.acquire();
   co_await update_limit();
-  for (bool can_evict = size <= get_limit_bytes(); can_evict && size > get_free_bytes();) {
+  for (bool can_evict = size <= get_cache_limit_bytes(); can_evict && size > get_free_bytes();) {
     can_evict = co_await evict_content(size - get_free_bytes());
   }
   if (size > get_free_bytes()) {
-    throw Error(
-        ErrorCode::disk_full,
-        fmt::format("{} has no room for {} more bytes beside the data that playheads need", describe_limit(), size));
+    throw Error(ErrorCode::disk_full,
+                fmt::format("{} has no room for {} more bytes beside the library and the data that playheads need",
+                            describe_limit(), size));
   }
 }
 
@@ -72,26 +106,14 @@ std::string EvictingQuota::describe_limit() const {
 }
 
 Task<bool> EvictingQuota::evict_content(std::int64_t size) {
-  using enum Content;
-  for (const bool is_last_resort : {false, true}) {
-    for (const Content content : {source_pieces, source_chunks, segments}) {
-      const bool is_in_share = content != segments && get_used_bytes(content) <= get_limit_bytes() / 5;
-      if (is_in_share == is_last_resort && consumers_.contains(content) &&
-          co_await consumers_.at(content)->evict(size) > 0) {
-        co_return true;
-      }
+  for (const auto& [content, minimum_share] : eviction_rules) {
+    const double minimum_bytes = minimum_share * static_cast<double>(get_cache_limit_bytes());
+    if (consumers_.contains(content) && static_cast<double>(get_used_bytes(content)) >= minimum_bytes &&
+        co_await consumers_.at(content)->evict(content, size) > 0) {
+      co_return true;
     }
   }
   co_return false;
-}
-
-bool EvictingQuota::has_spare_space() const { return get_spare_bytes() > 0; }
-
-std::int64_t EvictingQuota::get_spare_bytes() const {
-  if (get_used_bytes(Content::source_chunks) >= get_limit_bytes() / 2) {
-    return 0;
-  }
-  return std::max<std::int64_t>(0, get_free_bytes() - get_limit_bytes() / 10 - source_chunk_size);
 }
 
 }  // namespace playhead

@@ -8,9 +8,7 @@
 namespace playhead {
 
 /// Keeps used and reserved bytes within the limit: the configured quota, or the space that the file system really has
-/// for them less a reserve, whichever is lower. Source costs no encoder time, so pieces and then chunks are evicted
-/// first while they exceed a fifth of the limit each. Below that, segments go first, so that a full store keeps room
-/// for source.
+/// for them less a reserve, whichever is lower. It makes room in the cache, and never in the library.
 class EvictingQuota : public DiskQuota {
  public:
   /// Returns the free space of the file system. It is called on a thread that may block.
@@ -19,22 +17,21 @@ class EvictingQuota : public DiskQuota {
   /// A `quota_bytes` of 0 is unlimited, and so is the file system without `query_space`.
   EvictingQuota(EventLoop& loop, std::int64_t quota_bytes, SpaceQuery query_space = {});
 
-  Subscription add_consumer(Content content, QuotaConsumer& consumer) override;
+  Subscription add_consumer(std::vector<Content> contents, QuotaConsumer& consumer) override;
   Task<Subscription> reserve(std::int64_t size) override;
-  /// True while a tenth of the limit is free and source chunks use less than half of it.
-  bool has_spare_space() const override;
-  /// Returns how many bytes can be written until has_spare_space() is false.
-  std::int64_t get_spare_bytes() const;
 
-  /// Measures the file system again.
-  Task<> update_limit();
+  /// Measures the file system again, unless that has been done in the last second.
+  Task<> refresh_limit();
   std::int64_t get_limit_bytes() const { return std::min(quota_bytes_, file_system_limit_bytes_); }
+  /// Returns the part of the limit that the library's chunks leave.
+  std::int64_t get_cache_limit_bytes() const { return get_limit_bytes() - get_used_bytes(Content::library_chunks); }
   /// Returns what can be written without an eviction. It is negative after the limit has shrunk.
   std::int64_t get_free_bytes() const { return get_limit_bytes() - reserved_bytes_ - get_used_bytes(); }
-
- private:
   std::int64_t get_used_bytes() const;
   std::int64_t get_used_bytes(Content content) const;
+
+ private:
+  Task<> update_limit();
   std::string describe_limit() const;
   Task<> make_room(std::int64_t size);
   /// Returns whether anything was freed.

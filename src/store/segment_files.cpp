@@ -108,11 +108,13 @@ StoreVerification SegmentFiles::verify_segments() const {
         ++result.segment_count;
         result.size_bytes += file.size;
         try {
-          if (!read_segment(key) && fs::exists(get_path(key))) {
+          if (const auto segment = read_segment(key);
+              segment ? segment->has_damaged_version : fs::exists(get_path(key))) {
             result.damaged.push_back(key);
           }
         } catch (const UnknownVersionError& error) {
-          result.unknown_version.emplace_back(error.what());
+          result.unknown_version.push_back(
+              fmt::format("{}/{}", error.get_path().parent_path().parent_path().string(), error.what()));
         }
       }
     }

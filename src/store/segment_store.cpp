@@ -3,13 +3,23 @@
 #include "core/failure_policy.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
 
+/// A small file counts as this size against the rate of the scrub, because it costs the disk a seek.
+constexpr std::int64_t minimum_scrubbed_size = 256 << 10;
+
+/// Logs `error`, and returns one without its path, because a viewer may be told the message.
+std::system_error hide_path(const std::system_error& error, const SegmentKey& key) {
+  log_warning("store_operation_failed", describe_segment(key, {{"message", error.what()}}));
+  return {error.code(), "the host's disk has failed"};
+}
+
 void log_removal(const SegmentKey& key, const std::string& reason) {
   log_info(get_event_name(key, "removed"), describe_segment(key, {{"reason", reason}}));
-  if (get_object_kind(key.track) != ObjectKind::segment) {
+  if (is_source_track(key.track)) {
     return;
   }
   get_counter("playhead_store_removed_segments_total", "Segments removed from this host's disk.", {{"reason", reason}})
@@ -17,7 +27,7 @@ void log_removal(const SegmentKey& key, const std::string& reason) {
 }
 
 void log_unknown_version(const UnknownVersionError& error) {
-  log_error("file_version_unknown", {{"message", error.what()}});
+  log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
 }
 
 }  // namespace
@@ -28,7 +38,7 @@ Json describe_segment(const SegmentKey& key, Json fields) {
 }
 
 std::string get_event_name(const SegmentKey& key, std::string_view action) {
-  return fmt::format("{}_{}", get_object_kind(key.track) == ObjectKind::segment ? "segment" : "source_chunk", action);
+  return fmt::format("{}_{}", is_source_track(key.track) ? "source_chunk" : "segment", action);
 }
 
 SegmentStore::SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota)
@@ -49,14 +59,10 @@ Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Orig
     co_return;
   }
   const Subscription permit = co_await (origin == Origin::encoded ? encoded_writers_ : copy_writers_).acquire();
-  if (!has_room_for(key.track)) {
-    throw Error(ErrorCode::disk_full, "the store has no spare space for source chunks");
-  }
   Subscription reservation;
   try {
     reservation = co_await quota_.reserve(get_file_size(segment));
-    const bool is_track_durable = durable_tracks_.contains(key.track);
-    co_await run_blocking(loop_, [&] { files_.write_segment(key, segment, is_track_durable); });
+    co_await write_segment(key, segment);
   } catch (const std::exception&) {
     failure_callbacks_.notify();
     throw;
@@ -74,13 +80,82 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key)
   }
   table_.mark_used(key);
   try {
-    if (auto segment = co_await run_blocking(loop_, [&] { return files_.read_segment(key); })) {
+    if (auto segment = co_await read_file(key)) {
       co_return segment;
     }
   } catch (const UnknownVersionError&) {  // NOLINT(bugprone-empty-catch): verify_segment() handles it under the lock.
   }
   const Subscription lock = co_await lock_key(key);
   co_return co_await verify_segment(key);
+}
+
+Task<> SegmentStore::write_segment(SegmentKey key, ChecksummedBytes segment) {
+  try {
+    const bool is_track_durable = durable_tracks_.contains(key.track);
+    co_await run_blocking(loop_, [&] { files_.write_segment(key, segment, is_track_durable); });
+  } catch (const std::system_error& error) {
+    throw hide_path(error, key);
+  }
+}
+
+Task<std::optional<ChecksummedBytes>> SegmentStore::read_file(SegmentKey key) {
+  try {
+    co_return co_await run_blocking(loop_, [&] { return files_.read_segment(key); });
+  } catch (const std::system_error& error) {
+    throw hide_path(error, key);
+  }
+}
+
+Task<std::map<RenditionId, SegmentSet>> SegmentStore::list_source_chunks(FilmId film) {
+  co_await load_film(film);
+  co_return table_.list_source_chunks(film);
+}
+
+void SegmentStore::set_source_cached(const FilmId& film, bool is_cached) {
+  table_.set_source_cached(film, is_cached);
+  update_gauges();
+}
+
+Task<> SegmentStore::scrub_files(std::int64_t bytes_per_second, Duration minimum_pass_interval) {
+  co_await wait_until_loaded();
+  // The first pass begins at a random film, so that a host that restarts often still reaches every file.
+  SegmentKey start{{FilmId(fmt::format("{:02x}", static_cast<int>(loop_.draw_uniform() * 256)))}};
+  for (TimePoint next_pass_time = loop_.now();; start = {}) {
+    for (auto key = table_.find_next(start); key; key = table_.find_next({key->track, key->index + 1})) {
+      const std::int64_t size = std::max(co_await scrub_file(*key), minimum_scrubbed_size);
+      co_await loop_.sleep_for(from_seconds(static_cast<double>(size) / static_cast<double>(bytes_per_second)));
+    }
+    co_await loop_.sleep_for(next_pass_time - loop_.now());
+    next_pass_time = loop_.now() + minimum_pass_interval;
+  }
+}
+
+Task<std::int64_t> SegmentStore::scrub_file(SegmentKey key) {
+  try {
+    const Subscription lock = co_await lock_key(key);
+    const std::optional<ChecksummedBytes> segment = co_await verify_segment(key);
+    if (segment && segment->has_damaged_version) {
+      log_warning(get_event_name(key, "rewritten"), describe_segment(key));
+      co_await write_segment(key, *segment);
+    }
+    co_return segment ? get_file_size(*segment) : 0;
+  } catch (const std::exception&) {
+    failure_callbacks_.notify();
+  }
+  co_return 0;
+}
+
+Task<> SegmentStore::unlist_missing_files(TrackKey track) {
+  const ScopeExit on_exit([&] { relisted_tracks_.erase(track); });
+  SegmentSet missing = table_.list_segments(track, {init_segment_index, SegmentIndex(INT64_MAX)});
+  for (const auto& file : co_await run_blocking(loop_, [&] { return files_.list_segments(track); })) {
+    missing.erase(file.index);
+  }
+  for (const SegmentRange range : missing) {
+    for (SegmentKey key{track, range.begin}; key.index < range.end; ++key.index) {
+      co_await scrub_file(key);
+    }
+  }
 }
 
 Task<SegmentSet> SegmentStore::list_segments(TrackKey track, SegmentRange range) {
@@ -102,6 +177,7 @@ Task<> SegmentStore::remove_film(FilmId film) {
   for (auto key = table_.find_next({{film}}); key && key->track.film == film; key = table_.find_next(*key)) {
     table_.remove_segment(keys.emplace_back(*key));
   }
+  table_.set_source_cached(film, false);
   std::erase_if(durable_tracks_, [&film](const TrackKey& track) { return track.film == film; });
   update_gauges();
   const Subscription permit = co_await copy_writers_.acquire();
@@ -113,16 +189,16 @@ Task<> SegmentStore::remove_film(FilmId film) {
   });
 }
 
-Task<std::int64_t> SegmentStore::evict(ObjectKind kind, std::int64_t size) {
+Task<std::int64_t> SegmentStore::evict(Content content, std::int64_t size) {
   co_await wait_until_loaded();
   std::int64_t freed_bytes = 0;
-  for (auto attempt_count = table_.get_count(kind); freed_bytes < size && attempt_count > 0; --attempt_count) {
-    const auto key = table_.select_for_eviction(kind);
+  for (auto attempt_count = table_.get_count(content); freed_bytes < size && attempt_count > 0; --attempt_count) {
+    const auto key = table_.select_for_eviction(content);
     if (!key) {
       break;
     }
-    // The holder of a key's lock may be waiting for this eviction.
-    if (!locked_keys_.contains(*key)) {
+    // The holder of a key's lock may be waiting for this eviction. Without a holder, lock_key() does not suspend.
+    if (!locked_keys_.contains(*key) && !locked_films_.contains(key->track.film)) {
       const Subscription lock = co_await lock_key(*key);
       freed_bytes += *table_.get_size(*key);
       co_await remove_segment(*key, "evicted");
@@ -142,8 +218,7 @@ Task<> SegmentStore::load_table() {
   }
   loaded_.set_value();
   loaded_films_.clear();
-  log_info("store_loaded",
-           {{"segment_count", table_.get_count(ObjectKind::segment)}, {"duration_s", loop_.now() - start_time}});
+  log_info("store_loaded", {{"segment_count", table_.get_segment_count()}, {"duration_s", loop_.now() - start_time}});
 }
 
 Task<> SegmentStore::load_film(FilmId film) {
@@ -197,16 +272,21 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::verify_segment(SegmentKey ke
     co_return std::nullopt;
   }
   try {
-    if (auto segment = co_await run_blocking(loop_, [&] { return files_.read_segment(key); })) {
+    if (auto segment = co_await read_file(key)) {
       co_return segment;
     }
   } catch (const UnknownVersionError& error) {
     unlist_segment(key);
     log_unknown_version(error);
+    damage_callbacks_.notify(key);
     co_return std::nullopt;
   }
   co_await remove_segment(key, "checksum");
   damage_callbacks_.notify(key);
+  // What has deleted one file has probably deleted its neighbours.
+  if (relisted_tracks_.insert(key.track).second) {
+    loop_.spawn(unlist_missing_files(key.track));
+  }
   co_return std::nullopt;
 }
 
@@ -233,11 +313,11 @@ void SegmentStore::unlist_segment(const SegmentKey& key) {
 
 void SegmentStore::update_gauges() const {
   get_gauge("playhead_store_segments", "Segments on this host's disk.")
-      .Set(static_cast<double>(table_.get_count(ObjectKind::segment)));
+      .Set(static_cast<double>(table_.get_segment_count()));
   get_gauge("playhead_store_segment_bytes", "The size of the segments on this host's disk.")
-      .Set(static_cast<double>(get_used_bytes()));
+      .Set(static_cast<double>(table_.get_segment_bytes()));
   get_gauge("playhead_store_source_chunk_bytes", "The size of the replicas of source on this host's disk.")
-      .Set(static_cast<double>(table_.get_used_bytes(ObjectKind::source_chunk)));
+      .Set(static_cast<double>(get_used_bytes(Content::library_chunks) + get_used_bytes(Content::cached_chunks)));
 }
 
 }  // namespace playhead

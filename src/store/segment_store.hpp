@@ -19,7 +19,7 @@ std::string get_event_name(const SegmentKey& key, std::string_view action);
 /// after its checksum has been verified on the very bytes that are returned. Each removal is logged.
 ///
 /// The table loads film by film in the background, and out of turn for a film that a call names.
-class SegmentStore {
+class SegmentStore : private QuotaConsumer {
  public:
   enum class Origin { encoded, copy };
 
@@ -34,10 +34,21 @@ class SegmentStore {
   /// Removes a copy that other hosts have taken over. `is_surplus` is evaluated at the moment of the removal.
   Task<> remove_surplus_copy(SegmentKey key, std::function<bool()> is_surplus);
   Task<> remove_film(FilmId film);
+  /// Returns the source chunks of `film`, by the `rendition` of their track.
+  Task<std::map<RenditionId, SegmentSet>> list_source_chunks(FilmId film);
+  /// Verifies every file, at `bytes_per_second`, and treats one that is damaged or missing as read_segment() does. A
+  /// pass begins at most once per `minimum_pass_interval`. It never returns.
+  Task<> scrub_files(std::int64_t bytes_per_second, Duration minimum_pass_interval);
+
+  /// See SegmentTable.
+  void set_source_cached(const FilmId& film, bool is_cached);
+  void set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks) {
+    table_.set_prepared_tracks(film, tracks);
+  }
 
   Subscription protect_range(const TrackKey& track, SegmentRange range) { return table_.protect_range(track, range); }
   void mark_used(const SegmentKey& key) { table_.mark_used(key); }
-  /// Calls `on_damage` after a segment has been removed because its checksum failed.
+  /// Calls `on_damage` after a segment has left the table because its file is damaged, missing or of a later version.
   Subscription subscribe(std::function<void(const SegmentKey&)> on_damage) {
     return damage_callbacks_.subscribe(std::move(on_damage));
   }
@@ -50,30 +61,15 @@ class SegmentStore {
   /// The table is incomplete until wait_until_loaded() returns.
   const SegmentTable& get_table() const { return table_; }
   Task<> wait_until_loaded() { co_await loaded_.get(); }
-
-  /// A source chunk is stored only in spare space.
-  bool has_room_for(const TrackKey& track) const {
-    return get_object_kind(track) == ObjectKind::segment || quota_.has_spare_space();
-  }
-  /// Returns the size of the segments.
-  std::int64_t get_used_bytes() const { return table_.get_used_bytes(ObjectKind::segment); }
+  bool is_loaded() const { return loaded_.is_ready(); }
 
  private:
-  class Consumer final : public QuotaConsumer {
-   public:
-    Consumer(SegmentStore& store, ObjectKind kind, DiskQuota::Content content)
-        : store_(store), kind_(kind), registration_(store.quota_.add_consumer(content, *this)) {}
-
-    std::int64_t get_used_bytes() const override { return store_.table_.get_used_bytes(kind_); }
-    Task<std::int64_t> evict(std::int64_t size) override { return store_.evict(kind_, size); }
-
-   private:
-    SegmentStore& store_;
-    ObjectKind kind_;
-    Subscription registration_;
-  };
-
-  Task<std::int64_t> evict(ObjectKind kind, std::int64_t size);
+  std::int64_t get_used_bytes(Content content) const override { return table_.get_used_bytes(content); }
+  Task<std::int64_t> evict(Content content, std::int64_t size) override;
+  /// Returns the size of the file if it is intact.
+  Task<std::int64_t> scrub_file(SegmentKey key);
+  /// Removes from the table the segments of `track` whose files are gone.
+  Task<> unlist_missing_files(TrackKey track);
   bool is_loaded(const FilmId& film) const { return loaded_.is_ready() || loaded_films_.contains(film); }
   Task<> load_table();
   Task<> load_film(FilmId film);
@@ -84,8 +80,10 @@ class SegmentStore {
 
   // The caller holds the key's lock.
   Task<std::optional<ChecksummedBytes>> verify_segment(SegmentKey key);
+  Task<> write_segment(SegmentKey key, ChecksummedBytes segment);
   Task<> remove_segment(SegmentKey key, std::string reason);
 
+  Task<std::optional<ChecksummedBytes>> read_file(SegmentKey key);
   void unlist_segment(const SegmentKey& key);
   void update_gauges() const;
 
@@ -99,6 +97,7 @@ class SegmentStore {
   std::set<TrackKey> durable_tracks_;
   std::set<FilmId> locked_films_;
   std::set<SegmentKey> locked_keys_;
+  std::set<TrackKey> relisted_tracks_;
   Condition unlocked_;
   /// Writes occupy few of the loop's blocking threads, so reads never queue behind fsyncs, nor new segments behind
   /// copies.
@@ -106,8 +105,10 @@ class SegmentStore {
   Semaphore copy_writers_;
   CallbackList<const SegmentKey&> damage_callbacks_;
   CallbackList<> failure_callbacks_;
-  Consumer segments_{*this, ObjectKind::segment, DiskQuota::Content::segments};
-  Consumer source_chunks_{*this, ObjectKind::source_chunk, DiskQuota::Content::source_chunks};
+  Subscription quota_registration_ =
+      quota_.add_consumer({Content::library_chunks, Content::cached_chunks, Content::remuxed_segments,
+                           Content::encoded_segments, Content::prepared_segments},
+                          *this);
 };
 
 }  // namespace playhead

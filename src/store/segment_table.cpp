@@ -1,35 +1,84 @@
 #include "store/segment_table.hpp"
 
+#include <ranges>
+
+#include "core/timeline.hpp"
 #include "store/source_chunks.hpp"
 
 namespace playhead {
+namespace {
 
-ObjectKind get_object_kind(const TrackKey& track) {
-  return is_source_track(track) ? ObjectKind::source_chunk : ObjectKind::segment;
-}
+constexpr std::array segment_contents{Content::remuxed_segments, Content::encoded_segments, Content::prepared_segments};
+
+}  // namespace
 
 void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::int64_t use_time_ns) {
-  auto& [use_order, used_bytes] = get_pool(get_object_kind(key.track));
-  auto& [track, segments] = *tracks_.try_emplace(key.track).first;
-  segments.emplace(key.index, use_order.emplace(use_time_ns, Entry{&track, key.index, size}));
-  used_bytes += size;
+  auto& [track_key, track] = *tracks_.try_emplace(key.track, classify_track(key.track)).first;
+  Pool& pool = get_pool(track.content);
+  track.segments.emplace(key.index, pool.use_order.emplace(use_time_ns, Entry{&track_key, key.index, size}));
+  track.used_bytes += size;
+  pool.used_bytes += size;
 }
 
 void SegmentTable::remove_segment(const SegmentKey& key) {
-  auto& [use_order, used_bytes] = get_pool(get_object_kind(key.track));
-  auto& segments = tracks_.at(key.track);
-  used_bytes -= use_order.extract(segments.at(key.index)).mapped().size;
-  segments.erase(key.index);
-  if (segments.empty()) {
+  Track& track = tracks_.at(key.track);
+  Pool& pool = get_pool(track.content);
+  const std::int64_t size = pool.use_order.extract(track.segments.at(key.index)).mapped().size;
+  track.used_bytes -= size;
+  pool.used_bytes -= size;
+  track.segments.erase(key.index);
+  if (track.segments.empty()) {
     tracks_.erase(key.track);
   }
 }
 
 void SegmentTable::mark_used(const SegmentKey& key) {
   if (contains(key)) {
-    UseOrder& use_order = get_pool(get_object_kind(key.track)).use_order;
-    auto& entry = tracks_.at(key.track).at(key.index);
+    Track& track = tracks_.at(key.track);
+    UseOrder& use_order = get_pool(track.content).use_order;
+    auto& entry = track.segments.at(key.index);
     entry = use_order.emplace_hint(use_order.end(), next_use_time_++, use_order.extract(entry).mapped());
+  }
+}
+
+void SegmentTable::set_source_cached(const FilmId& film, bool is_cached) {
+  if (is_cached) {
+    cached_films_.insert(film);
+  } else {
+    cached_films_.erase(film);
+  }
+  reclassify_film(film);
+}
+
+void SegmentTable::set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks) {
+  for (auto entry = prepared_tracks_.lower_bound({film}); entry != prepared_tracks_.end() && entry->film == film;) {
+    entry = prepared_tracks_.erase(entry);
+  }
+  prepared_tracks_.insert(tracks.begin(), tracks.end());
+  reclassify_film(film);
+}
+
+Content SegmentTable::classify_track(const TrackKey& track) const {
+  if (is_source_track(track)) {
+    return is_source_cached(track.film) ? Content::cached_chunks : Content::library_chunks;
+  }
+  if (prepared_tracks_.contains(track)) {
+    return Content::prepared_segments;
+  }
+  return track.rendition == source_rendition ? Content::remuxed_segments : Content::encoded_segments;
+}
+
+void SegmentTable::reclassify_film(const FilmId& film) {
+  for (auto entry = tracks_.lower_bound({film}); entry != tracks_.end() && entry->first.film == film; ++entry) {
+    Track& track = entry->second;
+    Pool& previous_pool = get_pool(std::exchange(track.content, classify_track(entry->first)));
+    if (Pool& pool = get_pool(track.content); &pool != &previous_pool) {
+      previous_pool.used_bytes -= track.used_bytes;
+      pool.used_bytes += track.used_bytes;
+      for (UseOrder::iterator& segment : std::views::values(track.segments)) {
+        segment = pool.use_order.insert(previous_pool.use_order.extract(segment));
+      }
+    }
   }
 }
 
@@ -37,8 +86,8 @@ Subscription SegmentTable::protect_range(const TrackKey& track, SegmentRange ran
   return Subscription([this, entry = protected_ranges_.emplace(track, range)] { protected_ranges_.erase(entry); });
 }
 
-std::optional<SegmentKey> SegmentTable::select_for_eviction(ObjectKind kind) {
-  const UseOrder& use_order = get_pool(kind).use_order;
+std::optional<SegmentKey> SegmentTable::select_for_eviction(Content content) {
+  const UseOrder& use_order = get_pool(content).use_order;
   for (std::size_t remaining_count = use_order.size(); remaining_count > 0; --remaining_count) {
     const Entry& oldest = use_order.begin()->second;
     SegmentKey key{*oldest.track, oldest.index};
@@ -52,23 +101,77 @@ std::optional<SegmentKey> SegmentTable::select_for_eviction(ObjectKind kind) {
 
 std::optional<std::int64_t> SegmentTable::get_size(const SegmentKey& key) const {
   const auto track = tracks_.find(key.track);
-  if (track == tracks_.end() || !track->second.contains(key.index)) {
+  if (track == tracks_.end() || !track->second.segments.contains(key.index)) {
     return std::nullopt;
   }
-  return track->second.at(key.index)->second.size;
+  return track->second.segments.at(key.index)->second.size;
 }
 
 SegmentSet SegmentTable::list_segments(const TrackKey& track, SegmentRange range) const {
   SegmentSet result;
   if (const auto found = tracks_.find(track); found != tracks_.end() && !range.empty()) {
-    std::for_each(found->second.lower_bound(range.begin), found->second.lower_bound(range.end),
+    const auto& segments = found->second.segments;
+    std::for_each(segments.lower_bound(range.begin), segments.lower_bound(range.end),
                   [&result](const auto& segment) { result.insert(segment.first); });
   }
   return result;
 }
 
+std::ranges::subrange<SegmentTable::Tracks::const_iterator> SegmentTable::get_source_tracks(const FilmId& film) const {
+  const auto first = tracks_.lower_bound({film, ProfileId(std::string(source_chunk_profile))});
+  return {first, std::find_if(first, tracks_.end(), [&film](const auto& entry) {
+            return entry.first.film != film || !is_source_track(entry.first);
+          })};
+}
+
+std::map<RenditionId, SegmentSet> SegmentTable::list_source_chunks(const FilmId& film) const {
+  std::map<RenditionId, SegmentSet> files;
+  for (const auto& [key, track] : get_source_tracks(film)) {
+    SegmentSet& chunks = files[key.rendition];
+    std::ranges::for_each(std::views::keys(track.segments), [&chunks](SegmentIndex index) { chunks.insert(index); });
+  }
+  return files;
+}
+
+std::int64_t SegmentTable::get_source_bytes(const FilmId& film) const {
+  std::int64_t size = 0;
+  for (const auto& [key, track] : get_source_tracks(film)) {
+    size += track.used_bytes;
+  }
+  return size;
+}
+
+std::set<FilmId> SegmentTable::list_source_films() const {
+  std::set<FilmId> films;
+  for (const TrackKey& track : std::views::keys(tracks_)) {
+    if (is_source_track(track)) {
+      films.insert(track.film);
+    }
+  }
+  return films;
+}
+
+bool SegmentTable::is_library_index(const SegmentKey& key) const {
+  const FilmId& film = key.track.film;
+  return key == make_media_index_key(film, key.track.profile) && !is_source_cached(film) &&
+         !get_source_tracks(film).empty();
+}
+
+std::size_t SegmentTable::get_segment_count() const {
+  std::size_t count = 0;
+  std::ranges::for_each(segment_contents, [&](Content content) { count += get_count(content); });
+  return count;
+}
+
+std::int64_t SegmentTable::get_segment_bytes() const {
+  std::int64_t size = 0;
+  std::ranges::for_each(segment_contents, [&](Content content) { size += get_used_bytes(content); });
+  return size;
+}
+
 std::optional<SegmentKey> SegmentTable::find_next(const SegmentKey& start) const {
-  for (const auto& [track, segments] : std::ranges::subrange(tracks_.lower_bound(start.track), tracks_.end())) {
+  for (const auto& [track, content] : std::ranges::subrange(tracks_.lower_bound(start.track), tracks_.end())) {
+    const auto& segments = content.segments;
     const auto segment = track == start.track ? segments.lower_bound(start.index) : segments.begin();
     if (segment != segments.end()) {
       return SegmentKey{track, segment->first};

@@ -1,19 +1,16 @@
 #pragma once
 
-#include <array>
 #include <map>
+#include <set>
 
 #include "core/interval_set.hpp"
 #include "core/segment_key.hpp"
 #include "core/subscription.hpp"
+#include "store/disk_quota.hpp"
 
 namespace playhead {
 
-enum class ObjectKind { segment, source_chunk };
-
-ObjectKind get_object_kind(const TrackKey& track);
-
-/// The segments and source chunks of a store, in memory, with their sizes and the order of eviction of each kind.
+/// The segments and source chunks of a store, in memory, with their sizes and the order of eviction of each Content.
 class SegmentTable {
  public:
   /// Adds a segment as the most recently used.
@@ -23,18 +20,36 @@ class SegmentTable {
   void remove_segment(const SegmentKey& key);
   void mark_used(const SegmentKey& key);
 
+  /// A film's source chunks belong to the library until this moves them to the cache.
+  void set_source_cached(const FilmId& film, bool is_cached);
+  bool is_source_cached(const FilmId& film) const { return cached_films_.contains(film); }
+  /// Replaces the tracks of `film` whose segments are Content::prepared_segments.
+  void set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks);
+
   Subscription protect_range(const TrackKey& track, SegmentRange range);
   /// Returns the least recently used segment that is neither protected nor made once per film. That segment and those
   /// passed over are marked as used.
-  std::optional<SegmentKey> select_for_eviction(ObjectKind kind);
+  std::optional<SegmentKey> select_for_eviction(Content content);
 
   bool contains(const SegmentKey& key) const { return get_size(key).has_value(); }
   std::optional<std::int64_t> get_size(const SegmentKey& key) const;
   SegmentSet list_segments(const TrackKey& track, SegmentRange range) const;
+  /// Returns the source chunks of `film`, by the `rendition` of their track.
+  std::map<RenditionId, SegmentSet> list_source_chunks(const FilmId& film) const;
+  /// Returns the size of the files of the source chunks of `film`.
+  std::int64_t get_source_bytes(const FilmId& film) const;
+  /// Returns the films that have source chunks.
+  std::set<FilmId> list_source_films() const;
+  /// Returns whether `key` is the media index of a film that has chunks in the library.
+  bool is_library_index(const SegmentKey& key) const;
   /// Returns the lowest key at or after `start`.
   std::optional<SegmentKey> find_next(const SegmentKey& start) const;
-  std::size_t get_count(ObjectKind kind) const { return get_pool(kind).use_order.size(); }
-  std::int64_t get_used_bytes(ObjectKind kind) const { return get_pool(kind).used_bytes; }
+
+  std::size_t get_count(Content content) const { return get_pool(content).use_order.size(); }
+  std::int64_t get_used_bytes(Content content) const { return get_pool(content).used_bytes; }
+  /// Both leave out source chunks.
+  std::size_t get_segment_count() const;
+  std::int64_t get_segment_bytes() const;
 
  private:
   struct Entry {
@@ -49,12 +64,24 @@ class SegmentTable {
     std::int64_t used_bytes = 0;
   };
 
-  Pool& get_pool(ObjectKind kind) { return pools_.at(static_cast<std::size_t>(kind)); }
-  const Pool& get_pool(ObjectKind kind) const { return pools_.at(static_cast<std::size_t>(kind)); }
+  struct Track {
+    Content content = Content::encoded_segments;
+    std::map<SegmentIndex, UseOrder::iterator> segments;
+    std::int64_t used_bytes = 0;
+  };
+  using Tracks = std::map<TrackKey, Track>;
+
+  Pool& get_pool(Content content) { return pools_.at(static_cast<std::size_t>(content)); }
+  const Pool& get_pool(Content content) const { return pools_.at(static_cast<std::size_t>(content)); }
+  Content classify_track(const TrackKey& track) const;
+  void reclassify_film(const FilmId& film);
+  std::ranges::subrange<Tracks::const_iterator> get_source_tracks(const FilmId& film) const;
   bool is_protected(const SegmentKey& key) const;
 
-  std::array<Pool, 2> pools_;
-  std::map<TrackKey, std::map<SegmentIndex, UseOrder::iterator>> tracks_;
+  std::array<Pool, static_cast<std::size_t>(Content::prepared_segments) + 1> pools_;
+  Tracks tracks_;
+  std::set<FilmId> cached_films_;
+  std::set<TrackKey> prepared_tracks_;
   std::multimap<TrackKey, SegmentRange> protected_ranges_;
   /// A counter that starts above any Unix time in nanoseconds of this century.
   std::int64_t next_use_time_ = std::numeric_limits<std::int64_t>::max() / 2;

@@ -3,12 +3,17 @@
 #include "core/interval_set.hpp"
 #include "core/segment_key.hpp"
 
-// The fleet stores verified source bytes as it does segments, in chunks of a file of the film's torrent.
+// The library stores verified source bytes in the files of segments, in chunks of a file of the film's torrent.
 namespace playhead {
 
 inline constexpr std::int64_t source_chunk_size = 1 << 20;
 /// No encoder has this profile.
 inline constexpr std::string_view source_chunk_profile = "source";
+
+/// Returns how many whole copies of each film a fleet of `host_count` hosts keeps.
+constexpr std::size_t get_copy_count(std::size_t host_count) {
+  return host_count >= 10 ? 3 : std::min<std::size_t>(host_count, 2);
+}
 
 inline bool is_source_track(const TrackKey& track) { return track.profile.value == source_chunk_profile; }
 

@@ -1,7 +1,7 @@
 #include "store/storage.hpp"
 
 #include "core/metrics.hpp"
-#include "store/evicting_quota.hpp"
+#include "store/library_space.hpp"
 #include "store/segment_store.hpp"
 
 namespace playhead {
@@ -16,8 +16,11 @@ constexpr Duration measurement_interval = 10s;
 void declare_settings(StoreOptions& options, Settings& settings) {
   settings.push_back({"store.quota_bytes", &options.quota_bytes,
                       "The disk space for segments and source together; 0 is unlimited. The file system's free "
-                      "space, less a reserve, limits it too. Beyond it, the least recently used data that no playhead "
-                      "needs is evicted."});
+                      "space, less a reserve, limits it too. Beyond it, data that can be made or fetched again is "
+                      "evicted."});
+  settings.push_back({"store.library_fraction", &options.library_fraction,
+                      "The part of the quota that kept films may take. The rest, and what they leave, is the cache.", 0,
+                      0.95});
 }
 
 Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, const StoreOptions& options, Disk& disk)
@@ -26,16 +29,13 @@ Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, c
       disk_(&disk),
       quota_(std::make_unique<EvictingQuota>(loop, options.quota_bytes,
                                              [this] { return disk_->get_available_bytes(data_directory_); })),
-      segment_store_(std::make_unique<SegmentStore>(loop, SegmentFiles(data_directory, disk), *quota_)) {
+      segment_store_(std::make_unique<SegmentStore>(loop, SegmentFiles(data_directory, disk), *quota_)),
+      library_space_(std::make_unique<LibrarySpace>(*segment_store_, *quota_, options.library_fraction)) {
   set_state("ok");
   loop.supervise("store.measure_space", [this] { return measure_periodically(); });
 }
 
 Storage::~Storage() = default;
-
-DiskQuota& Storage::get_quota() { return *quota_; }
-
-std::int64_t Storage::get_spare_bytes() const { return quota_->get_spare_bytes(); }
 
 Task<> Storage::check_disk() {
   try {
@@ -58,9 +58,14 @@ Task<> Storage::check_disk() {
 }
 
 Json Storage::describe_store() const {
-  return {{"segment_count", segment_store_->get_table().get_count(ObjectKind::segment)},
-          {"used_bytes", segment_store_->get_used_bytes()},
-          {"source_chunk_bytes", segment_store_->get_table().get_used_bytes(ObjectKind::source_chunk)},
+  const std::int64_t library_bytes = quota_->get_used_bytes(Content::library_chunks);
+  return {{"segment_count", segment_store_->get_table().get_segment_count()},
+          {"used_bytes", quota_->get_used_bytes()},
+          {"source_chunk_bytes", library_bytes + quota_->get_used_bytes(Content::cached_chunks)},
+          {"library_bytes", library_bytes},
+          {"library_reserved_bytes", library_space_->get_reserved_bytes()},
+          {"library_limit_bytes", library_space_->get_limit_bytes()},
+          {"cache_bytes", quota_->get_used_bytes() - library_bytes},
           {"quota_bytes", quota_->get_limit_bytes()},
           {"free_bytes", std::max<std::int64_t>(quota_->get_free_bytes(), 0)},
           {"state", state_}};
@@ -76,10 +81,17 @@ void Storage::set_state(const std::string& state) {
 Task<> Storage::measure_periodically() {
   co_await segment_store_->wait_until_loaded();
   while (true) {
-    co_await quota_->update_limit();
+    co_await quota_->refresh_limit();
     get_gauge("playhead_store_quota_bytes",
               "The space for segments and source: the lower of the configured quota and what the file system leaves.")
         .Set(static_cast<double>(quota_->get_limit_bytes()));
+    const std::int64_t library_bytes = quota_->get_used_bytes(Content::library_chunks);
+    get_gauge("playhead_store_library_bytes", "The size of the kept films' source on this host's disk.")
+        .Set(static_cast<double>(library_bytes));
+    get_gauge("playhead_store_library_limit_bytes", "The space that kept films may take on this host.")
+        .Set(static_cast<double>(library_space_->get_limit_bytes()));
+    get_gauge("playhead_store_cache_bytes", "The size of the segments and source that this host may evict.")
+        .Set(static_cast<double>(quota_->get_used_bytes() - library_bytes));
     co_await loop_.sleep_for(measurement_interval);
   }
 }

@@ -3,15 +3,16 @@
 #include "core/json.hpp"
 #include "core/settings.hpp"
 #include "store/disk.hpp"
-#include "store/disk_quota.hpp"
+#include "store/evicting_quota.hpp"
 
 namespace playhead {
 
-class EvictingQuota;
+class LibrarySpace;
 class SegmentStore;
 
 struct StoreOptions {
   std::int64_t quota_bytes = 100'000'000'000;
+  double library_fraction = 0.7;
 };
 
 void declare_settings(StoreOptions& options, Settings& settings);
@@ -25,16 +26,15 @@ class Storage {
   ~Storage();
 
   Disk& get_disk() { return *disk_; }
-  DiskQuota& get_quota();
-  /// See EvictingQuota::get_spare_bytes().
-  std::int64_t get_spare_bytes() const;
+  EvictingQuota& get_quota() { return *quota_; }
+  LibrarySpace& get_library_space() { return *library_space_; }
   SegmentStore& get_segment_store() { return *segment_store_; }
 
   /// Writes, syncs, reads and removes a file of a segment's size, and updates the state. Throws ErrorCode::disk_full
   /// or std::system_error. Calls must not overlap.
   Task<> check_disk();
-  /// Returns {"segment_count", "used_bytes", "source_chunk_bytes", "quota_bytes", "free_bytes", "state": "ok", "full"
-  /// or "failing"}.
+  /// Returns {"segment_count", "used_bytes", "source_chunk_bytes", "library_bytes", "library_reserved_bytes",
+  /// "library_limit_bytes", "cache_bytes", "quota_bytes", "free_bytes", "state": "ok", "full" or "failing"}.
   Json describe_store() const;
 
  private:
@@ -47,6 +47,7 @@ class Storage {
   std::string state_;
   std::unique_ptr<EvictingQuota> quota_;
   std::unique_ptr<SegmentStore> segment_store_;
+  std::unique_ptr<LibrarySpace> library_space_;
 };
 
 }  // namespace playhead

@@ -23,8 +23,6 @@ void declare_settings(SwarmOptions& options, Settings& settings) {
                       "Exchanges data only with peers that encrypt the whole connection (RC4)."});
   settings.push_back({"swarm.upload_limit_bytes_per_s", &options.upload_limit_bytes_per_s,
                       "Limits what this host sends to the peers of all films; 0 sends nothing, which peers punish."});
-  settings.push_back({"swarm.linger_s", &options.linger_time,
-                      "How long the host keeps a film's peers and upload slots after the film was last used."});
   settings.push_back({"swarm.dht_bootstrap_nodes", &options.dht_bootstrap_nodes,
                       "The HOST:PORT of the nodes through which the DHT is joined. An empty list turns the DHT off."});
   settings.push_back({"swarm.local_discovery", &options.local_discovery,

@@ -15,7 +15,6 @@ struct SwarmOptions {
   bool require_encryption = false;
   std::int64_t upload_limit_bytes_per_s = 1'000'000;
   std::vector<std::string> dht_bootstrap_nodes{"dht.libtorrent.org:25401", "dht.transmissionbt.com:6881"};
-  Duration linger_time = 120s;
   bool local_discovery = true;
   bool port_mapping = true;
 };

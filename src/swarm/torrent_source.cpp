@@ -1,5 +1,7 @@
 #include "swarm/torrent_source.hpp"
 
+#include <ranges>
+
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
@@ -58,6 +60,11 @@ Task<SourceMetadata> TorrentSource::wait_for_metadata(std::stop_token stop) {
 void TorrentSource::set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
   playback_bytes_per_second_ = playback_bytes_per_second;
   demand_sets_.front() = std::move(demands);
+  auto viewer_demands = std::views::filter(
+      demand_sets_.front(), [](const ByteDemand& demand) { return demand.urgency != Urgency::speculative; });
+  if (!viewer_demands.empty()) {
+    viewer_offset_ = std::ranges::min(viewer_demands, {}, &ByteDemand::range).range.begin;
+  }
   forward_demands();
 }
 
@@ -73,7 +80,9 @@ std::vector<ByteDemand> TorrentSource::list_demands(Urgency lowest_urgency) cons
   return result;
 }
 
-void TorrentSource::add_needed_pieces(PieceSet& pieces) const {
+void TorrentSource::add_protected_pieces(ProtectedPieces& protection) const {
+  protection.ahead.insert(layout_->find_pieces(layout_->to_torrent_range({viewer_offset_, layout_->file.size()})));
+  PieceSet& pieces = protection.needed;
   for (const ByteDemand& demand : list_demands(Urgency::playback)) {
     pieces.insert(layout_->find_pieces(demand.range));
   }
@@ -82,6 +91,31 @@ void TorrentSource::add_needed_pieces(PieceSet& pieces) const {
   }
   for (const PieceSet& interval_reads : recent_reads_) {
     std::ranges::for_each(interval_reads, [&pieces](PieceRange range) { pieces.insert(range); });
+  }
+}
+
+void TorrentSource::set_library_bytes(const ByteSet& bytes, std::function<Task<Bytes>(ByteRange)> read_range) {
+  library_bytes_ = bytes;
+  read_library_range_ = std::move(read_range);
+  update_library_pieces();
+}
+
+void TorrentSource::update_library_pieces() {
+  if (!layout_ || failure_) {
+    return;
+  }
+  PieceSet pieces;
+  for (const ByteRange file_range : library_bytes_) {
+    const ByteRange range = layout_->to_torrent_range(file_range);
+    const PieceRange overlapping = layout_->find_pieces(range);
+    if (!overlapping.empty()) {
+      pieces.insert({overlapping.begin + (layout_->get_range(overlapping.begin).begin < range.begin ? 1 : 0),
+                     overlapping.end - (layout_->get_range(overlapping.end - 1).end > range.end ? 1 : 0)});
+    }
+  }
+  if (std::exchange(library_pieces_, pieces) != pieces) {
+    download_->post(&Download::set_library_pieces, file_, pieces);
+    pieces_.discard_pieces(pieces);
   }
 }
 
@@ -131,6 +165,19 @@ Task<SourceChunk> TorrentSource::read_from_store(ByteRange range) {
       co_return SourceChunk{slice};
     }
     content += slice.view();
+  }
+  co_return SourceChunk{Bytes(std::move(content))};
+}
+
+Task<SourceChunk> TorrentSource::read_from_library(ByteRange range) {
+  std::string content;
+  for (ByteRange rest = layout_->to_file_range(range); !rest.empty();) {
+    const Bytes bytes = co_await read_library_range_(rest);
+    if (bytes.empty()) {
+      co_return SourceChunk();
+    }
+    content += bytes.view();
+    rest.begin += std::ssize(bytes);
   }
   co_return SourceChunk{Bytes(std::move(content))};
 }
@@ -204,7 +251,8 @@ SwarmStatus TorrentSource::get_status() const {
 
 void TorrentSource::on_metadata(TorrentLayout layout, Bytes metainfo) {
   layout_ = layout;
-  protection_ = pieces_.protect_pieces([this](PieceSet& pieces) { add_needed_pieces(pieces); });
+  protection_ = pieces_.protect_pieces(std::bind_front(&TorrentSource::add_protected_pieces, this));
+  update_library_pieces();
   metadata_.set_value({layout.file.size(), std::move(metainfo)});
   forward_demands();
   notify_status();
@@ -254,7 +302,8 @@ Task<> TorrentSource::upload_block(std::shared_ptr<TorrentSource> self, ByteRang
   SourceChunk chunk;
   // The uploader waits for a reply, also if the read throws.
   const ScopeExit reply([&] { self->download_->post(&Download::upload_block, self->file_, chunk.bytes); });
-  chunk = co_await self->read_from_store(range);
+  const bool is_in_library = self->library_pieces_.contains(self->layout_->find_piece(range.begin));
+  chunk = co_await (is_in_library ? self->read_from_library(range) : self->read_from_store(range));
 }
 
 }  // namespace playhead

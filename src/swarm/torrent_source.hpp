@@ -26,6 +26,7 @@ class TorrentSource final : public FilmSource,
   Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                     std::stop_token stop) override;
   SwarmStatus get_status() const override;
+  void set_library_bytes(const ByteSet& bytes, std::function<Task<Bytes>(ByteRange)> read_range) override;
 
   void on_metadata(TorrentLayout layout, Bytes metainfo) override;
   /// Leaves the swarm, and makes every present and future wait throw `error`.
@@ -43,11 +44,13 @@ class TorrentSource final : public FilmSource,
 
   /// Returns all demand sets, in torrent offsets.
   std::vector<ByteDemand> list_demands(Urgency lowest_urgency) const;
-  void add_needed_pieces(PieceSet& pieces) const;
+  void add_protected_pieces(ProtectedPieces& protection) const;
+  void update_library_pieces();
   void forward_demands();
   static Task<> upload_block(std::shared_ptr<TorrentSource> self, ByteRange range);
-  // Both take torrent offsets, and return an empty chunk if the first byte is not, or no longer, theirs to supply.
+  // They take torrent offsets, and return an empty chunk if the first byte is not, or no longer, theirs to supply.
   Task<SourceChunk> read_from_store(ByteRange range);
+  Task<SourceChunk> read_from_library(ByteRange range);
   Task<SourceChunk> read_from_download(ByteDemand demand, bool allow_unverified, std::stop_token stop);
 
   EventLoop& loop_;
@@ -65,6 +68,12 @@ class TorrentSource final : public FilmSource,
   std::map<ReadId, PendingRead> reads_;
   /// The ranges of the reads in the current and the previous status interval, which their readers return for.
   std::array<PieceSet, 2> recent_reads_;
+  /// Where the earliest viewer's demand began, when there last was one.
+  std::int64_t viewer_offset_ = 0;
+  ByteSet library_bytes_;
+  /// The pieces that lie wholly in `library_bytes_`.
+  PieceSet library_pieces_;
+  std::function<Task<Bytes>(ByteRange)> read_library_range_;
   ReadId last_read_id_;
   SwarmStatus status_;
   Subscription store_subscription_;

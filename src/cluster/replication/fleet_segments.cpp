@@ -3,7 +3,6 @@
 namespace playhead {
 namespace {
 
-constexpr RpcMethod<TrackRange, SegmentSet> list_method{"segments.list_saved"};
 constexpr Duration list_timeout = 2s;
 /// After this time, one replica's answer is enough for a shard.
 constexpr Duration second_replica_timeout = 150ms;
@@ -26,11 +25,8 @@ FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Lo
 
 Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
   const ChecksummedBytes segment = co_await run_blocking(loop_, [&] { return attach_checksum(key, bytes); });
-  const bool is_segment = get_object_kind(key.track) == ObjectKind::segment;
-  co_await local_.save_segment(key, segment, is_segment ? SegmentStore::Origin::encoded : SegmentStore::Origin::copy);
-  if (is_segment) {
-    local_.cache_segment(key, segment);
-  }
+  co_await local_.save_segment(key, segment, SegmentStore::Origin::encoded);
+  local_.cache_segment(key, segment);
   replicator_.replicate_segment(key);
 }
 

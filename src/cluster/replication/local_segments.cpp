@@ -16,7 +16,14 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnap
       store_(store),
       catalogue_(catalogue),
       cache_(cache_bytes),
-      catalogue_subscription_(catalogue.subscribe(std::bind_front(&LocalSegments::purge_if_removed, this))) {}
+      catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
+        purge_if_removed(film);
+        mark_prepared_tracks(film);
+      })) {
+  for (const auto& [film, record] : catalogue.get_films()) {
+    mark_prepared_tracks(film);
+  }
+}
 
 Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
   if (auto segment = cache_.find(key)) {
@@ -61,6 +68,20 @@ Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
     cache_segment(key, *segment);
   }
   co_return segment;
+}
+
+void LocalSegments::mark_prepared_tracks(const FilmId& film) {
+  std::vector<TrackKey> tracks;
+  const auto found = catalogue_.get_films().find(film);
+  if (found != catalogue_.get_films().end() && !found->second->prepared_renditions.empty()) {
+    const FilmRecord& record = *found->second;
+    for (const Rendition& rendition : record.info.renditions) {
+      if (rendition.kind != RenditionKind::video || record.prepared_renditions.contains(rendition.id)) {
+        tracks.push_back({film, record.profile, rendition.id});
+      }
+    }
+  }
+  store_.set_prepared_tracks(film, tracks);
 }
 
 void LocalSegments::purge_if_removed(const FilmId& film) {

@@ -26,6 +26,7 @@ class LocalSegments {
 
  private:
   Task<OptionalSegment> load_segment(SegmentKey key);
+  void mark_prepared_tracks(const FilmId& film);
   void purge_if_removed(const FilmId& film);
 
   EventLoop& loop_;

@@ -3,13 +3,14 @@
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "store/segment_store.hpp"
+#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
 
 void count_transfer(const SegmentKey& key, const std::string& direction, const Bytes& bytes) {
   const prometheus::Labels labels{{"direction", direction}};
-  if (get_object_kind(key.track) == ObjectKind::source_chunk) {
+  if (is_source_track(key.track)) {
     get_counter("playhead_source_chunk_transfer_bytes_total",
                 "The size of the source chunks transferred between hosts.", labels)
         .Increment(static_cast<double>(bytes.size()));

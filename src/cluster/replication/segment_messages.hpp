@@ -48,6 +48,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, checksum, redirect)
 
 using SegmentReply = WithPayload<SegmentHeader>;
 
+struct CopyRequest {
+  SegmentKey key;
+  /// The callee answers at once, without the limit on the rate of repair.
+  bool is_urgent = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyRequest, key, is_urgent)
+
+/// Reads a segment or source chunk from the callee's own disk.
+inline constexpr RpcMethod<CopyRequest, SegmentReply> copy_method{"segments.read_copy"};
+inline constexpr RpcMethod<TrackRange, SegmentSet> list_method{"segments.list_saved"};
+
 /// Returns a reply that carries `segment` to another host, and counts the transfer.
 SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment);
 /// Returns the segment in `reply`, or nullopt if it has none or its checksum fails.

@@ -3,17 +3,11 @@
 #include "core/exponential_backoff.hpp"
 #include "core/metrics.hpp"
 #include "core/scope_exit.hpp"
+#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
 
-struct CopyRequest {
-  SegmentKey key;
-  bool is_urgent = false;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyRequest, key, is_urgent)
-
-constexpr RpcMethod<CopyRequest, SegmentReply> copy_method{"segments.read_copy"};
 constexpr Duration copy_timeout = 30s;
 constexpr Duration initial_retry_delay = 100ms;
 constexpr Duration maximum_retry_delay = 1s;
@@ -35,6 +29,9 @@ SegmentReplica::SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
     return serve_copy(request.key, request.is_urgent, context.stop);
   });
   damage_subscription_ = local.get_store().subscribe([this](const SegmentKey& key) {
+    if (!accepts_copies(SegmentShard(key))) {
+      return;
+    }
     for (const HostId& replica : hosts_.find_remote_replica_hosts(SegmentShard(key))) {
       add_to_backlog(replica, key);
     }
@@ -97,7 +94,8 @@ Task<std::optional<SegmentSet>> SegmentReplica::accept_shard(ShardSegments offer
 }
 
 bool SegmentReplica::accepts_copies(const SegmentShard& shard) const {
-  return !hosts_.get_local_host().is_draining && hosts_.is_replica_host(shard);
+  // A host of release 0.2.0 offers source chunks too. It keeps those that are declined, for the library to gather.
+  return !is_source_track(shard.track) && !hosts_.get_local_host().is_draining && hosts_.is_replica_host(shard);
 }
 
 void SegmentReplica::add_to_backlog(const HostId& provider, const SegmentKey& key) {
@@ -114,11 +112,6 @@ void SegmentReplica::remove_from_backlog(const HostId& provider, const SegmentKe
   }
 }
 
-std::size_t SegmentReplica::get_backlog_shard_count() const {
-  return std::ranges::count_if(
-      backlog_, [this](const auto& entry) { return local_.get_store().has_room_for(entry.first.track); });
-}
-
 Task<> SegmentReplica::repair_backlog() {
   auto& gauge = get_gauge("playhead_repair_backlog_spans", "Shards with segments that this host has yet to copy.");
   ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
@@ -131,12 +124,6 @@ Task<> SegmentReplica::repair_backlog() {
     }
     const auto [round, position] = std::div(failure_count, std::ssize(backlog_));
     const auto& [shard, offers] = *std::next(backlog_.begin(), position);
-    if (!local_.get_store().has_room_for(shard.track)) {
-      if (++failure_count % std::ssize(backlog_) == 0) {
-        co_await loop_.sleep_for(maximum_retry_delay);
-      }
-      continue;
-    }
     const auto& [provider, segments] = *std::next(offers.begin(), round % std::ssize(offers));
     if (co_await copy_segment(provider, {shard.track, segments.begin()->begin}, false)) {
       backoff.reset();
@@ -157,10 +144,6 @@ Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is
     return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key);
   };
   if (is_needed() && hosts_.get_hosts().contains(provider)) {
-    // The offer stays in the backlog, through which other hosts find the provider's copy.
-    if (!local_.get_store().has_room_for(key.track)) {
-      co_return false;
-    }
     const auto reply =
         co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, true, true});
     // A reply without a checksum says that the provider has lost the segment.
@@ -184,9 +167,6 @@ Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is
   } catch (const std::exception& exception) {
     log_debug("segment_copy_failed", describe_segment(key, {{"reason", exception.what()}}));
     co_return Error::from_exception(exception).get_code() == ErrorCode::not_found;
-  }
-  if (get_object_kind(key.track) == ObjectKind::source_chunk) {
-    co_return true;
   }
   get_counter("playhead_segment_copies_total", "Segments that this host has copied as their replica.",
               {{"cause", is_urgent ? "handover" : "repair"}})

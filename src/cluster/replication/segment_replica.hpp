@@ -17,8 +17,7 @@ class SegmentReplica {
   std::vector<HostId> find_providers(const SegmentKey& key) const;
   /// Returns the segments of `range` that this host has, or that a reachable host has offered.
   Task<SegmentSet> list_known_segments(TrackKey track, SegmentRange range);
-  /// Leaves out the source chunks for which this host has no room.
-  std::size_t get_backlog_shard_count() const;
+  std::size_t get_backlog_shard_count() const { return backlog_.size(); }
 
  private:
   Task<OfferReply> answer_offer(OfferRequest request, RpcContext context);

@@ -2,6 +2,7 @@
 
 #include "core/exponential_backoff.hpp"
 #include "core/hash.hpp"
+#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
@@ -109,7 +110,7 @@ Task<SegmentReplicator::Offers> SegmentReplicator::collect_offers(
   std::int64_t shard_count = 0;
   for (auto key = table.find_next({}); key;) {
     const SegmentShard shard(*key);
-    if (is_selected(shard)) {
+    if (!is_source_track(shard.track) && is_selected(shard)) {
       offers.emplace(shard, Offer{{shard.track, table.list_segments(shard.track, shard.get_range())}});
     }
     if (++shard_count % shards_per_iteration == 0) {
@@ -186,6 +187,9 @@ Task<bool> SegmentReplicator::remove_surplus_replicas(SegmentShard shard, Offer 
   const auto is_view_unchanged = [this, hosts_version] { return hosts_.get_version() == hosts_version; };
   bool is_finished = true;
   for (const SegmentKey& key : offer.content.list_keys()) {
+    if (store_.get_table().is_library_index(key)) {
+      continue;
+    }
     if (offer.count_copies(key.index) == replica_count) {
       co_await store_.remove_surplus_copy(key, is_view_unchanged);
     }

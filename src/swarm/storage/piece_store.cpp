@@ -46,6 +46,18 @@ std::string get_piece_name(const fs::path& film_directory, PieceIndex piece) {
   return fmt::format("{}/{}{}", film_directory.filename().native(), piece, piece_extension);
 }
 
+/// A piece of a later format version counts as missing.
+std::optional<ChecksummedBytes> read_piece_file(const fs::path& path, const std::string& name) {
+  try {
+    return read_checksummed_file(path, name);
+  } catch (const UnknownVersionError&) {
+    return std::nullopt;
+  } catch (const std::system_error& error) {
+    // A viewer may be told the message, so it must not have the path.
+    throw std::system_error(error.code(), "cannot read a source piece");
+  }
+}
+
 }  // namespace
 
 void write_piece_file(const fs::path& film_directory, PieceIndex piece, Bytes bytes) {
@@ -99,7 +111,7 @@ void FilmPieces::record_use() {
 
 void FilmPieces::limit_unwritten_size(std::int64_t size) {
   while (get_unwritten_size() > size) {
-    const PieceSet protected_pieces = list_protected_pieces();
+    const PieceSet protected_pieces = list_protected_pieces().needed;
     const auto is_protected = [&](const auto& entry) { return protected_pieces.contains(entry.first); };
     const PieceIndex piece = std::ranges::min_element(unwritten_, {}, is_protected)->first;
     unwritten_.erase(piece);
@@ -150,12 +162,14 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
   if (auto cached = cache_.find(name)) {
     co_return cached;
   }
-  if (const auto file = co_await run_blocking(loop_, [&] { return read_checksummed_file(get_path(piece), name); })) {
+  if (const auto file = co_await run_blocking(loop_, [&] { return read_piece_file(get_path(piece), name); })) {
     cache_.insert(name, file->bytes, file->bytes.size());
     co_return file->bytes;
   }
   if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
-    log_warning("source_piece_lost", {{"film", directory_.filename()}, {"piece", piece}});
+    if (!removing_.contains(piece)) {
+      log_warning("source_piece_lost", {{"film", directory_.filename()}, {"piece", piece}});
+    }
     co_await remove_pieces(std::vector{piece});
   }
   co_return std::nullopt;
@@ -167,12 +181,12 @@ Subscription FilmPieces::subscribe(std::function<void(const PieceSet&)> callback
   return listeners_.subscribe(std::move(callback));
 }
 
-Subscription FilmPieces::protect_pieces(std::function<void(PieceSet&)> callback) {
+Subscription FilmPieces::protect_pieces(std::function<void(ProtectedPieces&)> callback) {
   return protectors_.subscribe(std::move(callback));
 }
 
-PieceSet FilmPieces::list_protected_pieces() const {
-  PieceSet pieces;
+ProtectedPieces FilmPieces::list_protected_pieces() const {
+  ProtectedPieces pieces;
   protectors_.notify(pieces);
   return pieces;
 }
@@ -185,33 +199,57 @@ void FilmPieces::update_used_bytes() {
   total_used_bytes_ += size - std::exchange(used_bytes_, size);
 }
 
-Task<std::int64_t> FilmPieces::evict(std::int64_t size) {
-  const PieceSet protected_pieces = list_protected_pieces();
-  // Films play forwards, so the lowest pieces are the least likely to be read again.
-  std::vector<PieceIndex> victims;
+std::vector<PieceIndex> FilmPieces::list_removable_pieces(const std::function<bool(PieceIndex)>& is_selected) const {
+  std::vector<PieceIndex> selected;
   for (const PieceRange pieces : pieces_) {
-    for (PieceIndex piece = pieces.begin; piece < pieces.end && std::ssize(victims) * file_size_ < size; ++piece) {
-      if (!protected_pieces.contains(piece) && !unwritten_.contains(piece)) {
-        victims.push_back(piece);
+    for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
+      if (!unwritten_.contains(piece) && !removing_.contains(piece) && is_selected(piece)) {
+        selected.push_back(piece);
       }
     }
   }
-  if (!victims.empty()) {
-    eviction_end_ = loop_.now() + eviction_memory;
-    log_debug("source_pieces_evicted", {{"film", directory_.filename()}, {"piece_count", victims.size()}});
-    co_await remove_pieces(victims);
+  return selected;
+}
+
+Task<std::int64_t> FilmPieces::evict(Content content, std::int64_t size) {
+  const bool takes_pieces_ahead = content == Content::pieces_ahead;
+  const ProtectedPieces protection = list_protected_pieces();
+  std::vector<PieceIndex> victims = list_removable_pieces([&](PieceIndex piece) {
+    return !protection.needed.contains(piece) && protection.ahead.contains(piece) == takes_pieces_ahead;
+  });
+  if (victims.empty()) {
+    co_return 0;
   }
+  // Films play forwards, so the lowest pieces behind a viewer, and the highest ones ahead, are needed last.
+  if (takes_pieces_ahead) {
+    std::ranges::reverse(victims);
+  }
+  victims.resize(std::min(std::ssize(victims), (size + file_size_ - 1) / file_size_));
+  if (!protection.ahead.empty()) {
+    eviction_end_ = loop_.now() + eviction_memory;
+  }
+  log_debug("source_pieces_evicted", {{"film", directory_.filename()}, {"piece_count", victims.size()}});
+  co_await remove_pieces(victims);
   co_return std::ssize(victims) * file_size_;
 }
 
+void FilmPieces::discard_pieces(const PieceSet& pieces) {
+  const auto discarded = list_removable_pieces([&pieces](PieceIndex piece) { return pieces.contains(piece); });
+  if (!discarded.empty()) {
+    loop_.spawn(remove_pieces(discarded));
+  }
+}
+
 Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
+  std::ranges::for_each(pieces, [this](PieceIndex piece) { removing_.insert(piece); });
+  const ScopeExit on_exit([&] { std::ranges::for_each(pieces, [this](PieceIndex piece) { removing_.erase(piece); }); });
   co_await run_blocking(loop_, [&] {
     for (const PieceIndex piece : pieces) {
       try {
         require_known_version(get_path(piece));
         fs::remove(get_path(piece));
       } catch (const UnknownVersionError& error) {
-        log_error("file_version_unknown", {{"message", error.what()}});
+        log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
       }
     }
   });
@@ -250,7 +288,7 @@ PieceStore::PieceStore(EventLoop& loop, DiskQuota& quota, fs::path directory)
       quota_(quota),
       directory_(std::move(directory)),
       cache_(cache_size),
-      registration_(quota.add_consumer(DiskQuota::Content::source_pieces, *this)) {
+      registration_(quota.add_consumer({Content::source_pieces, Content::pieces_ahead}, *this)) {
   loop_.spawn(load_films());
 }
 
@@ -265,7 +303,7 @@ FilmPieces& PieceStore::get_film(const FilmId& film) {
       .first->second;
 }
 
-Task<std::int64_t> PieceStore::evict(std::int64_t size) {
+Task<std::int64_t> PieceStore::evict(Content content, std::int64_t size) {
   std::vector<FilmPieces*> candidates;
   candidates.reserve(films_.size());
   for (auto& [film, pieces] : films_) {
@@ -274,7 +312,7 @@ Task<std::int64_t> PieceStore::evict(std::int64_t size) {
   std::ranges::sort(candidates, {}, &FilmPieces::get_last_use);
   std::int64_t freed_size = 0;
   for (auto film = candidates.begin(); film != candidates.end() && freed_size < size; ++film) {
-    freed_size += co_await (*film)->evict(size - freed_size);
+    freed_size += co_await (*film)->evict(content, size - freed_size);
   }
   co_return freed_size;
 }

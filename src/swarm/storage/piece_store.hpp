@@ -17,6 +17,13 @@ using PieceCache = LruCache<std::string, Bytes>;
 /// Writes a verified piece without fsync. `film_directory` is source/<film> in a data directory.
 void write_piece_file(const std::filesystem::path& film_directory, PieceIndex piece, Bytes bytes);
 
+struct ProtectedPieces {
+  /// Those that a playhead or a read needs now. They are never evicted.
+  PieceSet needed;
+  /// Those that lie ahead of a viewer. They are evicted only if nothing else can be.
+  PieceSet ahead;
+};
+
 /// One film's verified pieces, one checksummed file each. A piece is readable from the moment it is added: until the
 /// disk has room for it, it stays in memory while the film is in use. A read never returns bytes other than those that
 /// were added.
@@ -40,10 +47,13 @@ class FilmPieces {
   /// Calls `callback` with the pieces that were evicted or found damaged, and with none when a backlog ends.
   Subscription subscribe(std::function<void(const PieceSet&)> callback);
 
-  /// Exempts from eviction the pieces that `callback` adds to its argument.
-  Subscription protect_pieces(std::function<void(PieceSet&)> callback);
+  /// Lets `callback` add to the pieces that eviction spares.
+  Subscription protect_pieces(std::function<void(ProtectedPieces&)> callback);
   std::filesystem::file_time_type get_last_use() const { return last_use_; }
-  Task<std::int64_t> evict(std::int64_t size);
+  /// `content` is Content::source_pieces or Content::pieces_ahead.
+  Task<std::int64_t> evict(Content content, std::int64_t size);
+  /// Removes those of `pieces` that are stored, because the library has their bytes.
+  void discard_pieces(const PieceSet& pieces);
   Task<> remove_all();
 
  private:
@@ -51,12 +61,13 @@ class FilmPieces {
   std::int64_t get_unwritten_size() const { return std::ssize(unwritten_) * file_size_; }
   void record_use();
   void update_used_bytes();
-  PieceSet list_protected_pieces() const;
+  ProtectedPieces list_protected_pieces() const;
   /// Drops unwritten pieces, unprotected ones first, until at most `size` bytes remain.
   void limit_unwritten_size(std::int64_t size);
   Task<> scan_directory();
   Task<> write_pieces();
   Task<> write_piece(PieceIndex piece, Bytes bytes);
+  std::vector<PieceIndex> list_removable_pieces(const std::function<bool(PieceIndex)>& is_selected) const;
   Task<> remove_pieces(std::vector<PieceIndex> pieces);
   void forget_pieces(const std::vector<PieceIndex>& pieces);
 
@@ -71,7 +82,9 @@ class FilmPieces {
   /// Includes the keys of `unwritten_`.
   PieceSet pieces_;
   std::map<PieceIndex, Bytes> unwritten_;
-  CallbackList<PieceSet&> protectors_;
+  /// The pieces whose files are being removed.
+  PieceSet removing_;
+  CallbackList<ProtectedPieces&> protectors_;
   /// The size of the largest file, which is that of every file but the last piece's.
   std::int64_t file_size_ = 0;
   std::filesystem::file_time_type last_use_ = std::filesystem::file_time_type::min();
@@ -89,8 +102,10 @@ class PieceStore : public QuotaConsumer {
   /// The result lives as long as the store.
   FilmPieces& get_film(const FilmId& film);
 
-  std::int64_t get_used_bytes() const override { return used_bytes_; }
-  Task<std::int64_t> evict(std::int64_t size) override;
+  std::int64_t get_used_bytes(Content content) const override {
+    return content == Content::source_pieces ? used_bytes_ : 0;
+  }
+  Task<std::int64_t> evict(Content content, std::int64_t size) override;
 
  private:
   Task<> load_films();

@@ -1,9 +1,7 @@
 """One proxy host."""
 
 import json
-import subprocess
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -13,12 +11,6 @@ import requests
 from .http import get_json, is_healthy, send_request
 from .process import Json, Process, find_free_address, get_binary, run_command, wait_until
 from .viewing import Viewing
-
-
-@cache
-def has_setting(program: Path, assignment: str) -> bool:
-    """The benchmarks also run earlier releases."""
-    return subprocess.run([program, "config", "--set", assignment], capture_output=True).returncode == 0
 
 
 class Host(Process):
@@ -35,8 +27,6 @@ class Host(Process):
             "secret_file": directory / "secret",
             "log_level": "debug",
             "encoder.backend": "simulated",
-            # A background download would race with the tests of cold waits and dead swarms.
-            "source.keep": False if has_setting(get_binary("playhead"), "source.keep=false") else None,
             **config,
         }
         self.address: str = self.config["listen"]

@@ -61,8 +61,8 @@ struct StoreProcess {
 };
 
 struct SourcePieces : QuotaConsumer {
-  std::int64_t get_used_bytes() const override { return used_bytes; }
-  Task<std::int64_t> evict(std::int64_t size) override {
+  std::int64_t get_used_bytes(Content /*content*/) const override { return used_bytes; }
+  Task<std::int64_t> evict(Content /*content*/, std::int64_t size) override {
     size = std::min(size, used_bytes);
     used_bytes -= size;
     co_return size;
@@ -88,14 +88,14 @@ TEST_F(SegmentStoreTest, ServesSavedAndPresavedSegmentsAfterRestart) {
   EXPECT_EQ(process.read_segment(make_test_key(7)), make_test_bytes(make_test_key(7)));
   EXPECT_EQ(process.read_segment(make_test_key(1)), std::nullopt);
   EXPECT_THAT(process.list_indexes(), ElementsAre(-1, 0, 7));
-  EXPECT_EQ(process.store.get_used_bytes(), 3 * file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), 3 * file_size);
 }
 
-TEST_F(SegmentStoreTest, DetectsAFlippedByteInEachHeaderFieldAndInTheContent) {
+TEST_F(SegmentStoreTest, DetectsAFlippedByteInTheMagicSizeChecksumAndContent) {
   StoreProcess process(directory);
   std::size_t damage_count = 0;
   const Subscription subscription = process.store.subscribe([&](const SegmentKey&) { ++damage_count; });
-  const std::vector<std::size_t> offsets{0, 4, 8, 16, 24, file_size - 1};
+  const std::vector<std::size_t> offsets{0, 8, 16, 24, file_size - 1};
   for (const std::size_t offset : offsets) {
     process.save_segment(key);
     flip_file_byte(files.get_path(key), offset);
@@ -126,7 +126,7 @@ TEST_F(SegmentStoreTest, SavingAgainReplacesUndetectedDamage) {
   flip_file_byte(files.get_path(key), 500);
   process.save_segment(key);
   EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
-  EXPECT_EQ(process.store.get_used_bytes(), file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), file_size);
 }
 
 TEST_F(SegmentStoreTest, DamageAfterAReadDoesNotChangeTheReturnedBytes) {
@@ -151,7 +151,7 @@ TEST_F(SegmentStoreTest, RemovesOnlyTheNamedFilm) {
   process.time.run_task(process.loop, process.store.remove_film(key.track.film));
   EXPECT_THAT(process.list_indexes(), IsEmpty());
   EXPECT_THAT(files.list_films(), ElementsAre(other_key.track.film));
-  EXPECT_EQ(process.store.get_used_bytes(), file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), file_size);
 }
 
 TEST_F(SegmentStoreTest, EvictsTheLeastRecentlyUsedUnprotectedSegment) {
@@ -186,39 +186,96 @@ TEST_F(SegmentStoreTest, ConcurrentSavesStayWithinTheQuota) {
     EXPECT_NO_THROW(save.get_result());
   }
   EXPECT_EQ(files.verify_segments().size_bytes, 10 * file_size);
-  EXPECT_EQ(process.store.get_used_bytes(), 10 * file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), 10 * file_size);
 }
 
-TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToAFifthOfTheQuotaBeforeSegments) {
+TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToTheirShareBeforeEncodedSegments) {
   StoreProcess process(directory, 5 * file_size);
   SourcePieces pieces;
   pieces.used_bytes = 3 * file_size;
-  const Subscription registration = process.storage.get_quota().add_consumer(DiskQuota::Content::source_pieces, pieces);
+  const Subscription registration = process.storage.get_quota().add_consumer({Content::source_pieces}, pieces);
   process.save_segments({0, 1, 2, 3, 4});
   EXPECT_EQ(pieces.used_bytes, file_size);
   EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2, 3, 4));
 }
 
-TEST_F(SegmentStoreTest, SourceChunksTakeOnlySpareSpaceAndKeepAFifthOfTheQuota) {
-  StoreProcess process(directory, 21 * source_chunk_size);
-  const TrackKey track = make_source_track(key.track.film, 0, 1);
-  const auto save_object = [&](const SegmentKey& saved_key) {
-    const Bytes bytes(std::string(source_chunk_size, 'x'));
-    process.time.run_task(process.loop, process.store.save_segment(saved_key, attach_checksum(saved_key, bytes),
-                                                                   SegmentStore::Origin::copy));
+TEST_F(SegmentStoreTest, EvictsReleasedSourceThenRemuxedThenEncodedThenPreparedSegmentsAndNeverTheLibrary) {
+  StoreProcess process(directory, 50 * file_size);
+  const SegmentTable& table = process.store.get_table();
+  const auto save_track = [&](const TrackKey& track, std::int64_t begin, std::int64_t end) {
+    for (SegmentKey saved{track, SegmentIndex(begin)}; saved.index.value < end; ++saved.index) {
+      const ChecksummedBytes content = attach_checksum(saved, make_test_bytes(key));
+      process.time.run_task(process.loop, process.store.save_segment(saved, content, SegmentStore::Origin::copy));
+    }
   };
-  const auto count_chunks = [&] { return process.store.get_table().get_count(ObjectKind::source_chunk); };
-  for (std::int64_t index = 0; process.store.has_room_for(track); ++index) {
-    save_object({track, SegmentIndex(index)});
-  }
-  EXPECT_EQ(count_chunks(), 11);
+  const auto count_files = [&] {
+    std::vector<std::size_t> counts;
+    for (const Content content : {Content::library_chunks, Content::cached_chunks, Content::remuxed_segments,
+                                  Content::encoded_segments, Content::prepared_segments}) {
+      counts.push_back(table.get_count(content));
+    }
+    return counts;
+  };
+  const TrackKey prepared{FilmId("premiere"), key.track.profile, key.track.rendition};
+  // The most valuable data is the least recently used.
+  save_track(make_source_track(FilmId("kept"), 0, 1), 0, 10);
+  save_track(prepared, 0, 10);
+  save_track(key.track, 0, 10);
+  save_track({key.track.film, key.track.profile, RenditionId("source")}, 0, 10);
+  save_track(make_source_track(FilmId("released"), 0, 1), 0, 10);
+  process.store.set_prepared_tracks(prepared.film, {prepared});
+  process.store.set_source_cached(FilmId("released"), true);
 
-  for (std::int64_t index = 0; index < 30; ++index) {
-    save_object(make_test_key(index));
+  save_track(key.track, 10, 20);
+  EXPECT_THAT(count_files(), ElementsAre(10, 0, 10, 20, 10));
+  save_track(key.track, 20, 200);
+  EXPECT_THAT(count_files(), ElementsAre(10, 0, 3, 27, 10));
+  save_track(prepared, 10, 100);
+  EXPECT_THAT(count_files(), ElementsAre(10, 0, 1, 1, 38));
+}
+
+TEST_F(SegmentStoreTest, EachFlippedBitOfTheVersionIsDamageThatTheScrubMends) {
+  StoreProcess process(directory);
+  process.save_segment(key);
+  const std::string intact = read_file(files.get_path(key));
+  process.loop.spawn(process.store.scrub_files(1'000'000, 10s));
+  for (int bit = 0; bit < 32; ++bit) {
+    std::string damaged = intact;
+    damaged.at(4 + bit / 8) ^= static_cast<char>(1 << bit % 8);
+    get_system_disk().write_file(files.get_path(key), {damaged});
+    EXPECT_THAT(files.verify_segments().damaged, ElementsAre(key));
+    EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
+    process.time.advance(21s);
+    EXPECT_EQ(read_file(files.get_path(key)), intact);
   }
-  EXPECT_EQ(count_chunks(), 4);
-  EXPECT_THAT([&] { save_object({track, SegmentIndex(50)}); }, throws_error(ErrorCode::disk_full));
-  EXPECT_EQ(process.list_indexes().size(), 16);
+}
+
+TEST_F(SegmentStoreTest, ScrubRemovesDamagedAndMissingFilesAtItsRate) {
+  StoreProcess process(directory);
+  for (std::int64_t index = 0; index < 40; ++index) {
+    process.save_segment(make_test_key(index));
+  }
+  std::vector<SegmentKey> damaged;
+  const Subscription subscription = process.store.subscribe([&](const SegmentKey& lost) { damaged.push_back(lost); });
+  fs::resize_file(files.get_path(make_test_key(20)), file_size - 1);
+  fs::remove(files.get_path(make_test_key(39)));
+  process.loop.spawn(process.store.scrub_files(256 << 10, 1h));
+
+  process.time.advance(19s);
+  EXPECT_THAT(damaged, IsEmpty());
+  process.time.advance(3s);
+  EXPECT_THAT(damaged, ElementsAre(make_test_key(20), make_test_key(39)));
+}
+
+TEST_F(SegmentStoreTest, FileWithAnotherHeaderIsOfALaterVersionAndItsErrorHasNoPath) {
+  StoreProcess process(directory);
+  process.save_segment(key);
+  set_file_version(files.get_path(key), 3);
+  fs::resize_file(files.get_path(key), file_size + 8);
+
+  EXPECT_THAT([&] { process.save_segment(key); },
+              testing::ThrowsMessage<Error>(testing::StartsWith("720p/0.seg has format version 3")));
+  EXPECT_EQ(fs::file_size(files.get_path(key)), file_size + 8);
 }
 
 TEST_F(SegmentStoreTest, FileOfALaterVersionIsNeitherReadNorReplacedNorEvicted) {

@@ -122,7 +122,7 @@ TEST_F(CatalogueTest, HostRefusesToStartOnAFileOfALaterVersionAndKeepsIt) {
   const std::string content = read_file(path);
 
   EXPECT_THAT([&] { start_host(0); },
-              testing::ThrowsMessage<Error>(testing::HasSubstr(path.string() + " has format version 2")));
+              testing::ThrowsMessage<Error>(testing::HasSubstr(path.filename().string() + " has format version 2")));
   EXPECT_EQ(read_file(path), content);
 }
 

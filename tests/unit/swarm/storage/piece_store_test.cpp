@@ -29,8 +29,8 @@ class PieceStoreTest : public testing::Test {
   }
 
   Subscription protect_pieces(const std::string& film, std::int64_t count) {
-    return store.get_film(FilmId(film)).protect_pieces([count](PieceSet& pieces) {
-      pieces.insert({{}, PieceIndex(count)});
+    return store.get_film(FilmId(film)).protect_pieces([count](ProtectedPieces& pieces) {
+      pieces.needed.insert({{}, PieceIndex(count)});
     });
   }
 
@@ -54,6 +54,19 @@ TEST_F(PieceStoreTest, EvictsTheLeastRecentlyUsedFilm) {
   EXPECT_TRUE(std::filesystem::is_empty(directory.get_path() / "b"));
 }
 
+TEST_F(PieceStoreTest, EvictsThePiecesAheadOfAViewerLastAndFromTheirFarEnd) {
+  FilmPieces& watched = add_pieces("a", 3);
+  const Subscription protection =
+      watched.protect_pieces([](ProtectedPieces& pieces) { pieces.ahead.insert({PieceIndex(1), PieceIndex(3)}); });
+
+  add_pieces("b", 3);
+  EXPECT_TRUE(watched.get_pieces().contains({PieceIndex(1), PieceIndex(3)}));
+
+  const Subscription needed = protect_pieces("c", 2);
+  add_pieces("c", 2);
+  EXPECT_EQ(watched.get_pieces().find_first_missing(PieceIndex(1)), PieceIndex(2));
+}
+
 TEST_F(PieceStoreTest, EvictionKeepsAFileOfALaterVersion) {
   add_pieces("a", 1);
   const auto path = directory.get_path() / "a/0.piece";
@@ -73,17 +86,18 @@ TEST_F(PieceStoreTest, CountsThePiecesOfUnopenedFilmsAfterARestart) {
   PieceStore restarted_store(loop, restarted_quota, directory.get_path());
   time.advance(1ms);
 
-  EXPECT_EQ(restarted_store.get_used_bytes(), 2 * std::filesystem::file_size(directory.get_path() / "a/0.piece"));
+  EXPECT_EQ(restarted_store.get_used_bytes(Content::source_pieces),
+            2 * std::filesystem::file_size(directory.get_path() / "a/0.piece"));
 }
 
 TEST_F(PieceStoreTest, UsedBytesFollowEvictionAndRemoval) {
   add_pieces("a", 2);
   FilmPieces& removed = add_pieces("b", 2);
   const auto file_size = std::filesystem::file_size(directory.get_path() / "b/0.piece");
-  EXPECT_EQ(store.get_used_bytes(), 3 * file_size);
+  EXPECT_EQ(store.get_used_bytes(Content::source_pieces), 3 * file_size);
 
   time.run_task(loop, removed.remove_all());
-  EXPECT_EQ(store.get_used_bytes(), file_size);
+  EXPECT_EQ(store.get_used_bytes(Content::source_pieces), file_size);
 }
 
 TEST_F(PieceStoreTest, BoundsItsMemoryWhileNothingCanBeWritten) {

@@ -1,0 +1,110 @@
+#include "source/download_queue.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t maximum_running_count = 8;
+constexpr Duration time_slice = 20s;
+/// How long a slow film keeps out those that have had a turn. A new turn spends up to a minute on gaining upload slots.
+constexpr Duration long_turn = 10min;
+/// Longer than a peer takes to unchoke this host optimistically.
+constexpr Duration stall_timeout = 2min;
+
+std::string describe_stall(const SwarmStatus& status) {
+  const std::string cause =
+      status.peer_count == 0 ? "its swarm has no peers"
+                             : fmt::format("none of the {} connected peers sends the missing bytes", status.peer_count);
+  return status.detail.empty() ? cause : fmt::format("{} ({})", cause, status.detail);
+}
+
+}  // namespace
+
+DownloadQueue::DownloadQueue(const LibraryContext& context, LibraryKeeper& keeper, Downloader downloader)
+    : context_(context),
+      keeper_(keeper),
+      downloader_(std::move(downloader)),
+      keeper_subscription_(keeper.subscribe(std::bind_front(&DownloadQueue::handle_check, this))) {}
+
+bool DownloadQueue::needs_download(const LibraryFilm& film) const {
+  const auto is_missing = [&](const SourceFile& file) {
+    return !list_readable_chunks(film.copies, file, context_.make_reachability_filter()).contains(file.get_chunks());
+  };
+  return context_.options.fetch_without_viewers && context_.options.prefetch_whole_film && !film.targets.empty() &&
+         std::ranges::any_of(film.files, is_missing);
+}
+
+void DownloadQueue::handle_check(const std::shared_ptr<LibraryFilm>& film) {
+  if (!needs_download(*film)) {
+    keeper_.set_download_problem(*film, "");
+    film->has_had_download_turn = false;
+    if (const auto running = running_.find(film->id); running != running_.end()) {
+      running->second.request_stop();
+    }
+  } else if (!running_.contains(film->id) && waiting_set_.insert(film.get()).second) {
+    // A film that has just been added, or has just lost bytes, goes before those that have had their turn.
+    waiting_.insert(film->has_had_download_turn ? waiting_.end() : waiting_.begin(), film);
+    start_waiting_films();
+  }
+}
+
+void DownloadQueue::start_waiting_films() {
+  while (!waiting_.empty() && running_.size() < maximum_running_count) {
+    const std::shared_ptr<LibraryFilm> film = waiting_.front();
+    waiting_.pop_front();
+    waiting_set_.erase(film.get());
+    if (needs_download(*film) && !running_.contains(film->id)) {
+      context_.loop.spawn(run_download(film, running_[film->id].get_token()));
+    }
+  }
+}
+
+Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_token stop) {
+  bool should_requeue = false;
+  try {
+    co_await downloader_.start(film->id);
+    should_requeue = co_await watch_progress(*film, stop);
+  } catch (const Error& error) {
+    should_requeue = stop.stop_requested();
+    if (!stop.stop_requested()) {
+      keeper_.set_download_problem(*film, error.what());
+    }
+  }
+  film->has_had_download_turn = needs_download(*film);
+  running_.erase(film->id);
+  downloader_.stop(film->id);
+  if (should_requeue && needs_download(*film) && waiting_set_.insert(film.get()).second) {
+    waiting_.push_back(film);
+  }
+  start_waiting_films();
+}
+
+Task<bool> DownloadQueue::watch_progress(LibraryFilm& film, std::stop_token stop) {
+  // Half of an equal share of the host's rate.
+  const double slow_size =
+      static_cast<double>(context_.options.bytes_per_second) * to_seconds(time_slice) / 2 / maximum_running_count;
+  // What is on the disks already is no progress, and is known only once the film is open.
+  co_await context_.loop.sleep_for(1s, stop);
+  std::int64_t verified_size = downloader_.measure(film.id).verified_size;
+  const TimePoint start_time = context_.loop.now();
+  for (TimePoint progress_time = start_time;;) {
+    co_await context_.loop.sleep_for(time_slice, stop);
+    const Progress progress = downloader_.measure(film.id);
+    const std::int64_t gained_size = progress.verified_size - std::exchange(verified_size, progress.verified_size);
+    if (gained_size > 0 || progress.is_paused) {
+      progress_time = context_.loop.now();
+    }
+    if (gained_size > 0 || !progress.is_paused) {
+      keeper_.set_download_problem(film, gained_size > 0 ? "" : describe_stall(progress.status));
+    }
+    if (context_.loop.now() >= progress_time + stall_timeout) {
+      co_return false;
+    }
+    if (!waiting_.empty() && !progress.is_paused && static_cast<double>(gained_size) < slow_size &&
+        (gained_size <= 0 || !waiting_.front()->has_had_download_turn ||
+         context_.loop.now() >= start_time + long_turn)) {
+      co_return gained_size > 0;
+    }
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "source/library/library_keeper.hpp"
+#include "swarm/swarm.hpp"
+
+namespace playhead {
+
+/// Chooses which of the films that this host owns, and that the library lacks a part of, are downloaded. A few run at
+/// once. One that is slow yields to one that waits, and one that has stalled ends until its next check.
+class DownloadQueue {
+ public:
+  struct Progress {
+    std::int64_t verified_size = 0;
+    /// Viewers of other films need the host's bandwidth.
+    bool is_paused = false;
+    SwarmStatus status;
+  };
+
+  struct Downloader {
+    std::function<Task<>(FilmId)> start;
+    std::function<Progress(const FilmId&)> measure;
+    /// Called once is_downloading() is false.
+    std::function<void(const FilmId&)> stop;
+  };
+
+  DownloadQueue(const LibraryContext& context, LibraryKeeper& keeper, Downloader downloader);
+
+  bool is_downloading(const FilmId& film) const { return running_.contains(film); }
+
+ private:
+  bool needs_download(const LibraryFilm& film) const;
+  void handle_check(const std::shared_ptr<LibraryFilm>& film);
+  void start_waiting_films();
+  Task<> run_download(std::shared_ptr<LibraryFilm> film, std::stop_token stop);
+  /// Returns whether the film should be queued again.
+  Task<bool> watch_progress(LibraryFilm& film, std::stop_token stop);
+
+  const LibraryContext& context_;
+  LibraryKeeper& keeper_;
+  Downloader downloader_;
+  std::deque<std::shared_ptr<LibraryFilm>> waiting_;
+  std::set<const LibraryFilm*> waiting_set_;
+  std::map<FilmId, std::stop_source> running_;
+  Subscription keeper_subscription_;
+};
+
+}  // namespace playhead

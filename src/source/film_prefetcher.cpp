@@ -1,0 +1,140 @@
+#include "source/film_prefetcher.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration index_retry_delay = 5s;
+/// The swarm's throughput is an input of the plan too, but changes all the time.
+constexpr Duration plan_lifetime = 5s;
+/// The films that are open may together hold this part of the cache in pieces that nobody has asked for.
+constexpr double cache_share = 0.25;
+constexpr double backlog_s = 2;
+constexpr std::int64_t minimum_backlog_size = 8 << 20;
+
+}  // namespace
+
+FilmPrefetcher::FilmPrefetcher(const SourceContext& context, std::shared_ptr<LibrarySource> source,
+                               std::function<void()> request_update)
+    : context_(context),
+      source_(std::move(source)),
+      request_update_(std::make_shared<std::function<void()>>(std::move(request_update))) {}
+
+FilmPrefetcher::~FilmPrefetcher() { source_->set_prefetch_demands({}, 0); }
+
+bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t size_limit, std::int64_t film_count) {
+  if (size_limit > 0 && source_->is_in_swarm() && map_.ranges.empty()) {
+    load_source_map();
+  }
+  if (size_limit <= 0 || !source_->is_in_swarm() || map_.ranges.empty()) {
+    plan_expiry_ = {};
+    source_->set_prefetch_demands({}, 0);
+    return false;
+  }
+  SwarmStatus status = source_->get_status();
+  bool has_changed = map_.verified != status.verified || map_.unit_size != status.unit_size;
+  map_.verified = std::move(status.verified);
+  map_.unit_size = status.unit_size;
+  map_.unit_offset = status.unit_offset;
+  map_.capacity_bytes_per_second = status.capacity_bytes_per_second;
+  map_.get_supply_fraction = std::move(status.get_supply_fraction);
+
+  const bool is_kept = !source_->get_film()->targets.empty();
+  const std::int64_t cache_room = compute_cache_room(positions, film_count);
+  size_limit =
+      std::min({size_limit, PrefetchQuery().size_limit, cache_room, is_kept ? compute_backlog_room() : size_limit});
+  has_changed = std::exchange(query_.size_limit, size_limit) != size_limit || has_changed;
+  has_changed = std::exchange(query_.positions, positions) != positions || has_changed;
+  if (!has_changed && context_.loop.now() < plan_expiry_) {
+    return false;
+  }
+  plan_expiry_ = context_.loop.now() + plan_lifetime;
+  std::vector<ByteDemand> demands = size_limit > 0 ? plan_prefetch(map_, query_) : std::vector<ByteDemand>();
+  if (is_kept && cache_room < minimum_backlog_size) {
+    // Pieces leave the cache only as whole chunks.
+    std::ranges::copy(list_partial_chunks(), std::back_inserter(demands));
+  }
+  source_->set_prefetch_demands(std::move(demands), map_.get_playback_bytes_per_second());
+  return true;
+}
+
+void FilmPrefetcher::load_source_map() {
+  const auto record = context_.catalogue.find_film(source_->get_film()->id);
+  if (!index_ && record && record->state == FilmState::ready && context_.loop.now() >= next_load_time_) {
+    const auto load_index =
+        [](Task<std::shared_ptr<const MediaIndex>> loading,
+           std::weak_ptr<std::function<void()>> request_update) -> Task<std::shared_ptr<const MediaIndex>> {
+      std::shared_ptr<const MediaIndex> index = co_await std::move(loading);
+      if (const auto callback = request_update.lock()) {
+        (*callback)();
+      }
+      co_return index;
+    };
+    index_ =
+        start_task(context_.loop, load_index(context_.load_media_index(record->id, record->profile), request_update_));
+  }
+  if (!index_ || !index_->is_ready()) {
+    return;
+  }
+  try {
+    const std::shared_ptr<const MediaIndex> index = std::exchange(index_, std::nullopt)->get_result();
+    map_ = {index->info.timeline, {}, index->source_size};
+    std::ranges::transform(index->segments, std::back_inserter(map_.ranges), &SegmentSource::range);
+    std::ranges::transform(index->info.chapters, std::back_inserter(query_.chapters_s), &Chapter::start_s);
+    query_.includes_whole_film = context_.options.prefetch_whole_film;
+  } catch (const std::exception& exception) {
+    log_debug("source_prefetch_failed", {{"film", source_->get_film()->id}, {"reason", exception.what()}});
+    next_load_time_ = context_.loop.now() + index_retry_delay;
+  }
+}
+
+std::vector<ByteRange> FilmPrefetcher::list_unstored_ranges(ByteRange range) const {
+  std::vector<ByteRange> ranges;
+  for (const ByteRange verified : map_.verified) {
+    std::ranges::copy(source_->get_stored_bytes().find_gaps(verified.intersect(range)), std::back_inserter(ranges));
+  }
+  return ranges;
+}
+
+std::int64_t FilmPrefetcher::compute_cache_room(const SegmentSet& positions, std::int64_t film_count) const {
+  // What lies behind every viewer is evicted early, so it does not count.
+  const auto first_index =
+      positions.empty() ? 0 : std::clamp(positions.begin()->begin.value, {}, std::ssize(map_.ranges) - 1);
+  auto room =
+      static_cast<std::int64_t>(cache_share * static_cast<double>(context_.quota.get_cache_limit_bytes())) / film_count;
+  for (const ByteRange range :
+       list_unstored_ranges({positions.empty() ? 0 : map_.ranges[first_index].begin, map_.file_size})) {
+    room -= range.size();
+  }
+  // Eviction always leaves a little space free, which is no room to spare.
+  const std::int64_t spare_bytes = context_.quota.get_free_bytes() - context_.quota.get_cache_limit_bytes() / 10;
+  return std::max(room, spare_bytes / film_count);
+}
+
+std::int64_t FilmPrefetcher::compute_backlog_room() const {
+  std::int64_t room =
+      std::max(minimum_backlog_size,
+               static_cast<std::int64_t>(backlog_s * static_cast<double>(context_.options.bytes_per_second)));
+  for (const ByteRange range : list_unstored_ranges({0, map_.file_size})) {
+    const std::int64_t first_chunk = (range.begin + source_chunk_size - 1) / source_chunk_size;
+    room -= std::max<std::int64_t>(range.end / source_chunk_size - first_chunk, 0) * source_chunk_size;
+  }
+  return room;
+}
+
+std::vector<ByteDemand> FilmPrefetcher::list_partial_chunks() const {
+  ByteSet chunks;
+  for (const ByteRange range : list_unstored_ranges({0, map_.file_size})) {
+    chunks.insert(get_source_chunk_range(find_source_chunks(range), map_.file_size));
+  }
+  std::vector<ByteDemand> demands;
+  for (const ByteRange range : chunks) {
+    for (const ByteRange gap : map_.verified.find_gaps(range)) {
+      if (std::ssize(demands) < minimum_backlog_size / source_chunk_size) {
+        demands.push_back({gap, Urgency::speculative, no_deadline});
+      }
+    }
+  }
+  return demands;
+}
+
+}  // namespace playhead

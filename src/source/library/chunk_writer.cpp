@@ -1,0 +1,122 @@
+#include "source/library/chunk_writer.hpp"
+
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration store_timeout = 30s;
+/// After this many chunks, the film to repair is chosen again.
+constexpr int chunks_per_batch = 32;
+
+Duration compute_transfer_time(std::int64_t size, std::int64_t bytes_per_second) {
+  return from_seconds(static_cast<double>(size) / static_cast<double>(bytes_per_second));
+}
+
+}  // namespace
+
+ChunkWriter::ChunkWriter(const LibraryContext& context, LibraryKeeper& keeper, ChunkReader& reader,
+                         std::int64_t repair_bytes_per_second)
+    : context_(context),
+      keeper_(keeper),
+      reader_(reader),
+      repair_bytes_per_second_(repair_bytes_per_second),
+      repair_added_(context.loop),
+      keeper_subscription_(keeper.subscribe([this](const std::shared_ptr<LibraryFilm>& film) {
+        if (find_missing_chunk(*film)) {
+          repairs_[film->id] = film;
+          repair_added_.notify_all();
+        }
+      })) {
+  context.loop.supervise("library.repair_films", [this] { return repair_films(); });
+}
+
+Task<> ChunkWriter::wait_for_download_turn(std::int64_t size) {
+  const TimePoint time = std::max(next_download_time_, context_.loop.now());
+  next_download_time_ = time + compute_transfer_time(size, context_.options.bytes_per_second);
+  return context_.loop.sleep_for(time - context_.loop.now());
+}
+
+Task<> ChunkWriter::write_chunk(std::shared_ptr<LibraryFilm> film, SourceFile file, SegmentIndex chunk, Bytes bytes) {
+  const SegmentKey key{file.make_track(film->id), chunk};
+  const ChecksummedBytes content = co_await run_blocking(context_.loop, [&] { return attach_checksum(key, bytes); });
+  co_await send_to_targets(*film, file, chunk, content);
+}
+
+std::optional<ChunkWriter::MissingChunk> ChunkWriter::find_missing_chunk(const LibraryFilm& film) const {
+  for (const HostId& target : film.targets) {
+    for (const SourceFile& file : film.files) {
+      const SegmentSet stored =
+          list_readable_chunks(film.copies, file, [&target](const HostId& host) { return host == target; });
+      for (const SegmentRange range : list_readable_chunks(film.copies, file, context_.make_reachability_filter())) {
+        if (const SegmentIndex chunk = stored.find_first_missing(range.begin); chunk < range.end) {
+          return MissingChunk{file, chunk};
+        }
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+Task<> ChunkWriter::repair_films() {
+  auto& gauge = get_gauge("playhead_library_repair_films", "The films of which this host is making a missing copy.");
+  const auto get_copy_count = [](const auto& entry) {
+    return entry.second->status.value_or(SourceStatus()).copy_count;
+  };
+  while (true) {
+    gauge.Set(static_cast<double>(repairs_.size()));
+    if (repairs_.empty()) {
+      co_await repair_added_.wait();
+      continue;
+    }
+    const std::shared_ptr<LibraryFilm> film = std::ranges::min_element(repairs_, {}, get_copy_count)->second;
+    for (int count = 0; count < chunks_per_batch; ++count) {
+      const std::optional<MissingChunk> missing = find_missing_chunk(*film);
+      if (!missing) {
+        std::erase_if(repairs_, [&film](const auto& entry) { return entry.second == film; });
+        break;
+      }
+      co_await repair_chunk(film, *missing);
+    }
+  }
+}
+
+Task<> ChunkWriter::repair_chunk(std::shared_ptr<LibraryFilm> film, MissingChunk missing) {
+  const auto& [file, chunk] = missing;
+  const TimePoint start_time = context_.loop.now();
+  std::int64_t sent_count = 1;
+  if (const OptionalSegment content = co_await reader_.read_chunk(film->id, file, film->copies, chunk)) {
+    sent_count = co_await send_to_targets(*film, file, chunk, *content);
+  } else {
+    keeper_.record_missing_chunk(*film, {file.make_track(film->id), chunk});
+  }
+  const TimePoint end_time =
+      start_time + compute_transfer_time(sent_count * source_chunk_size, repair_bytes_per_second_);
+  co_await context_.loop.sleep_for(end_time - context_.loop.now());
+}
+
+Task<std::int64_t> ChunkWriter::send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk,
+                                                ChecksummedBytes content) {
+  std::vector<Future<>> calls;
+  for (const HostId& host : film.targets) {
+    if (!film.copies[host].contains(file, chunk)) {
+      calls.push_back(start_task(context_.loop, send_to_host(film, host, {file.make_track(film.id), chunk}, content)));
+    }
+  }
+  for (const Future<>& call : calls) {
+    co_await call.get();
+  }
+  keeper_.announce_change(film);
+  co_return std::ssize(calls);
+}
+
+Task<> ChunkWriter::send_to_host(LibraryFilm& film, HostId host, SegmentKey key, ChecksummedBytes content) {
+  const WithPayload<ChunkHeader> request{{key, content.checksum}, content.bytes};
+  if (co_await context_.hosts.try_call(host, store_chunk_method, request, {store_timeout, {}, true, true})) {
+    keeper_.record_stored_chunk(film, host, key);
+  } else {
+    keeper_.record_failed_target(film, host);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "source/library/chunk_reader.hpp"
+#include "source/library/library_keeper.hpp"
+
+namespace playhead {
+
+/// Sends chunks to the `targets` of the films that this host owns: those that a swarm has supplied, and those that one
+/// host has and another lacks. The film with the fewest copies is repaired first. Each of the two has its own rate.
+class ChunkWriter {
+ public:
+  ChunkWriter(const LibraryContext& context, LibraryKeeper& keeper, ChunkReader& reader,
+              std::int64_t repair_bytes_per_second);
+
+  /// Waits until the limit on the rate of downloads allows a chunk of `size` bytes.
+  Task<> wait_for_download_turn(std::int64_t size);
+  /// Returns once each target has the chunk or has failed.
+  Task<> write_chunk(std::shared_ptr<LibraryFilm> film, SourceFile file, SegmentIndex chunk, Bytes bytes);
+
+ private:
+  struct MissingChunk {
+    SourceFile file;
+    SegmentIndex chunk;
+  };
+
+  /// Returns a chunk that a target lacks and a reachable host has.
+  std::optional<MissingChunk> find_missing_chunk(const LibraryFilm& film) const;
+  Task<> repair_films();
+  Task<> repair_chunk(std::shared_ptr<LibraryFilm> film, MissingChunk missing);
+  /// Returns the number of hosts to which the chunk was sent.
+  Task<std::int64_t> send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk, ChecksummedBytes content);
+  Task<> send_to_host(LibraryFilm& film, HostId host, SegmentKey key, ChecksummedBytes content);
+
+  const LibraryContext& context_;
+  LibraryKeeper& keeper_;
+  ChunkReader& reader_;
+  std::int64_t repair_bytes_per_second_;
+  TimePoint next_download_time_;
+  std::map<FilmId, std::shared_ptr<LibraryFilm>> repairs_;
+  Condition repair_added_;
+  Subscription keeper_subscription_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/segment_service.hpp"
+#include "core/expiring_set.hpp"
+#include "source/library/library_context.hpp"
+#include "source/library/library_protocol.hpp"
+#include "store/library_space.hpp"
+
+namespace playhead {
+
+/// The copies of kept films on this host's disk. It does what their owners ask, scrubs the disk, and reports each film
+/// that it holds to its owner: after a start, a change of membership or damage, and periodically.
+///
+/// Every chunk on the disk belongs to the library until an owner releases it, so a restart can lose none.
+class CopyHolder {
+ public:
+  CopyHolder(const LibraryContext& context, SegmentService& segments, SegmentStore& store, LibrarySpace& space);
+
+  /// Call it once the catalogue and the membership are current.
+  void start();
+
+ private:
+  Task<HostCopy> describe_copy(FilmSize request);
+  Task<HostCopy> reserve_copy(FilmSize request);
+  Task<HostCopy> release_copy(FilmId film);
+  Task<HostCopy> delete_copy(DeleteCopyRequest request);
+  Task<NoMessage> store_chunk(WithPayload<ChunkHeader> request);
+  /// Brings the film's torrent and media index onto this disk.
+  Task<> store_metadata(FilmId film);
+
+  void handle_film_change(const FilmId& film);
+  void request_report(std::optional<FilmId> film);
+  Task<> report_copies();
+  Task<> report_to_owner(HostId owner, std::vector<FilmId> films);
+
+  const LibraryContext& context_;
+  SegmentService& segments_;
+  SegmentStore& store_;
+  LibrarySpace& space_;
+  /// The films of which a chunk could not be written. Their owners choose another host.
+  ExpiringSet<FilmId> failed_films_;
+  /// The films whose copy is being deleted.
+  std::set<FilmId> deleting_films_;
+  Semaphore metadata_mutex_;
+  std::set<FilmId> unreported_films_;
+  bool needs_full_report_ = true;
+  Condition report_requested_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace playhead

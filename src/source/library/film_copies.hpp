@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "store/source_chunks.hpp"
+#include "swarm/torrent_description.hpp"
+
+// What hosts hold of one film, and what follows from that. Nothing here does I/O.
+namespace playhead {
+
+/// A file of a film's torrent, as the library stores it.
+struct SourceFile {
+  /// Absent for the file that the torrent's description selects by default.
+  std::optional<int> index;
+  std::int64_t size = 0;
+
+  TrackKey make_track(const FilmId& film) const { return make_source_track(film, index, size); }
+  RenditionId get_name() const { return make_track({}).rendition; }
+  SegmentRange get_chunks() const { return find_source_chunks({0, size}); }
+  ByteRange get_range(SegmentIndex chunk) const { return get_source_chunk_range({chunk, chunk + 1}, size); }
+  bool operator==(const SourceFile&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, index, size)
+
+/// Returns the film's file and then the files beside it that it needs; nothing for a magnet link without metadata.
+/// It parses the torrent, so it may take milliseconds.
+std::vector<SourceFile> list_film_files(const TorrentDescription& torrent);
+/// Returns the file `torrent.file_index`, or nullopt for a magnet link without metadata. It parses the torrent too.
+std::optional<SourceFile> find_source_file(const TorrentDescription& torrent);
+std::int64_t sum_sizes(std::span<const SourceFile> files);
+
+/// One host's account of one film.
+struct HostCopy {
+  /// By SourceFile::get_name().
+  std::map<RenditionId, SegmentSet> chunks;
+  /// The chunks may be evicted, so they can be read but count as no copy.
+  bool is_cached = false;
+  bool is_reserved = false;
+  /// The host's library can hold the whole film.
+  bool has_room = false;
+  /// The host has just started, and does not know yet whether it has room.
+  bool is_loading = false;
+  /// The host runs release 0.2.0, which has no library.
+  bool is_legacy = false;
+
+  bool contains(const SourceFile& file, SegmentIndex chunk) const;
+  /// Returns whether the host's library has all of `files`.
+  bool is_whole(std::span<const SourceFile> files) const;
+  bool uses_library() const { return is_reserved || (!chunks.empty() && !is_cached); }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostCopy, chunks, is_cached, is_reserved, has_room, is_loading)
+
+using HostCopies = std::map<HostId, HostCopy>;
+using HostFilter = std::function<bool(const HostId&)>;
+
+/// Returns the chunks of `file` that a host which `is_reachable` has, in its library or its cache.
+SegmentSet list_readable_chunks(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable);
+
+struct Coverage {
+  /// The size of the chunks that have a copy.
+  std::int64_t stored_bytes = 0;
+  /// That of the chunk with the fewest.
+  std::size_t copy_count = 0;
+};
+
+/// Counts the copies of `files` in the libraries of the hosts that are reachable.
+Coverage measure_coverage(const HostCopies& copies, std::span<const SourceFile> files, const HostFilter& is_reachable);
+
+struct Placement {
+  /// The hosts that should have the whole film.
+  std::vector<HostId> targets;
+  /// The hosts whose copies can be deleted now.
+  std::vector<HostId> surplus;
+};
+
+/// Places a film on the first hosts of `ranking` that have it whole or have room for it. `ranking` has hosts of
+/// `copies` in the film's rendezvous order, and the fleet has `host_count` hosts.
+///
+/// A whole copy is surplus only if enough hosts before it in that order have one. The order is the same in every view
+/// of the fleet, so owners that disagree never delete all copies between them.
+Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,
+                         std::size_t host_count);
+
+}  // namespace playhead

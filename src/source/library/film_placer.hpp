@@ -1,0 +1,38 @@
+#pragma once
+
+#include "net/rpc/rpc_method.hpp"
+#include "source/library/copy_survey.hpp"
+
+namespace playhead {
+
+/// Acts on one survey of a film that this host owns, and sets the film's `targets` and `is_refused`. Its functions
+/// return false if a host has not done what it was asked, so that the check should be repeated soon.
+class FilmPlacer {
+ public:
+  /// `hosts_version` is HostDirectory::get_version() at the start of the survey.
+  FilmPlacer(const LibraryContext& context, LibraryFilm& film, CopySurvey survey, std::int64_t hosts_version)
+      : context_(context), film_(film), survey_(std::move(survey)), hosts_version_(hosts_version) {}
+
+  /// Reserves space for the missing copies and deletes the surplus ones. A film that is new to the library gets space
+  /// for all of its copies or for none; one that `was_kept` gets what there is.
+  Task<bool> place_copies(bool was_kept);
+  /// Ends the film's reservations and moves its chunks to the cache.
+  Task<bool> release_copies();
+
+ private:
+  Task<bool> refuse_film();
+  Task<bool> delete_surplus(std::vector<HostId> hosts);
+  /// Calls `method` on `host`, and puts the reply into the film's view. Returns whether there was one.
+  template <typename Request>
+  Task<bool> change_copy(HostId host, RpcMethod<Request, HostCopy> method, std::type_identity_t<Request> request);
+
+  const LibraryContext& context_;
+  LibraryFilm& film_;
+  CopySurvey survey_;
+  std::int64_t hosts_version_;
+  /// The view may change while this object acts.
+  HostCopies surveyed_copies_ = film_.copies;
+  TimePoint survey_time_ = context_.loop.now();
+};
+
+}  // namespace playhead

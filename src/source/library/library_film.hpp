@@ -1,0 +1,49 @@
+#pragma once
+
+#include "core/exponential_backoff.hpp"
+#include "source/library.hpp"
+#include "source/library/film_copies.hpp"
+
+namespace playhead {
+
+/// This host's view of one film in the library. The film's owner has one, and so has each host that has it open.
+struct LibraryFilm {
+  FilmId id;
+  /// The result of list_film_files().
+  std::vector<SourceFile> files;
+  /// `files` is that of an indexed film, and can no longer change.
+  bool are_files_final = false;
+  /// The latest account of each host that holds something of the film, and of each of `targets`.
+  HostCopies copies;
+  /// False until the hosts have been asked once.
+  bool is_surveyed = false;
+  /// The hosts that have space for the film, to which its chunks are sent. Empty unless this host owns the film.
+  std::vector<HostId> targets;
+  /// Why the film's download makes no progress; empty if it does, or has not begun.
+  std::string download_problem;
+  bool has_had_download_turn = false;
+  /// Set while this host owns the film, from its first check on.
+  std::optional<SourceStatus> status;
+  /// Called after `copies`, `is_surveyed` or `targets` has changed.
+  CallbackList<> change_callbacks;
+
+  // The rest is LibraryKeeper's own.
+
+  int open_count = 0;
+  /// The hosts that have reported a copy since the last survey began.
+  std::set<HostId> reporting_hosts;
+  /// The chunks that were stored since then, which a reply to the survey may predate.
+  HostCopies recent_chunks;
+  /// Too few hosts have room for the film.
+  bool is_refused = false;
+  /// Stands in for FilmRecord::was_kept until the catalogue has it.
+  bool was_whole = false;
+  bool is_marking_kept = false;
+  bool has_searched_shards = false;
+  bool is_check_due = false;
+  bool is_checking = false;
+  ExponentialBackoff retry_backoff{1s, 10min};
+  Subscription retry_timer;
+};
+
+}  // namespace playhead

@@ -1,0 +1,396 @@
+#include "source/library/library_keeper.hpp"
+
+#include <ranges>
+
+#include "source/library/film_placer.hpp"
+#include "source/library/source_status.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr int check_worker_count = 4;
+/// Bounds the rate of checks, and so the cost of a large catalogue on few hosts.
+constexpr Duration delay_per_check = 20ms;
+constexpr std::int64_t films_per_sweep_step = 100;
+/// A sweep ranks the fleet for each film of the catalogue, so it repeats less often in a large fleet.
+constexpr Duration sweep_pause_per_host = 40ms;
+constexpr Duration status_timeout = 3s;
+
+}  // namespace
+
+LibraryKeeper::LibraryKeeper(const LibraryContext& context) : context_(context), loop_(context.loop) {
+  context.rpc.register_method(report_copies_method, [this](const std::vector<FilmId>& films, const RpcContext& call) {
+    for (const FilmId& id : films) {
+      const std::shared_ptr<LibraryFilm> film = get_film(id);
+      film->reporting_hosts.insert(call.caller);
+      request_check(*film, false);
+    }
+    return NoMessage();
+  });
+  context.rpc.register_method(get_statuses_method, [this](std::vector<FilmId> films, const RpcContext&) {
+    return get_statuses(std::move(films));
+  });
+  context.rpc.register_method(locate_film_method,
+                              [this](FilmId film, const RpcContext&) { return locate_film(std::move(film)); });
+  for (const auto& [state, count] : make_empty_summary().film_counts) {
+    add_to_gauges({.state = Json(state).get<SourceState>()}, 0);
+  }
+}
+
+LibraryKeeper::~LibraryKeeper() {
+  for (const auto& [id, film] : films_) {
+    set_status(*film, std::nullopt);
+  }
+}
+
+void LibraryKeeper::start() {
+  subscriptions_.push_back(context_.catalogue.subscribe(std::bind_front(&LibraryKeeper::handle_film_change, this)));
+  subscriptions_.push_back(context_.hosts.subscribe([this] { handle_membership_change(); }));
+  for (int worker = 0; worker < check_worker_count; ++worker) {
+    loop_.supervise("library.check_films", [this] { return run_requested_checks(); });
+  }
+  loop_.supervise("library.sweep_catalogue", [this] { return sweep_catalogue(); });
+}
+
+Task<std::map<FilmId, SourceStatus>> LibraryKeeper::fetch_statuses(std::vector<FilmId> films) {
+  std::map<HostId, std::vector<FilmId>> films_by_owner;
+  for (const FilmId& film : films) {
+    if (const auto record = context_.catalogue.find_film(film)) {
+      films_by_owner[find_film_owner(context_.hosts, *record)].push_back(film);
+    }
+  }
+  std::vector<Future<std::optional<std::map<FilmId, SourceStatus>>>> replies;
+  replies.reserve(films_by_owner.size());
+  for (const auto& [owner, owned_films] : films_by_owner) {
+    replies.push_back(
+        start_task(loop_, context_.hosts.try_call(owner, get_statuses_method, owned_films, {status_timeout})));
+  }
+  std::map<FilmId, SourceStatus> statuses;
+  for (const auto& reply : replies) {
+    statuses.merge((co_await reply.get()).value_or(std::map<FilmId, SourceStatus>()));
+  }
+  co_return statuses;
+}
+
+Task<std::map<FilmId, SourceStatus>> LibraryKeeper::get_statuses(std::vector<FilmId> films) {
+  std::vector<std::shared_ptr<LibraryFilm>> views;
+  std::ranges::transform(films, std::back_inserter(views), std::bind_front(&LibraryKeeper::open_film, this));
+  const TimePoint deadline = loop_.now() + library_call_timeout;
+  std::map<FilmId, SourceStatus> statuses;
+  for (const std::shared_ptr<LibraryFilm>& film : views) {
+    // The answer should reflect a keep, release or add that has just returned.
+    while ((film->is_checking || (film->is_check_due && !film->status)) && co_await check_ended_.wait(deadline)) {
+    }
+    update_status(*film);
+    if (film->status) {
+      statuses[film->id] = *film->status;
+    }
+  }
+  co_return statuses;
+}
+
+LibrarySummary LibraryKeeper::summarize_owned_films() const {
+  LibrarySummary summary = make_empty_summary();
+  std::map<SourceState, std::int64_t> counts;
+  std::vector<const LibraryFilm*> films_at_risk;
+  for (const auto& [id, film] : films_) {
+    if (film->status) {
+      ++counts[film->status->state];
+      if (film->status->is_at_risk) {
+        films_at_risk.push_back(film.get());
+      }
+    }
+  }
+  for (const auto& [state, count] : counts) {
+    summary.film_counts[Json(state)] = count;
+  }
+  summary.at_risk_count = std::ssize(films_at_risk);
+  std::ranges::sort(films_at_risk, {}, [](const LibraryFilm* film) {
+    const SourceState state = film->status->state;
+    return std::tuple(state != SourceState::incomplete, state != SourceState::degraded, film->status->copy_count,
+                      film->id);
+  });
+  for (const LibraryFilm* film : films_at_risk | std::views::take(LibrarySummary::maximum_listed_count)) {
+    summary.films_at_risk.emplace_back(film->id, *film->status);
+  }
+  return summary;
+}
+
+Task<FilmLocation> LibraryKeeper::locate_film(FilmId film) {
+  const std::shared_ptr<LibraryFilm> view = open_film(film);
+  const TimePoint deadline = loop_.now() + library_call_timeout;
+  while (!view->is_surveyed && co_await check_ended_.wait(deadline)) {
+  }
+  co_return FilmLocation{view->files.empty() ? std::nullopt : std::optional(view->files.front()), view->copies};
+}
+
+std::shared_ptr<LibraryFilm> LibraryKeeper::open_film(const FilmId& film) {
+  const std::shared_ptr<LibraryFilm> view = get_film(film);
+  if (!view->status && !view->is_checking) {
+    view->is_check_due = true;
+    loop_.spawn(check_film(view));
+  }
+  ++view->open_count;
+  return {view.get(), [view](LibraryFilm*) { --view->open_count; }};
+}
+
+std::shared_ptr<LibraryFilm> LibraryKeeper::get_film(const FilmId& film) {
+  std::shared_ptr<LibraryFilm>& view = films_[film];
+  if (!view) {
+    view = std::make_shared<LibraryFilm>(film);
+  }
+  return view;
+}
+
+void LibraryKeeper::forget_film(const FilmId& film) {
+  if (const auto entry = films_.extract(film)) {
+    LibraryFilm& view = *entry.mapped();
+    set_status(view, std::nullopt);
+    view.targets.clear();
+    view.retry_timer = {};
+    check_callbacks_.notify(entry.mapped());
+  }
+}
+
+void LibraryKeeper::record_stored_chunk(LibraryFilm& film, const HostId& host, const SegmentKey& key) {
+  film.copies[host].chunks[key.track.rendition].insert(key.index);
+  if (film.is_checking) {
+    film.recent_chunks[host].chunks[key.track.rendition].insert(key.index);
+  }
+  film.retry_backoff.reset();
+  if (film.copies[host].is_whole(film.files)) {
+    request_check(film, true);
+  }
+}
+
+void LibraryKeeper::announce_change(LibraryFilm& film) {
+  update_status(film);
+  film.change_callbacks.notify();
+}
+
+void LibraryKeeper::record_missing_chunk(LibraryFilm& film, const SegmentKey& key) {
+  for (HostCopy& copy : std::views::values(film.copies)) {
+    if (const auto chunks = copy.chunks.find(key.track.rendition); chunks != copy.chunks.end()) {
+      chunks->second.erase(key.index);
+    }
+  }
+  film.recent_chunks.clear();
+  schedule_retry(film);
+  announce_change(film);
+}
+
+void LibraryKeeper::record_failed_target(LibraryFilm& film, const HostId& host) {
+  std::erase(film.targets, host);
+  schedule_retry(film);
+}
+
+void LibraryKeeper::set_download_problem(LibraryFilm& film, std::string problem) {
+  if (std::exchange(film.download_problem, std::move(problem)) != film.download_problem) {
+    update_status(film);
+  }
+}
+
+void LibraryKeeper::handle_film_change(const FilmId& film) {
+  const auto record = context_.catalogue.find_film(film);
+  if (!record || record->keep == false) {
+    // Another film may fit into the space.
+    request_sweep();
+  }
+  if (!record) {
+    forget_film(film);
+  } else if (films_.contains(film) || context_.is_owned(*record)) {
+    request_check(*get_film(film), true);
+  }
+}
+
+void LibraryKeeper::handle_membership_change() {
+  request_sweep();
+  if (!membership_timer_) {
+    membership_timer_ = loop_.schedule(loop_.now() + context_.get_batch_delay(), [this] {
+      membership_timer_ = {};
+      for (const auto& [id, film] : films_) {
+        if (!film->copies.empty()) {
+          update_status(*film);
+          request_check(*film, false);
+        }
+      }
+    });
+  }
+}
+
+void LibraryKeeper::request_check(LibraryFilm& film, bool is_urgent) {
+  if (is_urgent) {
+    check_queue_.push_front(film.id);
+  } else if (!film.is_check_due) {
+    check_queue_.push_back(film.id);
+  }
+  film.is_check_due = true;
+  check_requested_.notify_all();
+}
+
+void LibraryKeeper::schedule_retry(LibraryFilm& film) {
+  if (!film.retry_timer) {
+    film.retry_timer = loop_.schedule(loop_.now() + film.retry_backoff.take_delay(loop_), [this, &film] {
+      film.retry_timer = {};
+      request_check(film, false);
+    });
+  }
+}
+
+void LibraryKeeper::request_sweep() {
+  is_sweep_due_ = true;
+  sweep_requested_.notify_all();
+}
+
+Task<> LibraryKeeper::run_requested_checks() {
+  while (true) {
+    while (check_queue_.empty()) {
+      co_await check_requested_.wait();
+    }
+    const auto found = films_.find(check_queue_.front());
+    check_queue_.pop_front();
+    if (found != films_.end() && found->second->is_check_due) {
+      co_await check_film(found->second);
+      co_await loop_.sleep_for(delay_per_check);
+    }
+  }
+}
+
+Task<> LibraryKeeper::sweep_catalogue() {
+  const Catalogue::Films& records = context_.catalogue.get_films();
+  while (true) {
+    is_sweep_due_ = false;
+    // The views of other owners' films that nobody has open, and that no check is about to adopt.
+    std::erase_if(films_, [](const auto& entry) {
+      return !entry.second->status && !entry.second->is_check_due && entry.second.use_count() == 1;
+    });
+    std::int64_t film_count = 0;
+    for (auto next = records.begin(); next != records.end();) {
+      const FilmId id = next->first;
+      const bool needs_check = films_.contains(id) || context_.is_owned(*next->second);
+      if (needs_check) {
+        co_await check_film(get_film(id));
+      }
+      if (needs_check || ++film_count % films_per_sweep_step == 0) {
+        co_await loop_.sleep_for(delay_per_check);
+      }
+      next = records.upper_bound(id);
+    }
+    if (!is_sweep_due_) {
+      co_await sweep_requested_.wait(loop_.now() + context_.options.check_interval);
+    }
+    co_await loop_.sleep_for(1s + sweep_pause_per_host * std::ssize(context_.hosts.get_hosts()));
+  }
+}
+
+Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
+  if (std::exchange(film->is_checking, true)) {
+    co_return;
+  }
+  film->is_check_due = false;
+  bool is_settled = false;
+  try {
+    is_settled = co_await survey_and_place(film);
+  } catch (const std::exception& exception) {
+    log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
+  }
+  film->is_checking = false;
+  film->is_surveyed = true;
+  film->recent_chunks.clear();
+  std::erase_if(film->copies,
+                [](const auto& entry) { return entry.second.chunks.empty() && !entry.second.is_reserved; });
+  if (const auto current = films_.find(film->id); current == films_.end() || current->second != film) {
+    // The film has been removed meanwhile.
+    set_status(*film, std::nullopt);
+    film->targets.clear();
+  } else if (std::exchange(film->is_check_due, false)) {
+    request_check(*film, true);
+  } else if (!is_settled) {
+    schedule_retry(*film);
+  } else if (film->status && film->status->state == SourceState::kept) {
+    film->retry_backoff.reset();
+  }
+  announce_change(*film);
+  check_callbacks_.notify(film);
+  check_ended_.notify_all();
+}
+
+Task<bool> LibraryKeeper::survey_and_place(std::shared_ptr<LibraryFilm> film) {
+  std::shared_ptr<const FilmRecord> record = context_.catalogue.find_film(film->id);
+  const auto is_owned = [&] { return record && context_.is_owned(*record); };
+  const bool is_open = film->open_count > 0;
+  if (record && (is_owned() || is_open)) {
+    const bool is_indexed = record->state == FilmState::ready || record->was_kept;
+    if (!film->are_files_final && (is_indexed || is_open)) {
+      const TorrentDescription torrent = co_await context_.catalogue.load_torrent(film->id);
+      film->files = co_await run_blocking(loop_, [&torrent] { return list_film_files(torrent); });
+      film->are_files_final = is_indexed && !film->files.empty();
+    }
+  }
+  CopySurvey survey;
+  const std::int64_t hosts_version = context_.hosts.get_version();
+  if (record && !film->files.empty() && (is_owned() || is_open)) {
+    survey = co_await survey_copies(context_, *film, record->was_kept || film->was_whole);
+  }
+  record = context_.catalogue.find_film(film->id);
+  if (!is_owned()) {
+    film->targets.clear();
+    set_status(*film, std::nullopt);
+    co_return true;
+  }
+  if (!film->are_files_final) {
+    set_status(*film, derive_status(context_, *film, *record));
+    co_return record->state != FilmState::ready;
+  }
+  const bool is_kept = should_keep(context_, *record);
+  film->was_whole =
+      is_kept && (film->was_whole ||
+                  measure_coverage(film->copies, film->files, context_.make_reachability_filter()).copy_count > 0);
+  FilmPlacer placer(context_, *film, std::move(survey), hosts_version);
+  const bool is_settled =
+      is_kept ? co_await placer.place_copies(record->was_kept || film->was_whole) : co_await placer.release_copies();
+  if (film->was_whole && !record->was_kept && !std::exchange(film->is_marking_kept, true)) {
+    loop_.spawn(mark_kept(film));
+  }
+  set_status(*film, derive_status(context_, *film, *record));
+  co_return is_settled;
+}
+
+Task<> LibraryKeeper::mark_kept(std::shared_ptr<LibraryFilm> film) {
+  const auto set_was_kept = [](FilmRecord& record) {
+    return record.state == FilmState::ready && record.keep != false && !std::exchange(record.was_kept, true);
+  };
+  try {
+    co_await context_.catalogue.modify_film(film->id, set_was_kept, std::nullopt);
+  } catch (const std::exception& exception) {
+    log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
+    schedule_retry(*film);
+  }
+  film->is_marking_kept = false;
+}
+
+void LibraryKeeper::update_status(LibraryFilm& film) {
+  if (const auto record = context_.catalogue.find_film(film.id); record && film.status) {
+    set_status(film, derive_status(context_, film, *record));
+  }
+}
+
+void LibraryKeeper::set_status(LibraryFilm& film, std::optional<SourceStatus> status) {
+  const std::optional<SourceStatus> previous = std::exchange(film.status, status);
+  if (previous) {
+    add_to_gauges(*previous, -1);
+  }
+  if (!status) {
+    return;
+  }
+  add_to_gauges(*status, 1);
+  if (status->is_at_risk && (!previous || !previous->is_at_risk || previous->state != status->state)) {
+    const auto log = status->state == SourceState::incomplete ? &log_warning : &log_info;
+    log("source_at_risk", {{"film", film.id}, {"state", status->state}, {"reason", status->reason}});
+  } else if (status->state == SourceState::kept && previous && previous->state != SourceState::kept) {
+    log_info("source_replicated",
+             {{"film", film.id}, {"size_bytes", status->size_bytes}, {"copy_count", status->copy_count}});
+  }
+}
+
+}  // namespace playhead

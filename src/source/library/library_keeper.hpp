@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+
+#include "source/library/copy_survey.hpp"
+#include "source/library/library_protocol.hpp"
+
+namespace playhead {
+
+/// Decides where the films that this host owns are kept. A check of a film asks the hosts what they hold, reserves
+/// space for the copies that it lacks, deletes those that are surplus, and derives its status.
+///
+/// It has no state that the next check does not rebuild, and checks every film periodically, so no fault needs to be
+/// noticed when it happens. Reports of holders, and changes of the catalogue and the membership, only make that sooner.
+class LibraryKeeper final : public Library {
+ public:
+  explicit LibraryKeeper(const LibraryContext& context);
+  LibraryKeeper(const LibraryKeeper&) = delete;
+  LibraryKeeper& operator=(const LibraryKeeper&) = delete;
+  ~LibraryKeeper() override;
+
+  /// Call it once the catalogue and the membership are current.
+  void start();
+
+  Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) override;
+  LibrarySummary summarize_owned_films() const override;
+
+  /// Returns the view of any film. It is kept current while the result is held.
+  std::shared_ptr<LibraryFilm> open_film(const FilmId& film);
+  /// Calls `on_check` after each check of a film.
+  Subscription subscribe(std::function<void(const std::shared_ptr<LibraryFilm>&)> on_check) {
+    return check_callbacks_.subscribe(std::move(on_check));
+  }
+
+  /// Adds a chunk to the view. Call announce_change() once all hosts have theirs.
+  void record_stored_chunk(LibraryFilm& film, const HostId& host, const SegmentKey& key);
+  void announce_change(LibraryFilm& film);
+  /// Takes a chunk that no host has supplied out of the view, until the next check.
+  void record_missing_chunk(LibraryFilm& film, const SegmentKey& key);
+  /// Sends no more chunks to `host`, until the next check.
+  void record_failed_target(LibraryFilm& film, const HostId& host);
+  void set_download_problem(LibraryFilm& film, std::string problem);
+
+ private:
+  std::shared_ptr<LibraryFilm> get_film(const FilmId& film);
+  void forget_film(const FilmId& film);
+  void handle_film_change(const FilmId& film);
+  void handle_membership_change();
+  Task<std::map<FilmId, SourceStatus>> get_statuses(std::vector<FilmId> films);
+  Task<FilmLocation> locate_film(FilmId film);
+
+  void request_check(LibraryFilm& film, bool is_urgent);
+  void schedule_retry(LibraryFilm& film);
+  void request_sweep();
+  Task<> run_requested_checks();
+  Task<> sweep_catalogue();
+  Task<> check_film(std::shared_ptr<LibraryFilm> film);
+  /// Returns false if the check should be repeated soon.
+  Task<bool> survey_and_place(std::shared_ptr<LibraryFilm> film);
+  Task<> mark_kept(std::shared_ptr<LibraryFilm> film);
+
+  void update_status(LibraryFilm& film);
+  static void set_status(LibraryFilm& film, std::optional<SourceStatus> status);
+
+  const LibraryContext& context_;
+  EventLoop& loop_;
+  std::map<FilmId, std::shared_ptr<LibraryFilm>> films_;
+  /// It may name a film twice; LibraryFilm::is_check_due decides.
+  std::deque<FilmId> check_queue_;
+  Condition check_requested_{loop_};
+  Condition check_ended_{loop_};
+  bool is_sweep_due_ = false;
+  Condition sweep_requested_{loop_};
+  CallbackList<const std::shared_ptr<LibraryFilm>&> check_callbacks_;
+  Subscription membership_timer_;
+  std::vector<Subscription> subscriptions_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "cluster/replication/segment_messages.hpp"
+#include "source/library.hpp"
+#include "source/library/film_copies.hpp"
+
+// The calls between a film's owner and the hosts that hold its copies. Chunks are read with `copy_method`.
+namespace playhead {
+
+struct FilmSize {
+  FilmId film;
+  std::int64_t size_bytes = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmSize, film, size_bytes)
+
+struct DeleteCopyRequest {
+  FilmId film;
+  /// The callee deletes nothing unless it has exactly these chunks.
+  std::map<RenditionId, SegmentSet> expected_chunks;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeleteCopyRequest, film, expected_chunks)
+
+struct ChunkHeader {
+  SegmentKey key;
+  std::uint64_t checksum = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChunkHeader, key, checksum)
+
+/// Where a film's file can be read.
+struct FilmLocation {
+  std::optional<SourceFile> file;
+  HostCopies copies;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmLocation, file, copies)
+
+// From an owner to a holder. Those that change a copy reply with its new state.
+inline constexpr RpcMethod<FilmSize, HostCopy> describe_copy_method{"library.describe_copy"};
+inline constexpr RpcMethod<FilmSize, HostCopy> reserve_copy_method{"library.reserve_copy"};
+inline constexpr RpcMethod<FilmId, HostCopy> release_copy_method{"library.release_copy"};
+inline constexpr RpcMethod<DeleteCopyRequest, HostCopy> delete_copy_method{"library.delete_copy"};
+/// Replies once the chunk is durable. The film must have a reservation on the callee.
+inline constexpr RpcMethod<WithPayload<ChunkHeader>, NoMessage> store_chunk_method{"library.store_chunk"};
+
+// To an owner.
+/// The caller holds chunks or a reservation of these films, or has just lost some.
+inline constexpr RpcMethod<std::vector<FilmId>, NoMessage> report_copies_method{"library.report_copies"};
+inline constexpr RpcMethod<FilmId, FilmLocation> locate_film_method{"library.locate_film"};
+inline constexpr RpcMethod<std::vector<FilmId>, std::map<FilmId, SourceStatus>> get_statuses_method{
+    "library.get_statuses"};
+
+/// The timeout of the calls that carry no chunk and delete nothing.
+inline constexpr Duration library_call_timeout = 2s;
+
+}  // namespace playhead

@@ -1,0 +1,97 @@
+#include "source/library/source_status.hpp"
+
+#include "core/metrics.hpp"
+#include "source/library/copy_survey.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::array all_states{SourceState::fetching, SourceState::kept, SourceState::degraded,
+                                SourceState::incomplete, SourceState::not_kept};
+
+/// Returns why bytes that no host has do not arrive; empty if they do.
+std::string describe_download(const LibraryContext& context, const LibraryFilm& film) {
+  if (!context.options.prefetch_whole_film) {
+    return "owner.prefetch_whole_film is off, so only what viewers need is fetched";
+  }
+  return context.options.fetch_without_viewers ? film.download_problem
+                                               : "source.fetch_without_viewers is off, so the film is fetched only "
+                                                 "while it is watched";
+}
+
+std::string describe_missing_copies(const LibraryContext& context, const LibraryFilm& film, std::size_t copy_count) {
+  if (std::cmp_greater_equal(std::ranges::count_if(film.targets, context.make_reachability_filter()), copy_count)) {
+    return "the missing copies are being made";
+  }
+  return context.hosts.rank_hosts(film.id.value, copy_count).size() < copy_count
+             ? fmt::format("fewer than {} hosts are reachable", copy_count)
+             : fmt::format("fewer than {} hosts have room for it in their libraries", copy_count);
+}
+
+}  // namespace
+
+bool should_keep(const LibraryContext& context, const FilmRecord& record) {
+  return record.keep.value_or(context.options.keep || record.was_kept);
+}
+
+SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmRecord& record) {
+  const std::size_t required_count = get_copy_count(count_fleet_hosts(context.hosts));
+  const Coverage coverage = measure_coverage(film.copies, film.files, context.make_reachability_filter());
+  const auto make_status = [&](SourceState state, std::string reason, bool is_at_risk) {
+    const std::int64_t size_bytes = film.are_files_final ? sum_sizes(film.files) : 0;
+    return SourceStatus{state,
+                        size_bytes,
+                        std::min(coverage.stored_bytes, size_bytes),
+                        static_cast<std::int64_t>(coverage.copy_count),
+                        std::move(reason),
+                        is_at_risk};
+  };
+  if (!should_keep(context, record)) {
+    return make_status(SourceState::not_kept, record.keep ? "it has been released" : "source.keep is off", false);
+  }
+  if (coverage.copy_count >= required_count) {
+    return make_status(SourceState::kept, "", false);
+  }
+  if ((record.was_kept || film.was_whole) && coverage.copy_count == 0) {
+    const std::string problem = describe_download(context, film);
+    const std::int64_t missing_bytes = sum_sizes(film.files) - coverage.stored_bytes;
+    return make_status(SourceState::incomplete,
+                       fmt::format("no reachable host has {} of its bytes; {}", missing_bytes,
+                                   film.targets.empty() ? "no host has room for them"
+                                   : problem.empty()    ? "its swarm is being asked for them"
+                                                        : problem),
+                       true);
+  }
+  if (coverage.copy_count > 0) {
+    return make_status(SourceState::degraded, describe_missing_copies(context, film, required_count), true);
+  }
+  if (record.state == FilmState::failed) {
+    return make_status(SourceState::not_kept, "it could not be indexed", false);
+  }
+  if (film.is_refused) {
+    return make_status(SourceState::not_kept,
+                       fmt::format("it does not fit: too few hosts have room for {} more bytes in their libraries",
+                                   sum_sizes(film.files)),
+                       true);
+  }
+  return make_status(SourceState::fetching, describe_download(context, film), !film.download_problem.empty());
+}
+
+void add_to_gauges(const SourceStatus& status, int count) {
+  get_gauge("playhead_library_films", "The films that this host owns, by the state of their source.",
+            {{"state", Json(status.state)}})
+      .Increment(count);
+  get_gauge("playhead_library_films_at_risk",
+            "The films that this host owns that are degraded or incomplete, do not fit, or whose download has stalled.")
+      .Increment(status.is_at_risk ? count : 0);
+}
+
+LibrarySummary make_empty_summary() {
+  LibrarySummary summary;
+  for (const SourceState state : all_states) {
+    summary.film_counts[Json(state)] = 0;
+  }
+  return summary;
+}
+
+}  // namespace playhead

@@ -1,0 +1,55 @@
+#include "store/library_space.hpp"
+
+#include <ranges>
+
+namespace playhead {
+
+Task<> LibrarySpace::refresh() {
+  co_await store_.wait_until_loaded();
+  co_await quota_.refresh_limit();
+}
+
+bool LibrarySpace::has_room(const FilmId& film, std::int64_t size_bytes) const {
+  const SegmentTable& table = store_.get_table();
+  const std::int64_t held_bytes = (table.is_source_cached(film) ? 0 : table.get_source_bytes(film)) +
+                                  (is_reserved(film) ? reservations_.at(film).unwritten_bytes : 0);
+  return get_reserved_bytes() - held_bytes + size_bytes <= get_limit_bytes();
+}
+
+bool LibrarySpace::reserve(const FilmId& film, std::int64_t size_bytes) {
+  if (!has_room(film, size_bytes)) {
+    return false;
+  }
+  store_.set_source_cached(film, false);
+  reservations_[film].size_bytes = size_bytes;
+  update_reservation(film);
+  return true;
+}
+
+void LibrarySpace::release(const FilmId& film) {
+  cancel_reservation(film);
+  store_.set_source_cached(film, store_.get_table().get_source_bytes(film) > 0);
+}
+
+void LibrarySpace::cancel_reservation(const FilmId& film) {
+  if (const auto reservation = reservations_.extract(film)) {
+    unwritten_bytes_ -= reservation.mapped().unwritten_bytes;
+  }
+}
+
+void LibrarySpace::update_reservation(const FilmId& film) {
+  if (is_reserved(film)) {
+    Reservation& reservation = reservations_.at(film);
+    const std::int64_t unwritten_bytes =
+        std::max<std::int64_t>(reservation.size_bytes - store_.get_table().get_source_bytes(film), 0);
+    unwritten_bytes_ += unwritten_bytes - std::exchange(reservation.unwritten_bytes, unwritten_bytes);
+  }
+}
+
+std::set<FilmId> LibrarySpace::list_films() const {
+  std::set<FilmId> films = store_.get_table().list_source_films();
+  std::ranges::copy(std::views::keys(reservations_), std::inserter(films, films.end()));
+  return films;
+}
+
+}  // namespace playhead

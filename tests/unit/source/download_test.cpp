@@ -1,0 +1,135 @@
+#include "library_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+using enum SourceState;
+
+struct DownloadTest : testing::Test, LibraryFleet {
+  FilmId add_film_at_rate(std::int64_t size, std::int64_t bytes_per_second) {
+    const FilmId film = add_film(size);
+    torrents.at(film).bytes_per_second = bytes_per_second;
+    return film;
+  }
+
+  std::shared_ptr<FilmSource> open_source(const FilmId& film) {
+    return get_host(0).manager.open_source(film, torrents.at(film).description);
+  }
+
+  bool is_in_swarm(const FilmId& film) { return get_host(0).swarm.find_source(film) != nullptr; }
+};
+
+TEST_F(DownloadTest, UnwatchedFilmGetsTheWholeSwarmAndThenLeavesIt) {
+  start_hosts(1);
+  const FilmId film = add_film_at_rate(20'000'000, 1'000'000);
+
+  EXPECT_TRUE(wait_for_state(film, kept, 22s));
+  time.advance(1s);
+  EXPECT_FALSE(is_in_swarm(film));
+}
+
+TEST_F(DownloadTest, DownloadsKeepToTheHostsRate) {
+  options.bytes_per_second = 500'000;
+  start_hosts(1);
+  const FilmId film = add_film_at_rate(40'000'000, 100'000'000);
+  time.advance(40s);
+
+  EXPECT_NEAR(fetch_status(film)->stored_bytes, 20'000'000, 2'000'000);
+  EXPECT_LE(torrents.at(film).sent_bytes, 32'000'000);
+}
+
+TEST_F(DownloadTest, SlowAndDeadFilmsHoldUpNoOther) {
+  start_hosts(1);
+  std::vector<FilmId> slow_films;
+  slow_films.reserve(12);
+  for (int number = 0; number < 12; ++number) {
+    slow_films.push_back(add_film_at_rate(6'000'000, number % 2 == 0 ? 10'000 : 0));
+  }
+  time.advance(50s);
+  std::vector<FilmId> films;
+  films.reserve(9);
+  for (int number = 0; number < 9; ++number) {
+    films.push_back(add_film(1'000'000));
+  }
+  time.advance(40s);
+
+  for (const FilmId& film : films) {
+    EXPECT_EQ(get_state(film), kept);
+  }
+  EXPECT_FALSE(fetch_status(slow_films[0])->is_at_risk);
+  EXPECT_EQ(fetch_status(slow_films[1]), SourceStatus(fetching, 6'000'000, 0, 0, "its swarm has no peers", true));
+  EXPECT_LE(std::ranges::count_if(slow_films, [this](const FilmId& film) { return is_in_swarm(film); }), 8);
+}
+
+TEST_F(DownloadTest, DownloadsPauseWhileAViewerNeedsALiveSwarm) {
+  start_hosts(1);
+  const FilmId watched = add_film_at_rate(5'000'000, 100'000);
+  const auto source = open_source(watched);
+  source->set_demands({{{0, 5'000'000}, Urgency::playback, time.now()}}, 100'000);
+  time.advance(2s);
+  const FilmId other = add_film(1'000'000);
+  time.advance(30s);
+  EXPECT_EQ(torrents.at(other).sent_bytes, 0);
+  EXPECT_FALSE(fetch_status(other)->is_at_risk);
+
+  torrents.at(watched).bytes_per_second = 0;
+  EXPECT_TRUE(wait_for_state(other, kept, 5s));
+}
+
+TEST_F(DownloadTest, WatchedFilmIsKeptAlthoughNothingIsFetchedWithoutViewers) {
+  options.fetch_without_viewers = false;
+  start_hosts(1);
+  const FilmId film = add_film(5'000'000, {1000});
+  time.advance(1min);
+  EXPECT_EQ(torrents.at(film).sent_bytes, 0);
+
+  const auto source = open_source(film);
+  get_host(0).manager.set_viewer_positions(film, {});
+  EXPECT_TRUE(wait_for_state(film, kept, 5s));
+}
+
+TEST_F(DownloadTest, SmallCacheStillLetsAFilmThrough) {
+  quota_bytes = 12'000'000;
+  start_hosts(1);
+  save_segments(0, quota_bytes);
+
+  EXPECT_TRUE(wait_for_state(add_film(8'000'000), kept));
+}
+
+TEST_F(DownloadTest, PrefetchOfAFilmThatIsNotKeptTakesOnlyAPartOfAFullCache) {
+  quota_bytes = 12'000'000;
+  start_hosts(1);
+  save_segments(0, quota_bytes);
+  const FilmId film = add_film(20'000'000);
+  const auto source = open_source(film);
+  get_host(0).manager.set_viewer_positions(film, {});
+  time.advance(1min);
+
+  EXPECT_NEAR(torrents.at(film).sent_bytes, quota_bytes / 4, 500'000);
+}
+
+TEST_F(DownloadTest, LatestFilmsLingerInTheirSwarmsAndFetchALittle) {
+  options.keep = false;
+  start_hosts(1);
+  std::vector<FilmId> films;
+  films.reserve(5);
+  for (const std::int64_t size : {1'000'000, 1'000'000, 1'000'000, 1'000'000, 40'000'000}) {
+    const auto source = open_source(films.emplace_back(add_film(size)));
+    time.run_task(get_host(0).loop, source->read({{0, 1}}, false, {}));
+  }
+  time.advance(options.linger_time / 2);
+
+  EXPECT_FALSE(is_in_swarm(films[0]));
+  EXPECT_TRUE(is_in_swarm(films[1]));
+  EXPECT_EQ(get_host(0).manager.find_source(films[4]), nullptr);
+  EXPECT_NEAR(torrents.at(films[4]).sent_bytes, 32 << 20, 1 << 20);
+  const std::int64_t join_count = get_host(0).swarm.join_count;
+  const auto source = open_source(films[4]);
+  time.advance(options.linger_time);
+  EXPECT_EQ(get_host(0).swarm.join_count, join_count);
+  EXPECT_TRUE(is_in_swarm(films[4]));
+  EXPECT_FALSE(is_in_swarm(films[1]));
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,366 @@
+#include "library_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+using enum SourceState;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+constexpr std::int64_t film_size = 3'500'000;
+constexpr std::int64_t sidecar_size = 40'000;
+
+struct LibraryTest : testing::Test, LibraryFleet {
+  /// Adds a film with a subtitle file, waits until it is kept, and ends its swarm.
+  FilmId keep_film() {
+    const FilmId film = add_film(film_size, {sidecar_size});
+    EXPECT_TRUE(wait_for_state(film, kept));
+    torrents.at(film).bytes_per_second = 0;
+    time.advance(2s);
+    return film;
+  }
+
+  std::int64_t count_writes() const {
+    std::int64_t count = 0;
+    std::ranges::for_each(hosts, [&count](const auto& entry) { count += entry.second.disk.write_count; });
+    return count;
+  }
+
+  void wipe_disk(int number) const { fs::remove_all(get_data_directory(number)); }
+};
+
+TEST_F(LibraryTest, KeepsAFilmWithItsSubtitleFilesOnTheFirstHostsOfItsOrder) {
+  for (const auto& [host_count, copy_count] : {std::pair(1, 1), {2, 2}, {9, 2}, {10, 3}}) {
+    start_hosts(host_count);
+    const FilmId film = keep_film();
+
+    EXPECT_EQ(fetch_status(film), SourceStatus(kept, film_size + sidecar_size, film_size + sidecar_size, copy_count));
+    EXPECT_EQ(torrents.at(film).sent_bytes, film_size + sidecar_size);
+    EXPECT_TRUE(catalogue.find_film(film)->was_kept);
+    for (const SegmentKey& key : list_chunk_keys(film)) {
+      EXPECT_THAT(find_copies(key), testing::UnorderedElementsAreArray(rank_hosts(film).data(), copy_count));
+    }
+  }
+}
+
+TEST_F(LibraryTest, OwnerReadsAKeptFilmWithNoMessageAndNoSwarm) {
+  start_hosts(4);
+  const FilmId film = keep_film();
+  const int owner = rank_hosts(film).front();
+  const auto get_counts = [&] { return std::pair(network.get_message_count(), get_host(owner).swarm.join_count); };
+  const auto counts = get_counts();
+
+  EXPECT_TRUE(read_film(owner, film, 1ms));
+  EXPECT_EQ(get_counts(), counts);
+}
+
+TEST_F(LibraryTest, AnyHostReadsStoredBytesWithOneCallOnceItKnowsTheLocation) {
+  start_hosts(4);
+  const FilmId film = keep_film();
+  const FilmId missing_film = add_film(film_size);
+  torrents.at(missing_film).bytes_per_second = 0;
+  time.advance(5s);
+  Host& host = get_host(rank_hosts(film).back());
+  const auto read_stored = [&](const FilmId& id, ByteRange range) {
+    return time.run_task(host.loop, host.manager.read_stored(id, range, {}));
+  };
+  const Bytes& content = torrents.at(film).files[0];
+
+  EXPECT_EQ(read_stored(film, {5, 10}), content.slice(5, 5));
+  const std::int64_t message_count = network.get_message_count();
+  EXPECT_EQ(read_stored(film, {film_size - 7, film_size + 7}), content.slice(film_size - 7));
+  EXPECT_EQ(network.get_message_count(), message_count + 2);
+  EXPECT_TRUE(read_stored(film, {film_size, film_size + 1}).empty());
+  EXPECT_TRUE(read_stored(missing_film, {0, 1}).empty());
+
+  hosts.erase(rank_hosts(film).front());
+  EXPECT_EQ(read_stored(film, {2'000'000, 2'000'001}), content.slice(2'000'000, 1));
+}
+
+TEST_F(LibraryTest, FullStoresKeepNewFilmsAndEvictNoKeptOne) {
+  quota_bytes = 12'000'000;
+  start_hosts(2);
+  const FilmId first = keep_film();
+  save_segments(0, 3 * quota_bytes);
+  save_segments(1, 3 * quota_bytes);
+  const FilmId second = keep_film();
+  save_segments(0, 3 * quota_bytes);
+  save_segments(1, 3 * quota_bytes);
+
+  for (const FilmId& film : {first, second}) {
+    EXPECT_THAT(count_copies(film), Pair(2, 2));
+    EXPECT_TRUE(read_film(0, film));
+  }
+  EXPECT_LE(get_host(0).quota.get_used_bytes(), quota_bytes);
+}
+
+TEST_F(LibraryTest, FilmThatDoesNotFitIsNotKeptUntilAnotherIsReleased) {
+  quota_bytes = 8'000'000;
+  start_hosts(2);
+  const FilmId first = keep_film();
+  const FilmId second = add_film(film_size);
+  time.advance(10s);
+
+  const SourceStatus status = fetch_status(second).value();
+  EXPECT_EQ(status, SourceStatus(not_kept, film_size, 0, 0, status.reason, true));
+  EXPECT_THAT(status.reason, HasSubstr("does not fit"));
+  EXPECT_THAT(get_host(rank_hosts(second)[0]).manager.get_library().summarize_owned_films().films_at_risk,
+              ElementsAre(Pair(second, status)));
+  EXPECT_TRUE(read_film(rank_hosts(second)[0], second));
+  EXPECT_THAT(count_copies(second), Pair(0, 0));
+
+  set_keep(first, false);
+  EXPECT_TRUE(wait_for_state(second, kept, 10s));
+  EXPECT_EQ(fetch_status(first), SourceStatus(not_kept, film_size + sidecar_size, 0, 0, "it has been released"));
+  // A released film stays in the cache until its space is needed.
+  EXPECT_TRUE(read_film(0, first));
+  save_segments(0, quota_bytes);
+  EXPECT_THAT(find_copies(list_chunk_keys(first)[0]), ElementsAre(1));
+}
+
+TEST_F(LibraryTest, ReleasedFilmIsKeptAgainFromTheCache) {
+  start_hosts(3);
+  const FilmId film = keep_film();
+  set_keep(film, false);
+  EXPECT_EQ(get_state(film), not_kept);
+  set_keep(film, true);
+  EXPECT_EQ(get_state(film), kept);
+}
+
+TEST_F(LibraryTest, WithoutKeepOnlyNamedFilmsAreKept) {
+  options.keep = false;
+  start_hosts(2);
+  const FilmId film = add_film(film_size);
+  time.advance(1min);
+  EXPECT_EQ(fetch_status(film), SourceStatus(not_kept, film_size, 0, 0, "source.keep is off"));
+  EXPECT_EQ(torrents.at(film).sent_bytes, 0);
+
+  set_keep(film, true);
+  EXPECT_TRUE(wait_for_state(film, kept));
+}
+
+TEST_F(LibraryTest, FullOwnerSendsItsShareToOtherHosts) {
+  start_hosts(4);
+  const FilmId film = make_torrent(film_size);
+  const std::vector<int> ranking = rank_hosts(film);
+  get_host(ranking[0]).file_system_bytes = film_size;
+  time.advance(2s);
+
+  EXPECT_TRUE(wait_for_state(add_film(film), kept));
+  EXPECT_THAT(find_copies(list_chunk_keys(film)[0]), testing::UnorderedElementsAre(ranking[1], ranking[2]));
+}
+
+TEST_F(LibraryTest, HostWhoseWritesFailIsReplaced) {
+  start_hosts(3);
+  const FilmId film = make_torrent(film_size);
+  get_host(rank_hosts(film)[1]).disk.is_failing = true;
+
+  EXPECT_TRUE(wait_for_state(add_film(film), kept));
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+}
+
+TEST_F(LibraryTest, RepairsDamagedAndDeletedChunksThatNobodyReads) {
+  start_hosts(4);
+  const FilmId film = keep_film();
+  const std::vector<SegmentKey> keys = list_chunk_keys(film);
+  damage_chunk(rank_hosts(film)[0], keys[0]);
+  damage_chunk(rank_hosts(film)[1], keys.back());
+  fs::remove(get_chunk_path(rank_hosts(film)[1], keys[2]));
+
+  time.advance(2 * options.check_interval);
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+}
+
+TEST_F(LibraryTest, ReadOfADamagedChunkUsesAnotherCopy) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  damage_chunk(rank_hosts(film)[0], list_chunk_keys(film)[1]);
+
+  EXPECT_TRUE(read_film(rank_hosts(film)[0], film, 100ms));
+  time.advance(2s);
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+}
+
+TEST_F(LibraryTest, RepairKeepsToItsRateAndTheSurplusGoesWhenTheHostReturns) {
+  repair_bytes_per_second = 200'000;
+  start_hosts(4);
+  const FilmId film = keep_film();
+  const int owner = rank_hosts(film).front();
+  kill_host(owner);
+  time.advance(5s);
+  const SourceStatus status = fetch_status(film).value();
+  EXPECT_EQ(std::tuple(status.state, status.copy_count, status.is_at_risk), std::tuple(degraded, 1, true));
+  EXPECT_TRUE(read_film(rank_hosts(film).front(), film));
+  EXPECT_TRUE(wait_for_state(film, kept, 30s));
+
+  const std::int64_t write_count = count_writes();
+  start_host(owner);
+  time.advance(5s);
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+  EXPECT_THAT(find_copies(list_chunk_keys(film)[0]), testing::Contains(owner));
+  EXPECT_EQ(count_writes(), write_count);
+}
+
+TEST_F(LibraryTest, FleetOfTwoThatHasLostAHostReportsItsFilmsAsDegraded) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  kill_host(1);
+
+  EXPECT_TRUE(wait_for_state(film, degraded, 2s));
+  EXPECT_EQ(fetch_status(film)->reason, "fewer than 2 hosts are reachable");
+}
+
+TEST_F(LibraryTest, FilmWhoseCopiesAreAllLostIsIncompleteUntilItsSwarmReturns) {
+  start_hosts(3);
+  const FilmId film = keep_film();
+  const std::vector<int> ranking = rank_hosts(film);
+  wipe_disk(ranking[1]);
+  restart_host(ranking[0], [&] { wipe_disk(ranking[0]); });
+  time.advance(1min);
+
+  const SourceStatus status = fetch_status(film).value();
+  EXPECT_EQ(status, SourceStatus(incomplete, film_size + sidecar_size, 0, 0, status.reason, true));
+  EXPECT_THAT(status.reason, HasSubstr("its swarm has no peers"));
+
+  torrents.at(film).bytes_per_second = 10'000'000;
+  EXPECT_TRUE(wait_for_state(film, kept, 5min));
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+}
+
+TEST_F(LibraryTest, GathersAFilmWhoseChunksAreScatteredOverALargeFleet) {
+  constexpr int host_count = 30;
+  const FilmId film = make_torrent(film_size);
+  torrents.at(film).bytes_per_second = 0;
+  for (int number = 0; const SegmentKey& key : list_chunk_keys(film)) {
+    for (int copy = 0; copy < 2; ++copy) {
+      fs::create_directories(get_data_directory(number += 3));
+      presave_segment(get_data_directory(number), key, get_chunk(key));
+    }
+  }
+  add_film(film);
+  start_hosts(host_count);
+
+  EXPECT_TRUE(wait_for_state(film, kept));
+  time.advance(5s);
+  EXPECT_THAT(count_copies(film), Pair(3, 3));
+}
+
+TEST_F(LibraryTest, PartlyStoredFilmIsReadWithoutASwarmAndNothingIsCopied) {
+  start_hosts(12);
+  const FilmId film = make_torrent(film_size);
+  torrents.at(film).bytes_per_second = 0;
+  const SegmentKey key = list_chunk_keys(film)[2];
+  const std::vector<int> ranking = rank_hosts(film);
+  for (const int number : {ranking[0], ranking[1], ranking[2]}) {
+    restart_host(number, [&] { presave_segment(get_data_directory(number), key, get_chunk(key)); });
+  }
+  add_film(film);
+  Host& owner = get_host(ranking[0]);
+  const auto source = owner.manager.open_source(film, torrents.at(film).description);
+  const ByteDemand demand{{2 * source_chunk_size, film_size}};
+
+  EXPECT_TRUE(time.run_task(owner.loop, source->read(demand, true, {}), 1s).bytes == get_chunk(key));
+  time.advance(10min);
+  EXPECT_EQ(get_state(film), fetching);
+  EXPECT_EQ(count_writes(), 0);
+}
+
+TEST_F(LibraryTest, RemovalFailsReadsAndEndsTheReservation) {
+  start_hosts(1);
+  const FilmId film = add_film(film_size);
+  torrents.at(film).bytes_per_second = 0;
+  Host& host = get_host(0);
+  const auto source = host.manager.open_source(film, torrents.at(film).description);
+  const auto read = start_task(host.loop, source->read({{0, 1}}, false, {}));
+  time.advance(1s);
+  EXPECT_EQ(host.space.get_reserved_bytes(), film_size);
+
+  remove_film(film);
+  time.advance(1s);
+  EXPECT_THAT([&] { read.get_result(); }, testing::ThrowsMessage<Error>(HasSubstr("was removed")));
+  EXPECT_EQ(host.space.get_reserved_bytes(), 0);
+  EXPECT_EQ(host.swarm.find_source(film), nullptr);
+}
+
+TEST_F(LibraryTest, VerifiesReadsAgainstTheLibrary) {
+  start_hosts(1);
+  const FilmId film = keep_film();
+  Host& host = get_host(0);
+  const auto source = host.manager.open_source(film, torrents.at(film).description);
+  const ByteRange range{source_chunk_size - 10, source_chunk_size + 10};
+  const std::uint64_t checksum = compute_checksum(torrents.at(film).files[0].slice(range.begin, range.size()).view());
+
+  EXPECT_TRUE(time.run_task(host.loop, source->verify({{range, checksum}}, Urgency::waiting, time.now(), {})));
+  EXPECT_FALSE(time.run_task(host.loop, source->verify({{range, checksum + 1}}, Urgency::waiting, time.now(), {})));
+}
+
+TEST_F(LibraryTest, EveryTaskSurvivesAFailure) {
+  start_hosts(3);
+  const FilmId film = keep_film();
+  for (const std::string& task : std::set(time.get_resumed_tasks())) {
+    time.inject_task_failure(task);
+  }
+  set_log_level("off");
+  kill_host(rank_hosts(film)[1]);
+  time.advance(10min);
+
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+  EXPECT_EQ(get_state(film), kept);
+}
+
+TEST(PlacementTest, LosingATenthOf3000HostsLeaves99PercentOf10000FilmsWhole) {
+  constexpr std::size_t host_count = 3000;
+  constexpr int film_count = 10'000;
+  const std::vector<SourceFile> files{{std::nullopt, 3'000'000'000}};
+  std::vector<HostId> ids;
+  ids.reserve(host_count);
+  for (std::size_t number = 0; number < host_count; ++number) {
+    ids.emplace_back(fmt::format("10.0.{}.{}:8080", number / 250, number % 250));
+  }
+  const RendezvousHash rendezvous(ids);
+  std::map<HostId, std::int64_t> library_bytes;
+  std::vector<std::vector<HostId>> placements;
+  for (int film = 0; film < film_count; ++film) {
+    const std::vector<HostId> ranking = rendezvous.rank_hosts(fmt::format("{:x}", compute_checksum("film", film)), 16);
+    HostCopies copies;
+    for (const HostId& host : ranking) {
+      copies[host].has_room = library_bytes[host] + files[0].size <= 70'000'000'000;
+    }
+    placements.push_back(plan_placement(copies, files, ranking, host_count).targets);
+    ASSERT_EQ(placements.back().size(), 3);
+    std::ranges::for_each(placements.back(), [&](const HostId& host) { library_bytes[host] += files[0].size; });
+  }
+  std::vector<std::int64_t> lost_counts;
+  for (int seed = 0; seed < 20; ++seed) {
+    std::ranges::shuffle(ids, std::mt19937_64(seed));
+    const std::set<HostId> lost(ids.begin(), ids.begin() + host_count / 10);
+    lost_counts.push_back(std::ranges::count_if(placements, [&lost](const std::vector<HostId>& targets) {
+      return std::ranges::all_of(targets, [&lost](const HostId& host) { return lost.contains(host); });
+    }));
+  }
+  RecordProperty("lost_film_counts", Json(lost_counts).dump());
+  EXPECT_LE(std::ranges::max(lost_counts), film_count / 100);
+}
+
+TEST(PlacementTest, OwnersWithAnyViewsNeverDeleteTheFirstWholeCopies) {
+  const std::vector<SourceFile> files{{std::nullopt, 1}};
+  HostCopy whole;
+  whole.chunks[files[0].get_name()].insert(SegmentIndex(0));
+  for (unsigned view = 0; view < 64; ++view) {
+    HostCopies copies;
+    std::vector<HostId> ranking;
+    for (unsigned rank = 0; rank < 6; ++rank) {
+      if ((view >> rank & 1U) != 0) {
+        copies[ranking.emplace_back(std::to_string(rank))] = whole;
+      }
+    }
+    for (const HostId& host : plan_placement(copies, files, ranking, ranking.size()).surplus) {
+      EXPECT_GE(host.value, "2");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace playhead
