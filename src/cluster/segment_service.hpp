@@ -22,6 +22,10 @@ class SegmentService {
   virtual Task<> prefetch(SegmentKey key) { co_await fetch(std::move(key), {}); }
   /// Returns the segments in `range` that this host or a reachable replica has saved.
   virtual Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) = 0;
+  /// Like list_saved(), but throws ErrorCode::host_unreachable unless every replica host answers.
+  virtual Task<SegmentSet> list_saved_on_all_replicas(TrackKey track, SegmentRange range) {
+    return list_saved(std::move(track), range);
+  }
 
   /// Spares `range` from eviction, here and at its replicas, while the result lives.
   virtual Subscription protect_range(TrackKey track, SegmentRange range) = 0;

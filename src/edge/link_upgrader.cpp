@@ -52,10 +52,13 @@ Task<> LinkUpgrader::move_if_incomplete(std::shared_ptr<const FilmRecord> film, 
     co_return;
   }
   const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
-  if ((co_await segments_.list_saved({film->id, film->profile, rendition}, all_segments)).contains(all_segments)) {
+  const TrackKey track{film->id, film->profile, rendition};
+  const SegmentIndex first_missing =
+      (co_await segments_.list_saved(track, all_segments)).find_first_missing(all_segments.begin);
+  if (first_missing >= all_segments.end) {
     co_return;
   }
-  indexes_.request_profile_move(film->id, film->profile);
+  indexes_.request_profile_move({track, first_missing});
   const Condition changed(loop_);
   const Subscription subscription = catalogue_.subscribe([&changed](const FilmId&) { changed.notify_all(); });
   const TimePoint deadline = loop_.now() + move_timeout;

@@ -13,6 +13,18 @@ constexpr Duration rebuild_lifetime = 1min;
 /// A change of membership ranks the fleet for each unindexed film, so changes are batched for this long per film.
 constexpr Duration ranking_delay_per_film = 500us;
 
+/// A film that has moved to another profile may have fewer renditions than were prepared.
+void drop_unknown_renditions(FilmRecord& record) {
+  const auto is_unknown = [&](const RenditionId& rendition) {
+    return record.info.find_rendition(rendition) == nullptr;
+  };
+  std::erase_if(record.prepared_renditions, is_unknown);
+  if (record.preparation && std::erase_if(record.preparation->renditions, is_unknown) > 0 &&
+      record.preparation->renditions.empty()) {
+    record.preparation.reset();
+  }
+}
+
 }  // namespace
 
 FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
@@ -168,6 +180,7 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
     if (record.state == FilmState::ready) {
       record.title = record.has_custom_title ? record.title : outcome.title;
       record.is_file_undecided = false;
+      drop_unknown_renditions(record);
     }
     return true;
   };

@@ -2,49 +2,111 @@
 
 #include "cluster/catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
+#include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
+#include "media/release/sidecar_files.hpp"
+#include "swarm/torrent_contents.hpp"
 
 namespace playhead {
 namespace {
 
+/// An attempt ends when no missing byte has arrived for this long.
 constexpr Duration source_timeout = 30s;
+constexpr std::int64_t read_ahead_size = 16 << 20;
 /// Keeps the swarm's connections until the indexer has opened the source. After a failure, it spaces the attempts.
 constexpr Duration linger_time = 2s;
 
-Task<> wait_for_source(EventLoop& loop, FilmSource& source) {
-  const std::stop_source timeout;
-  const Subscription timer = loop.schedule(loop.now() + source_timeout, [&timeout] { timeout.request_stop(); });
-  const std::int64_t size = (co_await source.wait_for_metadata(timeout.get_token())).size;
-  if (const std::int64_t offset = source.get_status().verified.find_first_missing(0); offset < size) {
-    co_await source.read({{offset, offset + 1}, Urgency::waiting, loop.now()}, true, timeout.get_token());
+Task<std::vector<RenditionId>> list_complete_renditions(SegmentService& segments,
+                                                        std::shared_ptr<const FilmRecord> film) {
+  const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
+  std::vector<RenditionId> complete;
+  for (const Rendition& rendition : film->info.renditions) {
+    if (rendition.kind == RenditionKind::video &&
+        (co_await segments.list_saved_on_all_replicas({film->id, film->profile, rendition.id}, all_segments))
+            .contains(all_segments)) {
+      complete.push_back(rendition.id);
+    }
   }
+  co_return complete;
 }
 
 }  // namespace
 
-void ProfileMover::request_move(const FilmId& film, const ProfileId& profile) {
-  if (!moving_films_.contains(film) && find_successor_profile(membership_, profile)) {
-    moving_films_.insert(film);
-    loop_.spawn(move_film(film, profile));
+void ProfileMover::request_move(const SegmentKey& missing) {
+  if (find_successor_profile(membership_, missing.track.profile) && moving_films_.insert(missing.track.film).second) {
+    loop_.spawn(move_film(missing));
   }
 }
 
-Task<> ProfileMover::move_film(FilmId film, ProfileId profile) {
+Task<> ProfileMover::move_film(SegmentKey missing) {
+  const auto& [film, profile, rendition] = missing.track;
   const ScopeExit on_exit([&] { moving_films_.erase(film); });
   std::shared_ptr<FilmSource> source;
   try {
-    source = source_manager_.open_source(film, co_await catalogue_.load_torrent(film));
-    co_await wait_for_source(loop_, *source);
-    if (const std::optional<ProfileId> successor = find_successor_profile(membership_, profile)) {
-      co_await move_film_to_profile(catalogue_, film, *successor, profile);
+    const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+    if (!record || record->profile != profile || !co_await is_missing(missing)) {
+      co_return;
+    }
+    const std::vector<RenditionId> complete_renditions = co_await list_complete_renditions(segments_, record);
+    const TorrentDescription torrent = co_await catalogue_.load_torrent(film);
+    source = source_manager_.open_source(film, torrent);
+    co_await wait_for_source(source, complete_renditions.empty());
+    co_await wait_for_sidecars(film, torrent, !complete_renditions.empty());
+    // The download may have taken long.
+    if (const std::optional<ProfileId> successor = find_successor_profile(membership_, profile);
+        successor && co_await is_missing(missing)) {
+      co_await move_film_to_profile(catalogue_, film, *successor, profile, complete_renditions);
     }
   } catch (const Error& error) {
     const bool is_timeout = error.get_code() == ErrorCode::cancelled;
     log_warning("film_not_moved",
-                {{"film", film}, {"reason", is_timeout ? "no peer supplies the source" : error.what()}});
+                {{"film", film}, {"reason", is_timeout ? "no peer supplies a part of the source" : error.what()}});
   }
   co_await loop_.sleep_for(linger_time);
+}
+
+Task<bool> ProfileMover::is_missing(SegmentKey key) {
+  co_return (co_await segments_.list_saved_on_all_replicas(key.track, {key.index, key.index + 1})).empty();
+}
+
+Task<> ProfileMover::wait_for_sidecars(FilmId film, TorrentDescription torrent, bool needs_subtitles) {
+  const std::vector<Sidecar> sidecars = co_await run_blocking(loop_, [&] {
+    const TorrentContents contents = inspect_torrent(torrent);
+    return contents.source_file ? find_sidecars(contents.files, *contents.source_file) : std::vector<Sidecar>();
+  });
+  for (const Sidecar& sidecar : sidecars) {
+    // Indexing cannot end without the index file of VobSub subtitles.
+    if (sidecar.kind == SidecarKind::subtitles && (needs_subtitles || sidecar.data_file_index)) {
+      co_await wait_for_source(source_manager_.open_file(film, torrent, sidecar.file_index), false);
+    }
+    if (needs_subtitles && sidecar.data_file_index) {
+      co_await wait_for_source(source_manager_.open_file(film, torrent, *sidecar.data_file_index), false);
+    }
+  }
+}
+
+Task<> ProfileMover::wait_for_source(std::shared_ptr<FilmSource> source, bool trusts_peers) {
+  const std::stop_source timeout;
+  const auto start_timer = [&] {
+    return loop_.schedule(loop_.now() + source_timeout, [&timeout] { timeout.request_stop(); });
+  };
+  Subscription timer = start_timer();
+  const std::int64_t size = (co_await source->wait_for_metadata(timeout.get_token())).size;
+  for (std::int64_t offset = source->get_status().verified.find_first_missing(0); offset < size;) {
+    // A viewer may be waiting for the first byte, which shows that the peers do not merely announce pieces.
+    const ByteDemand demand = trusts_peers ? ByteDemand{{offset, offset + 1}, Urgency::waiting, loop_.now()}
+                                           : ByteDemand{{offset, std::min(offset + read_ahead_size, size)},
+                                                        Urgency::playback,
+                                                        loop_.now() + source_timeout};
+    offset += std::ssize((co_await source->read(demand, false, timeout.get_token())).bytes);
+    const SwarmStatus status = source->get_status();
+    if (trusts_peers && status.is_fully_available) {
+      co_return;
+    }
+    offset = status.verified.find_first_missing(offset);
+    timer = start_timer();
+  }
 }
 
 }  // namespace playhead

@@ -96,7 +96,7 @@ Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context
                                                   key.track.film, key.track.rendition, key.track.profile));
   }
   if (record->profile != membership_.get_hosts().at(rpc_.get_local_host()).profile) {
-    mover_.request_move(record->id, record->profile);
+    mover_.request_move(key);
     throw make_no_encoder_error(record->profile, {});
   }
   const RenditionBytes outputs = co_await indexer_.rebuild_objects(*record, context.stop);

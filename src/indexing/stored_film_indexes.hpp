@@ -19,9 +19,7 @@ class StoredFilmIndexes final : public FilmIndexes {
   Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film, TimePoint deadline,
                                                         std::stop_token stop) override;
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override;
-  void request_profile_move(const FilmId& film, const ProfileId& profile) override {
-    mover_.request_move(film, profile);
-  }
+  void request_profile_move(const SegmentKey& missing) override { mover_.request_move(missing); }
 
  private:
   Future<std::shared_ptr<const MediaIndex>> start_loading(const SegmentKey& key);

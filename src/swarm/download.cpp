@@ -25,6 +25,18 @@ std::int64_t count_content_bytes(const TorrentLayout& layout, ByteRange range) {
   return size;
 }
 
+bool is_fully_available(const OpenFile& file, const auto& connections) {
+  for (const PieceRange gap : file.get_stored_pieces().find_gaps(file.get_pieces())) {
+    for (PieceIndex piece = gap.begin; piece < gap.end; ++piece) {
+      const auto has_piece = [piece](const auto& connection) { return connection->has_any_piece({piece, piece + 1}); };
+      if (!file.get_library_pieces().contains(piece) && std::ranges::none_of(connections, has_piece)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Download::Download(Session& session, DownloadSetup setup) : session_(session), hashes_(std::move(setup.hashes)) {}
@@ -337,6 +349,7 @@ void Download::run_periodic_update() {
     file.health.record_observation(observe_swarm(file), session_.get_loop().now());
     status.state = file.health.get_state();
     status.is_unavailable = status.state == SwarmState::no_peers || status.state == SwarmState::dead;
+    status.is_fully_available = torrent_ && is_fully_available(file, connections);
     status.detail = status.state == SwarmState::healthy ? "" : membership_->describe_problems();
     file.get_listener().post(&DownloadListener::on_status, status);
   }

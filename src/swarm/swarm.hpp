@@ -58,6 +58,8 @@ struct SwarmStatus {
   double capacity_bytes_per_second = 0;
   /// Whether `state` is `no_peers` or `dead`.
   bool is_unavailable = false;
+  /// Whether every piece of the file that this host lacks is announced by a connected peer.
+  bool is_fully_available = false;
   ByteSet verified;
   /// The torrent verifies only whole units of this size: pieces, or blocks if it has hash trees. 0 without metadata.
   std::int64_t unit_size = 0;

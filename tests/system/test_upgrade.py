@@ -3,15 +3,18 @@
 import itertools
 import json
 import re
+import shutil
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urljoin
 
+import libtorrent
 import pytest
 
-from harness import get_binary, run_command, send_request, wait_until
+from harness import get_binary, make_synthetic_film, run_command, send_request, wait_until
 from harness.commands import get_output, run_on_host, run_playhead
 from harness.previous_release import RELEASES, RENDITION, SWARM_OPTIONS, start_upgraded_deployment
+from harness.seeders import LibtorrentSeeder, find_free_port, write_torrent
 
 # The divisor is part of the simulated encoder's profile.
 NEW_PROFILE = {"encoder.simulated_byte_divisor": 2}
@@ -127,6 +130,87 @@ def test_film_keeps_its_profile_while_it_cannot_be_made_again(environment, synth
     host.restart()
     assert play_position(host, film_id, 301) == (150, compute_new_reference(synthetic_film, 150))
     assert play_position(host, film_id, 0) == (0, compute_new_reference(synthetic_film, 0))
+
+
+def prepare_small_film(environment, host, content_directory):
+    """Return the film, its seeder and its id, with RENDITION prepared."""
+    content_directory.mkdir()
+    film = make_synthetic_film(content_directory / "film.mkv", duration_s=40, size_bytes=6_000_000)
+    port = find_free_port()
+    torrent_path = write_torrent(film.path)
+    seeder = environment.start_process(LibtorrentSeeder(torrent_path, port))
+    magnet = f"{libtorrent.make_magnet_uri(libtorrent.torrent_info(str(torrent_path)))}&x.pe=127.0.0.1:{port}"
+    film_id = host.call_api("POST", "/v1/films", json={"magnet": magnet})["film_id"]
+    get_output(run_on_host(host, "prepare", film_id, "--rendition", RENDITION))
+    wait_until(lambda: "preparation" not in host.call_api("GET", f"/v1/films/{film_id}"), "the preparation to end")
+    return film, seeder, film_id
+
+
+def count_saved_segments(host, film_id):
+    ranges = host.call_api("GET", f"/v1/films/{film_id}/saved")["saved"].get(RENDITION, [])
+    return sum(saved["end"] - saved["begin"] for saved in ranges)
+
+
+@pytest.mark.parametrize("is_prepared", [True, False])
+def test_film_moves_only_when_its_whole_source_is_available(environment, tmp_path, is_prepared):
+    host = environment.start_host({"source.keep": False, "encoder.simulated_cost": "skip"})
+    film, seeder, film_id = prepare_small_film(environment, host, tmp_path / "content")
+    host.stop()
+    for directory in host.data_directory.glob("source*"):
+        shutil.rmtree(directory)
+    if not is_prepared:
+        next(host.data_directory.glob(f"segments/{film_id}/*/{RENDITION}/10.seg")).unlink()
+    seeder.kill()
+    content = film.path.read_bytes()
+    film.path.write_bytes(content[: len(content) * 7 // 10].ljust(len(content), b"\0"))
+    seeder.log_path.write_text("")
+    seeder.start()
+    host.config |= NEW_PROFILE
+    host.start()
+
+    viewing = host.open_viewing(film_id, 0, "720p")
+    host.wait_for_event("film_not_moved")
+    assert not host.list_events("film_moved")
+    assert viewing.request_segment(19, RENDITION).ok
+
+    seeder.kill()
+    film.path.write_bytes(content)
+    seeder.log_path.write_text("")
+    seeder.start()
+    host.restart()
+    host.open_viewing(film_id, 0, "720p")
+    host.wait_for_event("film_moved")
+    wait_until(lambda: count_saved_segments(host, film_id) == 20, "the rendition to be prepared again")
+    assert play_position(host, film_id, 39) == (19, compute_new_reference(film, 19))
+
+
+def test_film_keeps_its_profile_while_its_replica_hosts_do_not_answer(environment, tmp_path):
+    cluster = environment.start_cluster(5, {"cluster.lease_s": 120, "encoder.simulated_cost": "skip"})
+    film, _, film_id = prepare_small_film(environment, cluster.hosts[0], tmp_path / "content")
+
+    def list_replica_hosts():
+        return [host for host in cluster.hosts if any(host.data_directory.glob(f"segments/*/*/{RENDITION}/5.seg"))]
+
+    wait_until(lambda: len(list_replica_hosts()) == 2, "the segments to reach their replica hosts")
+    replica_hosts = list_replica_hosts()
+    upgraded_hosts = [host for host in cluster.hosts if host not in replica_hosts]
+    for host in upgraded_hosts:
+        host.config |= NEW_PROFILE
+        host.restart()
+    cluster.wait_until_converged()
+    for host in replica_hosts:
+        host.pause()
+
+    def open_viewing_until_refused():
+        body = {"film_id": film_id, "position_s": 10, "rendition": RENDITION}
+        upgraded_hosts[0].send_request("POST", "/v1/viewings", json=body)
+        return cluster.list_events("film_not_moved")
+
+    assert "does not answer" in wait_until(open_viewing_until_refused, "the move to be refused")[0]["reason"]
+    for host in replica_hosts:
+        host.resume()
+    assert play_position(upgraded_hosts[0], film_id, 10) == (5, film.compute_reference(RENDITION, 5))
+    assert not cluster.list_events("film_moved")
 
 
 def test_plain_link_from_before_an_upgrade_leads_to_the_new_profile(host, film_id, synthetic_film):

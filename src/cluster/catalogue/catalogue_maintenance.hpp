@@ -13,8 +13,10 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after);
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry);
 
 /// Pins `film` to `profile` and has it indexed again, unless it has that profile, or `expected_profile` is set and it
-/// has another. The segments of the previous profile stay until they are evicted. Throws ErrorCode::not_found.
+/// has another. The segments of the previous profile stay until they are evicted. The film's prepared renditions, and
+/// `complete_renditions`, are prepared again. Throws ErrorCode::not_found.
 Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile,
-                            std::optional<ProfileId> expected_profile = {});
+                            std::optional<ProfileId> expected_profile = {},
+                            std::vector<RenditionId> complete_renditions = {});
 
 }  // namespace playhead

@@ -70,6 +70,29 @@ Task<SegmentSet> FleetSegments::list_saved(TrackKey track, SegmentRange range) {
   co_return listing->segments;
 }
 
+Task<SegmentSet> FleetSegments::list_saved_on_all_replicas(TrackKey track, SegmentRange range) {
+  const auto listing = std::make_shared<Listing>(TrackRange{track, range}, Condition(loop_),
+                                                 co_await replica_.list_known_segments(track, range));
+  for (const SegmentShard& shard : list_shards(track, range)) {
+    for (const HostId& replica : hosts_.find_remote_replica_hosts(shard)) {
+      if (listing->pending_replicas.insert(replica).second) {
+        loop_.spawn(query_replica(replica, listing));
+      }
+    }
+  }
+  const std::set<HostId> replicas = listing->pending_replicas;
+  while (!listing->pending_replicas.empty()) {
+    co_await listing->progress.wait();
+  }
+  for (const HostId& replica : replicas) {
+    if (!listing->answered_replicas.contains(replica)) {
+      throw Error(ErrorCode::host_unreachable,
+                  fmt::format("host {} may have saved segments, and does not answer", replica));
+    }
+  }
+  co_return listing->segments;
+}
+
 Task<> FleetSegments::query_replica(HostId replica, std::shared_ptr<Listing> listing) {
   if (const auto reply = co_await hosts_.try_call(replica, list_method, listing->query, {list_timeout})) {
     for (const SegmentRange& range : *reply) {

@@ -16,6 +16,7 @@ class FleetSegments : public SegmentService {
   Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> providers) override;
   Task<> prefetch(SegmentKey key) override;
   Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) override;
+  Task<SegmentSet> list_saved_on_all_replicas(TrackKey track, SegmentRange range) override;
   Subscription protect_range(TrackKey track, SegmentRange range) override {
     return protection_.protect_range({std::move(track), range});
   }
