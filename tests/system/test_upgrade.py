@@ -35,7 +35,7 @@ def play_position(host, film_id, position_s):
 
     def play_viewing():
         viewing = host.open_viewing(film_id, position_s, RENDITION)
-        viewing.base_url = next(url for url in viewing.base_urls if url.startswith(host.url))
+        viewing.base_url = next((url for url in viewing.base_urls if url.startswith(host.url)), viewing.base_url)
 
         def request_until_answered(path, **options):
             def attempt_request():

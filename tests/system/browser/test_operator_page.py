@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import make_synthetic_film, wait_until
+from harness import make_synthetic_film, send_request, wait_until
 from harness.browser import DEVICES, X264_CONFIG, get_host_pids, run_scenario
 from harness.commands import get_output, run_on_host
 
@@ -28,13 +28,42 @@ def test_films_are_added_renamed_and_removed_and_those_not_ready_have_causes(env
         start_synthetic_swarm(environment, "Film"),
         environment.start_swarm(tmp_path / "Notes.mkv", duration_s=10),
     ]
+    (tmp_path / "Broken.torrent").write_text("This is not a torrent.")
+    paths = [swarms[0].torrent_path, tmp_path / "Broken.torrent", swarms[1].torrent_path, swarms[0].torrent_path]
     parameters = {
-        "torrent_paths": [str(swarm.torrent_path) for swarm in swarms],
+        "torrent_paths": [str(path) for path in paths],
         "magnet": f"magnet:?xt=urn:btih:{'1' * 40}&dn=Unshared",
     }
     failure_cause, _ = run_scenario("operator.manageLibrary", host, None, device=device, **parameters)
     assert failure_cause.lower() == "the file is not in a container format that ffmpeg recognizes"
     assert [film["title"] for film in host.call_api("GET", "/v1/films")["films"]] == ["A <b>new</b> title", "Unshared"]
+
+
+def test_film_is_released_kept_and_prepared(environment, device):
+    host = environment.start_host({"encoder.simulated_cost": "sleep", "source.keep": None})
+    film_id = host.add_film(start_synthetic_swarm(environment, "Film").torrent_path)
+    run_scenario("operator.keepAndPrepareFilm", host, film_id, device=device)
+    assert host.call_api("GET", f"/v1/films/{film_id}")["preparation"]["renditions"] == ["360p"]
+
+
+def test_shared_link_is_shown_and_members_are_revoked_and_admitted(environment, device):
+    host = environment.start_host(SIMULATED_CONFIG | {"edge.viewing_expiry_s": 600})
+    film_id = host.add_film(start_synthetic_swarm(environment, "Film").torrent_path)
+    member = "Zoë <b>Z</b>"
+
+    def open_link(token):
+        body = {"film_id": film_id, "plain": True}
+        response = host.send_request(
+            "POST", "/v1/viewings", None, json=body, headers={"Authorization": f"Bearer {token}"}
+        )
+        return response.json()["playlist_url"]
+
+    links = [open_link(host.make_token("viewer", "--member", name)) for name in (member, member, "Bo")]
+    for number in range(5):
+        assert send_request("GET", links[0], headers={"X-Forwarded-For": f"192.0.2.{number}"}).ok
+    url = run_scenario("operator.revokeAndAdmit", host, film_id, device=device, member=member, other_link=links[2])
+    assert [send_request("GET", link).status_code for link in links] == [410] * 3
+    assert url.startswith(f"{host.url}/#token=") and send_request("GET", open_link(url.split("=")[1])).ok
 
 
 def test_prepared_idle_film_has_full_lanes_and_looking_changes_nothing(environment, device):

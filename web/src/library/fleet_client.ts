@@ -36,9 +36,10 @@ export class FleetClient {
     return reply.role;
   }
 
-  /** Repeats a request that gets a retryable error at the next hosts, and throws the last error. */
+  /** Repeats a request that gets a retryable error at the next hosts, and throws the last error that a host sent. */
   async callApi<Reply>(path: string, request: ApiRequest = {}): Promise<Reply> {
     const token = typeof this.#token === "string" ? this.#token : await this.#token();
+    let answer: unknown;
     for (let attemptCount = 1; ; attemptCount += 1) {
       const [serverUrl] = this.#serverUrls;
       try {
@@ -47,9 +48,10 @@ export class FleetClient {
         if (!PlayheadError.from(error).body.retryable) {
           throw error;
         }
+        answer = PlayheadError.from(error).code === "network_error" ? answer : error;
         this.#serverUrls = [...this.#serverUrls.filter((url) => url !== serverUrl), serverUrl];
         if (attemptCount >= Math.min(this.#serverUrls.length, MAX_ATTEMPT_COUNT)) {
-          throw error;
+          throw PlayheadError.from(answer ?? error);
         }
       }
     }

@@ -1,7 +1,7 @@
 import type { JSX } from "preact";
 
 import type { PlayheadError } from "../../library/api.js";
-import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
+import type { FleetClient } from "../../library/fleet_client.js";
 import { useAction } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
 
@@ -29,14 +29,4 @@ export function ActionButton({ label, callApi }: ActionButtonProps): JSX.Element
       </button>
     </div>
   );
-}
-
-export function RemoveFilmButton(props: { filmId: string; title: string; onRemoved: () => void }): JSX.Element {
-  const removeFilm = async (fleet: FleetClient): Promise<void> => {
-    if (confirm(`Remove “${props.title}”, with its saved segments and source pieces, from every host?`)) {
-      await fleet.callApi(getFilmPath(props.filmId), { method: "DELETE" });
-      props.onRemoved();
-    }
-  };
-  return <ActionButton label="Remove" callApi={removeFilm} />;
 }

@@ -1,6 +1,5 @@
-import type { ErrorBody, Film } from "../../library/api.js";
+import type { ErrorBody } from "../../library/api.js";
 import type { Playhead } from "../../library/viewing.js";
-import { formatTime } from "../shared/format.js";
 
 /** Segment indexes, without `end`. */
 export interface SegmentRange {
@@ -31,7 +30,7 @@ export interface Run {
   first_index: number;
   next_index: number;
   end_index: number;
-  /** null until the run is due. */
+  /** null until the run is due and placed. */
   host: string | null;
   cause: string;
   refusal: ErrorBody | null;
@@ -63,14 +62,17 @@ export const SWARM_PROBLEMS: Partial<Record<string, string>> = {
   choked: "Peers have the needed bytes, but give this host no upload slot.",
 };
 
-export function describeFilm(film: Film): string {
-  return film.state === "ready"
-    ? [formatTime(film.duration_s), ...film.renditions.map(({ id }) => id)].join(" · ")
-    : (film.failure?.message ?? film.indexing?.message ?? "");
-}
-
-export function describeRun({ rendition, next_index, end_index, host, cause, refusal }: Run): string {
-  const placement = refusal ? `refused, ${refusal.message}` : host ? `on ${host}` : "not due yet";
+export function describeRun(run: Run, playheads: ViewerPlayhead[]): string {
+  const { rendition, next_index, end_index, host, cause, refusal } = run;
+  const isAwaited = playheads.some(
+    (playhead) =>
+      playhead.rendition === rendition &&
+      playhead.wait &&
+      playhead.wait.index < end_index &&
+      playhead.wait.index >= run.first_index,
+  );
+  const unplaced = isAwaited ? "a viewer waits for it, and no host has it yet" : "not due yet";
+  const placement = refusal ? `refused, ${refusal.message}` : host ? `on ${host}` : unplaced;
   return `Run of ${rendition}, segments ${next_index} to ${end_index - 1}: ${placement}; cause: ${cause.replaceAll("_", " ")}`;
 }
 

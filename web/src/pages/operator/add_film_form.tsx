@@ -2,41 +2,76 @@ import { Upload } from "lucide-preact";
 import type { JSX } from "preact";
 import { useRef, useState } from "preact/hooks";
 
+import { PlayheadError } from "../../library/api.js";
+import type { FleetClient } from "../../library/fleet_client.js";
 import { useAction } from "../shared/resource.js";
-import { FailureMessage } from "./action_button.js";
+import { describeFailure, FailureMessage } from "./action_button.js";
 
 interface AddReply {
   /** Empty for a magnet link whose metadata has not arrived. A video that was not added has no `film_id`. */
   videos: { title: string; film_id: string | null }[];
+  added_film_ids: string[];
+}
+
+interface Torrent {
+  /** Names a file in the outcome of its request. */
+  name?: string;
+  body: object;
+}
+
+interface Outcome {
+  text: string;
+  isFailure: boolean;
+}
+
+async function addTorrent(fleet: FleetClient, { name, body }: Torrent): Promise<Outcome> {
+  try {
+    const { videos, added_film_ids } = await fleet.callApi<AddReply>("/v1/films", { method: "POST", body });
+    const isNew = added_film_ids.length > 0;
+    const films = videos.filter(({ film_id }) => film_id && (!isNew || added_film_ids.includes(film_id)));
+    const titles = films.map(({ title }) => title).join(", ") || "the torrent";
+    return { text: isNew ? `Added ${titles}.` : `The library already has ${titles}.`, isFailure: false };
+  } catch (cause) {
+    const error = PlayheadError.from(cause);
+    if (error.code === "unauthorized") {
+      throw error;
+    }
+    return { text: `${name ?? "The magnet link"} was not added: ${describeFailure(error)}`, isFailure: true };
+  }
 }
 
 export function AddFilmForm({ onAdded }: { onAdded: () => void }): JSX.Element {
   const { isRunning, error, run } = useAction();
   const fileInput = useRef<HTMLInputElement>(null);
   const [magnet, setMagnet] = useState("");
-  const [result, setResult] = useState("");
-  const addTorrents = (bodies: object[]): void =>
+  const [outcomes, setOutcomes] = useState<Outcome[]>([]);
+  const addTorrents = (torrents: Torrent[]): void =>
     run(async (fleet) => {
-      const titles: string[] = [];
-      setResult("");
-      for (const body of bodies) {
-        const { videos } = await fleet.callApi<AddReply>("/v1/films", { method: "POST", body });
-        titles.push(...videos.filter(({ film_id }) => film_id).map(({ title }) => title));
-        setResult(`Added ${titles.join(", ") || "the torrent"}.`);
+      setOutcomes([]);
+      for (const torrent of torrents) {
+        const outcome = await addTorrent(fleet, torrent);
+        setOutcomes((earlier) => [...earlier, outcome]);
         onAdded();
+        if (!outcome.isFailure && !torrent.name) {
+          setMagnet("");
+        }
       }
-      setMagnet("");
     });
   const addMagnet = (event: Event): void => {
     event.preventDefault();
-    addTorrents([{ magnet: magnet.trim() }]);
+    addTorrents([{ body: { magnet: magnet.trim() } }]);
   };
   const addFiles = (input: HTMLInputElement): void => {
-    addTorrents([...(input.files ?? [])].map((file) => new Blob([file], { type: "application/x-bittorrent" })));
+    addTorrents(
+      [...(input.files ?? [])].map((file) => ({
+        name: file.name,
+        body: new Blob([file], { type: "application/x-bittorrent" }),
+      })),
+    );
     input.value = "";
   };
   return (
-    <form class="add-film" aria-label="Add a film" onSubmit={addMagnet}>
+    <form class="inline-form" aria-label="Add a film" onSubmit={addMagnet}>
       <input
         placeholder="Magnet link"
         aria-label="Magnet link"
@@ -59,7 +94,11 @@ export function AddFilmForm({ onAdded }: { onAdded: () => void }): JSX.Element {
         onChange={(event) => addFiles(event.currentTarget)}
       />
       <FailureMessage error={error} />
-      {result && <p role="status">{result}</p>}
+      {outcomes.map(({ text, isFailure }, index) => (
+        <p key={index} class={isFailure ? "error" : undefined} role={isFailure ? "alert" : "status"}>
+          {text}
+        </p>
+      ))}
     </form>
   );
 }

@@ -1,12 +1,12 @@
 import type { JSX } from "preact";
+import { useState } from "preact/hooks";
 
-import type { Film, ReadyFilm } from "../../library/api.js";
+import type { ReadyFilm } from "../../library/api.js";
 import { getFilmPath } from "../../library/fleet_client.js";
 import { formatBitRate, formatCount, formatTime } from "../shared/format.js";
 import { useResource } from "../shared/resource.js";
 import { FailureMessage } from "./action_button.js";
 import {
-  describeFilm,
   describeRun,
   describeWait,
   SWARM_PROBLEMS,
@@ -14,6 +14,8 @@ import {
   type SavedSegments,
   type ViewerPlayhead,
 } from "./activity.js";
+import { FilmActions, FilmFacts } from "./film_controls.js";
+import { describeFilm, type FilmRecord } from "./film_record.js";
 import { Timeline } from "./film_timeline.js";
 
 const LISTED_WAIT_COUNT = 8;
@@ -57,7 +59,7 @@ function ActivityDetails({ runs, playheads }: FilmActivity): JSX.Element | null 
       <summary class="muted">Runs and viewers</summary>
       <ul>
         {runs.map((run) => (
-          <li key={run.run_id}>{describeRun(run)}</li>
+          <li key={run.run_id}>{describeRun(run, playheads)}</li>
         ))}
         {playheads.map((playhead) => (
           <li key={playhead.viewer}>
@@ -90,12 +92,46 @@ function FilmActivityView({ film }: { film: ReadyFilm }): JSX.Element {
   );
 }
 
-export function FilmPanel({ filmId }: { filmId: string }): JSX.Element {
-  const { value: film, error } = useResource<Film>(getFilmPath(filmId), 1000, ({ state }) => state === "ready");
+function RenditionChoice(props: {
+  film: ReadyFilm;
+  chosen: string[];
+  onChange: (chosen: string[]) => void;
+}): JSX.Element {
+  const { film, chosen, onChange } = props;
+  return (
+    <select
+      aria-label="Rendition to prepare"
+      value={chosen[0] ?? ""}
+      onChange={({ currentTarget: { value } }) => onChange(value ? [value] : [])}
+    >
+      <option value="">Every rendition</option>
+      {film.renditions.map(({ id }) => (
+        <option key={id}>{id}</option>
+      ))}
+    </select>
+  );
+}
+
+/** With `onRemoved`, the panel has the film's controls. */
+export function FilmPanel({ filmId, onRemoved }: { filmId: string; onRemoved?: () => void }): JSX.Element {
+  const { value: film, error, reload } = useResource<FilmRecord>(getFilmPath(filmId), 2000);
+  const [renditions, setRenditions] = useState<string[]>([]);
+  const title = film?.title ?? filmId;
   return (
     <article class="panel film-panel">
-      <h3 dir="auto">{film?.title ?? filmId}</h3>
+      <div class="toolbar">
+        <h3 dir="auto">{onRemoved ? title : <a href={`#view=library&film=${filmId}`}>{title}</a>}</h3>
+        {film && onRemoved && (
+          <div class="button-row actions">
+            {film.state === "ready" && !film.preparation && (
+              <RenditionChoice film={film} chosen={renditions} onChange={setRenditions} />
+            )}
+            <FilmActions film={film} renditions={renditions} onChange={reload} onRemoved={onRemoved} />
+          </div>
+        )}
+      </div>
       <FailureMessage error={error} />
+      {film && <FilmFacts film={film} />}
       {film?.state === "ready" ? <FilmActivityView film={film} /> : film && <p class="cause">{describeFilm(film)}</p>}
     </article>
   );

@@ -17,6 +17,7 @@ export interface Health {
   counts: Partial<Record<string, number>>;
   problems: Problem[];
   active_films: { film: string; title: string }[];
+  lost_hosts?: string[];
 }
 
 export interface Summary {
@@ -34,9 +35,15 @@ export const PROBLEM_LABELS: Partial<Record<string, string>> = {
   disk_full: "Disk full",
   host_sick: "Host cannot encode",
   film_starved: "Swarm dead",
+  film_incomplete: "Film incomplete",
   viewers_waiting: "Viewers waiting",
   host_defects: "Defects",
   film_failed: "Indexing failed",
+  film_degraded: "Too few copies",
+  film_not_kept: "Film not kept",
+  preparation_stalled: "Preparation stalled",
+  preparation_failed: "Preparation failed",
+  link_shared: "Link shared",
   film_indexing: "Indexing",
 };
 
@@ -84,14 +91,29 @@ export function summarizeParts({ counts, problems }: Health): Summary[] {
       disk_failing: "failing",
       disk_full: "full",
     }),
+    summarize(
+      "Kept",
+      formatCount(getCount("kept_films"), "film"),
+      `${formatBytes(getCount("store_library_bytes"))} of ${formatBytes(getCount("store_library_limit_bytes"))}`,
+      {
+        film_incomplete: "incomplete",
+        film_degraded: "degraded",
+        film_not_kept: "not kept",
+      },
+    ),
     {
-      ...summarize("Viewers", formatNumber("viewers"), "None waiting", { waiting_viewers: "waiting over 4 s" }),
-      severity: getCount("waiting_viewers") > 0 ? "warning" : "ok",
+      ...summarize("Viewers", formatNumber("viewers"), "None waiting", {
+        waiting_viewers: "waiting over 4 s",
+        link_shared: "on a shared link",
+      }),
+      severity: getCount("waiting_viewers") + getCount("link_shared") > 0 ? "warning" : "ok",
     },
     summarize("Films", `${formatNumber("active_films")} active`, "All ready", {
       film_starved: "starved",
       film_failed: "failed",
       film_indexing: "indexing",
+      fetching_films: "fetching",
+      preparations: "being prepared",
     }),
   ];
 }

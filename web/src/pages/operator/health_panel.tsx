@@ -4,7 +4,8 @@ import { useState } from "preact/hooks";
 
 import { formatCount } from "../shared/format.js";
 import type { Resource } from "../shared/resource.js";
-import { ActionButton, describeFailure, RemoveFilmButton } from "./action_button.js";
+import { ActionButton, describeFailure } from "./action_button.js";
+import { removeFilm } from "./film_controls.js";
 import { PROBLEM_LABELS, summarizeFleet, summarizeParts, type Health, type Problem } from "./health.js";
 
 const COLLAPSED_PROBLEM_COUNT = 6;
@@ -35,7 +36,14 @@ function ProblemRow({ problem, onChange }: { problem: Problem; onChange: () => v
           }
         />
       )}
-      {kind === "film_failed" && <RemoveFilmButton filmId={film} title={title} onRemoved={onChange} />}
+      {kind === "film_failed" && (
+        <ActionButton label="Remove" callApi={(fleet) => removeFilm(fleet, film, title).then(onChange)} />
+      )}
+      {kind === "link_shared" && (
+        <a class="button" href="#view=members">
+          Members
+        </a>
+      )}
     </li>
   );
 }
@@ -55,8 +63,12 @@ function ProblemList({
   };
   return (
     <ul class="panel rows" aria-label="Problems">
-      {shown.map((problem) => (
-        <ProblemRow key={problem.kind + problem.host + problem.film} problem={problem} onChange={onChange} />
+      {shown.map((problem, index) => (
+        <ProblemRow
+          key={problem.kind + problem.host + problem.film + (problem.kind === "link_shared" ? String(index) : "")}
+          problem={problem}
+          onChange={onChange}
+        />
       ))}
       {shown.length < problems.length ? (
         <li>

@@ -2,8 +2,11 @@ import type { JSX } from "preact";
 
 import type { ErrorBody } from "../../library/api.js";
 import { formatBytes, formatCount, formatShare } from "../shared/format.js";
+import { useFragment } from "../shared/hooks.js";
 import { usePagedList } from "../shared/paging.js";
 import { FailureMessage } from "./action_button.js";
+
+const LISTED_LOST_HOST_COUNT = 12;
 
 interface AnsweringHost {
   host: string;
@@ -11,7 +14,13 @@ interface AnsweringHost {
   viewing_count: number;
   sickness?: string | null;
   load: { core_count: number; committed_core_count: number; slot_count: number; run_count: number };
-  store: { used_bytes: number; quota_bytes: number; state: string };
+  store: {
+    used_bytes: number;
+    quota_bytes: number;
+    library_bytes?: number;
+    library_limit_bytes?: number;
+    state: string;
+  };
   films: unknown[];
 }
 
@@ -30,6 +39,8 @@ function Gauge(props: { label: string; value: number; limit: number; text?: stri
 
 function HostLoad({ status }: { status: AnsweringHost }): JSX.Element {
   const { is_draining, viewing_count, sickness, load, store, films } = status;
+  // A host of release 0.2.0 has no library.
+  const { library_bytes = 0, library_limit_bytes = 0 } = store;
   return (
     <>
       <p class="muted">
@@ -43,20 +54,32 @@ function HostLoad({ status }: { status: AnsweringHost }): JSX.Element {
       <Gauge label="Encoders" value={Math.min(load.run_count, load.slot_count)} limit={load.slot_count} />
       <Gauge label="Cores" value={load.committed_core_count} limit={load.core_count} />
       <Gauge label="Store" value={store.used_bytes} limit={store.quota_bytes} text={formatBytes(store.used_bytes)} />
+      <Gauge label="Library" value={library_bytes} limit={library_limit_bytes} text={formatBytes(library_bytes)} />
     </>
   );
 }
 
-export function HostsView(): JSX.Element {
+export function HostsView({ lostHosts }: { lostHosts: string[] }): JSX.Element {
   const list = usePagedList<{ hosts: HostStatus[]; total_count: number }>("/v1/hosts", "Search hosts", 2000);
+  const isFirstPage = !useFragment().get("offset");
+  const matchingLostHosts = lostHosts.filter((host) => host.includes(list.query));
   return (
     <>
       <div class="toolbar">
-        <h2>{list.value && formatCount(list.value.total_count, list.query ? "matching host" : "host")}</h2>
+        <h2>
+          {list.value && formatCount(list.value.total_count, list.query ? "matching host" : "host")}
+          {matchingLostHosts.length > 0 && `, ${matchingLostHosts.length} lost`}
+        </h2>
         {list.searchField}
       </div>
       <FailureMessage error={list.error} />
       <ul class="host-grid">
+        {matchingLostHosts.slice(0, isFirstPage ? LISTED_LOST_HOST_COUNT : 0).map((host) => (
+          <li key={host} class="panel host-card lost">
+            <h3>{host}</h3>
+            <p class="error cause">Lost: it left the fleet without draining.</p>
+          </li>
+        ))}
         {list.value?.hosts.map((status) => (
           <li key={status.host} class="panel host-card">
             <h3>{status.host}</h3>

@@ -1,24 +1,18 @@
+import { ArrowLeft } from "lucide-preact";
 import type { JSX } from "preact";
 
-import type { Film } from "../../library/api.js";
-import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
 import { updateFragment, useFragment } from "../shared/hooks.js";
 import { usePagedList } from "../shared/paging.js";
-import { ActionButton, FailureMessage, RemoveFilmButton } from "./action_button.js";
-import { describeFilm } from "./activity.js";
+import { FailureMessage } from "./action_button.js";
 import { AddFilmForm } from "./add_film_form.js";
+import { FilmActions, FilmFacts } from "./film_controls.js";
 import { FilmPanel } from "./film_panel.js";
+import { describeFilm, type FilmRecord } from "./film_record.js";
+import { Legend } from "./film_timeline.js";
 
 const STATE_SEVERITIES = { ready: "ok", indexing: "info", failed: "warning" };
 
-function FilmRow({ film, onChange }: { film: Film; onChange: () => void }): JSX.Element {
-  const renameFilm = async (fleet: FleetClient): Promise<void> => {
-    const title = prompt("New title", film.title);
-    if (title !== null) {
-      await fleet.callApi(getFilmPath(film.film_id), { method: "PATCH", body: { title } });
-      onChange();
-    }
-  };
+function FilmRow({ film, onChange }: { film: FilmRecord; onChange: () => void }): JSX.Element {
   return (
     <li class={`row ${STATE_SEVERITIES[film.state]}`}>
       <span class="badge">{film.state}</span>
@@ -28,17 +22,15 @@ function FilmRow({ film, onChange }: { film: Film; onChange: () => void }): JSX.
         </a>
         <p class="muted cause">{describeFilm(film)}</p>
       </div>
-      <div class="button-row">
-        <ActionButton label="Rename" callApi={renameFilm} />
-        <RemoveFilmButton filmId={film.film_id} title={film.title} onRemoved={onChange} />
-      </div>
+      <FilmFacts film={film} />
+      <FilmActions film={film} onChange={onChange} />
     </li>
   );
 }
 
 function FilmTable({ state }: { state: string }): JSX.Element {
   const filter: Record<string, string> = state ? { state } : {};
-  const list = usePagedList<{ films: Film[]; total_count: number }>("/v1/films", "Search films", 2000, filter);
+  const list = usePagedList<{ films: FilmRecord[]; total_count: number }>("/v1/films", "Search films", 2000, filter);
   return (
     <>
       <AddFilmForm onAdded={list.reload} />
@@ -70,5 +62,18 @@ function FilmTable({ state }: { state: string }): JSX.Element {
 export function LibraryView(): JSX.Element {
   const fragment = useFragment();
   const filmId = fragment.get("film");
-  return filmId ? <FilmPanel key={filmId} filmId={filmId} /> : <FilmTable state={fragment.get("state") ?? ""} />;
+  const showTable = (): void => updateFragment({ film: "" });
+  return filmId ? (
+    <>
+      <div class="toolbar">
+        <button class="quiet" onClick={showTable}>
+          <ArrowLeft size={16} /> All films
+        </button>
+        <Legend />
+      </div>
+      <FilmPanel key={filmId} filmId={filmId} onRemoved={showTable} />
+    </>
+  ) : (
+    <FilmTable state={fragment.get("state") ?? ""} />
+  );
 }

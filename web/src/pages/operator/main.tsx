@@ -10,12 +10,13 @@ import type { Health } from "./health.js";
 import { HealthHeading, HealthPanel } from "./health_panel.js";
 import { HostsView } from "./hosts_view.js";
 import { LibraryView } from "./library_view.js";
+import { MembersView } from "./members_view.js";
 import "./operator.css";
 
 /** Each film panel polls its owner, so more are shown only on request. */
 const FILM_BATCH_SIZE = 6;
 const MAX_DATA_AGE_MS = 5000;
-const VIEW_LABELS = { activity: "Active films", library: "Library", hosts: "Hosts" };
+const VIEW_LABELS = { activity: "Active films", library: "Library", members: "Members", hosts: "Hosts" };
 
 function ActivityView({ health }: { health: Health }): JSX.Element {
   const [filmLimit, setFilmLimit] = useState(FILM_BATCH_SIZE);
@@ -62,7 +63,8 @@ function Dashboard(): JSX.Element {
         </nav>
         {view === "activity" && health.value && <ActivityView health={health.value} />}
         {view === "library" && <LibraryView />}
-        {view === "hosts" && <HostsView />}
+        {view === "members" && <MembersView />}
+        {view === "hosts" && <HostsView lostHosts={health.value?.lost_hosts ?? []} />}
       </div>
     </>
   );

@@ -11,7 +11,7 @@ export function formatCount(count: number, noun: string): string {
 
 /** Returns a CSS percentage, at most 100%. */
 export function formatShare(part: number, whole: number): string {
-  return `${Math.min(100, (100 * part) / whole)}%`;
+  return `${Math.min(100, whole > 0 ? (100 * part) / whole : 0)}%`;
 }
 
 export function formatBitRate(bitsPerSecond: number): string {
@@ -19,5 +19,6 @@ export function formatBitRate(bitsPerSecond: number): string {
 }
 
 export function formatBytes(byteCount: number): string {
-  return byteCount >= 1e12 ? `${(byteCount / 1e12).toFixed(1)} TB` : `${(byteCount / 1e9).toFixed(1)} GB`;
+  const [size, unit] = byteCount >= 1e12 ? [1e12, "TB"] : byteCount >= 1e9 ? [1e9, "GB"] : [1e6, "MB"];
+  return `${(byteCount / size).toFixed(1)} ${unit}`;
 }

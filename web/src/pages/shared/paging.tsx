@@ -32,11 +32,17 @@ export function usePagedList<Page extends { total_count: number }>(
   const totalCount = resource.value?.total_count ?? 0;
   const end = Math.min(offset + PAGE_SIZE, totalCount);
   const showPage = (newOffset: number): void => updateFragment({ offset: newOffset > 0 ? String(newOffset) : "" });
+  // Removals can leave the offset beyond the list's end.
+  useEffect(() => {
+    if (resource.value && offset > 0 && offset >= totalCount) {
+      showPage(Math.floor((totalCount - 1) / PAGE_SIZE) * PAGE_SIZE);
+    }
+  }, [resource.value]);
   return {
     ...resource,
     query,
     searchField: <SearchField label={searchLabel} query={query} />,
-    pager: (offset > 0 || end < totalCount) && (
+    pager: offset < end && (offset > 0 || end < totalCount) && (
       <nav class="pager" aria-label="Pages">
         <button disabled={offset === 0} onClick={() => showPage(offset - PAGE_SIZE)}>
           Previous

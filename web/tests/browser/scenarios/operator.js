@@ -5,8 +5,8 @@ function waitForSummary(driver, label, text) {
   return driver.waitForText(text, `.summaries [aria-label=${label}]`);
 }
 
-async function pressInRow(driver, rowText, label) {
-  await driver.press(`::-p-xpath(//*[@aria-label="Library"]/li[contains(., "${rowText}")]//button[.="${label}"])`);
+async function pressInRow(driver, rowText, label, list = "Library") {
+  await driver.press(`::-p-xpath(//*[@aria-label="${list}"]/li[contains(., "${rowText}")]//button[.="${label}"])`);
 }
 
 export async function followFailures(driver, { server_url, admin_token, host_pids, etcd_pid }) {
@@ -23,9 +23,14 @@ export async function followFailures(driver, { server_url, admin_token, host_pid
   process.kill(host_pids[lostUrl], "SIGKILL");
   await waitForSummary(driver, "Hosts", "1 lost");
   await driver.waitForText(new URL(lostUrl).host, "[aria-label=Problems]");
+  await driver.waitForText(new URL(lostUrl).host, ".host-card.lost");
   process.kill(etcd_pid, "SIGKILL");
   await waitForSummary(driver, "etcd", "Unavailable");
   await driver.saveScreenshot("problems");
+  await driver.press("a::-p-text(Library)");
+  await page.locator("[aria-label='Magnet link']").fill(`magnet:?xt=urn:btih:${"1".repeat(40)}`);
+  await driver.press("button::-p-text(Add)");
+  await driver.waitForText("etcd at", "form");
   await driver.press("button::-p-text(Forget)");
   await waitForSummary(driver, "Hosts", "None lost");
 
@@ -42,7 +47,9 @@ export async function manageLibrary(driver, { torrent_paths, magnet }) {
   const { page } = driver;
   await driver.openOperatorPage("library");
   await (await page.waitForSelector("input[type=file]")).uploadFile(...torrent_paths);
+  await driver.waitForText("Broken.torrent was not added", "form");
   await driver.waitForText("Indexing failed", "[aria-label=Problems]");
+  await driver.waitForText("The library already has Film.", "form");
   await driver.waitForText("ready", "[aria-label=Library]");
   await page.locator("[aria-label='Magnet link']").fill("magnet:?dn=incomplete");
   await driver.press("button::-p-text(Add)");
@@ -63,6 +70,56 @@ export async function manageLibrary(driver, { torrent_paths, magnet }) {
   await page.waitForFunction(() => document.querySelectorAll("[aria-label=Library] .row").length === 2);
   await driver.waitForText("The fleet is healthy");
   return causes;
+}
+
+export async function keepAndPrepareFilm(driver) {
+  const { page } = driver;
+  await driver.openOperatorPage("library");
+  await driver.waitForText("Kept · 3.0 MB · 1 copy", "[aria-label=Library]");
+  await waitForSummary(driver, "Kept", "1 film");
+  await pressInRow(driver, "Kept", "Release");
+  await driver.waitForText("Not kept", "[aria-label=Library]");
+  await waitForSummary(driver, "Kept", "0 films");
+  await pressInRow(driver, "Not kept", "Keep");
+  await driver.waitForText("Kept · 3.0 MB", "[aria-label=Library]");
+
+  await pressInRow(driver, "Kept", "Prepare");
+  await page.waitForSelector("[aria-label=Preparation]:not([aria-valuenow='0'])");
+  await driver.saveScreenshot("preparing");
+  await pressInRow(driver, "Preparing", "Cancel");
+  await page.waitForSelector("[aria-label=Preparation]", { hidden: true });
+
+  await driver.press("[aria-label=Library] a");
+  await (await page.waitForSelector("[aria-label='Rendition to prepare']")).select("360p");
+  await driver.press("button::-p-text(Prepare)");
+  await driver.waitForText("Preparing 360p", ".film-panel");
+  const { server_url, admin_token, film_id } = driver.parameters;
+  const headers = { Authorization: `Bearer ${admin_token}` };
+  await fetch(`${server_url}/v1/films/${film_id}`, { method: "PATCH", headers, body: '{"title":"Renamed elsewhere"}' });
+  await driver.waitForText("Renamed elsewhere", ".film-panel h3");
+  await driver.saveScreenshot("film");
+}
+
+/** Returns the sign-in link that admits the revoked member again. */
+export async function revokeAndAdmit(driver, { member, other_link }) {
+  const { page } = driver;
+  await driver.openOperatorPage();
+  await driver.waitForText(`5 addresses use a link of ${member}`, "[aria-label=Problems]");
+  await driver.press("[aria-label=Problems] a::-p-text(Members)");
+  await driver.waitForText("3 viewings");
+  await driver.saveScreenshot("members");
+  await pressInRow(driver, "Shared link", "End link", "Viewings");
+  await driver.waitForText("2 viewings");
+  await page.locator("[aria-label='Member or link']").fill(other_link);
+  await driver.press("form button::-p-text(Revoke)");
+  await driver.waitForText("The link has ended.");
+  await pressInRow(driver, member, "Revoke member", "Viewings");
+  await driver.waitForText("Nobody is watching.");
+  await driver.waitForText("1 member and 2 links revoked");
+  await pressInRow(driver, member, "Admit again", "Revoked members");
+  const link = await page.waitForSelector(".sign-in-link input");
+  await driver.saveScreenshot("admitted");
+  return link.evaluate(({ value }) => value);
 }
 
 /** Returns the share of the lane of 360p that is drawn as saved. */
@@ -176,6 +233,9 @@ export async function browseLargeFleet(driver, { server_url, viewer_token, admin
   await measureAction("operator page, library", "of 10000", () => driver.press("a::-p-text(Library)"));
   await measureAction("operator page, film search", "of 1111", search("Film 1"));
   await measureAction("operator page, next matches", "49–96", showNextPage);
+  films.splice(0, films.length, ...films.filter(({ title }) => title.includes("Film 1")).slice(0, 48));
+  await driver.waitForText("Film 1.", "[aria-label=Library]");
+  assert.equal(await page.$(".pager"), null);
   await driver.press("button::-p-text(Show more problems)");
   await driver.waitForText("Host lost: 280 more");
   return durationsMs;

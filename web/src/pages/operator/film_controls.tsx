@@ -1,0 +1,131 @@
+import type { JSX } from "preact";
+
+import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
+import { formatShare } from "../shared/format.js";
+import { useAction, useResource } from "../shared/resource.js";
+import { FailureMessage } from "./action_button.js";
+import { describeSource, getSourceSeverity, type FilmRecord } from "./film_record.js";
+
+/** Each request asks the replica hosts of the film's segments. */
+const PROGRESS_POLL_INTERVAL_MS = 2500;
+
+function ProgressBar({ label, value, limit }: { label: string; value: number; limit: number }): JSX.Element {
+  const style = { "--value": formatShare(value, limit) };
+  return (
+    <div class="bar" role="progressbar" aria-label={label} aria-valuenow={value} aria-valuemax={limit} style={style} />
+  );
+}
+
+function SourceLine({ film: { source } }: { film: FilmRecord }): JSX.Element {
+  if (!source) {
+    return <p class="fact info">Source not known: its owner does not answer</p>;
+  }
+  const { state, size_bytes, stored_bytes, reason } = source;
+  return (
+    <div class={getSourceSeverity(source)}>
+      <p class="fact">{describeSource(source)}</p>
+      {["fetching", "incomplete"].includes(state) && size_bytes > 0 && (
+        <ProgressBar label="Stored source" value={stored_bytes} limit={size_bytes} />
+      )}
+      {reason && <p class="muted cause">{reason}</p>}
+    </div>
+  );
+}
+
+function PreparationProgress({ filmId, renditions }: { filmId: string; renditions: string }): JSX.Element {
+  const path = `${getFilmPath(filmId)}/prepare`;
+  const { value } = useResource<{ saved_count: number; total_count: number }>(path, PROGRESS_POLL_INTERVAL_MS);
+  return (
+    <div class="info">
+      <p class="fact">
+        Preparing {renditions}
+        {value && ` · ${Math.floor((100 * value.saved_count) / value.total_count)}%`}
+      </p>
+      <ProgressBar label="Preparation" value={value?.saved_count ?? 0} limit={value?.total_count ?? 1} />
+    </div>
+  );
+}
+
+function PreparationLine({ film }: { film: FilmRecord }): JSX.Element | null {
+  const { film_id, preparation, prepared_renditions = [] } = film;
+  if (preparation?.failure) {
+    return (
+      <div class="warning">
+        <p class="fact">Preparation failed</p>
+        <p class="muted cause">{preparation.failure.message}</p>
+      </div>
+    );
+  }
+  if (preparation) {
+    return <PreparationProgress filmId={film_id} renditions={preparation.renditions.join(", ") || "every rendition"} />;
+  }
+  return prepared_renditions.length > 0 ? <p class="fact ok">Prepared · {prepared_renditions.join(", ")}</p> : null;
+}
+
+/** The state of the film's source and of its preparation. */
+export function FilmFacts({ film }: { film: FilmRecord }): JSX.Element {
+  return (
+    <div class="facts">
+      {film.state === "ready" && <SourceLine film={film} />}
+      {film.state === "ready" && <PreparationLine film={film} />}
+    </div>
+  );
+}
+
+export async function removeFilm(fleet: FleetClient, filmId: string, title: string): Promise<boolean> {
+  const isConfirmed = confirm(`Remove “${title}”, with its source and saved segments, from every host?`);
+  if (isConfirmed) {
+    await fleet.callApi(getFilmPath(filmId), { method: "DELETE" });
+  }
+  return isConfirmed;
+}
+
+interface FilmActionsProps {
+  film: FilmRecord;
+  /** What "Prepare" encodes; empty for every rendition. */
+  renditions?: string[];
+  onChange: () => void;
+  onRemoved?: () => void;
+}
+
+export function FilmActions({ film, renditions = [], onChange, onRemoved }: FilmActionsProps): JSX.Element {
+  const { isRunning, error, run } = useAction();
+  const { film_id, title, source, preparation } = film;
+  const path = getFilmPath(film_id);
+  const cancelPreparation = (fleet: FleetClient): Promise<unknown> =>
+    fleet.callApi(`${path}/prepare`, { method: "DELETE" });
+  const actions: Record<string, (fleet: FleetClient) => Promise<unknown>> = {};
+  if (film.state === "ready" && source?.state === "not_kept" && !source.is_at_risk) {
+    actions.Keep = (fleet) => fleet.callApi(`${path}/keep`, { method: "PUT" });
+  } else if (film.state === "ready" && source) {
+    actions.Release = async (fleet) =>
+      confirm(`Release “${title}”? Its source can then be evicted, and the film is lost if its swarm has gone.`) &&
+      fleet.callApi(`${path}/keep`, { method: "DELETE" });
+  }
+  if (film.state === "ready" && (!preparation || preparation.failure)) {
+    actions.Prepare = async (fleet) => {
+      if (preparation) {
+        await cancelPreparation(fleet);
+      }
+      await fleet.callApi(`${path}/prepare`, { method: "POST", body: { renditions } });
+    };
+  }
+  if (preparation) {
+    actions.Cancel = cancelPreparation;
+  }
+  actions.Rename = async (fleet) => {
+    const newTitle = prompt("New title", title);
+    return newTitle !== null && fleet.callApi(path, { method: "PATCH", body: { title: newTitle } });
+  };
+  actions.Remove = async (fleet) => (await removeFilm(fleet, film_id, title)) && onRemoved?.();
+  return (
+    <div class="button-row actions">
+      {Object.entries(actions).map(([label, callApi]) => (
+        <button key={label} disabled={isRunning} onClick={() => run((fleet) => callApi(fleet).finally(onChange))}>
+          {label}
+        </button>
+      ))}
+      <FailureMessage error={error} />
+    </div>
+  );
+}
