@@ -12,6 +12,7 @@ namespace {
 
 constexpr unsigned seed_count = 12;
 constexpr int seek_count = 26;
+constexpr Duration unwatched_duration = 2min;
 constexpr double bitrate = ModelSwarm::playback_bytes_per_second;
 constexpr Duration segment_duration = 2s;
 constexpr int read_ahead_segment_count = 20;
@@ -138,6 +139,16 @@ Result run_seed(const Scenario& scenario, unsigned seed) {
   return seeks;
 }
 
+/// Returns the share of the swarm's rate at which a film arrives while nobody watches.
+double measure_unwatched_share(const Scenario& scenario) {
+  std::mt19937 generator(1);
+  ModelSwarm swarm(draw_peers(scenario, generator), scenario.piece_size);
+  swarm.is_watched = false;
+  swarm.run({{swarm.layout.file, Urgency::speculative}}, unwatched_duration);
+  const double rate = scenario.throughput_ratio * bitrate / (1 + scenario.competitor_count);
+  return static_cast<double>(swarm.get_useful_size()) / to_seconds(unwatched_duration) / rate;
+}
+
 void report_scenario(const Scenario& scenario) {
   std::vector<std::future<Result>> runs(seed_count);
   std::ranges::generate(runs, [&scenario, seed = 0U]() mutable { return std::async(run_seed, scenario, ++seed); });
@@ -152,14 +163,16 @@ void report_scenario(const Scenario& scenario) {
   std::ranges::sort(total.waits_s);
   std::ranges::sort(total.reported_ratios);
   const std::size_t count = total.waits_s.size();
-  fmt::print("{:16} {:5} {:6.2f} {:6.2f} {:7.2f} {:9.2f}\n", scenario.name, count, total.waits_s[count / 2],
-             total.waits_s[count * 99 / 100], 100 * total.stall_s / total.play_s, total.reported_ratios[count / 2]);
+  fmt::print("{:16} {:5} {:6.2f} {:6.2f} {:7.2f} {:9.2f} {:9.2f}\n", scenario.name, count, total.waits_s[count / 2],
+             total.waits_s[count * 99 / 100], 100 * total.stall_s / total.play_s, total.reported_ratios[count / 2],
+             measure_unwatched_share(scenario));
 }
 
 }  // namespace
 }  // namespace playhead
 
-int main() {
+/// The arguments name scenarios; without any, all run.
+int main(int argc, char** argv) {
   using enum playhead::ModelClient;
   const std::map usual_mix{std::pair(libtorrent, 38), {transmission, 9}, {aria2, 3}};
   const std::vector<playhead::Scenario> scenarios{
@@ -172,6 +185,11 @@ int main() {
       {"2 MiB pieces", usual_mix, 2, false, 0, 2 << 20},
       {"even peers", {{paced, 50}}},
   };
-  fmt::print("{:16} {:>5} {:>6} {:>6} {:>7} {:>9}\n", "", "seeks", "p50 s", "p99 s", "stall %", "reported");
-  std::ranges::for_each(scenarios, playhead::report_scenario);
+  fmt::print("{:16} {:>5} {:>6} {:>6} {:>7} {:>9} {:>9}\n", "", "seeks", "p50 s", "p99 s", "stall %", "reported",
+             "unwatched");
+  for (const playhead::Scenario& scenario : scenarios) {
+    if (argc == 1 || std::count(argv + 1, argv + argc, scenario.name) > 0) {
+      playhead::report_scenario(scenario);
+    }
+  }
 }

@@ -2,6 +2,8 @@
 
 import ctypes
 import json
+import random
+import shutil
 import time
 from ipaddress import IPv4Address
 from pathlib import Path
@@ -16,6 +18,7 @@ from .source import Source
 from .tracker import TRACKER_URL
 
 TRANSMISSION_LEECHER_DOWNLOAD_KB_PER_S = 100
+TRADER_PIECE_FRACTION = 0.6
 TRANSMISSION_PREFERS_ENCRYPTION, TRANSMISSION_REQUIRES_ENCRYPTION = 1, 2
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 PRIVATE_SEEDER_ADDRESS = IPv4Address("127.40.0.1")
@@ -25,7 +28,7 @@ FIRST_LEECHER_ADDRESS = IPv4Address("127.30.0.1")
 class LibtorrentClient:
     """A session in this process, with one torrent."""
 
-    def __init__(self, address: IPv4Address, port: int, settings: dict[str, Any], torrent: dict[str, Any]) -> None:
+    def __init__(self, address: IPv4Address, port: int, settings: dict[str, Any], torrent: Any) -> None:
         self.session = libtorrent.session(
             {f"enable_{feature}": False for feature in ("dht", "lsd", "upnp", "natpmp")}
             | {"listen_interfaces": f"{address}:{port}", "outgoing_interfaces": str(address), "dht_bootstrap_nodes": ""}
@@ -58,6 +61,24 @@ def start_libtorrent_seeder(options: Options, source: Source, peer: Peer) -> Lib
         settings |= {"in_enc_policy": forced, "out_enc_policy": forced}
         settings |= {"allowed_enc_level": int(libtorrent.enc_level.rc4)}
     torrent = describe_torrent(source, source.path.parent, libtorrent.torrent_flags.seed_mode)
+    return LibtorrentClient(peer.address, peer.port, settings, torrent)
+
+
+def start_trader(options: Options, source: Source, peer: Peer, directory: Path) -> LibtorrentClient:
+    """All traders of a run write to one copy of the film, of which each knows only its own pieces."""
+    directory.mkdir(exist_ok=True)
+    if not (directory / source.path.name).exists():
+        shutil.copy(source.path, directory)
+    torrent = libtorrent.add_torrent_params()
+    torrent.ti, torrent.save_path = libtorrent.torrent_info(source.metainfo), str(directory)
+    torrent.flags = libtorrent.torrent_flags.disable_pex
+    generator = random.Random(peer.index)
+    torrent.have_pieces = [generator.random() < TRADER_PIECE_FRACTION for _ in range(torrent.ti.num_pieces())]
+    settings = {
+        "unchoke_slots_limit": options.upload_slots,
+        "upload_rate_limit": peer.bytes_per_s,
+        "enable_outgoing_utp": False,
+    }
     return LibtorrentClient(peer.address, peer.port, settings, torrent)
 
 
@@ -143,6 +164,8 @@ def prepare_aria2(options: Options, source: Source, peer: Peer, directory: Path)
 def start_client(options: Options, source: Source, peer: Peer, directory: Path) -> LibtorrentClient | Process:
     if peer.client == "libtorrent":
         return start_libtorrent_seeder(options, source, peer)
+    if peer.client == "trader":
+        return start_trader(options, source, peer, directory / "traders")
     prepare = prepare_aria2 if peer.client == "aria2" else prepare_transmission
     process = Process(prepare(options, source, peer, directory / str(peer.address)), directory / "clients.log")
     process.spawn()

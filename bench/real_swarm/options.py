@@ -26,6 +26,8 @@ class Options:
     leecher_count: int
     leecher_lead_s: float
     transmission_leecher_count: int
+    trader_count: int
+    trader_throughput_ratio: float
     upload_slots: int
     mean_session_s: float
     utp: bool
@@ -65,6 +67,8 @@ def add_swarm_arguments(parser: argparse.ArgumentParser) -> None:
     add("--leecher-count", type=int, default=0, help="libtorrent downloaders that compete with the host")
     add("--leecher-lead-s", type=float, default=20, help="how long before the host the leechers join")
     add("--transmission-leecher-count", type=int, default=0, help="extra peers that upload while they download")
+    add("--trader-count", type=int, default=0, help="libtorrent downloaders with 60%% of the pieces, which reciprocate")
+    add("--trader-throughput-ratio", type=float, default=16, help="their summed upload limit over the bitrate")
     add("--upload-slots", type=int, default=8, help="of each libtorrent and Transmission seeder")
     add("--mean-session-s", type=float, default=0, help="the mean time until a seeder is replaced; 0 is never")
     add("--utp", action="store_true", help="the libtorrent seeders accept only uTP")

@@ -19,7 +19,7 @@ FIRST_PEER_PORT = 20000
 @dataclass(frozen=True)
 class Peer:
     index: int
-    # "libtorrent", "transmission", "aria2" or "transmission_leecher".
+    # "libtorrent", "transmission", "aria2", "transmission_leecher" or "trader".
     client: str
     bytes_per_s: int
     rtt_s: float
@@ -27,6 +27,10 @@ class Peer:
     start_s: float | None = None
     end_s: float = math.inf
     leaves_silently: bool = False
+
+    @property
+    def is_seeder(self) -> bool:
+        return self.client not in ("transmission_leecher", "trader")
 
     @property
     def address(self) -> IPv4Address:
@@ -38,24 +42,28 @@ class Peer:
         return FIRST_PEER_PORT + self.index
 
 
-def draw_initial_peers(options: Options, total_bytes_per_s: float, generator: random.Random) -> list[Peer]:
+def draw_initial_peers(options: Options, film_bytes_per_s: float, generator: random.Random) -> list[Peer]:
     """Return seeders with lognormal rates, of which each client gets evenly spaced ranks, then the extra leechers."""
     counts = {"libtorrent": options.libtorrent, "transmission": options.transmission, "aria2": options.aria2}
     ranks = sorted(((rank + 0.5) / count, client) for client, count in counts.items() for rank in range(count))
     weights = sorted(generator.lognormvariate(0, UPLOAD_SIGMA) for _ in ranks)
+    total_bytes_per_s = options.throughput_ratio * film_bytes_per_s
     # Transmission's limit is a whole number of kB/s.
     rates = [1000 * max(1, round(total_bytes_per_s * weight / sum(weights) / 1000)) for weight in weights]
     kinds = [(client, rate) for (_, client), rate in zip(ranks, rates)]
     kinds += [("transmission_leecher", TRANSMISSION_LEECHER_BYTES_PER_S)] * options.transmission_leecher_count
+    weights = [generator.lognormvariate(0, UPLOAD_SIGMA) for _ in range(options.trader_count)]
+    trader_bytes_per_s = options.trader_throughput_ratio * film_bytes_per_s
+    kinds += [("trader", round(trader_bytes_per_s * weight / sum(weights))) for weight in weights]
     return [Peer(index, client, rate, generator.uniform(*RTT_RANGE_S)) for index, (client, rate) in enumerate(kinds)]
 
 
 def draw_peers(options: Options, film_bytes_per_s: float, seed: int) -> list[Peer]:
     """Return the initial peers, then their replacements, each of the same client and rate as its predecessor."""
     generator = random.Random(seed)
-    peers = draw_initial_peers(options, options.throughput_ratio * film_bytes_per_s, generator)
+    peers = draw_initial_peers(options, film_bytes_per_s, generator)
     for peer in peers:
-        if options.mean_session_s and peer.client != "transmission_leecher":
+        if options.mean_session_s and peer.is_seeder:
             end_s = (peer.start_s or 0) + generator.expovariate(1 / options.mean_session_s)
             if end_s < CHURN_DURATION_S:
                 peers[peer.index] = replace(peer, end_s=end_s, leaves_silently=generator.random() < 0.5)
@@ -64,7 +72,7 @@ def draw_peers(options: Options, film_bytes_per_s: float, seed: int) -> list[Pee
 
 
 def list_initial_seeders(peers: list[Peer]) -> list[Peer]:
-    return [peer for peer in peers if peer.start_s is None and peer.client != "transmission_leecher"]
+    return [peer for peer in peers if peer.start_s is None and peer.is_seeder]
 
 
 def compute_host_share(options: Options) -> float:

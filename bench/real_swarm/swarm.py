@@ -40,7 +40,8 @@ class ClientSupervisor:
         ]
         downloading_peers = [peer for peer in peers if peer.client == "transmission_leecher"]
         private_seeder = start_private_seeder(self._source, downloading_peers)
-        churn_start_time = time.monotonic() + (self._options.leecher_lead_s if self._leechers else 0)
+        has_competitors = self._options.leecher_count + self._options.trader_count > 0
+        churn_start_time = time.monotonic() + (self._options.leecher_lead_s if has_competitors else 0)
         connect_time = 0.0
         while True:
             now = time.monotonic()
@@ -81,9 +82,15 @@ class ClientSupervisor:
 
     def _connect_clients(self) -> None:
         """Make the connections that announces would cause. libtorrent ignores a peer that it is connected to."""
+        traders = [
+            client
+            for peer, client in self._clients.items()
+            if peer.client == "trader" and isinstance(client, LibtorrentClient)
+        ]
         for peer, client in self._clients.items():
-            for leecher in self._leechers:
-                leecher.connect_peer(peer.address, peer.port)
+            for downloader in [*self._leechers, *traders]:
+                if downloader is not client:
+                    downloader.connect_peer(peer.address, peer.port)
             if isinstance(client, LibtorrentClient) and peer.start_s is not None and self._tracker.is_host_listed.value:
                 client.connect_peer(HOST_PUBLIC_ADDRESS, HOST_PEER_PORT)
 

@@ -15,6 +15,8 @@ constexpr double contended_seed_share = 0.25;
 constexpr Duration minimum_interval = 15ms;
 constexpr Duration idle_interval = 500ms;
 constexpr Duration interest_interval = 100ms;
+/// This long after the last demand other than speculation, nobody is assumed to watch.
+constexpr Duration unwatched_delay = 15s;
 
 }  // namespace
 
@@ -123,13 +125,16 @@ void BlockDownload::schedule_requests() {
   remove_closed_links();
   update_interest();
   collect_unchoked_peers();
-  const std::vector<FetchRange> fetches = list_fetches();
+  std::vector<ByteDemand> demands = list_demands();
+  watch_time_ = !demands.empty() && demands.front().urgency != Urgency::speculative ? now_ : watch_time_;
+  const std::vector<FetchRange> fetches = list_fetches(std::move(demands));
   if (fetches.empty()) {
     const Duration speculation_interval = is_downloading_ ? interest_interval : idle_interval;
     planning_timer_.schedule(needs_bytes() ? minimum_interval : speculation_interval);
   } else {
     const RequestPlan plan =
-        plan_requests(states_, fetches, *this, get_layout(), get_playback_bytes_per_second(), now_);
+        plan_requests(states_, fetches, *this, get_layout(),
+                      {get_playback_bytes_per_second(), now_ < watch_time_ + unwatched_delay}, now_);
     planning_timer_.schedule(plan.interval);
     for (const PlannedRequest& request : plan.cancels) {
       unchoked_links_[request.peer_index]->cancel_request(request.range);
@@ -187,11 +192,10 @@ void BlockDownload::collect_unchoked_peers() {
   }
 }
 
-std::vector<FetchRange> BlockDownload::list_fetches() const {
+std::vector<FetchRange> BlockDownload::list_fetches(std::vector<ByteDemand> demands) const {
   if (states_.empty()) {
     return {};
   }
-  std::vector<ByteDemand> demands = list_demands();
   // Only whole pieces can be stored, so completing them is the first use of spare time.
   auto position = std::ranges::find(demands, Urgency::speculative, &ByteDemand::urgency);
   for (const PieceIndex piece : get_assembler().get_partial_pieces()) {

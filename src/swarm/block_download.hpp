@@ -28,7 +28,7 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   void update_interest();
   bool has_contended_seeds() const;
   void collect_unchoked_peers();
-  std::vector<FetchRange> list_fetches() const;
+  std::vector<FetchRange> list_fetches(std::vector<ByteDemand> demands) const;
   void request_hashes(std::span<const FetchRange> fetches);
 
   Session& session_;
@@ -37,6 +37,8 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   bool is_downloading_ = false;
   std::vector<PieceIndex> super_seeded_pieces_;
   TimePoint interest_time_;
+  /// The latest time with a demand other than speculation.
+  TimePoint watch_time_;
   LeafFetcher leaf_fetcher_;
   NetworkTimer planning_timer_;
 

@@ -2,12 +2,12 @@
 
 #include <ranges>
 
+#include "core/byte_order.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
 #include "swarm/client_identity.hpp"
 #include "swarm/discovery/port_mapping.hpp"
-#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {

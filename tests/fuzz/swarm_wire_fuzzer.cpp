@@ -1,8 +1,8 @@
+#include "core/byte_order.hpp"
 #include "input_chunks.hpp"
 #include "support/virtual_time.hpp"
 #include "swarm/peer/metadata_exchange.hpp"
 #include "swarm/peer/uploader.hpp"
-#include "swarm/transport/byte_order.hpp"
 #include "unit/swarm/peer/scripted_peer.hpp"
 
 namespace playhead {

@@ -8,13 +8,13 @@
 #include <natpmp.h>
 #include <poll.h>
 
+#include "core/byte_order.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/file.hpp"
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "swarm/client_identity.hpp"
-#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <boost/algorithm/string/predicate.hpp>
 
+#include "core/byte_order.hpp"
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "swarm/libtorrent/bencoding.hpp"
-#include "swarm/transport/byte_order.hpp"
 #include "swarm/transport/network.hpp"
 
 namespace playhead {

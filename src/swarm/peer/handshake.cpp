@@ -1,7 +1,7 @@
 #include "swarm/peer/handshake.hpp"
 
+#include "core/byte_order.hpp"
 #include "swarm/peer/stream_encryption.hpp"
-#include "swarm/transport/byte_order.hpp"
 #include "swarm/transport/network.hpp"
 
 namespace playhead {

@@ -3,8 +3,8 @@
 #include <libtorrent/hasher.hpp>
 #include <openssl/bn.h>
 
+#include "core/byte_order.hpp"
 #include "core/hash.hpp"
-#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {

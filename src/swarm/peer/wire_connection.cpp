@@ -1,9 +1,9 @@
 #include "swarm/peer/wire_connection.hpp"
 
+#include "core/byte_order.hpp"
 #include "core/hash.hpp"
 #include "swarm/client_identity.hpp"
 #include "swarm/libtorrent/bencoding.hpp"
-#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {

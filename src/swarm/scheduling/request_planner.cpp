@@ -21,9 +21,12 @@ constexpr double final_phase_s = 0.8;
 constexpr double maximum_request_duration_s = 0.6;
 /// Each packet costs CPU, so spare bytes use only the fastest peers that reach both this share of the swarm's rate and
 /// this multiple of the playback rate. The others are free for a seek at once, so these may have longer requests.
+/// So may all peers while nobody watches.
 constexpr double spare_rate_share = 0.4;
 constexpr double minimum_spare_rate_ratio = 3.6;
 constexpr double spare_request_duration_s = 0.25;
+/// Each peer still gets a request this often, because a libtorrent seed disconnects after 60 s without one.
+constexpr Duration maximum_idle_time = 30s;
 constexpr double minimum_request_size = 128;
 /// An unmeasured peer gets this many requests of the minimum size.
 constexpr std::int64_t probe_count = 2;
@@ -85,16 +88,16 @@ struct PendingBlockRange : FetchRange {
 
 class RequestPlanner {
  public:
-  RequestPlanner(const DownloadProgress& progress, const TorrentLayout& layout, double playback_bytes_per_second,
-                 TimePoint now)
-      : progress_(progress), layout_(layout), playback_bytes_per_second_(playback_bytes_per_second), now_(now) {}
+  RequestPlanner(const DownloadProgress& progress, const TorrentLayout& layout, Audience audience, TimePoint now)
+      : progress_(progress), layout_(layout), audience_(audience), now_(now) {}
 
   RequestPlan plan(std::span<const PeerState* const> states, std::span<const FetchRange> fetches) {
     forecast_peers(states);
     const ByteSet requested_urgent = forecast_wait(fetches);
-    const bool has_idle_peers = !fetches.empty() && fetches.front().fetch_class == FetchClass::spare &&
+    const bool has_idle_peers = audience_.is_watching && !fetches.empty() &&
+                                fetches.front().fetch_class == FetchClass::spare &&
                                 drop_slow_peers(layout_.find_piece(fetches.front().range.begin));
-    set_request_sizes(has_idle_peers ? spare_request_duration_s : request_duration_s);
+    set_request_sizes(!audience_.is_watching || has_idle_peers ? spare_request_duration_s : request_duration_s);
     const ByteSet requested = pending_.find_requested_background_ranges();
     for (const FetchRange& fetch : fetches) {
       for (const ByteRange gap : (fetch.is_urgent() ? requested_urgent : requested).find_gaps(fetch.range)) {
@@ -167,12 +170,14 @@ class RequestPlanner {
       return peer.state->has_piece(piece) ? peer.forecast.bytes_per_second : 0;
     });
     std::ranges::sort(rates, std::greater());
-    double needed_rate = std::max(minimum_spare_rate_ratio * playback_bytes_per_second_,
+    double needed_rate = std::max(minimum_spare_rate_ratio * audience_.playback_bytes_per_second,
                                   spare_rate_share * std::reduce(rates.begin(), rates.end()));
     const auto slowest =
         std::ranges::find_if(rates, [&needed_rate](double rate) { return (needed_rate -= rate) <= 0; });
-    const auto is_slow = [slowest](const Peer& peer) {
-      return peer.state->queue.is_measured() && !peer.state->is_contended && peer.forecast.bytes_per_second < *slowest;
+    const auto is_slow = [&](const Peer& peer) {
+      const RequestQueue& queue = peer.state->queue;
+      return queue.is_measured() && !peer.state->is_contended &&
+             now_ < queue.get_last_packet_time() + maximum_idle_time && peer.forecast.bytes_per_second < *slowest;
     };
     return slowest != rates.end() && std::erase_if(peers_, is_slow) > 0;
   }
@@ -225,7 +230,7 @@ class RequestPlanner {
   /// those peers alone can finish the rest in time for the encoder.
   void advance_last_piece() {
     const std::span urgent(block_ranges_.begin(), std::ranges::find_if_not(block_ranges_, &FetchRange::is_urgent));
-    if (urgent.empty() || playback_bytes_per_second_ <= 0) {
+    if (urgent.empty() || audience_.playback_bytes_per_second <= 0) {
       return;
     }
     const PieceIndex last = std::ranges::max(urgent, {}, &PendingBlockRange::piece_index).piece_index;
@@ -242,7 +247,7 @@ class RequestPlanner {
       if (block.piece_index != last) {
         (is_read ? other_reads_s : other_padding_s) += rate > 0 ? size / rate : infinity;
       } else if (is_read) {
-        encoding_s += size / (encoder_speed * playback_bytes_per_second_);
+        encoding_s += size / (encoder_speed * audience_.playback_bytes_per_second);
       }
     }
     if (other_reads_s + std::max(reserved_padding_share * other_padding_s, encoding_s) < pieces_[last].finish_s) {
@@ -258,7 +263,7 @@ class RequestPlanner {
         std::min(queue.is_measured() ? maximum_request_count : probe_count, peer.state->request_limit - 1);
     // A seeder gives its slots to those who download fastest, and unused credit to the others.
     std::optional<TimePoint> paced_send_time =
-        peer.state->is_contended ? std::nullopt : queue.get_paced_send_time(now_);
+        peer.state->is_contended || !audience_.is_watching ? std::nullopt : queue.get_paced_send_time(now_);
     PeerForecast& forecast = peer.forecast;
     // A bursty peer can send its whole window at once. Others get it gradually, which keeps their bytes in order.
     const double& queued_s = queue.is_bursty() ? forecast.backlog_s : forecast.free_in_s;
@@ -351,7 +356,7 @@ class RequestPlanner {
 
   const DownloadProgress& progress_;
   const TorrentLayout& layout_;
-  double playback_bytes_per_second_;
+  Audience audience_;
   TimePoint now_;
   /// The peers that are not overdue, earliest free first.
   std::vector<Peer> peers_;
@@ -367,9 +372,9 @@ class RequestPlanner {
 }  // namespace
 
 RequestPlan plan_requests(std::span<const PeerState* const> peers, std::span<const FetchRange> fetches,
-                          const DownloadProgress& progress, const TorrentLayout& layout,
-                          double playback_bytes_per_second, TimePoint now) {
-  return RequestPlanner(progress, layout, playback_bytes_per_second, now).plan(peers, fetches);
+                          const DownloadProgress& progress, const TorrentLayout& layout, Audience audience,
+                          TimePoint now) {
+  return RequestPlanner(progress, layout, audience, now).plan(peers, fetches);
 }
 
 }  // namespace playhead

@@ -19,6 +19,13 @@ struct RequestPlan {
   Duration interval;
 };
 
+struct Audience {
+  /// The film's mean bitrate.
+  double playback_bytes_per_second = 0;
+  /// Whether a wait is likely enough to keep the peers ready for it, at the cost of throughput.
+  bool is_watching = true;
+};
+
 /// Returns the messages to send now, so that `fetches` arrive in order and the last urgent byte as early as possible.
 ///
 /// Each peer has just enough requested to stay busy, so the swarm follows a change of demand within a round trip and a
@@ -27,7 +34,7 @@ struct RequestPlan {
 /// if their peer is overdue, or if they are urgent and another peer delivers them clearly sooner. Bytes with slack are
 /// requested below the rate of a bursty peer, so that it has credit for the next wait.
 RequestPlan plan_requests(std::span<const PeerState* const> peers, std::span<const FetchRange> fetches,
-                          const DownloadProgress& progress, const TorrentLayout& layout,
-                          double playback_bytes_per_second, TimePoint now);
+                          const DownloadProgress& progress, const TorrentLayout& layout, Audience audience,
+                          TimePoint now);
 
 }  // namespace playhead

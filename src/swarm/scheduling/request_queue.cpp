@@ -143,8 +143,7 @@ double RequestQueue::get_latency_s() const {
 }
 
 double RequestQueue::get_busy_s(const Request& request, TimePoint now) const {
-  return std::min(to_seconds(now - request.send_time) - get_latency_s(),
-                  to_seconds(now - last_packet_time_.value_or(TimePoint())));
+  return std::min(to_seconds(now - request.send_time) - get_latency_s(), to_seconds(now - get_last_packet_time()));
 }
 
 PeerForecast RequestQueue::make_forecast(TimePoint now,

@@ -60,6 +60,7 @@ class RequestQueue {
   bool is_requested(std::int64_t offset) const;
   /// The first packet gives the latency and the second the rate.
   bool is_measured() const { return rate_.is_measured(); }
+  TimePoint get_last_packet_time() const { return last_packet_time_.value_or(TimePoint()); }
   bool is_bursty() const { return rate_.is_bursty(); }
   double get_bytes_per_second() const { return rate_.get_bytes_per_second(); }
   /// Returns when the next request may follow at RateEstimator::get_paced_rate(), if the peer has one.

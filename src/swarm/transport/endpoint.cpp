@@ -4,8 +4,8 @@
 #include <boost/lexical_cast.hpp>
 #include <curl/curl.h>
 
+#include "core/byte_order.hpp"
 #include "core/error.hpp"
-#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {

@@ -1,6 +1,6 @@
 #include "swarm/transport/utp_packet.hpp"
 
-#include "swarm/transport/byte_order.hpp"
+#include "core/byte_order.hpp"
 
 namespace playhead {
 namespace {

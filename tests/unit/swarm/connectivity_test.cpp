@@ -3,10 +3,10 @@
 #include <libtorrent/peer_info.hpp>
 #include <libtorrent/torrent_status.hpp>
 
+#include "core/byte_order.hpp"
 #include "free_port.hpp"
 #include "seeder.hpp"
 #include "swarm/libtorrent/bencoding.hpp"
-#include "swarm/transport/byte_order.hpp"
 #include "swarm_host.hpp"
 
 namespace playhead {

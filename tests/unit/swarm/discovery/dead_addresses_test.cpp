@@ -1,12 +1,12 @@
 #include <boost/asio/io_context.hpp>
 #include <gmock/gmock.h>
 
+#include "core/byte_order.hpp"
 #include "core/hash.hpp"
 #include "swarm/discovery/dht_client.hpp"
 #include "swarm/discovery/tracker_protocol.hpp"
 #include "swarm/libtorrent/bencoding.hpp"
 #include "swarm/peer/peer_pool.hpp"
-#include "swarm/transport/byte_order.hpp"
 #include "swarm/transport/network.hpp"
 
 // The name server, the trackers, the DHT nodes and the peers are sockets on loopback.

@@ -4,12 +4,12 @@
 #include <boost/asio/io_context.hpp>
 #include <gmock/gmock.h>
 
+#include "core/byte_order.hpp"
 #include "core/future.hpp"
 #include "net/http/http_server.hpp"
 #include "support/virtual_time.hpp"
 #include "swarm/discovery/local_discovery.hpp"
 #include "swarm/discovery/port_mapping.hpp"
-#include "swarm/transport/byte_order.hpp"
 #include "unit/swarm/seeder.hpp"
 
 // Loopback servers stand for the multicast group and the router.

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include "core/byte_order.hpp"
 #include "scripted_peer.hpp"
 #include "support/virtual_time.hpp"
-#include "swarm/transport/byte_order.hpp"
 
 namespace playhead {
 namespace {

@@ -35,6 +35,7 @@ class ModelSwarm : public DownloadProgress {
 
   const TorrentLayout layout;
   const PeerSet* allowed_peers = nullptr;
+  bool is_watched = true;
 
  private:
   void record_progress(std::size_t index, ByteRange range, std::int64_t received_size);

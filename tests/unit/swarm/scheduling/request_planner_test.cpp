@@ -162,7 +162,7 @@ TEST(RequestPlanner, CancelsTheRequestsThatAPollingPeerHasNotRead) {
   const PeerState* peer = swarm.get_states().data();
   const std::vector<FetchRange> fetches{{make_target(1), FetchClass::urgent}};
 
-  const RequestPlan plan = plan_requests({&peer, 1}, fetches, swarm, swarm.layout, 1, swarm.now());
+  const RequestPlan plan = plan_requests({&peer, 1}, fetches, swarm, swarm.layout, {1}, swarm.now());
 
   ASSERT_FALSE(plan.cancels.empty());
   EXPECT_EQ(plan.cancels.back().range, peer->queue.get_requests().back().range);
@@ -199,6 +199,20 @@ TEST(RequestPlanner, EndsAWaitNearTheFloorWithPeersThatRequireWholeBlocks) {
       EXPECT_TRUE(request.peer_index % stride != 0 || request.range == swarm.layout.find_block(request.range.begin));
     }
   }
+}
+
+TEST(RequestPlanner, UsesTheWholeRateOfBurstyAndSlowPeersWhileNobodyWatches) {
+  std::vector<ModelPeerProfile> peers = draw_peers(20);
+  for (ModelPeerProfile& peer : peers) {
+    peer.bytes_per_second *= 4;
+    peer.client = ModelClient::libtorrent;
+  }
+  ModelSwarm swarm(peers);
+  swarm.is_watched = false;
+
+  swarm.run({{swarm.layout.file, Urgency::speculative}}, 1min);
+
+  EXPECT_GT(static_cast<double>(swarm.get_useful_size()) / 60, 0.9 * 4 * swarm_rate);
 }
 
 TEST(RequestPlanner, LeavesTheSlowPeersOfAFastSwarmOutOfSpeculation) {

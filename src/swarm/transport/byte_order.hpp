@@ -1,3 +1,0 @@
-#pragma once
-
-#include "core/byte_order.hpp"  // IWYU pragma: export
