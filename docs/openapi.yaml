@@ -458,6 +458,10 @@ paths:
                 max_s: {type: number}
                 rendition: {type: string, description: A video rendition. The default is the highest of the ladder.}
                 plain: {type: boolean, default: false, description: Opens a plain link that needs no statements.}
+                original:
+                  type: boolean
+                  default: false
+                  description: Opens a link to the film's own file. It excludes `rendition`.
                 include_timeline: {type: boolean, default: false}
       responses:
         "200":
@@ -486,7 +490,10 @@ paths:
                         items: {type: array, items: {type: integer}}
                       has_seek_points: {type: boolean, description: Whether each interval begins at a seek point.}
                   playlist_url: {type: string, description: The plain link.}
-                  m3u_url: {type: string, description: An .m3u file with the plain link.}
+                  m3u_url: {type: string, description: An .m3u file with either link.}
+                  file_url: {type: string, description: The link to the film's own file.}
+                  size_bytes: {type: integer, description: The size of that file.}
+                  subtitle_urls: {type: array, items: {type: string}, description: The subtitle files beside it.}
         default: *error
 
   /v1/viewings/{viewing_id}:
@@ -589,6 +596,27 @@ paths:
       parameters: *start
       responses:
         "200": {description: The film's title and the link., content: {audio/x-mpegurl: {}}}
+        default: *error
+
+  /v1/viewings/{viewing_id}/original.m3u:
+    parameters: *viewing
+    get:
+      summary: Download a link to the film's own file as an .m3u file
+      parameters: *start
+      responses:
+        "200": {description: The film's title and the link., content: {audio/x-mpegurl: {}}}
+        default: *error
+
+  /v1/viewings/{viewing_id}/original/{name}:
+    parameters:
+      - {$ref: "#/components/parameters/ViewingId"}
+      - {name: name, in: path, required: true, schema: {type: string}, example: synthetic.mkv}
+    get:
+      summary: Read the film's own file, or a subtitle file beside it
+      responses:
+        "200": {description: The file., content: {application/octet-stream: {}}}
+        "206": {description: The requested range., content: {application/octet-stream: {}}}
+        "307": {description: The first byte is still missing. It redirects to the same URL.}
         default: *error
 
   /v1/viewings/{viewing_id}/{rendition}/index.m3u8:

@@ -207,7 +207,8 @@ class Host {
                                             production_.get_jobs(), config_.coordination);
   Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), segments_, library_, indexes_,
               coordination_.get_owner_client(), secrets_, config_.edge,
-              [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); }}};
+              [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
+              std::bind_front(&FilmSourceManager::read_stored, &source_manager_)}};
 };
 
 [[noreturn]] void restart_program(const Config& config) {

@@ -7,20 +7,22 @@ namespace playhead {
 namespace {
 
 void print_link(const ApiCommand& command) {
+  const bool is_original = command.has_argument("--original");
   Json body = {{"film_id", command.get_argument("FILM")},
                {"position_s", command.get_argument<double>("--position-s")},
-               {"plain", true}};
+               {is_original ? "original" : "plain", true}};
   if (command.has_argument("--rendition")) {
     body["rendition"] = command.get_argument("--rendition");
   }
   const Json viewing = command.call_api({"POST", "/v1/viewings", {}, dump_json(body)});
+  const std::string url = viewing.at(is_original ? "file_url" : "playlist_url");
   if (command.has_argument("--json")) {
     fmt::print("{}\n", dump_json(viewing));
   } else if (command.has_argument("--m3u")) {
     const Json film = command.call_api({.target = "/v1/films/" + encode_url_component(command.get_argument("FILM"))});
-    fmt::print("{}", format_link_file(film.at("title"), viewing.at("playlist_url")));
+    fmt::print("{}", format_link_file(film.at("title"), url, is_original ? viewing.at("position_s").get<double>() : 0));
   } else {
-    fmt::print("{}\n", viewing.at("playlist_url").get<std::string>());
+    fmt::print("{}\n", url);
   }
 }
 
@@ -35,6 +37,9 @@ void add_link_command(CLI::App& app) {
       ->type_name("SECONDS")
       ->check(CLI::NonNegativeNumber);
   link.add_option("--rendition")->description("A video rendition; the highest transcode by default")->type_name("NAME");
+  link.add_flag("--original")
+      ->description("Link to the film's own file, for mpv, VLC and Kodi; only --m3u then carries the position")
+      ->excludes("--rendition");
   link.add_flag("--m3u")->description("Print an .m3u file with the film's title and the link")->excludes("--json");
 }
 

@@ -2,6 +2,7 @@
 
 #include "cluster/monitored_rpc.hpp"
 #include "edge/access_api.hpp"
+#include "edge/file_api.hpp"
 #include "edge/film_api.hpp"
 #include "edge/health_api.hpp"
 #include "edge/library_api.hpp"
@@ -29,8 +30,9 @@ HttpResponse refuse_while_starting(const HttpRequest& request) {
   const Error error(ErrorCode::host_unreachable, "this host is starting and has not caught up with the fleet yet");
   // Only a plain link requests a segment without a generation.
   const std::string& target = request.target;
-  return target.ends_with(".m4s") ? make_retry_redirect(error, target.substr(target.rfind('/') + 1))
-                                  : refuse_request(error);
+  return target.ends_with(".m4s") || target.find("/original/") != std::string::npos
+             ? make_retry_redirect(error, target.substr(target.rfind('/') + 1))
+             : refuse_request(error);
 }
 
 struct Edge::Parts {
@@ -45,6 +47,8 @@ struct Edge::Parts {
     const std::string viewing = "/v1/viewings/{viewing_id}";
     return {
         {"GET", viewing + "/master.m3u8", anonymous, with_upgrade(&MediaApi::get_master_playlist)},
+        {"GET", viewing + "/original/{name}", anonymous, bind_front(&FileApi::get_file, &file_api)},
+        {"GET", viewing + "/original.m3u", anonymous, bind_front(&FileApi::get_link_file, &file_api)},
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
@@ -54,7 +58,7 @@ struct Edge::Parts {
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
         {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
         {"DELETE", viewing, anonymous, bind_front(&AccessApi::delete_viewing, &access_api)},
-        {"POST", "/v1/viewings", viewer, bind_front(&ViewingApi::open_viewing, &viewing_api)},
+        {"POST", "/v1/viewings", viewer, bind_front(&FileApi::open_viewing, &file_api)},
         {"GET", "/v1/viewings", admin, bind_front(&HealthApi::list_viewings, &health_api)},
         {"POST", "/v1/revocations", admin, bind_front(&AccessApi::revoke_access, &access_api)},
         {"GET", "/v1/revocations", admin, bind_front(&AccessApi::list_revoked_members, &access_api)},
@@ -100,6 +104,8 @@ struct Edge::Parts {
   ViewingApi viewing_api{rpc,      host.membership, host.catalogue, host.secrets, host.options, host.generate_bytes,
                          viewings, generations,     host.indexes,   seek_points};
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
+  FileLinkAdapter file_links{host.loop, host.owners, host.read_stored, viewings, delivery};
+  FileApi file_api{host.loop, host.catalogue, host.indexes, host.options.hold_timeout, viewing_api, file_links};
   LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
                              host.indexes, host.secrets,    viewing_api};
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
@@ -149,6 +155,9 @@ bool Edge::is_admin_request(const HttpRequest& request) const {
 
 Task<> Edge::drain() { return parts_->viewing_api.wait_for_viewers_to_move(); }
 
-void Edge::release_plain_links() { parts_->plain_links.stop_holding(); }
+void Edge::release_plain_links() {
+  parts_->plain_links.stop_holding();
+  parts_->file_links.stop_holding();
+}
 
 }  // namespace playhead

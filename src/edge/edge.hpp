@@ -31,6 +31,8 @@ struct EdgeDependencies {
   /// See StatusApi.
   std::function<Json()> describe_placement;
   std::function<Json()> describe_roles;
+  /// See FilmSourceManager::read_stored().
+  std::function<Task<Bytes>(FilmId, ByteRange, std::stop_token)> read_stored;
   /// See ViewingApi.
   std::function<std::string(std::size_t)> generate_bytes = &generate_random_bytes;
 };

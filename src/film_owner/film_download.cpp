@@ -24,11 +24,11 @@ void FilmDownload::close_source() {
   status_ = {};
 }
 
-void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved) {
+void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved,
+                                   std::vector<ByteDemand> demands) {
   if (!source_ || map_.ranges.empty()) {
     return;
   }
-  std::vector<ByteDemand> demands;
   for (const PlacedRun& placed : runs) {
     const SegmentSet& finished = saved.get_finished(placed.run.rendition);
     if (!placed.refusal) {

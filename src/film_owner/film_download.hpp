@@ -15,8 +15,8 @@ class FilmDownload {
   void close_source();
   bool is_open() const { return source_ != nullptr; }
 
-  /// Both are ignored while the source is closed.
-  void set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved);
+  /// Both are ignored while the source is closed. The runs' demands are added to `demands`.
+  void set_run_demands(const std::vector<PlacedRun>& runs, const SavedSegments& saved, std::vector<ByteDemand> demands);
   /// Tells the prefetch that the viewers are at `positions`, and reads the source's status.
   void refresh_targets(const SegmentSet& positions);
 

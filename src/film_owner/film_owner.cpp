@@ -88,6 +88,12 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
                                   : select_seek_point(query, source, progress);
 }
 
+bool FilmOwner::admit_reader(const FileReader& reader) const {
+  const std::optional<double> throughput_ratio = download_.get_throughput_ratio();
+  return !throughput_ratio || can_swarm_admit(*throughput_ratio, placement_.list_swarm_loads(),
+                                              {reader.position_s, {.member = reader.member}});
+}
+
 PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
   check_profile(report.key);
   std::optional<Error> failure;
@@ -154,8 +160,11 @@ void FilmOwner::update_plan() {
   for (const PlacedRun& placed : placement_.get_runs()) {
     prepare_run(placed);
   }
+  if (!readers_.empty()) {
+    download_.open_source();
+  }
   if (download_.is_open()) {
-    download_.set_run_demands(placement_.get_runs(), saved_);
+    download_.set_run_demands(placement_.get_runs(), saved_, readers_.list_byte_demands());
     placement_.dispatch_runs();
     dispatcher_.update_run_jobs();
   }
@@ -183,7 +192,7 @@ Task<> FilmOwner::run_periodic_update() {
   while (true) {
     co_await film_.loop.sleep_for(update_interval, film_.stop.get_token());
     demand_.expire_leases();
-    SegmentSet all_positions;
+    SegmentSet all_positions = demand_.get_playheads().list_positions(original_rendition, film_.loop.now());
     for (const RenditionId& rendition : saved_.get_video_renditions()) {
       const SegmentSet positions = demand_.get_playheads().list_positions(rendition, film_.loop.now());
       saved_.protect_positions(rendition, positions);

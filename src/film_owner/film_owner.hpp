@@ -1,5 +1,7 @@
 #pragma once
 
+#include "coordination/file_protocol.hpp"
+#include "film_owner/file_readers.hpp"
 #include "film_owner/film_preparation.hpp"
 #include "film_owner/segment_waiters.hpp"
 
@@ -23,6 +25,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   Task<Bytes> recover_segment(SegmentKey key);
   /// See OwnerClient. It changes no run.
   Task<std::optional<SegmentIndex>> find_seek_point(SeekQuery query);
+  /// See OwnerClient.
+  bool admit_reader(const FileReader& reader) const;
   PlanVersion report_segment(const SegmentReport& report);
   NoMessage adopt_runs(const RunHandover& handover);
   Task<Json> prepare_film(std::vector<RenditionId> renditions) {
@@ -50,11 +54,13 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   FilmContext film_;
   FilmDemand demand_{film_};
   SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
-  RunPlacement placement_{film_,
-                          saved_,
-                          {[this](SegmentIndex index) { return download_.lacks_source(index); },
-                           [this] { return download_.get_throughput_ratio(); }}};
+  RunPlacement placement_{
+      film_,
+      saved_,
+      {[this](SegmentIndex index) { return download_.lacks_source(index); },
+       [this] { return download_.get_throughput_ratio(); }, [this] { return readers_.list_swarm_loads(); }}};
   FilmDownload download_{film_};
+  FileReaders readers_{film_, demand_.get_playheads(), download_.get_source_map()};
   JobDispatcher dispatcher_{film_, saved_, placement_, download_};
   SegmentWaiters waiters_{film_, saved_, placement_, dispatcher_, download_};
   FilmPreparation preparation_{film_, demand_, saved_, placement_};

@@ -3,6 +3,7 @@
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "core/scope_exit.hpp"
+#include "film_owner/file_service.hpp"
 #include "film_owner/film_description.hpp"
 
 namespace playhead {
@@ -54,11 +55,13 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   register_film_method(wait_for_segment_method, &FilmOwner::wait_for_segment);
   register_film_method(recover_segment_method, &FilmOwner::recover_segment);
   register_film_method(find_seek_point_method, &FilmOwner::find_seek_point);
+  register_film_method(admit_reader_method, &FilmOwner::admit_reader);
   register_film_method(prepare_film_method, &FilmOwner::prepare_film);
   register_film_method(report_segment_method, &FilmOwner::report_segment);
   register_film_method(adopt_runs_method, &FilmOwner::adopt_runs);
   register_film_method(explain_wait_method, &explain_wait);
   host_.rpc.register_method(describe_film_method, std::bind_front(&OwnerService::report_activity, this));
+  register_file_service(host_.rpc, host_.catalogue, host_.source_manager);
   update_gauges();
   host_.loop.supervise("owner.reconcile_ownership", [this] { return run_periodic_update(); });
 }

@@ -12,6 +12,8 @@ struct SourceState {
   std::function<bool(SegmentIndex)> lacks_source;
   /// Returns the swarm's throughput over the film's bitrate, or nullopt while it is unknown.
   std::function<std::optional<double>()> get_throughput_ratio;
+  /// Returns what the viewers who read the film's own file take of the swarm.
+  std::function<std::vector<SwarmLoad>()> list_reader_loads;
 };
 
 /// Estimates what one film's runs take of the encoders and of the swarm.
@@ -32,6 +34,7 @@ class RunAdmission {
   void add_to_plan(const Run& run, HostPlan& plan) const;
   /// Returns what `run` takes of the swarm, or nullopt if the source of its next `duration` is complete.
   std::optional<SwarmLoad> estimate_swarm_load(const Run& run, Duration duration) const;
+  std::vector<SwarmLoad> list_reader_loads() const { return source_.list_reader_loads(); }
   bool can_swarm_supply(const Run& run, const std::vector<SwarmLoad>& admitted) const;
 
  private:

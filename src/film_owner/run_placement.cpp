@@ -307,7 +307,7 @@ Task<> RunPlacement::place_runs(std::vector<SegmentKey> cursors) {
 }
 
 std::vector<SwarmLoad> RunPlacement::list_swarm_loads() const {
-  std::vector<SwarmLoad> loads;
+  std::vector<SwarmLoad> loads = admission_.list_reader_loads();
   for (const PlacedRun& placed : runs_) {
     const auto priority =
         placed.has_capacity() ? find_cursor_priority(placed, film_.loop.now() + swarm_load_lookahead) : std::nullopt;

@@ -43,6 +43,8 @@ class RunPlacement {
   }
   /// If the encoder of `key` cannot keep up with its viewers, returns the video renditions whose encoders could.
   std::vector<RenditionId> list_faster_renditions(const SegmentKey& key) const;
+  /// Returns what the admitted runs and the readers of the film's own file take of the swarm.
+  std::vector<SwarmLoad> list_swarm_loads() const;
   const RunAdmission& get_admission() const { return admission_; }
   const std::vector<PlacedRun>& get_runs() const { return runs_; }
   const PlanVersion& get_version() const { return links_.get_version(); }
@@ -54,7 +56,6 @@ class RunPlacement {
   void release_lost_hosts();
   void send_assignments();
   Task<> place_runs(std::vector<SegmentKey> cursors);
-  std::vector<SwarmLoad> list_swarm_loads() const;
   void admit_source_runs();
   void replace_throttled_runs();
   RunId make_run_id();

@@ -74,7 +74,10 @@ def send_with_token(host, method, path, token, **options):
 
 @pytest.mark.parametrize("method, path", OPERATIONS)
 def test_operation_conforms_to_the_specification(host, swarm, film_id, viewing, method, path):
-    target, options = build_example(method, path, film_id, viewing.viewing_id)
+    viewing_id = viewing.viewing_id
+    if "/original" in path:
+        viewing_id = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["viewing_id"]
+    target, options = build_example(method, path, film_id, viewing_id)
     if method == "post":
         options |= {
             "/v1/films": {"data": swarm.torrent_path.read_bytes()},
