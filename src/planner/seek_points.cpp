@@ -1,15 +1,15 @@
 #include "planner/seek_points.hpp"
 
 #include <algorithm>
-#include <bit>
-#include <map>
-#include <set>
 
 namespace playhead {
 namespace {
 
 /// A second of stall counts as much as this many seconds of wait.
-constexpr double stall_weight = 1.1;
+constexpr double stall_weight = 2;
+/// A wait that is estimated above this may exceed the promised 4 s, which counts as this much more.
+constexpr double promised_wait_s = 3.5;
+constexpr double broken_promise_cost_s = 2;
 /// A second of distance from the requested position counts as much as this many seconds of wait.
 constexpr double distance_weight = 0.004;
 /// The assumed throughput over the bitrate, while it is unknown, and the least that is assumed at all.
@@ -24,15 +24,6 @@ constexpr double job_start_s = 0.1;
 constexpr double job_core_count = 2.4;
 /// The part of its usual time that a segment in progress still takes.
 constexpr double in_progress_fraction = 0.25;
-/// A stretch is fetched out of order if a seek into it is this much slower than the median.
-constexpr double slow_stretch_factor = 1.3;
-
-struct StartDelay {
-  double wait_s = 0;
-  double stall_s = 0;
-
-  double get_cost_s() const { return wait_s + stall_weight * stall_s; }
-};
 
 double estimate_bytes_per_second(const SourceMap& source) {
   const double bitrate = source.get_playback_bytes_per_second();
@@ -41,9 +32,24 @@ double estimate_bytes_per_second(const SourceMap& source) {
              : default_throughput_ratio * bitrate;
 }
 
-/// Follows the download and the encoder from `first`, with the bytes before `prefetched_end` counted as present.
+double get_distance_s(const SeekQuery& query, const Timeline& timeline, SegmentIndex point) {
+  return std::abs(timeline.get_segment_start_s(point) - query.position_s);
+}
+
+template <typename GetCost>
+std::optional<SegmentIndex> find_cheapest(std::span<const SegmentIndex> points, GetCost get_cost) {
+  const auto cheapest = std::ranges::min_element(points, {}, std::move(get_cost));
+  return cheapest == points.end() ? std::nullopt : std::optional(*cheapest);
+}
+
+}  // namespace
+
+double StartDelay::get_cost_s() const {
+  return wait_s + stall_weight * stall_s + (wait_s > promised_wait_s ? broken_promise_cost_s : 0);
+}
+
 StartDelay estimate_start_delay(SegmentIndex first, const SourceMap& source, const RenditionProgress& progress,
-                                std::int64_t prefetched_end = 0) {
+                                std::int64_t prefetched_end) {
   const Timeline& timeline = source.timeline;
   const double bytes_per_second = estimate_bytes_per_second(source);
   StartDelay delay;
@@ -78,41 +84,6 @@ StartDelay estimate_start_delay(SegmentIndex first, const SourceMap& source, con
   return delay;
 }
 
-double get_distance_s(const SeekQuery& query, const Timeline& timeline, SegmentIndex point) {
-  return std::abs(timeline.get_segment_start_s(point) - query.position_s);
-}
-
-template <typename GetCost>
-std::optional<SegmentIndex> find_cheapest(std::span<const SegmentIndex> points, GetCost get_cost) {
-  const auto cheapest = std::ranges::min_element(points, {}, std::move(get_cost));
-  return cheapest == points.end() ? std::nullopt : std::optional(*cheapest);
-}
-
-/// Returns the fewest units from `point` on after which playback does not stall, or those of a few segments.
-ByteRange find_start_range(SegmentIndex point, const SourceMap& source) {
-  ByteRange range = source.get_unit_range(point);
-  const SegmentIndex end = source.timeline.find_end_after(point, seek_lookahead / 2);
-  for (SegmentIndex next = point + 1; next < end && estimate_start_delay(point, source, {}, range.end).stall_s > 0;
-       ++next) {
-    range.end = std::max(range.end, source.get_unit_range(next).end);
-  }
-  return range;
-}
-
-/// Returns the numbers below `count` in bit-reversed order, so that each prefix is evenly spread.
-std::vector<std::size_t> spread_evenly(std::size_t count) {
-  std::vector<std::size_t> order{0};
-  for (std::size_t step = std::bit_floor(count); step > 0; step /= 2) {
-    for (std::size_t index = 0, size = order.size(); index < size; ++index) {
-      order.push_back(order[index] + step);
-    }
-  }
-  std::erase_if(order, [count](std::size_t number) { return number >= count; });
-  return order;
-}
-
-}  // namespace
-
 std::optional<SegmentIndex> select_seek_point(const SeekQuery& query, const SourceMap& source,
                                               const RenditionProgress& progress) {
   return find_cheapest(source.timeline.find_seek_points(query.min_s, query.max_s), [&](SegmentIndex point) {
@@ -133,56 +104,6 @@ std::optional<SegmentIndex> find_saved_seek_point(const SeekQuery& query, const 
       timeline.find_seek_points(query.min_s, query.max_s), std::back_inserter(points),
       [&](SegmentIndex point) { return saved.contains({point, timeline.find_end_after(point, seek_lookahead)}); });
   return find_cheapest(points, std::bind_front(get_distance_s, query, timeline));
-}
-
-std::vector<ByteRange> plan_seek_point_prefetch(const SourceMap& source) {
-  const Timeline& timeline = source.timeline;
-  std::map<SegmentIndex, double> costs_s;
-  for (const SegmentIndex point : timeline.get_seek_points()) {
-    costs_s[point] = estimate_start_delay(point, source, {}).get_cost_s();
-  }
-  const auto find_cheapest_between = [&](double min_s, double max_s) {
-    return find_cheapest(timeline.find_seek_points(min_s, max_s),
-                         [&](SegmentIndex point) { return costs_s.at(point); });
-  };
-  // The tolerance of the player's seek bar.
-  const double tolerance_s = std::clamp(timeline.get_duration_s() / 500, 2.0, 15.0);
-
-  // The slowest seeks are those whose range begins just after a seek point.
-  std::set<SegmentIndex> chosen_points;
-  std::vector<double> seek_costs_s;
-  for (const SegmentIndex point : timeline.get_seek_points()) {
-    const double start_s = timeline.get_segment_start_s(point + 1);
-    if (const auto cheapest = find_cheapest_between(start_s, start_s + 2 * tolerance_s)) {
-      chosen_points.insert(*cheapest);
-      seek_costs_s.push_back(costs_s.at(*cheapest));
-    }
-  }
-  std::ranges::sort(seek_costs_s);
-  std::vector<SegmentIndex> slow_points;
-  std::ranges::copy_if(chosen_points, std::back_inserter(slow_points), [&](SegmentIndex point) {
-    return costs_s.at(point) > slow_stretch_factor * seek_costs_s[seek_costs_s.size() / 2];
-  });
-  // By whole seconds of cost, the slowest first, and then from coarse to fine.
-  std::multimap<double, SegmentIndex, std::greater<>> order;
-  for (const std::size_t index : spread_evenly(slow_points.size())) {
-    order.emplace(std::ceil(costs_s.at(slow_points[index])), slow_points[index]);
-  }
-  for (const double cell_s : {2 * tolerance_s, tolerance_s}) {
-    for (const std::size_t cell : spread_evenly(static_cast<std::size_t>(timeline.get_duration_s() / cell_s) + 1)) {
-      const double begin_s = cell_s * static_cast<double>(cell);
-      if (const auto cheapest = find_cheapest_between(begin_s, begin_s + cell_s)) {
-        order.emplace(0, *cheapest);
-      }
-    }
-  }
-  std::vector<ByteRange> ranges;
-  for (std::set<SegmentIndex> planned; const auto& [cost_s, point] : order) {
-    if (planned.insert(point).second) {
-      ranges.push_back(find_start_range(point, source));
-    }
-  }
-  return ranges;
 }
 
 }  // namespace playhead

@@ -25,6 +25,19 @@ struct RenditionProgress {
 /// How far beyond a seek point its cost depends on `RenditionProgress`.
 inline constexpr Duration seek_lookahead = 16s;
 
+struct StartDelay {
+  double wait_s = 0;
+  /// The time for which playback freezes after that wait, within `seek_lookahead`.
+  double stall_s = 0;
+
+  /// Returns the wait that would disturb a viewer as much as both.
+  double get_cost_s() const;
+};
+
+/// Follows the download and the encoder from `first`, with the bytes before `prefetched_end` counted as present.
+StartDelay estimate_start_delay(SegmentIndex first, const SourceMap& source, const RenditionProgress& progress,
+                                std::int64_t prefetched_end = 0);
+
 /// Returns the seek point in the query's range from which playback can start soonest and go on without a stall, or
 /// nullopt if the range has none. Of two that are nearly as fast, it is the nearer to the query's position.
 std::optional<SegmentIndex> select_seek_point(const SeekQuery& query, const SourceMap& source,
@@ -36,12 +49,5 @@ std::optional<SegmentIndex> find_nearest_seek_point(const SeekQuery& query, cons
 /// The same, among those from which playback needs no unsaved segment for `seek_lookahead`.
 std::optional<SegmentIndex> find_saved_seek_point(const SeekQuery& query, const Timeline& timeline,
                                                   const SegmentSet& saved);
-
-/// Returns source ranges to fetch with spare throughput, in order, so that ever more seeks land on fetched bytes.
-///
-/// Each range lets playback start at a seek point and go on at the swarm's pace. First come the stretches of the film
-/// in which an approximate seek would be slowest; then one seek point in each cell of a grid that is halved from the
-/// whole film down to half of a seek bar's range.
-std::vector<ByteRange> plan_seek_point_prefetch(const SourceMap& source);
 
 }  // namespace playhead

@@ -143,17 +143,5 @@ TEST_F(PlayheadTableTest, ByteDemandsFollowTheUnsavedSegmentsWithKnownSources) {
       ElementsAre(ByteDemand{{0, 10}, Urgency::waiting, start}, ByteDemand{{30, 40}, Urgency::playback, start + 6s}));
 }
 
-TEST(LikelyTargetsTest, TargetsStayWithinTheFilm) {
-  SourceMap source{{.frame_count = 3 * 48}, {{0, 10}, {10, 20}, {20, 30}}};
-  SegmentSet positions;
-  positions.insert(SegmentIndex(1));
-  const std::vector chapters{4.0};
-  const auto has_range = [](ByteRange range) { return Field(&ByteDemand::range, range); };
-  EXPECT_THAT(list_likely_byte_demands(positions, chapters, {}, source),
-              ElementsAre(has_range({0, 20}), has_range({20, 30}), has_range({0, 30})));
-  source.ranges.assign(3, {});
-  EXPECT_THAT(list_likely_byte_demands(positions, chapters, {}, source), IsEmpty());
-}
-
 }  // namespace
 }  // namespace playhead

@@ -2,28 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "seekable_source.hpp"
 #include "support/test_segments.hpp"
 
 namespace playhead {
 namespace {
-
-constexpr std::int64_t bytes_per_segment = 800'000;
-constexpr std::int64_t piece_size = 2 << 20;
-
-/// A film with segments of 2 s and a seek point every `interval` segments.
-SourceMap make_source(std::int64_t segment_count, std::int64_t interval) {
-  SourceMap source{{.frame_count = 48 * segment_count}, {}, segment_count * bytes_per_segment, piece_size};
-  TimelineCuts cuts;
-  for (std::int64_t index = 0; index < segment_count; ++index) {
-    cuts.first_frames.push_back(48 * index);
-    if (index % interval == 0) {
-      cuts.seek_points.emplace_back(index);
-    }
-    source.ranges.push_back({(index - index % interval) * bytes_per_segment, (index + 1) * bytes_per_segment});
-  }
-  source.timeline.set_cuts(cuts);
-  return source;
-}
 
 class SeekPointTest : public testing::Test {
  protected:
@@ -80,33 +63,13 @@ TEST_F(SeekPointTest, UnitsCountFromTheStartOfTheTorrent) {
   EXPECT_EQ(source.get_unit_range(SegmentIndex(0)), (ByteRange{0, 1000 + piece_size}));
 }
 
-TEST_F(SeekPointTest, EachPrefixOfThePrefetchPlanIsSpreadOverTheFilmAndItEndsUpCoveringEverySeek) {
-  const std::vector<ByteRange> plan = plan_seek_point_prefetch(source);
-  std::set<std::int64_t> tenths;
-  for (const ByteRange range : std::span(plan).first(20)) {
-    tenths.insert(range.begin * 10 / source.file_size);
-  }
-  EXPECT_EQ(tenths.size(), 10);
-  for (const ByteRange range : plan) {
-    source.verified.insert(range);
-  }
-  for (int position_s = 15; position_s < 7180; position_s += 7) {
-    query = {query.rendition, 1.0 * position_s, position_s - 15.0, position_s + 15.0};
-    ASSERT_TRUE(source.is_fetched(SegmentIndex(select_index()))) << position_s;
-  }
-}
-
-TEST_F(SeekPointTest, PrefetchBeginsWhereASeekWouldBeSlowest) {
-  // From segment 1800 on, each of 21 segments is ten times as large.
-  const auto stretch = [](std::int64_t offset) {
-    return offset + 9 * std::clamp(offset - 1800 * bytes_per_segment, 0L, 21 * bytes_per_segment);
-  };
-  for (ByteRange& range : source.ranges) {
-    range = {stretch(range.begin), stretch(range.end)};
-  }
-  source.file_size = stretch(source.file_size);
-  const ByteRange first = plan_seek_point_prefetch(source).front();
-  EXPECT_TRUE((ByteRange{source.ranges[1790].begin, source.ranges[1821].begin}.contains(first.begin)));
+TEST_F(SeekPointTest, UsualWaitBeatsAStartAtOnceThatStalls) {
+  // The piece in which segment 99 ends holds no further whole segment.
+  source.ranges[99] = {30 * piece_size + 1'200'000, 30 * piece_size + 2'000'000};
+  source.ranges[100] = {source.ranges[99].begin, 32 * piece_size + 1};
+  source.verified.insert(source.get_unit_range(SegmentIndex(99)));
+  EXPECT_LT(estimate_start_delay(SegmentIndex(99), source, progress).wait_s, 1);
+  EXPECT_EQ(select_index(), 105);
 }
 
 }  // namespace
