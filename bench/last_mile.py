@@ -10,6 +10,7 @@ import math
 import multiprocessing
 import os
 import random
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -33,6 +34,8 @@ MIN_SEEK_DISTANCE_S = 100
 END_MARGIN_S = 30
 SWITCH_CYCLE = [("720p", 720), ("480p", 480), ("1080p", 1080), ("360p", 360), ("Original", 1080)]
 FREEZE_MS = 250
+# Times since the click. The first three are those of the first video segment.
+STAGE_KEYS = ["request_ms", "first_byte_ms", "last_byte_ms", "first_frame_ms"]
 NAMESPACE_VARIABLE = "PLAYHEAD_LAST_MILE_NAMESPACE"
 
 
@@ -118,6 +121,9 @@ def print_group(name: str, results: list[Json]) -> None:
         f"{format_percentiles('gap_ms')}; gaps over {FREEZE_MS} ms {sum(r['gap_ms'] > FREEZE_MS for r in results)}; "
         f"wrong pictures {sum(map(is_wrong_picture, results))} of {sum('picture' in r for r in results)}"
     )
+    stages = {key: [result[key] for result in results if result.get(key) is not None] for key in STAGE_KEYS}
+    if all(stages.values()):
+        print("  median " + ", ".join(f"{key} {statistics.median(values):.0f}" for key, values in stages.items()))
 
 
 def parse_options() -> argparse.Namespace:

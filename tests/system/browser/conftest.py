@@ -2,12 +2,20 @@
 
 import pytest
 
-from harness.browser import TITLE, X264_CONFIG, make_numbered_film
+from harness.browser import TITLE, X264_CONFIG, format_release_video, make_numbered_film
 
 
 @pytest.fixture(scope="session")
 def numbered_film(tmp_path_factory):
     return make_numbered_film(tmp_path_factory.mktemp("film") / f"{TITLE}.mkv", duration_s=120, size="854x480")
+
+
+@pytest.fixture(scope="session")
+def release_film(tmp_path_factory):
+    """Its keyframes are 1 to 10 s apart."""
+    return make_numbered_film(
+        tmp_path_factory.mktemp("film") / "release.mkv", 120, "854x480", format_release_video(120)
+    )
 
 
 @pytest.fixture

@@ -24,11 +24,20 @@ def test_browser_without_any_hls_is_told_so(host, film_id):
 
 
 @pytest.mark.parametrize("device", DEVICES)
-def test_page_gives_a_link_and_a_file_at_the_current_position(host, film_id, device):
-    result = run_scenario("devices.getLinkForTv", host, film_id, device=device)
-    assert result["link_file"].splitlines()[-1] == result["link"]
-    playlist = send_request("GET", result["link"]).text
-    assert abs(float(re.search(r"#EXT-X-START:TIME-OFFSET=([\d.]+)", playlist)[1]) - result["position_s"]) < 1.5
+def test_page_gives_links_that_start_where_it_says(environment, host, release_film, device):
+    film_id = host.add_film(environment.start_swarm(release_film).torrent_path)
+    links = run_scenario(
+        "devices.getLinksForTv", host, film_id, device=device, position_s=78, choices=["source", "360p"]
+    )
+    assert [link["file"].splitlines()[-1] for link in links] == [link["url"] for link in links]
+    own_file, source, transcode = links
+    assert send_request("GET", own_file["url"]).content == release_film.read_bytes()
+    stated_times_s = [60 + int(re.search(r"starts at 1:(\d\d)", link["text"])[1]) for link in links]
+    assert int(float(re.search(r"start-time=([\d.]+)", own_file["file"])[1])) == stated_times_s[0] >= 78
+    assert stated_times_s[1] == 72 and stated_times_s[2] >= 76
+    for link, stated_s in zip([source, transcode], stated_times_s[1:]):
+        playlist = send_request("GET", link["url"]).text
+        assert int(float(re.search(r"#EXT-X-START:TIME-OFFSET=([\d.]+)", playlist)[1])) == stated_s
 
 
 def test_stock_hls_js_plays_and_seeks_through_the_plain_link_with_one_encoder(environment, swarm):

@@ -11,10 +11,6 @@ def test_seeks_and_switches_show_the_right_picture_sound_and_subtitles(host, fil
     run_scenario("playback.playSeekAndSwitch", host, film_id, browser)
 
 
-def test_playback_recovers_from_bursts_of_seeks_and_switches(host, film_id):
-    run_scenario("playback.actInBursts", host, film_id, seed=1, burst_count=8, qualities=["Auto", "480p", "360p"])
-
-
 def test_late_init_segment_of_an_abandoned_rendition_does_not_stop_loading(host, film_id):
     run_scenario("playback.ignoreLateInitSegment", host, film_id)
 

@@ -101,3 +101,23 @@ def test_viewer_who_leaves_during_a_wait_is_gone(environment, swarm):
     assert len({event["viewer"] for event in host.list_events("statement_accepted")}) == 1
     activity = host.call_api("GET", f"/v1/films/{film_id}/activity")
     assert (activity["playheads"], activity["runs"]) == ([], [])
+
+
+def test_skips_and_pause_work_on_a_phone_during_a_wait(environment, swarm):
+    host = environment.start_host(X264_CONFIG | {"owner.prefetch_whole_film": False})
+    run_scenario("member.skipDuringWait", host, host.add_film(swarm.torrent_path), device="phone", swarm_pid=swarm.pid)
+
+
+def test_members_who_share_a_browser_keep_their_own_progress(host, film_id):
+    lifetimes_s = [("ana", 1000), ("ben", 1000), ("ana", 2000)]
+    tokens = [host.make_token("viewer", "--member", name, "--lifetime-s", str(time_s)) for name, time_s in lifetimes_s]
+    run_scenario("member.keepProgressPerMember", host, film_id, tokens=tokens)
+
+
+def test_menu_and_link_dialog_leave_the_film_playing(host, film_id):
+    run_scenario("member.closeMenuAndDialog", host, film_id)
+
+
+def test_revoked_member_is_told_so(host, film_id):
+    token = host.make_token("viewer", "--member", "ana")
+    run_scenario("member.explainRevocation", host, film_id, viewer_token=token, member="ana")

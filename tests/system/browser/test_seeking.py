@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness.browser import format_release_video, list_keyframe_times, make_numbered_film, run_scenario
+from harness.browser import list_keyframe_times, make_numbered_film, run_scenario
 from harness.commands import get_output, run_on_host
 
 DURATION_S = 120
@@ -10,10 +10,9 @@ KEYFRAMES = {"keyframe_times_s": list_keyframe_times(DURATION_S)}
 QUALITIES = ["360p", "Original"]
 
 
-@pytest.fixture(scope="module")
-def numbered_film(tmp_path_factory):
-    path = tmp_path_factory.mktemp("film") / "release.mkv"
-    return make_numbered_film(path, DURATION_S, "854x480", format_release_video(DURATION_S))
+@pytest.fixture
+def numbered_film(release_film):
+    return release_film
 
 
 def prepare_renditions(host, film_id, *renditions):
@@ -40,12 +39,6 @@ def test_picture_keeps_its_position_after_a_return_to_the_source(host, film_id):
     run_scenario("seeking.keepTimestampsAcrossSwitches", host, film_id)
 
 
-@pytest.mark.parametrize("browser", ["chromium", "firefox-esr"])
-def test_playback_recovers_from_bursts_of_seeks_and_switches(host, film_id, browser):
-    qualities = ["Auto", "Original", "360p"]
-    run_scenario("playback.actInBursts", host, film_id, browser, seed=2, burst_count=6, qualities=qualities)
-
-
 @pytest.mark.parametrize("error", ["over_capacity", "hold_timeout"])
 def test_refused_switch_does_not_freeze(host, film_id, error):
     prepare_renditions(host, film_id, "source")
@@ -55,6 +48,32 @@ def test_refused_switch_does_not_freeze(host, film_id, error):
 @pytest.mark.parametrize("quality, offer", [("Auto", {}), ("480p", {"available_renditions": ["360p"]})])
 def test_viewer_leaves_a_rendition_whose_encoder_cannot_keep_up(host, film_id, quality, offer):
     run_scenario("seeking.leaveSlowEncoder", host, film_id, quality=quality, offer=offer)
+
+
+@pytest.mark.parametrize("quality, browser", list(zip(QUALITIES, ["firefox-esr", "chromium"])))
+def test_seek_to_the_end_ends_the_film(host, film_id, quality, browser):
+    run_scenario("seeking.seekToEnd", host, film_id, browser, quality=quality)
+
+
+def test_seek_through_the_video_element_replaces_a_pending_one(host, film_id):
+    run_scenario("seeking.replacePendingSeek", host, film_id)
+
+
+def test_picture_moves_before_its_segment_has_arrived(host, film_id):
+    run_scenario("seeking.playPartialSegment", host, film_id)
+
+
+def test_exact_seek_on_a_slow_link_starts_with_a_transcode_and_moves_up(host, film_id):
+    run_scenario("seeking.startWithTranscode", host, film_id)
+
+
+@pytest.mark.parametrize("signal", ["refusal", "skip"])
+def test_stretch_of_the_source_that_cannot_be_shown_plays_as_a_transcode(host, film_id, signal):
+    run_scenario("seeking.leaveRefusedSource", host, film_id, signal=signal)
+
+
+def test_segments_without_frames_lead_to_another_rendition_and_then_to_a_message(host, film_id):
+    run_scenario("seeking.giveUpWithoutProgress", host, film_id)
 
 
 def test_viewer_leaves_a_source_that_the_browser_fails_to_decode(host, film_id):

@@ -15,6 +15,10 @@ const KEEP_UTILIZATION = 0.9;
 /** The buffer that must cover the start of a higher rendition's encoder. */
 const AUTOMATIC_UPSWITCH_BUFFER_S = 10;
 const MANUAL_UPSWITCH_BUFFER_S = 4;
+/** `source` has no encoder to start, so it needs less. */
+const SOURCE_UPSWITCH_BUFFER_S = 6;
+/** About how much longer than `source` a transcode takes to make its first segment. */
+const ENCODER_START_S = 0.3;
 const EXCLUSION_DURATION_MS = 60_000;
 /** Automatic quality leaves a rendition that has stalled on its encoder this often within EXCLUSION_DURATION_MS. */
 const MAX_ENCODER_STALL_COUNT = 3;
@@ -103,9 +107,10 @@ export class QualitySelector {
     if (!current) {
       return best.id;
     }
+    const automaticBufferS = best.id === SOURCE_RENDITION ? SOURCE_UPSWITCH_BUFFER_S : AUTOMATIC_UPSWITCH_BUFFER_S;
     const shouldSwitch =
       this.#getRank(best.id) < this.#getRank(current.id)
-        ? secondsToStall >= (manual ? MANUAL_UPSWITCH_BUFFER_S : AUTOMATIC_UPSWITCH_BUFFER_S)
+        ? secondsToStall >= (manual ? MANUAL_UPSWITCH_BUFFER_S : automaticBufferS)
         : manual !== undefined || !fitsLink(current, KEEP_UTILIZATION);
     return shouldSwitch ? best.id : current.id;
   }
@@ -120,10 +125,20 @@ export class QualitySelector {
     return (8 * sumField("byteCount")) / sumField("durationS");
   }
 
-  /** Returns the rendition for an empty buffer. `preRollS` is the time from the preceding seek point to the playhead. */
+  /**
+   * Returns the rendition for an empty buffer. `preRollS` is the time from the preceding seek point to the playhead,
+   * all of which `source` would have to transfer before its first picture.
+   */
   selectStartRendition(preRollS: number, nowMs: number): string {
     const id = this.selectRendition(undefined, 0, nowMs);
-    return id;
+    const [best] = this.#renditions;
+    const preRollTransferS = (preRollS * best.bits_per_second) / this.estimateBitsPerSecond(id);
+    if (this.#quality !== "auto" || id !== SOURCE_RENDITION || preRollTransferS <= ENCODER_START_S) {
+      return id;
+    }
+    const isQuick = ({ id, bits_per_second }: VideoRendition): boolean =>
+      id !== SOURCE_RENDITION && bits_per_second <= SELECT_UTILIZATION * INITIAL_BITS_PER_SECOND;
+    return this.#listCandidates(undefined, nowMs).find(isQuick)?.id ?? id;
   }
 
   /** A transcode with more bits than `source` is worse in every way, so only the viewer may select it. */

@@ -44,7 +44,8 @@ export function launchBrowser({ browser, device, server_url }) {
   return puppeteer.launch({
     ...LAUNCH_OPTIONS[browser],
     executablePath: execFileSync("which", [browser], { encoding: "utf8" }).trim(),
-    defaultViewport: VIEWPORTS[device],
+    // Firefox has no emulation of a phone but its size.
+    defaultViewport: { ...VIEWPORTS[device], ...(browser !== "chromium" && { isMobile: false, hasTouch: false }) },
     // The certificate of a test is self-signed.
     acceptInsecureCerts: server_url.startsWith("https:"),
   });
@@ -55,7 +56,7 @@ function installFrameRecorder(recordsFrames) {
   window.presentedFrames = [];
   const context = new OffscreenCanvas(16, 1).getContext("2d", { willReadFrequently: true });
   const readFrameNumber = (frame) => {
-    context.drawImage(frame, 0, 0, frame.displayWidth, 4, 0, 0, 16, 1);
+    context.drawImage(frame, 0, 0, frame.displayWidth, 2, 0, 0, 16, 1);
     const { data } = context.getImageData(0, 0, 16, 1);
     return Array.from({ length: 16 }).reduce((number, _, bit) => number + (data[4 * bit] > 127 ? 2 ** bit : 0), 0);
   };
@@ -76,6 +77,8 @@ function installFrameRecorder(recordsFrames) {
   // The pictures of a plain link on another host can be read only with CORS.
   const enableCors = () => document.querySelector("video:not([crossorigin])")?.setAttribute("crossorigin", "anonymous");
   new MutationObserver(enableCors).observe(document, { childList: true, subtree: true });
+  window.loadCount = 0;
+  document.addEventListener("loadstart", () => (window.loadCount += 1), { capture: true });
   document.addEventListener("loadstart", ({ target }) => recordsFrames && recordFrames(target), { capture: true });
 }
 
@@ -96,7 +99,8 @@ export class Driver {
     this.page = page;
     this.parameters = parameters;
     page.setDefaultTimeout(TIMEOUT_MS);
-    page.on("pageerror", (error) => this.pageErrors.push(error));
+    // Firefox reports a refused connection to another origin as an error of the page.
+    page.on("pageerror", (error) => error.message.includes("CORS request did not succeed") || this.pageErrors.push(error));
     page.on(
       "requestfailed",
       (request) =>
@@ -298,6 +302,16 @@ export class Driver {
       const body = urlPattern.test(request.url()) && createBody(new URL(request.url()));
       const reply = { status, contentType: "application/json", body: JSON.stringify(body) };
       return body ? request.respond(reply, 1) : request.continue({}, 0);
+    });
+  }
+
+  /** `changeBody` gets the URL and the host's bytes, and returns those that the page receives. */
+  async changeReplies(urlPattern, changeBody) {
+    await this.page.setRequestInterception(true);
+    this.page.on("request", async (request) => {
+      const response = urlPattern.test(request.url()) && (await fetch(request.url()));
+      const body = response.ok && changeBody(request.url(), Buffer.from(await response.arrayBuffer()));
+      await (body ? request.respond({ body }, 1) : request.continue({}, 0)).catch(() => undefined);
     });
   }
 

@@ -20,7 +20,11 @@ export function useRaisedCues(video: HTMLVideoElement | undefined, areControlsSh
         // Firefox places a cue's first line there.
         const line = areControlsShown && lineCount > 0 ? -lineCount - cue.text.split("\n").length : "auto";
         if (cue.line !== line) {
+          // Chromium keeps the position of a cue that is showing.
+          const { track } = cue;
+          track?.removeCue(cue);
           cue.line = line;
+          track?.addCue(cue);
         }
       }
     };

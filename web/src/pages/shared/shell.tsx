@@ -10,18 +10,20 @@ import "./shell.css";
 const SIGN_IN_TEXTS = {
   viewer: {
     prompt: "Open the link that the club sent you, or paste it here.",
-    rejection: "That link has expired or is incomplete. Ask the club for a new link.",
+    invalid: "That link has expired or is incomplete. Ask the club for a new link.",
+    revoked: "The club has ended your access. Ask the club if you think this is a mistake.",
   },
   admin: {
     prompt: "Paste the output of “playhead token --role admin”.",
-    rejection: "That token has expired, is incomplete, or is not an admin token of this fleet.",
+    invalid: "That token has expired, is incomplete, or is not an admin token of this fleet.",
+    revoked: "That token's member has been revoked.",
   },
 };
 
 /** The header, and the sign-in form until there is a session for `children`. */
 export function Shell({ role, children }: { role: Role; children: ComponentChildren }): JSX.Element {
-  const { session, isChecking, isRejected, signIn, signOut } = useSignIn(role);
-  const { prompt, rejection } = SIGN_IN_TEXTS[role];
+  const { session, isChecking, rejection, dismissRejection, signIn, signOut } = useSignIn(role);
+  const rejectionText = rejection && SIGN_IN_TEXTS[role][rejection];
   return (
     <>
       <header class="masthead">
@@ -42,11 +44,18 @@ export function Shell({ role, children }: { role: Role; children: ComponentChild
           </p>
         ) : session ? (
           <SessionContext.Provider value={session}>
-            <ErrorMessage message={isRejected ? `${rejection} Your earlier sign-in is still in use.` : undefined} />
+            {rejectionText && (
+              <div class="button-row">
+                <ErrorMessage message={`${rejectionText} Your earlier sign-in is still in use.`} />
+                <button class="quiet" onClick={dismissRejection}>
+                  Dismiss
+                </button>
+              </div>
+            )}
             {children}
           </SessionContext.Provider>
         ) : (
-          <SignInForm prompt={prompt} rejection={isRejected ? rejection : undefined} onSubmit={signIn} />
+          <SignInForm prompt={SIGN_IN_TEXTS[role].prompt} rejection={rejectionText} onSubmit={signIn} />
         )}
       </main>
     </>

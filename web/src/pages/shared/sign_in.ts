@@ -5,12 +5,15 @@ import { FleetClient, type Role } from "../../library/fleet_client.js";
 import { updateFragment, useFragment } from "./hooks.js";
 import type { Session } from "./resource.js";
 
+export type Rejection = "invalid" | "revoked";
+
 export interface SignIn {
   session?: Session;
   /** A token from a link or the form is being checked. */
   isChecking: boolean;
-  /** The latest token was refused. If it was a new one, an earlier session goes on. */
-  isRejected: boolean;
+  /** Why the latest token was refused. If it was a new one, an earlier session goes on. */
+  rejection?: Rejection;
+  dismissRejection: () => void;
   /** Takes a token, or a link that contains one. */
   signIn: (text: string) => void;
   signOut: () => void;
@@ -20,19 +23,25 @@ const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
 const SERVER_REFRESH_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
 
-/** Waits until a host has judged `token`. */
-async function checkToken(token: string, role: Role, signal: AbortSignal): Promise<boolean> {
+function classifyRejection({ body }: PlayheadError): Rejection {
+  return body.reason === "member_revoked" ? "revoked" : "invalid";
+}
+
+/** Waits until a host has judged `token`. Returns undefined if it is valid. */
+async function checkToken(token: string, role: Role, signal: AbortSignal): Promise<Rejection | undefined> {
   while (/^[\w.-]+$/.test(token) && !signal.aborted) {
     try {
-      return [role, "admin"].includes(await new FleetClient(SERVER_URL, token).discoverServers());
+      return [role, "admin"].includes(await new FleetClient(SERVER_URL, token).discoverServers())
+        ? undefined
+        : "invalid";
     } catch (error) {
       if (!PlayheadError.from(error).body.retryable) {
-        break;
+        return classifyRejection(PlayheadError.from(error));
       }
       await sleepFor(RETRY_INTERVAL_MS);
     }
   }
-  return false;
+  return "invalid";
 }
 
 /** Moves a token from the URL fragment to storage, so copied links hold none. Only a valid token replaces another. */
@@ -40,19 +49,21 @@ export function useSignIn(role: Role): SignIn {
   // An admin token does not outlive the tab.
   const storage = role === "admin" ? sessionStorage : localStorage;
   const storageKey = `playhead.v1.token.${role}`;
-  const [{ token, isRejected }, setState] = useState({ token: storage.getItem(storageKey) ?? "", isRejected: false });
-  const storeToken = (value: string, isRejection = false): void => {
+  const [{ token, rejection }, setState] = useState<{ token: string; rejection?: Rejection }>({
+    token: storage.getItem(storageKey) ?? "",
+  });
+  const storeToken = (value: string, newRejection?: Rejection): void => {
     storage.setItem(storageKey, value);
-    setState({ token: value, isRejected: isRejection });
+    setState({ token: value, rejection: newRejection });
   };
 
   const candidate = useFragment().get("token");
   useEffect(() => {
     const check = new AbortController();
     if (candidate !== null) {
-      void checkToken(candidate, role, check.signal).then((isValid) => {
+      void checkToken(candidate, role, check.signal).then((result) => {
         if (!check.signal.aborted) {
-          storeToken(isValid ? candidate : token, !isValid);
+          storeToken(result ? token : candidate, result);
           updateFragment({ token: "" });
         }
       });
@@ -61,7 +72,8 @@ export function useSignIn(role: Role): SignIn {
   }, [candidate]);
 
   const session = useMemo((): Session | undefined => {
-    const checkError = ({ code }: PlayheadError): void => (code === "unauthorized" ? storeToken("", true) : undefined);
+    const checkError = (error: PlayheadError): void =>
+      error.code === "unauthorized" ? storeToken("", classifyRejection(error)) : undefined;
     return token ? { fleet: new FleetClient(SERVER_URL, token), token, checkError } : undefined;
   }, [token]);
   useEffect(() => {
@@ -76,5 +88,12 @@ export function useSignIn(role: Role): SignIn {
     const parameters = text.includes("#") ? new URLSearchParams(text.slice(text.indexOf("#") + 1)) : [];
     updateFragment({ token: text, ...Object.fromEntries(parameters) });
   };
-  return { session, isChecking: candidate !== null, isRejected, signIn, signOut: () => storeToken("") };
+  return {
+    session,
+    isChecking: candidate !== null,
+    rejection,
+    dismissRejection: () => setState({ token }),
+    signIn,
+    signOut: () => storeToken(""),
+  };
 }

@@ -30,7 +30,7 @@ export async function playOnIphone(driver) {
   await driver.openFilm("480p");
   assert.match(await readVideo(driver, "currentSrc"), /^blob:/);
   // The browser suspends loading to save power, and a seek must load nevertheless.
-  await page.evaluate(() => window.managedMediaSource.dispatchEvent(new Event("endstreaming")));
+  await page.evaluate(() => (window.managedMediaSource.streaming = false));
   await driver.seekAndPlay(5);
   await driver.pressControl("Full screen");
   await driver.pressControl("Picture in picture");
@@ -69,22 +69,29 @@ export async function explainUnsupportedBrowser(driver) {
   await driver.waitForText("This browser cannot play films");
 }
 
-/** Returns the position, the link and the content of the .m3u file. */
-export async function getLinkForTv(driver) {
+/** Returns the text, the link and the content of the .m3u file, for the default choice and then for each of `choices`. */
+export async function getLinksForTv(driver, { position_s, choices }) {
   const { page } = driver;
   await driver.openFilm("360p");
-  await driver.seekAndPlay(5);
+  await driver.seekExactly(position_s);
   await driver.press("button::-p-text(Play on another device)");
-  await page.waitForSelector("dialog a");
-  await driver.press("button::-p-text(Copy link)");
-  await driver.waitForText("Copied");
-  await driver.saveScreenshot("link");
+  const links = [];
+  for (const choice of [undefined, ...choices]) {
+    await (choice && page.select("dialog select", choice));
+    const isNew = (previous) =>
+      ![previous, ""].includes(document.querySelector("dialog [aria-label=Link]")?.value ?? "");
+    await page.waitForFunction(isNew, {}, links.at(-1)?.url);
+    await driver.press("button::-p-text(Copy link)");
+    await driver.waitForText("Copied");
+    await driver.saveScreenshot(`link-${choice ?? "default"}`);
+    links.push({
+      text: (await driver.listTexts("dialog"))[0],
+      url: await page.$eval("dialog input", (input) => input.value),
+      file: await (await fetch(await page.$eval("dialog a", (anchor) => anchor.href))).text(),
+    });
+  }
   assert.equal(await readVideo(driver, "paused"), true);
-  return {
-    position_s: await driver.getPositionS(),
-    link: await page.$eval("dialog input", (input) => input.value),
-    link_file: await (await fetch(await page.$eval("dialog a", (anchor) => anchor.href))).text(),
-  };
+  return links;
 }
 
 export async function playPlainLink(driver, { playlist_url, duration_s }) {

@@ -10,6 +10,12 @@ function installRecorder() {
   addEventListener("pointerup", beginAction, { capture: true });
   addEventListener("keydown", beginAction, { capture: true });
   addEventListener("seeking", ({ target }) => (window.action.targetS ??= target.currentTime), { capture: true });
+  const recordSegment = ({ name, startTime, responseStart, responseEnd, responseStatus }) => {
+    if (/(p|source)\/\d+\.m4s/.test(name) && responseStatus === 200 && startTime > window.action.timeMs) {
+      window.action.segment ??= { startTime, responseStart, responseEnd };
+    }
+  };
+  new PerformanceObserver((entries) => entries.getEntries().forEach(recordSegment)).observe({ type: "resource" });
   const recordFrames = (video) =>
     video.requestVideoFrameCallback((_, { mediaTime, expectedDisplayTime, height }) => {
       recordFrames(video);
@@ -41,8 +47,12 @@ function findLongestGapMs(frames) {
   return Math.max(...frames.slice(1).map(({ timeMs }, index) => timeMs - frames[index].timeMs));
 }
 
-function describeStart({ timeMs, targetS = 0, moving, picture }) {
+function describeStart({ timeMs, targetS = 0, first, moving, picture, segment }) {
   return {
+    request_ms: segment?.startTime - timeMs,
+    first_byte_ms: segment?.responseStart - timeMs,
+    last_byte_ms: segment?.responseEnd - timeMs,
+    first_frame_ms: first.timeMs - timeMs,
     wait_ms: moving[0].timeMs - timeMs,
     gap_ms: findLongestGapMs(moving),
     position_s: targetS,
@@ -54,6 +64,7 @@ function describeStart({ timeMs, targetS = 0, moving, picture }) {
 async function openList(driver, { viewer_token }) {
   await driver.page.evaluateOnNewDocument(installRecorder);
   await driver.openPage(`/#token=${viewer_token}`, { recordsFrames: false });
+  await driver.page.waitForSelector(".film-card");
 }
 
 /** Chooses the film in the list, where it resumes near `positionS`. */

@@ -29,6 +29,8 @@ export async function signIn(driver, { server_url, viewer_token, expired_token, 
 
   await page.goto(`${server_url}/#token=${expired_token}`);
   await driver.waitForText("Ask the club for a new link");
+  await driver.press("button::-p-text(Dismiss)");
+  await page.waitForSelector("[role=alert]", { hidden: true });
   await page.reload();
   await driver.waitForText(title, ".film-card");
 }
@@ -247,4 +249,82 @@ export async function leaveDuringWait(driver, { swarm_pid }) {
   // A closing tab runs its scripts for a moment longer, which this stretches.
   await driver.page.evaluate(() => dispatchEvent(new PageTransitionEvent("pagehide")));
   await sleepFor(2500);
+}
+
+export async function skipDuringWait(driver, { swarm_pid }) {
+  await driver.openFilm("360p");
+  process.kill(swarm_pid, "SIGSTOP");
+  await driver.seekExactly(45);
+  await driver.page.waitForSelector(".wait-reason", { visible: true });
+  await driver.waitForText("this part of the film");
+  await sleepFor(600);
+  await driver.saveScreenshot("wait");
+  for (let count = 0; count < 6; count += 1) {
+    await driver.press('[aria-label="Forward 10 seconds"]');
+    await sleepFor(200);
+  }
+  await driver.press('[aria-label="Pause"]');
+  await waitForPaused(driver, true);
+  const positionS = await driver.page.$eval(".seek-bar input", (input) => input.valueAsNumber);
+  assert.ok(Math.abs(positionS - 105) <= 5.01, `six skips from 45 s ended at ${positionS} s`);
+}
+
+export async function keepProgressPerMember(driver, { tokens, film_id }) {
+  const openList = async (token) => {
+    await driver.page.goto("about:blank");
+    await driver.openPage(`/#token=${token}`);
+    await driver.page.waitForSelector(".film-card");
+    return (await driver.listTexts(".film-card p"))[0];
+  };
+  await openList(tokens[0]);
+  await driver.page.evaluate((id) => localStorage.setItem(`playhead.v1.position.${id}`, 30), film_id);
+  assert.match(await openList(tokens[0]), /Resume at 0:30/);
+  await driver.press(".film-card");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.seekAndPlay(6);
+  assert.doesNotMatch(await openList(tokens[1]), /Resume/);
+  await driver.press(".film-card");
+  await driver.waitForPlayback(0);
+  await driver.waitForSubtitle("");
+  assert.match(await openList(tokens[2]), /Resume at 1:1/);
+}
+
+export async function closeMenuAndDialog(driver, { title }) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  assert.equal(await page.title(), `${title} · Playhead`);
+  await driver.pressControl("Quality");
+  await page.waitForSelector("[role=menu]");
+  await page.click("video");
+  await page.waitForSelector("[role=menu]", { hidden: true });
+  await driver.waitForPlayback(await driver.getPositionS());
+
+  const refusals = [{ error: "no_quorum", retryable: true }];
+  const expiry = { error: "unauthorized", retryable: false };
+  await driver.mockReplies(/\/v1\/viewings$/, 503, () => refusals.pop());
+  await driver.press("button::-p-text(Play on another device)");
+  await page.waitForSelector("dialog a");
+  refusals.push(expiry);
+  await page.select("dialog select", "360p");
+  await driver.waitForText("Your link has expired", "dialog");
+  await driver.press("button::-p-text(Close)");
+  await page.waitForSelector("dialog", { hidden: true });
+  await page.keyboard.press("Space");
+  await driver.waitForPlayback(await driver.getPositionS());
+  assert.equal(await page.$("dialog"), null);
+
+  await driver.press("a::-p-text(All films)");
+  await page.waitForFunction(() => document.title === "Playhead");
+}
+
+export async function explainRevocation(driver, { server_url, admin_token, member }) {
+  await driver.openFilm("360p");
+  const headers = { Authorization: `Bearer ${admin_token}`, "Content-Type": "application/json" };
+  assert.ok(
+    (await fetch(`${server_url}/v1/revocations`, { method: "POST", headers, body: JSON.stringify({ member }) })).ok,
+  );
+  await driver.waitForText("The club has ended your access", ".notice");
+  await driver.saveScreenshot("revoked");
+  await driver.page.reload();
+  await driver.waitForText("The club has ended your access", "form");
 }

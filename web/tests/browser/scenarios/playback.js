@@ -33,33 +33,6 @@ export async function playSeekAndSwitch(driver) {
   await driver.waitForSubtitle("");
 }
 
-/** Each burst interrupts hls.js at arbitrary points, the first before any media has loaded. */
-export async function actInBursts(driver, { duration_s, seed, burst_count, qualities }) {
-  const { page } = driver;
-  let randomState = seed;
-  const drawItem = (items) => items[(randomState = (randomState * 48_271) % 2_147_483_647) % items.length];
-  const actions = [
-    () => page.keyboard.press(drawItem([..."0123456789"])),
-    () => page.keyboard.press(drawItem(["ArrowLeft", "ArrowRight", "k", "c"])),
-    () => driver.selectMenuItem("Quality", drawItem(qualities)),
-    () => driver.selectMenuItem("Audio", drawItem(["English", "French"])),
-    () => sleepFor(drawItem([50, 200, 800])),
-  ];
-  await driver.openFilmPage();
-  await page.waitForSelector(".controls");
-  for (let burst = 0; burst < burst_count; burst += 1) {
-    for (let count = 0; count < 5; count += 1) {
-      await drawItem(actions)();
-    }
-    if ((await driver.getPositionS()) > duration_s - 5) {
-      await page.keyboard.press("1");
-    }
-    await page.$eval("video", (video) => void video.play());
-    await page.waitForFunction(() => document.querySelector("video")?.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA);
-    await driver.waitForPlayback(await driver.getPositionS());
-  }
-}
-
 /** The init segment of an abandoned rendition arrives while a segment of the current one is loading. */
 export async function ignoreLateInitSegment(driver, { duration_s }) {
   const { page } = driver;

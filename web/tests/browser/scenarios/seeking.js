@@ -172,15 +172,107 @@ export async function playSourceIfDecodable(driver) {
 export async function leaveUndecodableSource(driver) {
   await driver.openFilm("Auto");
   await driver.waitForText("Original", ".rendition");
-  await driver.page.setRequestInterception(true);
-  driver.page.on("request", async (request) => {
-    if (!/source\/\d+\.m4s/.test(request.url())) {
-      return request.continue();
-    }
-    const body = Buffer.from(await (await fetch(request.url())).arrayBuffer());
-    return request.respond({ body: body.fill(0xff, body.indexOf("mdat") + 4) }).catch(() => undefined);
-  });
+  await driver.changeReplies(/source\/\d+\.m4s/, (_, body) => body.fill(0xff, body.indexOf("mdat") + 4));
   await driver.seekAndPlay(8);
   await driver.showControls();
   await driver.waitForText("0p", ".rendition");
+}
+
+export async function seekToEnd(driver, { quality }) {
+  const { page } = driver;
+  const holdRightArrow = async () => {
+    for (let count = 0; count < 20; count += 1) {
+      await page.keyboard.press("ArrowRight");
+    }
+  };
+  await driver.openFilm(quality);
+  for (const runSeek of [() => driver.clickSeekBar(1), holdRightArrow]) {
+    await runSeek();
+    await driver.waitForText("2:00 / 2:00");
+    await driver.takeFrames();
+    await driver.press("button::-p-text(Watch again)");
+    await driver.waitForPlayback(0);
+  }
+}
+
+export async function replacePendingSeek(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await page.keyboard.press("k");
+  await page.evaluate(() => {
+    // Two seek points lie within 2 s of this position, so the page must ask the host.
+    const input = document.querySelector(".seek-bar input");
+    input.value = 31.5 + 50.25;
+    input.dispatchEvent(new Event("input"));
+  });
+  const query = page.waitForResponse((response) => response.url().includes("/seek-point"));
+  await page.evaluate(() => {
+    document.querySelector(".seek-bar input").dispatchEvent(new Event("change"));
+    document.querySelector("video").currentTime = 55;
+  });
+  await query;
+  await page.keyboard.press("k");
+  await driver.waitForPlayback(55);
+}
+
+/** The page gets nine tenths of the first segment after a seek, and then no further byte. */
+export async function playPartialSegment(driver) {
+  await driver.openFilm("360p");
+  await driver.page.evaluate(() => {
+    const fetchWhole = window.fetch;
+    window.fetch = async (url, options) => {
+      const response = await fetchWhole(url, options);
+      if (!response.ok || !/360p\/\d+\.m4s/.test(url)) {
+        return response;
+      }
+      const bytes = new Uint8Array(await response.arrayBuffer());
+      const body = new ReadableStream({ start: (stream) => stream.enqueue(bytes.slice(0, 0.9 * bytes.length)) });
+      return new Response(body, response);
+    };
+  });
+  await driver.seekExactly(72.01);
+  await driver.page.waitForFunction(() => window.presentedFrames.filter(({ mediaTime }) => mediaTime > 72).length > 3);
+}
+
+/** The keyframe before 81 s is at 72 s. */
+export async function startWithTranscode(driver) {
+  await driver.limitBandwidth(8e6);
+  await driver.openFilm("Auto");
+  await driver.waitForText("Original", ".rendition");
+  const segment = driver.page.waitForResponse((response) => /(p|source)\/[4-9]\d\.m4s/.test(response.url()));
+  await driver.seekExactly(79);
+  assert.match((await segment).url(), /0p\//);
+  await driver.waitForPlayback(79);
+  await driver.page.waitForFunction(() => document.querySelector(".rendition").textContent === "Original");
+}
+
+/** The keyframe interval from 11.5 s on cannot be shown. */
+export async function leaveRefusedSource(driver, { signal }) {
+  const pattern = /source\/7\.m4s/;
+  await (signal === "skip"
+    ? driver.changeReplies(pattern, (_, body) => Buffer.concat([Buffer.from("\0\0\0\x08skip"), body]))
+    : driver.mockReplies(pattern, 422, () => ({ error: "source_damaged", retryable: false, message: "" })));
+  await driver.openFilm("Original");
+  await driver.seekExactly(9);
+  await driver.waitForPlayback(13);
+  assert.match(await driver.page.$eval(".rendition", ({ textContent }) => textContent), /0p$/);
+  assert.equal(await driver.page.evaluate(() => window.loadCount), 1);
+}
+
+/** Every segment from the seek on is an empty box, which a browser accepts. */
+export async function giveUpWithoutProgress(driver) {
+  await driver.openFilm("Original");
+  const paths = [];
+  await driver.changeReplies(SEGMENT_PATH_PATTERN, (url) => {
+    paths.push(SEGMENT_PATH_PATTERN.exec(url).slice(1).join("/"));
+    return Buffer.from("\0\0\0\x08free");
+  });
+  await driver.seekExactly(60.3);
+  await driver.waitForText("This browser could not play the film");
+  const renditions = [...new Set(paths.map((path) => path.split("/")[0]))];
+  assert.ok(renditions[0] === "source" && renditions.length > 1, `tried ${renditions}`);
+  assert.ok(
+    paths.every((path) => paths.filter((other) => other === path).length <= 3),
+    `requested ${paths}`,
+  );
 }

@@ -1,0 +1,68 @@
+"""Which subtitles the player page shows, when, and how."""
+
+import pytest
+
+from harness import run_command
+from harness.browser import make_numbered_film, run_scenario
+
+on_each_browser = pytest.mark.parametrize("browser", ["chromium", "firefox-esr"])
+ASS_HEADER = """[Script Info]
+ScriptType: v4.00+
+PlayResX: 640
+PlayResY: 360
+
+[V4+ Styles]
+Format: Name, Fontname, Fontsize, PrimaryColour, Alignment, MarginL, MarginR, MarginV
+Style: Default,Arial,36,&H0000FF00,9,0,32,18
+
+[Events]
+Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text
+"""
+RED_RECTANGLE = r"{\an7\pos(64,180)\c&H0000FF&\p1}m 0 0 l 128 0 128 72 0 72"
+
+
+def add_film_with_subtitles(environment, host, directory, tracks):
+    """tracks maps the name of a subtitle file, which begins with its language, to its content and mkvmerge's flags."""
+    numbered = make_numbered_film(
+        directory / "numbered.mkv", 40, "640x360", "-filter:v hue=s=0 -preset ultrafast -g 48"
+    )
+    arguments = []
+    for name, (content, flags) in tracks.items():
+        (directory / name).write_text(content)
+        arguments += ["--language", f"0:{name[:3]}", "--default-track-flag", "0:0", *flags.split(), directory / name]
+    run_command("mkvmerge", "-q", "-o", directory / "film.mkv", "--no-subtitles", numbered, *arguments)
+    return host.add_film(environment.start_swarm(directory / "film.mkv").torrent_path)
+
+
+@pytest.fixture
+def forced_film_id(environment, host, tmp_path):
+    tracks = {
+        f"{language}.srt": (f"1\n00:00:00,000 --> 00:00:40,000\nForced {language}\n", "--forced-display-flag 0:1")
+        for language in ("fre", "eng")
+    }
+    return add_film_with_subtitles(environment, host, tmp_path, tracks)
+
+
+def test_forced_subtitles_follow_the_audio_until_the_member_chooses(host, forced_film_id):
+    run_scenario("subtitles.followAudioLanguage", host, forced_film_id)
+
+
+@pytest.mark.parametrize("browser, device", [("chromium", "phone"), ("firefox-esr", "desktop")])
+def test_cues_clear_the_controls(host, forced_film_id, browser, device):
+    run_scenario("subtitles.raiseCues", host, forced_film_id, browser, device)
+
+
+def test_cues_show_once_across_switches_and_seeks(host, film_id):
+    run_scenario("subtitles.showCuesOnce", host, film_id)
+
+
+@on_each_browser
+def test_ass_styles_and_positions_are_drawn_unless_a_font_is_missing(environment, host, tmp_path, browser):
+    def format_script(*texts):
+        return ASS_HEADER + "".join(f"Dialogue: 0,0:00:00.00,0:00:40.00,Default,,0,0,0,,{text}\n" for text in texts)
+
+    tracks = {"eng.ass": (format_script("Top right", RED_RECTANGLE), ""), "jpn.ass": (format_script("東京"), "")}
+    film_id = add_film_with_subtitles(environment, host, tmp_path, tracks)
+    bounds = run_scenario("subtitles.drawAssScript", host, film_id, browser)
+    assert bounds["sign"] == pytest.approx({"left": 0.1, "top": 0.5, "right": 0.3, "bottom": 0.7}, abs=0.02)
+    assert [bounds["dialogue"][edge] for edge in ("top", "right")] == pytest.approx([0.06, 0.95], abs=0.02)

@@ -1,0 +1,101 @@
+/** The browser side of tests/system/browser/test_subtitle_display.py. */
+import assert from "node:assert/strict";
+
+export async function followAudioLanguage(driver) {
+  await driver.openFilmPage();
+  await driver.waitForSubtitle("Forced eng");
+  await driver.selectMenuItem("Audio", "French");
+  await driver.waitForSubtitle("Forced fre");
+  await driver.selectMenuItem("Subtitles", "Off");
+  await driver.selectMenuItem("Audio", "English");
+  await driver.waitForPlayback(await driver.getPositionS());
+  await driver.waitForSubtitle("");
+}
+
+export async function showCuesOnce(driver) {
+  await driver.openFilm("Original");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.selectMenuItem("Quality", "360p");
+  await driver.waitForHeight(360);
+  await driver.seekExactly(85);
+  await driver.waitForSubtitle("Subtitle from 80 s");
+  await driver.seekExactly(5);
+  await driver.waitForSubtitle("Subtitle from 0 s");
+  const texts = await driver.page.$eval("video", ({ textTracks }) => [...textTracks[0].cues].map(({ text }) => text));
+  assert.deepEqual(texts, [...new Set(texts)]);
+}
+
+/** Returns the position at which the cue appears after a seek into it. */
+export async function showCueAfterColdSeek(driver) {
+  await driver.openFilm("Original");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.waitForSubtitle("Subtitle from 0 s");
+  await driver.seekExactly(94);
+  await driver.waitForSubtitle("Subtitle from 80 s");
+  return driver.getPositionS();
+}
+
+/** Returns the bounds of the pixels of a screenshot of the video that have the given colour, as shares of its size. */
+async function findColorBounds(driver, color) {
+  const image = await (await driver.page.$("video")).screenshot({ encoding: "base64" });
+  const findBounds = async (base64, expected) => {
+    const bitmap = await createImageBitmap(new Blob([Uint8Array.from(atob(base64), (byte) => byte.charCodeAt(0))]));
+    const { width, height } = bitmap;
+    const context = new OffscreenCanvas(width, height).getContext("2d");
+    context.drawImage(bitmap, 0, 0);
+    const { data } = context.getImageData(0, 0, width, height);
+    const bounds = { left: 1, top: 1, right: 0, bottom: 0 };
+    for (let index = 0; index < width * height; index += 1) {
+      if (expected.every((value, channel) => Math.abs(data[4 * index + channel] - value) < 60)) {
+        const [x, y] = [(index % width) / width, Math.floor(index / width) / height];
+        Object.assign(bounds, { left: Math.min(bounds.left, x), right: Math.max(bounds.right, x) });
+        Object.assign(bounds, { top: Math.min(bounds.top, y), bottom: y });
+      }
+    }
+    return bounds;
+  };
+  return driver.page.evaluate(findBounds, image, color);
+}
+
+/** The film is grey. Returns the bounds of its green dialogue and of its red sign. */
+export async function drawAssScript(driver) {
+  const { page } = driver;
+  const paths = [];
+  page.on("request", (request) => paths.push(request.url()));
+  await driver.openFilmPage();
+  await page.waitForFunction(() => window.presentedFrames.length > 0);
+  assert.ok(!paths.some((path) => /ass_|wasm/.test(path)), "libass was loaded before it was needed");
+  await driver.selectMenuItem("Subtitles", "English");
+  await page.waitForSelector(".stage.idle canvas");
+  await driver.waitForSubtitle("");
+  await page.waitForFunction(() => document.querySelector("canvas").getAnimations().length === 0);
+  const bounds = {
+    dialogue: await findColorBounds(driver, [0, 255, 0]),
+    sign: await findColorBounds(driver, [255, 0, 0]),
+  };
+  await driver.saveScreenshot("ass");
+  await driver.selectMenuItem("Subtitles", "Japanese");
+  await driver.waitForSubtitle("東京");
+  await page.waitForSelector("canvas", { hidden: true });
+  await driver.waitForSubtitle("東京");
+  return bounds;
+}
+
+export async function raiseCues(driver) {
+  const { page } = driver;
+  await driver.openFilmPage();
+  await driver.waitForSubtitle("Forced eng");
+  await page.evaluate(() => {
+    const sheet = new CSSStyleSheet();
+    sheet.replaceSync("video::cue { background: #ff00ff !important; color: #ff00ff } .controls { background: none }");
+    document.adoptedStyleSheets = [sheet];
+  });
+  await driver.pressControl("Pause");
+  await page.waitForFunction(() => document.querySelector("video").textTracks[1].activeCues[0]?.line < 0);
+  const [video, seekBar] = await Promise.all(
+    ["video", ".seek-bar"].map(async (name) => (await page.$(name)).boundingBox()),
+  );
+  const { top, bottom } = await findColorBounds(driver, [255, 0, 255]);
+  await driver.saveScreenshot("raised");
+  assert.ok(top < bottom && video.y + bottom * video.height <= seekBar.y, `the cue spans ${top} to ${bottom}`);
+}
