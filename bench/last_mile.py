@@ -72,7 +72,13 @@ def run_actions(options: argparse.Namespace, server: Peer, film_path: Path, acti
         swarm = environment.start_swarm(film_path, throughput_ratio=100)
         film_id = host.add_film(swarm.torrent_path)
         film_size = film_path.stat().st_size
-        wait_until(lambda: get_directory_size(host.data_directory) >= film_size, "the host to keep the film", 900)
+
+        def is_kept() -> bool:
+            """Release 0.2.0 reports no state."""
+            source = host.call_api("GET", f"/v1/films/{film_id}").get("source")
+            return source["state"] == "kept" if source else get_directory_size(host.data_directory) >= film_size
+
+        wait_until(is_kept, "the host to keep the film", 900)
         time.sleep(5)
         try:
             return list(

@@ -478,6 +478,7 @@ paths:
                   generation: {type: integer}
                   base_urls: {type: array, minItems: 1, items: {type: string}, description: The preferred host first.}
                   position_s: {type: number, description: Where the viewing starts.}
+                  is_kept: {type: boolean, description: "With `include_timeline`. The library has had the whole film."}
                   timeline:
                     type: object
                     description: With `include_timeline`. It says the same as a media playlist.

@@ -147,6 +147,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   if (body.contains("include_timeline") && body.get_boolean("include_timeline")) {
     const auto complete = co_await indexes_.load_timeline(film, deadline + 1s, request.disconnected);
     reply["timeline"] = describe_timeline(complete->info.timeline);
+    reply["is_kept"] = film->was_kept;
   }
 
   HostAssignment assignment = co_await assigner_.assign_hosts(film_id);

@@ -5,7 +5,7 @@ import { attachMediaSource, MediaPipeline } from "./media_pipeline.js";
 import { ProgressMonitor } from "./progress_monitor.js";
 import { SubtitleTracks } from "./subtitle_tracks.js";
 import { Timeline } from "./timeline.js";
-import { Viewing, type Playhead } from "./viewing.js";
+import { Viewing, type Playhead, type Transfer } from "./viewing.js";
 import { fetchWaitStatus, type OpenReply } from "./viewing_api.js";
 
 /** A switch whose first segment has not arrived is abandoned when the buffer has shrunk to this. */
@@ -26,6 +26,9 @@ export class MediaSourceEngine implements Engine {
   /** The rendition of the current generation. */
   #rendition: string;
   #audioTrack?: string;
+  #isKept = false;
+  /** Set from an open or a seek outside the buffer until the first bytes of video. */
+  #isStarting = true;
   #takeoverS = 0;
   #secondsToStallAtSwitch = 0;
   #stated: Pick<Playhead, "state" | "rate"> = { state: "waiting", rate: 1 };
@@ -43,7 +46,7 @@ export class MediaSourceEngine implements Engine {
       getPlayhead: () => this.#getPlayhead(),
       getStartRange: () => playhead.startRange,
       onOpened: (reply) => void this.#handleOpening(reply),
-      onTransfer: (transfer) => selector.recordTransfer(transfer),
+      onTransfer: (transfer) => this.#handleTransfer(transfer),
       onRefusal: (error) => this.#handleRefusal(error),
       onFailure,
     });
@@ -79,9 +82,13 @@ export class MediaSourceEngine implements Engine {
   findStartS(positionS: number, range: SeekRange): number | undefined {
     const timeline = this.#media?.timeline;
     const candidatesS = timeline?.listSeekPointsS(range) ?? [];
-    if (!timeline || candidatesS.length > 1) {
+    // Asking costs a round trip, which is about all that the best seek point of a kept source saves.
+    const isUniform =
+      this.#isKept && this.#context.selector.selectStartRendition(0, performance.now()) === SOURCE_RENDITION;
+    if (!timeline || (candidatesS.length > 1 && !isUniform)) {
       return undefined;
     }
+    candidatesS.sort((left, right) => Math.abs(left - positionS) - Math.abs(right - positionS));
     // Without a seek point in the range, the segment's start costs the same wait and leaves more to play.
     const segmentStartS = Math.min(timeline.getStartS(timeline.findIndex(positionS)), positionS);
     return candidatesS.at(0) ?? Math.max(segmentStartS, range.minS);
@@ -149,6 +156,7 @@ export class MediaSourceEngine implements Engine {
         throw new Error("the host sent no timeline, so it is older than this library");
       }
       const timeline = new Timeline(reply.timeline);
+      this.#isKept = reply.is_kept ?? false;
       const pipeline = new MediaPipeline({
         mediaSource,
         film,
@@ -188,6 +196,7 @@ export class MediaSourceEngine implements Engine {
       const { video, audio } = this.#media.pipeline;
       const positionS = playhead.getPositionS();
       if (!video.reaches(positionS)) {
+        this.#isStarting = true;
         video.restart(this.#selectStartRendition(this.#media.timeline));
       } else if (video.takeover) {
         video.switchRendition(undefined);
@@ -202,6 +211,14 @@ export class MediaSourceEngine implements Engine {
     this.#hasPlayedSinceSeek = false;
     this.#viewing.advanceGeneration("seek");
     onChange();
+  }
+
+  #handleTransfer(transfer: Transfer): void {
+    this.#context.selector.recordTransfer(transfer);
+    if (this.#isStarting) {
+      this.#isStarting = false;
+      this.#context.selector.recordStart(transfer.holdS);
+    }
   }
 
   #handleRefusal(error: PlayheadError): void {

@@ -19,15 +19,18 @@ const MANUAL_UPSWITCH_BUFFER_S = 4;
 const SOURCE_UPSWITCH_BUFFER_S = 6;
 /** About how much longer than `source` a transcode takes to make its first segment. */
 const ENCODER_START_S = 0.3;
+/** After a first segment that took longer, the next starts use a rendition that is quicker to encode. */
+const SLOW_START_S = 0.5;
 const EXCLUSION_DURATION_MS = 60_000;
 /** Automatic quality leaves a rendition that has stalled on its encoder this often within EXCLUSION_DURATION_MS. */
 const MAX_ENCODER_STALL_COUNT = 3;
 
-/** Selects the video rendition. Hold time is no input, so a slow swarm never starts another encoder. */
+/** Selects the video rendition. Hold time causes no switch, so a slow swarm never starts another encoder. */
 export class QualitySelector {
   readonly #renditions: VideoRendition[];
   #quality = "auto";
   #transfers: Transfer[] = [];
+  #startHoldsS: number[] = [];
   #encoderStalls: { rendition: string; timeMs: number }[] = [];
   /** The time until which each rendition is avoided. */
   readonly #exclusions = new Map<string, number>();
@@ -55,6 +58,11 @@ export class QualitySelector {
     } else if (transfer.isComplete && transfer.byteCount >= MIN_TRANSFER_BYTES) {
       this.#transfers = [...this.#transfers, transfer].slice(-TRANSFER_WINDOW_SIZE);
     }
+  }
+
+  /** Call it with the time for which the first segment after an open or a seek was held. */
+  recordStart(holdS: number): void {
+    this.#startHoldsS = [...this.#startHoldsS, holdS].slice(-TRANSFER_WINDOW_SIZE);
   }
 
   /** Limits the selection for a while to the renditions that an overloaded proxy offers, if it offers any. */
@@ -133,11 +141,16 @@ export class QualitySelector {
     const id = this.selectRendition(undefined, 0, nowMs);
     const [best] = this.#renditions;
     const preRollTransferS = (preRollS * best.bits_per_second) / this.estimateBitsPerSecond(id);
-    if (this.#quality !== "auto" || id !== SOURCE_RENDITION || preRollTransferS <= ENCODER_START_S) {
+    const isSlow =
+      id === SOURCE_RENDITION
+        ? preRollTransferS > ENCODER_START_S
+        : this.#startHoldsS.some((holdS) => holdS > SLOW_START_S);
+    if (this.#quality !== "auto" || !isSlow) {
       return id;
     }
+    const maxBitsPerSecond = SELECT_UTILIZATION * Math.min(INITIAL_BITS_PER_SECOND, this.estimateBitsPerSecond(id));
     const isQuick = ({ id, bits_per_second }: VideoRendition): boolean =>
-      id !== SOURCE_RENDITION && bits_per_second <= SELECT_UTILIZATION * INITIAL_BITS_PER_SECOND;
+      id !== SOURCE_RENDITION && bits_per_second <= maxBitsPerSecond;
     return this.#listCandidates(undefined, nowMs).find(isQuick)?.id ?? id;
   }
 

@@ -25,8 +25,10 @@ export interface Playhead {
   needed_from_s?: number;
 }
 
-/** The progress of one response body. The time for which the request was held is not part of it. */
+/** The progress of one response body. */
 export interface Transfer {
+  /** The time before the response began, which is no part of `durationS`. */
+  holdS: number;
   byteCount: number;
   durationS: number;
   isComplete: boolean;
@@ -224,9 +226,15 @@ export class Viewing {
     this.#requests.add(request);
     try {
       const headers = progress.offset > 0 ? { Range: `bytes=${progress.offset}-` } : undefined;
+      const requestedAtMs = performance.now();
       const response = await checkResponse(await fetch(url, { headers, signal: request.signal }));
       const startedAtMs = performance.now();
-      const transfer: Transfer = { byteCount: 0, durationS: 0, isComplete: false };
+      const transfer: Transfer = {
+        holdS: (startedAtMs - requestedAtMs) / 1000,
+        byteCount: 0,
+        durationS: 0,
+        isComplete: false,
+      };
       // A reverse proxy may ignore the range, or drop the length.
       let offset = response.status === 206 ? progress.offset : 0;
       const length = response.headers.has("Content-Encoding") ? null : response.headers.get("Content-Length");

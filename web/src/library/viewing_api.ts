@@ -19,6 +19,7 @@ export interface OpenReply {
   position_s: number;
   base_urls: string[];
   timeline?: TimelineDescription;
+  is_kept?: boolean;
   /** Set for a plain link. */
   playlist_url?: string;
   /** These two are set for a link to the film's own file. */

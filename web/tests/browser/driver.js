@@ -100,7 +100,10 @@ export class Driver {
     this.parameters = parameters;
     page.setDefaultTimeout(TIMEOUT_MS);
     // Firefox reports a refused connection to another origin as an error of the page.
-    page.on("pageerror", (error) => error.message.includes("CORS request did not succeed") || this.pageErrors.push(error));
+    page.on(
+      "pageerror",
+      (error) => error.message.includes("CORS request did not succeed") || this.pageErrors.push(error),
+    );
     page.on(
       "requestfailed",
       (request) =>

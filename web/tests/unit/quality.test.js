@@ -106,3 +106,26 @@ test("leaves a rendition after three seconds of stalls on its encoder", () => {
   assert.deepEqual(selections, ["1080p", "1080p", "720p"]);
   assert.equal(selector.selectRendition("720p", 30, 63_000), "1080p");
 });
+
+test("a start uses 720p in place of a source with a long pre-roll, unless the link is fast or the viewer chose it", () => {
+  const selectStart = (bitsPerSecond, preRollS, quality = "auto") => {
+    const selector = new QualitySelector([{ id: "source", bits_per_second: 9e6 }, ...LADDER]);
+    selector.recordTransfer({ byteCount: bitsPerSecond / 8, durationS: 1 });
+    selector.quality = quality;
+    return selector.selectStartRendition(preRollS, 0);
+  };
+  assert.deepEqual(
+    [selectStart(20e6, 0), selectStart(20e6, 5), selectStart(1e9, 5), selectStart(20e6, 5, "source")],
+    ["source", "720p", "source", "source"],
+  );
+});
+
+test("starts use at most 720p while a recent one was slow", () => {
+  const [fast, slow] = [createSelector(50e6), createSelector(2.2e6)];
+  const renditions = [0.2, 0.9, 0.2, 0.2, 0.2].map(
+    (holdS) => (fast.recordStart(holdS), fast.selectStartRendition(0, 0)),
+  );
+  assert.deepEqual(renditions, ["1080p", "720p", "720p", "720p", "1080p"]);
+  slow.recordStart(0.9);
+  assert.equal(slow.selectStartRendition(0, 0), "480p");
+});
