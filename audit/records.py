@@ -1,4 +1,4 @@
-"""The record files, version 1: one JSON object per line, each with `type` and `time`."""
+"""The record files, version 2: one JSON object per line, each with `type` and `time`."""
 
 import hashlib
 import json
@@ -8,16 +8,33 @@ from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 RECORDS_FILE_NAME = "records.jsonl"
 HOST_LOG_FILE_NAME = "host.log"
 INIT_SEGMENT_INDEX = -1
+SOURCE_RENDITION = "source"
+# Stands for the film's own file where a rendition is expected. Its indexes are byte offsets.
+ORIGINAL_FILE = "original"
+SOURCE_CHUNK_SIZE = 1 << 20
 
 
 class SegmentKey(NamedTuple):
     film: str
     rendition: str
     segment_index: int
+
+
+class SpanKey(NamedTuple):
+    """Consecutive segments of a rendition, or a byte range of ORIGINAL_FILE."""
+
+    film: str
+    rendition: str
+    begin: int
+    end: int
+
+
+def is_transcode(rendition: str) -> bool:
+    return rendition[0].isdigit()
 
 
 def get_segment_key(record: Json) -> SegmentKey:

@@ -2,9 +2,10 @@
 
 from collections import defaultdict
 from typing import NamedTuple
-from urllib.parse import urlsplit
 
-from audit.checker.durability import DISK_REPLACEMENTS, list_requests_for_lost_segments
+from audit.checker.access import REVOCATION_DELAY_S, list_credentials, list_revocations
+from audit.checker.durability import list_requests_for_lost_segments
+from audit.checker.fault_scope import RESTARTS, FaultScope, list_viewing_hosts
 from audit.checker.history import CLOCK_TOLERANCE_S, History
 from audit.records import Json
 
@@ -18,7 +19,6 @@ PLAYHEAD_LEASE_S = 15
 MAX_HEARTBEAT_DELAY_S = 0.5
 # A replica that missed a close asks the others after 11 s without a statement, which it checks every 3 s.
 CLOSE_PROPAGATION_S = 14
-RESTARTS = ("kill", "terminate", "power_loss", *DISK_REPLACEMENTS)
 
 
 class Cause(NamedTuple):
@@ -31,6 +31,7 @@ class Cause(NamedTuple):
 class Causes:
     def __init__(self, history: History) -> None:
         self._history = history
+        self.faults = FaultScope(history)
         self._requests_for_lost_segments = list_requests_for_lost_segments(history)
         self._causes_by_film: dict[str, list[Cause]] = defaultdict(list)
         requests_by_viewer: dict[str, list[Json]] = defaultdict(list)
@@ -43,13 +44,20 @@ class Causes:
                 self._add_viewing(None, [request])
         for viewer, requests in requests_by_viewer.items():
             self._add_viewing(viewer, requests)
+        self._add_links()
+        self._add_revocations()
 
-    def list_statement_causes(self, time: float, film: str | None = None) -> list[Cause]:
-        films = [film] if film else list(self._causes_by_film)
-        return [cause for name in films for cause in self._causes_by_film[name] if cause.start <= time <= cause.end]
+    def list_statement_causes(self, time: float, film: str) -> list[Cause]:
+        return [cause for cause in self._causes_by_film[film] if cause.start <= time <= cause.end]
 
-    def has_recent_fault(self, time: float) -> bool:
-        return bool(self._history.list_faults(time - FAULT_EFFECT_S, time))
+    def is_touched(self, film: str, hosts: list[str], time: float, since: float | None = None) -> bool:
+        """Return whether a fault that is recent at time, or that followed since, touches film or any of hosts."""
+        start = min(since or time, time - FAULT_EFFECT_S)
+        return self.faults.is_film_touched(film, start, time) or self.faults.are_hosts_touched(hosts, start, time)
+
+    def has_touched_viewing(self, film: str, time: float) -> bool:
+        viewers = {cause.viewer or "" for cause in self._causes_by_film[film] if cause.start <= time}
+        return any(self.faults.is_viewing_touched(viewer, time - FAULT_EFFECT_S, time) for viewer in viewers)
 
     def has_revealed_loss(self, time: float, film: str, rendition: str) -> bool:
         """Return whether a lost segment of rendition, or of the audio that its runs encode, was just requested."""
@@ -62,6 +70,26 @@ class Causes:
 
     def was_stated(self, film: str, rendition: str) -> bool:
         return any(rendition in cause.renditions for cause in self._causes_by_film[film])
+
+    def _add_links(self) -> None:
+        """The host infers a plain link's statements from its requests, so each is a cause, and so is the expiry."""
+        openings = [opening for opening in self._history.list_requests("open_link") if "rendition" in opening["body"]]
+        requests = self._history.list_requests("link_media")
+        for opening in openings:
+            viewer = opening.get("reply", {}).get("viewer_key")
+            for request in [opening, *(request for request in requests if request["viewer"] == viewer)]:
+                start, end = request["start"] - CLOCK_TOLERANCE_S, request["time"] + STATEMENT_EFFECT_S
+                for delay_s, lease_s in ((0, 0), (VIEWING_EXPIRY_S, PLAYHEAD_LEASE_S)):
+                    cause = Cause(start + delay_s, end + delay_s + lease_s, viewer, {opening["body"]["rendition"]})
+                    self._causes_by_film[opening["film"]].append(cause)
+
+    def _add_revocations(self) -> None:
+        """A revocation closes the viewings that it concerns."""
+        for viewer, opening in list_credentials(self._history).items():
+            for revocation in list_revocations(self._history, opening):
+                end = revocation["time"] + REVOCATION_DELAY_S + STATEMENT_EFFECT_S
+                cause = Cause(revocation["start"] - CLOCK_TOLERANCE_S, end, viewer, {opening["body"].get("rendition")})
+                self._causes_by_film[opening["film"]].append(cause)
 
     def _add_viewing(self, viewer: str | None, requests: list[Json]) -> None:
         def add_cause(request: Json, renditions: set[str], delay_s: float = 0) -> None:
@@ -89,7 +117,7 @@ class Causes:
         """Return whether request is a close whose quorum restarted at once, after which the viewing can only expire."""
         if request["kind"] != "close":
             return False
-        hosts = {urlsplit(url).netloc for url in opening["reply"]["base_urls"]}
+        hosts = list_viewing_hosts(opening)
         restarted_hosts = hosts & {
             fault.get("host")
             for fault in self._history.list_faults(request["time"], request["time"] + CLOSE_PROPAGATION_S)

@@ -1,9 +1,10 @@
-"""P1: served and stored bytes equal the reference."""
+"""P1: served and stored bytes equal the reference, and a seek starts where it may."""
 
 from collections.abc import Iterator
 
 from audit.checker.history import History, Violation
-from audit.records import Json, SegmentKey, get_segment_key
+from audit.client.film import ROUNDING_ERROR_S
+from audit.records import Json, SegmentKey, SpanKey, get_segment_key
 
 # Objects that are stored like segments, but have no reference.
 NON_SEGMENT_RENDITIONS = ("index", "poster")
@@ -41,3 +42,36 @@ def check_content(history: History, references: dict[SegmentKey, Json]) -> Itera
     for host, key, digest in sorted(list_stored_segments(history)):
         if digest != references[key]["digest"]:
             yield Violation("wrong_bytes_stored", {"host": host, "key": key, "digest": digest})
+
+
+def list_served_spans(history: History) -> list[tuple[Json, SpanKey]]:
+    requests = history.list_requests("link_media")
+    return [(request, SpanKey(*request["span"])) for request in requests if request["status"] in (200, 206)]
+
+
+def check_link_content(history: History, span_digests: dict[SpanKey, str]) -> Iterator[Violation]:
+    for request, key in list_served_spans(history):
+        if request.get("digest") != span_digests[key]:
+            yield Violation("wrong_bytes_on_link", request | {"expected": span_digests[key]})
+
+
+def check_seek_points(history: History) -> Iterator[Violation]:
+    """The reply is a seek point within the range. Only if there is none, it is the position that was asked for."""
+    timelines = {timeline["film"]: timeline for timeline in history.list_records("timeline")}
+    for request in history.list_requests("seek_point"):
+        if request["status"] != 200:
+            continue
+        query, reply, timeline = request["query"], request["reply"], timelines[request["film"]]
+        starts_s = timeline["segment_starts_s"]
+        # The distance of each seek point from the range, which is negative within it.
+        distances_s = {
+            index: max(query["min_s"] - starts_s[index], starts_s[index] - query["max_s"])
+            for index in timeline["seek_points"]
+        }
+        is_allowed_seek_point = (
+            distances_s.get(reply["index"], 1) < ROUNDING_ERROR_S
+            and abs(reply["position_s"] - starts_s[reply["index"]]) < ROUNDING_ERROR_S
+        )
+        is_allowed_exact = min(distances_s.values()) > -ROUNDING_ERROR_S and reply["position_s"] == query["position_s"]
+        if not is_allowed_seek_point and not is_allowed_exact:
+            yield Violation("wrong_seek_point", request)

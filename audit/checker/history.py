@@ -23,12 +23,15 @@ class Violation(NamedTuple):
 class History:
     """records maps a record type or a logged event's name to its records, in order of time.
 
-    Every record of a host has its address in `host`. A fault without `host` concerns the network or etcd.
+    Every record of a host has its address in `host`, and any host that a logged event names in `named_host`. A fault
+    without `host` concerns the network or etcd.
     """
 
     records: dict[str, list[Json]] = field(default_factory=dict)
+    _requests_by_kinds: dict[tuple[str, ...], list[Json]] = field(default_factory=dict)
 
     def add_record(self, record: Json) -> None:
+        self._requests_by_kinds.clear()
         self.records.setdefault(record["type"], []).append(record)
 
     def list_records(self, *record_types: str) -> list[Json]:
@@ -36,7 +39,10 @@ class History:
         return sorted(records, key=lambda record: float(record["time"]))
 
     def list_requests(self, *kinds: str) -> list[Json]:
-        return [request for request in self.list_records("request") if request["kind"] in kinds]
+        if kinds not in self._requests_by_kinds:
+            requests = self.list_records("request")
+            self._requests_by_kinds[kinds] = [request for request in requests if request["kind"] in kinds]
+        return self._requests_by_kinds[kinds]
 
     def list_phases(self, name: str) -> list[Phase]:
         phases = (Phase(*phase) for client in self.list_records("client") for phase in client["phases"])
@@ -77,7 +83,8 @@ def load_history(directory: Path) -> History:
         if records[0]["type"] == "host":
             samples = [record for record in records if record["type"] == "sample"]
             records += read_log_events(path.with_name(HOST_LOG_FILE_NAME), samples)
-            records = [record | {"host": records[0]["address"]} for record in records]
+            address = records[0]["address"]
+            records = [record | {"host": address, "named_host": record.get("host")} for record in records]
         for record in records:
             history.add_record(record)
     return history

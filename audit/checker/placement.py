@@ -3,9 +3,9 @@
 from collections import defaultdict
 from collections.abc import Iterator
 
-from audit.checker.causes import Causes
+from audit.checker.causes import FAULT_EFFECT_S, Causes
 from audit.checker.history import History, Violation
-from audit.records import Json
+from audit.records import Json, is_transcode
 
 VIEWER_CAUSES = ("open", "statement", "close", "expiry")
 MAX_ALTERNATIONS_PER_MINUTE = 6
@@ -20,9 +20,31 @@ def check_placement(history: History, causes: Causes) -> Iterator[Violation]:
 
 
 def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation]:
-    for change in history.list_records("placement_changed"):
-        if not causes.has_recent_fault(change["time"]) and not has_logged_cause(causes, change):
+    for change, has_fault in list_changes_with_faults(history, causes):
+        if not has_fault and not has_logged_cause(causes, change):
             yield Violation("change_without_cause", change)
+
+
+def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple[Json, bool]]:
+    """Yield each change, and whether a fault touches its film or the hosts that its logged cause concerns."""
+    run_hosts: dict[str, list[str]] = defaultdict(list)
+    saving_hosts: dict[tuple[str, int], list[str]] = defaultdict(list)
+    for event in history.list_records("placement_changed", "run_dispatched", "segment_begun", "segment_saved"):
+        if event["type"] == "segment_saved":
+            saving_hosts[event["film"], event["index"]].append(event["host"])
+            continue
+        if event["type"] == "placement_changed":
+            hosts = run_hosts[event["run_id"]][-2:] if event["cause"] == "fault" else []
+            hosts = saving_hosts[event["film"], event["lost_index"]] if "lost_index" in event else hosts
+            period = (event["time"] - FAULT_EFFECT_S, event["time"])
+            has_touched_viewing = "viewer" in event and causes.faults.is_viewing_touched(event["viewer"], *period)
+            yield event, has_touched_viewing or causes.is_touched(event["film"], hosts, event["time"])
+        if event["type"] != "placement_changed" or event.get("action") == "moved":
+            run_hosts[event["run_id"]].append(event.get("named_host") or event["host"])
+
+
+def list_encoder_events(history: History, event_name: str) -> list[Json]:
+    return [event for event in history.list_records(event_name) if is_transcode(event["rendition"])]
 
 
 def has_logged_cause(causes: Causes, change: Json) -> bool:
@@ -39,7 +61,7 @@ def check_begun_segments(history: History, causes: Causes) -> Iterator[Violation
     """Workers encode only stated renditions, in logged runs, and each run goes forward on one host."""
     logged_run_ids = {change["run_id"] for change in history.list_records("placement_changed")}
     previous_by_run: dict[str, Json] = {}
-    for event in history.list_records("segment_begun"):
+    for event in list_encoder_events(history, "segment_begun"):
         if not causes.was_stated(event["film"], event["rendition"]):
             yield Violation("unstated_rendition_encoded", event)
         if event["run_id"] not in logged_run_ids:
@@ -48,9 +70,9 @@ def check_begun_segments(history: History, causes: Causes) -> Iterator[Violation
         previous_by_run[event["run_id"]] = event
         has_moved = event["host"] != previous["host"]
         has_reversed = event["index"] < previous["index"] and not was_discarded(history, event)
-        if (has_moved or has_reversed) and not causes.has_recent_fault(event["time"]):
-            if not history.list_faults(previous["time"], event["time"]):
-                yield Violation("run_repositioned", event | {"previous": previous})
+        hosts = [event["host"], previous["host"]]
+        if (has_moved or has_reversed) and not causes.is_touched(event["film"], hosts, event["time"], previous["time"]):
+            yield Violation("run_repositioned", event | {"previous": previous})
 
 
 def was_discarded(history: History, event: Json) -> bool:
@@ -62,20 +84,29 @@ def was_discarded(history: History, event: Json) -> bool:
 
 def list_steady_events(history: History, event_name: str) -> list[Json]:
     periods = [(phase.start + SETTLING_TIME_S, phase.end) for phase in history.list_phases("quiet")]
-    events = history.list_records(event_name)
+    events = list_encoder_events(history, event_name)
     return [event for event in events if any(start <= event["time"] < end for start, end in periods)]
 
 
 def check_steady_playback(history: History, causes: Causes) -> Iterator[Violation]:
     """No work is discarded, and an encoder changes its run at most 6 times a minute."""
 
+    films_by_host = defaultdict(set)
+    for event in list_encoder_events(history, "segment_begun"):
+        films_by_host[event["host"]].add(event["film"])
+
     def has_any_cause(event: Json) -> bool:
-        return causes.has_recent_fault(event["time"]) or bool(causes.list_statement_causes(event["time"]))
+        return any(
+            causes.is_touched(film, [event["host"]], event["time"])
+            or causes.has_touched_viewing(film, event["time"])
+            or causes.list_statement_causes(event["time"], film)
+            for film in films_by_host[event["host"]]
+        )
 
     for event in list_steady_events(history, "segment_abandoned"):
         if not has_any_cause(event) and not was_discarded(history, event):
             yield Violation("work_discarded", event)
-    last_begin_times = {event["run_id"]: event["time"] for event in history.list_records("segment_begun")}
+    last_begin_times = {event["run_id"]: event["time"] for event in list_encoder_events(history, "segment_begun")}
     run_ids: dict[tuple[str, int], str] = {}
     alternation_times: dict[tuple[str, int], list[float]] = defaultdict(list)
     for event in list_steady_events(history, "segment_begun"):

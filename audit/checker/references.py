@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit.client.probes import RANGE_SLICES
-from audit.records import INIT_SEGMENT_INDEX, Json, SegmentKey, compute_digest, read_records
+from audit.records import INIT_SEGMENT_INDEX, ORIGINAL_FILE, Json, SegmentKey, SpanKey, compute_digest, read_records
 
 
 def describe_content(content: bytes) -> Json:
@@ -37,7 +37,23 @@ class References:
                 print(json.dumps({"key": key, **description}), file=cache)
         return descriptions
 
+    def compute_span_digests(self, keys: Iterable[SpanKey]) -> dict[SpanKey, str]:
+        distinct_keys = set(keys)
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            return dict(zip(distinct_keys, pool.map(lambda key: compute_digest(self._read_span(key)), distinct_keys)))
+
+    def _read_span(self, key: SpanKey) -> bytes:
+        if key.rendition != ORIGINAL_FILE:
+            indexes = range(key.begin, key.end)
+            return b"".join(self._make_segment(SegmentKey(key.film, key.rendition, index)) for index in indexes)
+        with open(self._sources[key.film][0], "rb") as file:
+            file.seek(key.begin)
+            return file.read(key.end - key.begin)
+
     def _compute_reference(self, key: SegmentKey) -> Json:
+        return describe_content(self._make_segment(key))
+
+    def _make_segment(self, key: SegmentKey) -> bytes:
         arguments = ["reference", *self._sources[key.film], "--rendition", key.rendition]
         arguments += ["--init"] if key.segment_index == INIT_SEGMENT_INDEX else ["--index", str(key.segment_index)]
-        return describe_content(subprocess.check_output([self._playhead_binary, *arguments]))
+        return subprocess.check_output([self._playhead_binary, *arguments])

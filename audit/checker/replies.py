@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator
 
+from audit.checker.access import list_requests_after_revocation
 from audit.checker.history import History, Violation
 from audit.host.faults import PROCESS_FAULTS
-from audit.records import Json
+from audit.records import ORIGINAL_FILE, Json
 
 MAX_HOLD_S = 15
 OUTAGES = (*PROCESS_FAULTS, "power_loss", "fleet_restart")
@@ -19,7 +20,10 @@ def measure_hold_s(history: History, request: Json) -> float:
     """Return the request's duration, without the time for which its host was paused or after it lost power."""
     start = request["start"]
     outages = list_outages(history, request, start)
-    end = min([request["time"]] + [fault["start"] for fault in outages if fault["kind"] == "power_loss"])
+    # The body of a film's own file is streamed for as long as its bytes take.
+    is_streamed = request["kind"] == "link_media" and request["span"][1] == ORIGINAL_FILE
+    answered_at = request.get("answered_at", request["time"]) if is_streamed else request["time"]
+    end = min([answered_at] + [fault["start"] for fault in outages if fault["kind"] == "power_loss"])
     pauses = [fault for fault in outages if fault["kind"] == "pause"]
     return float(end - start - sum(max(0, min(end, pause["time"]) - max(start, pause["start"])) for pause in pauses))
 
@@ -33,7 +37,9 @@ def is_retryable_refusal(request: Json) -> bool:
 
 def check_replies(history: History) -> Iterator[Violation]:
     close_times = {request["viewer"]: request["start"] for request in reversed(history.list_requests("close"))}
+    revoked_request_ids = set(map(id, list_requests_after_revocation(history)))
     for request in history.list_records("request"):
+        is_revoked = id(request) in revoked_request_ids
         if request["kind"] == "readiness":
             continue
         if request["time"] - request["start"] > MAX_HOLD_S and measure_hold_s(history, request) > MAX_HOLD_S:
@@ -41,9 +47,9 @@ def check_replies(history: History) -> Iterator[Violation]:
         elif request["status"] == 0:
             # The client abandons statements after a short timeout.
             outages = list_outages(history, request, request.get("idle_since", request["start"]))
-            if request["failure"] != "TimeoutError" and not outages:
+            if request["failure"] != "TimeoutError" and not outages and not (is_revoked and "answered_at" in request):
                 yield Violation("connection_failed", request)
         elif request["status"] >= 400 and not is_retryable_refusal(request):
             is_closed = request["time"] > close_times.get(request.get("viewer"), float("inf"))
-            if not (is_closed and request["status"] < 500):
+            if not ((is_closed or is_revoked) and request["status"] < 500):
                 yield Violation("refusal_not_retryable", request)

@@ -4,16 +4,26 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from audit.checker.causes import Causes
-from audit.checker.content import check_content, list_compared_keys, list_served_requests
+from audit.checker.access import check_revocations, list_requests_after_revocation
+from audit.checker.causes import FAULT_EFFECT_S, Causes
+from audit.checker.content import (
+    check_content,
+    check_link_content,
+    check_seek_points,
+    list_compared_keys,
+    list_served_requests,
+    list_served_spans,
+)
 from audit.checker.durability import check_restart, check_saved_segments, check_served_after_save
 from audit.checker.generations import check_generations, list_superseded_requests
 from audit.checker.history import History, Violation
 from audit.checker.hosts import check_budget, check_processes
-from audit.checker.placement import check_placement, list_steady_events
+from audit.checker.library import check_kept_films, check_stored_chunks, list_source_reports, list_stored_chunks
+from audit.checker.placement import check_placement, list_changes_with_faults, list_steady_events
+from audit.checker.progress import check_progress, list_slow_waits
 from audit.checker.references import References
 from audit.checker.replies import check_replies, measure_hold_s
-from audit.records import Json, SegmentKey
+from audit.records import Json, SegmentKey, SpanKey
 
 EXAMPLE_COUNT = 3
 PROMISED_WAIT_S = 4
@@ -25,11 +35,19 @@ CHECKS = (
     check_budget,
     check_replies,
     check_processes,
+    check_seek_points,
+    check_revocations,
+    check_kept_films,
 )
 
 
-def find_violations(history: History, causes: Causes, references: dict[SegmentKey, Json]) -> Iterator[Violation]:
+def find_violations(
+    history: History, causes: Causes, references: dict[SegmentKey, Json], span_digests: dict[SpanKey, str]
+) -> Iterator[Violation]:
     yield from check_content(history, references)
+    yield from check_link_content(history, span_digests)
+    yield from check_stored_chunks(history, span_digests)
+    yield from check_progress(history, causes.faults)
     yield from check_placement(history, causes)
     for check in CHECKS:
         yield from check(history)
@@ -39,7 +57,8 @@ def make_report(history: History, references: References) -> Json:
     evidence_by_check = defaultdict(list)
     causes = Causes(history)
     descriptions = references.describe_segments(list_compared_keys(history))
-    for check, evidence in find_violations(history, causes, descriptions):
+    spans = [key for _, key in list_served_spans(history)] + [key for _, key, _ in list_stored_chunks(history)]
+    for check, evidence in find_violations(history, causes, descriptions, references.compute_span_digests(spans)):
         evidence_by_check[check].append(evidence)
     violations = {
         check: {"count": len(evidence), "examples": evidence[:EXAMPLE_COUNT]}
@@ -47,7 +66,11 @@ def make_report(history: History, references: References) -> Json:
     }
     return {
         "coverage": measure_coverage(history, causes),
-        "waits": measure_waits(history, causes),
+        "waits": measure_waits(history),
+        "slow_wait_causes": Counter(
+            max(wait["causes_s"], key=wait["causes_s"].get)
+            for wait in list_slow_waits(history, causes.faults, PROMISED_WAIT_S)
+        ),
         "violations": violations,
     }
 
@@ -61,6 +84,16 @@ def measure_coverage(history: History, causes: Causes) -> Json:
         "faults": Counter(fault["kind"] for fault in faults),
         "faults_at_owners_in_storms": sum(fault.get("is_aimed", False) for fault in faults),
         "compared_replies": len(list_served_requests(history)),
+        "compared_replies_by_rendition": Counter(request["rendition"] for request in list_served_requests(history)),
+        "compared_link_replies": Counter(key.rendition for _, key in list_served_spans(history)),
+        "compared_chunks": len(list_stored_chunks(history)),
+        "seek_point_replies": sum(request["status"] == 200 for request in history.list_requests("seek_point")),
+        "confirmed_revocations": sum(request["status"] == 200 for request in history.list_requests("revoke")),
+        "requests_after_revocation": len(list_requests_after_revocation(history)),
+        "source_states": Counter(
+            report["state"] for reports in list_source_reports(history).values() for report in reports
+        ),
+        "whole_files_read": sum(read["is_complete"] for read in history.list_records("file_read")),
         "compared_segments": len(list_compared_keys(history)),
         "encoded_segments_by_host": Counter(
             f"{event['host']} ({processors[event['host']]})" for event in history.list_records("segment_encoded")
@@ -73,8 +106,8 @@ def measure_coverage(history: History, causes: Causes) -> Json:
             "sent_afterwards" if request["start"] > superseded_at else "in_flight"
             for request, superseded_at in list_superseded_requests(history)
         ),
-        "placement_changes_without_recent_fault": sum(
-            not causes.has_recent_fault(change["time"]) for change in history.list_records("placement_changed")
+        "placement_changes_that_no_fault_touches": sum(
+            not has_fault for _, has_fault in list_changes_with_faults(history, causes)
         ),
         "steady_placement_changes": Counter(
             change["cause"] for change in list_steady_events(history, "placement_changed")
@@ -85,7 +118,7 @@ def measure_coverage(history: History, causes: Causes) -> Json:
     }
 
 
-def measure_waits(history: History, causes: Causes) -> Json:
+def measure_waits(history: History) -> Json:
     """P6: the time from a seek or switch to its first segment. An interrupted wait counts once it exceeds 4 s."""
     starts = {
         (request["viewer"], request["body"]["generation"]): request["start"]
@@ -94,14 +127,14 @@ def measure_waits(history: History, causes: Causes) -> Json:
     last_requests: dict[tuple[str, int], Json] = {}
     for request in history.list_requests("segment"):
         key = (request["viewer"], request["generation"])
-        is_after_seek = request.get("purpose") == "playback" and request["generation"] > 1 and key in starts
-        if is_after_seek and last_requests.get(key, {}).get("status") != 200:
+        if request.get("is_awaited") and request["generation"] > 1 and key in starts:
             last_requests[key] = request
     waits = defaultdict(list)
     for key, request in last_requests.items():
         wait_s = request["time"] - starts[key]
         if request["status"] == 200 or wait_s > PROMISED_WAIT_S:
-            waits["with_faults" if causes.has_recent_fault(request["time"]) else "without_faults"].append(wait_s)
+            has_recent_fault = history.list_faults(request["time"] - FAULT_EFFECT_S, request["time"])
+            waits["with_faults" if has_recent_fault else "without_faults"].append(wait_s)
     return {name: summarize_waits(sorted(values)) for name, values in waits.items()}
 
 

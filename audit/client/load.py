@@ -8,6 +8,8 @@ from urllib.request import urlopen
 
 from audit.client.crowd import CrowdMember
 from audit.client.film import Film, list_stated_renditions
+from audit.client.library import poll_source_states, read_whole_file
+from audit.client.member import Member
 from audit.client.transport import REQUEST_TIMEOUT_S
 from audit.client.viewer import HEARTBEAT_INTERVAL_S, Viewer
 from audit.client.viewing import RETRY_DELAY_S, Fleet, open_viewing
@@ -19,6 +21,8 @@ RESTART_DELAY_S = 3
 REFETCH_VIEWINGS_PER_FILM = 3
 REFETCH_TIMEOUT_S = 15
 INDEXING_TIMEOUT_S = 60
+# Each member is revoked about every 6 s.
+MEMBER_COUNT = 3
 
 
 def run_load(
@@ -27,16 +31,28 @@ def run_load(
     """film_ids are in order of popularity, which follows Zipf's law. The crowd watches the first."""
     fleet.transport.recorder.write_record("client", version=FORMAT_VERSION, phases=phases, seed=seed)
     films = [fetch_film(fleet, film_id, rank) for rank, film_id in enumerate(film_ids)]
+    for film in films:
+        fleet.transport.recorder.write_record("timeline", **film.describe_timeline())
     weights = [1 / rank for rank in range(1, len(films) + 1)]
     viewed_films = films + random.Random(seed).choices(films, weights, k=viewer_count - len(films))
     viewers = [Viewer(fleet, film, f"{seed}/{index}") for index, film in enumerate(viewed_films)]
     crowd = [CrowdMember(fleet, films[0], f"{seed}/crowd/{index}") for index in range(crowd_size)]
     viewing_phases = [phase for phase in phases if phase.name != "restart"]
-    with ThreadPoolExecutor(len(viewers) + crowd_size) as pool:
+    members = [Member(fleet, films, f"member-{seed}-{index}") for index in range(MEMBER_COUNT)]
+    with ThreadPoolExecutor(len(viewers) + crowd_size + MEMBER_COUNT) as pool:
         tasks = [pool.submit(viewer.run_phases, viewing_phases) for viewer in viewers]
         tasks += [pool.submit(member.run_phases, viewing_phases) for member in crowd]
-        if phases[-1].name == "restart":
-            run_restart_phase(fleet, films, phases[-1])
+        tasks += [pool.submit(member.run_phases, viewing_phases) for member in members]
+        try:
+            kept_film_ids: set[str] = set()
+            while fleet.transport.recorder.get_time() < viewing_phases[-1].end:
+                kept_film_ids |= poll_source_states(fleet, films)
+            if phases[-1].name == "restart":
+                run_restart_phase(fleet, films, phases[-1])
+                read_kept_films(fleet, [film for film in films if film.id in kept_film_ids], phases[-1])
+        finally:
+            for member in members:
+                member.stop_probes()
         for task in tasks:
             task.result()
     fleet.transport.recorder.write_record("finished")
@@ -83,6 +99,15 @@ def run_restart_phase(fleet: Fleet, films: list[Film], phase: Phase) -> None:
                 tasks.append(pool.submit(refetch_segments, fleet, film, keys[offset::REFETCH_VIEWINGS_PER_FILM], phase))
         unserved_keys = [key for task in tasks for key in task.result()]
     recorder.write_record("refetch", requested_count=len(served_keys), unserved=unserved_keys)
+
+
+def read_kept_films(fleet: Fleet, films: list[Film], phase: Phase) -> None:
+    """Read each film, and wait until all have been repaired or the phase is about to end."""
+    for film in films:
+        read_whole_file(fleet, film)
+    while len(poll_source_states(fleet, films)) < len(films):
+        if fleet.transport.recorder.get_time() > phase.end - REFETCH_TIMEOUT_S:
+            return
 
 
 def refetch_segments(fleet: Fleet, film: Film, keys: list[SegmentKey], phase: Phase) -> list[SegmentKey]:

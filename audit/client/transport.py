@@ -60,7 +60,9 @@ class Transport(threading.local):
             connection.request(
                 method, url.partition(host)[2], json.dumps(body).encode() if body else None, headers or {}
             )
-            reply = describe_response(connection.getresponse())
+            response = connection.getresponse()
+            request["answered_at"] = self.recorder.get_time()
+            reply = describe_response(response)
         except (OSError, HTTPException) as error:
             connection.close()
             reply = {"status": 0, "failure": type(error).__name__}

@@ -7,14 +7,24 @@ from concurrent.futures import ThreadPoolExecutor
 from audit.client.film import Film
 from audit.client.probes import REQUEST_VARIANTS, send_probe
 from audit.client.viewing import RETRY_DELAY_S, Fleet, Viewing, open_viewing
+from audit.records import Json
 from audit.schedule import Phase
 
-ACTION_WEIGHTS = {"seek": 5, "switch": 2, "scrub": 1, "pause": 1, "close": 0.7, "abandon": 0.1}
+ACTION_WEIGHTS = {
+    "seek": 2.5,
+    "approximate_seek": 2.5,
+    "switch": 2,
+    "scrub": 1,
+    "pause": 1,
+    "close": 0.7,
+    "abandon": 0.1,
+}
 MEAN_ACTION_INTERVAL_S = 15
 HEARTBEAT_INTERVAL_S = 5
 HEARTBEAT_ERROR_S = 0.4
 REOPEN_TIMEOUT_S = 20
 BUFFER_S = 16
+SEEK_TOLERANCE_S = 10
 # A viewer seeks before its position comes this close to the end of the film.
 END_MARGIN_S = 15
 POLL_INTERVAL_S = 0.05
@@ -91,6 +101,8 @@ class Viewer:
         match action:
             case "seek":
                 self._seek_to(viewing, self._draw_position_s())
+            case "approximate_seek":
+                self._seek_to(viewing, viewing.query_seek_point(self._draw_position_s(), SEEK_TOLERANCE_S))
             case "scrub":
                 for _ in range(self._random.randint(3, 10)):
                     self._seek_to(viewing, self._draw_position_s())
@@ -132,16 +144,22 @@ class Viewer:
     def _fetch_generation(self, viewing: Viewing) -> None:
         playhead = viewing.playhead
         rendition, generation = playhead["rendition"], playhead["generation"]
-        index = self._film.find_segment_index(playhead["position_s"])
+        target_index = self._film.find_segment_index(playhead["position_s"])
+        index = self._film.find_decoding_start(rendition, target_index)
         while not self._is_finished and self._viewing is viewing and viewing.playhead["generation"] == generation:
             base_url = viewing.base_urls[0]
-            index = max(index, self._film.find_segment_index(viewing.get_position_s()))
+            if viewing.playhead["state"] != "waiting":
+                index = max(index, self._film.find_segment_index(viewing.get_position_s()))
             if index > self._film.find_segment_index(viewing.get_position_s() + BUFFER_S):
                 time.sleep(POLL_INTERVAL_S)
-            elif viewing.request_segment(base_url, rendition, index, generation, purpose="playback")["status"] == 200:
-                self._served = (viewing, generation)
-                for audio_rendition in self._film.audio_renditions:
-                    viewing.request_segment(base_url, audio_rendition, index, generation)
+                continue
+            is_awaited = index <= target_index and viewing.playhead["state"] == "waiting"
+            labels: Json = {"purpose": "playback", "is_awaited": is_awaited}
+            if viewing.request_segment(base_url, rendition, index, generation, **labels)["status"] == 200:
+                if index >= target_index:
+                    self._served = (viewing, generation)
+                    for track in self._film.audio_renditions + self._film.subtitle_renditions:
+                        viewing.request_segment(base_url, track, index, generation)
                 index += 1
             elif viewing.playhead["generation"] == generation:
                 time.sleep(RETRY_DELAY_S)

@@ -1,8 +1,9 @@
 """The protocol of one viewing."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
+from urllib.parse import urlencode
 
 from audit.client.transport import Transport
 from audit.records import INIT_SEGMENT_INDEX, Json
@@ -16,9 +17,12 @@ class Fleet:
     transport: Transport
     host_urls: list[str]
     token: str
+    # For the token of a member: its name, and the period in which the token was issued.
+    token_labels: Json = field(default_factory=dict)
 
     def call_api(self, method: str, url: str, body: Json | None = None, **labels: Any) -> Json:
-        return self.transport.send_request(method, url, body, {"Authorization": f"Bearer {self.token}"}, **labels)
+        headers = {"Authorization": f"Bearer {self.token}"}
+        return self.transport.send_request(method, url, body, headers, **self.token_labels, **labels)
 
 
 class Viewing:
@@ -80,6 +84,18 @@ class Viewing:
         return self.send_request(
             method, url, kind="segment", rendition=rendition, index=index, generation=generation, **options
         )
+
+    def query_seek_point(self, position_s: float, tolerance_s: float) -> float:
+        """Return position_s if the query fails."""
+        query = {
+            "rendition": self.playhead["rendition"],
+            "position_s": round(position_s, 3),
+            "min_s": round(max(0, position_s - tolerance_s), 3),
+            "max_s": round(position_s + tolerance_s, 3),
+        }
+        url = f"{self.base_urls[0]}/seek-point?{urlencode(query)}"
+        record = self.send_request("GET", url, timeout_s=STATEMENT_TIMEOUT_S, kind="seek_point", query=query)
+        return float(record["reply"]["position_s"]) if record["status"] == 200 else position_s
 
     def probe_rendition(self, base_url: str, rendition: str) -> None:
         self.send_request("GET", f"{base_url}/master.m3u8", kind="playlist")

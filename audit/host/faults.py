@@ -7,9 +7,16 @@ import signal
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import chain
 from pathlib import Path
 
-from audit.host.process import FILE_HEADER_SIZE, SEGMENT_FILE_PATTERN, HostProcess, parse_segment_path
+from audit.host.process import (
+    CHUNK_FILE_PATTERN,
+    FILE_HEADER_SIZE,
+    SEGMENT_FILE_PATTERN,
+    HostProcess,
+    parse_segment_path,
+)
 from audit.records import compute_digest
 
 # A host has one process fault and one environment fault at a time.
@@ -23,7 +30,7 @@ RECENT_FILE_COUNT = 100
 
 
 class FaultInjector:
-    """Records the start and the end of every fault, and the new digest of every segment file that it damages."""
+    """Records the start and the end of every fault, and the new digest of every segment or chunk that it damages."""
 
     def __init__(self, host: HostProcess, generator: random.Random) -> None:
         self._host = host
@@ -94,7 +101,8 @@ class FaultInjector:
         os.close(descriptor)
 
     def _damage_files(self) -> None:
-        for path in self._choose_recent_files(SEGMENT_FILE_PATTERN) + self._choose_recent_files("source/*/*.piece"):
+        patterns = (SEGMENT_FILE_PATTERN, CHUNK_FILE_PATTERN, "source/*/*.piece")
+        for path in chain.from_iterable(map(self._choose_recent_files, patterns)):
             with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
                 content = bytearray(file.read())
                 if len(content) <= FILE_HEADER_SIZE:

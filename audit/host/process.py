@@ -14,6 +14,7 @@ from audit.records import HOST_LOG_FILE_NAME, Recorder, SegmentKey, compute_dige
 # See docs/stored-formats.md.
 FILE_HEADER_SIZE = 24
 SEGMENT_FILE_PATTERN = "segments/*/*/*/*.seg"
+CHUNK_FILE_PATTERN = "source-replicas/*/source/*/*.seg"
 
 
 def parse_segment_path(path: Path) -> SegmentKey:
@@ -22,7 +23,7 @@ def parse_segment_path(path: Path) -> SegmentKey:
 
 
 class HostProcess:
-    """Records the saved segments before every start, and any exit that stop() did not cause."""
+    """Records the saved segments and source chunks before every start, and any exit that stop() did not cause."""
 
     def __init__(self, recorder: Recorder, command: list[str], address: str, data_directory: Path) -> None:
         self.recorder = recorder
@@ -64,8 +65,11 @@ class HostProcess:
     def record_inventory(self) -> None:
         """The host must not be running."""
         self.workers.write_sample()
-        segments = [
-            [*parse_segment_path(path), compute_digest(path.read_bytes()[FILE_HEADER_SIZE:])]
-            for path in self.data_directory.glob(SEGMENT_FILE_PATTERN)
-        ]
-        self.recorder.write_record("inventory", segments=segments)
+        segments, chunks = (
+            [
+                [*parse_segment_path(path), compute_digest(path.read_bytes()[FILE_HEADER_SIZE:])]
+                for path in self.data_directory.glob(pattern)
+            ]
+            for pattern in (SEGMENT_FILE_PATTERN, CHUNK_FILE_PATTERN)
+        )
+        self.recorder.write_record("inventory", segments=segments, chunks=chunks)

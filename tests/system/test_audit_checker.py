@@ -7,7 +7,7 @@ from audit.checker.history import History, read_log_events
 from audit.checker.references import describe_content
 from audit.checker.report import find_violations
 from audit.client.film import Film
-from audit.records import SegmentKey, compute_digest
+from audit.records import SegmentKey, SpanKey, compute_digest
 
 CONTENT = bytes(range(200))
 DIGEST = compute_digest(CONTENT)
@@ -20,6 +20,11 @@ REFUSAL = {
 }
 OPEN_REPLY = {"viewer_key": "v", "generation": 1, "base_urls": [f"http://{host}/v" for host in "abc"]}
 PARTIAL_REPLY = {"status": 206, "range": "bytes=0-99", "headers": {"Content-Range": "bytes 0-99/200"}}
+INTERVAL_SPAN = SpanKey("film", "source", 3, 6)
+FILE_SPAN = SpanKey("film", "original", 10, 20)
+SPAN_DIGESTS = dict.fromkeys([INTERVAL_SPAN, FILE_SPAN, SpanKey("film", "original", 0, 1 << 20)], DIGEST)
+CHUNK = ["film", "file-default-200", 0, DIGEST]
+REVOKED_REPLY = {"status": 410, "reply": {"error": "viewing_closed", "reason": "member_revoked"}}
 
 
 def make_record(record_type, time, **fields):
@@ -59,7 +64,9 @@ def make_clean_records():
         make_request(4, digest=compute_digest(CONTENT[:100]), **PARTIAL_REPLY),
         make_request(5, generation=1, **REFUSAL),
         make_statement(30),
-        make_record("inventory", 201, segments=[[*KEY, DIGEST]]),
+        make_record("ownership_started", 1),
+        make_record("timeline", 0, segment_starts_s=[0, 2, 4, 6, 8], seek_points=[0, 2]),
+        make_record("inventory", 201, segments=[[*KEY, DIGEST]], chunks=[]),
         make_record("fault", 202, kind="fleet_restart", start=200),
         make_record("finished", 300),
         make_record("finished", 300, host=None),
@@ -70,7 +77,7 @@ def list_failed_checks(planted_records):
     history = History()
     for record in make_clean_records() + planted_records:
         history.add_record(record)
-    violations = find_violations(history, Causes(history), {KEY: describe_content(CONTENT)})
+    violations = find_violations(history, Causes(history), {KEY: describe_content(CONTENT)}, SPAN_DIGESTS)
     return sorted({violation.check for violation in violations})
 
 
@@ -94,6 +101,56 @@ def make_change_after_loss(request_time, change_time, **fields):
 
 def make_alternation(interval_s):
     return [make_begin(16 + step * interval_s, run_id=f"run-{step % 2}", index=6 + step) for step in range(10)]
+
+
+def make_fault(time, **fields):
+    return make_record("fault", time, **{"kind": "pause", "start": time - 1, **fields})
+
+
+def make_seek_point(min_s, max_s, position_s, index):
+    query = {"position_s": (min_s + max_s) / 2, "min_s": min_s, "max_s": max_s}
+    return [make_request(6, kind="seek_point", query=query, reply={"position_s": position_s, "index": index})]
+
+
+def make_link_use(start, duration_s=0.01, issued_at=100, revocation=None, **fields):
+    """A member opens a link at 101 s, and uses it at start. The member is revoked at 110 s."""
+    token = {"member": "m", "issue_start": issued_at, "issue_end": issued_at}
+    reply = OPEN_REPLY | {"viewer_key": "link"}
+    return [
+        make_request(max(101, issued_at), kind="open_link", body={}, reply=reply, viewer=None, **token),
+        make_request(110, kind="revoke", **(revocation or {"revoked_member": "m"})),
+        make_request(start, duration_s, kind="access_probe", viewer="link", **fields),
+    ]
+
+
+def make_source_report(time, state="kept", copy_count=2):
+    source = {"state": state, "size_bytes": 200, "copy_count": copy_count}
+    return make_request(time, kind="film_status", reply={"source": source})
+
+
+def make_library(chunks_by_host, *last_report, is_readable=True):
+    """The film is reported as kept at 6 s, and read at 210 s."""
+    inventories = [
+        make_record("inventory", 299, host=host, segments=[[*KEY, DIGEST]], chunks=chunks)
+        for host, chunks in chunks_by_host.items()
+    ]
+    read = make_record("file_read", 210, is_complete=is_readable)
+    return [make_source_report(6), read, make_source_report(220, *last_report), *inventories]
+
+
+def make_slow_wait(*records, state="kept"):
+    """A viewer waits for its segment from 100 s to 105 s."""
+    inventory = make_record("inventory", 299, segments=[[*KEY, DIGEST]], chunks=[CHUNK])
+    return [make_source_report(6, state), inventory, make_request(100, 5, is_awaited=True), *records]
+
+
+def make_job(start, end, cpu_s, **fields):
+    fields = {"rendition": "source", "run_id": "", **fields}
+    return [make_begin(start, **fields), make_record("segment_encoded", end, cpu_s=cpu_s, **fields)]
+
+
+def make_busy_slots(cpu_times_s):
+    return [record for index, cpu_s in enumerate(cpu_times_s) for record in make_job(90, 106, cpu_s, index=index)]
 
 
 @pytest.mark.parametrize(
@@ -129,11 +186,36 @@ def make_alternation(interval_s):
         ("change_without_cause", make_change_after_loss(130, 130.1, rendition="720p")),
         ("change_without_cause", make_change_after_loss(150, 150.1)),
         ("change_without_cause", [*make_change_after_loss(130, 130.1), make_record("segment_saved", 4, host="b")]),
+        ("change_without_cause", [make_change(100), make_fault(99, host="d")]),
+        ("change_without_cause", [make_change(100), make_fault(99, host=None, kind="etcd")]),
+        ("change_without_cause", [make_change(100), make_fault(99, host=None, kind="partition", hosts=["d"])]),
+        ("change_without_cause", [make_change(100, cause="fault", viewer="v"), make_fault(99, host="d")]),
+        ("run_repositioned", [make_begin(100, index=4), make_fault(99, host="b")]),
+        ("wrong_bytes_on_link", [make_request(6, kind="link_media", span=INTERVAL_SPAN, digest="other")]),
+        ("wrong_bytes_on_link", [make_request(6, kind="link_media", span=FILE_SPAN, status=206, digest="other")]),
+        ("wrong_seek_point", make_seek_point(1, 3, 4, 2)),
+        ("wrong_seek_point", make_seek_point(1, 5, 2, 1)),
+        ("wrong_seek_point", make_seek_point(1, 5, 3, 1)),
+        ("wrong_seek_point", make_seek_point(1, 5, 4.5, 2)),
+        ("revoked_access_served", make_link_use(115.1)),
+        ("revoked_access_served", make_link_use(109, 6.1)),
+        ("revoked_access_served", make_link_use(115.1, revocation={"revoked_viewer": "link"})),
+        ("revoked_access_served", [*make_link_use(130), make_fault(129.9, kind="old_disk", start=109)]),
+        ("revoked_access_served", [*make_link_use(130), make_fault(140, kind="partition", start=120)]),
+        ("wrong_source_stored", make_library({"a": [CHUNK], "b": [[*CHUNK[:3], "other"]]})),
+        ("kept_film_lost", make_library({"a": [], "b": []}, "incomplete", 0)),
+        ("kept_film_lost", [*make_library({"a": []}, "incomplete", 0), make_fault(100, kind="empty_disk")]),
+        ("source_state_wrong", make_library({"a": [CHUNK], "b": []})),
+        ("kept_film_not_repaired", make_library({"a": [CHUNK], "b": []}, "degraded", 1)),
+        ("kept_film_unreadable", make_library({"a": [CHUNK], "b": [CHUNK]}, is_readable=False)),
+        ("starved", make_slow_wait()),
+        ("starved", make_slow_wait(make_fault(101, host="d"))),
+        ("starved", make_slow_wait(*make_busy_slots([9, 9, 0.1]))),
         ("unstated_rendition_encoded", [make_begin(6, rendition="720p")]),
         ("run_not_logged", [make_begin(6, run_id="other")]),
         ("run_repositioned", [make_begin(6, index=4)]),
         ("run_repositioned", [make_begin(6, index=6, host="b")]),
-        ("work_discarded", [make_record("segment_abandoned", 30.1)]),
+        ("work_discarded", [make_record("segment_abandoned", 30.1, cpu_s=1)]),
         ("alternation_too_frequent", make_alternation(interval_s=4)),
         ("over_budget", [make_record("sample", 6, workers=[1, 2, 3, 4])]),
         ("hold_exceeded", [make_request(6, 15.1)]),
@@ -161,10 +243,31 @@ def test_planted_violation_is_found(check, planted_records):
         make_expiry_after_close(["a", "b"]),
         make_change_after_loss(130, 130.1),
         make_alternation(interval_s=10),
+        [make_change(100), make_fault(99, host="b")],
+        [make_change(100, viewer="other"), make_fault(99)],
+        [make_request(6, kind="link_media", span=INTERVAL_SPAN)],
+        make_seek_point(1, 5, 4, 2),
+        make_seek_point(1, 3, 2, 1),
+        make_link_use(114.9),
+        make_link_use(120, **REVOKED_REPLY),
+        make_link_use(120, issued_at=111),
+        make_link_use(120, revocation={"revoked_member": "m", "status": 202}),
+        [*make_link_use(130), make_fault(126, kind="partition", start=109)],
+        make_library({"a": [CHUNK], "b": [CHUNK]}),
+        [*make_library({"a": []}, "incomplete", 0), *(make_fault(100, kind="old_disk", host=host) for host in "ab")],
+        make_slow_wait(state="fetching"),
+        make_slow_wait(make_fault(101, host="b")),
+        make_slow_wait(*make_busy_slots([9, 9, 9])),
+        make_slow_wait(*make_job(101.5, 105, 1, rendition="360p", run_id="run-1")),
     ],
 )
 def test_permitted_behaviour_is_no_violation(planted_records):
     assert list_failed_checks(planted_records) == []
+
+
+@pytest.mark.parametrize("fields", [{"issued_at": 111}, {"revocation": {"revoked_member": "other"}}])
+def test_refusal_of_access_that_was_not_revoked_is_found(fields):
+    assert "unrevoked_access_refused" in list_failed_checks(make_link_use(120, **fields, **REVOKED_REPLY))
 
 
 def test_log_times_are_corrected_for_a_clock_jump(tmp_path):

@@ -1,0 +1,81 @@
+"""A revocation ends a member's or a link's access on every host, and ends nothing else."""
+
+from collections.abc import Iterator
+
+from audit.checker.fault_scope import touches_any_host
+from audit.checker.history import CLOCK_TOLERANCE_S, History, Violation
+from audit.records import Json
+
+REVOCATION_DELAY_S = 5
+
+
+def list_credentials(history: History) -> dict[str, Json]:
+    """Return the open request of each viewing or link of a member, by its key."""
+    openings = history.list_requests("open", "open_link")
+    return {
+        opening["reply"]["viewer_key"]: opening | {"viewer": opening["reply"]["viewer_key"]}
+        for opening in openings
+        if "member" in opening and opening["status"] == 200
+    }
+
+
+def list_revocations(history: History, credential: Json) -> list[Json]:
+    """Return the attempts that can have revoked credential, which is a request with a member's token."""
+    return [
+        revocation
+        for revocation in history.list_requests("revoke")
+        if revocation.get("revoked_viewer", "") == credential.get("viewer")
+        or (
+            revocation.get("revoked_member") == credential["member"]
+            # A host can still act on a request that the client has given up.
+            and (revocation["status"] == 0 or credential["issue_start"] < revocation["time"] + CLOCK_TOLERANCE_S)
+        )
+    ]
+
+
+def list_member_requests(history: History) -> Iterator[tuple[Json, Json, list[Json]]]:
+    """Yield each request that relies on a member's token, the request that has the token, and its revocations."""
+    credentials = list_credentials(history)
+    for request in history.list_records("request"):
+        if credential := request if "member" in request else credentials.get(request.get("viewer", "")):
+            yield request, credential, list_revocations(history, credential)
+
+
+def is_enforceable(history: History, revocation: Json, request: Json, credential: Json) -> bool:
+    """Return whether the host had to know the revocation before it answered."""
+    if revocation["status"] != 200 or credential["issue_end"] > revocation["start"]:
+        return False
+    known_at = revocation["time"]
+    for fault in sorted(history.list_faults(known_at, request["time"]), key=lambda fault: float(fault["start"])):
+        is_cut_off = fault["kind"] == "partition" and touches_any_host(fault, [request["host"]])
+        if is_cut_off and fault["start"] <= known_at + REVOCATION_DELAY_S:
+            known_at = max(known_at, fault["time"])
+    return bool(request["time"] > known_at + REVOCATION_DELAY_S)
+
+
+def check_revocations(history: History) -> Iterator[Violation]:
+    for request, credential, revocations in list_member_requests(history):
+        if 200 <= request["status"] < 400:
+            enforceable = [item for item in revocations if is_enforceable(history, item, request, credential)]
+            if enforceable and not is_delayed_by_pause(history, request, enforceable[0]):
+                yield Violation("revoked_access_served", request | {"revocation": enforceable[0]})
+        elif request.get("reply", {}).get("reason", "").endswith("_revoked"):
+            if not any(revocation["start"] <= request["time"] for revocation in revocations):
+                yield Violation("unrevoked_access_refused", request)
+
+
+def is_delayed_by_pause(history: History, request: Json, revocation: Json) -> bool:
+    """Return whether the host was paused while it sent a reply that it had begun in time."""
+    return request.get("answered_at", request["time"]) <= revocation["time"] + REVOCATION_DELAY_S and any(
+        fault["kind"] == "pause" and fault["host"] == request["host"]
+        for fault in history.list_faults(request["start"], request["time"])
+    )
+
+
+def list_requests_after_revocation(history: History) -> list[Json]:
+    """Return the requests that a host may refuse for good, or end in mid-response."""
+    return [
+        request
+        for request, _, revocations in list_member_requests(history)
+        if any(revocation["start"] <= request["time"] for revocation in revocations)
+    ]

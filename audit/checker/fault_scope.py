@@ -1,0 +1,69 @@
+"""Which hosts, films and viewings each fault touches."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from urllib.parse import urlsplit
+
+from audit.checker.history import CLOCK_TOLERANCE_S, History
+from audit.records import Json
+
+RESTARTS = ("kill", "terminate", "power_loss", "empty_disk", "old_disk")
+
+
+def list_viewing_hosts(opening: Json) -> set[str]:
+    return {urlsplit(url).netloc for url in opening["reply"]["base_urls"]}
+
+
+def touches_any_host(fault: Json, hosts: Iterable[str]) -> bool:
+    """An etcd outage touches no host. Any other fault that names none touches all."""
+    named_hosts = fault.get("hosts", [fault["host"]] if fault.get("host") else None)
+    return fault["kind"] != "etcd" and (named_hosts is None or not set(named_hosts).isdisjoint(hosts))
+
+
+class FaultScope:
+    """Each query is for the faults that overlap the period from start to end."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._viewing_hosts = {
+            opening["reply"]["viewer_key"]: list_viewing_hosts(opening)
+            for opening in history.list_requests("open", "open_link")
+            if opening["status"] == 200
+        }
+        self._all_hosts = {record["host"] for record in history.list_records("host")}
+        # Each ownership of a film has "host", "time" and "end".
+        self._ownerships: dict[str, list[Json]] = defaultdict(list)
+        for record in history.list_records("ownership_started", "ownership_ended", "fault"):
+            if record["type"] == "ownership_started":
+                self._ownerships[record["film"]].append(record | {"end": float("inf")})
+            elif record["type"] == "ownership_ended":
+                self._end_ownerships([record["film"]], record["host"], record["time"])
+            elif record["kind"] in RESTARTS:
+                self._end_ownerships(list(self._ownerships), record["host"], record["start"])
+
+    def are_hosts_touched(self, hosts: Iterable[str], start: float, end: float) -> bool:
+        return any(touches_any_host(fault, hosts) for fault in self._history.list_faults(start, end))
+
+    def is_viewing_touched(self, viewer: str, start: float, end: float) -> bool:
+        """A viewing whose open got no reply can be on any host."""
+        return self.are_hosts_touched(self._viewing_hosts.get(viewer, self._all_hosts), start, end)
+
+    def is_film_touched(self, film: str, start: float, end: float) -> bool:
+        """A fault touches a film through any host that has owned it since the fault began."""
+        return any(
+            touches_any_host(fault, self.list_owners(film, fault["start"], end))
+            for fault in self._history.list_faults(start, end)
+        )
+
+    def list_owners(self, film: str, start: float, end: float) -> list[str]:
+        return [
+            ownership["host"]
+            for ownership in self._ownerships[film]
+            if ownership["time"] <= end + CLOCK_TOLERANCE_S and ownership["end"] >= start
+        ]
+
+    def _end_ownerships(self, films: list[str], host: str, time: float) -> None:
+        for film in films:
+            for ownership in self._ownerships[film]:
+                if ownership["host"] == host and ownership["time"] <= time + CLOCK_TOLERANCE_S:
+                    ownership["end"] = min(ownership["end"], time)

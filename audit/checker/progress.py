@@ -1,0 +1,110 @@
+"""No viewer of a kept film starves. For any other film, the audit cannot see whether a download is the cause."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from audit.checker.fault_scope import FaultScope
+from audit.checker.history import History, Violation
+from audit.checker.library import list_source_reports
+from audit.records import Json, SegmentKey, get_segment_key
+
+MAX_STARVED_S = 2
+SAMPLE_INTERVAL_S = 0.05
+# A job also holds its worker while it is paused or lacks bytes. It computes for as long as it would on this much CPU.
+MIN_CORE_SHARE = 0.2
+# The time from the end of a fault until a stopped worker has been replaced or another host has taken over.
+FAILOVER_S = 10
+REFUSALS = ("over_capacity", "swarm_unavailable", "disk_full", "encoder_failed")
+REFUSAL_LIFETIME_S = 0.5
+# An encoder that is at most this many segments before a viewer's is on its way there.
+APPROACH_SEGMENT_COUNT = 4
+
+
+class Computation(NamedTuple):
+    host: str
+    key: SegmentKey
+    start: float
+    end: float
+
+
+def list_computations(history: History) -> list[Computation]:
+    begin_times: dict[tuple[str, SegmentKey], float] = {}
+    computations = []
+    for event in history.list_records("segment_begun", "segment_encoded", "segment_abandoned"):
+        job = (event["host"], get_segment_key(event))
+        if event["type"] == "segment_begun":
+            begin_times[job] = event["time"]
+        elif job in begin_times:
+            start = max(begin_times.pop(job), event["time"] - event["cpu_s"] / MIN_CORE_SHARE)
+            computations.append(Computation(*job, start, event["time"]))
+    return computations
+
+
+def list_waits(history: History) -> list[list[Json]]:
+    """Return, for each generation that began with a wait, the requests of that wait."""
+    waits = defaultdict(list)
+    for request in history.list_requests("segment"):
+        if request.get("is_awaited"):
+            waits[request["viewer"], request["generation"]].append(request)
+    return list(waits.values())
+
+
+class ProgressCheck:
+    def __init__(self, history: History, faults: FaultScope) -> None:
+        self._faults = faults
+        self._computations = list_computations(history)
+        self._reports = list_source_reports(history)
+        self._budgets = {record["host"]: record["encoder_budget"] for record in history.list_records("host")}
+
+    def sum_causes_s(self, requests: list[Json]) -> dict[str, float]:
+        """Return how long each cause held up the wait that consists of requests."""
+        first, last = requests[0], requests[-1]
+        start, end = first["start"], last["time"]
+        overlapping = [item for item in self._computations if item.start < end and item.end > start]
+        own = [
+            item
+            for item in overlapping
+            if item.key[:2] == (first["film"], first["rendition"])
+            and first["index"] - APPROACH_SEGMENT_COUNT <= item.key.segment_index <= last["index"]
+        ]
+        hosts = [item.host for item in own] or self._faults.list_owners(first["film"], start, end)
+        on_host = [item for item in overlapping if item.host in hosts[-1:]]
+        refusal_times = [request["time"] for request in requests if request.get("reply", {}).get("error") in REFUSALS]
+        states = [report["state"] for report in self._reports.get(first["film"], []) if report["time"] < start]
+
+        def find_cause(time: float) -> str:
+            if any(0 <= time - refusal_time <= REFUSAL_LIFETIME_S for refusal_time in refusal_times):
+                return "refused"
+            if any(item.start <= time < item.end for item in own):
+                return "computing"
+            if self._is_touched(first, hosts, time):
+                return "fault"
+            if hosts and sum(item.start <= time < item.end for item in on_host) >= self._budgets[hosts[-1]]:
+                return "queued"
+            return "starved" if states[-1:] in (["kept"], ["degraded"]) else "unobserved"
+
+        times = (start + step * SAMPLE_INTERVAL_S for step in range(round((end - start) / SAMPLE_INTERVAL_S)))
+        return {cause: round(count * SAMPLE_INTERVAL_S, 2) for cause, count in Counter(map(find_cause, times)).items()}
+
+    def _is_touched(self, request: Json, hosts: list[str], time: float) -> bool:
+        period = (time - FAILOVER_S, time)
+        return (
+            self._faults.is_film_touched(request["film"], *period)
+            or self._faults.is_viewing_touched(request["viewer"], *period)
+            or self._faults.are_hosts_touched(hosts, *period)
+        )
+
+
+def list_slow_waits(history: History, faults: FaultScope, min_wait_s: float) -> Iterator[Json]:
+    """Yield the last request of each wait of over min_wait_s, with its causes in "causes_s"."""
+    check = ProgressCheck(history, faults)
+    for requests in list_waits(history):
+        if requests[-1]["time"] - requests[0]["start"] > min_wait_s:
+            yield requests[-1] | {"causes_s": check.sum_causes_s(requests)}
+
+
+def check_progress(history: History, faults: FaultScope) -> Iterator[Violation]:
+    for wait in list_slow_waits(history, faults, MAX_STARVED_S):
+        if wait["causes_s"].get("starved", 0) > MAX_STARVED_S:
+            yield Violation("starved", wait)

@@ -1,0 +1,81 @@
+"""The three ways in which a member can watch. Each read is one request, at the position after the previous read."""
+
+import random
+from abc import ABC, abstractmethod
+from typing import Any
+
+from audit.client.film import Film
+from audit.client.transport import Transport
+from audit.client.viewing import Viewing
+from audit.records import ORIGINAL_FILE, SOURCE_RENDITION, Json, SpanKey
+
+MAX_RANGE_SIZE = 1_500_000
+
+
+class Access(ABC):
+    def __init__(self, transport: Transport, film: Film, opening: Json, generator: random.Random) -> None:
+        """opening is the record of a successful POST /v1/viewings."""
+        self._transport = transport
+        self._film = film
+        self._random = generator
+        self.opening = opening
+        self.base_url: str = opening["reply"]["base_urls"][0]
+        # The share of the film that lies before the next read.
+        self.progress = float(opening["body"]["position_s"] / film.duration_s)
+
+    @abstractmethod
+    def read_media(self) -> Json:
+        """Return the record of the request."""
+
+    def send_request(self, method: str, url: str, **options: Any) -> Json:
+        viewer = self.opening["reply"]["viewer_key"]
+        return self._transport.send_request(method, url, film=self._film.id, viewer=viewer, **options)
+
+
+class PlainLink(Access):
+    def read_media(self) -> Json:
+        film, video = self._film, self.opening["body"]["rendition"]
+        rendition = self._random.choice([video, video, *film.audio_renditions])
+        begin = film.find_decoding_start(rendition, film.find_segment_index(self.progress * film.duration_s))
+        name, end = str(begin), begin + 1
+        if rendition == SOURCE_RENDITION:
+            number = film.seek_points.index(begin)
+            name, end = f"interval-{number}", [*film.seek_points, film.segment_count][number + 1]
+        span = SpanKey(film.id, rendition, begin, end)
+        record = self.send_request("GET", f"{self.base_url}/{rendition}/{name}.m4s", kind="link_media", span=span)
+        if record["status"] == 200 and rendition == video:
+            self.progress = film.get_segment_start_s(end % film.segment_count) / film.duration_s
+        return record
+
+
+class OriginalLink(Access):
+    def read_media(self) -> Json:
+        size = self.opening["reply"]["size_bytes"]
+        begin = min(round(self.progress * size), size - 1)
+        end = min(begin + self._random.randint(1, MAX_RANGE_SIZE), size)
+        record = self.read_range(begin, end)
+        if record["status"] == 206:
+            self.progress = end % size / size
+        return record
+
+    def read_range(self, begin: int, end: int) -> Json:
+        span = SpanKey(self._film.id, ORIGINAL_FILE, begin, end)
+        headers = {"Range": f"bytes={begin}-{end - 1}"}
+        return self.send_request(
+            "GET", self.opening["reply"]["file_url"], headers=headers, kind="link_media", span=span
+        )
+
+
+class StatedViewing(Access):
+    """Each read is a seek, and a request to any of the viewing's hosts."""
+
+    def __init__(self, transport: Transport, film: Film, opening: Json, generator: random.Random) -> None:
+        super().__init__(transport, film, opening, generator)
+        self._viewing = Viewing(transport, opening)
+
+    def read_media(self) -> Json:
+        viewing, rendition = self._viewing, self.opening["body"]["rendition"]
+        viewing.start_generation(self.progress * self._film.duration_s, rendition)
+        index = self._film.find_segment_index(viewing.get_position_s())
+        base_url = self._random.choice(viewing.base_urls)
+        return viewing.request_segment(base_url, rendition, index, viewing.playhead["generation"])
