@@ -24,9 +24,11 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   fleet.log_directory = options.output_directory / "logs";
   fleet.allows_partitions = std::ranges::count(workload.faults, FaultType::partition, &Fault::type) > 0;
   fleet.settings.insert(fleet.settings.begin(), {"log_level=debug", "encoder.backend=simulated"});
+  // No host may stay in the swarm of a film without viewers, or fetch from it. That of a kept film would be asked for
+  // the bytes that are left out.
+  fleet.optional_settings = {"source.fetch_without_viewers=false"};
   if (!std::ranges::all_of(workload.films, &FilmSpec::is_kept)) {
-    // The swarms must be cold at the start: no host may stay in that of a film without viewers, or fetch from it.
-    fleet.optional_settings = {"swarm.linger_s=0", "source.fetch_without_viewers=false"};
+    fleet.optional_settings.emplace_back("swarm.linger_s=0");
   }
   if (options.scale) {
     fleet.settings.insert(fleet.settings.begin(),
@@ -326,7 +328,7 @@ class Benchmark {
   std::vector<const FleetHost*> local_hosts_ = fleet_.list_local_hosts();
   std::filesystem::path recorder_path_ = options_.output_directory / "logs" / "simulator.log";
   Recorder recorder_{recorder_path_};
-  Presaver presaver_{fleet_.get_hosts(), options_.fleet.is_isolated, recorder_};
+  Presaver presaver_{fleet_, options_.fleet.is_isolated, recorder_};
   FilmLibrary films_{workload_, split_, {scale_.byte_divisor, reference_binary_}, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};

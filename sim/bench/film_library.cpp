@@ -12,7 +12,12 @@ namespace {
 /// A swarm that has sent nothing for longer has not been asked, because even a delayed peer answers after 5.5 s.
 constexpr double max_swarm_silence_s = 6;
 
-bool can_lose_data(const Workload& workload) { return !workload.faults.empty() || workload.hosts.store_quota_bytes; }
+/// Returns whether eviction or a fault can make the host's data unavailable.
+bool can_lose_data(const Workload& workload, int host_index) {
+  return workload.hosts.store_quota_bytes || std::ranges::any_of(workload.faults, [host_index](const Fault& fault) {
+           return fault.host.value_or(host_index) == host_index;
+         });
+}
 
 SwarmNetworkOptions make_swarm_options(const Split& split) {
   SwarmNetworkOptions options{.thread_count = std::clamp(static_cast<int>(list_allowed_cpus().size()) / 2, 2, 8)};
@@ -63,7 +68,8 @@ bool FilmLibrary::needs_film(std::size_t film_index) const {
          (split_.is_host_part() && (spec.is_kept || !spec.presaved.empty()));
 }
 
-ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceFilm& reference) const {
+ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceFilm& reference,
+                                        const Presaver& presaver) const {
   const ViewedFilm& film = viewed_films_[film_index];
   ByteSet bytes;
   if (workload_.has_presaved_source) {
@@ -74,13 +80,22 @@ ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceF
   if (!workload_.films[film_index].is_kept) {
     return bytes;
   }
+  std::map<RenditionId, SegmentSet> durable = film.presaved;
+  for (auto& [rendition, segments] : durable) {
+    const TrackKey track{film.id, reference.get_profile(), rendition};
+    for (const SegmentShard& shard :
+         list_shards(track, {SegmentIndex(0), SegmentIndex(film.timeline.get_segment_count())})) {
+      if (std::ranges::any_of(presaver.list_replica_hosts({track, shard.get_range().begin}),
+                              [this](const FleetHost* host) { return can_lose_data(workload_, host->index); })) {
+        segments.erase(shard.get_range());
+      }
+    }
+  }
   for (const ViewerSpec* viewer : films_[film_index].viewers) {
     for (const auto& [rendition, range_s] : list_reachable_ranges(*viewer, workload_.duration_s)) {
       const SegmentRange segments{film.timeline.find_segment(range_s.begin),
                                   film.timeline.find_segment(range_s.end) + 1};
-      const bool skips_presaved = !can_lose_data(workload_) && film.presaved.contains(rendition);
-      for (const SegmentRange range :
-           skips_presaved ? film.presaved.at(rendition).find_gaps(segments) : std::vector{segments}) {
+      for (const SegmentRange range : durable[rendition].find_gaps(segments)) {
         bytes.insert(reference.get_source_range(range));
       }
     }
@@ -108,7 +123,8 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
         "film", FilmDescription{film.id, spec.id, spec.content, spec.swarm.corrupt_fraction > 0, spec.is_kept});
   }
   presaver.presave_film(film, reference);
-  ByteSet presaved_source = presaver.presave_source(film.id, *torrent, list_stored_source(film_index, reference));
+  ByteSet presaved_source =
+      presaver.presave_source(film.id, *torrent, list_stored_source(film_index, reference, presaver));
   if (spec.is_kept) {
     presaved_source.insert({0, torrent->get_size()});
   }
@@ -166,7 +182,8 @@ std::function<bool()> FilmLibrary::make_download_probe(std::size_t film_index, S
   }
   const SwarmSpec& spec = workload_.films[film_index].swarm;
   // The peers cannot tell which of the bytes that they have sent the fleet has since lost or rejected.
-  const bool can_lose_source = spec.corrupt_fraction > 0 || can_lose_data(workload_);
+  const bool can_lose_source =
+      spec.corrupt_fraction > 0 || !workload_.faults.empty() || workload_.hosts.store_quota_bytes;
   return [this, &film, &spec, segments, can_lose_source, previous = std::optional<SwarmCounters>(),
           upload_time_s = get_unix_time_s()]() mutable {
     const SwarmCounters current = swarms_.get_counters(*film.swarm);

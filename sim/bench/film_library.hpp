@@ -40,7 +40,7 @@ class FilmLibrary {
   bool needs_film(std::size_t film_index) const;
   /// Returns the source bytes that the fleet holds at the start. Of a kept film, these are only the bytes of the
   /// segments that the fleet may have to make for its viewers.
-  ByteSet list_stored_source(std::size_t film_index, const ReferenceFilm& reference) const;
+  ByteSet list_stored_source(std::size_t film_index, const ReferenceFilm& reference, const Presaver& presaver) const;
 
   const Workload& workload_;
   const Split& split_;

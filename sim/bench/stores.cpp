@@ -29,9 +29,11 @@ void write_copies(const SegmentKey& key, const std::function<Bytes()>& make_byte
 
 }  // namespace
 
-Presaver::Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder)
-    : is_isolated_(is_isolated), recorder_(recorder) {
-  for (const FleetHost& host : hosts) {
+Presaver::Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder)
+    : is_isolated_(is_isolated),
+      has_library_(fleet.accepts_setting("store.library_fraction=0.5")),
+      recorder_(recorder) {
+  for (const FleetHost& host : fleet.get_hosts()) {
     host_ids_.push_back(host.id);
     hosts_[host.id] = &host;
   }
@@ -83,13 +85,20 @@ const FleetHost& Presaver::find_owner(const FilmId& film) const {
   return *hosts_.at(rendezvous_.rank_hosts(film.value, 1).at(0));
 }
 
-std::vector<const FleetHost*> Presaver::list_local_replica_hosts(const SegmentKey& key) const {
+std::vector<const FleetHost*> Presaver::list_replica_hosts(const SegmentKey& key) const {
+  const std::vector<HostId> ids = has_library_ && is_source_track(key.track)
+                                      ? rendezvous_.rank_hosts(key.track.film.value, get_copy_count(host_ids_.size()))
+                                      : find_replica_hosts(rendezvous_, key);
   std::vector<const FleetHost*> replica_hosts;
-  for (const HostId& id : is_isolated_ ? host_ids_ : find_replica_hosts(rendezvous_, key)) {
-    if (hosts_.at(id)->process) {
-      replica_hosts.push_back(hosts_.at(id));
-    }
+  for (const HostId& id : is_isolated_ ? host_ids_ : ids) {
+    replica_hosts.push_back(hosts_.at(id));
   }
+  return replica_hosts;
+}
+
+std::vector<const FleetHost*> Presaver::list_local_replica_hosts(const SegmentKey& key) const {
+  std::vector<const FleetHost*> replica_hosts = list_replica_hosts(key);
+  std::erase_if(replica_hosts, [](const FleetHost* host) { return !host->process; });
   return replica_hosts;
 }
 

@@ -12,7 +12,7 @@ namespace playhead::sim {
 /// Places films and segments on hosts as the fleet does, and writes presaved segments. It is thread-safe.
 class Presaver {
  public:
-  Presaver(const std::vector<FleetHost>& hosts, bool is_isolated, Recorder& recorder);
+  Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder);
 
   /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and
   /// records `presaved`. The copies of a segment are hard links to one file.
@@ -21,6 +21,8 @@ class Presaver {
   /// has.
   ByteSet presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const;
   const FleetHost& find_owner(const FilmId& film) const;
+  /// `key` is that of a segment or of a source chunk.
+  std::vector<const FleetHost*> list_replica_hosts(const SegmentKey& key) const;
 
  private:
   std::vector<const FleetHost*> list_local_replica_hosts(const SegmentKey& key) const;
@@ -29,6 +31,8 @@ class Presaver {
   std::map<HostId, const FleetHost*> hosts_;
   RendezvousHash rendezvous_;
   bool is_isolated_;
+  /// Release 0.2.0 has no library, and places a film's chunks as it does segments.
+  bool has_library_;
   Recorder& recorder_;
 };
 

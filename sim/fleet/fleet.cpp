@@ -68,11 +68,7 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
       !boost::asio::ip::make_address(options_.split.resolve_bind_address()).is_loopback()) {
     options_.optional_settings.emplace_back("swarm.allowed_networks=0.0.0.0/0");
   }
-  std::erase_if(options_.optional_settings, [this](const std::string& setting) {
-    return !ChildProcess({.arguments = {options_.playhead_binary, "config", "--set", setting}, .descriptors = {}})
-                .wait_for_exit()
-                .is_success();
-  });
+  std::erase_if(options_.optional_settings, [this](const std::string& setting) { return !accepts_setting(setting); });
   admin_.emplace(loop, make_token("admin"));
   if (options_.allows_partitions) {
     relay_.emplace();
@@ -86,6 +82,12 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
   for (int index = 0; index < options_.hosts.count; ++index) {
     add_host(index, cpu_sets);
   }
+}
+
+bool Fleet::accepts_setting(const std::string& setting) const {
+  return ChildProcess({.arguments = {options_.playhead_binary, "config", "--set", setting}, .descriptors = {}})
+      .wait_for_exit()
+      .is_success();
 }
 
 HostPort Fleet::get_bind_address(const HostPort& address) const {

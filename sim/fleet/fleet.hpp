@@ -44,6 +44,8 @@ class Fleet {
 
   /// Returns once every local host is ready and knows the whole fleet.
   Task<> start();
+  /// Returns whether the build that the hosts run knows `setting`, which is "key=value".
+  bool accepts_setting(const std::string& setting) const;
   /// Throws if a process has ended by itself.
   void check_processes();
   /// Kills all processes.
