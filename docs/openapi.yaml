@@ -590,6 +590,17 @@ paths:
         "200": {description: The file., content: {text/vtt: {}}}
         default: *error
 
+  /v1/viewings/{viewing_id}/fonts:
+    parameters: *viewing
+    get:
+      summary: Get the fonts of the film's styled subtitles
+      description: The request is held like one for a segment.
+      responses:
+        "200":
+          description: Each font file follows its size, a big-endian integer of 32 bits, which may be 0.
+          content: {application/octet-stream: {}}
+        default: *error
+
   /v1/viewings/{viewing_id}/film.m3u:
     parameters: *viewing
     get:
@@ -778,6 +789,7 @@ components:
         is_visual_impaired: {type: boolean}
         is_commentary: {type: boolean}
         is_bitmap: {type: boolean, description: The cues of these subtitles are images.}
+        is_styled: {type: boolean, description: The segments of these subtitles also carry their ASS events.}
         label: {type: string, description: For a menu of audio or subtitle tracks; distinct within a kind.}
         language_tag: {type: string, description: An audio or subtitle track's language in BCP 47; empty if unknown.}
 

@@ -4,6 +4,7 @@
 #include "edge/access_api.hpp"
 #include "edge/file_api.hpp"
 #include "edge/film_api.hpp"
+#include "edge/font_api.hpp"
 #include "edge/health_api.hpp"
 #include "edge/library_api.hpp"
 #include "edge/link_upgrader.hpp"
@@ -53,6 +54,8 @@ struct Edge::Parts {
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
         {"GET", viewing + "/{rendition}/{segment}", anonymous, bind_front(&MediaApi::get_segment, &media_api)},
         {"GET", viewing + "/gap.vtt", anonymous, bind_front(&MediaApi::get_subtitle_gap, &media_api)},
+        {"GET", viewing + "/fonts", anonymous,
+         bind_front(&get_viewing_fonts, std::ref(film_context), std::cref(viewing_api))},
         {"GET", viewing + "/film.m3u", anonymous, with_upgrade(&MediaApi::get_link_file)},
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},

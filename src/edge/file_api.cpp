@@ -81,6 +81,9 @@ Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_
     result.files.push_back({prefix + file.path.filename().string(), file.size, file_index, is_subtitle_track});
   };
   for (int number = 0; const Sidecar& sidecar : find_sidecars(contents.files, source_file)) {
+    if (sidecar.kind != SidecarKind::subtitles) {
+      continue;
+    }
     // Files in different directories can have one name.
     const std::string prefix = fmt::format("{}-", ++number);
     add_file(sidecar.file_index, prefix, true);

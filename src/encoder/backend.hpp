@@ -60,6 +60,8 @@ class FilmEncoder {
   virtual Bytes make_poster(EncodeMonitor& /*monitor*/) {
     throw Error(ErrorCode::unsupported_media, "this back end makes no posters");
   }
+  /// Returns the fonts of the styled subtitles, each after its size as a big-endian integer of 32 bits.
+  virtual Bytes collect_fonts() { throw Error(ErrorCode::unsupported_media, "this back end reads no fonts"); }
 };
 
 /// An encoder implementation. It runs only in worker processes and tools.

@@ -4,6 +4,7 @@
 #include "core/log.hpp"
 #include "media/release/film_files.hpp"
 #include "media/release/release_name.hpp"
+#include "media/release/sidecar_files.hpp"
 #include "swarm/torrent_editing.hpp"
 
 namespace playhead {
@@ -151,6 +152,8 @@ Task<> FilmLibrary::add_film(const Release& release, FilmId film, std::optional<
     torrent.file_index.reset();
   } else if (file) {
     torrent.file_index = file->index;
+    torrent.appended_file_indexes =
+        co_await run_blocking(loop_, [&] { return list_appended_file_indexes(release.contents.files, *file); });
   }
   const std::string title =
       co_await run_blocking(loop_, [&] { return make_film_title(release.contents, file, is_main_film); });

@@ -24,9 +24,11 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
   std::optional<Error> first_failure;
   for (const ReleaseFile& file : candidates) {
     try {
-      IndexedFilm indexed = co_await index_file(contents, file, stop);
-      is_torrent_changed_ = is_torrent_changed_ || file.index != contents.source_file->index;
-      torrent_ = describe_file(contents, file);
+      TorrentDescription torrent = co_await run_blocking(loop_, [&] { return describe_file(contents, file); });
+      IndexedFilm indexed = co_await index_file(contents, file, torrent, stop);
+      is_torrent_changed_ = is_torrent_changed_ || file.index != contents.source_file->index ||
+                            torrent.appended_file_indexes != torrent_.appended_file_indexes;
+      torrent_ = std::move(torrent);
       title_ = co_await run_blocking(loop_, [&] {
         const bool is_main_film = film_.id == contents.make_film_id(std::nullopt);
         return apply_title_tag(make_film_title(contents, file, is_main_film), indexed.info.title);
@@ -66,13 +68,14 @@ Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
 }
 
 Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, const ReleaseFile& file,
-                                             std::stop_token stop) {
+                                             const TorrentDescription& torrent, std::stop_token stop) {
   // FFmpeg can find packets in an uncompressed volume, and would play a damaged part of the film.
   if (film_.is_file_undecided && guess_file_kind(file) == FileKind::archive) {
     throw Error(ErrorCode::unsupported_media, "a film inside an archive cannot be streamed");
   }
-  const std::int64_t source_size = co_await open_source(describe_file(contents, file), stop);
-  SidecarFiles sidecars{co_await run_blocking(loop_, [&] { return find_sidecars(contents.files, file); })};
+  const std::int64_t source_size = co_await open_source(torrent, stop);
+  SidecarFiles sidecars{
+      co_await run_blocking(loop_, [&] { return find_sidecars(contents.files, file, torrent.appended_file_indexes); })};
   for (const Sidecar& sidecar : sidecars.sidecars) {
     if (sidecar.data_file_index) {
       sidecars.contents[sidecar.file_index] = co_await read_whole_file(
@@ -83,8 +86,11 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
 }
 
 TorrentDescription TorrentIndexer::describe_file(const TorrentContents& contents, const ReleaseFile& file) const {
+  // A film whose metadata has just been fetched has no stored source, unless only its torrent was lost.
+  const bool is_new = film_.is_file_undecided || (is_torrent_changed_ && !film_.was_kept);
   return {torrent_.metainfo, torrent_.magnet,
-          file.index == contents.source_file->index ? torrent_.file_index : file.index};
+          file.index == contents.source_file->index ? torrent_.file_index : file.index,
+          is_new ? list_appended_file_indexes(contents.files, file) : torrent_.appended_file_indexes};
 }
 
 Task<std::int64_t> TorrentIndexer::open_source(const TorrentDescription& torrent, std::stop_token stop) {

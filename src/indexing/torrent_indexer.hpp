@@ -30,10 +30,11 @@ class TorrentIndexer {
 
  private:
   Task<TorrentContents> fetch_contents(std::stop_token stop);
-  Task<IndexedFilm> index_file(const TorrentContents& contents, const ReleaseFile& file, std::stop_token stop);
+  Task<IndexedFilm> index_file(const TorrentContents& contents, const ReleaseFile& file,
+                               const TorrentDescription& torrent, std::stop_token stop);
   /// Returns the torrent that is stored if `file` is the film.
   TorrentDescription describe_file(const TorrentContents& contents, const ReleaseFile& file) const;
-  /// Returns the size of the file.
+  /// Returns the size of the source.
   Task<std::int64_t> open_source(const TorrentDescription& torrent, std::stop_token stop);
 
   EventLoop& loop_;

@@ -28,4 +28,23 @@ class SourceReader {
   }
 };
 
+/// One of the files of which a source consists.
+class SourceSlice final : public SourceReader {
+ public:
+  /// `source` must outlive this.
+  SourceSlice(SourceReader& source, ByteRange range) : source_(source), range_(range) {}
+
+  std::int64_t get_size() const override { return range_.size(); }
+  std::size_t read(std::int64_t offset, std::span<char> buffer) override {
+    return source_.read(range_.begin + offset, buffer.first(std::clamp(get_size() - offset, 0L, std::ssize(buffer))));
+  }
+  void prefetch(std::int64_t offset, std::int64_t size) override {
+    source_.prefetch(range_.begin + offset, std::min(size, get_size() - offset));
+  }
+
+ private:
+  SourceReader& source_;
+  ByteRange range_;
+};
+
 }  // namespace playhead

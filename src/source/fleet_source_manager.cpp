@@ -17,7 +17,7 @@ std::int64_t measure_verified_size(const FilmSource& source) {
 }
 
 bool is_same_file(const TorrentDescription& left, const TorrentDescription& right) {
-  return left.file_index == right.file_index;
+  return left.file_index == right.file_index && left.appended_file_indexes == right.appended_file_indexes;
 }
 
 }  // namespace

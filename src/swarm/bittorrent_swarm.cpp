@@ -2,6 +2,7 @@
 
 #include "core/log.hpp"
 #include "swarm/block_download.hpp"
+#include "swarm/concatenated_source.hpp"
 #include "swarm/fleet_addresses.hpp"
 #include "swarm/libtorrent/torrent_parameters.hpp"
 #include "swarm/session.hpp"
@@ -27,7 +28,21 @@ class BitTorrentSwarm final : public Swarm {
       }
     }
     update_torrent(film, torrent);
-    return open_source(film, torrent, Role::film);
+    const std::shared_ptr<FilmSource> file = open_source(film, torrent, Role::film);
+    const auto get_entry = [&]() -> auto& {
+      return *std::ranges::find(get_entries(film), Role::film, &OpenSource::role);
+    };
+    std::shared_ptr<FilmSource> whole = get_entry().whole_source.lock();
+    if (!whole || get_entry().appended_file_indexes != torrent.appended_file_indexes) {
+      std::vector parts{file};
+      for (const int file_index : torrent.appended_file_indexes) {
+        parts.push_back(open_file(film, torrent, file_index));
+      }
+      whole = parts.size() == 1 ? file : concatenate_sources(loop_, std::move(parts));
+      get_entry().whole_source = whole;
+      get_entry().appended_file_indexes = torrent.appended_file_indexes;
+    }
+    return whole;
   }
 
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
@@ -48,7 +63,7 @@ class BitTorrentSwarm final : public Swarm {
   std::shared_ptr<FilmSource> find_source(const FilmId& film) override {
     const auto entries = get_entries(film);
     const auto found = std::ranges::find(entries, Role::film, &OpenSource::role);
-    return found == entries.end() ? nullptr : found->source.lock();
+    return found == entries.end() ? nullptr : found->whole_source.lock();
   }
 
   void remove_film(const FilmId& film) override {
@@ -66,6 +81,9 @@ class BitTorrentSwarm final : public Swarm {
     Role role;
     std::optional<int> file_index;
     std::weak_ptr<TorrentSource> source;
+    /// For Role::film, `source` followed by these files.
+    std::weak_ptr<FilmSource> whole_source;
+    std::vector<int> appended_file_indexes;
   };
 
   struct OpenTorrent {

@@ -18,6 +18,8 @@ struct TorrentContents {
   std::set<int> selected_indexes;
   /// The one of `files` that Swarm::open_source() opens.
   std::optional<ReleaseFile> source_file;
+  /// The size of that file and of those that are appended to it.
+  std::int64_t source_size = 0;
 
   /// Returns those of `files` that the magnet link selects, or all if it selects none of them.
   ReleaseFiles list_selected_files() const;

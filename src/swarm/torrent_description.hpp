@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/bytes.hpp"
 #include "core/ids.hpp"
@@ -15,6 +16,9 @@ struct TorrentDescription {
   std::string magnet;
   /// The chosen file of a multi-file torrent; if absent, the largest with a common video extension.
   std::optional<int> file_index;
+  /// The files that follow that one in the film's source: the other parts of a DVD title, and audio files. They are
+  /// chosen once, with the film's file, because stored chunks and indexes depend on the source's size.
+  std::vector<int> appended_file_indexes;
 };
 
 /// Validates `torrent` without I/O. A magnet link and its .torrent file give the same film. Throws

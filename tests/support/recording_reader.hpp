@@ -22,6 +22,7 @@ class RecordingReader final : public SourceReader {
 
   std::int64_t get_size() const override { return source_.get_size(); }
   void prefetch(std::int64_t offset, std::int64_t size) override { requested_bytes.insert({offset, offset + size}); }
+  std::vector<Sidecar> list_sidecars() override { return source_.list_sidecars(); }
 
   std::size_t read(std::int64_t offset, std::span<char> buffer) override {
     const std::size_t count = source_.read(offset, buffer.first(std::min(buffer.size(), get_read_limit())));

@@ -21,8 +21,11 @@ struct ExportedFilm {
   std::string metainfo_base64;
   std::string magnet;
   std::optional<int> file_index;
+  /// Absent in the exports of release 0.2.0 and before.
+  std::vector<int> appended_file_indexes;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportedFilm, version, film, record, metainfo_base64, magnet, file_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportedFilm, version, film, record, metainfo_base64, magnet, file_index,
+                                   appended_file_indexes)
 
 /// Returns the ids that follow `after`: all of them, or more than fit on a page.
 std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after) {
@@ -42,7 +45,9 @@ ExportedFilm parse_exported_film(const Json& entry) {
       throw std::invalid_argument(fmt::format("it has version {}, and this release reads version {}",
                                               dump_json(entry.at("version")), export_version));
     }
-    auto exported = entry.get<ExportedFilm>();
+    Json complete_entry = entry;
+    complete_entry.emplace("appended_file_indexes", Json::array());
+    auto exported = complete_entry.get<ExportedFilm>();
     if (exported.record && exported.record->id != exported.film) {
       throw std::invalid_argument("record.id differs from film");
     }
@@ -66,8 +71,9 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after) {
     }
     ExportedFilm& exported = entries.emplace_back(export_version, film);
     if (const auto record = catalogue.find_film(film)) {
-      const auto [metainfo, magnet, file_index] = co_await catalogue.load_torrent(film);
-      exported = {export_version, film, *record, encode_base64(metainfo.view()), magnet, file_index};
+      const auto [metainfo, magnet, file_index, appended_file_indexes] = co_await catalogue.load_torrent(film);
+      exported = {export_version,       film, *record, encode_base64(metainfo.view()), magnet, file_index,
+                  appended_file_indexes};
       torrent_bytes += metainfo.size();
     }
   }
@@ -78,7 +84,8 @@ Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
   const bool is_written = co_await catalogue.restore_film(
       exported.film, exported.record ? std::make_shared<FilmRecord>(*exported.record) : nullptr,
-      {Bytes(decode_base64(exported.metainfo_base64)), exported.magnet, exported.file_index});
+      {Bytes(decode_base64(exported.metainfo_base64)), exported.magnet, exported.file_index,
+       exported.appended_file_indexes});
   co_return Json{{"film_id", exported.film},
                  {"restored", is_written},
                  {"is_removed", exported.record && !catalogue.find_film(exported.film)}};

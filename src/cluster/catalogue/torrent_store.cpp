@@ -44,7 +44,11 @@ void restrict_permissions(const std::filesystem::path& path) {
 }
 
 Bytes encode_torrent(const FilmId& film, const TorrentDescription& torrent) {
-  const Json header = {{"film", film}, {"magnet", torrent.magnet}, {"file_index", torrent.file_index}};
+  Json header = {{"film", film}, {"magnet", torrent.magnet}, {"file_index", torrent.file_index}};
+  // The digests of other torrents stay as release 0.2.0 computed them.
+  if (!torrent.appended_file_indexes.empty()) {
+    header["appended_file_indexes"] = torrent.appended_file_indexes;
+  }
   return Bytes(fmt::format("{}\n{}", dump_json(header), torrent.metainfo.view()));
 }
 
@@ -59,7 +63,8 @@ EncodedTorrent::EncodedTorrent(Bytes content)
 TorrentDescription EncodedTorrent::decode() const {
   const std::size_t header_size = bytes.view().find('\n');
   const Json header = Json::parse(bytes.view().substr(0, header_size));
-  return {bytes.slice(header_size + 1), header.at("magnet"), header.at("file_index").get<std::optional<int>>()};
+  return {bytes.slice(header_size + 1), header.at("magnet"), header.at("file_index").get<std::optional<int>>(),
+          header.value("appended_file_indexes", std::vector<int>())};
 }
 
 TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files)

@@ -27,8 +27,8 @@ std::string describe_filters(const AVFrame& frame) {
 
 /// Returns the film time of the first sample of `frame`. If a rounded timestamp is about a whole number of frames from
 /// the track's grid origin, rounding to that number recovers the precision that it lacks.
-double get_frame_time_s(const AVFrame& frame, const SegmentContext& segment, const SourceTrack& track) {
-  const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
+double get_frame_time_s(const AVFrame& frame, const AVStream& stream, const SourceLayout& layout,
+                        const SourceTrack& track) {
   const double rate = frame.sample_rate;
   const double origin_s = track.frame_grid_origin_s.value_or(0);
   double offset_s = static_cast<double>(frame.best_effort_timestamp) * av_q2d(frame.time_base) - origin_s;
@@ -37,7 +37,7 @@ double get_frame_time_s(const AVFrame& frame, const SegmentContext& segment, con
       track.frame_grid_origin_s && std::abs(error_s) < timestamp_precision_s) {
     offset_s -= error_s;
   }
-  return (std::round(offset_s * rate) + std::round((origin_s - segment.layout.start_s) * rate)) / rate;
+  return (std::round(offset_s * rate) + std::round((origin_s - layout.start_s) * rate)) / rate;
 }
 
 std::span<const Packet> select_packets(std::span<const Packet> packets, TimeWindow window) {
@@ -105,7 +105,7 @@ TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, 
           layout.start_s + static_cast<double>(samples.end) / audio_sample_rate + timestamp_precision_s};
 }
 
-std::vector<StereoSample> decode_audio(const SegmentContext& segment, const SourceTrack& track,
+std::vector<StereoSample> decode_audio(const AVStream& stream, const SourceLayout& layout, const SourceTrack& track,
                                        std::span<const Packet> packets, SampleRange samples) {
   std::vector<StereoSample> output(samples.size());
   FrameFilter resampler([&](Frame frame) {
@@ -116,14 +116,12 @@ std::vector<StereoSample> decode_audio(const SegmentContext& segment, const Sour
           [](StereoSample sample) { return StereoSample{sample[0] * downmix_headroom, sample[1] * downmix_headroom}; });
     }
   });
-  const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
   std::vector<TimedFrame> frames;
   double counted_time_s = 0;
-  for (Frame& frame :
-       decode_packets(stream, select_packets(packets, get_audio_window(stream, segment.layout, samples)))) {
+  for (Frame& frame : decode_packets(stream, select_packets(packets, get_audio_window(stream, layout, samples)))) {
     const auto shift_s = frame->best_effort_timestamp == AV_NOPTS_VALUE
                              ? std::nullopt
-                             : std::optional(get_frame_time_s(*frame, segment, track) - counted_time_s);
+                             : std::optional(get_frame_time_s(*frame, stream, layout, track) - counted_time_s);
     const double duration_s = 1.0 * frame->nb_samples / frame->sample_rate;
     frames.push_back({std::move(frame), counted_time_s, shift_s});
     counted_time_s += duration_s;

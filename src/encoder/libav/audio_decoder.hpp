@@ -1,7 +1,7 @@
 #pragma once
 
 #include "encoder/libav/downmix.hpp"
-#include "encoder/libav/segment_context.hpp"
+#include "media/container/audio_packets.hpp"
 
 namespace playhead {
 
@@ -14,7 +14,7 @@ TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, 
 /// Returns `samples` of `track`, which may exceed full scale, with silence where `packets` are missing or damaged. A
 /// new decoder starts at the last packet before their window, so the result does not depend on how many earlier packets
 /// are given.
-std::vector<StereoSample> decode_audio(const SegmentContext& segment, const SourceTrack& track,
+std::vector<StereoSample> decode_audio(const AVStream& stream, const SourceLayout& layout, const SourceTrack& track,
                                        std::span<const Packet> packets, SampleRange samples);
 
 }  // namespace playhead

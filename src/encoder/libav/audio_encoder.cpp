@@ -8,6 +8,7 @@
 #include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/peak_limiter.hpp"
 #include "encoder/libav/settings.hpp"
+#include "media/container/audio_file.hpp"
 
 namespace playhead {
 namespace {
@@ -56,14 +57,18 @@ void dither_loud_frames(std::span<StereoSample> samples, std::int64_t first_samp
 
 /// Returns `samples` with their join margins. The end fades into what the next segment decodes there, which differs in
 /// synthesized noise, resampler phase or timestamp error.
-std::vector<StereoSample> read_samples(const SegmentContext& segment, const SourceTrack& track, SampleRange samples) {
-  const AVStream& stream = segment.demuxer.get_stream(track.stream_index);
+std::vector<StereoSample> read_samples(const SegmentContext& segment, const SourceTrack& track, BlockCache* audio_file,
+                                       SampleRange samples) {
+  const SourceLayout& layout = segment.layout;
+  const auto file_reader = audio_file ? std::make_unique<AudioFileReader>(*audio_file, track, layout) : nullptr;
+  const AVStream& stream = file_reader ? file_reader->get_stream() : segment.demuxer.get_stream(track.stream_index);
+  const TimeWindow window = get_audio_window(stream, layout, add_join_margins(samples));
   const std::vector<Packet> packets =
-      read_audio_packets(segment.demuxer, segment.layout, track, segment.get_seek_time_s(),
-                         get_audio_window(stream, segment.layout, add_join_margins(samples)));
-  std::vector<StereoSample> output = decode_audio(segment, track, packets, add_join_margins(samples));
+      file_reader ? file_reader->read_packets(window)
+                  : read_audio_packets(segment.demuxer, layout, track, segment.get_seek_time_s(), window);
+  std::vector<StereoSample> output = decode_audio(stream, layout, track, packets, add_join_margins(samples));
   const std::vector<StereoSample> join =
-      decode_audio(segment, track, packets, add_join_margins({samples.end, samples.end}));
+      decode_audio(stream, layout, track, packets, add_join_margins({samples.end, samples.end}));
   const std::span tail = std::span(output).last(join.size());
   for (std::size_t index = 0; index < join.size(); ++index) {
     const float weight = std::min(static_cast<float>(index) / crossfade_sample_count, 1.0F);
@@ -105,10 +110,11 @@ CodecContext open_aac_encoder(const Rendition& rendition) {
   return encoder;
 }
 
-Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendition) {
+Bytes encode_audio_segment(const SegmentContext& segment, const Rendition& rendition, BlockCache* audio_file) {
   const SampleRange range{get_first_sample(segment.timeline, segment.index),
                           get_first_sample(segment.timeline, segment.index + 1)};
-  const std::vector<StereoSample> samples = read_samples(segment, segment.layout.tracks.at(rendition.id), range);
+  const std::vector<StereoSample> samples =
+      read_samples(segment, segment.layout.tracks.at(rendition.id), audio_file, range);
   const CodecContext encoder = open_aac_encoder(rendition);
   std::vector<Mp4Sample> frames;
   const auto write_packet = [&](Packet packet) {

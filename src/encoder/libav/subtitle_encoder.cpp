@@ -1,5 +1,8 @@
 #include "encoder/libav/subtitle_encoder.hpp"
 
+#include <set>
+
+#include <boost/algorithm/string/replace.hpp>
 #include <unicode/uvernum.h>
 #include <zlib.h>
 
@@ -7,13 +10,25 @@
 #include "encoder/libav/cue_image.hpp"
 #include "media/playlist.hpp"
 #include "media/subtitles/cue_text.hpp"
+#include "media/subtitles/font_bundle.hpp"
 #include "media/subtitles/text_encoding.hpp"
 
 namespace playhead {
 namespace {
 
-/// The comma-separated fields that precede the text of a decoded ASS event.
-constexpr int ass_field_count = 8;
+/// The cues of a segment by itself take up to a few seconds. With a video, they may take a few milliseconds.
+constexpr std::size_t maximum_cue_count = 200'000;
+constexpr std::size_t maximum_companion_cue_count = 200;
+/// More simultaneous positioned events than this are parts of one effect, such as the letters of a karaoke line.
+constexpr std::ptrdiff_t maximum_sign_count = 3;
+/// A shorter positioned event is one step of an animation.
+constexpr std::int64_t minimum_sign_duration_ms = 300;
+
+struct TextEvent {
+  Interval<std::int64_t> time_ms;
+  /// As translate_ass_event() takes them.
+  std::string fields;
+};
 
 struct Cue {
   /// In film time, rounded to WebVTT's precision.
@@ -21,7 +36,7 @@ struct Cue {
   std::string identifier;
   CueText text;
 
-  bool operator==(const Cue&) const = default;
+  auto operator<=>(const Cue&) const = default;
 };
 
 void free_subtitle(AVSubtitle** subtitle) {
@@ -45,9 +60,9 @@ Subtitle decode_subtitle(AVCodecContext& decoder, const AVPacket& packet) {
   return has_subtitle != 0 ? std::move(subtitle) : nullptr;
 }
 
-std::vector<Cue> decode_text_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms,
-                                  std::string_view language) {
-  std::vector<Cue> cues;
+std::vector<TextEvent> decode_text_events(AVCodecContext& decoder, const CuePackets& input,
+                                          Interval<std::int64_t> visible_ms, std::string_view language) {
+  std::vector<TextEvent> events;
   for (const SharedPacket& packet : input.packets) {
     const double begin_s = get_packet_time_s(*packet).value_or(-INFINITY) - input.start_s;
     const double duration_s =
@@ -55,19 +70,61 @@ std::vector<Cue> decode_text_cues(AVCodecContext& decoder, const CuePackets& inp
     const Interval time_ms{std::max(to_milliseconds(begin_s), 0L), to_milliseconds(begin_s + duration_s)};
     const Subtitle subtitle = time_ms.intersect(visible_ms).empty() ? nullptr : decode_subtitle(decoder, *packet);
     for (unsigned index = 0; subtitle && index < subtitle->num_rects; ++index) {
-      std::string_view event = subtitle->rects[index]->ass ? subtitle->rects[index]->ass : "";
-      for (int field = 0; field < ass_field_count; ++field) {
-        event.remove_prefix(event.find(',') + 1);
-      }
-      const Cue cue{time_ms, "",
-                    translate_ass_text(convert_to_utf8(event, language), decoder.codec_id == AV_CODEC_ID_ASS)};
-      // Typesetters draw a border or a glow by repeating a text on several layers.
-      if (!cue.text.payload.empty() && std::ranges::find(cues, cue) == cues.end()) {
-        cues.push_back(cue);
-      }
+      const char* fields = subtitle->rects[index]->ass;
+      events.push_back({time_ms, convert_to_utf8(fields ? fields : "", language)});
     }
   }
+  return events;
+}
+
+/// Removes the positioned cues that would pile up over the picture, because WebVTT has neither their places nor their
+/// motion.
+void remove_effects(std::vector<Cue>& cues) {
+  std::erase_if(cues,
+                [](const Cue& cue) { return cue.text.is_positioned && cue.time_ms.size() < minimum_sign_duration_ms; });
+  std::vector<std::int64_t> begins;
+  std::vector<std::int64_t> ends;
+  for (const Cue& cue : cues) {
+    if (cue.text.is_positioned) {
+      begins.push_back(cue.time_ms.begin);
+      ends.push_back(cue.time_ms.end);
+    }
+  }
+  std::ranges::sort(begins);
+  std::ranges::sort(ends);
+  std::erase_if(cues, [&](const Cue& cue) {
+    const std::ptrdiff_t begun_count = std::ranges::lower_bound(begins, cue.time_ms.end) - begins.begin();
+    const std::ptrdiff_t ended_count = std::ranges::upper_bound(ends, cue.time_ms.begin) - ends.begin();
+    return cue.text.is_positioned && begun_count - ended_count > maximum_sign_count;
+  });
+}
+
+std::vector<Cue> translate_events(const std::vector<TextEvent>& events, const AssHeader* header) {
+  std::vector<Cue> cues;
+  // Typesetters draw a border or a glow by repeating a text on several layers.
+  std::set<Cue> distinct_cues;
+  for (const TextEvent& event : events) {
+    const Cue cue{event.time_ms, "", translate_ass_event(event.fields, header)};
+    if (!cue.text.payload.empty() && distinct_cues.insert(cue).second) {
+      cues.push_back(cue);
+    }
+  }
+  remove_effects(cues);
   return cues;
+}
+
+/// Returns a WebVTT comment with what libass needs to render `events`.
+std::string format_ass_note(const std::vector<TextEvent>& events, const AssHeader& header, bool has_fonts) {
+  Json script = {{"header", header.text}, {"has_fonts", has_fonts}};
+  for (const auto& [time_ms, fields] : events) {
+    script["events"].push_back({{"start_ms", time_ms.begin}, {"end_ms", time_ms.end}, {"fields", fields}});
+  }
+  return fmt::format("NOTE {}\n\n",
+                     boost::replace_all_copy(dump_json({{"ass", std::move(script)}}), "-->", R"(--\u003e)"));
+}
+
+AssHeader read_ass_header(const AVStream& stream, const Rendition& rendition) {
+  return parse_ass_header(convert_to_utf8(get_extradata(*stream.codecpar), rendition.language));
 }
 
 /// A bitmap subtitle ends at its stated time or when the next one replaces it.
@@ -117,28 +174,66 @@ SubtitleEncoder::SubtitleEncoder(const FilmInfo& info, const SourceLayout& layou
                                  SourceReader& source)
     : info_(info),
       layout_(layout),
+      demuxer_(demuxer),
+      source_(source),
       embedded_cues_(demuxer, layout, info.timeline),
       sidecar_cues_(source, layout.frames_per_second) {}
 
-Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& rendition) {
+Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& rendition, bool delays_video) {
   const SourceTrack& track = layout_.tracks.at(rendition);
-  const std::string& language = info_.find_rendition(rendition)->language;
+  const Rendition& description = *info_.find_rendition(rendition);
   const TimeWindow window{info_.timeline.get_segment_start_s(index), info_.timeline.get_segment_start_s(index + 1)};
-  const CuePackets input = track.file_index ? sidecar_cues_.read_packets(track, language, window)
-                                            : embedded_cues_.read_packets(track.stream_index, index);
+  const std::size_t maximum_count = delays_video ? maximum_companion_cue_count : maximum_cue_count;
+  const CuePackets input = track.file_index ? sidecar_cues_.read_packets(track, description.language, window)
+                                            : embedded_cues_.read_packets(track.stream_index, index, maximum_count);
+  require_cue_count(input.packets.size(), maximum_count);
   std::string output(empty_webvtt_segment);
-  if (!input.packets.empty()) {
-    const CodecContext decoder = allocate_decoder(*input.stream);
-    open_codec(*decoder, "sub_charenc_mode=ignore");
-    const Interval visible_ms{to_milliseconds(window.begin_s), to_milliseconds(window.end_s)};
+  if (input.packets.empty()) {
+    return Bytes(std::move(output));
+  }
+  const CodecContext decoder = allocate_decoder(*input.stream);
+  open_codec(*decoder, "sub_charenc_mode=ignore");
+  const Interval visible_ms{to_milliseconds(window.begin_s), to_milliseconds(window.end_s)};
+  std::vector<Cue> cues;
+  if (is_bitmap_stream(*input.stream)) {
     const Rendition& video = info_.renditions.front();
-    for (const Cue& cue : is_bitmap_stream(*input.stream)
-                              ? decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height)
-                              : decode_text_cues(*decoder, input, visible_ms, language)) {
-      output += format_cue(cue);
-    }
+    cues = decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height);
+  } else if (const auto events = decode_text_events(*decoder, input, visible_ms, description.language);
+             decoder->codec_id == AV_CODEC_ID_ASS && !events.empty()) {
+    const AssHeader header = read_ass_header(*input.stream, description);
+    output += format_ass_note(
+        events, header,
+        !header.encoded_fonts.empty() || !layout_.font_file_indexes.empty() || has_attachments(demuxer_));
+    cues = translate_events(events, &header);
+  } else {
+    cues = translate_events(events, nullptr);
+  }
+  for (const Cue& cue : cues) {
+    output += format_cue(cue);
   }
   return Bytes(std::move(output));
+}
+
+Bytes SubtitleEncoder::collect_fonts() {
+  FontBundle bundle;
+  bundle.add_attachments(demuxer_);
+  for (const Rendition& rendition : info_.renditions) {
+    if (!rendition.is_styled) {
+      continue;
+    }
+    const SourceTrack& track = layout_.tracks.at(rendition.id);
+    const AssHeader header =
+        track.file_index
+            ? parse_ass_header(convert_to_utf8(source_.load_file(*track.file_index).view(), rendition.language))
+            : read_ass_header(demuxer_.get_stream(track.stream_index), rendition);
+    for (const std::string& font : header.encoded_fonts) {
+      bundle.add_file(decode_ass_font(font));
+    }
+  }
+  for (const int file_index : layout_.font_file_indexes) {
+    bundle.add_file(source_.load_file(file_index).view());
+  }
+  return bundle.finish();
 }
 
 std::string describe_subtitle_libraries() {

@@ -11,14 +11,17 @@ class SubtitleEncoder {
   /// The arguments must outlive this object.
   SubtitleEncoder(const FilmInfo& info, const SourceLayout& layout, Demuxer& demuxer, SourceReader& source);
 
-  /// Returns a WebVTT file with the cues that are visible during the segment. A text cue that spans segments is
-  /// repeated with its whole duration, so that players recognize the duplicate. A bitmap cue is cut at the segment's
-  /// ends; it has no text, and its identifier is the JSON of describe_cue_image() with "start_s".
-  Bytes encode_segment(SegmentIndex index, const RenditionId& rendition);
+  /// Returns a WebVTT file with the cues that are visible during the segment, as docs/subtitles.md describes. Throws
+  /// ErrorCode::source_damaged if they are too many, which is far fewer if it `delays_video`.
+  Bytes encode_segment(SegmentIndex index, const RenditionId& rendition, bool delays_video);
+  /// Returns the FontBundle of all styled tracks.
+  Bytes collect_fonts();
 
  private:
   const FilmInfo& info_;
   const SourceLayout& layout_;
+  Demuxer& demuxer_;
+  SourceReader& source_;
   EmbeddedCues embedded_cues_;
   SidecarCues sidecar_cues_;
 };

@@ -184,7 +184,7 @@ void describe_stream(AVStream& output, const AVStream& input, const RemuxFormat&
 
 Bytes make_remuxed_init_segment(const MediaIndex& index) {
   ContainerState state = parse_container_state(index.container_state);
-  HeaderOnlySource source(index.source_size);
+  HeaderOnlySource source(index.get_film_size());
   BlockCache cache(source, std::move(state.header_blocks));
   const Demuxer demuxer(cache, state.layout);
   return write_init_segment(get_video_timescale(index.info.timeline), [&](AVStream& output) {

@@ -22,13 +22,22 @@ extern "C" {
 namespace playhead {
 namespace {
 
+/// Keeps its blocks from segment to segment, because each reads the header again.
+struct AudioFile {
+  AudioFile(SourceReader& source, ByteRange range) : slice(source, range) {}
+
+  SourceSlice slice;
+  BlockCache cache{slice};
+};
+
 class X264FilmEncoder final : public FilmEncoder {
  public:
   X264FilmEncoder(const MediaIndex& media, SourceReader& source, ContainerState state)
       : media_(media),
         source_(source),
         layout_(std::move(state.layout)),
-        cache_(source, std::move(state.header_blocks)),
+        film_(source, {0, media.get_film_size()}),
+        cache_(film_, std::move(state.header_blocks)),
         demuxer_(cache_, layout_),
         subtitles_(media.info, layout_, demuxer_, source) {}
 
@@ -36,13 +45,14 @@ class X264FilmEncoder final : public FilmEncoder {
                                 EncodeMonitor& monitor) override {
     const ByteRange range = media_.segments.at(index.value).range;
     cache_.clear();
-    if (get_rendition(renditions.back()).kind != RenditionKind::subtitles) {
+    const Rendition& own = get_rendition(renditions.back());
+    if (own.kind == RenditionKind::video ||
+        (own.kind == RenditionKind::audio && !layout_.tracks.at(own.id).file_index)) {
       cache_.prefetch_range(range.begin, range.size());
     }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
     // x264 finishes its last frames while the audio waits for the bytes after the video.
-    const Rendition& own = get_rendition(renditions.back());
     std::future<Bytes> own_segment = start_own_segment(segment, own, monitor);
     RenditionBytes outputs;
     // Optional tracks come last, so that they can use the bytes that the default audio has read.
@@ -62,6 +72,11 @@ class X264FilmEncoder final : public FilmEncoder {
     const std::optional<int>& file_index = layout_.poster_file_index;
     const auto poster = file_index ? make_poster_from_image(source_.load_file(*file_index).view()) : std::nullopt;
     return poster ? *poster : make_poster_from_film(demuxer_, layout_, media_.info, monitor);
+  }
+
+  Bytes collect_fonts() override {
+    cache_.clear();
+    return subtitles_.collect_fonts();
   }
 
  private:
@@ -84,19 +99,30 @@ class X264FilmEncoder final : public FilmEncoder {
     return result.get_future();
   }
 
-  Bytes encode_track(const SegmentContext& segment, const Rendition& track) {
-    return track.kind == RenditionKind::audio ? encode_audio_segment(segment, track)
-                                              : subtitles_.encode_segment(segment.index, track.id);
+  Bytes encode_track(const SegmentContext& segment, const Rendition& track, bool delays_video = false) {
+    return track.kind == RenditionKind::audio
+               ? encode_audio_segment(segment, track, find_audio_file(layout_.tracks.at(track.id)))
+               : subtitles_.encode_segment(segment.index, track.id, delays_video);
+  }
+
+  BlockCache* find_audio_file(const SourceTrack& track) {
+    if (!track.audio_file) {
+      return nullptr;
+    }
+    BlockCache& cache =
+        audio_files_.try_emplace(*track.file_index, source_, track.audio_file->range).first->second.cache;
+    cache.trim();
+    return &cache;
   }
 
   /// Omits a track that fails. A job for that track alone makes it, or reports the cause.
   void add_companion(RenditionBytes& outputs, const SegmentContext& segment, const Rendition& track,
-                     bool is_cached_only) {
-    cache_.set_cached_only(is_cached_only);
+                     bool delays_video) {
+    cache_.set_cached_only(delays_video);
     const ScopeExit reset_cache_mode([this] { cache_.set_cached_only(false); });
     try {
-      if (!is_cached_only || !layout_.tracks.at(track.id).file_index) {
-        outputs.emplace(track.id, encode_track(segment, track));
+      if (!delays_video || !layout_.tracks.at(track.id).file_index) {
+        outputs.emplace(track.id, encode_track(segment, track, delays_video));
       }
     } catch (const Error& error) {
       if (error.get_origin() == FailureOrigin::transient) {
@@ -108,7 +134,10 @@ class X264FilmEncoder final : public FilmEncoder {
   const MediaIndex& media_;
   SourceReader& source_;
   const SourceLayout layout_;
+  SourceSlice film_;
   BlockCache cache_;
+  /// By file index.
+  std::map<int, AudioFile> audio_files_;
   Demuxer demuxer_;
   SubtitleEncoder subtitles_;
   VideoTranscoder transcoder_;

@@ -47,6 +47,14 @@ class OpenFilms {
   FilmId previous_id_;
 };
 
+RenditionBytes make_outputs(FilmEncoder& encoder, const EncodeRequest& request, EncodeMonitor& monitor) {
+  const RenditionId& id = request.key.track.rendition;
+  if (is_film_resource(id)) {
+    return {{id, id == poster_rendition ? encoder.make_poster(monitor) : encoder.collect_fonts()}};
+  }
+  return encoder.encode_segment(request.key.index, request.renditions, monitor);
+}
+
 }  // namespace
 
 std::unique_ptr<Backend> make_backend(const BackendOptions& options) {
@@ -68,10 +76,7 @@ void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::s
     };
     log_event("segment_begun", {{"run_id", request.run_id}});
     try {
-      FilmEncoder& encoder = films.prepare_encoder(request);
-      const RenditionBytes outputs = request.key.track.rendition == poster_rendition
-                                         ? RenditionBytes{{poster_rendition, encoder.make_poster(host)}}
-                                         : encoder.encode_segment(request.key.index, request.renditions, host);
+      const RenditionBytes outputs = make_outputs(films.prepare_encoder(request), request, host);
       const auto [cpu_time, first_read_time, last_read_time] = host.get_statistics();
       log_event("segment_encoded",
                 {{"cpu_s", cpu_time}, {"first_read_time", first_read_time}, {"last_read_time", last_read_time}});

@@ -6,8 +6,8 @@ namespace playhead {
 
 std::unique_ptr<Backend> make_backend(const BackendOptions& options);
 
-/// Makes one segment or poster after another until the host disconnects, and then throws. `slot` is for logs. The films
-/// of the latest jobs stay open.
+/// Makes one segment or film resource after another until the host disconnects, and then throws. `slot` is for logs.
+/// The films of the latest jobs stay open.
 [[noreturn]] void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::size_t open_film_count);
 
 /// Indexes one film. The outputs are its init segments and, as `media_index_rendition`, its serialized index.

@@ -74,7 +74,9 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
   segment->add_flag("--init")->description("The init segment");
   command->callback([&arguments] {
     FileSourceReader source(arguments.source_file);
-    if (arguments.rendition.value.starts_with("subtitles")) {
+    // The video of any other file depends on none beside it.
+    if (const std::string& id = arguments.rendition.value; id.starts_with("subtitles") || id.starts_with("audio") ||
+                                                           get_extension({.path = arguments.source_file}) == "vob") {
       source.scan_directory();
     }
     const auto backend = make_backend(arguments.backend);

@@ -122,6 +122,9 @@ double get_decoder_warmup_s(const AVStream& stream) {
     case AV_CODEC_ID_FLAC:
       // These overlap each transform with the previous one at most.
       return 0.015;
+    case AV_CODEC_ID_MP3:
+      // Up to 511 bytes of a frame are stored in earlier ones, which are nine at the lowest bit rate.
+      return 0.35;
     case AV_CODEC_ID_WMAV1:
     case AV_CODEC_ID_WMAV2:
     case AV_CODEC_ID_WMAPRO:
@@ -129,8 +132,8 @@ double get_decoder_warmup_s(const AVStream& stream) {
       // These discard their first frames, which span packets.
       return 0.5;
     default:
-      // Opus predicts band energies from earlier frames, MP3 stores part of a frame in earlier ones, TrueHD starts only
-      // at a major sync frame, and Vorbis outputs nothing for its first packet.
+      // Opus predicts band energies from earlier frames, TrueHD starts only at a major sync frame, and Vorbis outputs
+      // nothing for its first packet.
       return av_get_exact_bits_per_sample(stream.codecpar->codec_id) >= 8 ? 0.015 : 0.125;
   }
 }

@@ -1,6 +1,7 @@
 #include "media/container/audio_tracks.hpp"
 
 #include "media/container/audio_extent.hpp"
+#include "media/container/audio_file.hpp"
 #include "media/container/tracks.hpp"
 #include "media/media_limits.hpp"
 #include "media/track_labels.hpp"
@@ -24,6 +25,15 @@ std::optional<double> find_frame_grid_origin_s(const Demuxer& demuxer, const AVS
   const std::vector<PacketRecord> records = head.select_stream(stream.index);
   const bool needs_grid = !demuxer.has_packet_index() && av_q2d(stream.time_base) >= coarse_time_base_s;
   return needs_grid && !records.empty() ? std::optional(records.front().time_s) : std::nullopt;
+}
+
+Rendition describe_output(Rendition track, std::size_t number) {
+  track.id = RenditionId(fmt::format("audio-{}", number));
+  track.kind = RenditionKind::audio;
+  track.bits_per_second = audio_bits_per_second;
+  track.codecs = "mp4a.40.2";
+  infer_flags_from_name(track);
+  return track;
 }
 
 }  // namespace
@@ -53,16 +63,11 @@ std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxe
   std::vector<std::pair<Rendition, SourceTrack>> tracks;
   for (const int index : list_audio_streams(demuxer)) {
     const AVStream& stream = demuxer.get_stream(index);
-    Rendition rendition = describe_stream(stream);
-    rendition.id = RenditionId(fmt::format("audio-{}", tracks.size()));
-    rendition.kind = RenditionKind::audio;
-    rendition.bits_per_second = audio_bits_per_second;
-    rendition.codecs = "mp4a.40.2";
-    infer_flags_from_name(rendition);
-    tracks.emplace_back(rendition, SourceTrack{.stream_index = index,
-                                               .frame_grid_origin_s = find_frame_grid_origin_s(
-                                                   demuxer, stream, head.has_stream(index) ? head : tail),
-                                               .extent = measure_audio_extent(demuxer, stream, head, tail)});
+    tracks.emplace_back(describe_output(describe_stream(stream), tracks.size()),
+                        SourceTrack{.stream_index = index,
+                                    .frame_grid_origin_s =
+                                        find_frame_grid_origin_s(demuxer, stream, head.has_stream(index) ? head : tail),
+                                    .extent = measure_audio_extent(demuxer, stream, head, tail)});
   }
   const auto best = std::ranges::max_element(tracks, {}, [&](const auto& entry) {
     const auto& [rendition, track] = entry;
@@ -74,6 +79,23 @@ std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxe
     best->first.is_default = true;
   }
   return tracks;
+}
+
+void add_audio_file_tracks(SourceReader& source, const std::vector<Sidecar>& sidecars, FilmInfo& info,
+                           SourceLayout& layout) {
+  std::size_t count = std::ranges::count(info.renditions, RenditionKind::audio, &Rendition::kind);
+  for (const Sidecar& sidecar : sidecars) {
+    if (sidecar.kind != SidecarKind::audio) {
+      continue;
+    }
+    for (const auto& [description, track] : list_audio_file_tracks(source, sidecar, layout)) {
+      if (count < maximum_tracks_per_kind) {
+        Rendition& rendition = info.renditions.emplace_back(describe_output(description, count));
+        rendition.is_default = count++ == 0;
+        layout.tracks[rendition.id] = track;
+      }
+    }
+  }
 }
 
 }  // namespace playhead

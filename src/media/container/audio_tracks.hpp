@@ -13,4 +13,9 @@ std::vector<int> list_audio_streams(const Demuxer& demuxer);
 std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxer, const PacketSample& head,
                                                                  const PacketSample& tail);
 
+/// Appends the tracks of the audio files among `sidecars` to `info` and `layout`, which have those of the film's own
+/// file. The first is the default if the film has no other.
+void add_audio_file_tracks(SourceReader& source, const std::vector<Sidecar>& sidecars, FilmInfo& info,
+                           SourceLayout& layout);
+
 }  // namespace playhead

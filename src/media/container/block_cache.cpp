@@ -47,8 +47,11 @@ std::int64_t BlockCache::find_signature(std::int64_t offset, std::string_view si
 }
 
 void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
-  const std::int64_t begin = align_down(std::max(offset, 0L));
+  std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());
+  while (begin < end && header_blocks_.contains(begin)) {
+    begin += block_size;
+  }
   if (begin < end && !is_cached_only_) {
     prefetched_.insert({begin, end});
     source_.prefetch(begin, end - begin);

@@ -81,7 +81,9 @@ std::string MatroskaLayout::read_content(BlockCache& source, EbmlId id) const {
   if (header.id != id) {
     return "";
   }
-  return source.read_range(header.content.intersect({0, header.content.begin + maximum_element_size}));
+  const ByteRange range = header.content.intersect({0, header.content.begin + maximum_element_size});
+  source.prefetch_range(range.begin, range.size());
+  return source.read_range(range);
 }
 
 MatroskaLayout read_matroska_layout(BlockCache& source, bool follows_seek_heads) {

@@ -1,5 +1,6 @@
 #include "media/container/indexer.hpp"
 
+#include "media/container/audio_tracks.hpp"
 #include "media/container/box_reader.hpp"
 #include "media/container/film_timeline.hpp"
 #include "media/container/index_scan.hpp"
@@ -60,7 +61,10 @@ void open_demuxer(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerS
 }  // namespace
 
 MediaIndex build_media_index(SourceReader& source) {
-  ReadAheadReader reader(source);
+  const std::vector<Sidecar> sidecars = source.list_sidecars();
+  const auto first_audio = std::ranges::find(sidecars, SidecarKind::audio, &Sidecar::kind);
+  SourceSlice film(source, {0, first_audio == sidecars.end() ? source.get_size() : first_audio->source_range.begin});
+  ReadAheadReader reader(film);
   BlockCache cache(reader);
   prefetch_header(cache);
 
@@ -84,16 +88,21 @@ MediaIndex build_media_index(SourceReader& source) {
   info.renditions.insert(info.renditions.end(), audio_renditions.begin(), audio_renditions.end());
   info.chapters = list_chapters(demuxer, state.layout, info.timeline);
   info.title = get_title(demuxer);
-  const std::vector<Sidecar> sidecars = source.list_sidecars();
-  if (const auto poster = std::ranges::find(sidecars, SidecarKind::poster, &Sidecar::kind); poster != sidecars.end()) {
-    state.layout.poster_file_index = poster->file_index;
+  std::vector<SegmentSource> segments = locate_segment_sources(demuxer, state.layout, info);
+  add_audio_file_tracks(source, sidecars, info, state.layout);
+  for (const Sidecar& sidecar : sidecars) {
+    if (sidecar.kind == SidecarKind::poster) {
+      state.layout.poster_file_index = sidecar.file_index;
+    } else if (sidecar.kind == SidecarKind::font) {
+      state.layout.font_file_indexes.push_back(sidecar.file_index);
+    }
   }
   for (const auto& [rendition, track] : list_subtitle_tracks(demuxer, source)) {
     info.renditions.push_back(rendition);
     state.layout.tracks[rendition.id] = track;
   }
-  return {info, source.get_size(), locate_segment_sources(demuxer, state.layout, info),
-          serialize_container_state(state)};
+  return {info, source.get_size(), std::move(segments), serialize_container_state(state),
+          source.get_size() - film.get_size()};
 }
 
 }  // namespace playhead

@@ -37,18 +37,33 @@ struct AudioExtent {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AudioExtent, first, last, end_s, is_interleaved)
 
+/// How an audio file beside the film is sought. Its times are its own, and its offsets count from its start.
+struct AudioFileLayout {
+  /// Where the file is in the film's source.
+  ByteRange range;
+  /// The time that is played at the film's start.
+  double start_s = 0;
+  /// Empty unless the file is an elementary stream. Then these are frames from all over it, or just the first.
+  std::vector<SeekPoint> seek_points;
+  /// The mean size of a frame if it is an elementary stream with a constant bit rate, or else 0.
+  double frame_size = 0;
+  double frame_duration_s = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AudioFileLayout, range, start_s, seek_points, frame_size, frame_duration_s)
+
 /// The stream from which an audio or subtitle rendition is made.
 struct SourceTrack {
   int stream_index = 0;
   /// For audio whose timestamps are rounded to milliseconds, the source time of any one frame.
   std::optional<double> frame_grid_origin_s;
-  /// As in Sidecar, for subtitles beside the film. `stream_index` then counts the tracks of that file.
+  /// As in Sidecar, for a track beside the film. `stream_index` then counts the tracks of that file.
   std::optional<int> file_index;
   std::optional<int> data_file_index;
   AudioExtent extent;
+  std::optional<AudioFileLayout> audio_file;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
-                                                data_file_index, extent)
+                                                data_file_index, extent, audio_file)
 
 /// A discontinuity in the timestamps of an MPEG transport or program stream.
 struct TimestampJump {
@@ -114,6 +129,7 @@ struct SourceLayout {
   Interval<std::int64_t> video_frames{0, std::numeric_limits<int>::max()};
   std::map<RenditionId, SourceTrack> tracks;
   std::optional<int> poster_file_index;
+  std::vector<int> font_file_indexes;
   /// Present if the film has `source_rendition`.
   std::optional<RemuxFormat> remux_format;
   /// Both are sorted.
@@ -136,7 +152,7 @@ struct SourceLayout {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, frames_per_second, frame_step,
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
-                                                poster_file_index, remux_format)
+                                                poster_file_index, font_file_indexes, remux_format)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

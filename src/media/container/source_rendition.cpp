@@ -15,7 +15,7 @@ constexpr double maximum_keyframe_interval_s = 30;
 constexpr double maximum_bits_per_second = 80e6;
 
 /// A second keyframe within this size of the first is likely to be in the same piece of the torrent.
-constexpr std::int64_t maximum_probed_distance = 512 << 10;
+constexpr std::int64_t maximum_probed_distance = 256 << 10;
 
 /// Returns the packet that the index lists as `keyframe`, or null.
 Packet read_keyframe(Demuxer& demuxer, const SourceLayout& layout, const SeekPoint& keyframe) {

@@ -129,6 +129,10 @@ class SidecarMatcher {
 
 /// Returns the files of `kind` that belong to `film`, with paths relative to its directory.
 ReleaseFiles list_own_files(const ReleaseFiles& files, const ReleaseFile& film, FileKind kind) {
+  // The matcher's cost grows with the square of the number of episodes.
+  if (std::ranges::count(files, kind, guess_file_kind) == 0) {
+    return {};
+  }
   ReleaseFiles nearby_files = list_nearby_files(files, film.path.parent_path());
   const SidecarMatcher matcher(nearby_files, film);
   std::erase_if(nearby_files, [&](const ReleaseFile& file) {

@@ -23,6 +23,14 @@ struct CuePackets {
   std::vector<SharedPacket> packets;
 };
 
+/// Throws ErrorCode::source_damaged if `count` exceeds `maximum_count`.
+inline void require_cue_count(std::size_t count, std::size_t maximum_count) {
+  if (count > maximum_count) {
+    throw Error(ErrorCode::source_damaged,
+                fmt::format("a subtitle segment has {} cues; the limit is {}", count, maximum_count));
+  }
+}
+
 inline bool is_bitmap_stream(const AVStream& stream) {
   const AVCodecDescriptor* descriptor = avcodec_descriptor_get(stream.codecpar->codec_id);
   return descriptor != nullptr && (descriptor->props & AV_CODEC_PROP_BITMAP_SUB) != 0;

@@ -10,9 +10,23 @@
 namespace playhead {
 namespace {
 
+/// Of the comma-separated fields of an event: ReadOrder, Layer, Style, Name, three margins, Effect and Text.
+constexpr int style_field_index = 2;
+constexpr int text_field_index = 8;
+
+std::string_view skip_fields(std::string_view fields, int count) {
+  while (count-- > 0) {
+    fields.remove_prefix(fields.find(',') + 1);
+  }
+  return fields;
+}
+
 class CueTextWriter {
  public:
-  explicit CueTextWriter(bool is_native_ass) : is_native_ass_(is_native_ass) {}
+  CueTextWriter(const AssHeader* header, std::string_view style_name)
+      : header_(header), event_style_(find_style(style_name, find_style("Default", {}))), styles_(event_style_.tags) {
+    cue_.is_at_top = event_style_.is_at_top;
+  }
 
   CueText translate_text(std::string_view input) {
     while (!input.empty()) {
@@ -23,13 +37,17 @@ class CueTextWriter {
   }
 
  private:
+  CueStyle find_style(std::string_view name, const CueStyle& fallback) const {
+    name.remove_prefix(name.starts_with('*') ? 1 : 0);
+    return header_ && header_->styles.contains(name) ? header_->styles.find(name)->second : fallback;
+  }
+
   /// Returns the size of the token.
   std::size_t translate_token(std::string_view input) {
     static const std::map<std::string_view, std::string_view> replacements{
         {"\\N", "\n"}, {"\\n", " "},   {"\r", "\n"},  {"\\h", "&nbsp;"}, {"\\{", "{"},
         {"\\}", "}"},  {"&", "&amp;"}, {"<", "&lt;"}, {">", "&gt;"}};
-    if (const std::size_t end =
-            input.starts_with(is_native_ass_ ? "{" : "{\\") ? input.find('}') : std::string_view::npos;
+    if (const std::size_t end = input.starts_with(header_ ? "{" : "{\\") ? input.find('}') : std::string_view::npos;
         end != std::string_view::npos) {
       apply_overrides(input.substr(0, end));
       return end + 1;
@@ -65,23 +83,28 @@ class CueTextWriter {
   void apply_overrides(std::string_view block) {
     std::vector<std::string> overrides;
     boost::split(overrides, block, [](char character) { return character == '\\'; });
-    std::for_each(overrides.begin() + 1, overrides.end(), [this](const std::string& code) {
-      const std::size_t name_size = std::min(code.find_first_of("0123456789 "), code.size());
-      apply_override(code.substr(0, name_size), std::strtol(code.c_str() + name_size, nullptr, 10));
-    });
+    std::for_each(overrides.begin() + 1, overrides.end(), [this](const std::string& code) { apply_override(code); });
   }
 
-  void apply_override(const std::string& name, std::int64_t value) {
+  void apply_override(const std::string& code) {
     constexpr std::int64_t minimum_bold_weight = 600;
+    const std::string name = code.substr(0, code.find_first_of("0123456789 ("));
+    const std::int64_t value = std::strtol(code.c_str() + name.size(), nullptr, 10);
     if (name.starts_with('r')) {
-      styles_.clear();
+      styles_ = find_style(std::string_view(code).substr(1), event_style_).tags;
     } else if (name == "p") {
       is_drawing_ = value != 0;
-    } else if (name == "an") {
-      cue_.is_at_top = value >= 7;
+    } else if ((name == "an" || name == "a") && !cue_.is_positioned) {
+      cue_.is_at_top = name == "an" ? value >= 7 : (value & 4) != 0;
+    } else if ((name == "pos" || name == "move") && header_) {
+      cue_.is_positioned = true;
+      cue_.is_at_top = std::strtod(code.c_str() + (code.find(',') + 1), nullptr) < header_->height / 2;
     } else if (name == "i" || name == "b" || name == "u") {
+      // Without a value, the style decides.
+      const bool is_set =
+          code == name ? event_style_.tags.find(name) != std::string::npos : value == 1 || value >= minimum_bold_weight;
       std::erase(styles_, name.front());
-      styles_ += value == 1 || value >= minimum_bold_weight ? name : "";
+      styles_ += is_set ? name : "";
     }
   }
 
@@ -91,7 +114,8 @@ class CueTextWriter {
     }
   }
 
-  bool is_native_ass_;
+  const AssHeader* header_;
+  const CueStyle event_style_;
   CueText cue_;
   /// One letter per tag: those that apply to the next text, and those that are open in the payload.
   std::string styles_;
@@ -103,8 +127,9 @@ class CueTextWriter {
 
 }  // namespace
 
-CueText translate_ass_text(std::string_view text, bool is_native_ass) {
-  return CueTextWriter(is_native_ass).translate_text(text);
+CueText translate_ass_event(std::string_view fields, const AssHeader* header) {
+  const std::string_view style = skip_fields(fields, style_field_index);
+  return CueTextWriter(header, style.substr(0, style.find(','))).translate_text(skip_fields(fields, text_field_index));
 }
 
 }  // namespace playhead

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <string>
-#include <string_view>
+#include "media/subtitles/ass_header.hpp"
 
 namespace playhead {
 
@@ -9,13 +8,16 @@ struct CueText {
   /// A WebVTT cue payload; empty if nothing is visible.
   std::string payload;
   bool is_at_top = false;
+  /// Whether the event has its own position, as a sign or a karaoke effect does.
+  bool is_positioned = false;
 
-  bool operator==(const CueText&) const = default;
+  auto operator<=>(const CueText&) const = default;
 };
 
-/// Translates the text of an ASS event, into which FFmpeg decodes every text subtitle format. Of its markup, italic,
-/// bold, underline and top alignment remain; all other text is escaped. With `is_native_ass`, every block in braces is
-/// markup or a comment; in other formats, braces can be text.
-CueText translate_ass_text(std::string_view text, bool is_native_ass);
+/// Translates an ASS event, into which FFmpeg decodes every text subtitle format. `fields` is the event without its
+/// times. Of its style and markup, italic, bold, underline and top alignment remain; all other text is escaped.
+///
+/// `header` is null unless the track itself is ASS. Then braces can be text, and are not always markup or a comment.
+CueText translate_ass_event(std::string_view fields, const AssHeader* header);
 
 }  // namespace playhead

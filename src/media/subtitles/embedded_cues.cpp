@@ -32,7 +32,7 @@ bool depends_on_earlier_packets(const AVStream& stream, const AVPacket& packet) 
 
 }  // namespace
 
-CuePackets EmbeddedCues::read_packets(int stream_index, SegmentIndex index) {
+CuePackets EmbeddedCues::read_packets(int stream_index, SegmentIndex index, std::size_t maximum_count) {
   if (!track_indexes_) {
     track_indexes_ = read_track_indexes();
   }
@@ -41,7 +41,7 @@ CuePackets EmbeddedCues::read_packets(int stream_index, SegmentIndex index) {
   return {&stream, layout_.start_s,
           entries.empty() && !demuxer_.has_packet_index()
               ? scan_packets(stream, index)
-              : read_indexed_packets(stream, entries, layout_.get_segment_window(timeline_, index))};
+              : read_indexed_packets(stream, entries, layout_.get_segment_window(timeline_, index), maximum_count)};
 }
 
 std::map<int, EmbeddedCues::TrackIndex> EmbeddedCues::read_track_indexes() const {
@@ -78,14 +78,17 @@ std::map<int, EmbeddedCues::TrackIndex> EmbeddedCues::read_track_indexes() const
 }
 
 std::vector<SharedPacket> EmbeddedCues::read_indexed_packets(const AVStream& stream, const TrackIndex& entries,
-                                                             TimeWindow window) {
+                                                             TimeWindow window, std::size_t maximum_count) {
   const bool is_bitmap = is_bitmap_stream(stream);
   std::vector<SharedPacket> packets;
   const auto end = std::ranges::lower_bound(entries, window.end_s, {}, &IndexEntry::begin_s);
-  for (const IndexEntry& entry : std::span(entries.begin(), end) | std::views::reverse) {
+  const auto is_visible = [&](const IndexEntry& entry) {
     const double text_duration_s = entry.duration_s > 0 ? entry.duration_s : search_duration_s;
-    const double duration_s = is_bitmap ? maximum_bitmap_duration_s : text_duration_s;
-    if (const SharedPacket packet = entry.begin_s + duration_s > window.begin_s ? read_entry(stream, entry) : nullptr) {
+    return entry.begin_s + (is_bitmap ? maximum_bitmap_duration_s : text_duration_s) > window.begin_s;
+  };
+  require_cue_count(std::count_if(entries.begin(), end, is_visible), maximum_count);
+  for (const IndexEntry& entry : std::span(entries.begin(), end) | std::views::reverse) {
+    if (const SharedPacket packet = is_visible(entry) ? read_entry(stream, entry) : nullptr) {
       packets.push_back(packet);
       if (is_bitmap && entry.begin_s <= window.begin_s && !depends_on_earlier_packets(stream, *packet)) {
         break;

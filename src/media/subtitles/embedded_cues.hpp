@@ -17,8 +17,8 @@ class EmbeddedCues {
       : demuxer_(demuxer), layout_(layout), timeline_(timeline) {}
 
   /// With an index of the track, it reads just the cues that are visible during the segment, however early they began.
-  /// Otherwise it scans the file from a fixed time before the segment.
-  CuePackets read_packets(int stream_index, SegmentIndex index);
+  /// Otherwise it scans the file from a fixed time before the segment. Throws like require_cue_count().
+  CuePackets read_packets(int stream_index, SegmentIndex index, std::size_t maximum_count);
 
  private:
   /// A packet that the container's index lists. Times are source times; the duration is 0 if it is unknown.
@@ -31,7 +31,8 @@ class EmbeddedCues {
 
   std::map<int, TrackIndex> read_track_indexes() const;
   /// Both read the latest packets first, so that those are cached even if an earlier one cannot be read.
-  std::vector<SharedPacket> read_indexed_packets(const AVStream& stream, const TrackIndex& entries, TimeWindow window);
+  std::vector<SharedPacket> read_indexed_packets(const AVStream& stream, const TrackIndex& entries, TimeWindow window,
+                                                 std::size_t maximum_count);
   std::vector<SharedPacket> scan_packets(const AVStream& stream, SegmentIndex index);
   /// Returns null if the index is wrong.
   SharedPacket read_entry(const AVStream& stream, const IndexEntry& entry);

@@ -16,7 +16,7 @@ std::optional<SourceFile> find_source_file(const TorrentDescription& torrent, co
   if (!contents.source_file) {
     return std::nullopt;
   }
-  return SourceFile{torrent.file_index, contents.source_file->size};
+  return SourceFile{torrent.file_index, contents.source_size};
 }
 
 }  // namespace

@@ -51,6 +51,8 @@ TorrentContents inspect_torrent(const TorrentDescription& torrent) {
         if (index == source_index) {
           contents.source_file = contents.files.back();
         }
+        const std::int64_t count = std::ranges::count(torrent.appended_file_indexes, static_cast<int>(index));
+        contents.source_size += (count + (index == source_index ? 1 : 0)) * files.file_size(index);
       }
     }
   }

@@ -87,14 +87,17 @@ bool may_hold_credential(std::string_view url) {
 
 TorrentDescription merge_torrents(const TorrentDescription& known, const TorrentDescription& added) {
   if (known.metainfo.empty() && !added.metainfo.empty()) {
-    return add_urls({added.metainfo, known.magnet, known.file_index}, parse_torrent(known));
+    return add_urls({added.metainfo, known.magnet, known.file_index, known.appended_file_indexes},
+                    parse_torrent(known));
   }
   return add_urls(known, parse_torrent(added));
 }
 
 TorrentDescription convert_to_magnet(const TorrentDescription& torrent) {
   const lt::add_torrent_params params = parse_torrent(torrent);
-  return params.ti ? add_urls({{}, lt::make_magnet_uri(*params.ti), torrent.file_index}, params) : torrent;
+  return params.ti ? add_urls({{}, lt::make_magnet_uri(*params.ti), torrent.file_index, torrent.appended_file_indexes},
+                              params)
+                   : torrent;
 }
 
 bool may_hold_credentials(const TorrentDescription& torrent) {

@@ -113,7 +113,8 @@ std::vector<std::string> TestFleet::list_films(int number) {
 }
 
 bool TestFleet::has_torrent(int number, const std::string& film, std::size_t torrent_size) {
-  const auto [metainfo, magnet, file_index] = run_task(number, get_host(number).catalogue.load_torrent(FilmId(film)));
+  const auto [metainfo, magnet, file_index, appended_file_indexes] =
+      run_task(number, get_host(number).catalogue.load_torrent(FilmId(film)));
   const TorrentDescription expected = make_test_torrent(film, torrent_size);
   return metainfo == expected.metainfo && magnet == expected.magnet && file_index == expected.file_index;
 }

@@ -20,7 +20,7 @@ ScriptType: v4.00+
 Format: Layer, Start, End, Style, Name, MarginL, MarginR, MarginV, Effect, Text
 )";
 
-/// Encodes each subtitle segment with a new encoder, as after a seek, and returns what follows its header.
+/// Encodes each subtitle segment with a new encoder, as after a seek, and returns its plain cues.
 std::vector<std::string> encode_cues(IndexedFilm& film, const RenditionId& id = RenditionId("subtitles-0")) {
   EncodeMonitor monitor;
   std::vector<std::string> bodies;
@@ -28,7 +28,8 @@ std::vector<std::string> encode_cues(IndexedFilm& film, const RenditionId& id = 
     const Bytes segment = film.open_encoder()->encode_segment(index, {id}, monitor).at(id);
     EXPECT_EQ(segment.view(), played.at(id).view());
     EXPECT_TRUE(segment.view().starts_with(empty_webvtt_segment));
-    bodies.emplace_back(segment.view().substr(empty_webvtt_segment.size()));
+    const std::string_view body = segment.view().substr(empty_webvtt_segment.size());
+    bodies.emplace_back(body.substr(body.starts_with("NOTE ") ? body.find("\n\n") + 2 : 0));
     ++index;
   }
   return bodies;
@@ -102,7 +103,7 @@ TEST(SubtitlesTest, TextCannotBecomeMarkupAndSimultaneousCuesAreKept) {
   const FilmWorkspace workspace;
   write_file(workspace.get_path("cues.ass"), ass_header + R"(
 Dialogue: 0,0:00:00.50,0:00:01.00,Default,,0,0,0,,{\p1}m 0 0 l 10 10{\p0}
-Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,{\pos(1,2)\b1}<script> & a --> b,\N\Nc
+Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,{\pos(1,200)\b1}<script> & a --> b,\N\Nc
 Dialogue: 0,0:00:01.00,0:00:01.50,Default,,0,0,0,,second speaker
 )");
   IndexedFilm film(

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "media/container/format_input.hpp"
+#include "media/container/source_layout.hpp"
+
+namespace playhead {
+
+/// Returns the tracks of the audio file `sidecar`, without ids. It returns none if the file is damaged, is less than
+/// half as long as the film that `layout` describes, or could be sought only after a read of very many bytes.
+std::vector<std::pair<Rendition, SourceTrack>> list_audio_file_tracks(SourceReader& source, const Sidecar& sidecar,
+                                                                      const SourceLayout& layout);
+
+/// Consecutive packets of an audio file beside the film, with the film's source times. It opens the file anew, so the
+/// packets do not depend on earlier reads.
+class AudioFileReader {
+ public:
+  /// `file` is the slice of the source for `track`. Throws ErrorCode::source_damaged.
+  AudioFileReader(BlockCache& file, const SourceTrack& track, const SourceLayout& layout);
+
+  const AVStream& get_stream() const;
+  /// Like read_audio_packets(). Call it once.
+  std::vector<Packet> read_packets(TimeWindow window);
+
+ private:
+  /// Both take and return times of the file.
+  Packet seek_in_container(double time_s);
+  Packet seek_in_elementary_stream(double time_s);
+  Packet read_packet();
+
+  FormatInput input_;
+  const int stream_index_;
+  const AudioFileLayout& file_;
+  /// The source time of the film at time 0 of the file.
+  const double shift_s_;
+  /// In an elementary stream, the time of the next packet.
+  std::optional<double> counted_time_s_;
+};
+
+}  // namespace playhead

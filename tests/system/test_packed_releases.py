@@ -1,0 +1,71 @@
+"""Films that consist of several files of their torrent."""
+
+import pytest
+
+from harness import Film, make_sample_film, run_command, wait_until
+from harness.releases import seed_release
+
+DVD_SECTOR_SIZE = 2048
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host({"encoder.backend": "x264", "encoder.budget": 1})
+
+
+def run_ffmpeg(arguments, path):
+    run_command("ffmpeg", "-v", "error", *arguments.split(), path)
+    return path.read_bytes()
+
+
+def wait_until_kept(host, film_id):
+    wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["source"]["state"] == "kept", "a kept film")
+
+
+def test_dvd_title_is_one_film_that_outlives_its_swarm(environment, host, tmp_path):
+    inputs = "-f lavfi -i testsrc2=s=320x240:r=25:d=12 -f lavfi -i sine=d=12"
+    content = run_ffmpeg(f"{inputs} -c:v mpeg2video -q:v 4 -c:a ac3 -ar 48000 -f dvd", tmp_path / "whole.mpg")
+    size = len(content) * 2 // 5 // DVD_SECTOR_SIZE * DVD_SECTOR_SIZE
+    files = {f"VIDEO_TS/VTS_01_{index + 1}.VOB": content[index * size :][:size] for index in range(3)}
+    with seed_release(environment, "Some.Film.1999.DVD5", files | {"VIDEO_TS/VTS_01_0.VOB": content[:size]}) as release:
+        film_id = host.add_film(release.torrent_path)
+        description = host.wait_until_indexed(film_id)
+        assert (description["title"], round(description["duration_s"])) == ("Some Film (1999)", 12)
+        assert len(host.call_api("GET", "/v1/films")["films"]) == 1
+        wait_until_kept(host, film_id)
+        release.seeder.kill()
+    host.stop()
+    host.start()
+
+    viewing, whole = host.open_viewing(film_id), Film(tmp_path / "whole.mpg", "x264")
+    for index in range(description["segment_count"]):
+        assert viewing.fetch_segment(index) == whole.compute_reference("360p", index)
+    first_part = Film(release.directory / "VIDEO_TS/VTS_01_1.VOB", "x264")
+    assert first_part.compute_reference("audio-0", 5) == viewing.fetch_segment(5, "audio-0")
+
+
+@pytest.mark.parametrize("should_keep", [False, True])
+def test_episode_has_its_own_audio_file_subtitles_and_fonts(environment, tmp_path, should_keep):
+    host = environment.start_host({"encoder.backend": "x264", "source.keep": should_keep})
+    video = make_sample_film(tmp_path / "film.mkv", 6, "128x72").path.read_bytes()
+    script = "[Script Info]\n[Events]\nDialogue: 0,0:00:02.00,0:00:03.00,Default,,0,0,0,,Episode {}\n"
+    files = {"Fonts/sign.otf": b"OTTO font"}
+    for number in (1, 2):
+        audio = run_ffmpeg(f"-f lavfi -i sine={number}000:d=6", tmp_path / f"{number}.ac3")
+        files[f"[Raws] Show - 0{number}.mkv"] = video
+        files[f"Sound/[Dub] Show - 0{number}.rus.ac3"] = audio
+        files[f"Subs/[Team] Show - 0{number}.ass"] = script.format(number).encode()
+    with seed_release(environment, "Show", files) as release:
+        host.add_film(release.torrent_path)
+        films = host.call_api("GET", "/v1/films")["films"]
+        for number, film_id in enumerate((film["film_id"] for film in films), start=1):
+            tracks = host.wait_until_indexed(film_id)["tracks"]
+            assert [track["label"] for track in tracks] == ["Audio", "Russian", "Subtitles"]
+            if should_keep:
+                wait_until_kept(host, film_id)
+            viewing = host.open_viewing(film_id, 2)
+            film = Film(release.directory / f"[Raws] Show - 0{number}.mkv", "x264")
+            assert viewing.fetch_segment(1, "audio-1") == film.compute_reference("audio-1", 1)
+            assert f"Episode {number}" in viewing.fetch_segment(1, "subtitles-0").decode()
+            assert viewing.request_path("fonts").content == b"\0\0\0\x09OTTO font"
+        assert len(films) == 2

@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "media/container/indexer.hpp"
+#include "support/recording_reader.hpp"
+#include "unit/libav/test_film.hpp"
+
+namespace playhead {
+namespace {
+
+const RenditionId second_audio("audio-1");
+
+/// Writes the tone of compute_tone() to `file_name`.
+void generate_audio_file(const FilmWorkspace& workspace, const std::string& options, const std::string& file_name,
+                         double duration_s) {
+  workspace.run_command(
+      fmt::format("ffmpeg -v error -f lavfi -i 'aevalsrc=0.4*sin(2*PI*(300+30*t)*t):s=48000:d={}' {} {}", duration_s,
+                  options, file_name));
+}
+
+void index_with_sidecars(IndexedFilm& film) {
+  film.source.scan_directory();
+  film.media = parse_media_index(serialize_media_index(build_media_index(film.source)));
+}
+
+class AudioFileTest : public testing::TestWithParam<std::pair<const char*, const char*>> {};
+
+TEST_P(AudioFileTest, ItsTrackHasTheSamplesThatFfmpegDecodesFromAnySegment) {
+  const auto& [extension, options] = GetParam();
+  const FilmWorkspace workspace;
+  const std::string file_name = fmt::format("film.fra.{}", extension);
+  generate_audio_file(workspace, options, file_name, 7);
+  IndexedFilm film(workspace.generate_film({.video_options = "-c:v mpeg4 -g 40", .duration_s = 7}));
+  const std::int64_t film_size = film.source.get_size();
+  index_with_sidecars(film);
+  EXPECT_EQ(film.media.get_film_size(), film_size);
+  const Rendition* track = film.media.info.find_rendition(second_audio);
+  ASSERT_NE(track, nullptr);
+  EXPECT_EQ(std::tie(track->language, track->is_default), std::tuple("fr", false));
+
+  const auto encoder = film.open_encoder();
+  EncodeMonitor monitor;
+  std::vector<RenditionBytes> segments;
+  for (SegmentIndex index; index < film.media.info.timeline.get_end(); ++index) {
+    segments.push_back(encoder->encode_segment(index, {second_audio}, monitor));
+    EXPECT_TRUE(film.open_encoder()->encode_segment(index, {second_audio}, monitor) == segments.back());
+  }
+  const std::vector<float> samples = workspace.decode_samples(film.join_segments(segments, second_audio));
+  const std::vector<float> expected = workspace.decode_source_samples(
+      file_name + " -copyts", "aresample=48000:ochl=mono:osf=flt:async=1:first_pts=0:min_hard_comp=0.01");
+  for (std::size_t index = 15000; index < 6.8 * 48000; ++index) {
+    ASSERT_NEAR(samples.at(index), expected.at(index), 0.06) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Formats, AudioFileTest,
+                         testing::ValuesIn(std::vector<std::pair<const char*, const char*>>{
+                             {"mka", "-c:a flac"},
+                             {"mka", "-c:a flac -output_ts_offset 0.25"},
+                             {"ac3", ""},
+                             {"ac3", "-ar 44100"},
+                             {"eac3", ""},
+                             {"dts", "-strict -2"},
+                             {"thd", "-strict -2"},
+                             {"aac", ""},
+                             {"m4a", ""},
+                             {"mp3", "-ar 44100 -write_xing 0"},
+                             {"mp3", "-q:a 2 -write_xing 0"},
+                             {"flac", ""},
+                             {"ogg", "-q:a 8"},
+                             {"wav", ""}}));
+
+TEST(AudioFilesTest, ALongElementaryStreamIsNeitherIndexedNorSoughtByReadingIt) {
+  const FilmWorkspace workspace;
+  generate_audio_file(workspace, "-b:a 448k", "film.ac3", 200);
+  workspace.run_command("ffmpeg -v error -f lavfi -i color=s=32x32:r=2:d=200 -c:v mpeg4 film.mkv");
+  IndexedFilm film(workspace.get_path("film.mkv"));
+  film.source.scan_directory();
+  RecordingReader reader(film.source);
+  film.media = build_media_index(reader);
+  EXPECT_TRUE(film.media.info.find_rendition(audio_rendition)->is_default);
+  EXPECT_TRUE(film.encode_segment(*film.backend->open_film(film.media, reader), 20).contains(audio_rendition));
+  EXPECT_LT(count_bytes(reader.requested_bytes), reader.get_size() / 10);
+}
+
+TEST(AudioFilesTest, ADamagedOrShortFileIsNoTrack) {
+  const FilmWorkspace workspace;
+  generate_audio_file(workspace, "", "film.theme.mp3", 1);
+  workspace.run_command("head -c 99999 /dev/zero > film.mka && echo text > film.ac3");
+  IndexedFilm film(workspace.generate_film({.duration_s = 4}));
+  index_with_sidecars(film);
+  EXPECT_EQ(film.media.info.find_rendition(second_audio), nullptr);
+  EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).size(), 96);
+}
+
+}  // namespace
+}  // namespace playhead
