@@ -56,6 +56,15 @@ Task<> FilmDownload::load_source_map(TimePoint deadline) {
   }
 }
 
+void FilmDownload::handle_status_change() {
+  const ByteSet previous = map_.verified;
+  refresh_status();
+  source_changed_.notify_all();
+  if (map_.verified != previous) {
+    film_.request_update();
+  }
+}
+
 void FilmDownload::refresh_status() {
   if (source_ && !map_.ranges.empty()) {
     status_ = source_->get_status();
@@ -102,6 +111,10 @@ bool FilmDownload::is_fetched(SegmentIndex index) const {
   return index.value < std::ssize(map_.ranges) && map_.is_fetched(index);
 }
 
+bool FilmDownload::is_in_library(SegmentIndex index) const {
+  return is_fetched(index) && status_.stored.contains(map_.ranges[index.value]);
+}
+
 bool FilmDownload::lacks_source(SegmentIndex index) const {
   return index.value < std::ssize(map_.ranges) && !map_.ranges[index.value].empty() && !is_fetched(index);
 }
@@ -113,14 +126,14 @@ Task<> FilmDownload::load_source() {
     const auto loading_index =
         start_task(film_.loop, film_.indexes.load_media_index(film, film_.record->profile, film_.stop.get_token()));
     source_ = film_.source_manager.open_source(film, co_await film_.catalogue.load_torrent(film));
-    status_subscription_ = source_->subscribe_status([this] { source_changed_.notify_all(); });
+    status_subscription_ = source_->subscribe_status([this] { handle_status_change(); });
     film_.request_update();
     const std::shared_ptr<const MediaIndex> index = co_await loading_index.get();
     map_.file_size = index->source_size;
     map_.ranges.resize(index->segments.size());
     std::ranges::transform(index->segments, map_.ranges.begin(), &SegmentSource::range);
     open_backoff_.reset();
-    source_changed_.notify_all();
+    handle_status_change();
     film_.request_update();
     co_return;
   } catch (const Error& error) {

@@ -24,8 +24,9 @@ class FilmDownload {
   Task<> load_source_map(TimePoint deadline);
   const SourceMap& get_source_map() const { return map_; }
 
-  /// As of the last refresh_targets().
   bool is_fetched(SegmentIndex index) const;
+  /// Returns whether any host can read the segment's source with FilmSourceManager::read_stored().
+  bool is_in_library(SegmentIndex index) const;
   const SwarmStatus& get_swarm_status() const { return status_; }
   /// False also if the segment's source range is unknown.
   bool lacks_source(SegmentIndex index) const;
@@ -38,6 +39,7 @@ class FilmDownload {
   Json describe_swarm() const;
 
  private:
+  void handle_status_change();
   void refresh_status();
   Task<> load_source();
 

@@ -173,9 +173,8 @@ std::vector<RenditionId> JobDispatcher::select_companions(const Priority& priori
 }
 
 HostId JobDispatcher::select_remux_host(const SegmentJob& job) const {
-  // Bytes that no peer is supplying are at rest in the library.
   const RemuxSite site{.is_fetched = download_.is_fetched(job.key.index),
-                       .is_in_library = download_.get_peer_count() == 0,
+                       .is_in_library = download_.is_in_library(job.key.index),
                        .jobs_per_slot = film_.jobs.get_queue().get_remux_jobs_per_slot()};
   if (film_.options.pool_encoders && should_remux_at_replica(site, job.priority, film_.loop.now())) {
     const HostId replica = film_.membership.rank_hosts(SegmentShard(job.key).get_rendezvous_key(), 1).front();

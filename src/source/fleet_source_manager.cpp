@@ -155,6 +155,7 @@ void FleetSourceManager::request_update(const FilmId& film) {
 void FleetSourceManager::update_session(const FilmId& film) {
   Session& session = sessions_.at(film);
   session.update_timer = {};
+  remove_leftover_pieces(session);
   const bool is_downloading = downloads_.is_downloading(film);
   if (session.handle.expired() && !is_downloading && !(session.linger_timer && session.source->is_in_swarm())) {
     close_session(film);
@@ -177,17 +178,31 @@ void FleetSourceManager::update_session(const FilmId& film) {
   update_sidecars(session, is_downloading || (session.positions && context_.options.prefetch_whole_film));
 }
 
+void FleetSourceManager::remove_leftover_pieces(Session& session) {
+  const LibraryFilm& film = *session.source->get_film();
+  const auto [first, last] = sources_.equal_range(film.id);
+  const bool is_in_swarm = std::any_of(first, last, [](const auto& entry) {
+    const std::shared_ptr<LibrarySource> source = entry.second.lock();
+    return source && source->is_in_swarm();
+  });
+  if (std::exchange(session.was_in_swarm, is_in_swarm) && !is_in_swarm && film.status && film.status->copy_count > 0) {
+    context_.swarm.remove_film(film.id);
+  }
+}
+
 void FleetSourceManager::update_sidecars(Session& session, bool should_fetch) {
   const LibraryFilm& film = *session.source->get_film();
   if (!should_fetch || film.targets.empty()) {
     session.sidecars.clear();
     return;
   }
-  if (session.sidecars.empty()) {
-    const TorrentDescription& torrent = session.source->get_torrent();
-    for (const SourceFile& file : film.files | std::views::drop(1)) {
-      session.sidecars.push_back(open_library_source(film.id, {torrent.metainfo, torrent.magnet, file.index}, false));
-      session.sidecars.back()->set_prefetch_demands({{{0, file.size}, Urgency::speculative, no_deadline}}, 0);
+  const TorrentDescription& torrent = session.source->get_torrent();
+  for (const SourceFile& file : film.files | std::views::drop(1)) {
+    if (!session.sidecars.contains(file.index) &&
+        !is_readable(film.copies, file, context_.make_reachability_filter())) {
+      const auto sidecar = open_library_source(film.id, {torrent.metainfo, torrent.magnet, file.index}, false);
+      sidecar->set_prefetch_demands({{{0, file.size}, Urgency::speculative, no_deadline}}, 0);
+      session.sidecars.emplace(file.index, sidecar);
     }
   }
 }
@@ -211,7 +226,7 @@ DownloadQueue::Progress FleetSourceManager::measure_download(const FilmId& film)
   const Session& session = found->second;
   DownloadQueue::Progress progress{measure_verified_size(*session.source), !has_spare_bandwidth(),
                                    session.source->get_status()};
-  for (const std::shared_ptr<LibrarySource>& sidecar : session.sidecars) {
+  for (const std::shared_ptr<LibrarySource>& sidecar : std::views::values(session.sidecars)) {
     progress.verified_size += measure_verified_size(*sidecar);
     if (sidecar->is_in_swarm() && !session.source->is_in_swarm()) {
       progress.status = sidecar->get_status();

@@ -32,7 +32,7 @@ class FleetSourceManager final : public FilmSourceManager {
 
   /// Call it once the catalogue and the membership are current.
   void start();
-  Library& get_library() { return keeper_; }
+  LibraryKeeper& get_library() { return keeper_; }
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override;
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent, int file_index) override;
@@ -48,10 +48,11 @@ class FleetSourceManager final : public FilmSourceManager {
     std::weak_ptr<FilmSource> handle;
     /// Set from the first set_viewer_positions() until the handle is dropped.
     std::optional<SegmentSet> positions;
-    /// The files beside the film, while the library lacks them.
-    std::vector<std::shared_ptr<LibrarySource>> sidecars;
+    /// The files beside the film that the library has lacked, by their indexes.
+    std::map<std::optional<int>, std::shared_ptr<LibrarySource>> sidecars;
     /// Without viewers or a download, prefetch ends when this many bytes are verified.
     std::optional<std::int64_t> idle_verified_limit;
+    bool was_in_swarm = false;
     bool is_waiting_for_swarm = false;
     TimePoint next_update_time;
     Subscription update_timer;
@@ -68,6 +69,8 @@ class FleetSourceManager final : public FilmSourceManager {
   void request_update(const FilmId& film);
   /// Closes the session if nothing needs it, and otherwise renews its demands.
   void update_session(const FilmId& film);
+  /// Deletes the pieces of a film that has become whole. Until then, only those that lie within one file go.
+  void remove_leftover_pieces(Session& session);
   void update_sidecars(Session& session, bool should_fetch);
   bool has_spare_bandwidth() const;
 

@@ -55,11 +55,11 @@ void LibrarySource::update_library_view() {
     }
   }
   const bool has_changed = std::exchange(stored_, stored) != stored;
-  update_swarm_membership();
   if (has_changed) {
     forward_demands();
     share_stored_bytes();
   }
+  update_swarm_membership();
   start_storing();
   changed_.notify_all();
   notify_status();
@@ -236,9 +236,11 @@ SwarmStatus LibrarySource::get_status() const {
     const bool is_whole = file_ && stored_.contains({0, file_->size});
     return {.state = is_whole ? SwarmState::healthy : SwarmState::connecting,
             .verified = stored_,
+            .stored = stored_,
             .unit_size = is_whole ? source_chunk_size : 0};
   }
   SwarmStatus status = swarm_source_->get_status();
+  status.stored = stored_;
   std::ranges::for_each(stored_, [&status](ByteRange range) { status.verified.insert(range); });
   return status;
 }

@@ -19,6 +19,8 @@ enum class Content {
   source_pieces,
   /// The pieces that lie ahead of a film's viewers. Their size counts in `source_pieces`.
   pieces_ahead,
+  /// Likewise for `cached_chunks`.
+  chunks_ahead,
 };
 
 /// A store whose files count against the host's disk quota.

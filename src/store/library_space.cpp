@@ -11,9 +11,11 @@ Task<> LibrarySpace::refresh() {
 
 bool LibrarySpace::has_room(const FilmId& film, std::int64_t size_bytes) const {
   const SegmentTable& table = store_.get_table();
-  const std::int64_t held_bytes = (table.is_source_cached(film) ? 0 : table.get_source_bytes(film)) +
-                                  (is_reserved(film) ? reservations_.at(film).unwritten_bytes : 0);
-  return get_reserved_bytes() - held_bytes + size_bytes <= get_limit_bytes();
+  const std::int64_t stored_bytes = table.is_source_cached(film) ? 0 : table.get_source_bytes(film);
+  const std::int64_t missing_bytes = size_bytes - stored_bytes;
+  const std::int64_t reserved_bytes = is_reserved(film) ? reservations_.at(film).unwritten_bytes : 0;
+  return get_reserved_bytes() - reserved_bytes + missing_bytes <= get_limit_bytes() ||
+         missing_bytes <= stored_bytes / 4;
 }
 
 bool LibrarySpace::reserve(const FilmId& film, std::int64_t size_bytes) {

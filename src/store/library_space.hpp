@@ -17,7 +17,8 @@ class LibrarySpace {
   /// Makes the other functions' results current.
   Task<> refresh();
 
-  /// Returns whether the library can hold all `size_bytes` of `film`, including what it has of it.
+  /// Returns whether the library can hold all `size_bytes` of `film`, including what it has of it. A copy that lacks
+  /// only a little can be mended even if the limit has shrunk below the library's size.
   bool has_room(const FilmId& film, std::int64_t size_bytes) const;
   /// Reserves what is missing of `size_bytes` and takes the film's chunks out of the cache, if has_room().
   bool reserve(const FilmId& film, std::int64_t size_bytes);

@@ -10,6 +10,7 @@ namespace {
 
 /// A small file counts as this size against the rate of the scrub, because it costs the disk a seek.
 constexpr std::int64_t minimum_scrubbed_size = 256 << 10;
+constexpr Duration read_protection_time = 10min;
 
 /// Logs `error`, and returns one without its path, because a viewer may be told the message.
 std::system_error hide_path(const std::system_error& error, const SegmentKey& key) {
@@ -79,6 +80,7 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key)
     co_return std::nullopt;
   }
   table_.mark_used(key);
+  protect_chunks_ahead(key);
   try {
     if (auto segment = co_await read_file(key)) {
       co_return segment;
@@ -87,6 +89,14 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key)
   }
   const Subscription lock = co_await lock_key(key);
   co_return co_await verify_segment(key);
+}
+
+void SegmentStore::protect_chunks_ahead(const SegmentKey& key) {
+  if (is_source_track(key.track) && table_.is_source_cached(key.track.film)) {
+    read_protections_[key] = {
+        table_.protect_range(key.track, {key.index, SegmentIndex(INT64_MAX)}),
+        loop_.schedule(loop_.now() + read_protection_time, [this, key] { read_protections_.erase(SegmentKey(key)); })};
+  }
 }
 
 Task<> SegmentStore::write_segment(SegmentKey key, ChecksummedBytes segment) {
@@ -191,6 +201,10 @@ Task<> SegmentStore::remove_film(FilmId film) {
 
 Task<std::int64_t> SegmentStore::evict(Content content, std::int64_t size) {
   co_await wait_until_loaded();
+  if (content == Content::chunks_ahead) {
+    read_protections_.clear();
+    content = Content::cached_chunks;
+  }
   std::int64_t freed_bytes = 0;
   for (auto attempt_count = table_.get_count(content); freed_bytes < size && attempt_count > 0; --attempt_count) {
     const auto key = table_.select_for_eviction(content);

@@ -64,8 +64,12 @@ class SegmentStore : private QuotaConsumer {
   bool is_loaded() const { return loaded_.is_ready(); }
 
  private:
-  std::int64_t get_used_bytes(Content content) const override { return table_.get_used_bytes(content); }
+  std::int64_t get_used_bytes(Content content) const override {
+    return content == Content::chunks_ahead ? 0 : table_.get_used_bytes(content);
+  }
   Task<std::int64_t> evict(Content content, std::int64_t size) override;
+  /// Spares the cached chunks from `key` on for a while, because a viewer is going to need them.
+  void protect_chunks_ahead(const SegmentKey& key);
   /// Returns the size of the file if it is intact.
   Task<std::int64_t> scrub_file(SegmentKey key);
   /// Removes from the table the segments of `track` whose files are gone.
@@ -98,6 +102,8 @@ class SegmentStore : private QuotaConsumer {
   std::set<FilmId> locked_films_;
   std::set<SegmentKey> locked_keys_;
   std::set<TrackKey> relisted_tracks_;
+  /// By the chunk that was read, its protection and the timer that ends it.
+  std::map<SegmentKey, std::pair<Subscription, Subscription>> read_protections_;
   Condition unlocked_;
   /// Writes occupy few of the loop's blocking threads, so reads never queue behind fsyncs, nor new segments behind
   /// copies.
@@ -107,7 +113,7 @@ class SegmentStore : private QuotaConsumer {
   CallbackList<> failure_callbacks_;
   Subscription quota_registration_ =
       quota_.add_consumer({Content::library_chunks, Content::cached_chunks, Content::remuxed_segments,
-                           Content::encoded_segments, Content::prepared_segments},
+                           Content::encoded_segments, Content::prepared_segments, Content::chunks_ahead},
                           *this);
 };
 

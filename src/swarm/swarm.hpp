@@ -61,6 +61,8 @@ struct SwarmStatus {
   /// Whether every piece of the file that this host lacks is announced by a connected peer.
   bool is_fully_available = false;
   ByteSet verified;
+  /// The part of `verified` that any host can read from the library.
+  ByteSet stored;
   /// The torrent verifies only whole units of this size: pieces, or blocks if it has hash trees. 0 without metadata.
   std::int64_t unit_size = 0;
   /// The number of bytes of the file's first unit that precede the file.

@@ -30,7 +30,8 @@ def test_adding_a_film_again_gives_its_open_swarm_the_new_tracker(environment, h
 
 
 def test_film_holds_a_swarm_connection_only_while_it_has_demand(environment, synthetic_film):
-    cluster = environment.start_cluster(config={"swarm.linger_s": 2})
+    # A seeder disconnects a peer that has the whole film.
+    cluster = environment.start_cluster(config={"swarm.linger_s": 2, "owner.prefetch_whole_film": False})
     torrent_path = write_torrent(shutil.copyfile(synthetic_film.path, environment.directory / "film.mkv"))
     port = find_free_port()
     seeder = environment.start_process(LibtorrentSeeder(torrent_path, port))

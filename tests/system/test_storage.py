@@ -125,12 +125,12 @@ def test_prefetch_on_a_small_file_system_causes_no_refusal(environment, syntheti
     swarms = [environment.start_swarm(film.path, throughput_ratio=400) for film in (large_film, synthetic_film)]
     viewing = host.open_viewing(host.add_film(swarms[0].torrent_path))
     viewing.fetch_segment(0)
-    host.wait_for_event("source_pieces_evicted")
+    wait_until(lambda: host.call_api("GET", "/v1/hosts")["hosts"][0]["store"]["cache_bytes"] > 45e6, "the prefetch")
     viewing.close()
 
     viewing = host.open_viewing(host.add_film(swarms[1].torrent_path))
     for index in range(0, 200, 20):
         viewing.seek(2 * index)
         assert viewing.fetch_segment(index) == synthetic_film.compute_reference(RENDITION, index)
-    assert not host.list_events("job_failed")
+    assert host.list_events("source_pieces_evicted") and not host.list_events("job_failed")
     assert host.call_api("GET", "/v1/hosts")["hosts"][0]["store"]["quota_bytes"] < 60 * 2**20 * 0.96

@@ -9,7 +9,7 @@ from harness.swarm_servers import answer_announces, run_http_server
 
 
 def test_the_last_announce_has_the_true_counters(environment, synthetic_film, torrent_path):
-    host = environment.start_host({"owner.prefetch_whole_film": True, "swarm.upload_limit_bytes_per_s": 10**9})
+    host = environment.start_host({"source.keep": False, "swarm.upload_limit_bytes_per_s": 10**9})
     seeder = LibtorrentPeer(torrent_path)
     (torrent_path.parent / "leecher").mkdir()
     leecher = LibtorrentPeer(shutil.copy(torrent_path, torrent_path.parent / "leecher" / "film.torrent"), "127.0.0.3")

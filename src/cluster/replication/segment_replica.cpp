@@ -53,11 +53,14 @@ std::vector<HostId> SegmentReplica::find_providers(const SegmentKey& key) const 
 
 Task<SegmentSet> SegmentReplica::list_known_segments(TrackKey track, SegmentRange range) {
   SegmentSet segments = co_await local_.get_store().list_segments(track, range);
+  const auto has_not_restarted = [this](const HostId& provider) {
+    return offer_incarnations_.at(provider) == hosts_.get_incarnation(provider);
+  };
   const auto last = backlog_.upper_bound(SegmentShard({track, std::max(range.begin, range.end)}));
   for (auto entry = backlog_.lower_bound(SegmentShard({track, range.begin})); entry != last; ++entry) {
     const SegmentRange overlap = entry->first.get_range().intersect(range);
     for (SegmentIndex index = overlap.begin; index < overlap.end; ++index) {
-      if (!find_providers({track, index}).empty()) {
+      if (std::ranges::any_of(find_providers({track, index}), has_not_restarted)) {
         segments.insert(index);
       }
     }
@@ -99,6 +102,14 @@ bool SegmentReplica::accepts_copies(const SegmentShard& shard) const {
 }
 
 void SegmentReplica::add_to_backlog(const HostId& provider, const SegmentKey& key) {
+  const std::int64_t incarnation = hosts_.get_incarnation(provider);
+  if (std::exchange(offer_incarnations_[provider], incarnation) != incarnation) {
+    // The new process offers again what it still has.
+    for (auto& [shard, offers] : backlog_) {
+      offers.erase(provider);
+    }
+    std::erase_if(backlog_, [](const auto& entry) { return entry.second.empty(); });
+  }
   backlog_[SegmentShard(key)][provider].insert(key.index);
   backlog_grown_.notify_all();
 }

@@ -105,8 +105,8 @@ std::vector<HostId> list_shard_hosts(const HostDirectory& directory, const Libra
 
 }  // namespace
 
-Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept) {
-  const std::size_t host_count = count_fleet_hosts(context.hosts);
+Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept,
+                               std::size_t host_count) {
   const std::size_t copy_count = get_copy_count(host_count);
   std::vector<HostId> hosts = context.hosts.rank_hosts(film.id.value, copy_count);
   std::ranges::copy(std::views::keys(film.copies), std::back_inserter(hosts));
@@ -128,11 +128,9 @@ Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film,
     co_await surveyor.ask_hosts(list_shard_hosts(context.hosts, film));
     film.has_searched_shards = surveyor.summarize().is_complete;
   }
-  co_return surveyor.summarize();
-}
-
-std::size_t count_fleet_hosts(const Membership& membership) {
-  return membership.get_hosts().size() + membership.get_lost_hosts().size();
+  CopySurvey survey = surveyor.summarize();
+  survey.host_count = host_count;
+  co_return survey;
 }
 
 }  // namespace playhead

@@ -9,6 +9,8 @@ namespace playhead {
 struct CopySurvey {
   /// The hosts that have answered and may take a copy, in the film's rendezvous order.
   std::vector<HostId> ranking;
+  /// The size of the fleet, which decides the number of copies.
+  std::size_t host_count = 0;
   /// Every host that was asked has answered, and has a library.
   bool is_complete = true;
   bool has_legacy_host = false;
@@ -18,9 +20,6 @@ struct CopySurvey {
 /// Replaces `film.copies` with the answers of the hosts that are known to hold something and of the first hosts in the
 /// film's order. It asks further hosts if those have too little room, or lack a part of a film that `was_kept`. Each
 /// answer that changes the film's chunks is announced at once, so a reader waits only for the first.
-Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept);
-
-/// Returns the number of hosts that the fleet should have: those that are registered, and those that it has lost.
-std::size_t count_fleet_hosts(const Membership& membership);
+Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept, std::size_t host_count);
 
 }  // namespace playhead

@@ -57,6 +57,10 @@ using HostFilter = std::function<bool(const HostId&)>;
 /// Returns the chunks of `file` that a host which `is_reachable` has, in its library or its cache.
 SegmentSet list_readable_chunks(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable);
 
+inline bool is_readable(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable) {
+  return list_readable_chunks(copies, file, is_reachable).contains(file.get_chunks());
+}
+
 struct Coverage {
   /// The size of the chunks that have a copy.
   std::int64_t stored_bytes = 0;

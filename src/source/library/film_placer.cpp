@@ -9,6 +9,8 @@ namespace {
 
 /// A deletion of a large copy outlasts this, and continues without its caller.
 constexpr Duration change_timeout = 5s;
+/// While a fleet starts, the rest of a film that seems partial may be on hosts that have not registered yet.
+constexpr Duration partial_film_retention = 1h;
 
 }  // namespace
 
@@ -27,7 +29,7 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   if (survey_.has_loading_host) {
     co_return false;
   }
-  const std::size_t host_count = count_fleet_hosts(context_.hosts);
+  const std::size_t host_count = survey_.host_count;
   const Placement placement = plan_placement(film_.copies, film_.files, survey_.ranking, host_count);
   const bool is_admitted = was_kept || std::ranges::any_of(std::views::values(film_.copies), &HostCopy::is_reserved);
   if (!is_admitted && placement.targets.size() < std::min(get_copy_count(host_count), survey_.ranking.size())) {
@@ -48,25 +50,21 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
     co_await refuse_film();
     co_return false;
   }
-  film_.is_refused = false;
+  film_.refusal_time.reset();
   film_.targets = targets;
   co_return targets == placement.targets&& co_await delete_surplus(placement.surplus) && survey_.is_complete;
 }
 
 Task<bool> FilmPlacer::refuse_film() {
-  film_.is_refused = true;
-  film_.targets.clear();
-  // A host that has not answered may have the rest of a film that release 0.2.0 has stored.
-  const bool has_chunks =
-      std::ranges::any_of(std::views::values(film_.copies), [](const HostCopy& copy) { return !copy.chunks.empty(); });
-  co_return (survey_.is_complete || !has_chunks) && co_await release_copies();
+  film_.refusal_time = film_.refusal_time.value_or(context_.loop.now());
+  return release_copies(!survey_.is_complete || context_.loop.now() < *film_.refusal_time + partial_film_retention);
 }
 
-Task<bool> FilmPlacer::release_copies() {
+Task<bool> FilmPlacer::release_copies(bool spares_chunks) {
   film_.targets.clear();
   bool is_released = true;
   for (const auto& [host, copy] : HostCopies(film_.copies)) {
-    if (copy.uses_library()) {
+    if (copy.uses_library() && (copy.chunks.empty() || !spares_chunks)) {
       is_released = co_await change_copy(host, release_copy_method, film_.id) && !film_.copies[host].uses_library() &&
                     is_released;
     }

@@ -5,7 +5,7 @@
 
 namespace playhead {
 
-/// Acts on one survey of a film that this host owns, and sets the film's `targets` and `is_refused`. Its functions
+/// Acts on one survey of a film that this host owns, and sets the film's `targets` and `refusal_time`. Its functions
 /// return false if a host has not done what it was asked, so that the check should be repeated soon.
 class FilmPlacer {
  public:
@@ -16,8 +16,9 @@ class FilmPlacer {
   /// Reserves space for the missing copies and deletes the surplus ones. A film that is new to the library gets space
   /// for all of its copies or for none; one that `was_kept` gets what there is.
   Task<bool> place_copies(bool was_kept);
-  /// Ends the film's reservations and moves its chunks to the cache.
-  Task<bool> release_copies();
+  /// Ends the film's reservations and moves its chunks to the cache. `spares_chunks` leaves alone the hosts that
+  /// have some.
+  Task<bool> release_copies(bool spares_chunks = false);
 
  private:
   Task<bool> refuse_film();

@@ -34,8 +34,8 @@ struct LibraryFilm {
   std::set<HostId> reporting_hosts;
   /// The chunks that were stored since then, which a reply to the survey may predate.
   HostCopies recent_chunks;
-  /// Too few hosts have room for the film.
-  bool is_refused = false;
+  /// Since when too few hosts have had room for the film.
+  std::optional<TimePoint> refusal_time;
   /// Stands in for FilmRecord::was_kept until the catalogue has it.
   bool was_whole = false;
   bool is_marking_kept = false;

@@ -44,6 +44,7 @@ LibraryKeeper::~LibraryKeeper() {
 }
 
 void LibraryKeeper::start() {
+  peak_host_count_ = context_.hosts.get_hosts().size();
   subscriptions_.push_back(context_.catalogue.subscribe(std::bind_front(&LibraryKeeper::handle_film_change, this)));
   subscriptions_.push_back(context_.hosts.subscribe([this] { handle_membership_change(); }));
   for (int worker = 0; worker < check_worker_count; ++worker) {
@@ -126,7 +127,7 @@ Task<FilmLocation> LibraryKeeper::locate_film(FilmId film) {
 
 std::shared_ptr<LibraryFilm> LibraryKeeper::open_film(const FilmId& film) {
   const std::shared_ptr<LibraryFilm> view = get_film(film);
-  if (!view->status && !view->is_checking) {
+  if (!view->status && view->open_count == 0) {
     view->is_check_due = true;
     loop_.spawn(check_film(view));
   }
@@ -204,6 +205,7 @@ void LibraryKeeper::handle_film_change(const FilmId& film) {
 }
 
 void LibraryKeeper::handle_membership_change() {
+  peak_host_count_ = std::max(peak_host_count_, context_.hosts.get_hosts().size());
   request_sweep();
   if (!membership_timer_) {
     membership_timer_ = loop_.schedule(loop_.now() + context_.get_batch_delay(), [this] {
@@ -216,6 +218,12 @@ void LibraryKeeper::handle_membership_change() {
       }
     });
   }
+}
+
+std::size_t LibraryKeeper::count_hosts() const {
+  const std::size_t registered_count = context_.hosts.get_hosts().size();
+  return std::max(registered_count,
+                  std::min(registered_count + context_.hosts.get_lost_hosts().size(), peak_host_count_));
 }
 
 void LibraryKeeper::request_check(LibraryFilm& film, bool is_urgent) {
@@ -288,14 +296,16 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
     co_return;
   }
   film->is_check_due = false;
+  const auto record = context_.catalogue.find_film(film->id);
+  const bool needs_survey = film->open_count > 0 || (record && context_.is_owned(*record));
   bool is_settled = false;
   try {
-    is_settled = co_await survey_and_place(film);
+    is_settled = co_await survey_and_place(film, needs_survey);
   } catch (const std::exception& exception) {
     log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
   }
   film->is_checking = false;
-  film->is_surveyed = true;
+  film->is_surveyed = needs_survey;
   film->recent_chunks.clear();
   std::erase_if(film->copies,
                 [](const auto& entry) { return entry.second.chunks.empty() && !entry.second.is_reserved; });
@@ -315,31 +325,33 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
   check_ended_.notify_all();
 }
 
-Task<bool> LibraryKeeper::survey_and_place(std::shared_ptr<LibraryFilm> film) {
-  std::shared_ptr<const FilmRecord> record = context_.catalogue.find_film(film->id);
-  const auto is_owned = [&] { return record && context_.is_owned(*record); };
-  const bool is_open = film->open_count > 0;
-  if (record && (is_owned() || is_open)) {
-    const bool is_indexed = record->state == FilmState::ready || record->was_kept;
-    if (!film->are_files_final && (is_indexed || is_open)) {
-      const TorrentDescription torrent = co_await context_.catalogue.load_torrent(film->id);
-      film->files = co_await run_blocking(loop_, [&torrent] { return list_film_files(torrent); });
-      film->are_files_final = is_indexed && !film->files.empty();
-    }
+Task<> LibraryKeeper::load_files(LibraryFilm& film, std::shared_ptr<const FilmRecord> record) {
+  const bool is_indexed = record->state == FilmState::ready || record->was_kept;
+  if (!film.are_files_final && (is_indexed || film.open_count > 0)) {
+    const TorrentDescription torrent = co_await context_.catalogue.load_torrent(film.id);
+    film.files = co_await run_blocking(loop_, [&torrent] { return list_film_files(torrent); });
+    film.are_files_final = is_indexed && !film.files.empty();
   }
+}
+
+Task<bool> LibraryKeeper::survey_and_place(std::shared_ptr<LibraryFilm> film, bool needs_survey) {
+  std::shared_ptr<const FilmRecord> record = context_.catalogue.find_film(film->id);
   CopySurvey survey;
   const std::int64_t hosts_version = context_.hosts.get_version();
-  if (record && !film->files.empty() && (is_owned() || is_open)) {
-    survey = co_await survey_copies(context_, *film, record->was_kept || film->was_whole);
+  if (record && needs_survey) {
+    co_await load_files(*film, record);
+    if (!film->files.empty()) {
+      survey = co_await survey_copies(context_, *film, record->was_kept || film->was_whole, count_hosts());
+    }
   }
   record = context_.catalogue.find_film(film->id);
-  if (!is_owned()) {
+  if (!record || !context_.is_owned(*record)) {
     film->targets.clear();
     set_status(*film, std::nullopt);
     co_return true;
   }
   if (!film->are_files_final) {
-    set_status(*film, derive_status(context_, *film, *record));
+    set_status(*film, derive_status(context_, *film, *record, count_hosts()));
     co_return record->state != FilmState::ready;
   }
   const bool is_kept = should_keep(context_, *record);
@@ -352,7 +364,7 @@ Task<bool> LibraryKeeper::survey_and_place(std::shared_ptr<LibraryFilm> film) {
   if (film->was_whole && !record->was_kept && !std::exchange(film->is_marking_kept, true)) {
     loop_.spawn(mark_kept(film));
   }
-  set_status(*film, derive_status(context_, *film, *record));
+  set_status(*film, derive_status(context_, *film, *record, count_hosts()));
   co_return is_settled;
 }
 
@@ -371,7 +383,7 @@ Task<> LibraryKeeper::mark_kept(std::shared_ptr<LibraryFilm> film) {
 
 void LibraryKeeper::update_status(LibraryFilm& film) {
   if (const auto record = context_.catalogue.find_film(film.id); record && film.status) {
-    set_status(film, derive_status(context_, film, *record));
+    set_status(film, derive_status(context_, film, *record, count_hosts()));
   }
 }
 

@@ -25,6 +25,8 @@ class LibraryKeeper final : public Library {
   Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) override;
   LibrarySummary summarize_owned_films() const override;
 
+  /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.
+  std::size_t count_hosts() const;
   /// Returns the view of any film. It is kept current while the result is held.
   std::shared_ptr<LibraryFilm> open_film(const FilmId& film);
   /// Calls `on_check` after each check of a film.
@@ -55,8 +57,9 @@ class LibraryKeeper final : public Library {
   Task<> run_requested_checks();
   Task<> sweep_catalogue();
   Task<> check_film(std::shared_ptr<LibraryFilm> film);
+  Task<> load_files(LibraryFilm& film, std::shared_ptr<const FilmRecord> record);
   /// Returns false if the check should be repeated soon.
-  Task<bool> survey_and_place(std::shared_ptr<LibraryFilm> film);
+  Task<bool> survey_and_place(std::shared_ptr<LibraryFilm> film, bool needs_survey);
   Task<> mark_kept(std::shared_ptr<LibraryFilm> film);
 
   void update_status(LibraryFilm& film);
@@ -69,6 +72,7 @@ class LibraryKeeper final : public Library {
   std::deque<FilmId> check_queue_;
   Condition check_requested_{loop_};
   Condition check_ended_{loop_};
+  std::size_t peak_host_count_ = 0;
   bool is_sweep_due_ = false;
   Condition sweep_requested_{loop_};
   CallbackList<const std::shared_ptr<LibraryFilm>&> check_callbacks_;

@@ -1,7 +1,6 @@
 #include "source/library/source_status.hpp"
 
 #include "core/metrics.hpp"
-#include "source/library/copy_survey.hpp"
 
 namespace playhead {
 namespace {
@@ -34,8 +33,9 @@ bool should_keep(const LibraryContext& context, const FilmRecord& record) {
   return record.keep.value_or(context.options.keep || record.was_kept);
 }
 
-SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmRecord& record) {
-  const std::size_t required_count = get_copy_count(count_fleet_hosts(context.hosts));
+SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmRecord& record,
+                           std::size_t host_count) {
+  const std::size_t required_count = get_copy_count(host_count);
   const Coverage coverage = measure_coverage(film.copies, film.files, context.make_reachability_filter());
   const auto make_status = [&](SourceState state, std::string reason, bool is_at_risk) {
     const std::int64_t size_bytes = film.are_files_final ? sum_sizes(film.files) : 0;
@@ -68,7 +68,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
   if (record.state == FilmState::failed) {
     return make_status(SourceState::not_kept, "it could not be indexed", false);
   }
-  if (film.is_refused) {
+  if (film.refusal_time) {
     return make_status(SourceState::not_kept,
                        fmt::format("it does not fit: too few hosts have room for {} more bytes in their libraries",
                                    sum_sizes(film.files)),

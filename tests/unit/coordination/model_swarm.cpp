@@ -18,7 +18,8 @@ SwarmStatus ModelSource::get_status() const {
   return {.peer_count = world_.is_library_complete ? 0 : 1,
           .capacity_bytes_per_second = world_.swarm_throughput_ratio.value_or(0) * playback_bytes_per_second,
           .is_unavailable = world_.is_swarm_dead[film_],
-          .verified = get_available_bytes()};
+          .verified = get_available_bytes(),
+          .stored = world_.is_library_complete ? get_available_bytes() : ByteSet()};
 }
 
 Task<SourceChunk> ModelSource::read(ByteDemand demand, bool /*allow_unverified*/, std::stop_token stop) {

@@ -53,7 +53,7 @@ class AgeingFleet : public LibraryFleet {
       const SourceStatus expected = measure_disks(film);
       EXPECT_EQ(std::tie(status.size_bytes, status.stored_bytes, status.copy_count),
                 std::tie(expected.size_bytes, expected.stored_bytes, expected.copy_count));
-      const std::size_t host_count = count_fleet_hosts(get_host(rank_hosts(film)[0]).hosts);
+      const std::size_t host_count = get_host(rank_hosts(film)[0]).manager.get_library().count_hosts();
       const bool has_enough_copies = std::cmp_greater_equal(expected.copy_count, get_copy_count(host_count));
       EXPECT_EQ(status.state == SourceState::kept, has_enough_copies);
       EXPECT_EQ(status.state == SourceState::degraded, expected.copy_count > 0 && !has_enough_copies);

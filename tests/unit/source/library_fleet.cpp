@@ -52,7 +52,8 @@ Task<> SharedCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)
 }
 
 LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
-    : loop(fleet.time.add_loop()),
+    : time(fleet.time),
+      loop(time.add_loop()),
       rpc(fleet.network.add_host(loop, get_host_id(number))),
       hosts(loop, *rpc, {.id = get_host_id(number), .profile = profile}),
       quota(loop, fleet.quota_bytes,

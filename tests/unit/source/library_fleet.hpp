@@ -65,8 +65,12 @@ class LibraryFleet {
  public:
   struct Host {
     Host(LibraryFleet& fleet, int number);
-    ~Host() { loop.shut_down(); }
+    ~Host() {
+      loop.shut_down();
+      time.set_paused(loop, true);
+    }
 
+    VirtualTime& time;
     EventLoop& loop;
     std::unique_ptr<Rpc> rpc;
     HostDirectory hosts;

@@ -114,8 +114,11 @@ TEST_F(LibraryTest, FilmThatDoesNotFitIsNotKeptUntilAnotherIsReleased) {
   set_keep(first, false);
   EXPECT_TRUE(wait_for_state(second, kept, 10s));
   EXPECT_EQ(fetch_status(first), SourceStatus(not_kept, film_size + sidecar_size, 0, 0, "it has been released"));
-  // A released film stays in the cache until its space is needed.
+  // A released film stays in the cache until its space is needed, and longer while it is being read.
   EXPECT_TRUE(read_film(0, first));
+  save_segments(0, quota_bytes);
+  EXPECT_THAT(count_copies(first), Pair(2, 2));
+  time.advance(11min);
   save_segments(0, quota_bytes);
   EXPECT_THAT(find_copies(list_chunk_keys(first)[0]), ElementsAre(1));
 }
@@ -171,6 +174,37 @@ TEST_F(LibraryTest, RepairsDamagedAndDeletedChunksThatNobodyReads) {
 
   time.advance(2 * options.check_interval);
   EXPECT_THAT(count_copies(film), Pair(2, 2));
+}
+
+TEST_F(LibraryTest, CopyIsMendedAlthoughTheLibraryIsOverItsLimit) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  quota_bytes = 4'000'000;
+  restart_host(1, [&] { damage_chunk(1, list_chunk_keys(film)[3]); });
+
+  time.advance(2 * options.check_interval);
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+}
+
+TEST_F(LibraryTest, FullFleetThatStartsSlowlyLosesNoScatteredFilm) {
+  quota_bytes = 4'000'000;
+  const FilmId film = make_torrent(film_size);
+  torrents.at(film).bytes_per_second = 0;
+  for (int number = 0; const SegmentKey& key : list_chunk_keys(film)) {
+    fs::create_directories(get_data_directory(number));
+    presave_segment(get_data_directory(number++), key, get_chunk(key));
+  }
+  add_film(film);
+  for (int number = 0; number < 4; ++number) {
+    start_host(number);
+    time.advance(10min);
+    save_segments(number, quota_bytes);
+  }
+  time.advance(2h);
+  save_segments(0, quota_bytes);
+
+  EXPECT_EQ(get_state(film), degraded);
+  EXPECT_TRUE(read_film(0, film));
 }
 
 TEST_F(LibraryTest, ReadOfADamagedChunkUsesAnotherCopy) {
