@@ -17,7 +17,18 @@ swarms.
 | How is a stray probe recognized? | One rendition of each film is never stated. | Any segment of it that a worker begins is a violation, even during faults. |
 | Both back ends? | One fleet, with four hosts of each. | It halves the run, and is the state of a rolling upgrade. Finding 3 appears only there. |
 
-Within 20 s of any fault, every placement change is excused. So P4 is tested by the phases without faults.
+At first every placement change within 20 s of any fault was excused, so P4 was tested only by the phases without faults.
+A fault now excuses the films that its host owns, the viewings that use it and the runs on it.
+
+### Revocation, the library and links
+
+| Question | Choice | Why |
+|---|---|---|
+| Which token does a revocation end? | The client records when each token was requested and received. One that was received before the revocation was sent must end, and one that was requested after its reply must work. Others may do either. | The token's own `iat` comes from the host that is being checked. |
+| Is a restarted or paused host excused? | No, only one that a partition has cut off. Every revoked credential is probed until the end, through the final restart. | The promise is that a returning host catches up before it answers. |
+| When is a film lost? | At the last inventory, a chunk has no intact copy although faults since the last `kept` report destroyed fewer copies than that report counted. | The disks can be compared only while all hosts are down. |
+| Starvation without seeing the peers? | Judged only for films that were reported whole. | Taking the download's end from the hosts' logs would trust the scheduler under test. |
+| P4 with plain links? | Each request of a link is a cause for that link's rendition. | Its statements are inferred. Modelling the inference would copy the proxy's rule. |
 
 ## Each check can fail
 
