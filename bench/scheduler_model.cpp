@@ -12,6 +12,7 @@ namespace {
 
 constexpr unsigned seed_count = 12;
 constexpr int seek_count = 26;
+constexpr unsigned join_count = 30;
 constexpr Duration unwatched_duration = 2min;
 constexpr double bitrate = ModelSwarm::playback_bytes_per_second;
 constexpr Duration segment_duration = 2s;
@@ -149,6 +150,17 @@ double measure_unwatched_share(const Scenario& scenario) {
   return static_cast<double>(swarm.get_useful_size()) / to_seconds(unwatched_duration) / rate;
 }
 
+/// Returns the mean of the first wait in a swarm that the host has just joined, together with the stalls after it.
+double measure_join_s(const Scenario& scenario) {
+  Result result;
+  for (unsigned seed = 1; seed <= join_count; ++seed) {
+    std::mt19937 generator(seed);
+    ModelSwarm swarm(draw_peers(scenario, generator), scenario.piece_size, seed);
+    Viewing(swarm, std::uniform_int_distribution(0, 1 << 22)(generator), generator).run(8s, result);
+  }
+  return (std::reduce(result.waits_s.begin(), result.waits_s.end()) + result.stall_s) / join_count;
+}
+
 void report_scenario(const Scenario& scenario) {
   std::vector<std::future<Result>> runs(seed_count);
   std::ranges::generate(runs, [&scenario, seed = 0U]() mutable { return std::async(run_seed, scenario, ++seed); });
@@ -163,9 +175,9 @@ void report_scenario(const Scenario& scenario) {
   std::ranges::sort(total.waits_s);
   std::ranges::sort(total.reported_ratios);
   const std::size_t count = total.waits_s.size();
-  fmt::print("{:16} {:5} {:6.2f} {:6.2f} {:7.2f} {:9.2f} {:9.2f}\n", scenario.name, count, total.waits_s[count / 2],
-             total.waits_s[count * 99 / 100], 100 * total.stall_s / total.play_s, total.reported_ratios[count / 2],
-             measure_unwatched_share(scenario));
+  fmt::print("{:16} {:5} {:6.2f} {:6.2f} {:7.2f} {:9.2f} {:9.2f} {:6.2f}\n", scenario.name, count,
+             total.waits_s[count / 2], total.waits_s[count * 99 / 100], 100 * total.stall_s / total.play_s,
+             total.reported_ratios[count / 2], measure_unwatched_share(scenario), measure_join_s(scenario));
 }
 
 }  // namespace
@@ -185,8 +197,8 @@ int main(int argc, char** argv) {
       {"2 MiB pieces", usual_mix, 2, false, 0, 2 << 20},
       {"even peers", {{paced, 50}}},
   };
-  fmt::print("{:16} {:>5} {:>6} {:>6} {:>7} {:>9} {:>9}\n", "", "seeks", "p50 s", "p99 s", "stall %", "reported",
-             "unwatched");
+  fmt::print("{:16} {:>5} {:>6} {:>6} {:>7} {:>9} {:>9} {:>6}\n", "", "seeks", "p50 s", "p99 s", "stall %", "reported",
+             "unwatched", "join s");
   for (const playhead::Scenario& scenario : scenarios) {
     if (argc == 1 || std::count(argv + 1, argv + argc, scenario.name) > 0) {
       playhead::report_scenario(scenario);

@@ -9,11 +9,14 @@ namespace {
 /// Doubles with each reject in a row.
 constexpr Duration initial_reject_backoff = 30ms;
 constexpr int maximum_reject_doubling_count = 5;
-/// How long the peer's next packet is overdue at the first retransmission. It doubles with each one.
+/// How long the peer's next packet is overdue at the first probe. It doubles with each one.
 constexpr double initial_timeout_s = 0.5;
-/// A rate limiter explains fewer retransmissions than the first count. At the second, the peer is disconnected.
-constexpr int failure_timeout_count = 3;
-constexpr int maximum_timeout_count = 7;
+constexpr double silence_timeout_s = 30;
+constexpr std::int64_t probe_size = 16;
+/// A peer that has never served a partial block gets a whole one at this timeout in a row.
+constexpr int fallback_timeout_count = 3;
+/// A slow peer pauses before each whole block. So each one that it sends twice multiplies its first timeout by this.
+constexpr double duplicate_timeout_factor = 3;
 /// After this many failures in a row within one piece, the peer is not asked for that piece for a while.
 constexpr int maximum_piece_failure_count = 3;
 constexpr Duration piece_refusal_time = 3s;
@@ -37,7 +40,8 @@ PeerLink::PeerLink(std::shared_ptr<PeerConnection> connection, std::shared_ptr<P
       layout_(layout),
       listener_(listener),
       state_(connection_->get_info().id,
-             RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)) {
+             RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)),
+      first_timeout_s_(initial_timeout_s) {
   connection_->set_observer(*this);
 }
 
@@ -79,29 +83,37 @@ bool PeerLink::handle_timeouts(TimePoint now) {
     state_.refused_pieces = {};
   }
   update_request_shape(now);
-  if (state_.queue.make_forecast(now).overdue_s <= std::ldexp(initial_timeout_s, timeout_count_)) {
-    return false;
-  }
-  if (++timeout_count_ == maximum_timeout_count) {
+  const double overdue_s = state_.queue.make_forecast(now).overdue_s;
+  if (overdue_s > silence_timeout_s) {
     connection_->close();
-  } else if (!is_web_seed) {
-    retransmit_request(now);
+  } else if (overdue_s > std::ldexp(first_timeout_s_, timeout_count_)) {
+    ++timeout_count_;
+    if (!is_web_seed) {
+      send_probe(now);
+    }
+    return timeout_count_ == 1;
   }
-  return timeout_count_ == 1;
+  return false;
 }
 
-void PeerLink::retransmit_request(TimePoint now) {
+void PeerLink::send_probe(TimePoint now) {
   const auto newest =
       std::ranges::find(state_.queue.get_requests() | std::views::reverse, false, &RequestQueue::Request::is_cancelled);
   const ByteRange range = newest->range;
-  if (timeout_count_ >= failure_timeout_count) {
+  if (timeout_count_ >= fallback_timeout_count && !partial_blocks_->has_answers() && is_partial_block(range)) {
     record_failure(range, now);
   }
-  if (const ByteRange extended = extend_to_shape(range, state_.request_shape, layout_); extended != range) {
-    send_request({.range = extended}, now);
+  const ByteRange block = layout_.find_padded_block(range.begin);
+  const ByteRange probe =
+      extend_to_shape(block.intersect({block.begin, block.begin + probe_size}), state_.request_shape, layout_);
+  if (probe == range) {
+    repeated_range_ = probe;
   } else {
-    connection_->send_request(range);
+    // Nothing waits for its bytes.
+    state_.queue.add_request(probe, false, now);
+    state_.queue.cancel_request(probe);
   }
+  connection_->send_request(probe);
 }
 
 void PeerLink::record_close(TimePoint now) {
@@ -179,9 +191,10 @@ void PeerLink::on_reject(ByteRange range) {
 void PeerLink::on_block_progress(ByteRange range, std::string_view received) {
   const std::int64_t received_size = std::ssize(received);
   if (!state_.queue.record_progress(range, received_size, TimePoint::clock::now())) {
+    first_timeout_s_ *= range == repeated_range_ && received_size == range.size() ? duplicate_timeout_factor : 1;
     return;
   }
-  if (std::exchange(timeout_count_, 0) >= failure_timeout_count && is_partial_block(range)) {
+  if (std::exchange(timeout_count_, 0) >= fallback_timeout_count && is_partial_block(range)) {
     partial_blocks_->revert_fallback();
   }
   reject_count_ = 0;

@@ -9,8 +9,8 @@ namespace playhead {
 /// fail.
 ///
 /// A request fails if the peer rejects it, or answers a later one instead. The scheduler then plans its bytes again.
-/// While the peer answers nothing, the newest request is retransmitted with a backoff, so that an answer to it exposes
-/// the others as skipped.
+/// While the peer answers nothing, it gets small probe requests with a backoff, so that an answer to one exposes the
+/// earlier requests as skipped.
 class PeerLink final : PeerConnection::Observer {
  public:
   class Listener {
@@ -62,7 +62,7 @@ class PeerLink final : PeerConnection::Observer {
 
   bool is_partial_block(ByteRange range) const { return range != layout_.find_padded_block(range.begin); }
   void record_failure(ByteRange range, TimePoint now);
-  void retransmit_request(TimePoint now);
+  void send_probe(TimePoint now);
   void update_request_shape(TimePoint now);
 
   std::shared_ptr<PeerConnection> connection_;
@@ -73,7 +73,10 @@ class PeerLink final : PeerConnection::Observer {
   /// When the peer accepts requests again, after a choke or a reject.
   TimePoint accept_time_ = no_deadline;
   TimePoint choke_time_ = TimePoint::clock::now();
-  /// The retransmissions, and the rejects, since the last packet of an answer.
+  double first_timeout_s_;
+  /// The latest probe that was a copy of a pending request.
+  ByteRange repeated_range_;
+  /// The timeouts, and the rejects, since the last packet of an answer.
   int timeout_count_ = 0;
   int reject_count_ = 0;
   /// The failures in a row of requests for `failing_piece_`.

@@ -28,8 +28,9 @@ constexpr double spare_request_duration_s = 0.25;
 /// Each peer still gets a request this often, because a libtorrent seed disconnects after 60 s without one.
 constexpr Duration maximum_idle_time = 30s;
 constexpr double minimum_request_size = 128;
-/// An unmeasured peer gets this many requests of the minimum size.
+/// An unmeasured peer gets a request of the minimum size, which tells its latency, and one of this duration.
 constexpr std::int64_t probe_count = 2;
+constexpr double probe_duration_s = 0.2;
 constexpr std::int64_t maximum_request_count = 200;
 /// A request reaches its peer this long, plus the planning interval and a multiple of the peer's jitter, before the
 /// peer would be idle.
@@ -58,6 +59,8 @@ struct Peer {
   /// The upload time to keep requested, and the size of one request.
   double window_s = 0;
   double request_size = 0;
+  /// See RequestQueue::get_slow_start_allowance().
+  double allowance = 0;
 
   /// Returns the time from sending a request to its last byte, while the peer is kept busy.
   double get_response_s() const { return window_s + request_size / forecast.bytes_per_second; }
@@ -158,8 +161,10 @@ class RequestPlanner {
       const RequestQueue& queue = peer.state->queue;
       peer.window_s = peer.forecast.latency_s + queue.get_polling_delay_s() + interval_s_ + queue_margin_s +
                       std::min(queue_jitter_factor * peer.forecast.jitter_s, margin_limit_s);
-      const double size = queue.is_measured() ? peer.forecast.bytes_per_second * duration_s : 0;
-      peer.request_size = std::clamp<double>(size, peer.get_minimum_request_size(), block_size);
+      const double size = peer.forecast.bytes_per_second * (queue.is_measured() ? duration_s : probe_duration_s);
+      peer.allowance = queue.get_slow_start_allowance();
+      peer.request_size =
+          std::clamp<double>(std::min(size, peer.allowance), peer.get_minimum_request_size(), block_size);
     }
   }
 
@@ -268,17 +273,22 @@ class RequestPlanner {
     // A bursty peer can send its whole window at once. Others get it gradually, which keeps their bytes in order.
     const double& queued_s = queue.is_bursty() ? forecast.backlog_s : forecast.free_in_s;
     for (std::int64_t count = std::ssize(queue.get_requests());
-         count < std::max(count_limit, 1L) && (!queue.is_measured() || queued_s < peer.window_s); ++count) {
+         count < std::max(count_limit, 1L) &&
+         (!queue.is_measured() || (queued_s < peer.window_s && peer.allowance > 0));
+         ++count) {
       PendingBlockRange* block = choose_block_range(peer);
       const bool is_paced = block != nullptr && paced_send_time && block->fetch_class >= FetchClass::relaxed;
       if (!block || (is_paced && now_ < *paced_send_time)) {
         return;
       }
-      const std::int64_t size = std::min(block->range.size(), static_cast<std::int64_t>(get_size_limit(peer, *block)));
+      const bool is_first = !queue.is_measured() && count == 0 && peer.state->request_shape == RequestShape::any_range;
+      const double size_limit = is_first ? minimum_request_size : get_size_limit(peer, *block);
+      const std::int64_t size = std::min(block->range.size(), static_cast<std::int64_t>(size_limit));
       const ByteRange range =
           extend_to_shape({block->range.begin, block->range.begin + size}, peer.state->request_shape, layout_);
       requests_.push_back({peer.index, range, is_paced});
       remove_requested_range(range, *block);
+      peer.allowance -= static_cast<double>(range.size());
       const double transfer_s = static_cast<double>(range.size()) / forecast.bytes_per_second;
       forecast.free_in_s += transfer_s;
       forecast.backlog_s += transfer_s;

@@ -6,6 +6,10 @@ namespace playhead {
 namespace {
 
 constexpr double packet_size = 1460;
+/// Slow start begins with this much of the assumed rate, and doubles in each round trip.
+constexpr double initial_window_s = 0.4;
+/// An answer that takes this much longer than the handshake has waited for a rate limiter.
+constexpr double maximum_added_latency_s = 1;
 /// A peer has paused when its next packet is late by this time and this fraction of its transfer time.
 constexpr double pause_tolerance_s = 0.04;
 constexpr double pause_tolerance_ratio = 0.25;
@@ -25,7 +29,9 @@ constexpr std::size_t remembered_skip_count = 32;
 }  // namespace
 
 RequestQueue::RequestQueue(double assumed_bytes_per_second, Duration handshake_time)
-    : rate_(assumed_bytes_per_second), handshake_s_(to_seconds(handshake_time)) {}
+    : rate_(assumed_bytes_per_second),
+      handshake_s_(to_seconds(handshake_time)),
+      window_size_(std::max(initial_window_s * assumed_bytes_per_second, packet_size)) {}
 
 void RequestQueue::add_request(ByteRange range, bool is_paced, TimePoint now) {
   requests_.push_back({range, now, is_paced, requests_.empty()});
@@ -93,10 +99,13 @@ bool RequestQueue::record_progress(ByteRange range, std::int64_t received_size, 
     earlier.overtake_time = std::min(earlier.overtake_time, now);
   }
   const auto size = static_cast<double>(received_size - request->received_size);
-  record_response(*request, {to_seconds(now - request->send_time), size});
-  if (last_packet_time_) {
+  window_size_ += size;
+  const double delay_s = to_seconds(now - request->send_time);
+  record_response(*request, {delay_s, size});
+  if (last_packet_time_ || delay_s > handshake_s_ + maximum_added_latency_s) {
     const double busy_s = std::max(get_busy_s(*request, now), 0.0);
-    rate_.record_packet({size, busy_s, to_seconds(now - *last_packet_time_) - busy_s, request->is_paced});
+    rate_.record_packet(
+        {size, busy_s, last_packet_time_ ? to_seconds(now - *last_packet_time_) - busy_s : 0, request->is_paced});
   }
   last_packet_time_ = now;
   request->received_size = received_size;
@@ -130,6 +139,14 @@ bool RequestQueue::is_requested(std::int64_t offset) const {
       requests_, [offset](const Request& request) { return !request.is_cancelled && request.range.contains(offset); });
 }
 
+double RequestQueue::get_slow_start_allowance() const {
+  double allowance = window_size_;
+  for (const Request& request : requests_) {
+    allowance -= request.is_cancelled ? 0 : static_cast<double>(request.range.size() - request.received_size);
+  }
+  return allowance;
+}
+
 double RequestQueue::get_polling_delay_s() const {
   return std::clamp(median_idle_delay_s_ - get_latency_s(), 0.0, rate_.get_jitter_s());
 }
@@ -139,7 +156,8 @@ double RequestQueue::get_latency_s() const {
     return handshake_s_;
   }
   const auto [delay_s, size] = *quickest_response_;
-  return std::max(delay_s - size / get_bytes_per_second(), std::min(delay_s, handshake_s_) / 2);
+  return std::clamp(delay_s - size / get_bytes_per_second(), std::min(delay_s, handshake_s_) / 2,
+                    handshake_s_ + maximum_added_latency_s);
 }
 
 double RequestQueue::get_busy_s(const Request& request, TimePoint now) const {

@@ -61,6 +61,9 @@ class RequestQueue {
   /// The first packet gives the latency and the second the rate.
   bool is_measured() const { return rate_.is_measured(); }
   TimePoint get_last_packet_time() const { return last_packet_time_.value_or(TimePoint()); }
+  /// Returns how many more bytes may be requested. A limiter answers the first requests from saved credit, at a rate
+  /// that it cannot sustain, so the unanswered bytes are bounded by those that have arrived.
+  double get_slow_start_allowance() const;
   bool is_bursty() const { return rate_.is_bursty(); }
   double get_bytes_per_second() const { return rate_.get_bytes_per_second(); }
   /// Returns when the next request may follow at RateEstimator::get_paced_rate(), if the peer has one.
@@ -91,6 +94,8 @@ class RequestQueue {
   Duration reordering_time_{};
   RateEstimator rate_;
   double handshake_s_;
+  /// The bound of get_slow_start_allowance().
+  double window_size_;
   std::optional<Response> quickest_response_;
   /// Of the latest requests that were sent to the idle peer.
   std::vector<double> idle_delays_s_;

@@ -18,6 +18,7 @@ ByteRange extend_to_shape(ByteRange range, RequestShape shape, const TorrentLayo
 class PartialBlockSupport {
  public:
   bool requires_whole_blocks(TimePoint now) const { return now < fallback_end_; }
+  bool has_answers() const { return answer_count_ > 0; }
 
   void record_answer() { ++answer_count_; }
   void record_failure(TimePoint now);

@@ -118,7 +118,7 @@ TEST_F(PeerLinkTest, TakesAnEmptyRangeAsTheRejectOfTheRequestAtItsOffset) {
   EXPECT_FALSE(get_state().queue.is_requested(4));
 }
 
-TEST_F(PeerLinkTest, RetransmitsToASilentPeerThenTriesAWholeBlockThenDisconnects) {
+TEST_F(PeerLinkTest, ProbesASilentPeerThenTriesAWholeBlockThenDisconnects) {
   peer.on_unchoke();
   link.send_request({0, {4, 8}}, start);
 
@@ -130,8 +130,38 @@ TEST_F(PeerLinkTest, RetransmitsToASilentPeerThenTriesAWholeBlockThenDisconnects
 
   EXPECT_EQ(silence_count, 1);
   EXPECT_THAT(std::span(connection->requests).first(4),
-              testing::ElementsAre(ByteRange{4, 8}, ByteRange{4, 8}, ByteRange{4, 8}, ByteRange{0, block_size}));
+              testing::ElementsAre(ByteRange{4, 8}, ByteRange{0, 16}, ByteRange{0, 16}, ByteRange{0, block_size}));
   EXPECT_LT(now - start, 40s);
+}
+
+TEST_F(PeerLinkTest, TheAnswerToAProbeExposesALastRequestAsSkipped) {
+  answer_partial_requests();
+  link.send_request({0, {40, 80}}, start);
+  link.handle_timeouts(start + 2s);
+
+  peer.on_block_progress(connection->requests.back(), std::string(connection->requests.back().size(), 'x'));
+  link.handle_timeouts(start + 1min);
+
+  EXPECT_THAT(get_state().queue.get_requests(), testing::IsEmpty());
+}
+
+TEST_F(PeerLinkTest, StopsRepeatingRequestsToASlowPeerThatSendsWholeBlocks) {
+  partial_blocks->record_failure(start + 1h);
+  peer.on_unchoke();
+  std::vector<std::size_t> request_counts;
+  for (std::int64_t offset = 0; offset < 3 * block_size; offset += block_size) {
+    connection->requests.clear();
+    link.send_request({0, {offset, offset + block_size}}, start);
+    for (TimePoint now = start; now < start + 8s; now += 100ms) {
+      link.handle_timeouts(now);
+    }
+    for (const ByteRange range : connection->requests) {
+      peer.on_block_progress(range, std::string(block_size, 'x'));
+    }
+    request_counts.push_back(connection->requests.size());
+  }
+
+  EXPECT_THAT(request_counts, testing::ElementsAre(testing::Gt(1), 1, 1));
 }
 
 TEST_F(PeerLinkTest, RevertsTheFallbackWhenThePartialRequestWasOnlyLate) {

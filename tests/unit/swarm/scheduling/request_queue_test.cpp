@@ -1,0 +1,32 @@
+#include "swarm/scheduling/request_queue.hpp"
+
+#include <gtest/gtest.h>
+
+namespace playhead {
+namespace {
+
+const TimePoint start = TimePoint() + 1h;
+
+TEST(RequestQueue, TakesNoBurstAfterALongFirstDelayForAHighRate) {
+  RequestQueue queue(10'000, 50ms);
+  queue.add_request({0, 16'000}, false, start);
+
+  for (std::int64_t size = 1000; size <= 16'000; size += 1000) {
+    queue.record_progress({0, 16'000}, size, start + 6s);
+  }
+
+  EXPECT_LT(queue.get_bytes_per_second(), 100'000);
+}
+
+TEST(RequestQueue, BoundsTheUnansweredBytesByThoseThatHaveArrived) {
+  RequestQueue queue(10'000, 50ms);
+  const double initial_allowance = queue.get_slow_start_allowance();
+
+  queue.add_request({0, 1000}, false, start);
+  EXPECT_EQ(queue.get_slow_start_allowance(), initial_allowance - 1000);
+  queue.record_progress({0, 1000}, 1000, start + 50ms);
+  EXPECT_EQ(queue.get_slow_start_allowance(), initial_allowance + 1000);
+}
+
+}  // namespace
+}  // namespace playhead
