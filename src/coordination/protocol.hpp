@@ -174,6 +174,9 @@ inline constexpr OwnerMethod<std::vector<RenditionId>, Json> prepare_film_method
 inline constexpr OwnerMethod<SegmentReport, PlanVersion> report_segment_method{"owner.report_segment"};
 inline constexpr OwnerMethod<RunHandover, NoMessage> adopt_runs_method{"owner.adopt_runs"};
 inline constexpr RpcMethod<NoMessage, HostLoad> get_load_method{"encoder.get_load"};
+/// Replaces a film's runs in HostLoad::queue. Release 0.2.0 lacks it.
+inline constexpr RpcMethod<std::pair<FilmId, std::vector<QueuedRun>>, NoMessage> queue_runs_method{
+    "encoder.queue_runs"};
 inline constexpr RpcMethod<RunAssignments, AssignmentReply> set_runs_method{"encoder.set_runs"};
 
 /// `waiting` fails with ErrorCode::timeout after `poll_duration`.

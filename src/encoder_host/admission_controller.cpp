@@ -4,6 +4,12 @@
 #include "core/metrics.hpp"
 
 namespace playhead {
+namespace {
+
+/// An owner tries its refused runs again twice a second.
+constexpr Duration queue_lifetime = 1200ms;
+
+}  // namespace
 
 AdmissionController::AdmissionController(EventLoop& loop, SegmentJobQueue& queue, const JobRunner& runner,
                                          Duration run_ahead, HostedFilms& films)
@@ -55,6 +61,32 @@ EncodingCosts AdmissionController::describe_costs(const HostedFilm& film) const 
   return costs;
 }
 
+void AdmissionController::add_speculative_runs(HostLoad& load) const {
+  const HostSnapshot snapshot = runner_.take_snapshot();
+  for (const auto& [film_id, film] : films_) {
+    for (const auto& [id, run] : film.runs) {
+      if (run.active_until <= snapshot.now && std::ranges::count(snapshot.runs, id, &RunSnapshot::id) > 0) {
+        load.add_run({costs_.estimate_cost(*film.record, run.rendition)}, false);
+      }
+    }
+  }
+}
+
+void AdmissionController::set_queued_runs(const FilmId& film, std::vector<QueuedRun> runs) {
+  queues_[film] = {std::move(runs), loop_.now(),
+                   loop_.schedule(loop_.now() + queue_lifetime, [this, film] { queues_.erase(film); })};
+}
+
+std::vector<QueuedRun> AdmissionController::list_queued_runs() const {
+  std::vector<QueuedRun> runs;
+  for (const auto& [film, queue] : queues_) {
+    for (const QueuedRun& run : queue.runs) {
+      runs.push_back({film, run.load, run.wait + (loop_.now() - queue.received_at)});
+    }
+  }
+  return runs;
+}
+
 AdmissionController::MeasuredLoad AdmissionController::measure_load(const HostedRun* excluded) const {
   const HostSnapshot snapshot = runner_.take_snapshot();
   std::multimap<TimePoint, std::pair<HostedRun*, RunLoad>> active_runs;
@@ -69,7 +101,7 @@ AdmissionController::MeasuredLoad AdmissionController::measure_load(const Hosted
       }
     }
   }
-  MeasuredLoad measured{{queue_.get_core_count(), std::ssize(snapshot.slots)}};
+  MeasuredLoad measured{{queue_.get_encoder_core_count(), std::ssize(snapshot.slots)}};
   measured.load.unavailable_core_count = measured.load.core_count - snapshot.core_count;
   for (const auto& [time, entry] : active_runs) {
     measured.load.add_run(entry.second, is_run_urgent(snapshot, entry.first->id));

@@ -17,8 +17,20 @@ class AdmissionController {
   /// Throttles runs while the load exceeds the cores, and ends the throttling of those for which there is room.
   void update_throttles();
   EncodingCosts describe_costs(const HostedFilm& film) const;
+  /// Adds the runs that have work but count in no load, such as those of a preparation.
+  void add_speculative_runs(HostLoad& load) const;
+
+  /// Remembers the refused runs of `film` for other owners, until its owner's next attempt is overdue.
+  void set_queued_runs(const FilmId& film, std::vector<QueuedRun> runs);
+  std::vector<QueuedRun> list_queued_runs() const;
 
  private:
+  struct FilmQueue {
+    std::vector<QueuedRun> runs;
+    TimePoint received_at;
+    Subscription expiry_timer;
+  };
+
   struct MeasuredLoad {
     HostLoad load;
     /// Parallel to `load.runs`.
@@ -37,6 +49,7 @@ class AdmissionController {
   Duration run_ahead_;
   HostedFilms& films_;
   UrgencyAverage urgency_;
+  std::map<FilmId, FilmQueue> queues_;
 };
 
 }  // namespace playhead

@@ -1,5 +1,6 @@
 #include "encoder_host/encoder_host.hpp"
 
+#include "coordination/wait_reports.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
@@ -42,7 +43,16 @@ EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Cata
       indexes_(indexes),
       runner_(loop, rpc, queue, run_ahead, films_),
       admission_(loop, queue, runner_, run_ahead, films_) {
-  rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) { return get_load(); });
+  rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) {
+    HostLoad load = get_load();
+    load.queue = admission_.list_queued_runs();
+    return load;
+  });
+  rpc.register_method(queue_runs_method, [this](std::pair<FilmId, std::vector<QueuedRun>> queue, const RpcContext&) {
+    admission_.set_queued_runs(queue.first, std::move(queue.second));
+    return NoMessage();
+  });
+  get_starved_wait_count();
   rpc.register_method(set_runs_method, std::bind_front(&EncoderHost::handle_set_runs, this));
   update_gauges({});
   loop.supervise("encoder.update_films", [this] { return run_periodic_update(); });
@@ -63,6 +73,12 @@ HostLoad EncoderHost::get_load() const {
   if (is_host_leaving(membership_, rpc_.get_local_host())) {
     load.slot_count = 0;
   }
+  return load;
+}
+
+HostLoad EncoderHost::describe_load() const {
+  HostLoad load = get_load();
+  admission_.add_speculative_runs(load);
   return load;
 }
 

@@ -15,9 +15,11 @@ class EncoderHost {
               SegmentJobQueue& queue, Duration run_ahead);
 
   std::vector<Json> describe_runs() const;
-  HostLoad get_load() const;
+  /// Returns the load for the operator, which also counts the runs that get only spare capacity.
+  HostLoad describe_load() const;
 
  private:
+  HostLoad get_load() const;
   Task<AssignmentReply> handle_set_runs(RunAssignments assignments, RpcContext context);
   AssignmentReply apply_assignments(RunAssignments assignments, const HostId& caller);
   /// Returns the runs that are declined.

@@ -1,6 +1,7 @@
 #include "encoder_host/job_runner.hpp"
 
 #include "coordination/publication.hpp"
+#include "coordination/wait_reports.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "core/scope_exit.hpp"
@@ -38,7 +39,7 @@ void JobRunner::record_cause(TimePoint time) { steady_from_ = std::max(steady_fr
 HostSnapshot JobRunner::take_snapshot() const {
   const TimePoint now = loop_.now();
   HostSnapshot snapshot{.now = now,
-                        .core_count = capacity_.estimate_core_count(queue_.get_core_count(), now),
+                        .core_count = capacity_.estimate_core_count(queue_.get_encoder_core_count(), now),
                         .is_steady = now >= steady_from_};
   for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
     snapshot.slots.push_back(slots_[slot].state);
@@ -117,6 +118,23 @@ void JobRunner::schedule_slots() {
     }
   }
   capacity_.record_snapshot(snapshot);
+  report_starved_runs(snapshot);
+}
+
+void JobRunner::report_starved_runs(const HostSnapshot& snapshot) {
+  auto previous_times = std::exchange(starvation_report_times_, {});
+  for (const RunSnapshot& run : snapshot.runs) {
+    if (!is_run_starved(snapshot, run)) {
+      continue;
+    }
+    TimePoint report_time = previous_times.try_emplace(run.id, snapshot.now + starvation_timeout).first->second;
+    if (report_time < snapshot.now) {
+      report_starved_wait(run.next->key, snapshot.now - run.next->priority.deadline,
+                          "the run has no slot, although one is free or blocked");
+      report_time = no_deadline;
+    }
+    starvation_report_times_[run.id] = report_time;
+  }
 }
 
 void JobRunner::mark_active_runs() {

@@ -47,6 +47,7 @@ class JobRunner {
 
   void schedule_slots();
   void update_jobs();
+  void report_starved_runs(const HostSnapshot& snapshot);
   void apply_assignment(const HostSnapshot& snapshot, const SlotAssignment& assignment);
   void cancel_job(std::size_t slot);
 
@@ -64,6 +65,8 @@ class JobRunner {
   HostedFilms& films_;
   std::vector<Slot> slots_;
   std::map<SegmentKey, ActiveJob> jobs_;
+  /// When each starved run is to be reported; `no_deadline` once it has been.
+  std::map<RunId, TimePoint> starvation_report_times_;
   TimePoint steady_from_;
   CapacityEstimator capacity_;
   Subscription scheduling_timer_;

@@ -1,11 +1,11 @@
 #include "film_owner/film_description.hpp"
 
+#include "coordination/wait_reports.hpp"
+
 namespace playhead {
 namespace {
 
 constexpr std::size_t described_playhead_limit = 500;
-/// The promised wait for a first segment.
-constexpr Duration long_wait = 4s;
 
 SegmentKey find_awaited_segment(const FilmContext& film, const Playhead& playhead) {
   return {film.make_track(playhead.statement.rendition),
@@ -39,11 +39,12 @@ Json describe_film(const FilmOwner& owner) {
   }
   Json runs = Json::array();
   for (const PlacedRun& placed : owner.get_placement().get_runs()) {
+    const std::optional<Error> refusal = placed.status.find_refusal();
     runs.push_back(describe_run(film.record->id, placed.run));
-    runs.back().update({{"next_index", owner.get_placement().find_cursor(placed)},
-                        {"host", placed.host},
+    runs.back().update({{"next_index", owner.get_placement().get_table().find_cursor(placed)},
+                        {"host", placed.status.find_host()},
                         {"cause", placed.cause.name},
-                        {"refusal", placed.refusal ? placed.refusal->to_json() : Json()}});
+                        {"refusal", refusal ? refusal->to_json() : Json()}});
   }
   Json saved = Json::object();
   for (const RenditionId& rendition : owner.get_saved().get_video_renditions()) {
@@ -77,7 +78,7 @@ Json summarize_film(const FilmOwner& owner) {
   const SwarmStatus& swarm = owner.get_download().get_swarm_status();
   std::vector<Playhead> waiting;
   for (const auto& [viewer, playhead] : owner.get_playheads().list_playheads(owner.get_playheads().size())) {
-    if (playhead.statement.state == PlaybackState::waiting && film.loop.now() > playhead.stated_at + long_wait) {
+    if (playhead.statement.state == PlaybackState::waiting && film.loop.now() > playhead.stated_at + promised_wait) {
       waiting.push_back(playhead);
     }
   }

@@ -31,7 +31,7 @@ void FilmDownload::set_run_demands(const std::vector<PlacedRun>& runs, const Sav
   }
   for (const PlacedRun& placed : runs) {
     const SegmentSet& finished = saved.get_finished(placed.run.rendition);
-    if (!placed.refusal) {
+    if (!placed.status.find_refusal()) {
       const SegmentIndex known_end = saved.find_first_unknown(placed.run.rendition, placed.run.find_cursor(finished));
       std::ranges::copy(list_run_byte_demands(placed.run, finished, known_end, map_), std::back_inserter(demands));
     }

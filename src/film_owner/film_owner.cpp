@@ -76,7 +76,7 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
   const SegmentRange range{points.front(), timeline.find_end_after(points.back(), seek_lookahead)};
   co_await saved_.wait_for_listing(query.rendition, range, deadline);
   const RenditionProgress progress{saved_.get_finished(query.rendition),
-                                   placement_.list_imminent_segments(query.rendition),
+                                   placement_.get_table().list_imminent_segments(query.rendition),
                                    placement_.get_admission().estimate_cost(query.rendition)};
   // A film that is saved wherever its viewers go needs no swarm.
   if (const std::optional<SegmentIndex> point = find_saved_seek_point(query, timeline, progress.saved)) {
@@ -173,17 +173,18 @@ void FilmOwner::update_plan() {
 
 void FilmOwner::prepare_run(const PlacedRun& placed) {
   const TimePoint horizon = film_.get_encoding_horizon() + preparation_lead;
-  const SegmentIndex unknown = saved_.find_first_unknown(placed.run.rendition, placement_.find_cursor(placed));
+  const SegmentIndex unknown =
+      saved_.find_first_unknown(placed.run.rendition, placement_.get_table().find_cursor(placed));
   if (placed.run.range.contains(unknown) && find_priority(placed.run.demands, unknown, horizon)) {
     saved_.request_listing(placed.run.rendition, {unknown, unknown + 1});
   }
-  if (const SegmentIndex cursor = placement_.find_cursor(placed); placed.refusal) {
+  if (const SegmentIndex cursor = placement_.get_table().find_cursor(placed); placed.status.find_refusal()) {
     // The refusal names the renditions that are saved there.
     for (const RenditionId& rendition : saved_.get_video_renditions()) {
       saved_.request_listing(rendition, {cursor, cursor + 1});
     }
   }
-  if (placement_.find_cursor_priority(placed, horizon)) {
+  if (placement_.get_table().find_cursor_priority(placed, horizon)) {
     download_.open_source();
   }
 }
@@ -193,6 +194,7 @@ Task<> FilmOwner::run_periodic_update() {
     co_await film_.loop.sleep_for(update_interval, film_.stop.get_token());
     demand_.expire_leases();
     SegmentSet all_positions = demand_.get_playheads().list_positions(original_rendition, film_.loop.now());
+    wait_monitor_.check_waits();
     for (const RenditionId& rendition : saved_.get_video_renditions()) {
       const SegmentSet positions = demand_.get_playheads().list_positions(rendition, film_.loop.now());
       saved_.protect_positions(rendition, positions);

@@ -3,7 +3,8 @@
 #include "coordination/file_protocol.hpp"
 #include "film_owner/file_readers.hpp"
 #include "film_owner/film_preparation.hpp"
-#include "film_owner/segment_waiters.hpp"
+#include "film_owner/run_placement.hpp"
+#include "film_owner/wait_monitor.hpp"
 
 namespace playhead {
 
@@ -61,8 +62,9 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
        [this] { return download_.get_throughput_ratio(); }, [this] { return readers_.list_swarm_loads(); }}};
   FilmDownload download_{film_};
   FileReaders readers_{film_, demand_.get_playheads(), download_.get_source_map()};
-  JobDispatcher dispatcher_{film_, saved_, placement_, download_};
-  SegmentWaiters waiters_{film_, saved_, placement_, dispatcher_, download_};
+  JobDispatcher dispatcher_{film_, saved_, placement_.get_table(), download_};
+  SegmentWaiters waiters_{film_, saved_, placement_.get_table(), dispatcher_, download_};
+  WaitMonitor wait_monitor_{film_, placement_.get_table(), waiters_, download_};
   FilmPreparation preparation_{film_, demand_, saved_, placement_};
   TimePoint last_demand_at_;
   TimePoint earliest_update_at_;

@@ -66,8 +66,9 @@ void FilmPreparation::cancel_preparation() {
 
 Task<> FilmPreparation::update_progress(RenditionId rendition) {
   for (const PlacedRun& placed : placement_.get_runs()) {
-    if (placed.run.rendition == rendition && placed.refusal && placed.refusal->get_code() == ErrorCode::disk_full) {
-      throw Error(*placed.refusal);
+    const std::optional<Error> refusal = placed.status.find_refusal();
+    if (placed.run.rendition == rendition && refusal && refusal->get_code() == ErrorCode::disk_full) {
+      throw Error(*refusal);
     }
   }
   const SegmentRange range{SegmentIndex(0), film_.timeline.get_end()};

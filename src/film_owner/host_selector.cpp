@@ -8,23 +8,54 @@ namespace playhead {
 namespace {
 
 constexpr std::size_t hosts_per_scope = 6;
+/// Of one film. It is more than the hosts of a scope admit at once.
+constexpr std::size_t maximum_queued_run_count = 16;
 /// A host that takes longer to state its load is no good choice.
 constexpr Duration load_reply_timeout = 100ms;
 
 }  // namespace
 
-Task<std::optional<HostChoice>> HostSelector::select_host(RunLoad run, std::set<HostId> excluded) {
-  std::optional<HostId> selected = find_least_loaded_host(loads_, run, excluded);
-  while (scope_ != get_widest_scope() &&
-         !(selected && is_host_sufficient(loads_.at(*selected), run, scope_ == Scope::local))) {
+Task<std::optional<HostChoice>> HostSelector::select_host(QueuedRun run, std::set<HostId> excluded) {
+  std::optional<HostChoice> choice;
+  while (true) {
+    const std::map<HostId, HostLoad> pool = reserve_for_earlier_runs(loads_, run);
+    const std::optional<HostId> selected = find_least_loaded_host(pool, run.load, excluded);
+    if (scope_ == get_widest_scope() ||
+        (selected && is_host_sufficient(pool.at(*selected), run.load, scope_ == Scope::local))) {
+      choice = selected ? HostChoice{*selected} : find_yielding_host(pool, run.load, excluded);
+      break;
+    }
     co_await widen_scope();
-    selected = find_least_loaded_host(loads_, run, excluded);
   }
-  const std::optional<HostChoice> choice = selected ? HostChoice{*selected} : find_yielding_host(loads_, run, excluded);
   if (choice) {
-    loads_.at(choice->host).add_run(run, true);
+    loads_.at(choice->host).add_run(run.load, true);
   }
   co_return choice;
+}
+
+bool HostSelector::can_admit(const RunLoad& run) const {
+  const std::map<HostId, HostLoad> pool = reserve_for_earlier_runs(loads_, {film_, run});
+  return find_least_loaded_host(pool, run, {}) || find_yielding_host(pool, run, {});
+}
+
+void HostSelector::queue_runs(std::vector<QueuedRun> runs) const {
+  runs.resize(std::min(runs.size(), maximum_queued_run_count));
+  const std::vector<HostId> neighbours = list_hosts(std::min(Scope::neighbours, get_widest_scope()));
+  std::set hosts(neighbours.begin(), neighbours.end());
+  hosts.insert(host_.rpc.get_local_host());
+  for (const HostId& host : hosts) {
+    // A failure costs only the order of admission.
+    start_task(host_.loop, host_.rpc.call(host, queue_runs_method, {film_, runs}));
+  }
+}
+
+std::vector<HostId> HostSelector::list_hosts(Scope scope) const {
+  const HostId& local_host = host_.rpc.get_local_host();
+  if (scope == Scope::local) {
+    return {local_host};
+  }
+  const std::string key = scope == Scope::neighbours ? local_host.value : std::to_string(host_.loop.draw_uniform());
+  return rank_profile_hosts(host_.membership, profile_, key, hosts_per_scope);
 }
 
 Task<> HostSelector::load_pool() {
@@ -35,12 +66,7 @@ Task<> HostSelector::load_pool() {
 
 Task<> HostSelector::widen_scope() {
   scope_ = static_cast<Scope>(static_cast<int>(scope_) + 1);
-  std::vector hosts{host_.rpc.get_local_host()};
-  if (scope_ != Scope::local) {
-    const std::string key =
-        scope_ == Scope::neighbours ? hosts.front().value : std::to_string(host_.loop.draw_uniform());
-    hosts = rank_profile_hosts(host_.membership, profile_, key, hosts_per_scope);
-  }
+  const std::vector<HostId> hosts = list_hosts(scope_);
   if (scope_ == Scope::local && host_.membership.get_hosts().at(hosts.front()).profile != profile_) {
     co_return;
   }

@@ -11,25 +11,29 @@ namespace playhead {
 /// then a fixed set of neighbours, to which connections stay open, then a random sample of the fleet.
 class HostSelector {
  public:
-  HostSelector(const OwnerDependencies& host, ProfileId profile) : host_(host), profile_(std::move(profile)) {}
+  HostSelector(const OwnerDependencies& host, const FilmRecord& film)
+      : host_(host), film_(film.id), profile_(film.profile) {}
 
   /// Returns this host if it has spare cores, or else the least loaded host that admits `run`, and counts `run` in
-  /// that host's load. If no host admits it, returns one whose runs yield to it.
-  Task<std::optional<HostChoice>> select_host(RunLoad run, std::set<HostId> excluded);
+  /// that host's load. If no host admits it, returns one whose runs yield to it. Other films' runs that have waited
+  /// longer come first.
+  Task<std::optional<HostChoice>> select_host(QueuedRun run, std::set<HostId> excluded);
   /// Asks every host that select_host() might ask.
   Task<> load_pool();
-  /// Returns whether one of the hosts that have been asked admits `run`.
-  bool can_admit(const RunLoad& run) const {
-    return find_least_loaded_host(loads_, run, {}) || find_yielding_host(loads_, run, {});
-  }
+  /// Returns whether one of the hosts that have been asked admits `run`, if it arrives now.
+  bool can_admit(const RunLoad& run) const;
+  /// Replaces the film's runs in the queues of this host and its neighbours, for about a second.
+  void queue_runs(std::vector<QueuedRun> runs) const;
 
  private:
   enum class Scope { none, local, neighbours, sample };
 
   Scope get_widest_scope() const { return host_.options.pool_encoders ? Scope::sample : Scope::local; }
+  std::vector<HostId> list_hosts(Scope scope) const;
   Task<> widen_scope();
 
   const OwnerDependencies& host_;
+  FilmId film_;
   ProfileId profile_;
   Scope scope_ = Scope::none;
   std::map<HostId, HostLoad> loads_;

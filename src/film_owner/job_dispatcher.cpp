@@ -19,13 +19,9 @@ constexpr Duration failed_host_lifetime = 30s;
 
 }  // namespace
 
-JobDispatcher::JobDispatcher(FilmContext& film, SavedSegments& saved, const RunPlacement& placement,
+JobDispatcher::JobDispatcher(FilmContext& film, SavedSegments& saved, const RunTable& runs,
                              const FilmDownload& download)
-    : film_(film),
-      saved_(saved),
-      placement_(placement),
-      download_(download),
-      failed_hosts_(film.loop, failed_host_lifetime) {}
+    : film_(film), saved_(saved), runs_(runs), download_(download), failed_hosts_(film.loop, failed_host_lifetime) {}
 
 void JobDispatcher::update_run_jobs() {
   const std::map<SegmentKey, Priority> due = list_due_segments();
@@ -66,21 +62,22 @@ std::optional<Error> JobDispatcher::find_refusal(const SegmentKey& key) const {
 
 std::map<SegmentKey, Priority> JobDispatcher::list_due_segments() const {
   std::map<SegmentKey, Priority> due;
-  for (const PlacedRun& placed : placement_.get_runs()) {
-    const auto first_priority =
-        placed.is_remuxed ? placement_.find_cursor_priority(placed, film_.get_encoding_horizon()) : std::nullopt;
+  for (const PlacedRun& placed : runs_.get_runs()) {
+    const auto first_priority = placed.status.is<RemuxingRun>()
+                                    ? runs_.find_cursor_priority(placed, film_.get_encoding_horizon())
+                                    : std::nullopt;
     if (!first_priority) {
       continue;
     }
     const TrackKey track = film_.make_track(placed.run.rendition);
-    const SegmentIndex cursor = placement_.find_cursor(placed);
+    const SegmentIndex cursor = runs_.find_cursor(placed);
     due.emplace(SegmentKey{track, cursor}, *first_priority);
-    const SegmentRange window = placed.run.range.intersect({cursor + 1, cursor + maximum_parallel_job_count});
+    const SegmentRange window = placed.run.range.intersect({cursor, cursor + maximum_parallel_job_count});
     const SegmentSet missing = saved_.find_missing(track.rendition, window);
     for (SegmentIndex index = window.begin; index < window.end; ++index) {
-      const auto priority = find_priority(placed.run.demands, index, film_.get_encoding_horizon());
-      if (priority && priority->urgency == Urgency::waiting && missing.contains(index)) {
-        due.emplace(SegmentKey{track, index}, *priority);
+      // All segments of one wait have one priority, so that the oldest wait ends first.
+      if (const auto start = find_wait_start(placed.run, index); start && missing.contains(index)) {
+        due[{track, index}] = {Urgency::waiting, *start};
       }
     }
   }

@@ -2,7 +2,7 @@
 
 #include "core/expiring_set.hpp"
 #include "film_owner/film_download.hpp"
-#include "film_owner/run_placement.hpp"
+#include "film_owner/run_table.hpp"
 
 namespace playhead {
 
@@ -10,7 +10,7 @@ namespace playhead {
 /// the runs of `source_rendition`, and the audio and subtitle segments that a video job has omitted.
 class JobDispatcher {
  public:
-  JobDispatcher(FilmContext& film, SavedSegments& saved, const RunPlacement& placement, const FilmDownload& download);
+  JobDispatcher(FilmContext& film, SavedSegments& saved, const RunTable& runs, const FilmDownload& download);
 
   /// Requests the segments that the runs need now, and withdraws those that they no longer need.
   void update_run_jobs();
@@ -38,7 +38,7 @@ class JobDispatcher {
 
   FilmContext& film_;
   SavedSegments& saved_;
-  const RunPlacement& placement_;
+  const RunTable& runs_;
   const FilmDownload& download_;
   std::map<SegmentKey, Request> requests_;
   std::map<RenditionId, Error> failures_;

@@ -70,7 +70,7 @@ std::vector<Json> OwnerService::describe_local_runs() const {
   std::vector<Json> runs;
   for (const auto& [film, owned] : films_) {
     for (const PlacedRun& placed : owned.owner->get_placement().get_runs()) {
-      if (!placed.host || placed.host == host_.rpc.get_local_host()) {
+      if (const std::optional<HostId> host = placed.status.find_host(); !host || host == host_.rpc.get_local_host()) {
         runs.push_back(describe_run(film, placed.run));
       }
     }

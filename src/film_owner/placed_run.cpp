@@ -9,7 +9,9 @@ namespace playhead {
 void log_placement_change(const FilmContext& film, const std::string& action, const PlacedRun& placed,
                           const PlacementCause& cause) {
   Json fields = describe_run(film.record->id, placed.run);
-  fields.update({{"action", action}, {"host", placed.host.value_or(film.rpc.get_local_host())}, {"cause", cause.name}});
+  fields.update({{"action", action},
+                 {"host", placed.status.find_host().value_or(film.rpc.get_local_host())},
+                 {"cause", cause.name}});
   if (cause.viewer) {
     fields["viewer"] = *cause.viewer;
   }

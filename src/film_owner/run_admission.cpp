@@ -16,7 +16,7 @@ double RunAdmission::estimate_cost(const RenditionId& rendition) const {
 
 bool RunAdmission::can_keep_up(const RenditionId& rendition, double rate) const {
   const double core_count = measured_costs_ ? measured_costs_->core_count : maximum_cores_per_run;
-  return estimate_cost(rendition) * rate <= std::min(core_count, maximum_cores_per_run);
+  return !needs_encoder(rendition) || estimate_cost(rendition) * rate <= std::min(core_count, maximum_cores_per_run);
 }
 
 RunLoad RunAdmission::estimate_load(const Run& run) const {

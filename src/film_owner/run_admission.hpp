@@ -3,6 +3,7 @@
 #include "coordination/protocol.hpp"
 #include "film_owner/host_selector.hpp"
 #include "film_owner/saved_segments.hpp"
+#include "planner/run_state.hpp"
 
 namespace playhead {
 

@@ -26,8 +26,8 @@ std::string_view SegmentWaiters::find_wait_reason(const SegmentKey& key) const {
   } catch (const Error& error) {
     return get_error_name(error.get_code());
   }
-  if (const PlacedRun* placed = placement_.find_approaching_run(key.track.rendition, key.index);
-      placed == nullptr || (!placed->host && key.track.rendition != source_rendition)) {
+  if (const PlacedRun* placed = runs_.find_approaching_run(key.track.rendition, key.index);
+      placed == nullptr || placed->status.is<PendingRun>()) {
     return "queued";
   }
   if (download_.is_fetched(key.index)) {
@@ -41,8 +41,7 @@ PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
     return hosts;
   }
   const bool is_omitted = saved_.is_omitted(key);
-  for (const auto& refusal :
-       {is_omitted ? std::nullopt : placement_.find_refusal(key), dispatcher_.find_refusal(key)}) {
+  for (const auto& refusal : {is_omitted ? std::nullopt : runs_.find_refusal(key), dispatcher_.find_refusal(key)}) {
     if (refusal) {
       throw Error(*refusal);
     }

@@ -8,9 +8,9 @@ namespace playhead {
 /// The polls that wait for segments of one film. They have no effect on the runs.
 class SegmentWaiters {
  public:
-  SegmentWaiters(const FilmContext& film, const SavedSegments& saved, const RunPlacement& placement,
-                 JobDispatcher& dispatcher, const FilmDownload& download)
-      : film_(film), saved_(saved), placement_(placement), dispatcher_(dispatcher), download_(download) {}
+  SegmentWaiters(const FilmContext& film, const SavedSegments& saved, const RunTable& runs, JobDispatcher& dispatcher,
+                 const FilmDownload& download)
+      : film_(film), saved_(saved), runs_(runs), dispatcher_(dispatcher), download_(download) {}
 
   /// Returns the hosts that have `key` besides its replica hosts once it is saved. Throws the reason why it will not be
   /// saved soon, or ErrorCode::timeout after `poll_duration`.
@@ -35,7 +35,7 @@ class SegmentWaiters {
 
   const FilmContext& film_;
   const SavedSegments& saved_;
-  const RunPlacement& placement_;
+  const RunTable& runs_;
   JobDispatcher& dispatcher_;
   const FilmDownload& download_;
   std::map<SegmentKey, Poll> polls_;

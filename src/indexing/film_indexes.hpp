@@ -24,11 +24,7 @@ class FilmIndexes {
   }
   virtual Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) = 0;
   /// Reports that `missing` needs a worker that no host of its profile supplies; see ProfileMover.
-  virtual void request_profile_move(const SegmentKey& /*missing*/) {}
-  /// For a caller that does not know the segment.
-  virtual void request_profile_move(const FilmId& film, const ProfileId& profile) {
-    request_profile_move({{film, profile}});
-  }
+  virtual void request_profile_move(const SegmentKey& missing) = 0;
 };
 
 }  // namespace playhead

@@ -126,6 +126,11 @@ double SegmentJobQueue::get_remux_jobs_per_slot() const {
   return static_cast<double>(job_count) / static_cast<double>(remux_slots_.size());
 }
 
+double SegmentJobQueue::get_encoder_core_count() const {
+  const TimePoint now = host_.loop.now();
+  return count_encoder_cores(core_count_, remux_cpu_rate_.get_rate(now) + proxy_cpu_rate_.get_rate(now));
+}
+
 Task<> SegmentJobQueue::execute_remux_job(std::shared_ptr<RemuxJob> job) {
   const ScopeExit removal([&] {
     if (!job->execution.is_cancelled()) {

@@ -45,8 +45,11 @@ class SegmentJobQueue {
   Task<OmittedTracks> run_remux_job(SegmentJob job, std::stop_token stop);
   /// Returns the number of the remux pool's unfinished jobs that are not speculative, per slot.
   double get_remux_jobs_per_slot() const;
-  /// Returns the number of cores that the remux pool has been using.
-  double get_remux_core_count() const { return remux_cpu_rate_.get_rate(host_.loop.now()); }
+
+  /// Records CPU time that the host's own process has used.
+  void record_proxy_cpu_time(Duration cpu_time) { proxy_cpu_rate_.record_cpu_time(cpu_time, host_.loop.now()); }
+  /// Returns the cores that the remux pool and the host's own process have been leaving to the encoders.
+  double get_encoder_core_count() const;
 
  private:
   struct RemuxJob {
@@ -78,6 +81,7 @@ class SegmentJobQueue {
   /// Without those that have been cancelled.
   std::map<SegmentKey, std::shared_ptr<RemuxJob>> remux_jobs_;
   CpuRate remux_cpu_rate_;
+  CpuRate proxy_cpu_rate_;
   TimePoint remux_scheduling_time_ = no_deadline;
   Subscription remux_scheduling_timer_;
 };

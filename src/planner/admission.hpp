@@ -27,6 +27,14 @@ RunLoad estimate_run_load(const Run& run, double cost, TimePoint horizon);
 /// Returns the fraction of `range` that is not `saved`.
 double compute_unsaved_fraction(const SegmentSet& saved, SegmentRange range);
 
+/// A run that has been refused, and whose viewers still wait.
+struct QueuedRun {
+  FilmId film;
+  RunLoad load;
+  Duration wait{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QueuedRun, film, load, wait)
+
 /// An encoder host's capacity and what its active runs take of it.
 struct HostLoad {
   double core_count = 0;
@@ -40,6 +48,8 @@ struct HostLoad {
   double unavailable_core_count = 0;
   /// Ordered by the time at which their load last rose.
   std::vector<RunLoad> runs;
+  /// The runs that wait for capacity on this host or its neighbours. They are not part of the load.
+  std::vector<QueuedRun> queue;
 
   double get_available_core_count() const { return core_count - unavailable_core_count; }
   /// Returns the load under which the runs still build up a lead, although they have none.
@@ -57,8 +67,8 @@ struct HostLoad {
 
   void add_run(const RunLoad& run, bool is_urgent);
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLoad, core_count, slot_count, committed_core_count, run_count, urgent_run_count,
-                                   unavailable_core_count, runs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostLoad, core_count, slot_count, committed_core_count, run_count,
+                                                urgent_run_count, unavailable_core_count, runs, queue)
 
 /// Returns whether a pool of hosts has room for `run`. Under overload, new viewings would take each gap that a seek
 /// leaves on a host, until no host had room for a switch, so their limit applies to the pool as a whole.

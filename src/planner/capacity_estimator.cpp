@@ -14,12 +14,19 @@ constexpr Duration maximum_sample_duration = 1s;
 /// Bounds the effect of a hung worker or a short burst of other work: a host that admitted too few runs to fill its
 /// slots would not measure again.
 constexpr double minimum_core_fraction = 0.75;
+constexpr double expected_overhead_core_count = 0.25;
+constexpr double minimum_encoder_fraction = 0.25;
 
 bool is_encoding(const SlotSnapshot& slot) {
   return slot.job && !slot.job->is_paused && !slot.job->is_waiting_for_source;
 }
 
 }  // namespace
+
+double count_encoder_cores(double configured_core_count, double overhead_core_count) {
+  return std::clamp(configured_core_count - overhead_core_count + expected_overhead_core_count,
+                    minimum_encoder_fraction * configured_core_count, configured_core_count);
+}
 
 void CapacityEstimator::record_snapshot(const HostSnapshot& host) {
   double cpu_s = completed_cpu_s_;

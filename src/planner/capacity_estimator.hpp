@@ -8,6 +8,10 @@ namespace playhead {
 /// rest.
 inline constexpr double expected_encoder_utilization = 0.82;
 
+/// Returns the cores on which a host admits runs while its proxy and its remux pool take `overhead_core_count`. The
+/// admission limits already allow for a small overhead.
+double count_encoder_cores(double configured_core_count, double overhead_core_count);
+
 /// Estimates how many of a host's cores its encoders can use, from the rate at which they work while every slot is
 /// encoding. The estimate falls within seconds when the proxy, the kernel or other processes take the CPU, and returns
 /// to the configured core count when there has been no such measurement for about two minutes.

@@ -17,6 +17,28 @@ std::optional<HostId> find_least_loaded_host(const std::map<HostId, HostLoad>& p
   return selected;
 }
 
+std::map<HostId, HostLoad> reserve_for_earlier_runs(std::map<HostId, HostLoad> pool, const QueuedRun& claimant) {
+  std::vector<QueuedRun> earlier;
+  // Several hosts have the queue of one film.
+  std::map<FilmId, HostId> host_by_film;
+  for (auto& [host, load] : pool) {
+    for (QueuedRun& run : std::exchange(load.queue, {})) {
+      if (!claimant.load.is_established && run.film != claimant.film &&
+          host_by_film.emplace(run.film, host).first->second == host &&
+          (run.load.is_established || run.wait > claimant.wait)) {
+        earlier.push_back(std::move(run));
+      }
+    }
+  }
+  std::ranges::sort(earlier, {}, [](const QueuedRun& run) { return std::pair(!run.load.is_established, -run.wait); });
+  for (const QueuedRun& run : earlier) {
+    if (const std::optional<HostId> host = find_least_loaded_host(pool, run.load, {})) {
+      pool.at(*host).add_run(run.load, true);
+    }
+  }
+  return pool;
+}
+
 std::optional<HostChoice> find_yielding_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
                                              const std::set<HostId>& excluded) {
   MemberShares pool_shares;

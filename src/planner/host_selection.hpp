@@ -11,6 +11,11 @@ namespace playhead {
 std::optional<HostId> find_least_loaded_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
                                              const std::set<HostId>& excluded);
 
+/// Returns `pool` as it will be once the queued runs of other films that precede `claimant` have taken the capacity
+/// that they fit in. So a run never takes the capacity of one that arrived earlier, but may take what is too small for
+/// it. Viewers who are already watching precede the others, and wait for nobody.
+std::map<HostId, HostLoad> reserve_for_earlier_runs(std::map<HostId, HostLoad> pool, const QueuedRun& claimant);
+
 struct HostChoice {
   HostId host;
   /// Set if runs of `host` may have to yield: the shares on the other hosts of the members concerned.

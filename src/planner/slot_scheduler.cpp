@@ -94,6 +94,7 @@ struct ReadyRun {
   Duration laxity{};
   /// Whether a viewer waits for this run or for one that is queued behind it.
   bool is_awaited = false;
+  bool lacks_source = false;
 };
 
 /// Returns the runs that could begin a job, by ascending laxity. Each laxity leaves time for the runs after it.
@@ -101,9 +102,15 @@ std::vector<ReadyRun> list_ready_runs(const HostSnapshot& host) {
   std::vector<ReadyRun> runs;
   for (const RunSnapshot& run : host.runs) {
     if (has_runnable_work(host, run) && !has_job(host, run)) {
-      runs.push_back(
-          {run.id, *run.next, compute_laxity(host, *run.next), run.next->priority.urgency == Urgency::waiting});
+      runs.push_back({run.id, *run.next, compute_laxity(host, *run.next),
+                      run.next->priority.urgency == Urgency::waiting, run.lacks_source});
     }
+  }
+  // A run without its source would only block in a slot that a waiting viewer can use, and take it back after a
+  // preemption.
+  const auto can_end_wait = [](const ReadyRun& run) { return run.is_awaited && !run.lacks_source; };
+  if (host.is_oversubscribed() && std::ranges::any_of(runs, can_end_wait)) {
+    std::erase_if(runs, [](const ReadyRun& run) { return run.lacks_source && !run.is_awaited; });
   }
   std::ranges::sort(runs, {},
                     [](const ReadyRun& run) { return std::tie(run.laxity, run.work.priority.deadline, run.id); });
@@ -178,6 +185,12 @@ bool may_take_slot(const HostSnapshot& host, const ReadyRun& run, const SlotSnap
   }
   const std::optional<PreemptionVictim> victim = find_victim(host, slot);
   if (!victim) {
+    return true;
+  }
+  // However urgent a blocked job is, it uses no core.
+  if (const auto& [urgency, deadline] = run.work.priority; slot.job && slot.job->is_waiting_for_source &&
+                                                           urgency == Urgency::waiting && !run.lacks_source &&
+                                                           host.now > deadline + early_wait_duration) {
     return true;
   }
   if (victim->laxity >= idle_laxity) {
@@ -289,6 +302,12 @@ bool is_run_urgent(const HostSnapshot& host, const RunId& run) {
          std::ranges::any_of(host.runs, [&](const RunSnapshot& other) {
            return other.id == run && other.next && is_urgent(*other.next);
          });
+}
+
+bool is_run_starved(const HostSnapshot& host, const RunSnapshot& run) {
+  return run.next && run.next->priority.urgency == Urgency::waiting && !run.lacks_source && !has_job(host, run) &&
+         std::ranges::any_of(host.slots,
+                             [](const SlotSnapshot& slot) { return !slot.job || slot.job->is_waiting_for_source; });
 }
 
 std::optional<Priority> find_job_priority(const Run* run, const RunId& started_by, SegmentIndex index,

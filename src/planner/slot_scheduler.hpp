@@ -42,6 +42,9 @@ TimePoint get_run_horizon(const HostSnapshot& host, const RunId& run, Duration r
 /// Returns whether a viewer waits for `run` or will catch up with it within seconds.
 bool is_run_urgent(const HostSnapshot& host, const RunId& run);
 
+/// Returns whether a viewer waits for `run`, which has its source and no job, although a slot is not computing.
+bool is_run_starved(const HostSnapshot& host, const RunSnapshot& run);
+
 /// Returns the priority of the job for `index` that `started_by` began, or nullopt if it is an orphan. `run` contains
 /// `index` or is null.
 ///

@@ -116,7 +116,7 @@ struct FakeSegments final : SegmentService {
 };
 
 struct FakeIndexes final : FilmIndexes {
-  void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
+  void request_profile_move(const SegmentKey& /*missing*/) override {}
   Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,
                                                            std::stop_token /*stop*/) override {
     co_return media;

@@ -61,7 +61,7 @@ Json Coordination::describe_placement() const {
 }
 
 Json Coordination::describe_host() const {
-  return {{"load", roles_->encoder_host.get_load()},
+  return {{"load", roles_->encoder_host.describe_load()},
           {"films", roles_->owner_service.describe_films()},
           {"preparations", roles_->preparations.describe_preparations()}};
 }

@@ -56,6 +56,75 @@ TEST_F(AdmissionTest, SavedSegmentsCostNothing) {
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
+/// The parameters are the number of hosts, and the swarms' throughput if that is what is short.
+class ArrivalOrderTest : public CoordinationTest,
+                         public testing::WithParamInterface<std::pair<int, std::optional<double>>> {};
+
+TEST_P(ArrivalOrderTest, RefusedViewersAreAdmittedInTheOrderOfTheirArrival) {
+  const auto [host_count, throughput_ratio] = GetParam();
+  swarm_throughput_ratio = throughput_ratio;
+  // Each film has its own swarm, and all share the encoders.
+  const std::vector<std::string> films =
+      throughput_ratio ? std::vector<std::string>{"film"} : std::vector<std::string>{"e", "d", "c", "b", "a"};
+  start_hosts(host_count, films);
+  const auto open_next_viewing = [&]() -> ModelViewer& {
+    const std::size_t count = viewers.size();
+    ModelViewer& viewer = open_viewing(0, 6800 - 300.0 * static_cast<double>(count),
+                                       throughput_ratio ? "360p" : "1080p", films.at(count % films.size()));
+    advance_time(7130ms);
+    return viewer;
+  };
+  while (open_next_viewing().is_playing()) {
+  }
+  const auto admitted_count = std::ssize(viewers) - 1;
+  for (int count = 0; count < 4; ++count) {
+    open_next_viewing();
+  }
+
+  for (auto leaving = viewers.begin(); std::distance(viewers.begin(), leaving) < 5; ++leaving) {
+    leaving->close_viewing();
+    // A new arrival at that very moment goes to the back of the queue.
+    open_next_viewing();
+    const auto first_refused = std::next(leaving, admitted_count + 1);
+    EXPECT_TRUE(std::prev(first_refused)->is_playing()) << "after the close of " << leaving->get_key().value;
+    EXPECT_TRUE(std::none_of(first_refused, viewers.end(), std::mem_fn(&ModelViewer::is_playing)));
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Limits, ArrivalOrderTest,
+                         testing::Values(std::pair(1, std::nullopt), std::pair(3, std::nullopt), std::pair(1, 4.0)));
+
+TEST_F(AdmissionTest, CheaperRenditionIsOfferedAndAdmittedAlthoughCostlierRunsAreQueued) {
+  start_hosts(1, {"film", "other"});
+  for (const double position_s : {0, 1000, 2000, 3000}) {
+    open_viewing(0, position_s, "1080p", "other");
+    advance_time(5s);
+  }
+  ModelViewer& viewer = open_viewing(0, 0, "1080p");
+  advance_time(1s);
+  ASSERT_THAT(viewer.refusals, testing::Not(IsEmpty()));
+  EXPECT_EQ(viewer.refusals.back().get_details().at("available_renditions"), Json::array({"360p"}));
+  viewer.switch_rendition("360p");
+  advance_time(2s);
+  EXPECT_TRUE(viewer.is_playing());
+}
+
+TEST_F(AdmissionTest, CoresThatTheRemuxPoolTakesAreNotAdmitted) {
+  has_source_rendition = true;
+  start_hosts(1);
+  for (int index = 0; index < 45; ++index) {
+    open_viewing(0, 150 * index, "source");
+    advance_time(1s);
+  }
+  advance_time(30s);
+  for (const double position_s : {0, 1000, 2000}) {
+    open_viewing(0, position_s, "1080p");
+    advance_time(5s);
+  }
+  advance_time(60s);
+  EXPECT_THAT(viewers.back().refusals, Contains(has_error_code(ErrorCode::over_capacity)));
+  EXPECT_EQ(std::ranges::count(viewers, 0, &ModelViewer::stall_count), std::ssize(viewers));
+}
+
 class SwarmAdmissionTest : public CoordinationTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(SwarmAdmissionTest, AdmitsAsManyPositionsAsTheThroughputAllows) {

@@ -31,7 +31,7 @@ class ModelIndexes final : public FilmIndexes {
  public:
   explicit ModelIndexes(const CoordinatedFleet& fleet) : fleet_(fleet) {}
 
-  void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
+  void request_profile_move(const SegmentKey& /*missing*/) override {}
   Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, ProfileId /*profile*/,
                                                            std::stop_token /*stop*/) override {
     std::shared_ptr<MediaIndex>& index = indexes_[film];
@@ -79,6 +79,12 @@ CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
 
 CoordinatedFleet::CoordinatedFleet(std::uint64_t seed)
     : cluster(seed), indexes_(std::make_unique<ModelIndexes>(*this)) {}
+
+CoordinatedFleet::~CoordinatedFleet() {
+  hosts_.clear();
+  EXPECT_EQ(get_defect_count(), initial_defect_count_);
+  EXPECT_EQ(get_starved_wait_count(), initial_starved_wait_count_);
+}
 
 void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& films) {
   cluster.start_hosts(count);

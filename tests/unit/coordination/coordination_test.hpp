@@ -3,6 +3,8 @@
 #include <list>
 
 #include "cli/roles/coordination.hpp"
+#include "coordination/wait_reports.hpp"
+#include "core/failure_policy.hpp"
 #include "model_swarm.hpp"
 #include "model_viewer.hpp"
 #include "model_workers.hpp"
@@ -32,7 +34,8 @@ class CoordinatedFleet : public SwarmWorld {
   };
 
   explicit CoordinatedFleet(std::uint64_t seed = 1);
-  ~CoordinatedFleet() { hosts_.clear(); }
+  /// Fails the test if a host has found an invariant violated, or a wait starved.
+  ~CoordinatedFleet();
 
   /// Also adds `films` to the catalogue.
   void start_hosts(int count, const std::vector<std::string>& films = {"film"});
@@ -60,6 +63,8 @@ class CoordinatedFleet : public SwarmWorld {
   std::list<ModelViewer> viewers;
 
  private:
+  std::int64_t initial_defect_count_ = get_defect_count();
+  double initial_starved_wait_count_ = get_starved_wait_count();
   EncoderOptions encoder_options_{.cores = 4};
   std::unique_ptr<FilmIndexes> indexes_;
   std::map<int, Host> hosts_;

@@ -55,6 +55,11 @@ void ModelViewer::stop_activity() {
   timer_ = {};
 }
 
+std::optional<SegmentKey> ModelViewer::find_awaited_segment() const {
+  const bool is_waiting = timer_ && get_state() == PlaybackState::waiting && loop_.now() >= refused_until_;
+  return is_waiting ? requested_key_ : std::nullopt;
+}
+
 void ModelViewer::start_generation(double needed_from_s) {
   std::exchange(generation_stop_, {}).request_stop();
   ++playhead_.statement.generation;
@@ -93,6 +98,7 @@ Task<> ModelViewer::fetch_segments(std::stop_token stop) {
     SegmentKey key = make_test_key(std::lround(buffered_until_s_ / segment_duration_s), film_.value);
     for (const RenditionId& rendition : {playhead_.statement.rendition, RenditionId("audio-0")}) {
       key.track.rendition = rendition;
+      requested_key_ = key;
       co_await fetch_segment(key, stop);
     }
     if (stop.stop_requested()) {
@@ -121,6 +127,7 @@ Task<> ModelViewer::fetch_segment(SegmentKey key, std::stop_token stop) {
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::cancelled && error.get_code() != ErrorCode::timeout) {
         refusals.push_back(error);
+        refused_until_ = loop_.now() + 1s;
       }
       if (error.get_code() == ErrorCode::source_damaged) {
         co_return;

@@ -29,6 +29,8 @@ class ModelViewer {
 
   /// From each open, seek or switch to its first segment.
   std::vector<double> waits_s;
+  /// The segment that it has asked the owner for, and has not been refused in the last second.
+  std::optional<SegmentKey> find_awaited_segment() const;
   int stall_count = 0;
   std::vector<Error> refusals;
   /// When it made a statement other than a heartbeat.
@@ -50,6 +52,8 @@ class ModelViewer {
   double buffered_until_s_ = 0;
   std::stop_source generation_stop_;
   Subscription timer_;
+  std::optional<SegmentKey> requested_key_;
+  TimePoint refused_until_;
 };
 
 }  // namespace playhead

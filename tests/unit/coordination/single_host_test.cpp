@@ -1,4 +1,5 @@
 #include "coordination_test.hpp"
+#include "core/metrics.hpp"
 
 namespace playhead {
 namespace {
@@ -204,6 +205,38 @@ TEST_F(SingleHostTest, JobThatASeekLeavesBehindIsCancelledBeforePlaybackIsSteady
     advance_time(4500ms);
     EXPECT_THAT(encoders.cancellation_times, SizeIs(1)) << position_s;
   }
+}
+
+TEST_F(SingleHostTest, JobThatAScrubLeavesInARunThatIsNotDueGetsItsBytesAndDelaysNoSeek) {
+  swarm_throughput_ratio = 4;
+  start_hosts(1);
+  save_segments(make_segment_range(0, 300));
+  open_viewing(0, 1000, "480p");
+  open_viewing(0, 3000, "480p");
+  open_viewing(0, 450);
+  ModelViewer& scrubber = open_viewing(0, 452);
+  advance_time(8s);
+  scrubber.seek_to(600);
+  advance_time(100ms);
+  scrubber.seek_to(460);
+  advance_time(18s);
+  EXPECT_EQ(encoders.encode_counts[make_test_key(300)], 1);
+  scrubber.seek_to(5000);
+  advance_time(3s);
+  EXPECT_LT(scrubber.waits_s.back(), 1.5);
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
+}
+
+TEST_F(SingleHostTest, WaitOverFourSecondsIsCountedOnceWithItsStage) {
+  const auto& counter = get_counter("playhead_slow_waits_total", "", {{"stage", "downloading"}});
+  const double initial_count = counter.Value();
+  swarm_throughput_ratio = 0.2;
+  start_hosts(1);
+  open_viewing(0, 1000);
+  advance_time(3900ms);
+  EXPECT_EQ(counter.Value(), initial_count);
+  advance_time(5s);
+  EXPECT_EQ(counter.Value(), initial_count + 1);
 }
 
 TEST_F(SingleHostTest, BlockedJobOfAnEndedViewingIsCancelledWithinThreeSeconds) {

@@ -81,6 +81,91 @@ TEST_F(SourceRenditionTest, HostFailureIsARetryableRefusalUntilItEnds) {
   EXPECT_THAT(viewer, is_playing_without_stalls());
 }
 
+TEST_F(SourceRenditionTest, ExactSeekMakesItsSegmentsAtOnceAndOtherAudioAfterwards) {
+  has_second_audio_track = true;
+  start_hosts(1);
+  const ModelViewer& viewer = open_viewing(0, 806, "source");
+  advance_time(2s);
+  // One segment takes 60 ms, and the viewer needs the four from the seek point on.
+  EXPECT_THAT(viewer.waits_s, testing::ElementsAre(testing::Lt(0.1)));
+  EXPECT_THAT(list_remuxed_indexes("audio-0"), testing::UnorderedElementsAre(400, 401, 402));
+  EXPECT_THAT(list_remuxed_indexes("audio-1"), testing::UnorderedElementsAre(400, 401, 402, 403));
+  EXPECT_TRUE(cluster.fetch_segment(0, make_key("audio-1", 404)));
+}
+
+TEST_F(SourceRenditionTest, WaitingViewerPrecedesTheRunAheadOfOthers) {
+  start_hosts(1);
+  for (int index = 0; index < 20; ++index) {
+    open_viewing(0, 320 * index, "source");
+  }
+  advance_time(2s);
+  const ModelViewer& viewer = open_viewing(0, 7000, "source");
+  advance_time(1s);
+  EXPECT_THAT(viewer.waits_s, testing::ElementsAre(testing::Lt(0.1)));
+  EXPECT_LT(list_remuxed_indexes().size(), 20 * 20);
+}
+
+TEST_F(SourceRenditionTest, JobsThatWaitForADeadSwarmDelayNoOtherFilm) {
+  start_hosts(1, {"film", "dead"});
+  is_swarm_dead[FilmId("dead")] = true;
+  for (int index = 0; index < 6; ++index) {
+    open_viewing(0, 320 * index, "source", "dead");
+  }
+  advance_time(2s);
+  const ModelViewer& viewer = open_viewing(0, 0, "source");
+  advance_time(1s);
+  EXPECT_THAT(viewer.waits_s, testing::ElementsAre(testing::Lt(0.1)));
+  is_swarm_dead[FilmId("dead")] = false;
+  advance_time(3s);
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
+}
+
+TEST_F(SourceRenditionTest, RunAheadOfAKeptFilmIsMadeWhereItIsStoredAndSurvivesThatHost) {
+  is_library_complete = true;
+  start_hosts(5);
+  const int owner = find_owner();
+  std::int64_t index = 0;
+  while (cluster.find_replica_hosts(make_key("source", index)).front() == owner) {
+    index += 64;
+  }
+  const int replica = cluster.find_replica_hosts(make_key("source", index)).front();
+  const ModelViewer& viewer = open_viewing(owner, 2.0 * static_cast<double>(index), "source");
+  advance_time(10s);
+  EXPECT_EQ(find_host_number(encoders.remuxed_segments.front().host), owner);
+  EXPECT_EQ(find_host_number(encoders.remuxed_segments.back().host), replica);
+  cluster.time.set_paused(get_host(replica).loop, true);
+  advance_time(90s);
+  EXPECT_THAT(viewer, is_playing_without_stalls());
+}
+
+TEST_F(SourceRenditionTest, DamageOfOneTrackTouchesNoOther) {
+  has_second_audio_track = true;
+  start_hosts(1);
+  const auto wait_for_segment = [this](const SegmentKey& key) {
+    return cluster.run_task(0, get_host(0).coordination.get_owner_client().wait_for_segment(key, no_deadline, {}));
+  };
+  for (const auto& [rendition, first] : {std::pair("source", 0), std::pair("720p", 400)}) {
+    const std::array damaged{make_key(rendition, first + 1), make_key("audio-0", first + 2),
+                             make_key("audio-1", first + 3)};
+    for (const SegmentKey& key : damaged) {
+      encoders.failures[key] = ErrorCode::source_damaged;
+    }
+    const ModelViewer& viewer = open_viewing(0, 2 * first, rendition);
+    advance_time(20s);
+    EXPECT_THAT(viewer, is_playing_without_stalls());
+    for (std::int64_t index = first; index < first + 5; ++index) {
+      for (const SegmentKey& key :
+           {make_key(rendition, index), make_key("audio-0", index), make_key("audio-1", index)}) {
+        if (std::ranges::count(damaged, key) > 0) {
+          EXPECT_THAT([&] { wait_for_segment(key); }, throws_error(ErrorCode::source_damaged)) << Json(key);
+        } else {
+          EXPECT_EQ(wait_for_segment(key), make_test_bytes(key)) << Json(key);
+        }
+      }
+    }
+  }
+}
+
 TEST_F(SourceRenditionTest, SeekPointQueryFindsSavedSegmentsAndSteersNothing) {
   start_hosts(3);
   save_segments(make_segment_range(496, 520));

@@ -57,17 +57,23 @@ class PlaybackScenario : public CoordinatedFleet {
     return std::ranges::count_if(encoders.cancellation_times, [this](TimePoint time) { return is_steady(time); });
   }
 
-  /// Each viewer that is not paused plays at least nine tenths of the next 20 s, or waits throughout and is told why.
+  /// Each viewer that is not paused plays at least nine tenths of the next 20 s, or is told why it waits and does not
+  /// stall once it is admitted.
   void expect_every_viewer_served_or_refused() {
     std::map<ViewerKey, double> positions_s;
+    std::set<ViewerKey> waiting_viewers;
     for (ModelViewer& viewer : viewers) {
       positions_s[viewer.get_key()] = viewer.get_position_s();
       viewer.refusals.clear();
+      if (viewer.get_state() == PlaybackState::waiting) {
+        viewer.stall_count = 0;
+        waiting_viewers.insert(viewer.get_key());
+      }
     }
     advance_time(20s);
     for (const ModelViewer& viewer : viewers) {
       const double played_s = viewer.get_position_s() - positions_s.at(viewer.get_key());
-      if (played_s == 0 && viewer.get_state() == PlaybackState::waiting) {
+      if (played_s < 18 && waiting_viewers.contains(viewer.get_key()) && viewer.stall_count == 0) {
         EXPECT_THAT(viewer.refusals, testing::AllOf(testing::Not(testing::IsEmpty()),
                                                     testing::Each(has_error_code(ErrorCode::over_capacity))))
             << viewer.get_key().value;

@@ -69,7 +69,7 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
   Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {
     throw std::logic_error("unexpected call");
   }
-  void request_profile_move(const FilmId& /*film*/, const ProfileId& /*profile*/) override {}
+  void request_profile_move(const SegmentKey& /*missing*/) override {}
   Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,
                                                            std::stop_token /*stop*/) override {
     throw std::logic_error("unexpected call");

@@ -1,0 +1,229 @@
+#include "film_owner/run_admitter.hpp"
+
+#include "coordination/ownership.hpp"
+#include "core/log.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration location_lifetime = 6s;
+/// Viewers are held for this long while a film moves to another profile, and then offered the saved renditions.
+constexpr Duration move_hold_time = 5s;
+/// An admitted run loads the swarm if it is due within this time, and lacks source within as much of the film.
+constexpr Duration swarm_load_lookahead = 2min;
+
+}  // namespace
+
+void RunAdmitter::admit_due_runs() {
+  const std::vector<PlacedRun*> candidates = list_candidates();
+  std::vector<SwarmLoad> swarm_loads = candidates.empty() ? std::vector<SwarmLoad>() : list_swarm_loads();
+  std::vector<SegmentKey> cursors;
+  for (PlacedRun* placed : candidates) {
+    const bool has_host = placed->status.find_host() || find_adjacent_host(*placed);
+    if (!has_host && !claim_swarm_capacity(*placed, swarm_loads)) {
+      refuse(*placed, nullptr);
+    } else if (needs_encoder(placed->run.rendition)) {
+      cursors.push_back({film_.make_track(placed->run.rendition), runs_.find_cursor(*placed)});
+    } else {
+      admit(*placed, std::nullopt);
+    }
+  }
+  if (!cursors.empty() && !std::exchange(is_finding_hosts_, true)) {
+    film_.spawn_task(find_hosts(std::move(cursors)));
+  }
+}
+
+void RunAdmitter::record_locations(const std::vector<RunLocation>& locations) {
+  const TimePoint now = film_.loop.now();
+  std::erase_if(recent_locations_, [&](const auto& entry) { return entry.second + location_lifetime <= now; });
+  for (const RunLocation& location : locations) {
+    recent_locations_[location] = now;
+  }
+}
+
+std::vector<SwarmLoad> RunAdmitter::list_swarm_loads() const {
+  std::vector<SwarmLoad> loads = admission_.list_reader_loads();
+  for (const PlacedRun& placed : runs_.get_runs()) {
+    const auto priority = placed.status.has_capacity()
+                              ? runs_.find_cursor_priority(placed, film_.loop.now() + swarm_load_lookahead)
+                              : std::nullopt;
+    if (priority && priority->urgency != Urgency::speculative) {
+      if (const std::optional<SwarmLoad> load = admission_.estimate_swarm_load(placed.run, swarm_load_lookahead)) {
+        loads.push_back(*load);
+        loads.back().run.is_established = load->run.is_established || placed.status.was_refused;
+      }
+    }
+  }
+  return loads;
+}
+
+/// Returns the due runs that have no capacity, in the order in which they get it, or none if it is no run's turn.
+std::vector<PlacedRun*> RunAdmitter::list_candidates() {
+  std::multimap<std::tuple<bool, bool, Priority>, PlacedRun*> candidates;
+  bool has_ready_run = false;
+  for (PlacedRun& placed : runs_.get_runs()) {
+    const bool is_ready = placed.status.retry_at <= film_.loop.now();
+    // A run that waits for capacity is retried whenever another is tried, which could otherwise overtake it.
+    if (placed.status.has_capacity() || (!is_ready && placed.status.failure)) {
+      continue;
+    }
+    if (const auto priority = runs_.find_cursor_priority(placed, film_.get_encoding_horizon())) {
+      // Capacity that a viewer's seek has freed goes back to that viewer.
+      const bool is_established = estimate_load(placed).is_established;
+      candidates.insert({{!is_established, is_established && placed.status.was_refused, *priority}, &placed});
+      has_ready_run = has_ready_run || is_ready;
+    }
+  }
+  const auto runs = std::views::values(candidates);
+  return has_ready_run ? std::vector(runs.begin(), runs.end()) : std::vector<PlacedRun*>();
+}
+
+bool RunAdmitter::claim_swarm_capacity(const PlacedRun& placed, std::vector<SwarmLoad>& swarm_loads) const {
+  if (!admission_.can_swarm_supply(placed.run, swarm_loads)) {
+    return false;
+  }
+  // A run that has been refused an encoder would hold the swarm's capacity without using it.
+  const auto* refused = std::get_if<RefusedRun>(&placed.status.state);
+  if (refused != nullptr ? refused->is_swarm_limited : estimate_load(placed).is_established) {
+    if (const std::optional<SwarmLoad> load = admission_.estimate_swarm_load(placed.run, swarm_load_lookahead)) {
+      swarm_loads.push_back(*load);
+      swarm_loads.back().run.is_established = true;
+    }
+  }
+  return true;
+}
+
+RunLoad RunAdmitter::estimate_load(const PlacedRun& placed) const {
+  RunLoad load = admission_.estimate_load(placed.run);
+  load.is_established = load.is_established && !placed.status.is_demoted;
+  return load;
+}
+
+Duration RunAdmitter::measure_wait(const PlacedRun& placed) const {
+  return film_.loop.now() - find_wait_start(placed.run, runs_.find_cursor(placed)).value_or(film_.loop.now());
+}
+
+Task<> RunAdmitter::find_hosts(std::vector<SegmentKey> cursors) {
+  const ScopeExit on_exit([this] { is_finding_hosts_ = false; });
+  HostSelector selector(film_, *film_.record);
+  std::vector<QueuedRun> refused;
+  for (const auto& [track, index] : cursors) {
+    // The plan may change while other hosts are asked for their load.
+    const auto find_candidate = [&] {
+      PlacedRun* placed = runs_.find_run(track.rendition, index);
+      return placed != nullptr && !placed->status.has_capacity() && runs_.find_cursor(*placed) == index ? placed
+                                                                                                        : nullptr;
+    };
+    const PlacedRun* candidate = find_candidate();
+    if (candidate == nullptr) {
+      continue;
+    }
+    const QueuedRun claimant{track.film, estimate_load(*candidate), measure_wait(*candidate)};
+    std::optional<HostChoice> choice;
+    if (candidate->status.is<ThrottledRun>()) {
+      co_await selector.load_pool();
+    } else if (const std::optional<HostId> adjacent = find_adjacent_host(*candidate)) {
+      choice = {*adjacent};
+    } else {
+      choice = co_await selector.select_host(claimant, candidate->status.excluded_hosts);
+    }
+    if (PlacedRun* placed = find_candidate(); placed != nullptr && choice && !placed->status.find_host()) {
+      admit(*placed, std::move(choice));
+    } else if (placed != nullptr) {
+      refuse(*placed, &selector);
+      if (placed->status.is<RefusedRun>() && !placed->status.failure && claimant.wait > Duration()) {
+        refused.push_back(claimant);
+      }
+    }
+    film_.request_update();
+  }
+  if (std::exchange(has_queued_runs_, !refused.empty()) || has_queued_runs_) {
+    selector.queue_runs(std::move(refused));
+  }
+  film_.request_update();
+}
+
+/// Returns a host that may already have begun the run's first segments. Only that host can avoid making them twice.
+std::optional<HostId> RunAdmitter::find_adjacent_host(const PlacedRun& placed) const {
+  if (!placed.status.is<PendingRun>()) {
+    return std::nullopt;
+  }
+  for (const auto& [location, recorded_at] : recent_locations_) {
+    if (location.rendition == placed.run.rendition && is_within_reach(location.cursor, runs_.find_cursor(placed)) &&
+        recorded_at + location_lifetime > film_.loop.now() && !placed.status.excluded_hosts.contains(location.host) &&
+        film_.membership.is_reachable(location.host) && !is_host_leaving(film_.membership, location.host)) {
+      return location.host;
+    }
+  }
+  return std::nullopt;
+}
+
+void RunAdmitter::admit(PlacedRun& placed, std::optional<HostChoice> choice) {
+  if (choice) {
+    log_info("run_dispatched", {{"run_id", placed.run.id}, {"host", choice->host}, {"cause", placed.cause.name}});
+    get_counter("playhead_run_starts_total", "Runs that were given an encoder host, by the cause of the run.",
+                {{"cause", placed.cause.name}})
+        .Increment();
+  }
+  placed.status = admit_run(std::move(placed.status), std::move(choice));
+}
+
+void RunAdmitter::refuse(PlacedRun& placed, const HostSelector* selector) {
+  if (request_profile_move(placed)) {
+    placed.status = refuse_run(std::move(placed.status), std::nullopt, film_.loop.now());
+    return;
+  }
+  if (!placed.status.find_refusal()) {
+    log_warning("run_refused", describe_run(film_.record->id, placed.run));
+    get_counter("playhead_runs_refused_total", "Runs for which no encoder host had capacity when they were due.")
+        .Increment();
+  }
+  const std::vector<RenditionId> available = list_available_renditions(placed, selector);
+  const ProfileId& profile = film_.record->profile;
+  const Error refusal =
+      rank_profile_hosts(film_.membership, profile, film_.record->id.value, 1).empty()
+          ? make_no_encoder_error(profile, available)
+          : Error(ErrorCode::over_capacity,
+                  selector != nullptr
+                      ? fmt::format("no encoder host has the capacity for rendition {}", placed.run.rendition)
+                      : std::string("the film's swarm is too slow for a further position"),
+                  {{"available_renditions", available}});
+  placed.status = refuse_run(std::move(placed.status), RefusedRun{refusal, selector == nullptr}, film_.loop.now());
+}
+
+std::vector<RenditionId> RunAdmitter::list_available_renditions(const PlacedRun& placed,
+                                                                const HostSelector* selector) const {
+  const SegmentIndex cursor = runs_.find_cursor(placed);
+  const RunLoad requested = estimate_load(placed);
+  const auto can_admit = [&](const RenditionId& rendition) {
+    const RunLoad load{admission_.estimate_cost(rendition) * requested.rate, requested.is_established, requested.rate,
+                       requested.member};
+    return needs_encoder(rendition) ? admission_.can_keep_up(rendition, load.rate) && selector->can_admit(load)
+                                    : has_profile_host(film_.membership, film_.record->profile);
+  };
+  std::vector<RenditionId> available;
+  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+    const PlacedRun* other = runs_.find_approaching_run(rendition, cursor);
+    if (rendition != placed.run.rendition &&
+        (saved_.get_finished(rendition).contains(cursor) || (other != nullptr && other->status.has_capacity()) ||
+         (selector != nullptr && can_admit(rendition)))) {
+      available.push_back(rendition);
+    }
+  }
+  return available;
+}
+
+bool RunAdmitter::request_profile_move(const PlacedRun& placed) {
+  const bool has_host = has_profile_host(film_.membership, film_.record->profile);
+  // A first refusal may only mean that a host was slow to state its load, and a failure is no lack of encoders.
+  if (!has_host || (placed.status.find_refusal() && !placed.status.failure)) {
+    film_.indexes.request_profile_move({film_.make_track(placed.run.rendition), runs_.find_cursor(placed)});
+  }
+  if (!has_host && !move_requested_at_) {
+    move_requested_at_ = film_.loop.now();
+  }
+  return !has_host && film_.loop.now() < *move_requested_at_ + move_hold_time;
+}
+
+}  // namespace playhead
