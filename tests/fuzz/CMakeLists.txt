@@ -11,8 +11,10 @@ endfunction()
 playhead_add_fuzzer(swarm_wire SOURCES swarm/peer/connection_base.cpp swarm/peer/handshake.cpp
                     swarm/peer/metadata_exchange.cpp swarm/peer/peer_stream.cpp swarm/peer/stream_encryption.cpp
                     swarm/peer/uploader.cpp swarm/peer/wire.cpp swarm/peer/wire_connection.cpp
+                    swarm/peer_link.cpp swarm/scheduling/request_queue.cpp
                     LIBRARIES playhead_swarm playhead_test_support)
-playhead_add_fuzzer(swarm_datagram SOURCES swarm/discovery/dht_message.cpp swarm/discovery/tracker_protocol.cpp
+playhead_add_fuzzer(swarm_datagram SOURCES swarm/discovery/dht_message.cpp swarm/discovery/peer_finder.cpp
+                    swarm/discovery/tracker_protocol.cpp
                     swarm/transport/endpoint.cpp swarm/transport/ledbat.cpp swarm/transport/utp_packet.cpp
                     swarm/transport/utp_stream.cpp LIBRARIES playhead_swarm playhead_test_support)
 playhead_add_fuzzer(credential SOURCES core/base64.cpp edge/tokens.cpp edge/viewing_id.cpp LIBRARIES playhead_net)

@@ -1,6 +1,7 @@
 #include "input_chunks.hpp"
 #include "support/virtual_time.hpp"
 #include "swarm/discovery/dht_message.hpp"
+#include "swarm/discovery/peer_finder.hpp"
 #include "swarm/discovery/tracker_protocol.hpp"
 #include "swarm/transport/utp_stream.hpp"
 
@@ -51,6 +52,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const std::string datagram(data, data + size);
   parse_dht_reply(datagram, IpVersion::v4);
   parse_dht_reply(datagram, IpVersion::v6);
+  parse_peer_exchange(datagram);
+  if (size >= 12) {
+    parse_udp_announce_reply(datagram, size % 2 == 0 ? IpVersion::v4 : IpVersion::v6);
+  }
   try {
     parse_http_announce_reply(datagram);
   } catch (const Error&) {

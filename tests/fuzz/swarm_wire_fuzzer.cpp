@@ -3,6 +3,7 @@
 #include "support/virtual_time.hpp"
 #include "swarm/peer/metadata_exchange.hpp"
 #include "swarm/peer/uploader.hpp"
+#include "swarm/peer_link.hpp"
 #include "unit/swarm/peer/scripted_peer.hpp"
 
 namespace playhead {
@@ -18,17 +19,11 @@ void require(bool condition) {
   }
 }
 
-struct CheckingObserver final : PeerConnection::Observer {
-  void on_choke() override {}
-  void on_unchoke() override {}
-  void on_have_all() override {}
-  void on_have(PieceIndex piece, bool /*is_held*/) override { on_allowed_fast(piece); }
-  void on_allowed_fast(PieceIndex piece) override { require(layout.find_pieces(layout.file).contains(piece)); }
-  void on_reject(ByteRange /*range*/) override {}
-  void on_hashes(const HashesMessage& /*message*/) override {}
-  void on_block_progress(ByteRange range, std::string_view received) override {
-    require(std::ssize(received) <= range.size() && layout.find_block(range.begin).intersect(range) == range);
+struct CheckingListener final : PeerLink::Listener {
+  void on_fragment(PeerLink& /*link*/, std::int64_t offset, std::string_view content) override {
+    require(!content.empty() && offset + std::ssize(content) <= layout.find_block(offset).end);
   }
+  bool on_hashes(const HashesMessage& /*message*/) override { return false; }
 };
 
 void fuzz_handshake(EventLoop& loop, const std::string& input) {
@@ -54,16 +49,25 @@ void fuzz_messages(VirtualTime& time, EventLoop& loop, const std::string& input)
   if (input.starts_with('m')) {
     exchange.set_metadata(Bytes("metadata"));
   }
-  CheckingObserver observer;
-  ScriptedPeer peer(loop, "-TR3000-");
+  CheckingListener listener;
+  ScriptedPeer peer(loop, input.size() % 2 == 0 ? "-TR3000-" : "-LT2080-");
   uploader.add_peer(peer.connection);
   exchange.add_peer(peer.connection);
   peer.connection->start({});
   peer.connection->set_layout(layout);
-  peer.connection->set_observer(observer);
-  peer.connection->send_request({3, 8});
+  PeerLink link(peer.connection, std::make_shared<PartialBlockSupport>(), layout, 1000, listener);
+  TimePoint now = TimePoint::clock::now();
   for (const std::string& chunk : split_input(input)) {
     peer.send_bytes(chunk.starts_with('r') ? chunk.substr(1) : encode_integer<4>(chunk.size()) + chunk);
+    now += 300ms;
+    link.handle_timeouts(now);
+    if (const PeerState* state = link.find_state(now)) {
+      require(std::ssize(state->pieces) <= layout.find_pieces(layout.file).size());
+      const double rate = state->queue.make_forecast(now).bytes_per_second;
+      require(rate > 0 && std::isfinite(rate));
+      const std::int64_t offset = std::ssize(state->queue.get_requests()) % 4;
+      link.send_request({.range = extend_to_shape({offset, offset + 2}, state->request_shape, layout)}, now);
+    }
     peer.take_received_bytes();
     uploader.update();
     exchange.update();

@@ -13,6 +13,8 @@ constexpr std::size_t maximum_dht_node_count = 20;
 /// BEP 11 allows 50, and any number in the first message.
 constexpr std::size_t maximum_exchanged_peer_count = 200;
 
+}  // namespace
+
 std::vector<Endpoint> parse_peer_exchange(std::string_view body) {
   std::vector<Endpoint> peers;
   if (const lt::bdecode_node message = bdecode_dictionary(body)) {
@@ -23,8 +25,6 @@ std::vector<Endpoint> parse_peer_exchange(std::string_view body) {
   peers.resize(std::min(peers.size(), maximum_exchanged_peer_count));
   return peers;
 }
-
-}  // namespace
 
 PeerFinder::PeerFinder(EventLoop& loop, Services services, PeerPool& pool, std::function<void(const Error&)> on_failure)
     : loop_(loop),

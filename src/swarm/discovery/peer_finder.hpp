@@ -7,6 +7,9 @@
 
 namespace playhead {
 
+/// Returns the added peers of a ut_pex message (BEP 11).
+std::vector<Endpoint> parse_peer_exchange(std::string_view body);
+
 /// Fills a PeerPool from the trackers and, unless the torrent is private, from the DHT, peer exchange and local
 /// discovery.
 class PeerFinder final : TrackerList::Listener {

@@ -16,6 +16,8 @@ constexpr int query_count = 3;
 /// How often c-ares checks those timeouts.
 constexpr Duration timeout_resolution = 100ms;
 
+using Channel = std::unique_ptr<ares_channeldata, decltype(&ares_destroy)>;
+
 /// One lookup on a c-ares channel of its own, so that it follows the changes that a VPN makes to /etc/resolv.conf.
 class DnsLookup {
  public:
@@ -84,7 +86,7 @@ class DnsLookup {
   std::vector<IpAddress> addresses_;
   SocketWatcher watcher_;
   /// Last, because its destruction calls back.
-  std::unique_ptr<ares_channeldata, decltype(&ares_destroy)> channel_{nullptr, &ares_destroy};
+  Channel channel_{nullptr, &ares_destroy};
 };
 
 Task<std::vector<IpAddress>> run_lookup(EventLoop& loop, SocketBinding binding, std::string servers, std::string host) {
@@ -142,6 +144,16 @@ Task<std::vector<IpAddress>> Resolver::find_addresses(std::string host, std::sto
       cache_.erase(host);
     }
     throw;
+  }
+}
+
+void check_dns_server(const std::string& server) {
+  ares_channel channel = nullptr;
+  const bool is_open = ares_init(&channel) == ARES_SUCCESS;
+  const Channel owner(channel, &ares_destroy);
+  if (server.empty() || (is_open && ares_set_servers_ports_csv(channel, server.c_str()) != ARES_SUCCESS)) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format(R"(swarm.dns_servers: "{}" is no ADDRESS or ADDRESS:PORT)", server));
   }
 }
 

@@ -34,6 +34,9 @@ class Resolver {
   LruCache<std::string, CacheEntry> cache_;
 };
 
+/// Throws ErrorCode::bad_request unless `server` is valid for `swarm.dns_servers`.
+void check_dns_server(const std::string& server);
+
 /// Returns the elements of `endpoints` that have `version`.
 std::vector<Endpoint> select_endpoints(std::vector<Endpoint> endpoints, IpVersion version);
 

@@ -108,6 +108,13 @@ class DeadAddressesTest : public testing::Test {
       [](const std::shared_ptr<ByteStream>& stream, const Endpoint&, Transport) { stream->close(); }};
 };
 
+TEST(DnsServers, AreAddressesWithAnOptionalPort) {
+  for (const char* server : {"10.2.0.1", "10.2.0.1:5353", "fd00::1", "[fd00::1]:53"}) {
+    EXPECT_NO_THROW(check_dns_server(server)) << server;
+  }
+  EXPECT_THROW(check_dns_server("dns.example"), Error);
+}
+
 TEST_F(DeadAddressesTest, ANameResolvesWhileTheLookupsOfOthersArePending) {
   name_addresses = {"127.0.0.2"};
   std::list<Future<std::vector<Endpoint>>> dead_lookups;
