@@ -83,6 +83,41 @@ groups:
           summary: "The swarms of {{ $value }} films supply none of the needed bytes"
           description: "`playhead status` names the films. Seed them, or add their torrents again with a working tracker."
 
+      - alert: PlayheadFilmIncomplete
+        expr: sum(playhead_library_films{state="incomplete"}) > 0
+        for: 2m
+        annotations:
+          summary: "No reachable host has some of the bytes of {{ $value }} kept films"
+          description: "`playhead status` names the films. Bring their hosts back, or seed their torrents."
+
+      - alert: PlayheadFilmAtRisk
+        # A restart leaves films with too few copies until it ends, and a lost host until the repair does.
+        expr: sum(playhead_library_films_at_risk) - sum(playhead_library_films{state="incomplete"}) > 0
+        for: 10m
+        annotations:
+          summary: "{{ $value }} films have too few copies, do not fit, or do not download"
+          description: "`playhead status` names the films and the cause. Add disk space, or `playhead release` other films."
+
+      - alert: PlayheadPreparationStalled
+        expr: sum(playhead_stalled_preparations) > 0
+        for: 10m
+        annotations:
+          summary: "{{ $value }} preparations save no segments"
+          description: "`playhead status` names the films and the cause."
+
+      - alert: PlayheadLinkShared
+        expr: sum(playhead_shared_links) > 0
+        for: 5m
+        annotations:
+          summary: "{{ $value }} links are used from many addresses"
+          description: "`playhead viewers` lists them first, and `playhead revoke` ends one."
+
+      - alert: PlayheadStarvedWaits
+        expr: increase(playhead_starved_waits_total[10m]) > 0
+        annotations:
+          summary: "A viewer waited while an encoder of {{ $labels.instance }} was not computing"
+          description: This is a bug. Report the events named wait_starved in the host's log.
+
       - alert: PlayheadStalls
         expr: sum(rate(playhead_stalled_seconds_total[5m])) / sum(rate(playhead_played_seconds_total[5m])) > 0.01
         for: 5m

@@ -59,9 +59,9 @@ void PreparationRunner::handle_film_change(const FilmId& film) {
   const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
   if (record && record->state == FilmState::ready && record->preparation && record->preparation->failure.is_null()) {
     films_.try_emplace(film);
-    film_added_.notify_all();
-  } else {
-    films_.erase(film);
+    films_changed_.notify_all();
+  } else if (films_.erase(film) > 0) {
+    films_changed_.notify_all();
   }
 }
 
@@ -84,8 +84,10 @@ Task<> PreparationRunner::run_preparations() {
   auto& stalled_gauge =
       get_gauge("playhead_stalled_preparations", "Preparations on this host that have saved no segment for a minute.");
   // After a start, this lets the membership and the catalogue catch up.
-  co_await loop_.sleep_for(renewal_interval);
+  const TimePoint first_pass_time = loop_.now() + renewal_interval;
   while (true) {
+    co_await films_changed_.wait(films_.empty() ? no_deadline : loop_.now() + renewal_interval);
+    co_await loop_.sleep_for(std::max(first_pass_time - loop_.now(), delay_per_film * std::ssize(films_)));
     const std::vector<std::shared_ptr<const FilmRecord>> selected = select_films();
     selected_films_.clear();
     std::ranges::transform(selected, std::back_inserter(selected_films_), &FilmRecord::id);
@@ -99,8 +101,6 @@ Task<> PreparationRunner::run_preparations() {
       return films_.contains(film) && is_stalled(films_.at(film));
     };
     stalled_gauge.Set(static_cast<double>(std::ranges::count_if(selected_films_, is_film_stalled)));
-    co_await film_added_.wait(films_.empty() ? no_deadline : loop_.now() + renewal_interval);
-    co_await loop_.sleep_for(delay_per_film * std::ssize(films_));
   }
 }
 

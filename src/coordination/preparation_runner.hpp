@@ -45,7 +45,7 @@ class PreparationRunner {
   /// The ready films with a preparation that has not failed, whoever owns them.
   std::map<FilmId, Progress> films_;
   std::vector<FilmId> selected_films_;
-  Condition film_added_{loop_};
+  Condition films_changed_{loop_};
   Subscription catalogue_subscription_;
 };
 

@@ -86,6 +86,11 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         "playhead_played_seconds_total": "0+6000x15",
         "playhead_stalled_seconds_total": "0+6x15",
         "playhead_defects_total": "0+0x15",
+        'playhead_library_films{state="incomplete"}': "0+0x15",
+        "playhead_library_films_at_risk": "0+0x15",
+        "playhead_stalled_preparations": "0+0x15",
+        "playhead_shared_links": "0+0x15",
+        "playhead_starved_waits_total": "0+0x15",
     }
     failures = {
         "PlayheadDithering": {'playhead_encoder_jobs_total{outcome="saved"}': "0+0x15"},
@@ -101,6 +106,14 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         "PlayheadSwarmDead": {"playhead_swarm_unavailable_films": "1+0x15"},
         "PlayheadStalls": {"playhead_stalled_seconds_total": "0+120x15"},
         "PlayheadDefects": {"playhead_defects_total": "0+0x5 1+0x9"},
+        "PlayheadFilmIncomplete": {
+            'playhead_library_films{state="incomplete"}': "1+0x15",
+            "playhead_library_films_at_risk": "1+0x15",
+        },
+        "PlayheadFilmAtRisk": {"playhead_library_films_at_risk": "1+0x15"},
+        "PlayheadPreparationStalled": {"playhead_stalled_preparations": "1+0x15"},
+        "PlayheadLinkShared": {"playhead_shared_links": "1+0x15"},
+        "PlayheadStarvedWaits": {"playhead_starved_waits_total": "0+0x10 1+0x4"},
         None: {},
     }
     tests = [
