@@ -39,7 +39,7 @@ function PreparationProgress({ filmId, renditions }: { filmId: string; rendition
     <div class="info">
       <p class="fact">
         Preparing {renditions}
-        {value && ` · ${Math.floor((100 * value.saved_count) / value.total_count)}%`}
+        {value && ` · ${value.saved_count} of ${value.total_count}`}
       </p>
       <ProgressBar label="Preparation" value={value?.saved_count ?? 0} limit={value?.total_count ?? 1} />
     </div>

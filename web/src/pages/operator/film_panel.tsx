@@ -24,7 +24,8 @@ const SAVED_POLL_INTERVAL_MS = 15_000;
 
 function summarizeActivity({ playhead_count, runs, swarm, owner }: FilmActivity): string {
   const parts = [formatCount(playhead_count, "viewer"), formatCount(runs.length, "run")];
-  if (swarm) {
+  // A film that the fleet has whole joins no swarm.
+  if (swarm && (swarm.peer_count > 0 || swarm.state !== "healthy")) {
     parts.push(formatCount(swarm.peer_count, "peer"), formatBitRate(8 * swarm.download_bytes_per_second));
   }
   if (swarm?.throughput_ratio) {

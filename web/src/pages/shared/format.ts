@@ -20,5 +20,5 @@ export function formatBitRate(bitsPerSecond: number): string {
 
 export function formatBytes(byteCount: number): string {
   const [size, unit] = byteCount >= 1e12 ? [1e12, "TB"] : byteCount >= 1e9 ? [1e9, "GB"] : [1e6, "MB"];
-  return `${(byteCount / size).toFixed(1)} ${unit}`;
+  return `${(byteCount / size).toFixed(byteCount / size < 100 ? 1 : 0)} ${unit}`;
 }
