@@ -45,7 +45,7 @@ Task<> ProfileMover::move_film(SegmentKey missing) {
   std::shared_ptr<FilmSource> source;
   try {
     const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
-    if (!record || record->profile != profile || !co_await is_missing(missing)) {
+    if (!record || record->profile != profile || !co_await is_missing(record, missing)) {
       co_return;
     }
     const std::vector<RenditionId> complete_renditions = co_await list_complete_renditions(segments_, record);
@@ -55,7 +55,7 @@ Task<> ProfileMover::move_film(SegmentKey missing) {
     co_await wait_for_sidecars(film, torrent, !complete_renditions.empty());
     // The download may have taken long.
     if (const std::optional<ProfileId> successor = find_successor_profile(membership_, profile);
-        successor && co_await is_missing(missing)) {
+        successor && co_await is_missing(record, missing)) {
       co_await move_film_to_profile(catalogue_, film, *successor, profile, complete_renditions);
     }
   } catch (const Error& error) {
@@ -66,8 +66,21 @@ Task<> ProfileMover::move_film(SegmentKey missing) {
   co_await loop_.sleep_for(linger_time);
 }
 
-Task<bool> ProfileMover::is_missing(SegmentKey key) {
-  co_return (co_await segments_.list_saved_on_all_replicas(key.track, {key.index, key.index + 1})).empty();
+Task<bool> ProfileMover::is_missing(std::shared_ptr<const FilmRecord> film, SegmentKey key) {
+  std::vector renditions{key.track.rendition};
+  // A run also makes a segment again whose default audio is missing.
+  for (const Rendition& track : film->info.renditions) {
+    if (track.kind == RenditionKind::audio && !track.is_optional()) {
+      renditions.push_back(track.id);
+    }
+  }
+  for (const RenditionId& rendition : renditions) {
+    const TrackKey track{film->id, film->profile, rendition};
+    if ((co_await segments_.list_saved_on_all_replicas(track, {key.index, key.index + 1})).empty()) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Task<> ProfileMover::wait_for_sidecars(FilmId film, TorrentDescription torrent, bool needs_subtitles) {

@@ -32,7 +32,7 @@ class ProfileMover {
 
  private:
   Task<> move_film(SegmentKey missing);
-  Task<bool> is_missing(SegmentKey key);
+  Task<bool> is_missing(std::shared_ptr<const FilmRecord> film, SegmentKey key);
   Task<> wait_for_sidecars(FilmId film, TorrentDescription torrent, bool needs_subtitles);
   /// Returns when the fleet has had every byte of `source`, or, if `trusts_peers`, when peers offer the rest.
   Task<> wait_for_source(std::shared_ptr<FilmSource> source, bool trusts_peers);
