@@ -146,12 +146,15 @@ def test_viewers_leave_each_host_before_it_exits_in_a_rolling_restart(cluster, f
             task.result()
 
 
-def test_secret_rotation_interrupts_no_viewing(cluster, viewing):
+def test_secret_rotation_ends_only_what_the_retired_secret_signed(cluster, viewing):
     entry_host = cluster.hosts[0]
+    film_id = entry_host.call_api("GET", "/v1/films")["films"][0]["film_id"]
     old_secret, new_secret = entry_host.secret_file.read_text().strip(), secrets.token_hex(32)
     old_headers = {"Authorization": f"Bearer {entry_host.make_token('viewer')}"}
 
     for step, lines in enumerate(([old_secret, new_secret], [new_secret, old_secret], [new_secret]), 1):
+        if old_secret not in lines:
+            old_viewing, viewing = viewing, entry_host.open_viewing(film_id)
         entry_host.secret_file.write_text("\n".join(lines))
         for host in cluster.hosts:
             os.kill(host.pid, signal.SIGHUP)
@@ -162,3 +165,6 @@ def test_secret_rotation_interrupts_no_viewing(cluster, viewing):
         response = entry_host.send_request("GET", "/v1/films", None, headers=old_headers)
         assert response.status_code == (200 if old_secret in lines else 401)
         assert entry_host.send_request("GET", "/v1/films", "viewer").status_code == 200
+    for base_url in old_viewing.base_urls:
+        response = old_viewing.request_segment(0, base_url=base_url)
+        assert (response.status_code, response.json()["reason"]) == (410, "secret_retired")
