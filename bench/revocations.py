@@ -44,7 +44,7 @@ def write_revocations(cluster: Cluster, count: int) -> None:
 
 def format_percentiles(durations_s: list[float]) -> str:
     cuts = statistics.quantiles(durations_s, n=100)
-    return f"p50 {1000 * cuts[49]:.2f} ms, p99 {1000 * cuts[98]:.2f} ms, max {1000 * max(durations_s):.1f} ms ({len(durations_s)})"
+    return f"p50 {1000 * cuts[49]:.2f} ms, p99 {1000 * cuts[98]:.2f} ms ({len(durations_s)} samples)"
 
 
 def measure_request(session: requests.Session, url: str) -> float:
@@ -103,7 +103,7 @@ def main() -> None:
                 start_time = time.monotonic()
                 host.start()
                 print(
-                    f"  ready {time.monotonic() - start_time:.2f} s after a start with {'its' if has_disk else 'an empty'} disk"
+                    f"  ready after {time.monotonic() - start_time:.2f} s with {'its' if has_disk else 'an empty'} disk"
                 )
 
 

@@ -132,7 +132,8 @@ def store_films(environment: Environment, cluster: Cluster, kept_count: int) -> 
 def format_waits(waits_s: list[float]) -> str:
     cuts = statistics.quantiles(waits_s, n=100, method="inclusive")
     long_count = sum(wait_s > 4 for wait_s in waits_s)
-    return f"{len(waits_s)} seeks, p50 {cuts[49]:.2f} s, p99 {cuts[98]:.2f} s, max {max(waits_s):.2f} s, {long_count} over 4 s"
+    percentiles = f"p50 {cuts[49]:.2f} s, p99 {cuts[98]:.2f} s, max {max(waits_s):.2f} s"
+    return f"{len(waits_s)} seeks, {percentiles}, {long_count} over 4 s"
 
 
 def main() -> None:

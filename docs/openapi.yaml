@@ -233,6 +233,9 @@ paths:
               type: object
               properties:
                 profile: {type: string, description: A profile that some host has. The default is this host's.}
+                force:
+                  type: boolean
+                  description: Without it, a film that has a complete rendition but not its whole source is a `conflict`.
             example: {}
       responses:
         "200": {$ref: "#/components/responses/FilmId"}

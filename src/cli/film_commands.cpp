@@ -231,8 +231,21 @@ void move_films_to_profile(const ApiCommand& command) {
   } else if (films.empty()) {
     throw CLI::RequiredError("FILM or --all");
   }
+  bool are_all_moved = true;
   for (const std::string& film : films) {
-    command.call_api({"PUT", get_film_path(film) + "/profile", {}, "{}"});
+    try {
+      command.call_api(
+          {"PUT", get_film_path(film) + "/profile", {}, dump_json({{"force", command.has_argument("--force")}})});
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::conflict) {
+        throw;
+      }
+      fmt::print(stderr, "{}\n", remove_control_characters(error.what()));
+      are_all_moved = false;
+    }
+  }
+  if (!are_all_moved) {
+    throw CLI::RuntimeError(exit_failure);
   }
 }
 
@@ -282,6 +295,7 @@ void add_film_commands(CLI::App& app) {
 
   CLI::App& move =
       ApiCommand::add_to(app, "move-profile", "Move films to the encoder profile of --server", move_films_to_profile);
+  move.add_flag("--force")->description("Also move a film that may not play again, because its source is not kept");
   move.add_flag("--all")->description("Move every film")->excludes(add_film_list(move));
 }
 

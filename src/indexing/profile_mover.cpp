@@ -17,6 +17,8 @@ constexpr std::int64_t read_ahead_size = 16 << 20;
 /// Keeps the swarm's connections until the indexer has opened the source. After a failure, it spaces the attempts.
 constexpr Duration linger_time = 2s;
 
+}  // namespace
+
 Task<std::vector<RenditionId>> list_complete_renditions(SegmentService& segments,
                                                         std::shared_ptr<const FilmRecord> film) {
   const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
@@ -30,8 +32,6 @@ Task<std::vector<RenditionId>> list_complete_renditions(SegmentService& segments
   }
   co_return complete;
 }
-
-}  // namespace
 
 void ProfileMover::request_move(const SegmentKey& missing) {
   if (find_successor_profile(membership_, missing.track.profile) && moving_films_.insert(missing.track.film).second) {

@@ -9,6 +9,11 @@
 
 namespace playhead {
 
+/// Returns the video renditions of `film` that are saved completely. Throws ErrorCode::host_unreachable unless every
+/// replica host answers.
+Task<std::vector<RenditionId>> list_complete_renditions(SegmentService& segments,
+                                                        std::shared_ptr<const FilmRecord> film);
+
 /// Moves films to the profile that has superseded theirs. A move ends the use of a film's saved segments, so it needs
 /// evidence that it is necessary and that the whole film can be made again:
 ///

@@ -170,6 +170,9 @@ def test_film_moves_only_when_its_whole_source_is_available(environment, tmp_pat
 
     viewing = host.open_viewing(film_id, 0, "720p")
     host.wait_for_event("film_not_moved")
+    if is_prepared:
+        result = run_on_host(host, "move-profile", "--all")
+        assert result.returncode == 1 and "could lose it" in result.stderr
     assert not host.list_events("film_moved")
     assert viewing.request_segment(19, RENDITION).ok
 

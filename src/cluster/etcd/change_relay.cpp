@@ -8,6 +8,8 @@ namespace {
 constexpr auto epoch_key = "epoch";
 constexpr Duration idle_timeout = 30s;
 constexpr std::size_t page_entry_count = 250;
+/// etcd visits every remaining key for each page that it is asked for, so pages of small entries are made this large.
+constexpr std::size_t load_page_size = 500'000;
 
 }  // namespace
 
@@ -96,10 +98,16 @@ Task<std::string> ChangeRelay::establish_epoch() {
 Task<> ChangeRelay::load_entries(std::string epoch) {
   clear_entries();
   std::optional<std::int64_t> first_revision;
+  std::size_t limit = page_entry_count;
   for (Etcd::KeyRange range = topic_.get_range(); range.begin < range.end;) {
-    Etcd::Page page = co_await etcd_.read_range(range, page_entry_count);
+    Etcd::Page page = co_await etcd_.read_range(range, limit);
     first_revision = first_revision.value_or(page.revision);
-    range.begin = page.entries.size() < page_entry_count ? range.end : page.entries.back().key + '\0';
+    range.begin = page.entries.size() < limit ? range.end : page.entries.back().key + '\0';
+    std::size_t page_size = 1;
+    for (const EtcdEntry& entry : page.entries) {
+      page_size += entry.key.size() + entry.value.size();
+    }
+    limit = std::max(page_entry_count, page.entries.size() * load_page_size / page_size);
     // The watch delivers what has changed since the first page.
     std::erase_if(page.entries, [&](const EtcdEntry& entry) { return entry.revision > first_revision; });
     apply_changes(page.entries);
