@@ -66,26 +66,34 @@ std::size_t count_steady_switches(const HostSnapshot& host, const SlotSnapshot& 
                                [&](TimePoint time) { return time + switch_count_window >= host.now; });
 }
 
-/// A blocked job holds its slot until a statement allows its cancellation. So a job begins without its source only
-/// where a viewer gains from encoding during the download: just before a stall, or in a wait. On an oversubscribed host
-/// that is early in the wait, while there is time to cancel it. Speculative work takes a spare slot without its source,
-/// because a full store fetches speculative bytes only for a reader.
-bool has_runnable_work(const HostSnapshot& host, const RunSnapshot& run) {
-  if (!run.next || !run.lacks_source) {
-    return run.next.has_value();
-  }
-  const auto& [urgency, deadline] = run.next->priority;
-  return (urgency != Urgency::playback && !host.is_oversubscribed()) ||
-         (urgency == Urgency::waiting ? host.now <= deadline + early_wait_duration
-                                      : compute_laxity(host, *run.next) <= low_laxity);
-}
-
 /// A job does not count if a viewer waits for an earlier segment of its run, which was lost or discarded.
 bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
   return std::ranges::any_of(host.slots, [&](const SlotSnapshot& slot) {
     return slot.job && slot.run == run.id &&
            (run.next->priority.urgency != Urgency::waiting || slot.job->work.key < run.next->key);
   });
+}
+
+/// Returns whether a viewer waits for `run`, which has its source and lacks only a slot.
+bool awaits_slot(const HostSnapshot& host, const RunSnapshot& run) {
+  return run.next && run.next->priority.urgency == Urgency::waiting && !run.lacks_source && !has_job(host, run);
+}
+
+/// A blocked job holds its slot until a statement allows its cancellation. So a job begins without its source only
+/// where a viewer gains from encoding during the download: just before a stall, or in a wait. On an oversubscribed host
+/// that is early in the wait, while there is time to cancel it, and never in a slot that could end a wait. Speculative
+/// work takes a spare slot without its source, because a full store fetches speculative bytes only for a reader.
+bool has_runnable_work(const HostSnapshot& host, const RunSnapshot& run) {
+  if (!run.next || !run.lacks_source) {
+    return run.next.has_value();
+  }
+  const auto& [urgency, deadline] = run.next->priority;
+  const bool is_about_to_stall = compute_laxity(host, *run.next) <= low_laxity;
+  if (!host.is_oversubscribed()) {
+    return urgency != Urgency::playback || is_about_to_stall;
+  }
+  return (urgency == Urgency::waiting ? host.now <= deadline + early_wait_duration : is_about_to_stall) &&
+         std::ranges::none_of(host.runs, std::bind_front(awaits_slot, std::cref(host)));
 }
 
 struct ReadyRun {
@@ -105,12 +113,6 @@ std::vector<ReadyRun> list_ready_runs(const HostSnapshot& host) {
       runs.push_back({run.id, *run.next, compute_laxity(host, *run.next),
                       run.next->priority.urgency == Urgency::waiting, run.lacks_source});
     }
-  }
-  // A run without its source would only block in a slot that a waiting viewer can use, and take it back after a
-  // preemption.
-  const auto can_end_wait = [](const ReadyRun& run) { return run.is_awaited && !run.lacks_source; };
-  if (host.is_oversubscribed() && std::ranges::any_of(runs, can_end_wait)) {
-    std::erase_if(runs, [](const ReadyRun& run) { return run.lacks_source && !run.is_awaited; });
   }
   std::ranges::sort(runs, {},
                     [](const ReadyRun& run) { return std::tie(run.laxity, run.work.priority.deadline, run.id); });
@@ -305,9 +307,9 @@ bool is_run_urgent(const HostSnapshot& host, const RunId& run) {
 }
 
 bool is_run_starved(const HostSnapshot& host, const RunSnapshot& run) {
-  return run.next && run.next->priority.urgency == Urgency::waiting && !run.lacks_source && !has_job(host, run) &&
-         std::ranges::any_of(host.slots,
-                             [](const SlotSnapshot& slot) { return !slot.job || slot.job->is_waiting_for_source; });
+  return awaits_slot(host, run) && std::ranges::any_of(host.slots, [](const SlotSnapshot& slot) {
+           return !slot.job || slot.job->is_waiting_for_source;
+         });
 }
 
 std::optional<Priority> find_job_priority(const Run* run, const RunId& started_by, SegmentIndex index,
