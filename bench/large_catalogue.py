@@ -4,6 +4,7 @@ Run it after `make build`: PYTHONPATH=tests/system /usr/bin/python3 bench/large_
 """
 
 import argparse
+import re
 import statistics
 import tempfile
 import time
@@ -110,7 +111,23 @@ class Benchmark:
             wait_until(partial(is_page_ready, offset), f"the films at offset {offset} to be ready", INDEXING_TIMEOUT_S)
         cpu_s = [round(get_cpu_s(host)) for host in self.hosts]
         print(f"all ready after {time.monotonic() - start_time:.1f} s; host CPU without the workers {cpu_s} s")
-        print_durations("all ready to no swarm connection", [measure_duration_s(self.wait_until_disconnected)])
+        wait_until(
+            lambda: self.count_films("kept") + self.count_films("not_kept") == self.film_count, "the library", 600
+        )
+        print(f"{self.count_films('kept')} kept and the rest refused after {time.monotonic() - start_time:.1f} s")
+        for host in self.hosts:
+            names = ("segments", "source", "source-replicas")
+            sizes = {
+                name: sum(path.stat().st_size for path in host.data_directory.glob(f"{name}/**/*.*")) for name in names
+            }
+            print(f"  bytes on disk: {sum(sizes.values())} {sizes}")
+        print_durations("then to no swarm connection", [measure_duration_s(self.wait_until_disconnected)])
+
+    def count_films(self, state: str) -> int:
+        """Return the number of films whose source is in state."""
+        pattern = rf'^playhead_library_films{{state="{state}"}} (\S+)$'
+        metrics = (send_request("GET", f"{host.url}/metrics", headers=self.headers).text for host in self.hosts)
+        return sum(int(float(count)) for text in metrics for count in re.findall(pattern, text, re.MULTILINE))
 
     def wait_until_disconnected(self) -> None:
         wait_until(lambda: self.seeder.count_connections() == 0, "the seeder to have no connection")
@@ -138,14 +155,6 @@ class Benchmark:
         for name, durations_ms in results.items():
             print_durations(name, (duration_ms / 1000 for duration_ms in durations_ms))
 
-    def measure_last_viewer_s(self, film_id: str) -> float:
-        """Return the time from the close of the film's only viewing until its swarm connection has ended."""
-        viewing = self.hosts[0].open_viewing(film_id)
-        viewing.fetch_segment(0)
-        wait_until(self.seeder.count_connections, "the seeder to have a connection")
-        viewing.close()
-        return measure_duration_s(self.wait_until_disconnected)
-
     def measure_start_s(self, host: Host) -> float:
         """Return the time from the start of host, after a crash if it is running, until it lists the last film."""
         host.kill()
@@ -168,14 +177,17 @@ def measure_dead_swarms(environment: Environment, benchmark: Benchmark, torrents
     print_durations("indexing of another film, which has peers", durations_s)
 
 
-def run_benchmark(environment: Environment, host_count: int, film_count: int, has_dead_swarms: bool) -> None:
+def run_benchmark(
+    environment: Environment, host_count: int, film_count: int, has_dead_swarms: bool, quota_bytes: int | None
+) -> None:
+    config = CONFIG | {"store.quota_bytes": quota_bytes}
     film_directory = environment.directory / "films"
     film_directory.mkdir()
     torrent_paths = write_films(film_directory, film_count)
     seeder_port = find_free_port()
     seeder = environment.start_process(LibtorrentSeeder(torrent_paths[0], seeder_port))
-    cluster = environment.start_cluster(host_count, CONFIG) if host_count > 1 else None
-    hosts = cluster.hosts if cluster else [environment.start_host(CONFIG)]
+    cluster = environment.start_cluster(host_count, config) if host_count > 1 else None
+    hosts = cluster.hosts if cluster else [environment.start_host(config)]
     benchmark = Benchmark(hosts, seeder, film_count)
     print_idle_cost("no films", hosts)
     with run_tracker("udp", seeder_port) as tracker_url:
@@ -185,8 +197,6 @@ def run_benchmark(environment: Environment, host_count: int, film_count: int, ha
             return
         benchmark.add_films(torrents)
         print_idle_cost("after indexing", hosts)
-        viewed_ids = benchmark.film_ids[-REPEAT_COUNT:]
-        print_durations("last viewer's close to no swarm connection", map(benchmark.measure_last_viewer_s, viewed_ids))
         benchmark.measure_lists()
         benchmark.measure_browser_pages()
         print_durations("restart", map(benchmark.measure_start_s, [hosts[0]] * REPEAT_COUNT))
@@ -204,9 +214,10 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=3, help="the number of hosts; one host runs without etcd")
     parser.add_argument("--films", type=int, default=10_000, help="the size of the catalogue")
     parser.add_argument("--dead-swarms", action="store_true", help="the films have no peers and stay unindexed")
+    parser.add_argument("--quota-bytes", type=int, help="store.quota_bytes of each host, if not the default")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, closing(Environment(Path(directory))) as environment:
-        run_benchmark(environment, arguments.hosts, arguments.films, arguments.dead_swarms)
+        run_benchmark(environment, arguments.hosts, arguments.films, arguments.dead_swarms, arguments.quota_bytes)
 
 
 if __name__ == "__main__":
