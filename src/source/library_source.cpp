@@ -28,7 +28,7 @@ void LibrarySource::set_torrent(TorrentDescription torrent) {
         [](std::shared_ptr<LibrarySource> self) -> Task<> { co_await self->parse_torrent(); }(shared_from_this()));
   }
   if (swarm_source_) {
-    context_.swarm.update_torrent(film_->id, torrent_);
+    context_.swarm.update_torrent(torrent_);
   }
   update_swarm_membership();
 }

@@ -22,36 +22,21 @@ class BitTorrentSwarm final : public Swarm {
         fleet_addresses_(loop, std::bind_front(&BitTorrentSwarm::protect_endpoints, this)) {}
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override {
-    for (OpenSource& entry : get_entries(film)) {
-      if (entry.role == Role::film && entry.file_index != torrent.file_index) {
-        entry.role = Role::replaced_film;
-      }
+    update_torrent(torrent);
+    std::vector parts{join_file(film, torrent, true)};
+    for (const int file_index : torrent.appended_file_indexes) {
+      parts.push_back(open_file(film, torrent, file_index));
     }
-    update_torrent(film, torrent);
-    const std::shared_ptr<FilmSource> file = open_source(film, torrent, Role::film);
-    const auto get_entry = [&]() -> auto& {
-      return *std::ranges::find(get_entries(film), Role::film, &OpenSource::role);
-    };
-    std::shared_ptr<FilmSource> whole = get_entry().whole_source.lock();
-    if (!whole || get_entry().appended_file_indexes != torrent.appended_file_indexes) {
-      std::vector parts{file};
-      for (const int file_index : torrent.appended_file_indexes) {
-        parts.push_back(open_file(film, torrent, file_index));
-      }
-      whole = parts.size() == 1 ? file : concatenate_sources(loop_, std::move(parts));
-      get_entry().whole_source = whole;
-      get_entry().appended_file_indexes = torrent.appended_file_indexes;
-    }
-    return whole;
+    return parts.size() == 1 ? parts.front() : concatenate_sources(loop_, std::move(parts));
   }
 
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
                                         int file_index) override {
-    return open_source(film, {torrent.metainfo, torrent.magnet, file_index}, Role::other_file);
+    return join_file(film, {torrent.metainfo, torrent.magnet, file_index}, false);
   }
 
-  void update_torrent(const FilmId& film, const TorrentDescription& torrent) override {
-    if (!get_entries(film).empty()) {
+  void update_torrent(const TorrentDescription& torrent) override {
+    if (!torrents_.empty()) {
       loop_.spawn(add_peer_sources(torrent));
     }
   }
@@ -60,57 +45,18 @@ class BitTorrentSwarm final : public Swarm {
     fleet_addresses_.set_addresses(std::move(addresses));
   }
 
-  std::shared_ptr<FilmSource> find_source(const FilmId& film) override {
-    const auto entries = get_entries(film);
-    const auto found = std::ranges::find(entries, Role::film, &OpenSource::role);
-    return found == entries.end() ? nullptr : found->whole_source.lock();
-  }
-
-  void remove_film(const FilmId& film) override {
-    for (const OpenSource& entry : get_entries(film)) {
-      entry.source.lock()->on_failure(Error(ErrorCode::not_found, fmt::format("film {} was removed", film)));
-    }
-    sources_.erase(film);
-    loop_.spawn(store_.get_film(film).remove_all());
-  }
+  void remove_film(const FilmId& film) override { loop_.spawn(store_.remove_film(film)); }
 
  private:
-  enum class Role { film, replaced_film, other_file };
-
-  struct OpenSource {
-    Role role;
-    std::optional<int> file_index;
-    std::weak_ptr<TorrentSource> source;
-    /// For Role::film, `source` followed by these files.
-    std::weak_ptr<FilmSource> whole_source;
-    std::vector<int> appended_file_indexes;
-  };
-
   struct OpenTorrent {
     ThreadBound<Download> download;
     int file_count = 0;
   };
 
-  /// Returns the sources of `film` that are in use.
-  std::span<OpenSource> get_entries(const FilmId& film) {
-    const auto found = sources_.find(film);
-    if (found == sources_.end()) {
-      return {};
-    }
-    std::erase_if(found->second, [](const OpenSource& entry) { return entry.source.expired(); });
-    return found->second;
-  }
-
-  std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent, Role role) {
-    for (const OpenSource& entry : get_entries(film)) {
-      if (entry.role == role && entry.file_index == torrent.file_index) {
-        return entry.source.lock();
-      }
-    }
-    std::erase_if(sources_, [this](const auto& entry) { return get_entries(entry.first).empty(); });
-    auto source = std::make_shared<TorrentSource>(loop_, film, role == Role::film, store_.get_film(film));
-    sources_[film].push_back({role, torrent.file_index, source});
-    loop_.spawn(join_swarm(source, film, torrent));
+  std::shared_ptr<FilmSource> join_file(const FilmId& film, const TorrentDescription& torrent, bool is_film_file) {
+    const std::shared_ptr<FilmPieces> pieces = store_.open_film(film);
+    auto source = std::make_shared<TorrentSource>(loop_, film, is_film_file, pieces);
+    loop_.spawn(join_swarm(source, pieces, torrent));
     return source;
   }
 
@@ -118,17 +64,17 @@ class BitTorrentSwarm final : public Swarm {
     return run_blocking(loop_, [&torrent] { return parse_torrent_with_peers(torrent); });
   }
 
-  Task<> join_swarm(std::shared_ptr<TorrentSource> source, FilmId film, TorrentDescription torrent) {
+  Task<> join_swarm(std::shared_ptr<TorrentSource> source, std::shared_ptr<FilmPieces> pieces,
+                    TorrentDescription torrent) {
     try {
-      FilmPieces& pieces = store_.get_film(film);
-      co_await pieces.load();
+      co_await pieces->load();
       lt::add_torrent_params params = co_await parse_in_background(torrent);
       if (!session_) {
         session_.emplace(options_, failpoint_);
       }
       co_await fleet_addresses_.resolve();
       if (!source->has_failed()) {
-        add_file(*source, {torrent, std::move(params), pieces.get_pieces(), {loop_.get_io_context(), source}});
+        add_file(*source, {torrent, std::move(params), pieces->get_pieces(), {loop_.get_io_context(), source}});
       }
     } catch (const std::exception& exception) {
       source->on_failure(Error::from_exception(exception));
@@ -176,7 +122,6 @@ class BitTorrentSwarm final : public Swarm {
   PieceStore store_;
   std::optional<Session> session_;
   FleetAddresses fleet_addresses_;
-  std::map<FilmId, std::vector<OpenSource>> sources_;
   /// By InfoHashes::get_primary().
   std::map<std::string, OpenTorrent> torrents_;
   OpenFileId last_file_id_;
@@ -185,6 +130,7 @@ class BitTorrentSwarm final : public Swarm {
 /// The session starts only with the first film, which is too late to tell the operator.
 void check_options(const SwarmOptions& options) {
   std::ranges::for_each(options.allowed_networks, &IpNetwork::parse);
+  std::ranges::for_each(options.dns_servers, &check_dns_server);
   for (const std::string& node : options.dht_bootstrap_nodes) {
     try {
       parse_authority(node);

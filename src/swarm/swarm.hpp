@@ -113,21 +113,18 @@ class Swarm {
  public:
   virtual ~Swarm() = default;
 
-  /// Joins the film's swarm, or returns the source that is already open. The host leaves the swarm when the last
-  /// reference is dropped; verified pieces stay on disk.
-  /// A source that was opened with another `file_index` stops being the film's.
+  /// Joins the film's swarm. The host leaves it when the last source of the torrent is dropped; verified pieces stay on
+  /// disk.
   virtual std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) = 0;
   /// Like open_source(), for any file of the film's torrent. All open files of a torrent share its connections. The
   /// file's pieces are stored with those of `film`.
   virtual std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
                                                 int file_index) = 0;
-  /// Makes the film's open sources use the trackers and web seeds of `torrent` too.
-  virtual void update_torrent(const FilmId& film, const TorrentDescription& torrent) = 0;
+  /// Makes the open sources of `torrent` use its trackers and web seeds too.
+  virtual void update_torrent(const TorrentDescription& torrent) = 0;
   /// Replaces the "host:port" addresses of etcd and of the fleet's hosts, which no torrent may make this host contact.
   virtual void set_fleet_addresses(std::vector<std::string> addresses) = 0;
-  /// Returns null unless the film's source is open.
-  virtual std::shared_ptr<FilmSource> find_source(const FilmId& film) = 0;
-  /// Deletes the film's stored pieces.
+  /// Deletes the film's stored pieces, and makes its open sources fail.
   virtual void remove_film(const FilmId& film) = 0;
 };
 

@@ -37,8 +37,14 @@ void log_state_change(const FilmId& film, const SwarmStatus& previous, const Swa
 
 }  // namespace
 
-TorrentSource::TorrentSource(EventLoop& loop, FilmId film, bool is_film_file, FilmPieces& pieces)
-    : loop_(loop), film_(std::move(film)), is_film_file_(is_film_file), pieces_(pieces), metadata_(loop) {}
+TorrentSource::TorrentSource(EventLoop& loop, FilmId film, bool is_film_file, std::shared_ptr<FilmPieces> pieces)
+    : loop_(loop),
+      film_(std::move(film)),
+      is_film_file_(is_film_file),
+      pieces_(std::move(pieces)),
+      metadata_(loop),
+      removal_subscription_(pieces_->subscribe_removal(
+          [this] { on_failure(Error(ErrorCode::not_found, fmt::format("film {} was removed", film_))); })) {}
 
 TorrentSource::~TorrentSource() { add_to_gauges(status_, is_film_file_ ? -1 : 0); }
 
@@ -46,7 +52,7 @@ void TorrentSource::attach_download(ThreadBound<Download> download, OpenFileId f
   file_ = file;
   download_ = std::move(download);
   membership_ = std::move(membership);
-  store_subscription_ = pieces_.subscribe([this](const PieceSet& lost_pieces) {
+  store_subscription_ = pieces_->subscribe([this](const PieceSet& lost_pieces) {
     download_->post(&Download::forget_pieces, file_, lost_pieces);
     forward_demands();
     notify_status();
@@ -115,15 +121,15 @@ void TorrentSource::update_library_pieces() {
   }
   if (std::exchange(library_pieces_, pieces) != pieces) {
     download_->post(&Download::set_library_pieces, file_, pieces);
-    pieces_.discard_pieces(pieces);
+    pieces_->discard_pieces(pieces);
   }
 }
 
 void TorrentSource::forward_demands() {
   if (layout_ && !failure_) {
-    const Urgency lowest_urgency = pieces_.is_under_eviction() ? Urgency::playback : Urgency::speculative;
+    const Urgency lowest_urgency = pieces_->is_under_eviction() ? Urgency::playback : Urgency::speculative;
     download_->post(&Download::set_demands, file_,
-                    list_demands(pieces_.is_backlogged() ? Urgency::waiting : lowest_urgency),
+                    list_demands(pieces_->is_backlogged() ? Urgency::waiting : lowest_urgency),
                     playback_bytes_per_second_);
   }
 }
@@ -141,7 +147,7 @@ Task<SourceChunk> TorrentSource::read(ByteDemand demand, bool allow_unverified, 
     if (failure_) {
       throw Error(*failure_);
     }
-    if (pieces_.get_pieces().contains(layout_->find_piece(demand.range.begin))) {
+    if (pieces_->get_pieces().contains(layout_->find_piece(demand.range.begin))) {
       chunk = co_await read_from_store(demand.range);
     } else {
       chunk = co_await read_from_download(demand, allow_unverified, stop);
@@ -153,8 +159,8 @@ Task<SourceChunk> TorrentSource::read(ByteDemand demand, bool allow_unverified, 
 Task<SourceChunk> TorrentSource::read_from_store(ByteRange range) {
   std::string content;
   const PieceRange pieces = layout_->find_pieces(range.intersect({range.begin, range.begin + maximum_read_size}));
-  for (PieceIndex piece = pieces.begin; piece < pieces.end && pieces_.get_pieces().contains(piece); ++piece) {
-    const std::optional<Bytes> bytes = co_await pieces_.read_piece(piece);
+  for (PieceIndex piece = pieces.begin; piece < pieces.end && pieces_->get_pieces().contains(piece); ++piece) {
+    const std::optional<Bytes> bytes = co_await pieces_->read_piece(piece);
     if (!bytes) {
       break;
     }
@@ -242,7 +248,7 @@ SwarmStatus TorrentSource::get_status() const {
       };
     }
     status.unit_offset = layout_->file.begin % status.unit_size;
-    for (const PieceRange pieces : pieces_.get_pieces()) {
+    for (const PieceRange pieces : pieces_->get_pieces()) {
       status.verified.insert(layout_->to_file_range(layout_->get_range(pieces)));
     }
   }
@@ -251,7 +257,7 @@ SwarmStatus TorrentSource::get_status() const {
 
 void TorrentSource::on_metadata(TorrentLayout layout, Bytes metainfo) {
   layout_ = layout;
-  protection_ = pieces_.protect_pieces(std::bind_front(&TorrentSource::add_protected_pieces, this));
+  protection_ = pieces_->protect_pieces(std::bind_front(&TorrentSource::add_protected_pieces, this));
   update_library_pieces();
   metadata_.set_value({layout.file.size(), std::move(metainfo)});
   forward_demands();
@@ -270,10 +276,10 @@ void TorrentSource::on_failure(const Error& error) {
 
 void TorrentSource::on_piece_verified(PieceIndex piece, Bytes bytes) {
   // Another file of the film may have added a piece that both overlap.
-  if (!failure_ && !pieces_.get_pieces().contains(piece)) {
-    pieces_.add_piece(piece, std::move(bytes));
+  if (!failure_ && !pieces_->get_pieces().contains(piece)) {
+    pieces_->add_piece(piece, std::move(bytes));
   }
-  if (pieces_.is_backlogged()) {
+  if (pieces_->is_backlogged()) {
     forward_demands();
   }
   notify_status();

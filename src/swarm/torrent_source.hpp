@@ -11,7 +11,7 @@ class TorrentSource final : public FilmSource,
                             public std::enable_shared_from_this<TorrentSource> {
  public:
   /// Only the film's own file, not one beside it, counts in the log and the metrics.
-  TorrentSource(EventLoop& loop, FilmId film, bool is_film_file, FilmPieces& pieces);
+  TorrentSource(EventLoop& loop, FilmId film, bool is_film_file, std::shared_ptr<FilmPieces> pieces);
   TorrentSource(const TorrentSource&) = delete;
   TorrentSource& operator=(const TorrentSource&) = delete;
   ~TorrentSource() override;
@@ -56,7 +56,7 @@ class TorrentSource final : public FilmSource,
   EventLoop& loop_;
   FilmId film_;
   bool is_film_file_;
-  FilmPieces& pieces_;
+  std::shared_ptr<FilmPieces> pieces_;
   std::optional<ThreadBound<Download>> download_;
   OpenFileId file_;
   Future<SourceMetadata> metadata_;
@@ -76,6 +76,7 @@ class TorrentSource final : public FilmSource,
   std::function<Task<Bytes>(ByteRange)> read_library_range_;
   ReadId last_read_id_;
   SwarmStatus status_;
+  Subscription removal_subscription_;
   Subscription store_subscription_;
   Subscription protection_;
   Subscription membership_;

@@ -355,12 +355,15 @@ Task<bool> LibraryKeeper::survey_and_place(std::shared_ptr<LibraryFilm> film, bo
     co_return record->state != FilmState::ready;
   }
   const bool is_kept = should_keep(context_, *record);
-  film->was_whole =
-      is_kept && (film->was_whole ||
-                  measure_coverage(film->copies, film->files, context_.make_reachability_filter()).copy_count > 0);
+  const auto is_whole = [&](std::span<const SourceFile> files) {
+    return measure_coverage(film->copies, files, context_.make_reachability_filter()).copy_count > 0;
+  };
+  film->was_whole = is_kept && (film->was_whole || is_whole(film->files));
+  // Release 0.2.0 stored a film's file without some of the files beside it.
+  const bool has_whole_file = film->was_whole || is_whole({film->files.data(), 1});
   FilmPlacer placer(context_, *film, std::move(survey), hosts_version);
   const bool is_settled =
-      is_kept ? co_await placer.place_copies(record->was_kept || film->was_whole) : co_await placer.release_copies();
+      is_kept ? co_await placer.place_copies(record->was_kept || has_whole_file) : co_await placer.release_copies();
   if (film->was_whole && !record->was_kept && !std::exchange(film->is_marking_kept, true)) {
     loop_.spawn(mark_kept(film));
   }

@@ -78,9 +78,14 @@ FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std
 
 Task<> FilmPieces::load() {
   if (!scan_) {
-    scan_ = start_task(loop_, scan_directory());
+    scan_ = start_task(loop_, hold_during(scan_directory()));
   }
   co_await scan_->get();
+}
+
+Task<> FilmPieces::hold_during(Task<> task) {
+  return [](Task<> work, std::shared_ptr<FilmPieces>) -> Task<> { co_await std::move(work); }(std::move(task),
+                                                                                              shared_from_this());
 }
 
 Task<> FilmPieces::scan_directory() {
@@ -100,7 +105,7 @@ void FilmPieces::add_piece(PieceIndex piece, Bytes bytes) {
   pieces_.insert(piece);
   unwritten_[piece] = std::move(bytes);
   if (!writer_) {
-    writer_ = start_task(loop_, write_pieces());
+    writer_ = start_task(loop_, hold_during(write_pieces()));
   }
 }
 
@@ -236,7 +241,7 @@ Task<std::int64_t> FilmPieces::evict(Content content, std::int64_t size) {
 void FilmPieces::discard_pieces(const PieceSet& pieces) {
   const auto discarded = list_removable_pieces([&pieces](PieceIndex piece) { return pieces.contains(piece); });
   if (!discarded.empty()) {
-    loop_.spawn(remove_pieces(discarded));
+    loop_.spawn(hold_during(remove_pieces(discarded)));
   }
 }
 
@@ -269,6 +274,11 @@ void FilmPieces::forget_pieces(const std::vector<PieceIndex>& pieces) {
 }
 
 Task<> FilmPieces::remove_all() {
+  removal_callbacks_.notify();
+  return hold_during(delete_files());
+}
+
+Task<> FilmPieces::delete_files() {
   co_await load();
   unwritten_.clear();
   listeners_.notify(std::exchange(pieces_, {}));
@@ -294,20 +304,30 @@ PieceStore::PieceStore(EventLoop& loop, DiskQuota& quota, fs::path directory)
 
 Task<> PieceStore::load_films() {
   for (const std::string& name : co_await run_blocking(loop_, [this] { return list_file_names(directory_); })) {
-    co_await get_film(FilmId(name)).load();
+    const std::shared_ptr<FilmPieces> pieces = open_film(FilmId(name));
+    co_await pieces->load();
   }
 }
 
-FilmPieces& PieceStore::get_film(const FilmId& film) {
-  return films_.try_emplace(film, loop_, quota_, cache_, used_bytes_, directory_ / check_file_name(film.value))
-      .first->second;
+std::shared_ptr<FilmPieces> PieceStore::open_film(const FilmId& film) {
+  if (films_.size() > purge_size_) {
+    std::erase_if(
+        films_, [](const auto& entry) { return entry.second.use_count() == 1 && entry.second->get_pieces().empty(); });
+    purge_size_ = 2 * films_.size();
+  }
+  const fs::path directory = directory_ / check_file_name(film.value);
+  std::shared_ptr<FilmPieces>& pieces = films_[film];
+  if (!pieces) {
+    pieces = std::make_shared<FilmPieces>(loop_, quota_, cache_, used_bytes_, directory);
+  }
+  return pieces;
 }
 
 Task<std::int64_t> PieceStore::evict(Content content, std::int64_t size) {
-  std::vector<FilmPieces*> candidates;
+  std::vector<std::shared_ptr<FilmPieces>> candidates;
   candidates.reserve(films_.size());
   for (auto& [film, pieces] : films_) {
-    candidates.push_back(&pieces);
+    candidates.push_back(pieces);
   }
   std::ranges::sort(candidates, {}, &FilmPieces::get_last_use);
   std::int64_t freed_size = 0;

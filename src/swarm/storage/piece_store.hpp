@@ -27,7 +27,7 @@ struct ProtectedPieces {
 /// One film's verified pieces, one checksummed file each. A piece is readable from the moment it is added: until the
 /// disk has room for it, it stays in memory while the film is in use. A read never returns bytes other than those that
 /// were added.
-class FilmPieces {
+class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
  public:
   /// Keeps the size of its files added to `total_used_bytes`.
   FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::int64_t& total_used_bytes,
@@ -54,7 +54,11 @@ class FilmPieces {
   Task<std::int64_t> evict(Content content, std::int64_t size);
   /// Removes those of `pieces` that are stored, because the library has their bytes.
   void discard_pieces(const PieceSet& pieces);
+  /// Tells the subscribers of subscribe_removal() at once, and returns a task that deletes the pieces.
   Task<> remove_all();
+  Subscription subscribe_removal(std::function<void()> callback) {
+    return removal_callbacks_.subscribe(std::move(callback));
+  }
 
  private:
   std::filesystem::path get_path(PieceIndex piece) const;
@@ -64,6 +68,9 @@ class FilmPieces {
   ProtectedPieces list_protected_pieces() const;
   /// Drops unwritten pieces, unprotected ones first, until at most `size` bytes remain.
   void limit_unwritten_size(std::int64_t size);
+  /// Returns `task`, which keeps this object alive.
+  Task<> hold_during(Task<> task);
+  Task<> delete_files();
   Task<> scan_directory();
   Task<> write_pieces();
   Task<> write_piece(PieceIndex piece, Bytes bytes);
@@ -92,6 +99,7 @@ class FilmPieces {
   /// After this time without use, pieces that cannot be written leave memory.
   TimePoint retention_end_;
   CallbackList<const PieceSet&> listeners_;
+  CallbackList<> removal_callbacks_;
 };
 
 /// The source pieces of all films. Eviction takes the least recently used film first.
@@ -99,8 +107,9 @@ class PieceStore : public QuotaConsumer {
  public:
   PieceStore(EventLoop& loop, DiskQuota& quota, std::filesystem::path directory);
 
-  /// The result lives as long as the store.
-  FilmPieces& get_film(const FilmId& film);
+  /// The store must outlive the result.
+  std::shared_ptr<FilmPieces> open_film(const FilmId& film);
+  Task<> remove_film(const FilmId& film) { return open_film(film)->remove_all(); }
 
   std::int64_t get_used_bytes(Content content) const override {
     return content == Content::source_pieces ? used_bytes_ : 0;
@@ -115,7 +124,9 @@ class PieceStore : public QuotaConsumer {
   std::filesystem::path directory_;
   PieceCache cache_;
   std::int64_t used_bytes_ = 0;
-  std::map<FilmId, FilmPieces> films_;
+  /// The films that have pieces or are in use, and those that were so at the last purge.
+  std::map<FilmId, std::shared_ptr<FilmPieces>> films_;
+  std::size_t purge_size_ = 0;
   Subscription registration_;
 };
 

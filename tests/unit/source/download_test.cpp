@@ -16,7 +16,7 @@ struct DownloadTest : testing::Test, LibraryFleet {
     return get_host(0).manager.open_source(film, torrents.at(film).description);
   }
 
-  bool is_in_swarm(const FilmId& film) { return get_host(0).swarm.find_source(film) != nullptr; }
+  bool is_in_swarm(const FilmId& film) { return get_host(0).swarm.is_joined(film); }
 };
 
 TEST_F(DownloadTest, UnwatchedFilmGetsTheWholeSwarmAndThenLeavesIt) {

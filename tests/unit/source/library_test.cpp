@@ -315,7 +315,7 @@ TEST_F(LibraryTest, RemovalFailsReadsAndEndsTheReservation) {
   time.advance(1s);
   EXPECT_THAT([&] { read.get_result(); }, testing::ThrowsMessage<Error>(HasSubstr("was removed")));
   EXPECT_EQ(host.space.get_reserved_bytes(), 0);
-  EXPECT_EQ(host.swarm.find_source(film), nullptr);
+  EXPECT_FALSE(host.swarm.is_joined(film));
 }
 
 TEST_F(LibraryTest, VerifiesReadsAgainstTheLibrary) {

@@ -109,10 +109,11 @@ class ModelSwarm final : public Swarm {
     ++join_count;
     return source;
   }
-  std::shared_ptr<FilmSource> find_source(const FilmId& film) override { return sources_[{film, 0}].lock(); }
-  void update_torrent(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) override {}
+  void update_torrent(const TorrentDescription& /*torrent*/) override {}
   void set_fleet_addresses(std::vector<std::string> /*addresses*/) override {}
   void remove_film(const FilmId& /*film*/) override {}
+
+  bool is_joined(const FilmId& film) { return !sources_[{film, 0}].expired(); }
 
   std::int64_t join_count = 0;
 

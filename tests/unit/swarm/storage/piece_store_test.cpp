@@ -19,7 +19,7 @@ class PieceStoreTest : public testing::Test {
   void TearDown() override { loop.shut_down(); }
 
   FilmPieces& add_pieces(const std::string& film, std::int64_t count) {
-    FilmPieces& pieces = store.get_film(FilmId(film));
+    FilmPieces& pieces = *opened.emplace_back(store.open_film(FilmId(film)));
     time.run_task(loop, pieces.load());
     for (PieceIndex piece; piece.value < count; ++piece) {
       pieces.add_piece(piece, content);
@@ -29,7 +29,7 @@ class PieceStoreTest : public testing::Test {
   }
 
   Subscription protect_pieces(const std::string& film, std::int64_t count) {
-    return store.get_film(FilmId(film)).protect_pieces([count](ProtectedPieces& pieces) {
+    return opened.emplace_back(store.open_film(FilmId(film)))->protect_pieces([count](ProtectedPieces& pieces) {
       pieces.needed.insert({{}, PieceIndex(count)});
     });
   }
@@ -40,6 +40,7 @@ class PieceStoreTest : public testing::Test {
   EventLoop& loop = time.add_loop();
   EvictingQuota quota{loop, piece_size * 7 / 2};
   PieceStore store{loop, quota, directory.get_path()};
+  std::vector<std::shared_ptr<FilmPieces>> opened;
 };
 
 TEST_F(PieceStoreTest, EvictsTheLeastRecentlyUsedFilm) {
