@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -81,7 +82,7 @@ def run_scenario(
 ) -> Any:
     """Return the result of the scenario name, "module.function", which must pass.
 
-    Its screenshots are written beside the host's log.
+    Its screenshots are written to PLAYHEAD_SCREENSHOT_DIR, or else beside the host's log.
     """
     common_parameters = {
         "browser": browser,
@@ -89,7 +90,7 @@ def run_scenario(
         "server_url": host.url,
         "viewer_token": host.make_token("viewer"),
         "admin_token": host.make_token("admin"),
-        "output_directory": str(host.log_path.parent),
+        "output_directory": os.environ.get("PLAYHEAD_SCREENSHOT_DIR", str(host.log_path.parent)),
     }
     film = host.wait_until_indexed(film_id) if film_id else {}
     command = ["node", str(SCENARIO_RUNNER), name, json.dumps(film | common_parameters | parameters)]

@@ -8,7 +8,8 @@ import { Timeline } from "./timeline.js";
 import { Viewing, type Playhead, type Transfer } from "./viewing.js";
 import { fetchWaitStatus, type OpenReply } from "./viewing_api.js";
 
-/** A switch whose first segment has not arrived is abandoned when the buffer has shrunk to this. */
+/** A switch that has not taken over within this time is abandoned once the buffer has shrunk to the length below. */
+const ABANDON_SWITCH_DELAY_MS = 2500;
 const ABANDON_SWITCH_BUFFER_S = 3;
 /** The first segment of a switch needs at least this long to arrive. */
 const MIN_SWITCH_DELAY_S = 0.3;
@@ -30,7 +31,7 @@ export class MediaSourceEngine implements Engine {
   /** Set from an open or a seek outside the buffer until the first bytes of video. */
   #isStarting = true;
   #takeoverS = 0;
-  #secondsToStallAtSwitch = 0;
+  #switchedAtMs = 0;
   #stated: Pick<Playhead, "state" | "rate"> = { state: "waiting", rate: 1 };
   #hasPlayedSinceSeek = false;
   #stallCheckedAtMs = -Infinity;
@@ -236,7 +237,7 @@ export class MediaSourceEngine implements Engine {
     const { playhead, selector } = this.#context;
     const [state, position, nowMs] = [playhead.getState(), playhead.getPosition(), performance.now()];
     const secondsToStall = selector.quality === "auto" || state === "playing" ? playhead.getSecondsToStall() : Infinity;
-    const isLate = secondsToStall < ABANDON_SWITCH_BUFFER_S && this.#secondsToStallAtSwitch > ABANDON_SWITCH_BUFFER_S;
+    const isLate = secondsToStall < ABANDON_SWITCH_BUFFER_S && nowMs > this.#switchedAtMs + ABANDON_SWITCH_DELAY_MS;
     if (state === "playing" && loader.takeover && isLate) {
       selector.abandonSwitch(loader.run.rendition, loader.rendition, nowMs);
     }
@@ -252,7 +253,7 @@ export class MediaSourceEngine implements Engine {
     } else if (isChange && rendition === loader.run.rendition) {
       loader.switchRendition(undefined);
     } else if (index !== undefined && (isChange || (isManual && !loader.takeover))) {
-      this.#secondsToStallAtSwitch = secondsToStall;
+      this.#switchedAtMs = nowMs;
       loader.switchRendition({ rendition, index });
       this.#stateSwitch(rendition, timeline.getStartS(index));
     }

@@ -327,7 +327,8 @@ export class Driver {
 
   /** Also checks that nothing is wider than the screen. */
   async saveScreenshot(name) {
-    await this.page.screenshot({ path: `${this.parameters.output_directory}/${name}.png` });
+    const { output_directory, browser, device } = this.parameters;
+    await this.page.screenshot({ path: `${output_directory}/${name}-${browser}-${device}.png` });
     const width = await this.page.evaluate(() => document.documentElement.scrollWidth);
     assert.ok(width <= this.page.viewport().width, `the page is ${width} px wide`);
   }
