@@ -4,9 +4,9 @@ import type { QualitySelector } from "./quality.js";
 import type { VideoPlayhead } from "./video_playhead.js";
 import type { AssEvent, AssScript } from "./webvtt.js";
 
-/** Draws ASS subtitles over a video element. */
+/** Draws ASS subtitles over a video element. If a method rejects, the track continues as plain text. */
 export interface AssRenderer {
-  /** Each event is passed once. If it rejects, the track continues as plain text. */
+  /** Each event is passed once. */
   addEvents(events: AssEvent[]): Promise<void>;
   addFonts(fonts: Bytes[]): Promise<void>;
 }

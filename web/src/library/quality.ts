@@ -22,6 +22,7 @@ const ENCODER_START_S = 0.3;
 /** After a first segment that took longer, the next starts use a rendition that is quicker to encode. */
 const SLOW_START_S = 0.5;
 const EXCLUSION_DURATION_MS = 60_000;
+const MANUAL_RETRY_DELAY_MS = 5000;
 /** Automatic quality leaves a rendition that has stalled on its encoder this often within EXCLUSION_DURATION_MS. */
 const MAX_ENCODER_STALL_COUNT = 3;
 
@@ -30,6 +31,7 @@ export class QualitySelector {
   readonly #renditions: VideoRendition[];
   #quality = "auto";
   #transfers: Transfer[] = [];
+  #abandonedCount = 0;
   #startHoldsS: number[] = [];
   #encoderStalls: { rendition: string; timeMs: number }[] = [];
   /** The time until which each rendition is avoided. */
@@ -49,6 +51,7 @@ export class QualitySelector {
   set quality(quality: string) {
     this.#quality = quality;
     this.#exclusions.delete(quality);
+    this.#abandonedCount = 0;
   }
 
   /** A long transfer replaces the earlier ones, so a drop in bandwidth is detected before that transfer ends. */
@@ -81,7 +84,10 @@ export class QualitySelector {
   abandonSwitch(previousId: string, nextId: string, nowMs: number): void {
     const getDirection = (id: string): number => Math.sign(this.#getRank(id) - this.#getRank(previousId));
     if ((getDirection(nextId) < 0 || nextId === this.#quality) && !this.#isExcluded(previousId, nowMs)) {
-      this.#excludeRenditions(({ id }) => getDirection(id) === getDirection(nextId), nowMs);
+      // The viewer is waiting for a manual switch, which may only have lacked buffer.
+      const manualDelayMs = Math.min(MANUAL_RETRY_DELAY_MS * 2 ** this.#abandonedCount++, EXCLUSION_DURATION_MS);
+      const durationMs = nextId === this.#quality ? manualDelayMs : EXCLUSION_DURATION_MS;
+      this.#excludeRenditions(({ id }) => getDirection(id) === getDirection(nextId), nowMs, durationMs);
     }
   }
 
@@ -164,9 +170,13 @@ export class QualitySelector {
       : allowed;
   }
 
-  #excludeRenditions(isAffected: (rendition: VideoRendition) => boolean, nowMs: number): void {
+  #excludeRenditions(
+    isAffected: (rendition: VideoRendition) => boolean,
+    nowMs: number,
+    durationMs = EXCLUSION_DURATION_MS,
+  ): void {
     for (const { id } of this.#renditions.filter(isAffected)) {
-      this.#exclusions.set(id, nowMs + EXCLUSION_DURATION_MS);
+      this.#exclusions.set(id, nowMs + durationMs);
     }
   }
 

@@ -5,6 +5,7 @@ import type { Viewing } from "./viewing.js";
 import { parseSubtitleSegment, type AssScript, type AssSegment, type CueDescription } from "./webvtt.js";
 
 const FORWARD_BUFFER_S = 20;
+const FONT_BUFFER_S = 5;
 /** A late segment then delays no other. A browser has six connections to a host, and the rest are needed. */
 const MAX_REQUEST_COUNT = 2;
 
@@ -14,7 +15,7 @@ function splitFonts(bytes: Bytes): Bytes[] {
   for (let offset = 4; offset <= bytes.length; offset += fonts[fonts.length - 1].length + 4) {
     fonts.push(bytes.slice(offset, offset + new DataView(bytes.buffer).getUint32(offset - 4)));
   }
-  return fonts;
+  return fonts.filter(({ length }) => length > 0);
 }
 
 /** Shows one subtitle track from the playhead on, until stop(). Playback never waits for it. */
@@ -31,6 +32,7 @@ export class SubtitleLoader {
   /** Each segment repeats the cues that span it. */
   readonly #cueKeys = new Set<string>();
   #assRenderer?: Promise<AssRenderer | undefined>;
+  #rendererWithoutFonts?: AssRenderer;
   #showsCues = true;
   #isStopped = false;
 
@@ -57,6 +59,7 @@ export class SubtitleLoader {
       }
     }
     indexes.filter((index) => !this.#requests.has(index)).forEach((index) => void this.#loadSegment(index));
+    this.#loadFonts();
   }
 
   stop(): void {
@@ -119,20 +122,31 @@ export class SubtitleLoader {
         this.#showCues(false);
       }
     } catch {
-      this.#assRendering.abort();
-      this.#showCues(!this.#isStopped);
+      this.#returnToCues();
+    }
+  }
+
+  #returnToCues(): void {
+    this.#assRendering.abort();
+    this.#showCues(!this.#isStopped);
+  }
+
+  /** Fonts can be larger than a minute of video, so they wait until the buffer can spare the link. */
+  #loadFonts(): void {
+    const renderer = this.#rendererWithoutFonts;
+    if (renderer && this.#context.playhead.getSecondsToStall() >= FONT_BUFFER_S) {
+      this.#rendererWithoutFonts = undefined;
+      this.#viewing
+        .fetchResource("fonts", this.#assRendering.signal)
+        .then(splitFonts, () => [])
+        .then((fonts) => renderer.addFonts(fonts))
+        .catch(() => this.#returnToCues());
     }
   }
 
   async #startAssRenderer(script: AssScript): Promise<AssRenderer | undefined> {
-    const { signal } = this.#assRendering;
-    const renderer = await this.#context.createAssRenderer?.(this.#context.video, script, signal);
-    if (renderer && script.has_fonts) {
-      this.#viewing
-        .fetchResource("fonts", signal)
-        .then((bytes) => renderer.addFonts(splitFonts(bytes)))
-        .catch(() => undefined);
-    }
+    const renderer = await this.#context.createAssRenderer?.(this.#context.video, script, this.#assRendering.signal);
+    this.#rendererWithoutFonts = script.has_fonts ? renderer : undefined;
     return renderer;
   }
 }

@@ -18,7 +18,7 @@ export interface AssEvent {
 export interface AssScript {
   /** The script without its events. */
   header: string;
-  /** Whether the film comes with fonts. */
+  /** Whether the film has attachments or files that may be fonts. */
   has_fonts: boolean;
 }
 

@@ -129,3 +129,13 @@ test("starts use at most 720p while a recent one was slow", () => {
   slow.recordStart(0.9);
   assert.equal(slow.selectStartRendition(0, 0), "480p");
 });
+
+test("a manual switch that was late is tried again after 5 s, and then after 10 s", () => {
+  const selector = createSelector(50e6);
+  selector.quality = "1080p";
+  const selectAt = (nowMs) => selector.selectRendition("480p", 30, nowMs);
+  selector.abandonSwitch("480p", "1080p", 0);
+  assert.deepEqual([4999, 5000].map(selectAt), ["480p", "1080p"]);
+  selector.abandonSwitch("480p", "1080p", 8000);
+  assert.deepEqual([17_999, 18_000].map(selectAt), ["480p", "1080p"]);
+});

@@ -35,22 +35,25 @@ export const createAssRenderer: AssRendererFactory = async (video, { header, has
       await jassub.manualRender({ mediaTime, width, height, expectedDisplayTime: performance.now() }, true);
     }
   };
+  let [mayHaveFonts, needsFonts] = [has_fonts, false];
+  const checkFonts = (): void => {
+    if (needsFonts && !mayHaveFonts) {
+      throw new Error("the film has no font for the track's script");
+    }
+  };
   return {
     addEvents: async (events) => {
       for (const { fields, start_ms, end_ms } of events) {
-        const text = fields
-          .split(",")
-          .slice(TEXT_FIELD_INDEX)
-          .join()
-          .replace(/{[^}]*}/g, "");
-        if (!has_fonts && UNCOVERED_PATTERN.test(text)) {
-          throw new Error("the film has no font for the track's script");
-        }
+        const text = fields.split(",").slice(TEXT_FIELD_INDEX).join();
+        needsFonts ||= UNCOVERED_PATTERN.test(text.replace(/{[^}]*}/g, ""));
+        checkFonts();
         void jassub.renderer.processChunk(fields, start_ms, end_ms - start_ms);
       }
       await redrawIfStill();
     },
     addFonts: async (fonts) => {
+      mayHaveFonts = fonts.length > 0;
+      checkFonts();
       await jassub.renderer.addFonts(fonts);
       await redrawIfStill();
     },
