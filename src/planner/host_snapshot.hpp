@@ -56,10 +56,11 @@ struct HostSnapshot {
   /// Whether `settling_time` has passed since the last change of the host's runs.
   bool is_steady = false;
 
-  /// A job that a cancelled run has left behind takes a slot like a run.
+  /// A job that a cancelled run has left behind, and that another run needs, takes a slot like a run.
   bool is_oversubscribed() const {
     const auto is_left_behind = [this](const SlotSnapshot& slot) {
-      return slot.job && std::ranges::count(runs, slot.run, &RunSnapshot::id) == 0;
+      return slot.job && slot.job->work.priority.urgency != Urgency::speculative &&
+             std::ranges::count(runs, slot.run, &RunSnapshot::id) == 0;
     };
     return std::ssize(runs) + std::ranges::count_if(slots, is_left_behind) > std::ssize(slots);
   }
