@@ -1,6 +1,6 @@
 """Upgrade a fleet from an earlier release, host by host, while viewers seek in films whose swarms are gone.
 
-It reports the viewers' waits, checks every segment against the reference of either release, and then plays every film.
+It reports the viewers' waits, checks every segment against the reference of either release, and then reads every source.
 Run it after `make build`: PYTHONPATH=tests/system /usr/bin/python3 bench/rolling_upgrade.py EARLIER_BIN_DIRECTORY
 """
 
@@ -26,7 +26,9 @@ from harness import Cluster, Environment, Etcd, Host, Viewing, get_binary, make_
 from harness import send_request
 from harness.commands import get_output, run_on_host
 
-DURATION_S = 90
+PREPARED_DURATION_S = 60
+# So long that the viewers of a kept film find unsaved positions throughout.
+KEPT_DURATION_S = 3600
 PREPARED_RENDITION = "360p"
 WAIT_TIMEOUT_S = 60
 
@@ -36,6 +38,7 @@ class StoredFilm:
     name: str
     film_id: str
     path: Path
+    duration_s: int
     # What its viewers ask for.
     renditions: tuple[str, ...]
 
@@ -110,11 +113,16 @@ def store_films(environment: Environment, cluster: Cluster, kept_count: int) -> 
     """Add the films, let the fleet fetch their sources, prepare the first two, and end their swarms."""
     kinds = [("prepared", (PREPARED_RENDITION,)), ("prepared-and-source", (PREPARED_RENDITION, "source"))]
     kinds += [(f"kept-{number}", (PREPARED_RENDITION, "source")) for number in range(kept_count)] + [("unwatched", ())]
+    clip = make_sample_film(environment.directory / "clip.mkv", 20, "128x72")
     films, swarms = [], []
-    for number, (name, renditions) in enumerate(kinds):
-        path = make_sample_film(environment.directory / f"{name}.mkv", DURATION_S + 2 * number, "640x360").path
-        swarms.append(environment.start_swarm(path, throughput_ratio=200, peers=3))
-        films.append(StoredFilm(name, cluster.add_film(swarms[-1].torrent_path), path, renditions))
+    for name, renditions in kinds:
+        path = environment.directory / f"{name}.mkv"
+        duration_s = KEPT_DURATION_S if name.startswith("kept") else PREPARED_DURATION_S
+        # The titles make the files differ.
+        options = f"-t {duration_s} -c copy -metadata title={name}".split()
+        run_command("ffmpeg", "-v", "error", "-stream_loop", "-1", "-i", clip.path, *options, path)
+        swarms.append(environment.start_swarm(path, throughput_ratio=2000, peers=3))
+        films.append(StoredFilm(name, cluster.add_film(swarms[-1].torrent_path), path, duration_s, renditions))
     for film in films[:2]:
         command = [cluster.hosts[0].command[0], "prepare", film.film_id, "--rendition", PREPARED_RENDITION]
         run_command(
@@ -156,7 +164,11 @@ def main() -> None:
             while not is_finished.wait(random.uniform(0.5, 1.5)):
                 start_time, phase_waits_s = time.monotonic(), waits_s[phase]
                 served.add(
-                    (viewer.film.path, viewer.rendition, *viewer.fetch_position(random.uniform(0, DURATION_S - 1)))
+                    (
+                        viewer.film.path,
+                        viewer.rendition,
+                        *viewer.fetch_position(random.uniform(0, viewer.film.duration_s - 1)),
+                    )
                 )
                 phase_waits_s.append(time.monotonic() - start_time)
                 if phase_waits_s[-1] > 4:
@@ -185,8 +197,10 @@ def main() -> None:
 
         for film in films:
             viewer = Viewer(cluster, token, film, PREPARED_RENDITION)
-            for position_s in range(1, DURATION_S, 2):
+            for position_s in range(1, film.duration_s, film.duration_s // 30):
                 served.add((film.path, PREPARED_RENDITION, *viewer.fetch_position(position_s)))
+            link = get_output(run_on_host(cluster.hosts[0], "link", film.film_id, "--original")).strip()
+            assert send_request("GET", link).content == film.path.read_bytes(), f"the source of {film.name} differs"
             description = cluster.hosts[0].call_api("GET", f"/v1/films/{film.film_id}")
             progress = cluster.hosts[0].call_api(
                 "GET", f"/v1/films/{film.film_id}/prepare?renditions={PREPARED_RENDITION}"

@@ -30,3 +30,14 @@ report is the union. The costs: a loss is forgotten once every witness has resta
 etcd during another's drain reports that one as lost until it is forgotten.
 
 A host that starts from its snapshot on disk records no loss for hosts that it knows only from there.
+
+## Preparation is only a record
+
+`playhead prepare` polled with the POST that creates the job, so a waiting command undid another operator's cancellation.
+The POST also skipped its write if the host's snapshot already showed a preparation, which lost 1 request in 100 after a
+cancellation elsewhere. Now a request changes only the durable record, the owner's runner is the only caller that starts
+work, and progress is a GET that counts segments at their replica hosts. Asking the owner would have been cheaper, but its
+answer renews the work for a minute, so a poll from a stale host would have restarted a cancelled job.
+
+Problem kinds cross the wire as numbers, and a host of release 0.2.0 throws on one that it does not know. A request
+therefore says how many kinds its caller knows.

@@ -56,3 +56,25 @@ turn, and both films requested through each host at each step.
 
 - A host of release 0.1.0 has no proof to ask for. Its new workers do not start after the package is replaced, so it must be restarted.
 - A plain player that is playing at the moment of a move gets a 410, and must open its link again.
+
+## One readable byte was no evidence
+
+A move lost prepared films in two ways. In a rolling upgrade, the two replica hosts of a segment refused the new
+release, the segment counted as missing, and the film moved. And with a peer that had 70% of the source, the one byte that
+the mover read arrived, and the film's only complete rendition stopped playing.
+
+| Option | Verdict |
+|---|---|
+| Move only when the library has the whole source | Safe, but a film that is not kept would be refused for a whole download, half an hour at four times its bitrate. |
+| Sum the peers' supply (`get_supply_fraction`) | It counts only peers whose rate has been measured, and so calls a new swarm complete. |
+| **Chosen: evidence in proportion to what is lost** | Without a complete rendition, connected peers must announce every missing piece, and one must deliver. With one, the source is fetched first, while viewers play that rendition. |
+
+The first fix only required every replica host to answer. The film still moved, two seconds after the last host had been
+upgraded: the owner remembered the segment as missing, and its request named only the film. The request now names the segment,
+and the mover looks for it again, before and after the download.
+
+Subtitle files are required only for a film with a complete rendition. Release 0.2.0 did not keep them, so requiring them
+always would have made every film with a dead swarm and an external subtitle file unplayable, although its source is whole.
+
+A move prepares the complete renditions again, since 0.2.0 did not record which films were prepared. `move-profile` had no
+check at all, and the upgrade notes recommended it with `--all`.
