@@ -190,9 +190,9 @@ bool may_take_slot(const HostSnapshot& host, const ReadyRun& run, const SlotSnap
     return true;
   }
   // However urgent a blocked job is, it uses no core.
-  if (const auto& [urgency, deadline] = run.work.priority; slot.job && slot.job->is_waiting_for_source &&
-                                                           urgency == Urgency::waiting && !run.lacks_source &&
-                                                           host.now > deadline + early_wait_duration) {
+  const auto& [urgency, deadline] = run.work.priority;
+  const bool is_overdue_wait = urgency == Urgency::waiting && host.now > deadline + early_wait_duration;
+  if (is_overdue_wait && !run.lacks_source && slot.job && slot.job->is_waiting_for_source && host.is_oversubscribed()) {
     return true;
   }
   if (victim->laxity >= idle_laxity) {

@@ -92,8 +92,12 @@ RC_GTEST_PROP(SlotSchedulerProperty, NeededWorkThatProgressesIsDiscardedOnlyForA
   for (const SlotAssignment& assignment : assign_slots(host)) {
     if (const auto& job = host.slots[assignment.slot].job;
         job && job->work.priority.urgency != Urgency::speculative && !is_blocked(*job)) {
-      RC_ASSERT(std::ranges::find(host.runs, assignment.run, &RunSnapshot::id)->next->priority.urgency ==
-                Urgency::waiting);
+      const RunSnapshot& run = *std::ranges::find(host.runs, assignment.run, &RunSnapshot::id);
+      RC_ASSERT(run.next->priority.urgency == Urgency::waiting);
+      // A job that waits for bytes makes no progress, and yields to a wait of over 1 s that lacks only a slot.
+      if (job->is_waiting_for_source && !run.lacks_source && run.next->priority.deadline < host.now - 1s) {
+        continue;
+      }
       RC_ASSERT(job->work.priority.urgency == Urgency::playback);
       RC_ASSERT(job->work.priority.deadline > host.now + 2s || job->work.priority.deadline < host.now - 1s);
     }
