@@ -10,12 +10,19 @@
 namespace playhead {
 namespace {
 
-/// The source of a subtitle segment is fetched after that of this much of the film. With a swarm at twice the bitrate,
-/// the picture is then far enough ahead to outlast the download of another 2 MiB piece.
+/// With a swarm at twice the bitrate, the source of a subtitle segment is fetched after that of this much of the film.
+/// The picture is then far enough ahead to outlast the download of another 2 MiB piece. A faster swarm needs less.
 constexpr Duration subtitle_deadline_delay = 10s;
 /// The segments from a seek point to a waiting viewer's position are made at once, up to this many.
 constexpr std::int64_t maximum_parallel_job_count = 8;
 constexpr Duration failed_host_lifetime = 30s;
+
+/// Audio takes most of a remux's time. So the default audio of a waiting viewer's segment is a job of its own, during
+/// which the video already downloads, and the segments that lead up to it from the seek point are made without any
+/// track.
+bool is_companion(const Rendition& track, const Priority& priority, bool is_lead_in) {
+  return priority.urgency != Urgency::waiting || (!is_lead_in && track.kind == RenditionKind::subtitles);
+}
 
 }  // namespace
 
@@ -33,7 +40,11 @@ void JobDispatcher::update_run_jobs() {
   }
   std::erase_if(requests_, [&](const auto& entry) {
     const auto& [key, request] = entry;
-    return key.track.rendition == source_rendition && !due.contains(key) && request.withdrawal.request_stop();
+    // The audio job of a wait goes with its video, and outlasts it only once that is saved.
+    const SegmentKey video{film_.make_track(source_rendition), key.index};
+    const bool is_part_of_run = key == video || (request.priority.urgency == Urgency::waiting &&
+                                                 !saved_.get_finished(source_rendition).contains(key.index));
+    return is_part_of_run && !due.contains(video) && request.withdrawal.request_stop();
   });
 }
 
@@ -51,7 +62,11 @@ void JobDispatcher::request_omitted_segment(const SegmentKey& key) {
   if (const auto request = requests_.find(key);
       request == requests_.end() || request->second.priority.urgency == Urgency::speculative) {
     const bool is_subtitles = film_.record->info.find_rendition(key.track.rendition)->kind == RenditionKind::subtitles;
-    start_request(key, {Urgency::playback, film_.loop.now() + (is_subtitles ? subtitle_deadline_delay : Duration())});
+    const double spare_ratio = download_.get_throughput_ratio().value_or(2) - 1;
+    const double delay_s = is_subtitles && !download_.is_in_library(key.index)
+                               ? to_seconds(subtitle_deadline_delay) / std::max(spare_ratio, 1.0)
+                               : 0;
+    start_request(key, {Urgency::playback, film_.loop.now() + from_seconds(delay_s)});
   }
 }
 
@@ -85,14 +100,21 @@ std::map<SegmentKey, Priority> JobDispatcher::list_due_segments() const {
 }
 
 void JobDispatcher::start_request(const SegmentKey& key, const Priority& priority, bool is_lead_in) {
+  const bool is_video = key.track.rendition == source_rendition;
   SegmentJob job{.key = key, .priority = priority};
-  if (key.track.rendition == source_rendition) {
-    job.companions = select_companions(priority, is_lead_in);
-    // A viewer who asks for another track need not wait for this job to end.
-    for (const RenditionId& track : list_audio_and_subtitle_renditions(film_.record->info)) {
-      if (std::ranges::count(job.companions, track) == 0) {
-        saved_.record_omitted({film_.make_track(track), key.index});
-      }
+  for (const Rendition& track : film_.record->info.renditions) {
+    if (!is_video || track.kind == RenditionKind::video) {
+      continue;
+    }
+    if (is_companion(track, priority, is_lead_in)) {
+      job.companions.push_back(track.id);
+      continue;
+    }
+    // A viewer who asks for the track need not wait for this job to end.
+    const SegmentKey other{film_.make_track(track.id), key.index};
+    saved_.record_omitted(other);
+    if (!is_lead_in && !track.is_optional() && saved_.is_omitted(other)) {
+      start_request(other, priority);
     }
   }
   const Request request{priority};
@@ -155,18 +177,6 @@ Task<> JobDispatcher::remux_segment(SegmentJob job, std::stop_token stop) {
       failed_hosts_.insert(host);
     }
   }
-}
-
-/// Audio takes most of a remux's time. So a waiting viewer's segment comes with only the default audio track, and the
-/// segments that lead up to it from the seek point with none.
-std::vector<RenditionId> JobDispatcher::select_companions(const Priority& priority, bool is_lead_in) const {
-  std::vector<RenditionId> companions = list_audio_and_subtitle_renditions(film_.record->info);
-  std::erase_if(companions, [&](const RenditionId& id) {
-    const Rendition& track = *film_.record->info.find_rendition(id);
-    return priority.urgency == Urgency::waiting &&
-           (is_lead_in || (track.kind == RenditionKind::audio && track.is_optional()));
-  });
-  return companions;
 }
 
 HostId JobDispatcher::select_remux_host(const SegmentJob& job) const {

@@ -33,7 +33,6 @@ class JobDispatcher {
   void start_request(const SegmentKey& key, const Priority& priority, bool is_lead_in = false);
   Task<> run_request(SegmentJob job, std::stop_source withdrawal);
   Task<> remux_segment(SegmentJob job, std::stop_token stop);
-  std::vector<RenditionId> select_companions(const Priority& priority, bool is_lead_in) const;
   HostId select_remux_host(const SegmentJob& job) const;
 
   FilmContext& film_;

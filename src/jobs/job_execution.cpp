@@ -165,7 +165,12 @@ Task<WorkerResult> JobExecution::run_until_finished() {
 Task<> JobExecution::wait_for_slot() {
   preemption_ = {};
   // An audio or subtitle track may need none of the segment's range.
-  const ByteRange range = is_video() ? expected_range_ : ByteRange();
+  ByteRange range = is_video() ? expected_range_ : ByteRange();
+  // Playback has already needed the bytes that the segment shares with its predecessor, which its worker has kept.
+  if (const SegmentIndex index = request_.key.index;
+      is_video() && request_.priority.urgency != Urgency::waiting && index.value > 0) {
+    range.begin = std::max(range.begin, media_->segments[index.value - 1].range.end);
+  }
   const ByteRange blocking_byte{source_->get_last_read_offset(), source_->get_last_read_offset() + 1};
   source_->prefetch(range);
   while (slot_ == nullptr) {

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration time_step = 20ms;
 constexpr double segment_duration_s = 2;
 constexpr double reposition_cpu_s = 0.1;
+constexpr double audio_cpu_s = 0.001;
 /// Amdahl's law for four threads and 22% of serial work.
 constexpr double maximum_cores_per_job = 2.4;
 
@@ -38,8 +39,9 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
   const SegmentKey& key = request.key;
   const bool is_start = std::exchange(last_key_, key) != SegmentKey{key.track, key.index - 1};
   const EncoderWorld::BegunSegment begun{host_.id, slot_, key, is_start, host_.loop.now(), request.run_id};
-  cpu_s_ =
-      get_rendition_cost(is_encoder_ ? key.track.rendition : source_rendition).cpu_s_per_film_s * segment_duration_s;
+  // As in the simulated encoder, the cost of audio is part of the video's.
+  const bool is_audio = key.track.rendition.value.starts_with("audio");
+  cpu_s_ = is_audio ? audio_cpu_s : get_rendition_cost(key.track.rendition).cpu_s_per_film_s * segment_duration_s;
   if (is_encoder_) {
     cpu_s_ += world.decoding_costs[key.track.film] * segment_duration_s + (is_start ? reposition_cpu_s : 0);
     world.begun_segments.push_back(begun);

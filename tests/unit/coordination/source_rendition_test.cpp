@@ -81,14 +81,14 @@ TEST_F(SourceRenditionTest, HostFailureIsARetryableRefusalUntilItEnds) {
   EXPECT_THAT(viewer, is_playing_without_stalls());
 }
 
-TEST_F(SourceRenditionTest, ExactSeekMakesItsSegmentsAtOnceAndOtherAudioAfterwards) {
+TEST_F(SourceRenditionTest, ExactSeekMakesItsSegmentsAtOnceAndTheAudioThatIsNotAwaitedAfterwards) {
   has_second_audio_track = true;
   start_hosts(1);
   const ModelViewer& viewer = open_viewing(0, 806, "source");
   advance_time(2s);
-  // One segment takes 60 ms, and the viewer needs the four from the seek point on.
+  // One segment takes 60 ms, and the viewer needs the four from the seek point on, and the audio of the last.
   EXPECT_THAT(viewer.waits_s, testing::ElementsAre(testing::Lt(0.1)));
-  EXPECT_THAT(list_remuxed_indexes("audio-0"), testing::UnorderedElementsAre(400, 401, 402));
+  EXPECT_THAT(list_remuxed_indexes("audio-0"), testing::ElementsAre(403, 400, 401, 402));
   EXPECT_THAT(list_remuxed_indexes("audio-1"), testing::UnorderedElementsAre(400, 401, 402, 403));
   EXPECT_TRUE(cluster.fetch_segment(0, make_key("audio-1", 404)));
 }
