@@ -16,6 +16,8 @@ from .source import Source
 
 # The rounding of a position in JSON and in the playlist.
 POSITION_ERROR_S = 0.001
+# mpv is already playing when it is asked for its position. Keyframes are at most 10 s apart in the standard films.
+MPV_TOLERANCES_S = {"exact": 0.25, "keyframes": 10.25}
 
 
 def describe_samples(samples: Iterable[float]) -> Json:
@@ -86,10 +88,11 @@ def find_violations(options: Options, source: Source, results: list[Json]) -> li
         is_equal = hashlib.sha256(reference).hexdigest() == digest
         return None if is_equal else f"segment {index} of {rendition} differs from the reference"
 
+    tolerance_s = MPV_TOLERANCES_S[options.mpv] if options.mpv else options.tolerance_s + POSITION_ERROR_S
     violations = [
         f"a seek to {wait['target_s']} s started at {wait['position_s']} s"
         for wait in list_waits(results)
-        if abs(wait["position_s"] - wait["target_s"]) > options.tolerance_s + POSITION_ERROR_S
+        if abs(wait["position_s"] - wait["target_s"]) > tolerance_s
     ]
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         return violations + list(filter(None, executor.map(check_segment, list_checked_segments(options, results))))

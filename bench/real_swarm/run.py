@@ -53,7 +53,8 @@ def start_host(options: Options, directory: Path) -> Host:
         "encoder.backend": options.encoder,
         "encoder.simulated_cost": "sleep",
         "encoder.cores": 4,
-        "store.quota_bytes": 1_500_000_000,
+        # The film must fit the library to be downloaded unwatched. Only what is fetched takes space.
+        "store.quota_bytes": 10_000_000_000,
     }
     host = Host(directory, "host", config | dict(options.settings))
     host.start()
