@@ -1,6 +1,6 @@
 """Upgrade a fleet from an earlier release, host by host, while viewers seek in films whose swarms are gone.
 
-It reports the viewers' waits, checks every segment against the reference of either release, and then reads every source.
+It reports their waits, checks each segment against the reference of either release, and reads every source.
 Run it after `make build`: PYTHONPATH=tests/system /usr/bin/python3 bench/rolling_upgrade.py EARLIER_BIN_DIRECTORY
 """
 

@@ -53,7 +53,13 @@ body. So no handler knows of revocation, and a new route cannot forget it.
 
 `bench/revocations.py`: two fleets of three hosts on three cores of a busy shared machine, asked alternately.
 
-REVOCATION_TABLE
+| Revocations | Saved segment, p50 / p99 (3,000) | Refused on every host, p50 / p99 (300) | RSS | Start |
+|---|---|---|---|---|
+| None | 1.49 / 5.17 ms | 13 / 23 ms | 55 MB | 0.3 s |
+| 100,000 | 1.60 / 5.30 ms | 18 / 38 ms | 123 MB | 4.2 s |
 
-With 100,000 revocations, a start first took 14.7 s. etcd 3.4 visits
+An earlier run gave 1.70 / 3.45 ms against 1.76 / 3.66. In a fleet this small each host is also a relay, which holds a second
+copy. The 4.2 s that remain are 400 batches from the relay; a stored cursor would save them, and lose what is described above.
+
+With 100,000 revocations, a start first took 14.7 s. The likely cause is that etcd 3.4 visits
 every remaining key of a range for each page, so 400 pages of 250 cost the square. Pages now grow to 500 kB.

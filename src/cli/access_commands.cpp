@@ -38,6 +38,11 @@ void revoke_access(const ApiCommand& command) {
                 "the revocation is in effect on this host and spreads to the hosts that reach it, but etcd has not "
                 "stored it yet; repeat the command until it succeeds");
   }
+  if (subject == "member") {
+    // The fleet has no list of members, so it cannot tell that a name is mistyped.
+    fmt::print(stderr, "revoked the tokens whose member name is exactly \"{}\"\n",
+               remove_control_characters(command.get_argument("--member")));
+  }
 }
 
 }  // namespace

@@ -80,6 +80,24 @@ def test_a_season_pack_adds_each_episode_once(host, pack, uses_magnet):
     ]
 
 
+def test_change_of_one_episode_names_the_others(host, pack):
+    first, second = (run_on_host(host, "add", pack.torrent_path, "--wait") for _ in range(2))
+    assert "already has" not in first.stderr and "already has" in second.stderr
+    film_id = get_output(first).strip()
+    other_ids = {film["film_id"] for film in host.call_api("GET", "/v1/films")["films"]} - {film_id}
+
+    result = run_on_host(host, "remove", film_id)
+    assert "--all-episodes" in result.stderr and set(result.stderr.splitlines()[1:]) == other_ids
+    assert len(list_films(host)) == 2
+    assert run_on_host(host, "remove", min(other_ids), "--all-episodes").stderr == ""
+    assert list_films(host) == []
+
+
+def test_title_is_limited_in_characters(host, film_id):
+    get_output(run_on_host(host, "rename", film_id, "Θ" * 200))
+    assert "has 201 characters" in run_on_host(host, "rename", film_id, "Θ" * 201).stderr
+
+
 @pytest.mark.parametrize("numbers, expected", [([1], [10]), ([1, 3], [10, 12])])
 def test_a_magnet_link_selects_files(host, pack, numbers, expected):
     indexes = [str(pack.file_indexes[f"Show.S01E0{number}.720p.x264.mkv"]) for number in numbers]

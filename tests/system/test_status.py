@@ -4,7 +4,7 @@ import json
 import re
 import secrets
 
-from harness import Host, wait_until
+from harness import Host, make_synthetic_film, wait_until
 from harness.commands import get_output, run_on_host
 
 
@@ -73,3 +73,50 @@ def test_reading_an_idle_film_shows_its_segments_and_starts_no_owner(environment
     assert host.call_api("GET", f"/v1/films/{film_id}/saved")["saved"]["360p"][0]["begin"] == 0
     assert host.call_api("GET", "/v1/health")["active_films"] == []
     assert len(host.list_events("ownership_started")) == owner_count
+
+
+def test_commands_api_and_metrics_agree_on_kept_films(environment, synthetic_film):
+    size = synthetic_film.path.stat().st_size
+    cluster = environment.start_cluster(2, {"cluster.lease_s": 3, "store.quota_bytes": 2 * size})
+    host, other_host = cluster.hosts
+    film_id = cluster.add_film(environment.start_swarm(synthetic_film.path, throughput_ratio=500).torrent_path)
+
+    def wait_for_source(state, copy_count, listed_id=film_id):
+        def get_source():
+            source = host.call_api("GET", f"/v1/films/{listed_id}")["source"]
+            return source if source and (source["state"], source["copy_count"]) == (state, copy_count) else None
+
+        source = wait_until(get_source, f"the source to be {state}")
+        row = next(line for line in get_output(run_on_host(host, "list")).splitlines() if line.startswith(listed_id))
+        assert row.split()[3:7] == [state, f"{source['size_bytes'] / 1e6:.1f}", "MB", str(copy_count)]
+        metric = rf'playhead_library_films\{{state="{state}"\}}'
+        wait_until(lambda: sum(get_metric(each, metric) for each in cluster.list_running_hosts()) == 1, "the metric")
+        wait_until(lambda: host.call_api("GET", "/v1/health")["counts"][f"{state}_films"] == 1, "the health report")
+        return source
+
+    assert wait_for_source("kept", 2)["stored_bytes"] == size
+    result = wait_for_problem(host, "library: 60.* MB of 84.0 MB, 1 kept")
+    assert result.returncode == 0 and len(result.stderr.splitlines()) == 1
+    assert [line.split()[8] for line in result.stdout.splitlines()[1:]] == ["30.0", "30.0"]
+    assert "source" not in host.call_api("GET", f"/v1/films/{film_id}", "viewer")
+
+    large_film = make_synthetic_film(environment.directory / "Large.mkv", size_bytes=20_000_000)
+    large_id = cluster.add_film(environment.start_swarm(large_film.path, throughput_ratio=500).torrent_path)
+    wait_for_problem(host, "warning: film_not_kept Large: it does not fit")
+    result = run_on_host(host, "keep", large_id)
+    assert result.returncode == 1 and "does not fit" in result.stderr
+    get_output(run_on_host(host, "release", film_id))
+    wait_for_source("kept", 2, large_id)
+    wait_for_source("not_kept", 0)
+
+    other_host.kill()
+    wait_for_source("degraded", 1, large_id)
+    wait_for_problem(host, "warning: film_degraded Large")
+
+
+def test_host_that_encodes_a_preparation_shows_its_work(host, film_id):
+    get_output(run_on_host(host, "prepare", film_id, "--detach"))
+    host.wait_for_event("segment_begun")
+    (description,) = json.loads(get_output(run_on_host(host, "status", "--json")))
+    assert description["load"]["run_count"] > 0 and description["load"]["committed_core_count"] > 0
+    assert host.call_api("GET", "/v1/health")["counts"]["preparations"] == 1

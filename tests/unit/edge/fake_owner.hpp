@@ -19,6 +19,7 @@ struct OwnerState {
   std::optional<Error> refusal;
   Duration refusal_delay{};
   std::optional<SegmentIndex> cheapest_seek_point;
+  Json preparation_progress;
 };
 
 /// One edge's connection to a shared OwnerState.
@@ -67,7 +68,7 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
   Task<Json> explain_wait(SegmentKey key) override { co_return key; }
   Task<Json> describe_film(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
   Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {
-    throw std::logic_error("unexpected call");
+    co_return state_.preparation_progress;
   }
   void request_profile_move(const SegmentKey& /*missing*/) override {}
   Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, ProfileId /*profile*/,

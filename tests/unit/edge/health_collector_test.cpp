@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "coordination/preparation_runner.hpp"
+#include "fake_owner.hpp"
 #include "source/library.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
@@ -77,6 +79,30 @@ TEST_F(HealthCollectorTest, FilmsAtRiskAreProblemsForCallersThatKnowThem) {
   const Json reply = run_task(
       0, get_host(0).rpc->call(get_host_id(1), RpcMethod<Json, Json>{"edge.collect_health"}, request_of_0_2_0));
   EXPECT_THAT(reply.at("problems"), IsEmpty());
+}
+
+TEST_F(HealthCollectorTest, PreparationWithoutProgressIsAProblem) {
+  start_collectors(1);
+  Host& host = get_host(0);
+  OwnerState state{.preparation_progress = {{"saved_count", 7}, {"total_count", 300}}};
+  FakeOwner owner(host.loop, state);
+  const PreparationRunner runner(host.loop, get_host_id(0), host.membership, host.catalogue, owner);
+  const ScopeExit on_exit([&host] { host.loop.shut_down(); });
+  const FilmRecord film{
+      .id = FilmId("film"), .state = FilmState::ready, .profile = profile, .preparation = Preparation()};
+  run_task(0, host.catalogue.add_film(film, make_test_torrent("film")));
+  const auto list_problems_after = [&](Duration duration) {
+    time.advance(duration);
+    patches[0] = {{"preparations", runner.describe_preparations()}, {"films", {make_film("film", 0, 0, false)}}};
+    return collect_report().problems;
+  };
+
+  EXPECT_THAT(list_problems_after(50s), IsEmpty());
+  const std::vector<Problem> problems = list_problems_after(20s);
+  ASSERT_THAT(problems, ElementsAre(is_problem(ProblemKind::preparation_stalled, "film")));
+  EXPECT_THAT(problems[0].cause, testing::AllOf(testing::HasSubstr("7 of 300"), testing::HasSubstr("0 peers")));
+  state.preparation_progress["saved_count"] = 8;
+  EXPECT_THAT(list_problems_after(5s), IsEmpty());
 }
 
 TEST_F(HealthCollectorTest, TreeReportsEveryHostOnceAlthoughADelegateIsCutOff) {
