@@ -27,7 +27,7 @@ DownloadQueue::DownloadQueue(const LibraryContext& context, LibraryKeeper& keepe
 
 bool DownloadQueue::needs_download(const LibraryFilm& film) const {
   const auto is_missing = [&](const SourceFile& file) {
-    return !is_readable(film.copies, file, context_.make_reachability_filter());
+    return !film.is_readable(file, context_.make_reachability_filter());
   };
   return context_.options.fetch_without_viewers && context_.options.prefetch_whole_film && !film.targets.empty() &&
          std::ranges::any_of(film.files, is_missing);

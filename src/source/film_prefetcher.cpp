@@ -101,6 +101,10 @@ std::int64_t FilmPrefetcher::compute_cache_room(const SegmentSet& positions, std
       positions.empty() ? 0 : std::clamp(positions.begin()->begin.value, {}, std::ssize(map_.ranges) - 1);
   auto room =
       static_cast<std::int64_t>(cache_share * static_cast<double>(context_.quota.get_cache_limit_bytes())) / film_count;
+  if (!source_->get_film()->targets.empty()) {
+    // Pieces that the disk has no room for pass through memory.
+    room = std::max(room, minimum_backlog_size / 2);
+  }
   for (const ByteRange range :
        list_unstored_ranges({positions.empty() ? 0 : map_.ranges[first_index].begin, map_.file_size})) {
     room -= range.size();

@@ -198,8 +198,7 @@ void FleetSourceManager::update_sidecars(Session& session, bool should_fetch) {
   }
   const TorrentDescription& torrent = session.source->get_torrent();
   for (const SourceFile& file : film.files | std::views::drop(1)) {
-    if (!session.sidecars.contains(file.index) &&
-        !is_readable(film.copies, file, context_.make_reachability_filter())) {
+    if (!session.sidecars.contains(file.index) && !film.is_readable(file, context_.make_reachability_filter())) {
       const auto sidecar = open_library_source(film.id, {torrent.metainfo, torrent.magnet, file.index}, false);
       sidecar->set_prefetch_demands({{{0, file.size}, Urgency::speculative, no_deadline}}, 0);
       session.sidecars.emplace(file.index, sidecar);

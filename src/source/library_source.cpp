@@ -50,7 +50,7 @@ void LibrarySource::fail(const Error& error) {
 void LibrarySource::update_library_view() {
   ByteSet stored;
   if (file_ && !failure_) {
-    for (const SegmentRange chunks : list_readable_chunks(film_->copies, *file_, context_.make_reachability_filter())) {
+    for (const SegmentRange chunks : film_->list_readable(*file_, context_.make_reachability_filter())) {
       stored.insert(get_source_chunk_range(chunks, file_->size));
     }
   }
@@ -187,7 +187,7 @@ Task<SourceChunk> LibrarySource::read(ByteDemand demand, bool allow_unverified, 
           !bytes.empty()) {
         co_return SourceChunk{std::move(bytes)};
       }
-      context_.keeper.record_missing_chunk(*film_, {file_->make_track(film_->id), find_source_chunks(range).begin});
+      context_.keeper.record_unreadable_chunk(*film_, {file_->make_track(film_->id), find_source_chunks(range).begin});
     } else if (auto chunk = co_await call_swarm<SourceChunk>(
                    demand.urgency, read_from_swarm, [&] { return stored_.contains(offset); }, stop)) {
       co_return *std::move(chunk);

@@ -258,17 +258,6 @@ std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile&
   return sidecars;
 }
 
-std::vector<int> list_sidecar_file_indexes(const ReleaseFiles& files, const ReleaseFile& film) {
-  std::vector<int> indexes;
-  for (const Sidecar& sidecar : find_sidecars(files, film)) {
-    indexes.push_back(sidecar.file_index);
-    if (sidecar.data_file_index) {
-      indexes.push_back(*sidecar.data_file_index);
-    }
-  }
-  return indexes;
-}
-
 std::optional<int> find_poster_file(const ReleaseFiles& files, const ReleaseFile& film) {
   const std::string stem = fold_stem(film);
   for (const std::string& name :

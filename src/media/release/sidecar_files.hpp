@@ -17,9 +17,6 @@ std::vector<int> list_appended_file_indexes(const ReleaseFiles& files, const Rel
 std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile& film,
                                    const std::vector<int>& appended_file_indexes = {});
 
-/// Returns every file that `film` needs apart from its source. None is larger than `maximum_sidecar_size`.
-std::vector<int> list_sidecar_file_indexes(const ReleaseFiles& files, const ReleaseFile& film);
-
 /// Returns the index of the image in or above the film's directory that is named like a poster, or else like the film.
 std::optional<int> find_poster_file(const ReleaseFiles& files, const ReleaseFile& film);
 

@@ -48,7 +48,7 @@ std::optional<ChunkWriter::MissingChunk> ChunkWriter::find_missing_chunk(const L
     for (const SourceFile& file : film.files) {
       const SegmentSet stored =
           list_readable_chunks(film.copies, file, [&target](const HostId& host) { return host == target; });
-      for (const SegmentRange range : list_readable_chunks(film.copies, file, context_.make_reachability_filter())) {
+      for (const SegmentRange range : film.list_readable(file, context_.make_reachability_filter())) {
         if (const SegmentIndex chunk = stored.find_first_missing(range.begin); chunk < range.end) {
           return MissingChunk{file, chunk};
         }
@@ -88,7 +88,7 @@ Task<> ChunkWriter::repair_chunk(std::shared_ptr<LibraryFilm> film, MissingChunk
   if (const OptionalSegment content = co_await reader_.read_chunk(film->id, file, film->copies, chunk)) {
     sent_count = co_await send_to_targets(*film, file, chunk, *content);
   } else {
-    keeper_.record_missing_chunk(*film, {file.make_track(film->id), chunk});
+    keeper_.record_unreadable_chunk(*film, {file.make_track(film->id), chunk});
   }
   const TimePoint end_time =
       start_time + compute_transfer_time(sent_count * source_chunk_size, repair_bytes_per_second_);

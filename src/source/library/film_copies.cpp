@@ -30,8 +30,13 @@ std::vector<SourceFile> list_film_files(const TorrentDescription& torrent) {
   std::vector<SourceFile> files;
   if (const auto film_file = find_source_file(torrent, contents)) {
     files.push_back(*film_file);
-    for (const int index : list_sidecar_file_indexes(contents.files, *contents.source_file)) {
-      files.push_back({index, std::ranges::find(contents.files, index, &ReleaseFile::index)->size});
+    for (const Sidecar& sidecar : find_sidecars(contents.files, *contents.source_file)) {
+      for (const std::optional<int> index : {std::optional(sidecar.file_index), sidecar.data_file_index}) {
+        if (index) {
+          files.push_back({index, std::ranges::find(contents.files, *index, &ReleaseFile::index)->size,
+                           sidecar.kind != SidecarKind::subtitles});
+        }
+      }
     }
   }
   return files;
@@ -92,6 +97,19 @@ Coverage measure_coverage(const HostCopies& copies, std::span<const SourceFile> 
     }
   }
   return coverage;
+}
+
+std::vector<SourceFile> drop_missing_optional_files(const HostCopies& copies, const std::vector<SourceFile>& files,
+                                                    const HostFilter& is_reachable) {
+  std::vector<SourceFile> whole_files;
+  for (const SourceFile& file : files) {
+    if (measure_coverage(copies, {&file, 1}, is_reachable).copy_count > 0) {
+      whole_files.push_back(file);
+    } else if (!file.is_optional) {
+      return files;
+    }
+  }
+  return whole_files;
 }
 
 Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,

@@ -14,12 +14,14 @@ struct SourceFile {
   /// Absent for the file that the torrent's description selects by default.
   std::optional<int> index;
   std::int64_t size = 0;
+  /// The film plays without this file: a poster or a font.
+  bool is_optional = false;
 
   TrackKey make_track(const FilmId& film) const { return make_source_track(film, index, size); }
   RenditionId get_name() const { return make_track({}).rendition; }
   SegmentRange get_chunks() const { return find_source_chunks({0, size}); }
   ByteRange get_range(SegmentIndex chunk) const { return get_source_chunk_range({chunk, chunk + 1}, size); }
-  bool operator==(const SourceFile&) const = default;
+  bool operator==(const SourceFile& other) const { return index == other.index && size == other.size; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, index, size)
 
@@ -57,10 +59,6 @@ using HostFilter = std::function<bool(const HostId&)>;
 /// Returns the chunks of `file` that a host which `is_reachable` has, in its library or its cache.
 SegmentSet list_readable_chunks(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable);
 
-inline bool is_readable(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable) {
-  return list_readable_chunks(copies, file, is_reachable).contains(file.get_chunks());
-}
-
 struct Coverage {
   /// The size of the chunks that have a copy.
   std::int64_t stored_bytes = 0;
@@ -70,6 +68,10 @@ struct Coverage {
 
 /// Counts the copies of `files` in the libraries of the hosts that are reachable.
 Coverage measure_coverage(const HostCopies& copies, std::span<const SourceFile> files, const HostFilter& is_reachable);
+
+/// Returns `files` without the optional ones that no reachable host has whole, provided that the others are whole.
+std::vector<SourceFile> drop_missing_optional_files(const HostCopies& copies, const std::vector<SourceFile>& files,
+                                                    const HostFilter& is_reachable);
 
 struct Placement {
   /// The hosts that should have the whole film.

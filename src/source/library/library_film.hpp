@@ -10,6 +10,8 @@ namespace playhead {
 struct LibraryFilm {
   FilmId id;
   /// The result of list_film_files().
+  std::vector<SourceFile> torrent_files;
+  /// Those that make the film whole: all, unless the swarm has died before it supplied an optional one.
   std::vector<SourceFile> files;
   /// `files` is that of an indexed film, and can no longer change.
   bool are_files_final = false;
@@ -26,6 +28,21 @@ struct LibraryFilm {
   std::optional<SourceStatus> status;
   /// Called after `copies`, `is_surveyed` or `targets` has changed.
   CallbackList<> change_callbacks;
+
+  /// The chunks whose read has failed since the last check. A timeout proves no loss, so they still count as copies.
+  std::map<RenditionId, SegmentSet> unreadable_chunks;
+
+  /// Returns the chunks of `file` that are worth reading from a host which `is_reachable`.
+  SegmentSet list_readable(const SourceFile& file, const HostFilter& is_reachable) const {
+    SegmentSet chunks = list_readable_chunks(copies, file, is_reachable);
+    if (const auto unreadable = unreadable_chunks.find(file.get_name()); unreadable != unreadable_chunks.end()) {
+      std::ranges::for_each(unreadable->second, [&chunks](SegmentRange range) { chunks.erase(range); });
+    }
+    return chunks;
+  }
+  bool is_readable(const SourceFile& file, const HostFilter& is_reachable) const {
+    return list_readable(file, is_reachable).contains(file.get_chunks());
+  }
 
   // The rest is LibraryKeeper's own.
 

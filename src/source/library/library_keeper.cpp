@@ -75,12 +75,16 @@ Task<std::map<FilmId, SourceStatus>> LibraryKeeper::fetch_statuses(std::vector<F
 
 Task<std::map<FilmId, SourceStatus>> LibraryKeeper::get_statuses(std::vector<FilmId> films) {
   std::vector<std::shared_ptr<LibraryFilm>> views;
-  std::ranges::transform(films, std::back_inserter(views), std::bind_front(&LibraryKeeper::open_film, this));
+  for (const FilmId& film : films) {
+    // The answer should reflect a keep, release or add that has just returned.
+    if (views.emplace_back(open_film(film))->is_check_due) {
+      request_check(*views.back(), true);
+    }
+  }
   const TimePoint deadline = loop_.now() + library_call_timeout;
   std::map<FilmId, SourceStatus> statuses;
   for (const std::shared_ptr<LibraryFilm>& film : views) {
-    // The answer should reflect a keep, release or add that has just returned.
-    while ((film->is_checking || (film->is_check_due && !film->status)) && co_await check_ended_.wait(deadline)) {
+    while ((film->is_checking || film->is_check_due) && co_await check_ended_.wait(deadline)) {
     }
     update_status(*film);
     if (film->status) {
@@ -169,13 +173,8 @@ void LibraryKeeper::announce_change(LibraryFilm& film) {
   film.change_callbacks.notify();
 }
 
-void LibraryKeeper::record_missing_chunk(LibraryFilm& film, const SegmentKey& key) {
-  for (HostCopy& copy : std::views::values(film.copies)) {
-    if (const auto chunks = copy.chunks.find(key.track.rendition); chunks != copy.chunks.end()) {
-      chunks->second.erase(key.index);
-    }
-  }
-  film.recent_chunks.clear();
+void LibraryKeeper::record_unreadable_chunk(LibraryFilm& film, const SegmentKey& key) {
+  film.unreadable_chunks[key.track.rendition].insert(key.index);
   schedule_retry(film);
   announce_change(film);
 }
@@ -188,6 +187,9 @@ void LibraryKeeper::record_failed_target(LibraryFilm& film, const HostId& host) 
 void LibraryKeeper::set_download_problem(LibraryFilm& film, std::string problem) {
   if (std::exchange(film.download_problem, std::move(problem)) != film.download_problem) {
     update_status(film);
+    if (!film.download_problem.empty() && std::ranges::any_of(film.files, &SourceFile::is_optional)) {
+      request_check(film, false);
+    }
   }
 }
 
@@ -305,6 +307,7 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
     log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
   }
   film->is_checking = false;
+  film->unreadable_chunks.clear();
   film->is_surveyed = needs_survey;
   film->recent_chunks.clear();
   std::erase_if(film->copies,
@@ -329,7 +332,8 @@ Task<> LibraryKeeper::load_files(LibraryFilm& film, std::shared_ptr<const FilmRe
   const bool is_indexed = record->state == FilmState::ready || record->was_kept;
   if (!film.are_files_final && (is_indexed || film.open_count > 0)) {
     const TorrentDescription torrent = co_await context_.catalogue.load_torrent(film.id);
-    film.files = co_await run_blocking(loop_, [&torrent] { return list_film_files(torrent); });
+    film.torrent_files = co_await run_blocking(loop_, [&torrent] { return list_film_files(torrent); });
+    film.files = film.torrent_files;
     film.are_files_final = is_indexed && !film.files.empty();
   }
 }
@@ -355,6 +359,10 @@ Task<bool> LibraryKeeper::survey_and_place(std::shared_ptr<LibraryFilm> film, bo
     co_return record->state != FilmState::ready;
   }
   const bool is_kept = should_keep(context_, *record);
+  film->files =
+      record->was_kept || film->was_whole || !film->download_problem.empty()
+          ? drop_missing_optional_files(film->copies, film->torrent_files, context_.make_reachability_filter())
+          : film->torrent_files;
   const auto is_whole = [&](std::span<const SourceFile> files) {
     return measure_coverage(film->copies, files, context_.make_reachability_filter()).copy_count > 0;
   };

@@ -37,8 +37,8 @@ class LibraryKeeper final : public Library {
   /// Adds a chunk to the view. Call announce_change() once all hosts have theirs.
   void record_stored_chunk(LibraryFilm& film, const HostId& host, const SegmentKey& key);
   void announce_change(LibraryFilm& film);
-  /// Takes a chunk that no host has supplied out of the view, until the next check.
-  void record_missing_chunk(LibraryFilm& film, const SegmentKey& key);
+  /// Stops reading a chunk that no host has supplied, until the next check.
+  void record_unreadable_chunk(LibraryFilm& film, const SegmentKey& key);
   /// Sends no more chunks to `host`, until the next check.
   void record_failed_target(LibraryFilm& film, const HostId& host);
   void set_download_problem(LibraryFilm& film, std::string problem);

@@ -74,6 +74,9 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
                                    sum_sizes(film.files)),
                        true);
   }
+  if (film.are_files_final && film.targets.empty() && coverage.stored_bytes > 0) {
+    return make_status(SourceState::fetching, "no host has room for the files beside it", true);
+  }
   return make_status(SourceState::fetching, describe_download(context, film), !film.download_problem.empty());
 }
 

@@ -74,6 +74,9 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
                [&fleet](const FilmId& film, const ProfileId&) { return fleet.load_media_index(film); },
                fleet.repair_bytes_per_second}) {
   rpc->register_method(copy_method, [this](CopyRequest request, const RpcContext&) {
+    if (are_reads_failing) {
+      throw Error(ErrorCode::timeout, "the read has timed out");
+    }
     return [](SegmentStore& source, SegmentKey key) -> Task<SegmentReply> {
       const OptionalSegment chunk = co_await source.read_segment(key);
       co_return chunk ? send_segment(key, *chunk) : SegmentReply();
@@ -134,7 +137,7 @@ void LibraryFleet::set_isolated(int number, bool is_isolated) {
   }
 }
 
-FilmId LibraryFleet::make_torrent(std::int64_t size, const std::vector<std::int64_t>& sidecar_sizes) {
+FilmId LibraryFleet::make_torrent(std::int64_t size, const std::vector<std::int64_t>& sidecar_sizes, bool has_poster) {
   const std::uint64_t hash = compute_checksum(std::to_string(torrents.size()), seed_);
   const FilmId film(fmt::format("{:016x}", hash));
   ModelTorrent& torrent = torrents[film];
@@ -148,6 +151,9 @@ FilmId LibraryFleet::make_torrent(std::int64_t size, const std::vector<std::int6
   add_file("Film.mkv", size);
   for (const std::int64_t sidecar_size : sidecar_sizes) {
     add_file(fmt::format("Film.{}.srt", torrent.files.size()), sidecar_size);
+  }
+  if (has_poster) {
+    add_file("poster.jpg", 1000);
   }
   const std::size_t piece_count = (total_size + ModelSwarmSource::piece_size - 1) / ModelSwarmSource::piece_size;
   torrent.description.metainfo =

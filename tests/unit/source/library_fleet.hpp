@@ -75,6 +75,8 @@ class LibraryFleet {
     std::unique_ptr<Rpc> rpc;
     HostDirectory hosts;
     FaultyDisk disk;
+    /// Other hosts' reads of chunks time out.
+    bool are_reads_failing = false;
     /// The size of the file system, less what other programs use.
     std::int64_t file_system_bytes = std::numeric_limits<std::int64_t>::max() / 2;
     EvictingQuota quota;
@@ -101,7 +103,7 @@ class LibraryFleet {
   void set_isolated(int number, bool is_isolated);
 
   /// Makes a torrent with a film's file of `size` bytes, and a subtitle file for each of `sidecar_sizes`.
-  FilmId make_torrent(std::int64_t size, const std::vector<std::int64_t>& sidecar_sizes = {});
+  FilmId make_torrent(std::int64_t size, const std::vector<std::int64_t>& sidecar_sizes = {}, bool has_poster = false);
   /// Adds an indexed film.
   FilmId add_film(const FilmId& film);
   FilmId add_film(std::int64_t size, const std::vector<std::int64_t>& sidecar_sizes = {}) {

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "library_fleet.hpp"
 
 namespace playhead {
@@ -281,6 +283,47 @@ TEST_F(LibraryTest, GathersAFilmWhoseChunksAreScatteredOverALargeFleet) {
   EXPECT_THAT(count_copies(film), Pair(3, 3));
 }
 
+TEST_F(LibraryTest, StoredFilmIsKeptWithoutItsPosterButNotWithoutItsSubtitles) {
+  quota_bytes = 10'000'000;
+  const FilmId without_poster = make_torrent(film_size, {}, true);
+  const FilmId without_subtitles = make_torrent(film_size, {5'000'000});
+  fs::create_directories(get_data_directory(0));
+  for (const FilmId& film : {without_poster, without_subtitles}) {
+    torrents.at(add_film(film)).bytes_per_second = 0;
+    for (const SegmentKey& key : list_chunk_keys(film) | std::views::take(4)) {
+      presave_segment(get_data_directory(0), key, get_chunk(key));
+    }
+  }
+  start_hosts(1);
+
+  EXPECT_TRUE(wait_for_state(without_poster, kept, 30s));
+  restart_host(0);
+  EXPECT_EQ(fetch_status(without_poster), SourceStatus(kept, film_size, film_size, 1));
+  // The subtitles do not fit, and the film's file stays all the same.
+  time.advance(2h);
+  save_segments(0, quota_bytes);
+  const SourceStatus status = fetch_status(without_subtitles).value();
+  EXPECT_EQ(status, SourceStatus(fetching, film_size + 5'000'000, film_size, 0, status.reason, true));
+}
+
+TEST_F(LibraryTest, FailedReadMakesNoFilmIncomplete) {
+  start_hosts(3);
+  const FilmId film = make_torrent(film_size);
+  const std::vector<int> ranking = rank_hosts(film);
+  get_host(ranking[0]).file_system_bytes = 0;
+  time.advance(2s);
+  ASSERT_TRUE(wait_for_state(add_film(film), kept));
+  torrents.at(film).bytes_per_second = 0;
+  for (const int holder : {ranking[1], ranking[2]}) {
+    get_host(holder).are_reads_failing = true;
+  }
+
+  EXPECT_FALSE(read_film(ranking[0], film, 200ms));
+  EXPECT_EQ(get_state(film), kept);
+  get_host(ranking[2]).are_reads_failing = false;
+  EXPECT_TRUE(read_film(ranking[0], film, 2s));
+}
+
 TEST_F(LibraryTest, PartlyStoredFilmIsReadWithoutASwarmAndNothingIsCopied) {
   start_hosts(12);
   const FilmId film = make_torrent(film_size);
@@ -342,6 +385,21 @@ TEST_F(LibraryTest, EveryTaskSurvivesAFailure) {
 
   EXPECT_THAT(count_copies(film), Pair(2, 2));
   EXPECT_EQ(get_state(film), kept);
+}
+
+TEST(FilmFilesTest, AFilmNeedsItsSubtitlesAndOptionallyItsFontsAndPoster) {
+  std::string entries;
+  for (const std::string name : {"a.mkv", "a.idx", "a.sub", "a.ass", "b.ttf", "cover.jpg", "a.nfo"}) {
+    entries += fmt::format("d6:lengthi{}e4:pathl{}:{}ee", name == "a.mkv" ? 900 : 1, name.size(), name);
+  }
+  const Bytes metainfo(
+      fmt::format("d4:infod5:filesl{}e4:name1:a12:piece lengthi16384e6:pieces20:{:x<20}ee", entries, ""));
+  std::map<int, bool> is_optional;
+  for (const SourceFile& file : list_film_files({metainfo})) {
+    is_optional[file.index.value_or(0)] = file.is_optional;
+  }
+  EXPECT_THAT(is_optional, ElementsAre(Pair(0, false), Pair(1, false), Pair(2, false), Pair(3, false), Pair(4, true),
+                                       Pair(5, true)));
 }
 
 TEST(PlacementTest, LosingATenthOf3000HostsLeaves99PercentOf10000FilmsWhole) {

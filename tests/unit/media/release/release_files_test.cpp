@@ -120,12 +120,6 @@ TEST(SidecarFilesTest, AudioFilesBelongToTheFilmUnlessTheyAreMusic) {
               ElementsAre("[A] Show - 01.mka "));
 }
 
-TEST(SidecarFilesTest, AFilmNeedsItsSubtitlesFontsAndPoster) {
-  const ReleaseFiles files = make_files(
-      {{"a.mkv", 900}, {"a.idx", 1}, {"a.sub", 2}, {"a.ass", 1}, {"Fonts/b.ttf", 1}, {"cover.jpg", 1}, {"a.nfo", 1}});
-  EXPECT_THAT(list_sidecar_file_indexes(files, files.front()), testing::UnorderedElementsAre(1, 2, 3, 4, 5));
-}
-
 TEST(FilmFilesTest, ADvdIsItsLargestTitleSetInTheOrderOfItsParts) {
   const ReleaseFiles files = make_files({{"VIDEO_TS/VIDEO_TS.VOB", 1200},
                                          {"VIDEO_TS/VTS_01_1.VOB", 1000},
