@@ -10,6 +10,7 @@ constexpr Duration plan_lifetime = 5s;
 constexpr double cache_share = 0.25;
 constexpr double backlog_s = 2;
 constexpr std::int64_t minimum_backlog_size = 8 << 20;
+constexpr std::int64_t maximum_gap_count = 32;
 
 }  // namespace
 
@@ -49,9 +50,11 @@ bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t si
   }
   plan_expiry_ = context_.loop.now() + plan_lifetime;
   std::vector<ByteDemand> demands = size_limit > 0 ? plan_prefetch(map_, query_) : std::vector<ByteDemand>();
-  if (is_kept && cache_room < minimum_backlog_size) {
-    // Pieces leave the cache only as whole chunks.
-    std::ranges::copy(list_partial_chunks(), std::back_inserter(demands));
+  // Pieces enter the library only as whole chunks. While the film is watched, its seek targets come first.
+  if (is_kept && (positions.empty() || cache_room < minimum_backlog_size)) {
+    const std::vector<ByteDemand> chunks =
+        list_partial_chunks(demands.empty() ? no_deadline : demands.front().deadline);
+    demands.insert(demands.begin(), chunks.begin(), chunks.end());
   }
   source_->set_prefetch_demands(std::move(demands), map_.get_playback_bytes_per_second());
   return true;
@@ -125,7 +128,7 @@ std::int64_t FilmPrefetcher::compute_backlog_room() const {
   return room;
 }
 
-std::vector<ByteDemand> FilmPrefetcher::list_partial_chunks() const {
+std::vector<ByteDemand> FilmPrefetcher::list_partial_chunks(TimePoint order) const {
   ByteSet chunks;
   for (const ByteRange range : list_unstored_ranges({0, map_.file_size})) {
     chunks.insert(get_source_chunk_range(find_source_chunks(range), map_.file_size));
@@ -133,8 +136,8 @@ std::vector<ByteDemand> FilmPrefetcher::list_partial_chunks() const {
   std::vector<ByteDemand> demands;
   for (const ByteRange range : chunks) {
     for (const ByteRange gap : map_.verified.find_gaps(range)) {
-      if (std::ssize(demands) < minimum_backlog_size / source_chunk_size) {
-        demands.push_back({gap, Urgency::speculative, no_deadline});
+      if (std::ssize(demands) < maximum_gap_count) {
+        demands.push_back({gap, Urgency::speculative, order});
       }
     }
   }

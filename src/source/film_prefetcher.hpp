@@ -27,7 +27,7 @@ class FilmPrefetcher {
   /// Returns how many more bytes may arrive before the library has stored those that have.
   std::int64_t compute_backlog_room() const;
   /// Returns demands for the missing parts of the chunks that are partly verified.
-  std::vector<ByteDemand> list_partial_chunks() const;
+  std::vector<ByteDemand> list_partial_chunks(TimePoint order) const;
   /// Returns the parts of `range` that are verified and not in the library.
   std::vector<ByteRange> list_unstored_ranges(ByteRange range) const;
 

@@ -248,6 +248,7 @@ void FilmPieces::discard_pieces(const PieceSet& pieces) {
 Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
   std::ranges::for_each(pieces, [this](PieceIndex piece) { removing_.insert(piece); });
   const ScopeExit on_exit([&] { std::ranges::for_each(pieces, [this](PieceIndex piece) { removing_.erase(piece); }); });
+  const Subscription lock = co_await removal_mutex_.acquire();
   co_await run_blocking(loop_, [&] {
     for (const PieceIndex piece : pieces) {
       try {
@@ -286,6 +287,7 @@ Task<> FilmPieces::delete_files() {
   if (writer_) {
     co_await writer_->get();
   }
+  const Subscription lock = co_await removal_mutex_.acquire();
   co_await run_blocking(loop_, [this] { fs::remove_all(directory_); });
 }
 

@@ -6,6 +6,7 @@
 #include "core/bytes.hpp"
 #include "core/future.hpp"
 #include "core/lru_cache.hpp"
+#include "core/semaphore.hpp"
 #include "store/disk_quota.hpp"
 #include "swarm/torrent_layout.hpp"
 
@@ -91,6 +92,7 @@ class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
   std::map<PieceIndex, Bytes> unwritten_;
   /// The pieces whose files are being removed.
   PieceSet removing_;
+  Semaphore removal_mutex_{loop_, 1};
   CallbackList<ProtectedPieces&> protectors_;
   /// The size of the largest file, which is that of every file but the last piece's.
   std::int64_t file_size_ = 0;
