@@ -26,6 +26,9 @@ constexpr double maximum_prebuffer_s = 1.1;
 constexpr double maximum_prebuffered_wait_s = 3.5;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
+/// Demands leave out what the library holds. Playback within this much of the swarm's time after a wait is its
+/// viewer's.
+constexpr double maximum_blocked_gap_s = 8;
 constexpr std::int64_t minimum_prebuffer_unit_size = 1 << 20;
 constexpr std::int64_t maximum_lead_in_size = 256 << 10;
 
@@ -94,7 +97,8 @@ std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> wait
   FetchList trial(progress);
   // The segments that follow a wait have deadlines too, but nobody can play them before the wait ends.
   ByteSet blocked;
-  const auto block = [&blocked](ByteRange range) { blocked.insert({range.begin, range.end + maximum_segment_gap}); };
+  const std::int64_t gap_size = std::max<std::int64_t>(std::llround(maximum_blocked_gap_s * rate), maximum_segment_gap);
+  const auto block = [&](ByteRange range) { blocked.insert({range.begin, range.end + gap_size}); };
   for (const ByteDemand& wait : waits) {
     trial.append_demand(wait.range, FetchClass::urgent);
     block(wait.range);

@@ -69,6 +69,10 @@ TEST_F(FetchOrderTest, PlaybackThatItsViewerHasPassedYieldsToAWait) {
               ElementsAre(awaited, FetchRange{get_pieces(50)}));
 }
 
+TEST_F(FetchOrderTest, PlaybackBehindBytesThatTheLibraryHoldsDoesNotPrecedeItsWait) {
+  EXPECT_EQ(order_demands({wait, {get_pieces(16), Urgency::playback, now + 1s}}).front(), awaited);
+}
+
 TEST_F(FetchOrderTest, TheSegmentsAfterAWaitNeverPrecedeIt) {
   EXPECT_THAT(
       order_demands({wait, {get_pieces(12), Urgency::playback, now}, {get_pieces(13), Urgency::playback, now + 1s}}),
