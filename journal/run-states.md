@@ -1,0 +1,33 @@
+# Run states and the order of admission
+
+## States
+
+A placed run had five booleans and five optionals, which seven jobs in one file changed. It now has one of five states,
+and `planner/run_state` has the transitions. What outlives a state (hosts that declined, the count of failures) stays
+beside the variant: putting it inside meant copying it through every transition.
+
+The invariants are checked at every update in every build, because the check is linear in the runs and so is the update. A
+debug build aborts, a release counts a defect, and the virtual-time fleet fails its test on that count.
+
+Writing the transitions down showed one fault. A run that lost its host was logged as `moved` only when it got the next
+one. If it was not due, that came 71 s after the partition had healed, and broke P4. It is now logged at the loss.
+
+## Order of arrival
+
+Under overload each refused run was retried on a timer of its own, and a new arrival at once. So whoever came next after
+a viewer left got the capacity: in one run a viewer was refused for 135 s while 74 other runs started.
+
+| Option | Verdict |
+|---|---|
+| Strictly first in, first out | A viewer who insists on 1080p blocks every viewer who would take 360p |
+| Each host reserves cores for every older refused run | One run reserves on six hosts, so a queue drains a few runs per retry however much is free |
+| Hosts only pass the queue on; an owner first places the older runs on its copy of the loads | Chosen. It needs no agreement, and a lost message costs only the order. |
+
+## Cores that the encoders do not have
+
+Admission measured the encoders' rate only while all slots worked, bounded the estimate at 75% of the cores, and never
+applied it to viewers who were watching. With 73 viewers a host, the proxy took 0.59 core. Remuxing and the proxy are now
+measured directly and come off every limit.
+
+One seed of the steady-playback test had eight runs at 3.75 of 4 cores, and seven of them stalled: context switches took
+the rest, and no run was throttled below 100%. A host whose buffers are empty now throttles from 90%.
