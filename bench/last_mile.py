@@ -11,16 +11,14 @@ import multiprocessing
 import os
 import random
 import statistics
-import subprocess
 import sys
 import tempfile
-import time
 from collections import defaultdict
 from contextlib import closing
 from pathlib import Path
 from typing import Any
 
-from harness import Environment, run_command, wait_until
+from harness import Environment, Host, run_command, wait_until
 from harness.browser import X264_CONFIG, list_keyframe_times, run_scenario
 from last_mile_films import CLIP_DURATION_S, FORMATS, get_film
 from real_swarm.__main__ import UNSHARE_COMMAND
@@ -59,42 +57,24 @@ def plan_actions(options: argparse.Namespace, seed: int) -> list[Json]:
     return actions
 
 
-def get_directory_size(directory: Path) -> int:
-    # du fails when a file is renamed meanwhile, and still prints the sum.
-    return int(subprocess.run(["du", "-sB1", directory], capture_output=True).stdout.split()[0])
+def is_kept(host: Host, film_id: str) -> bool:
+    """Release 0.2.0 reports no state."""
+    source = host.call_api("GET", f"/v1/films/{film_id}").get("source")
+    return bool(source["state"] == "kept" if source else host.list_events("source_replicated"))
 
 
 def run_actions(options: argparse.Namespace, server: Peer, film_path: Path, actions: list[Json]) -> list[Json]:
     with tempfile.TemporaryDirectory() as directory, closing(Environment(Path(directory))) as environment:
-        public_url = f"http://{get_public_address(server)}:{server.port}"
-        config = {"listen": f"{server.address}:{server.port}", "public_url": public_url, "source.keep": None}
-        host = environment.start_host(X264_CONFIG | config | {"log_level": options.log_level})
+        url = f"http://{get_public_address(server)}:{server.port}"
+        # The rate shortens only the setup.
+        config = {"listen": f"{server.address}:{server.port}", "public_url": url, "source.bytes_per_second": 10**9}
+        host = environment.start_host(X264_CONFIG | config | {"log_level": "info", "source.keep": None})
         swarm = environment.start_swarm(film_path, throughput_ratio=100)
         film_id = host.add_film(swarm.torrent_path)
-        film_size = film_path.stat().st_size
-
-        def is_kept() -> bool:
-            """Release 0.2.0 reports no state."""
-            source = host.call_api("GET", f"/v1/films/{film_id}").get("source")
-            return source["state"] == "kept" if source else get_directory_size(host.data_directory) >= film_size
-
-        wait_until(is_kept, "the host to keep the film", 900)
-        time.sleep(5)
-        try:
-            return list(
-                run_scenario(
-                    "last_mile.runActions",
-                    host,
-                    film_id,
-                    options.browser,
-                    server_url=public_url,
-                    actions=actions,
-                    timeout_s=3600,
-                )
-            )
-        finally:
-            if options.host_log:
-                options.host_log.write_text(host.read_log())
+        wait_until(lambda: is_kept(host, film_id), "the host to keep the film", 900)
+        swarm.kill()
+        parameters: Json = {"server_url": url, "actions": actions, "timeout_s": 3600}
+        return list(run_scenario("last_mile.runActions", host, film_id, options.browser, **parameters))
 
 
 def name_groups(action: Json, result: Json) -> list[str]:
@@ -132,9 +112,18 @@ def print_group(name: str, results: list[Json]) -> None:
         print("  median " + ", ".join(f"{key} {statistics.median(values):.0f}" for key, values in stages.items()))
 
 
+def print_samples(samples: list[Json]) -> None:
+    groups = defaultdict(list)
+    for sample in samples:
+        for name in name_groups(sample["action"], sample):
+            groups[name].append(sample)
+    for name, results in sorted(groups.items()):
+        print_group(name, results)
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("measurement", choices=["seeks", "opens", "switches"])
+    parser.add_argument("measurement", choices=["seeks", "opens", "switches", "report"], help="report pools --samples")
     parser.add_argument("--film", choices=FORMATS, default="1080p")
     parser.add_argument("--duration-s", type=int, default=720, help="sets the seek bar's tolerance, from 2 to 15 s")
     parser.add_argument("--browser", choices=["chromium", "firefox-esr"], default="chromium")
@@ -146,13 +135,14 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--congestion-control", help="the kernel's default if omitted")
     parser.add_argument("--film-directory", type=Path, default=Path(tempfile.gettempdir(), "playhead-last-mile"))
     parser.add_argument("--samples", type=Path, help="a file to which each sample is appended as a line of JSON")
-    parser.add_argument("--host-log", type=Path, help="where the last host's log is saved")
-    parser.add_argument("--log-level", default="info")
     return parser.parse_args()
 
 
 def main() -> None:
     options = parse_options()
+    if options.measurement == "report":
+        print_samples([json.loads(line) for line in options.samples.read_text().splitlines()])
+        return
     film_path = get_film(options.film_directory, options.film, options.duration_s)
     if NAMESPACE_VARIABLE not in os.environ:
         command = [*UNSHARE_COMMAND, sys.executable, *sys.argv]
@@ -163,17 +153,16 @@ def main() -> None:
     # The relay limits what its peers send, so the host takes a peer's address.
     server = Peer(0, "playhead", round(options.link_mbit_s * 1e6 / 8), options.round_trip_ms / 1000)
     multiprocessing.Process(target=Relay([server], limits_links=True).run, daemon=True).start()
-    groups = defaultdict(list)
+    samples = []
     for seed in options.seeds:
         actions = plan_actions(options, seed)
-        for action, result in zip(actions, run_actions(options, server, film_path, actions)):
-            for name in name_groups(action, result):
-                groups[name].append(result)
-            if options.samples:
-                with options.samples.open("a") as samples:
-                    print(json.dumps({"action": action} | result), file=samples)
-    for name, results in sorted(groups.items()):
-        print_group(name, results)
+        results = run_actions(options, server, film_path, actions)
+        # Only the first action is of another kind.
+        samples += [result | {"action": action} for action, result in zip(actions, results)][-options.count :]
+    if options.samples:
+        with options.samples.open("a") as output:
+            output.writelines(json.dumps(sample) + "\n" for sample in samples)
+    print_samples(samples)
 
 
 if __name__ == "__main__":

@@ -28,7 +28,7 @@ def get_film(directory: Path, name: str, duration_s: int) -> Path:
         options = f"-filter:v noise=c0s=5:c0f=t {options} {KEYFRAME_OPTIONS}"
         make_numbered_film(directory / "partial.mkv", CLIP_DURATION_S, size, options, pixel_format).rename(clip_path)
     if not film_path.exists():
-        list_path = directory / f"{name}.txt"
+        list_path = film_path.with_suffix(".txt")
         list_path.write_text(f"file {clip_path.name}\nduration {CLIP_DURATION_S}\n" * (duration_s // CLIP_DURATION_S))
         run_command("ffmpeg", "-v", "error", "-f", "concat", "-i", list_path, "-map", "0", "-c", "copy", film_path)
     return film_path

@@ -118,6 +118,10 @@ def test_menu_and_link_dialog_leave_the_film_playing(host, film_id):
     run_scenario("member.closeMenuAndDialog", host, film_id)
 
 
+def test_press_on_the_seek_bar_seeks_once_and_before_its_release(host, film_id):
+    run_scenario("member.seekOnPress", host, film_id)
+
+
 def test_revoked_member_is_told_so(host, film_id):
     token = host.make_token("viewer", "--member", "ana")
     run_scenario("member.explainRevocation", host, film_id, viewer_token=token, member="ana")

@@ -14,7 +14,7 @@ import {
   type LucideIcon,
 } from "lucide-preact";
 import type { JSX } from "preact";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 
 import { formatShare, formatTime } from "../shared/format.js";
 import { useWindowEvent } from "../shared/hooks.js";
@@ -49,15 +49,33 @@ interface SeekBarProps {
   onDrag: (positionS?: number) => void;
 }
 
-/** A drag seeks once, at its end, so the positions on the way cost no download. */
+/**
+ * A drag seeks at its end, so the positions on the way cost no download. A press on the track seeks at once, which is
+ * about 0.1 s before a click ends.
+ */
 function SeekBar({ playback, dragPositionS, onDrag }: SeekBarProps): JSX.Element {
   const { film, bufferedEndS } = playback.status;
   const positionS = dragPositionS ?? playback.status.positionS;
-  const finishDrag = (): void => {
-    if (dragPositionS !== undefined) {
-      seekNear(playback, dragPositionS);
-      onDrag(undefined);
+  /** Set from a press of the mouse until it moves. */
+  const isPressing = useRef(false);
+  /** The position to which the current drag has not yet sought. */
+  const unsoughtS = useRef<number>();
+  const seekToThumb = (): void => {
+    if (unsoughtS.current !== undefined) {
+      seekNear(playback, unsoughtS.current);
+      unsoughtS.current = undefined;
     }
+  };
+  const moveThumb = (thumbS: number): void => {
+    onDrag((unsoughtS.current = thumbS));
+    if (isPressing.current) {
+      seekToThumb();
+    }
+  };
+  const finishDrag = (): void => {
+    isPressing.current = false;
+    seekToThumb();
+    onDrag(undefined);
   };
   // A touch that drags the thumb cancels its pointer, so it ends with no `pointerup`.
   useWindowEvent("pointerup", finishDrag);
@@ -75,7 +93,9 @@ function SeekBar({ playback, dragPositionS, onDrag }: SeekBarProps): JSX.Element
           "--value": formatShare(positionS, film.duration_s),
           "--buffered": formatShare(dragPositionS ?? bufferedEndS, film.duration_s),
         }}
-        onInput={(event) => onDrag(event.currentTarget.valueAsNumber)}
+        onPointerDown={({ pointerType }) => (isPressing.current = pointerType === "mouse")}
+        onPointerMove={() => (isPressing.current = false)}
+        onInput={(event) => moveThumb(event.currentTarget.valueAsNumber)}
         onChange={finishDrag}
       />
       {film.chapters.map(

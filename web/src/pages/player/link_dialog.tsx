@@ -87,7 +87,7 @@ export function LinkDialog({ film, positionS, onClose }: LinkDialogProps): JSX.E
     <dialog ref={dialog} class="panel" aria-labelledby="link-heading" onClose={onClose}>
       <h2 id="link-heading">Play on another device</h2>
       <select aria-label="Kind of link" value={choice} onChange={(event) => setChoice(event.currentTarget.value)}>
-        <option value={OWN_FILE}>For VLC, mpv and Kodi: the film’s own file</option>
+        <option value={OWN_FILE}>Own file: VLC, mpv, Kodi</option>
         <optgroup label="For a TV, an Apple device or a slow connection">
           {rankRenditions(film).map(({ id, bits_per_second }) => (
             <option key={id} value={id}>
@@ -98,7 +98,7 @@ export function LinkDialog({ film, positionS, onClose }: LinkDialogProps): JSX.E
       </select>
       <p class="muted">
         {choice === OWN_FILE
-          ? `It has the film’s full picture, sound and subtitles. ${
+          ? `This is the film’s own file, with its full picture, sound and subtitles. ${
               positionS > 0 ? `The link starts at the beginning; in VLC, the .m3u file starts at ${start}.` : ""
             }`
           : `It starts at ${start}.`}{" "}

@@ -3,6 +3,8 @@ import { useEffect } from "preact/hooks";
 const CONTROLS_HEIGHT_PX = 68;
 /** Browsers draw a line of a cue at about this share of the video's height. */
 const LINE_HEIGHT_SHARE = 0.06;
+/** The style sheet keeps cues readable on a phone. */
+const MIN_LINE_HEIGHT_PX = 17;
 
 /** Keeps the cues at the bottom of `video` above the controls. Firefox has no style for that, so their line is set. */
 export function useRaisedCues(video: HTMLVideoElement | undefined, areControlsShown: boolean): void {
@@ -12,9 +14,9 @@ export function useRaisedCues(video: HTMLVideoElement | undefined, areControlsSh
     }
     const placeCues = (): void => {
       const marginPx = ((video.parentElement?.offsetHeight ?? 0) - video.offsetHeight) / 2;
-      const coveredShare = Math.max(CONTROLS_HEIGHT_PX - marginPx, 0) / video.offsetHeight;
-      const lineCount = Math.ceil(coveredShare / LINE_HEIGHT_SHARE);
-      video.parentElement?.style.setProperty("--uncovered-share", String(1 - coveredShare));
+      const coveredPx = Math.max(CONTROLS_HEIGHT_PX - marginPx, 0);
+      const lineCount = Math.ceil(coveredPx / Math.max(LINE_HEIGHT_SHARE * video.offsetHeight, MIN_LINE_HEIGHT_PX));
+      video.parentElement?.style.setProperty("--uncovered-share", String(1 - coveredPx / video.offsetHeight));
       const cues = [...video.textTracks].flatMap(({ activeCues }) => [...(activeCues ?? [])] as VTTCue[]);
       for (const cue of cues.filter(({ line }) => line !== 0)) {
         // Firefox places a cue's first line there.

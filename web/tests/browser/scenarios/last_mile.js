@@ -7,8 +7,7 @@ import { FRAME_RATE } from "../driver.js";
 function installRecorder() {
   Object.assign(window, { frames_: [], action: {} });
   const beginAction = ({ timeStamp }) => (window.action = { timeMs: timeStamp });
-  addEventListener("pointerup", beginAction, { capture: true });
-  addEventListener("keydown", beginAction, { capture: true });
+  addEventListener("pointerdown", beginAction, { capture: true });
   addEventListener("seeking", ({ target }) => (window.action.targetS ??= target.currentTime), { capture: true });
   const recordSegment = ({ name, startTime, responseStart, responseEnd, responseStatus }) => {
     if (/(p|source)\/\d+\.m4s/.test(name) && responseStatus === 200 && startTime > window.action.timeMs) {

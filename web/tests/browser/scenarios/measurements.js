@@ -80,7 +80,7 @@ export async function measureSeeks(driver, { quality, shares }) {
   await driver.openFilm(quality);
   await page.$eval("video", (video) => {
     performance.setResourceTimingBufferSize(10_000);
-    addEventListener("pointerup", ({ timeStamp }) => (window.clickedAtMs = timeStamp), { capture: true });
+    addEventListener("pointerdown", ({ timeStamp }) => (window.clickedAtMs = timeStamp), { capture: true });
     video.onseeking = () => (window.targetS = video.currentTime);
   });
   const results = [];

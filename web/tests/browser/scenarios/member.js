@@ -269,6 +269,20 @@ export async function skipDuringWait(driver, { swarm_pid }) {
   assert.ok(Math.abs(positionS - 105) <= 5.01, `six skips from 45 s ended at ${positionS} s`);
 }
 
+export async function seekOnPress(driver, { duration_s }) {
+  const { mouse } = driver.page;
+  await driver.openFilm("360p");
+  await driver.showControls();
+  const { x, y, width, height } = await getBox(driver, ".seek-bar");
+  await mouse.move(x + width / 2, y + height / 2);
+  await mouse.down();
+  await driver.waitForPlayback(duration_s / 2 - 2);
+  const { generation } = driver.statements.at(-1);
+  await mouse.up();
+  await driver.waitForPlayback(await driver.getPositionS());
+  assert.equal(driver.statements.at(-1).generation, generation);
+}
+
 export async function keepProgressPerMember(driver, { tokens, film_id }) {
   const openList = async (token) => {
     await driver.page.goto("about:blank");

@@ -97,5 +97,8 @@ export async function raiseCues(driver) {
   );
   const { top, bottom } = await findColorBounds(driver, [255, 0, 255]);
   await driver.saveScreenshot("raised");
-  assert.ok(top < bottom && video.y + bottom * video.height <= seekBar.y, `the cue spans ${top} to ${bottom}`);
+  assert.ok(
+    top < bottom && video.y + bottom * video.height <= seekBar.y + seekBar.height / 4,
+    `the cue spans ${top} to ${bottom}`,
+  );
 }
