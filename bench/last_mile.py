@@ -73,6 +73,7 @@ def run_actions(options: argparse.Namespace, server: Peer, film_path: Path, acti
         film_id = host.add_film(swarm.torrent_path)
         wait_until(lambda: is_kept(host, film_id), "the host to keep the film", 900)
         swarm.kill()
+        os.sync()
         parameters: Json = {"server_url": url, "actions": actions, "timeout_s": 3600}
         return list(run_scenario("last_mile.runActions", host, film_id, options.browser, **parameters))
 

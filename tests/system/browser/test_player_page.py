@@ -118,8 +118,9 @@ def test_menu_and_link_dialog_leave_the_film_playing(host, film_id):
     run_scenario("member.closeMenuAndDialog", host, film_id)
 
 
-def test_press_on_the_seek_bar_seeks_once_and_before_its_release(host, film_id):
-    run_scenario("member.seekOnPress", host, film_id)
+@pytest.mark.parametrize("browser", ["chromium", "firefox-esr"])
+def test_press_on_the_seek_bar_seeks_once_and_before_its_release(host, film_id, browser):
+    run_scenario("member.seekOnPress", host, film_id, browser)
 
 
 def test_revoked_member_is_told_so(host, film_id):

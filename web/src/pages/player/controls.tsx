@@ -58,23 +58,25 @@ function SeekBar({ playback, dragPositionS, onDrag }: SeekBarProps): JSX.Element
   const positionS = dragPositionS ?? playback.status.positionS;
   /** Set from a press of the mouse until it moves. */
   const isPressing = useRef(false);
-  /** The position to which the current drag has not yet sought. */
-  const unsoughtS = useRef<number>();
+  const drag = useRef<{ thumbS?: number; soughtS?: number }>({});
   const seekToThumb = (): void => {
-    if (unsoughtS.current !== undefined) {
-      seekNear(playback, unsoughtS.current);
-      unsoughtS.current = undefined;
+    const { thumbS, soughtS } = drag.current;
+    if (thumbS !== undefined && thumbS !== soughtS) {
+      drag.current.soughtS = thumbS;
+      seekNear(playback, thumbS);
     }
   };
   const moveThumb = (thumbS: number): void => {
-    onDrag((unsoughtS.current = thumbS));
-    if (isPressing.current) {
+    onDrag((drag.current.thumbS = thumbS));
+    if (isPressing.current && drag.current.soughtS === undefined) {
       seekToThumb();
     }
   };
   const finishDrag = (): void => {
-    isPressing.current = false;
     seekToThumb();
+    isPressing.current = false;
+    // Firefox repeats the input after `pointerup`.
+    setTimeout(() => (drag.current = {}));
     onDrag(undefined);
   };
   // A touch that drags the thumb cancels its pointer, so it ends with no `pointerup`.

@@ -274,13 +274,16 @@ export async function seekOnPress(driver, { duration_s }) {
   await driver.openFilm("360p");
   await driver.showControls();
   const { x, y, width, height } = await getBox(driver, ".seek-bar");
+  await driver.page.$eval(
+    "video",
+    (video) => (video.onseeking = () => (window.seekCount = (window.seekCount ?? 0) + 1)),
+  );
   await mouse.move(x + width / 2, y + height / 2);
   await mouse.down();
   await driver.waitForPlayback(duration_s / 2 - 2);
-  const { generation } = driver.statements.at(-1);
   await mouse.up();
   await driver.waitForPlayback(await driver.getPositionS());
-  assert.equal(driver.statements.at(-1).generation, generation);
+  assert.equal(await driver.page.evaluate(() => window.seekCount), 1);
 }
 
 export async function keepProgressPerMember(driver, { tokens, film_id }) {
