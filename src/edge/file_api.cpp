@@ -37,6 +37,7 @@ Task<HttpResponse> FileApi::get_file(const ApiRequest& request) {
     auto [response, range] = make_range_response(request.http, "application/octet-stream", file->size,
                                                  fmt::format("\"{}-{}\"", record->id, file->size));
     if (range && !range->empty()) {
+      response.max_bytes_per_second = run_ahead_speed * film->partition->get_bytes_per_second();
       response.stream = co_await file_links_.open_stream(
           {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected}, deadline);
     }

@@ -66,21 +66,14 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     const FileRequest& request = self->request_;
     for (std::int64_t offset = request.range.begin; (offset += std::ssize(part)) < request.range.end;) {
       const auto next = start_task(self->loop_, read_part(self, offset, self->loop_.now() + link_progress_timeout));
-      co_await write_until_ready(write, part, self->get_bytes_per_second(), next, self->loop_);
+      co_await write_until_ready(write, part, request.partition ? request.partition->get_bytes_per_second() : 0, next,
+                                 self->loop_);
       part = co_await next.get();
     }
     co_await write(part);
   }
 
  private:
-  double get_bytes_per_second() const {
-    if (!request_.partition) {
-      return 0;
-    }
-    const Timeline& timeline = request_.partition->get_timeline();
-    return static_cast<double>(request_.partition->get_part(timeline.get_end() - 1).end) / timeline.get_duration_s();
-  }
-
   /// A viewing expires while its player is paused.
   std::shared_ptr<Viewing> find_or_create_viewing() const {
     adapter_.viewings_.require_open(request_.id.key);

@@ -9,9 +9,6 @@ namespace {
 constexpr double hold_window_s = 120;
 /// A fetch of a saved segment that ends within this time is no hold, so the generation is not confirmed again.
 constexpr Duration quick_fetch_duration = 50ms;
-/// A viewer who is not waiting gets segments at this multiple of the bit rate of the film's largest rendition. That
-/// fills a buffer within seconds, and lets a player that measures it choose any rendition.
-constexpr double run_ahead_speed = 8;
 
 void require_planned(const SegmentRequest& request, const FilmInfo& info, const Playhead& playhead, TimePoint now) {
   const RenditionId& rendition = request.key.track.rendition;

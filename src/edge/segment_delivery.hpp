@@ -7,6 +7,10 @@
 
 namespace playhead {
 
+/// A viewer who is not waiting gets segments at this multiple of the bit rate of the film's largest rendition. That
+/// fills a buffer within seconds, and lets a player that measures it choose any rendition.
+inline constexpr double run_ahead_speed = 8;
+
 struct SegmentRequest {
   ViewingId id;
   std::shared_ptr<const FilmRecord> film;

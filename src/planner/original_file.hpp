@@ -16,6 +16,7 @@ class FilePartition {
 
   const Timeline& get_timeline() const { return timeline_; }
   ByteRange get_part(SegmentIndex index) const { return {offsets_.at(index.value), offsets_.at(index.value + 1)}; }
+  double get_bytes_per_second() const { return static_cast<double>(offsets_.back()) / timeline_.get_duration_s(); }
   /// The result does not decrease with `offset`.
   double find_position_s(std::int64_t offset) const;
   /// Returns whether a read that starts at `offset` is for the container's header, or for the index at its end.

@@ -45,7 +45,7 @@ struct HttpResponse {
   Bytes body;
   /// At a server, replaces `body`.
   std::optional<BodyStream> stream;
-  /// At a server, the rate at which `body` goes to a client on another machine, so that it leaves the link to more
+  /// At a server, the rate at which the body goes to a client on another machine, so that it leaves the link to more
   /// urgent responses. 0 is no limit.
   double max_bytes_per_second = 0;
 };

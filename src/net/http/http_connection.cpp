@@ -34,6 +34,8 @@ constexpr Duration linger_timeout = 2s;
 /// does not limit the bytes in flight, and so the throughput of a distant client.
 constexpr int max_unsent_socket_bytes = 128 * 1024;
 constexpr std::size_t paced_write_size = 128 * 1024;
+/// A paced stream may be this far ahead of its rate, so that its start is not slowed.
+constexpr Duration stream_burst_duration = 2500ms;
 constexpr int switching_protocols_status = 101;
 constexpr std::string_view last_chunk = "0\r\n\r\n";
 
@@ -170,6 +172,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       co_return response;
     }
     unstreamed_size_ = -1;
+    stream_bytes_per_second_ = is_client_local_ ? 0 : response.max_bytes_per_second;
     try {
       Bytes header((std::ostringstream() << make_message(response, is_persistent).base()).str());
       unstreamed_size_ = std::ssize(header) + (is_head ? 0 : response.stream->size.value_or(std::ssize(last_chunk)));
@@ -192,6 +195,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       throw std::logic_error("the parts of a streamed body exceed its size");
     }
     EventLoop& loop = server_->loop;
+    if (stream_bytes_per_second_ > 0) {
+      stream_time_ = std::max(stream_time_, loop.now() - stream_burst_duration) +
+                     from_seconds(static_cast<double>(part.size()) / stream_bytes_per_second_);
+      co_await loop.sleep_for(stream_time_ - loop.now(), disconnected_.get_token());
+    }
     const Future<bool> is_written(loop);
     asio::co_spawn(executor_, write_part(shared_from_this(), part),
                    [&loop, is_written](const std::exception_ptr& failure) {
@@ -353,6 +361,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool is_client_local_ = false;
   /// What the last streamed response has left unsent, or -1 if its header is invalid.
   std::int64_t unstreamed_size_ = 0;
+  /// A token bucket for streamed bodies: its rate or 0, and the time until which its tokens are spent.
+  double stream_bytes_per_second_ = 0;
+  TimePoint stream_time_;
   char peeked_byte_ = 0;
 };
 

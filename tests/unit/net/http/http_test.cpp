@@ -31,7 +31,8 @@ class HttpTest : public testing::TestWithParam<int> {
       co_await loop.sleep_for(1h, disconnected);
     }
     if (request.target == "/stream") {
-      co_return HttpResponse{.stream = BodyStream{streamed_size, std::bind_front(&HttpTest::write_parts, this)}};
+      co_return HttpResponse{.stream = BodyStream{streamed_size, std::bind_front(&HttpTest::write_parts, this)},
+                             .max_bytes_per_second = send_rate};
     }
     co_return HttpResponse{.body = request.target == "/large" ? large_body : Bytes(request.body),
                            .max_bytes_per_second = send_rate};
@@ -128,6 +129,16 @@ TEST_P(HttpTest, StreamsABodyAndKeepsTheConnection) {
   streamed_size = std::nullopt;
   EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
   EXPECT_TRUE(run_until_complete(loop, post("/stream")).body == large_body);
+}
+
+TEST_P(HttpTest, PacesAStreamAfterItsFirstSeconds) {
+  large_body = Bytes(generate_random_bytes(2'700'000));
+  send_rate = 1e6;
+  const TimePoint start_time = loop.now();
+  const HttpRequest request{
+      "GET", "http://" + server.get_address().to_string() + "/stream", {{"X-Forwarded-For", "192.0.2.1"}}};
+  EXPECT_TRUE(run_until_complete(loop, client.send(request, 1min)).body == large_body);
+  EXPECT_GE(loop.now() - start_time, 200ms);
 }
 
 TEST_P(HttpTest, FailsAStreamWhosePartsDifferFromItsSize) {
