@@ -21,8 +21,8 @@ constexpr double relaxed_slack_s = 3;
 constexpr double spare_slack_s = 20;
 /// A piece takes this much longer than its size at the swarm's rate, mostly because its last bytes are late.
 constexpr double piece_delay_factor = 1.3;
-/// A wait is lengthened by at most this much, and to at most this much, to prevent a stall just after it.
-constexpr double maximum_prebuffer_s = 1.1;
+/// To prevent a stall just after it, a wait includes at most this part of the next piece, and lasts at most this long.
+constexpr double maximum_prebuffer_fraction = 0.45;
 constexpr double maximum_prebuffered_wait_s = 3.5;
 /// Consecutive segments are at most this far apart in a container.
 constexpr std::int64_t maximum_segment_gap = 64 << 10;
@@ -134,8 +134,8 @@ std::vector<ByteRange> find_endangered_playback(std::span<const ByteDemand> wait
 /// stall, unless that is much: a slightly longer wait disturbs less than a second one.
 void append_prebuffer(FetchList& list, const ByteDemand& wait, std::span<const ByteDemand> playback,
                       const DownloadProgress& progress, double rate, TimePoint now) {
-  if (progress.align_to_verification_units({wait.range.begin, wait.range.begin + 1}).size() <
-      minimum_prebuffer_unit_size) {
+  const std::int64_t unit_size = progress.align_to_verification_units({wait.range.begin, wait.range.begin + 1}).size();
+  if (unit_size < minimum_prebuffer_unit_size) {
     return;
   }
   FetchList trial = list;
@@ -155,7 +155,8 @@ void append_prebuffer(FetchList& list, const ByteDemand& wait, std::span<const B
     }
   }
   const double wait_s = to_seconds(now - wait.deadline) + static_cast<double>(list.get_size()) / rate;
-  if (deficit_s > 0 && deficit_s <= std::min(maximum_prebuffer_s, maximum_prebuffered_wait_s - wait_s)) {
+  const double limit_s = maximum_prebuffer_fraction * static_cast<double>(unit_size) / rate;
+  if (deficit_s > 0 && deficit_s <= std::min(limit_s, maximum_prebuffered_wait_s - wait_s)) {
     list.append_prefix(progress.align_to_verification_units(following), std::llround(deficit_s * rate));
   }
 }
