@@ -3,13 +3,6 @@
 #include <cmath>
 
 namespace playhead {
-namespace {
-
-/// The bytes after a wait are due this much later. The swarm would otherwise take them for another viewer's playback
-/// that is about to stall, and fetch them before the wait.
-constexpr Duration longest_wait = 8s;
-
-}  // namespace
 
 FilePartition::FilePartition(Timeline timeline, std::span<const ByteRange> ranges, std::int64_t file_size)
     : timeline_(std::move(timeline)), offsets_{0} {
@@ -37,14 +30,11 @@ std::vector<ByteDemand> list_reader_byte_demands(std::span<const SegmentDemand> 
                                                  const ByteSet& verified, TimePoint horizon) {
   std::vector<ByteDemand> result;
   for (const SegmentDemand& demand : demands) {
-    const bool is_waiting = std::ranges::any_of(demands, [&demand](const SegmentDemand& other) {
-      return other.urgency == Urgency::waiting && other.range.begin == demand.range.begin;
-    });
     for (SegmentIndex index = demand.range.begin + 1;
          demand.urgency != Urgency::waiting && index < demand.range.end && demand.get_deadline(index) <= horizon;
          ++index) {
       if (const ByteRange part = partition.get_part(index); !verified.contains(part)) {
-        result.push_back({part, demand.urgency, demand.get_deadline(index) + (is_waiting ? longest_wait : Duration())});
+        result.push_back({part, demand.urgency, demand.get_deadline(index)});
       }
     }
   }

@@ -66,10 +66,11 @@ TEST_F(OriginalFileTest, PlayheadDemandsTheMissingPartsUpToTheHorizon) {
   EXPECT_THAT(list_reader_swarm_loads(demands, partition, verified, now + 6s), IsEmpty());
 }
 
-TEST_F(OriginalFileTest, BytesAfterAWaitAreNotDueDuringIt) {
+TEST_F(OriginalFileTest, WaitingReaderDemandsOnlyTheBytesAfterItsRead) {
   const auto demands = list_reader_byte_demands(state_position(21, PlaybackState::waiting), partition, {}, now + 6s);
   ASSERT_FALSE(demands.empty());
-  EXPECT_THAT(demands, Each(Field(&ByteDemand::deadline, testing::Gt(now + 8s))));
+  EXPECT_EQ(demands.front().range, partition.get_part(SegmentIndex(11)));
+  EXPECT_THAT(demands, Each(Field(&ByteDemand::urgency, Urgency::playback)));
 }
 
 TEST_F(OriginalFileTest, PausedReaderOnlySpeculatesAndLoadsNoSwarm) {
