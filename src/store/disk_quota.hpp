@@ -16,6 +16,8 @@ enum class Content {
   remuxed_segments,
   encoded_segments,
   prepared_segments,
+  /// The objects that are made once per film: its index, init segments, poster and fonts.
+  film_objects,
   source_pieces,
   /// The pieces that lie ahead of a film's viewers. Their size counts in `source_pieces`.
   pieces_ahead,

@@ -21,6 +21,8 @@ struct EvictionRule {
 /// without them, a full store would evict a new segment before its viewer has fetched it.
 constexpr auto eviction_rules = std::to_array<EvictionRule>({
     {Content::cached_chunks, 0},
+    // No segment plays without these, so they go only when a large catalogue would leave no room for segments.
+    {Content::film_objects, 0.5},
     {Content::remuxed_segments, 0.1},
     {Content::source_pieces, 0.3},
     {Content::encoded_segments, 0.05},

@@ -10,6 +10,7 @@ namespace {
 
 /// A small file counts as this size against the rate of the scrub, because it costs the disk a seek.
 constexpr std::int64_t minimum_scrubbed_size = 256 << 10;
+constexpr std::size_t maximum_durable_track_count = 1000;
 constexpr Duration read_protection_time = 10min;
 
 /// Logs `error`, and returns one without its path, because a viewer may be told the message.
@@ -67,6 +68,9 @@ Task<> SegmentStore::save_segment(SegmentKey key, ChecksummedBytes segment, Orig
   } catch (const std::exception&) {
     failure_callbacks_.notify();
     throw;
+  }
+  if (durable_tracks_.size() >= maximum_durable_track_count) {
+    durable_tracks_.clear();
   }
   durable_tracks_.insert(key.track);
   table_.add_segment(key, get_file_size(segment));

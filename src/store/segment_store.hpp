@@ -97,7 +97,7 @@ class SegmentStore : private QuotaConsumer {
   SegmentTable table_;
   Future<> loaded_;
   std::set<FilmId> loaded_films_;
-  /// The tracks whose directories this process has made durable.
+  /// Recently written tracks, whose directories this process has made durable.
   std::set<TrackKey> durable_tracks_;
   std::set<FilmId> locked_films_;
   std::set<SegmentKey> locked_keys_;
@@ -111,10 +111,10 @@ class SegmentStore : private QuotaConsumer {
   Semaphore copy_writers_;
   CallbackList<const SegmentKey&> damage_callbacks_;
   CallbackList<> failure_callbacks_;
-  Subscription quota_registration_ =
-      quota_.add_consumer({Content::library_chunks, Content::cached_chunks, Content::remuxed_segments,
-                           Content::encoded_segments, Content::prepared_segments, Content::chunks_ahead},
-                          *this);
+  Subscription quota_registration_ = quota_.add_consumer(
+      {Content::library_chunks, Content::cached_chunks, Content::remuxed_segments, Content::encoded_segments,
+       Content::prepared_segments, Content::film_objects, Content::chunks_ahead},
+      *this);
 };
 
 }  // namespace playhead

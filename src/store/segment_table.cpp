@@ -8,13 +8,14 @@
 namespace playhead {
 namespace {
 
-constexpr std::array segment_contents{Content::remuxed_segments, Content::encoded_segments, Content::prepared_segments};
+constexpr std::array segment_contents{Content::remuxed_segments, Content::encoded_segments, Content::prepared_segments,
+                                      Content::film_objects};
 
 }  // namespace
 
 void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::int64_t use_time_ns) {
   auto& [track_key, track] = *tracks_.try_emplace(key.track, classify_track(key.track)).first;
-  Pool& pool = get_pool(track.content);
+  Pool& pool = get_pool(track, key.index);
   track.segments.emplace(key.index, pool.use_order.emplace(use_time_ns, Entry{&track_key, key.index, size}));
   track.used_bytes += size;
   pool.used_bytes += size;
@@ -22,7 +23,7 @@ void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::in
 
 void SegmentTable::remove_segment(const SegmentKey& key) {
   Track& track = tracks_.at(key.track);
-  Pool& pool = get_pool(track.content);
+  Pool& pool = get_pool(track, key.index);
   const std::int64_t size = pool.use_order.extract(track.segments.at(key.index)).mapped().size;
   track.used_bytes -= size;
   pool.used_bytes -= size;
@@ -35,7 +36,7 @@ void SegmentTable::remove_segment(const SegmentKey& key) {
 void SegmentTable::mark_used(const SegmentKey& key) {
   if (contains(key)) {
     Track& track = tracks_.at(key.track);
-    UseOrder& use_order = get_pool(track.content).use_order;
+    UseOrder& use_order = get_pool(track, key.index).use_order;
     auto& entry = track.segments.at(key.index);
     entry = use_order.emplace_hint(use_order.end(), next_use_time_++, use_order.extract(entry).mapped());
   }
@@ -73,10 +74,12 @@ void SegmentTable::reclassify_film(const FilmId& film) {
     Track& track = entry->second;
     Pool& previous_pool = get_pool(std::exchange(track.content, classify_track(entry->first)));
     if (Pool& pool = get_pool(track.content); &pool != &previous_pool) {
-      previous_pool.used_bytes -= track.used_bytes;
-      pool.used_bytes += track.used_bytes;
-      for (UseOrder::iterator& segment : std::views::values(track.segments)) {
-        segment = pool.use_order.insert(previous_pool.use_order.extract(segment));
+      for (auto& [index, segment] : track.segments) {
+        if (index != init_segment_index) {
+          previous_pool.used_bytes -= segment->second.size;
+          pool.used_bytes += segment->second.size;
+          segment = pool.use_order.insert(previous_pool.use_order.extract(segment));
+        }
       }
     }
   }
@@ -182,8 +185,7 @@ std::optional<SegmentKey> SegmentTable::find_next(const SegmentKey& start) const
 
 bool SegmentTable::is_protected(const SegmentKey& key) const {
   const auto [first, last] = protected_ranges_.equal_range(key.track);
-  return key.index == init_segment_index ||
-         std::any_of(first, last, [&key](const auto& entry) { return entry.second.contains(key.index); });
+  return std::any_of(first, last, [&key](const auto& entry) { return entry.second.contains(key.index); });
 }
 
 }  // namespace playhead

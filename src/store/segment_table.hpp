@@ -27,7 +27,7 @@ class SegmentTable {
   void set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks);
 
   Subscription protect_range(const TrackKey& track, SegmentRange range);
-  /// Returns the least recently used segment that is neither protected nor made once per film. That segment and those
+  /// Returns the least recently used segment that is not protected. That segment and those
   /// passed over are marked as used.
   std::optional<SegmentKey> select_for_eviction(Content content);
 
@@ -73,12 +73,15 @@ class SegmentTable {
 
   Pool& get_pool(Content content) { return pools_.at(static_cast<std::size_t>(content)); }
   const Pool& get_pool(Content content) const { return pools_.at(static_cast<std::size_t>(content)); }
+  Pool& get_pool(const Track& track, SegmentIndex index) {
+    return get_pool(index == init_segment_index ? Content::film_objects : track.content);
+  }
   Content classify_track(const TrackKey& track) const;
   void reclassify_film(const FilmId& film);
   std::ranges::subrange<Tracks::const_iterator> get_source_tracks(const FilmId& film) const;
   bool is_protected(const SegmentKey& key) const;
 
-  std::array<Pool, static_cast<std::size_t>(Content::prepared_segments) + 1> pools_;
+  std::array<Pool, static_cast<std::size_t>(Content::film_objects) + 1> pools_;
   Tracks tracks_;
   std::set<FilmId> cached_films_;
   std::set<TrackKey> prepared_tracks_;

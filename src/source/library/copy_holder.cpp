@@ -119,7 +119,7 @@ Task<NoMessage> CopyHolder::store_chunk(WithPayload<ChunkHeader> request) {
 Task<> CopyHolder::store_metadata(FilmId film) {
   const Subscription lock = co_await metadata_mutex_.acquire();
   const auto record = context_.catalogue.find_film(film);
-  if (!record) {
+  if (!record || store_.get_table().is_source_cached(film)) {
     co_return;
   }
   try {
@@ -141,6 +141,7 @@ void CopyHolder::handle_film_change(const FilmId& film) {
   } else if (store_.get_table().get_source_bytes(film) > 0) {
     // The film may have been released, or have moved to the owners of another profile.
     request_report(film);
+    context_.loop.spawn(store_metadata(film));
   }
 }
 
@@ -164,10 +165,6 @@ Task<> CopyHolder::report_copies() {
     for (const FilmId& film : std::exchange(unreported_films_, {})) {
       if (const auto record = context_.catalogue.find_film(film)) {
         films_by_owner[find_film_owner(context_.hosts, *record)].push_back(film);
-        if (!store_.get_table().contains(make_media_index_key(film, record->profile)) &&
-            !store_.get_table().is_source_cached(film)) {
-          context_.loop.spawn(store_metadata(film));
-        }
       }
     }
     for (auto& [owner, films] : films_by_owner) {

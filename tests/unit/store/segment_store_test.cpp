@@ -234,6 +234,19 @@ TEST_F(SegmentStoreTest, EvictsReleasedSourceThenRemuxedThenEncodedThenPreparedS
   EXPECT_THAT(count_files(), ElementsAre(10, 0, 1, 1, 38));
 }
 
+TEST_F(SegmentStoreTest, IndexesOfALargeCatalogueLeaveHalfOfTheCacheToSegments) {
+  StoreProcess process(directory, 10 * file_size);
+  for (int film = 0; film < 30; ++film) {
+    const SegmentKey index_key = make_media_index_key(FilmId(std::to_string(film)), key.track.profile);
+    process.time.run_task(process.loop,
+                          process.store.save_segment(index_key, attach_checksum(index_key, make_test_bytes(key)),
+                                                     SegmentStore::Origin::encoded));
+  }
+  process.save_segments({0, 1, 2, 3, 4, 5, 6, 7});
+
+  EXPECT_THAT(process.list_indexes(), ElementsAre(2, 3, 4, 5, 6, 7));
+}
+
 TEST_F(SegmentStoreTest, EachFlippedBitOfTheVersionIsDamageThatTheScrubMends) {
   StoreProcess process(directory);
   process.save_segment(key);
