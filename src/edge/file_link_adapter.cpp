@@ -8,7 +8,7 @@
 namespace playhead {
 
 struct ReadHistory {
-  /// The number of the response that steers. `superseded` is requested, and then replaced, when that changes.
+  /// The number of the response that steers, or 0. `superseded` is requested, and then replaced, when that changes.
   std::int64_t steering_number = 0;
   std::stop_source superseded;
   /// The position up to which that response has read.
@@ -129,8 +129,12 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
         (partition->is_header(request_.range.begin) && loop_.now() < start_time_ + header_read_duration)) {
       return;
     }
+    steering_ = {};
     history.steering_number = number_;
     std::exchange(history.superseded, {}).request_stop();
+    steering_ = Subscription([history = viewing.read_history, number = number_] {
+      history->steering_number = history->steering_number == number ? 0 : history->steering_number;
+    });
     const double position_s = partition->find_position_s(offset);
     const bool is_sequential = viewing.playhead.get_position_s(loop_.now()) <= position_s &&
                                position_s <= history.read_s + heartbeat_tolerance_s;
@@ -163,7 +167,7 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
       read.due_in = lead_s > 0 || !is_waiting ? from_seconds(lead_s) : viewing.playhead.stated_at - loop_.now();
       schedule_statement(history, quick_read_duration, position_s,
                          lead_s > 0 ? PlaybackState::playing : PlaybackState::waiting);
-    } else if (history.steering_number > number_) {
+    } else if (history.steering_number > number_ || request_.file_index) {
       read.urgency = Urgency::playback;
       read.due_in = from_seconds(max_link_buffer_s);
     }
@@ -199,6 +203,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
   TimePoint start_time_ = loop_.now();
   LinkedStopSource stop_;
   Subscription hold_;
+  /// Lets an older response steer again once this one has ended.
+  Subscription steering_;
   /// Up to this position, the player is waiting for whatever it reads.
   double preroll_end_s_ = -1;
 };

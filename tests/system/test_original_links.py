@@ -107,6 +107,15 @@ def test_reads_of_the_header_and_the_index_are_no_seeks(environment, swarm):
     assert all(200 < position_s < 400 for position_s in positions_s), positions_s
 
 
+def test_older_response_steers_again_once_a_newer_one_has_ended(environment, swarm):
+    host = environment.start_host(ON_DEMAND)
+    link = open_link(host, host.add_film(swarm.torrent_path))
+    with request_range(link, "2000000-", stream=True) as response:
+        assert request_range(link, "28000000-28000009").ok
+        response.raw.read(12_000_000)
+        assert 150 < list_positions(host, "playing")[-1] < 500
+
+
 def test_stopped_reader_stops_the_download(environment, tmp_path):
     film = make_synthetic_film(tmp_path / "large.mkv", duration_s=600, size_bytes=150_000_000)
     swarm = environment.start_swarm(film.path, throughput_ratio=40)
