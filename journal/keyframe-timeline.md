@@ -96,8 +96,64 @@ The first version always demanded the grid, and one seek of 32 took 6.7 s, at a 
 reads up to 1.6 s back, because its decoder needs a longer warm-up. The predicted range now includes the tail, so the
 choice of seek point accounts for it.
 
+## Predicted ranges
+
+Eleven of 192 seeks from real clients still took 6.4 to 7.4 s, always at the same positions. Recording the reads of every seek point
+showed why: 51 of 241 read 0.32 s before their predicted range. The choice prefers points just after the start of a piece, so
+that read often fell into the previous piece, and was asked for only after the first had arrived.
+
+- mkvmerge ends a cluster at 1.5 MB. Where that put a cluster's start inside the tail, the blocks before it held no whole lace, and
+  the reader doubled the tail. The lace that it needed was in the short cluster, with an exact timestamp. It now looks there first.
+- One point needed 0.331 s. The tail is now a lace of its codec, the decoder's warm-up and 0.11 s. With 0.38 s for every codec, 14 of
+  39 points with Opus and 29 with FLAC missed; now 1 and 0. The second attempt is 1.4 times as long, not twice.
+- MP4 ranges lacked the audio packet at which the reader stops.
+- The end was 0.3 to 0.45 s too late on this film, and up to 0.5 s too early on one with large keyframes. Matroska's index has no frame
+  sizes, but a large keyframe makes short intervals denser than long ones, so its weight is fitted per film. The first fit took the
+  noise of films without large keyframes for one or two frames; it now takes the least weight that fits within 0.5%.
+
+Where the bitrate varies within an interval, a quarter of the points still read up to 0.35 s past their range, and a tenth up to 0.2 s
+before it. Only a scan of the file would tell.
+
+## Three parts of 1 s
+
+With true ranges, one seek in six still began on a piece that held only its first segment, and stalled for 1.6 s. Lengthening the wait
+cannot cover that within 4 s, but it can cover 0.8 s. So the first piece must hold 2 s far more often than it held 2.83 s.
+[The model](prefetch-order.md#instrument), 256 seeks a row:
+
+| Parts; most that is added to a wait | p50 | p99 | Stalls |
+|---|---|---|---|
+| 1.17, 1.67 s; 0.6 s; the ranges of 0.2.0 | 2.70 | 3.63 | 2.90% |
+| The same with true ranges | 2.70 | 3.36 | 2.11% |
+| 1.17, 1.67 s; 1.1 s | 2.71 | 3.81 | 1.89% |
+| 1.17, 1.67 s; whatever fits into 3.8 s | 2.71 | 4.09 | 0.76% |
+| 1, 1.5 s; 0.6 s | 2.90 | 3.57 | 1.95% |
+| 1, 1, 1 s; 0.6 s | 2.67 | 3.45 | 1.41% |
+| 1.17, 1, 1 s; 1.1 s | 2.67 | 3.87 | 0.96% |
+| 1, 1, 1 s; 1.1 s | 2.70 | 3.79 | 0.66% |
+| **The same, pacing from 3 s of slack instead of 4** | 2.62 | 3.79 | 0.64% |
+
+The price is 22% more segments on such a film, each with a keyframe in the ladder. Intervals of up to 2.5 s stay whole, or a film with
+a keyframe every 2 s and at scene cuts would get twice as many. The lengthened wait moves frozen time from a stall into the wait, but
+it removes the second interruption, which a partial one (the fourth row) does not.
+
+I expected more from libtorrent's saved credit. Saving 2.2 s instead of 1.3 s, saving faster, longer requests and rarer measurements
+each moved the mean frozen time by less than 0.05 s, or raised it.
+
+Real clients, `source`, the same film and seeds, 192 seeks a row:
+
+| Version | p50 / p99 | Over 4 s | Stalls |
+|---|---|---|---|
+| 0.2.0 | 2.95 / 7.29 | 11 | 3.6% |
+| True ranges | 2.91 / 3.72 | 0 | 2.9% |
+| And the chosen row, with waits of up to 3.6 s, on a busy machine | 2.85 / 4.08 | 2 | 0.74% |
+
+The limit of a lengthened wait went back to 3.5 s after that. Other films stall more: the test film repeats a clip of about 20 keyframe
+intervals, so a single pair of long intervals decides its share of bad targets.
+
 ## Prefetch
 
 Plain coarse-to-fine order raises the share of warm seeks evenly, which does little for p99. The stretches in which every
 candidate is slow are few, so they come first. In the seek workloads this hardly matters: at twice the bitrate a viewer who
 seeks every 12 s never fills its 40 s of run-ahead, so there is no spare throughput.
+
+[What spare throughput fetches](prefetch-order.md) has the present order.
