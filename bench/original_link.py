@@ -86,7 +86,7 @@ def main() -> None:
         write_film(film)
         urls = {"nginx": start_nginx(environment, film, servers[0])}
         urls["playhead"] = start_playhead(environment, film, servers[1])
-        waits_s = defaultdict(list)
+        waits_s: dict[tuple[str, str], list[float]] = defaultdict(list)
         for generator in map(random.Random, range(options.round_count)):
             starts_s = range(TARGET_SPACING_S, CLIP_DURATION_S * CLIP_COUNT - TARGET_SPACING_S, TARGET_SPACING_S)
             targets_s = generator.sample([start_s + generator.randrange(8) for start_s in starts_s], len(starts_s))

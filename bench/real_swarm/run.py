@@ -91,7 +91,7 @@ class Measurement:
         )
 
     def _measure_idle_download(self, film_id: str) -> float:
-        """Wait until the first open, and return the source that the host stored meanwhile over what the limits allow."""
+        """Wait until the first open, and return the bytes stored meanwhile over those that the limits allow."""
 
         def get_stored_size() -> int:
             film = send_request("GET", f"{self.host.url}/v1/films/{film_id}", headers=self._headers).json()
@@ -113,7 +113,7 @@ class Measurement:
 
     def _measure_mpv(self, film_id: str, targets_s: list[float]) -> Json:
         is_original = self.options.rendition == "original"
-        body = {"original": True} if is_original else {"plain": True, "rendition": self.options.rendition}
+        body: Json = {"original": True} if is_original else {"plain": True, "rendition": self.options.rendition}
         link = self.host.call_api("POST", "/v1/viewings", json={"film_id": film_id, **body})
         mpv, waits = Mpv(self.host.config_path.parent, self.options.mpv_options), []
         for index, target_s in enumerate(targets_s[:-1]):

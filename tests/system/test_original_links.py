@@ -79,20 +79,23 @@ def test_each_kind_of_viewing_has_only_its_own_urls(host, film_id):
     assert host.send_request("POST", "/v1/viewings", json=body).status_code == 400
 
 
-def test_response_continues_when_the_owner_dies(environment, synthetic_film):
-    swarm = environment.start_swarm(synthetic_film.path)
-    cluster = environment.start_cluster(3, ON_DEMAND)
-    film_id = cluster.add_film(swarm.torrent_path)
+def read_while_the_owner_dies(cluster, film_id):
+    """Return the bytes from 5,000,000 to 25,000,000, from a link at another host."""
     owner_address = cluster.hosts[0].call_api("GET", f"/v1/films/{film_id}/activity")["owner"]
     owner = next(host for host in cluster.hosts if host.config.get("advertise", host.address) == owner_address)
     links = (open_link(host, film_id) for host in cluster.hosts * 10)
     link = next(link for link in links if cluster.find_host(link["file_url"]) is not owner)
-
-    with request_range(link, "5000000-16999999", stream=True) as response:
+    with request_range(link, "5000000-24999999", stream=True) as response:
         content = response.raw.read(1_000_000)
         owner.kill()
-        content += response.raw.read()
-    assert content == synthetic_film.path.read_bytes()[5_000_000:17_000_000]
+        return content + response.raw.read()
+
+
+def test_response_continues_when_the_owner_dies(environment, synthetic_film):
+    swarm = environment.start_swarm(synthetic_film.path, throughput_ratio=80)
+    cluster = environment.start_cluster(3, ON_DEMAND)
+    content = read_while_the_owner_dies(cluster, cluster.add_film(swarm.torrent_path))
+    assert content == synthetic_film.path.read_bytes()[5_000_000:25_000_000]
     assert len(cluster.list_events("ownership_started")) >= 2
 
 
@@ -171,7 +174,7 @@ def test_held_request_is_redirected_to_itself(environment, swarm):
     assert urljoin(link["file_url"], response.headers["Location"]) == link["file_url"]
 
 
-def test_kept_film_is_served_without_its_swarm(environment, synthetic_film):
+def test_kept_film_is_served_without_its_swarm_and_its_owner(environment, synthetic_film):
     swarm = environment.start_swarm(synthetic_film.path, throughput_ratio=200)
     cluster = environment.start_cluster(3, {"source.keep": None, "source.bytes_per_second": 50_000_000})
     film_id = cluster.add_film(swarm.torrent_path)
@@ -179,6 +182,7 @@ def test_kept_film_is_served_without_its_swarm(environment, synthetic_film):
     swarm.kill()
     for host in cluster.hosts:
         assert send_request("GET", open_link(host, film_id)["file_url"]).content == synthetic_film.path.read_bytes()
+    assert read_while_the_owner_dies(cluster, film_id) == synthetic_film.path.read_bytes()[5_000_000:25_000_000]
 
 
 @pytest.fixture(scope="module")
@@ -188,8 +192,9 @@ def hdr_release(module_environment):
     (directory / "styled.ass").write_text(ASS_SUBTITLES)
     arguments = (
         f"-v error -f lavfi -i testsrc2=s=320x180:r=24 -f lavfi -i sine=r=48000 -i {directory}/styled.ass -t 20"
-        " -c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=48 -pix_fmt yuv420p10le -color_trc smpte2084"
-        " -color_primaries bt2020 -colorspace bt2020nc -c:a eac3 -ac 6 -c:s copy -disposition:s default"
+        " -c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=48 -pix_fmt yuv420p10le"
+        " -color_trc smpte2084 -color_primaries bt2020 -colorspace bt2020nc -c:a eac3 -ac 6"
+        " -c:s copy -disposition:s default"
     )
     run_command("ffmpeg", *arguments.split(), directory / "film.mkv")
     files = {
