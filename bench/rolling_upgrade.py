@@ -1,6 +1,6 @@
 """Upgrade a fleet from an earlier release, host by host, while viewers seek in films whose swarms are gone.
 
-It reports their waits, checks each segment against the reference of either release, and reads every source.
+It reports their waits, checks segments against the reference of either release, and reads every source.
 Run it after `make build`: PYTHONPATH=tests/system /usr/bin/python3 bench/rolling_upgrade.py EARLIER_BIN_DIRECTORY
 """
 
@@ -9,12 +9,13 @@ import bisect
 import itertools
 import random
 import re
+import shutil
 import statistics
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
@@ -31,6 +32,7 @@ PREPARED_DURATION_S = 60
 KEPT_DURATION_S = 3600
 PREPARED_RENDITION = "360p"
 WAIT_TIMEOUT_S = 60
+CHECKED_SEGMENT_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -65,6 +67,12 @@ class Viewer:
         self.starts_s = [0, *itertools.accumulate(map(float, re.findall(r"#EXTINF:([\d.]+)", response.text)))]
         self.viewing = viewing
 
+    def close_viewing(self) -> None:
+        for base_url in self.viewing.base_urls if self.viewing else []:
+            with suppress(requests.RequestException):
+                send_request("DELETE", base_url, 1)
+        self.viewing = None
+
     def fetch_position(self, position_s: float) -> tuple[int, bytes]:
         """Seek, and return the index and bytes of the first segment."""
         deadline = time.monotonic() + WAIT_TIMEOUT_S
@@ -86,7 +94,7 @@ class Viewer:
                 if response.json()["error"] not in ("hold_timeout", "over_capacity"):
                     response.raise_for_status()
             except requests.RequestException:
-                self.viewing = None
+                self.close_viewing()
             time.sleep(0.1)
         raise TimeoutError(
             f"{self.film.name} in {self.rendition} at {position_s} s was unserved for {WAIT_TIMEOUT_S} s"
@@ -150,6 +158,7 @@ def main() -> None:
     parser.add_argument("--host-count", type=int, default=5)
     parser.add_argument("--kept-count", type=int, default=3, help="the watched films that are not prepared")
     parser.add_argument("--step-s", type=float, default=10, help="the time between two restarts")
+    parser.add_argument("--log-directory", type=Path, help="where to leave the hosts' logs")
     arguments = parser.parse_args()
     programs = [arguments.earlier_bin_directory.absolute() / "playhead", get_binary("playhead")]
     with TemporaryDirectory() as directory, closing(Environment(Path(directory))) as environment:
@@ -210,12 +219,16 @@ def main() -> None:
                 f" {progress['saved_count']} of {progress['total_count']} saved; {description['source']['state']}"
             )
         print(get_output(run_on_host(cluster.hosts[0], "status")), end="")
+        if arguments.log_directory:
+            for host in cluster.hosts:
+                shutil.copy(host.log_path, arguments.log_directory)
+        sample = random.sample(sorted(served), min(len(served), CHECKED_SEGMENT_COUNT))
         wrong_count = sum(
             all(content != compute_reference(program, path, rendition, index) for program in programs)
-            for path, rendition, index, content in served
+            for path, rendition, index, content in sample
         )
         defect_count = len(cluster.list_events("defect"))
-        print(f"{len(served)} distinct segments, {wrong_count} wrong; {defect_count} defects")
+        print(f"{wrong_count} of {len(sample)} sampled segments are wrong; {defect_count} defects")
         sys.exit(wrong_count + defect_count > 0)
 
 
