@@ -215,7 +215,7 @@ paths:
       security: *admin
       responses:
         "200":
-          description: What is saved stays.
+          description: What is saved stays. Without a running preparation, it empties `prepared_renditions`.
           content:
             application/json:
               schema: {type: object, required: [film_id], properties: {film_id: {type: string}}}
@@ -235,7 +235,7 @@ paths:
                 profile: {type: string, description: A profile that some host has. The default is this host's.}
                 force:
                   type: boolean
-                  description: Without it, a film that has a complete rendition but not its whole source is a `conflict`.
+                  description: Without it, a film that is mostly saved but not kept is a `conflict`.
             example: {}
       responses:
         "200": {$ref: "#/components/responses/FilmId"}

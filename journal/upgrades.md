@@ -67,7 +67,7 @@ the mover read arrived, and the film's only complete rendition stopped playing.
 |---|---|
 | Move only when the library has the whole source | Safe, but a film that is not kept would be refused for a whole download, half an hour at four times its bitrate. |
 | Sum the peers' supply (`get_supply_fraction`) | It counts only peers whose rate has been measured, and so calls a new swarm complete. |
-| **Chosen: evidence in proportion to what is lost** | Without a complete rendition, connected peers must announce every missing piece, and one must deliver. With one, the source is fetched first, while viewers play that rendition. |
+| **Chosen: evidence in proportion to what is lost** | Unless a rendition is prepared or more than half saved, connected peers must announce every missing piece, and one must deliver. Otherwise the source is fetched first, while viewers play what is saved. The first rule was "complete", but one evicted segment is exactly what starts the move of a prepared film. |
 
 The first fix only required every replica host to answer. The film still moved, two seconds after the last host had been
 upgraded: the owner remembered the segment as missing, and its request named only the film. The request now names the segment,
@@ -76,5 +76,6 @@ and the mover looks for it again, before and after the download.
 Subtitle files are required only for a film with a complete rendition. Release 0.2.0 did not keep them, so requiring them
 always would have made every film with a dead swarm and an external subtitle file unplayable, although its source is whole.
 
-A move prepares the complete renditions again, since 0.2.0 did not record which films were prepared. `move-profile` had no
+A move prepares those renditions again, since 0.2.0 did not record which films were prepared. It does not mark them to be
+evicted last, or every popular film would be. `move-profile` had no
 check at all, and the upgrade notes recommended it with `--all`.

@@ -290,7 +290,8 @@ void add_film_commands(CLI::App& app) {
       add_json_flag(ApiCommand::add_to(app, "prepare", "Fetch and encode a film with spare capacity", prepare_film));
   prepare.add_option("FILM")->description("The film id")->required();
   prepare.add_flag("--detach")->description("Return at once; the fleet goes on, as it does after Ctrl-C");
-  prepare.add_flag("--cancel")->description("Stop preparing the film; what is saved stays");
+  prepare.add_flag("--cancel")
+      ->description("Stop preparing the film or, if it is prepared, stop evicting its segments last");
   prepare.add_option("--rendition")->description("A video rendition; all by default")->type_name("NAME")->take_all();
 
   CLI::App& move =

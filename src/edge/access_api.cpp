@@ -54,7 +54,8 @@ Task<HttpResponse> AccessApi::revoke_access(const ApiRequest& request) {
   }
   if (body.contains("key")) {
     const std::string key = parse_revocation_key(body);
-    co_return co_await add_revocation({key}, {{"key", key}});
+    const Revocation* earlier = revocations_.find_revocation(key);
+    co_return co_await add_revocation({key, earlier != nullptr ? earlier->member : ""}, {{"key", key}});
   }
   const std::string name = parse_member_name(body);
   const AccountId account = identify_member({.subject = name}, "");

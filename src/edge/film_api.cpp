@@ -111,19 +111,19 @@ Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& r
   if (std::ranges::count(context.membership.get_hosts() | std::views::values, profile, &HostInfo::profile) == 0) {
     throw Error(ErrorCode::profile_mismatch, fmt::format("no host has the profile '{:.100}'", profile));
   }
-  std::vector<RenditionId> complete_renditions;
+  std::vector<RenditionId> saved_renditions;
   if (film->profile != profile && film->state == FilmState::ready &&
       !(body.contains("force") && body.get_boolean("force"))) {
-    complete_renditions = co_await list_complete_renditions(context.segments, film);
+    saved_renditions = (co_await list_saved_renditions(context.segments, film)).mostly_saved;
     const SourceState state = (co_await context.library.fetch_statuses({film->id}))[film->id].state;
-    if (!complete_renditions.empty() && state != SourceState::kept && state != SourceState::degraded) {
+    if (!saved_renditions.empty() && state != SourceState::kept && state != SourceState::degraded) {
       throw Error(ErrorCode::conflict,
-                  fmt::format("film {} has all of {} saved, but the library lacks its source, so a move could lose it; "
+                  fmt::format("film {} has {} saved, but the library lacks its source, so a move could lose it; "
                               "keep the film first, or force the move",
-                              film->id, fmt::join(complete_renditions, ", ")));
+                              film->id, fmt::join(saved_renditions, ", ")));
     }
   }
-  co_await move_film_to_profile(context.catalogue, film->id, profile, {}, complete_renditions);
+  co_await move_film_to_profile(context.catalogue, film->id, profile, {}, saved_renditions);
   co_return make_json_response({{"film_id", film->id}, {"profile", profile}});
 }
 

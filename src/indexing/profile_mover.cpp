@@ -2,6 +2,7 @@
 
 #include "cluster/catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
+#include "coordination/preparation.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
@@ -19,18 +20,21 @@ constexpr Duration linger_time = 2s;
 
 }  // namespace
 
-Task<std::vector<RenditionId>> list_complete_renditions(SegmentService& segments,
-                                                        std::shared_ptr<const FilmRecord> film) {
+Task<SavedRenditions> list_saved_renditions(SegmentService& segments, std::shared_ptr<const FilmRecord> film) {
   const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
-  std::vector<RenditionId> complete;
-  for (const Rendition& rendition : film->info.renditions) {
-    if (rendition.kind == RenditionKind::video &&
-        (co_await segments.list_saved_on_all_replicas({film->id, film->profile, rendition.id}, all_segments))
-            .contains(all_segments)) {
-      complete.push_back(rendition.id);
+  SavedRenditions result;
+  for (const RenditionId& rendition : resolve_renditions(*film, {})) {
+    const TrackKey track{film->id, film->profile, rendition};
+    std::int64_t saved_count = 0;
+    for (const SegmentRange saved : co_await segments.list_saved_on_all_replicas(track, all_segments)) {
+      saved_count += saved.size();
     }
+    if (2 * saved_count > all_segments.size() || film->prepared_renditions.contains(rendition)) {
+      result.mostly_saved.push_back(rendition);
+    }
+    result.has_complete_rendition = result.has_complete_rendition || saved_count == all_segments.size();
   }
-  co_return complete;
+  co_return result;
 }
 
 void ProfileMover::request_move(const SegmentKey& missing) {
@@ -48,15 +52,15 @@ Task<> ProfileMover::move_film(SegmentKey missing) {
     if (!record || record->profile != profile || !co_await is_missing(record, missing)) {
       co_return;
     }
-    const std::vector<RenditionId> complete_renditions = co_await list_complete_renditions(segments_, record);
+    const SavedRenditions saved = co_await list_saved_renditions(segments_, record);
     const TorrentDescription torrent = co_await catalogue_.load_torrent(film);
     source = source_manager_.open_source(film, torrent);
-    co_await wait_for_source(source, complete_renditions.empty());
-    co_await wait_for_sidecars(film, torrent, !complete_renditions.empty());
+    co_await wait_for_source(source, saved.mostly_saved.empty());
+    co_await wait_for_sidecars(film, torrent, saved.has_complete_rendition);
     // The download may have taken long.
     if (const std::optional<ProfileId> successor = find_successor_profile(membership_, profile);
         successor && co_await is_missing(record, missing)) {
-      co_await move_film_to_profile(catalogue_, film, *successor, profile, complete_renditions);
+      co_await move_film_to_profile(catalogue_, film, *successor, profile, saved.mostly_saved);
     }
   } catch (const Error& error) {
     const bool is_timeout = error.get_code() == ErrorCode::cancelled;

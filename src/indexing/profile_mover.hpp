@@ -9,18 +9,24 @@
 
 namespace playhead {
 
-/// Returns the video renditions of `film` that are saved completely. Throws ErrorCode::host_unreachable unless every
-/// replica host answers.
-Task<std::vector<RenditionId>> list_complete_renditions(SegmentService& segments,
-                                                        std::shared_ptr<const FilmRecord> film);
+/// The saved video that a move of a film to another profile would discard.
+struct SavedRenditions {
+  /// Those with more than half of their segments saved, and the film's prepared ones.
+  std::vector<RenditionId> mostly_saved;
+  bool has_complete_rendition = false;
+};
+
+/// Throws ErrorCode::host_unreachable unless every replica host of the film answers.
+Task<SavedRenditions> list_saved_renditions(SegmentService& segments, std::shared_ptr<const FilmRecord> film);
 
 /// Moves films to the profile that has superseded theirs. A move ends the use of a film's saved segments, so it needs
 /// evidence that it is necessary and that the whole film can be made again:
 ///
 /// - Every replica host of the film answers, and none has the segment that is needed.
 /// - Connected peers have every byte of the source that the fleet lacks.
-/// - If a rendition is saved completely, the film plays without any source, and a swarm may die. So the source and the
-///   subtitle files are fetched before the move, and that rendition is prepared again after it.
+/// - If a rendition is mostly saved, the source is fetched before the move, because a swarm may die. That rendition is
+///   prepared after the move.
+/// - If one is complete, the film loses nothing by waiting, so its subtitle files are fetched first too.
 class ProfileMover {
  public:
   ProfileMover(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,

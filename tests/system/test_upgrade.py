@@ -151,15 +151,18 @@ def count_saved_segments(host, film_id):
     return sum(saved["end"] - saved["begin"] for saved in ranges)
 
 
-@pytest.mark.parametrize("is_prepared", [True, False])
-def test_film_moves_only_when_its_whole_source_is_available(environment, tmp_path, is_prepared):
+@pytest.mark.parametrize("lost_count", [1, 15])
+def test_film_moves_only_when_its_whole_source_is_available(environment, tmp_path, lost_count):
     host = environment.start_host({"source.keep": False, "encoder.simulated_cost": "skip"})
     film, seeder, film_id = prepare_small_film(environment, host, tmp_path / "content")
+    # As with release 0.2.0, nothing records the preparation.
+    get_output(run_on_host(host, "prepare", film_id, "--cancel"))
+    assert host.call_api("GET", f"/v1/films/{film_id}")["prepared_renditions"] == []
     host.stop()
     for directory in host.data_directory.glob("source*"):
         shutil.rmtree(directory)
-    if not is_prepared:
-        next(host.data_directory.glob(f"segments/{film_id}/*/{RENDITION}/10.seg")).unlink()
+    for index in range(lost_count):
+        next(host.data_directory.glob(f"segments/{film_id}/*/{RENDITION}/{index}.seg")).unlink()
     seeder.kill()
     content = film.path.read_bytes()
     film.path.write_bytes(content[: len(content) * 7 // 10].ljust(len(content), b"\0"))
@@ -170,7 +173,7 @@ def test_film_moves_only_when_its_whole_source_is_available(environment, tmp_pat
 
     viewing = host.open_viewing(film_id, 0, "720p")
     host.wait_for_event("film_not_moved")
-    if is_prepared:
+    if lost_count == 1:
         result = run_on_host(host, "move-profile", "--all")
         assert result.returncode == 1 and "could lose it" in result.stderr
     assert not host.list_events("film_moved")
@@ -183,7 +186,8 @@ def test_film_moves_only_when_its_whole_source_is_available(environment, tmp_pat
     host.restart()
     host.open_viewing(film_id, 0, "720p")
     host.wait_for_event("film_moved")
-    wait_until(lambda: count_saved_segments(host, film_id) == 20, "the rendition to be prepared again")
+    if lost_count == 1:
+        wait_until(lambda: count_saved_segments(host, film_id) == 20, "the rendition to be prepared again")
     assert play_position(host, film_id, 39) == (19, compute_new_reference(film, 19))
 
 

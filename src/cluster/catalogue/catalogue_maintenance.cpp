@@ -92,7 +92,7 @@ Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
 }
 
 Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile,
-                            std::optional<ProfileId> expected_profile, std::vector<RenditionId> complete_renditions) {
+                            std::optional<ProfileId> expected_profile, std::vector<RenditionId> saved_renditions) {
   std::optional<ProfileId> previous_profile;
   const auto move = [&](FilmRecord& record) {
     previous_profile.reset();
@@ -100,13 +100,14 @@ Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile
       return false;
     }
     previous_profile = std::exchange(record.profile, profile);
-    record.prepared_renditions.insert(complete_renditions.begin(), complete_renditions.end());
-    // A preparation of release 0.2.0 is not in `prepared_renditions`.
-    if (record.preparation && !record.preparation->renditions.empty()) {
-      record.prepared_renditions.insert(record.preparation->renditions.begin(), record.preparation->renditions.end());
+    std::set<RenditionId> renditions = record.prepared_renditions;
+    renditions.insert(saved_renditions.begin(), saved_renditions.end());
+    if (record.preparation) {
+      renditions.insert(record.preparation->renditions.begin(), record.preparation->renditions.end());
     }
-    if (!record.prepared_renditions.empty() && (!record.preparation || !record.preparation->renditions.empty())) {
-      record.preparation = {{record.prepared_renditions.begin(), record.prepared_renditions.end()}};
+    // An empty list already stands for every rendition.
+    if (record.preparation ? !record.preparation->renditions.empty() : !renditions.empty()) {
+      record.preparation = {{renditions.begin(), renditions.end()}};
     }
     record.state = FilmState::indexing;
     record.info = {};

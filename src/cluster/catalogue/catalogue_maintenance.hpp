@@ -14,9 +14,9 @@ Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry);
 
 /// Pins `film` to `profile` and has it indexed again, unless it has that profile, or `expected_profile` is set and it
 /// has another. The segments of the previous profile stay until they are evicted. The film's prepared renditions, and
-/// `complete_renditions`, are prepared again. Throws ErrorCode::not_found.
+/// `saved_renditions`, are prepared again. Throws ErrorCode::not_found.
 Task<> move_film_to_profile(Catalogue& catalogue, FilmId film, ProfileId profile,
                             std::optional<ProfileId> expected_profile = {},
-                            std::vector<RenditionId> complete_renditions = {});
+                            std::vector<RenditionId> saved_renditions = {});
 
 }  // namespace playhead

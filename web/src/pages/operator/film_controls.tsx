@@ -85,6 +85,7 @@ interface FilmActionsProps {
   /** What "Prepare" encodes; empty for every rendition. */
   renditions?: string[];
   onChange: () => void;
+  /** Set on the film's own panel, which has room for every action. */
   onRemoved?: () => void;
 }
 
@@ -112,6 +113,8 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
   }
   if (preparation) {
     actions.Cancel = cancelPreparation;
+  } else if (onRemoved && film.prepared_renditions?.length) {
+    actions.Unpin = cancelPreparation;
   }
   actions.Rename = async (fleet) => {
     const newTitle = prompt("New title", title);
