@@ -72,7 +72,8 @@ void JobDispatcher::request_omitted_segment(const SegmentKey& key) {
 
 std::optional<Error> JobDispatcher::find_refusal(const SegmentKey& key) const {
   const auto failure = failures_.find(key.track.rendition);
-  return failure == failures_.end() ? std::nullopt : std::optional(failure->second);
+  const bool needs_job = key.track.rendition == source_rendition || saved_.is_omitted(key);
+  return needs_job && failure != failures_.end() ? std::optional(failure->second) : std::nullopt;
 }
 
 std::map<SegmentKey, Priority> JobDispatcher::list_due_segments() const {
@@ -136,7 +137,8 @@ Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
       co_await remux_segment(job, stop.get_token());
     } else {
       // A backfill outlasts the ownership, which ends seconds after the last viewer has left.
-      co_await film_.jobs.extract_segment(key, job.priority, withdrawal.get_token());
+      co_await start_task(film_.loop, film_.jobs.extract_segment(key, job.priority, withdrawal.get_token()))
+          .get(no_deadline, stop.get_token());
       saved_.record_saved(key, film_.rpc.get_local_host(), {});
     }
     failures_.erase(key.track.rendition);

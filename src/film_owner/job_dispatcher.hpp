@@ -19,7 +19,7 @@ class JobDispatcher {
   /// Has an omitted segment made for a viewer who has asked for it.
   void request_omitted_segment(const SegmentKey& key);
 
-  /// Returns the failure of the last job of the track, if it was this host's.
+  /// Returns the failure of the last job of the track, if it was this host's and `key` needs such a job.
   std::optional<Error> find_refusal(const SegmentKey& key) const;
 
  private:

@@ -18,6 +18,8 @@ constexpr double degraded_utilization = 0.9;
 
 /// A run that is mostly saved or played slowly still needs its context switches, of which a slot has six a minute.
 constexpr double minimum_run_core_count = 0.25;
+/// The pool's limit does not apply to the lowest rendition, so that a viewer who accepts it is refused last.
+constexpr double cheap_run_core_count = 0.3;
 /// Covers the transmission of a run that has just become due.
 constexpr Duration horizon_margin = 1s;
 /// The rest of a swarm's estimated throughput is for seeks, churn and the error of the estimate.
@@ -92,7 +94,8 @@ bool can_pool_admit(const std::map<HostId, HostLoad>& pool, const RunLoad& run) 
     spare_core_count += pool_new_viewing_utilization * load.get_available_core_count() - load.committed_core_count;
     free_slot_count += load.slot_count - load.run_count;
   }
-  return run.is_established || pool.size() == 1 || free_slot_count > 0 || run.core_count <= spare_core_count;
+  return run.is_established || run.core_count <= cheap_run_core_count || pool.size() == 1 || free_slot_count > 0 ||
+         run.core_count <= spare_core_count;
 }
 
 bool can_swarm_admit(double throughput_ratio, std::vector<SwarmLoad> admitted, const SwarmLoad& claimant) {

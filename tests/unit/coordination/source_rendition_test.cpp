@@ -166,6 +166,18 @@ TEST_F(SourceRenditionTest, DamageOfOneTrackTouchesNoOther) {
   }
 }
 
+TEST_F(SourceRenditionTest, FailureOfAnAudioJobRefusesNoSegmentThatTheVideoJobsMake) {
+  start_hosts(1);
+  encoders.failures[make_key("audio-0", 1)] = ErrorCode::disk_full;
+  ModelViewer& viewer = open_viewing(0, 0, "720p");
+  advance_time(5s);
+  ASSERT_THAT(viewer.refusals, Contains(has_error_code(ErrorCode::disk_full)));
+  viewer.seek_to(1000);
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  const SegmentKey key = make_key("audio-0", 500);
+  EXPECT_EQ(cluster.run_task(0, client.wait_for_segment(key, no_deadline, {})), make_test_bytes(key));
+}
+
 TEST_F(SourceRenditionTest, SeekPointQueryFindsSavedSegmentsAndSteersNothing) {
   start_hosts(3);
   save_segments(make_segment_range(496, 520));

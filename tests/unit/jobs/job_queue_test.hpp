@@ -63,7 +63,7 @@ struct JobQueueTest : RealTimeTest {
     const SegmentJob job = make_job(index);
     return make_backend(options.backend)
         ->open_film(film.media, reader)
-        ->encode_segment(job.key.index, {job.key.track.rendition, job.companions.front()}, monitor);
+        ->encode_segment(job.key.index, {job.companions.front(), job.key.track.rendition}, monitor);
   }
 
   void expect_reference_saved(std::int64_t index) {

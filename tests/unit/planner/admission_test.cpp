@@ -22,6 +22,12 @@ TEST(AdmissionTest, PoolAdmitsANewcomerToAFreeSlotOrAtLowLoad) {
   EXPECT_FALSE(can_admit_newcomer({4, 3, 2, 4}, {4, 3, 2, 4}));
 }
 
+TEST(AdmissionTest, PoolLimitDoesNotApplyToTheLowestRendition) {
+  const std::map<HostId, HostLoad> pool{{HostId("first"), {4, 3, 2.8, 5}}, {HostId("second"), {4, 3, 2.8, 5}}};
+  EXPECT_TRUE(can_pool_admit(pool, {.core_count = 0.25}));
+  EXPECT_FALSE(can_pool_admit(pool, {.core_count = 0.35}));
+}
+
 TEST(AdmissionTest, FreeSlotIsPreferredOnlyWithHeadroom) {
   const HostLoad with_free_slot{.core_count = 3.5, .slot_count = 3, .committed_core_count = 2, .run_count = 2};
   const HostLoad with_cheap_runs{.core_count = 3.5, .slot_count = 3, .committed_core_count = 1.2, .run_count = 3};
