@@ -133,3 +133,7 @@ The workloads themselves differ from the benchmark's swarm: they have 50 to 300 
 |---|---|---|
 | 47ef766 | p50 4.47 s (3.3 and 3.6 s on its two swarms of 50 peers), stalls 33% | 3.88 s, 23% |
 | For bursts | 1.94 s, 0.5% | 2.93 s, 20%, 3 unserved |
+
+## One limiter
+
+The scheduler's model in virtual time had a second implementation of libtorrent's limiter. It now uses the simulator's, unchanged.

@@ -115,3 +115,23 @@ peers at 2x costs about 0.16 core, and the busiest hosts of `seek-2x` reach 0.38
 the swarm's rate is a second. The floor assumes that every holder of any piece sends at its mean rate throughout. The
 likely losses, not measured apart, are peers that hold neither of the last two pieces, and replacements that are found
 late and unchoke after 5 s.
+
+## What the excess consists of
+
+A model of the simulated swarm without churn (half of the peers with 60% of the pieces, rates that wander), 65 to 156 waits
+a row. "Wander" is the floor for the true rates minus the floor for the mean rates; "own" is the rest. Mean / maximum.
+
+| Swarm at 2x | Wander | Own |
+|---|---|---|
+| 50 peers, 256 KiB | 0.00 / 0.26 s | 0.16 / 0.42 s |
+| 300 peers, 256 KiB | 0.00 / 0.08 s | 0.30 / 0.63 s |
+| 50 peers, 2 MiB | 0.01 / 0.66 s | 0.17 / 0.97 s |
+| 200 peers, 1 MiB | 0.00 / 0.20 s | 0.32 / 0.72 s |
+| 150 peers, 30% delayed, 2 MiB | 0.00 / 0.36 s | 0.30 / 1.09 s |
+
+Thirteen changes of one constant each (request duration and size, tolerances, duplicate gain, rate memory, queue margins) moved no mean by more than 0.05 s.
+
+One seek in about a hundred of `seek-release-exact` took 5 s more than its floor, with the swarm at full rate and no waste. I suspected a
+request that was never repeated. A log of the demands showed that they leave out what the library holds: the viewer's own playback
+no longer touched its wait, was taken for another viewer's, and went first. Playback within 8 s of the swarm's time after a wait now
+counts as blocked by it.

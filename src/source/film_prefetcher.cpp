@@ -20,7 +20,7 @@ FilmPrefetcher::FilmPrefetcher(const SourceContext& context, std::shared_ptr<Lib
       source_(std::move(source)),
       request_update_(std::make_shared<std::function<void()>>(std::move(request_update))) {}
 
-FilmPrefetcher::~FilmPrefetcher() { source_->set_prefetch_demands({}, 0); }
+FilmPrefetcher::~FilmPrefetcher() { source_->set_prefetch_demands({}); }
 
 bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t size_limit, std::int64_t film_count) {
   if (size_limit > 0 && source_->is_in_swarm() && map_.ranges.empty()) {
@@ -28,7 +28,7 @@ bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t si
   }
   if (size_limit <= 0 || !source_->is_in_swarm() || map_.ranges.empty()) {
     plan_expiry_ = {};
-    source_->set_prefetch_demands({}, 0);
+    source_->set_prefetch_demands({});
     return false;
   }
   SwarmStatus status = source_->get_status();
@@ -56,7 +56,7 @@ bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t si
         list_partial_chunks(demands.empty() ? no_deadline : demands.front().deadline);
     demands.insert(demands.begin(), chunks.begin(), chunks.end());
   }
-  source_->set_prefetch_demands(std::move(demands), map_.get_playback_bytes_per_second());
+  source_->set_prefetch_demands(std::move(demands));
   return true;
 }
 

@@ -200,7 +200,7 @@ void FleetSourceManager::update_sidecars(Session& session, bool should_fetch) {
   for (const SourceFile& file : film.files | std::views::drop(1)) {
     if (!session.sidecars.contains(file.index) && !film.is_readable(file, context_.make_reachability_filter())) {
       const auto sidecar = open_library_source(film.id, {torrent.metainfo, torrent.magnet, file.index}, false);
-      sidecar->set_prefetch_demands({{{0, file.size}, Urgency::speculative, no_deadline}}, 0);
+      sidecar->set_prefetch_demands({{{0, file.size}, Urgency::speculative, no_deadline}});
       session.sidecars.emplace(file.index, sidecar);
     }
   }

@@ -102,13 +102,13 @@ Task<SourceMetadata> LibrarySource::wait_for_metadata(std::stop_token stop) {
 
 void LibrarySource::set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
   demands_ = std::move(demands);
-  playback_bytes_per_second_ = std::max(playback_bytes_per_second_, playback_bytes_per_second);
+  playback_bytes_per_second_ = playback_bytes_per_second;
   forward_demands();
 }
 
-void LibrarySource::set_prefetch_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) {
+void LibrarySource::set_prefetch_demands(std::vector<ByteDemand> demands) {
   if (std::exchange(prefetch_demands_, demands) != demands) {
-    set_demands(std::move(demands_), playback_bytes_per_second);
+    forward_demands();
   }
 }
 

@@ -25,7 +25,7 @@ class LibrarySource final : public FilmSource, public std::enable_shared_from_th
   SwarmStatus get_status() const override;
 
   /// Replaces the demands that exist beside those of set_demands().
-  void set_prefetch_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second);
+  void set_prefetch_demands(std::vector<ByteDemand> demands);
   const std::shared_ptr<LibraryFilm>& get_film() const { return film_; }
   /// Returns the bytes that can be read from the library.
   const ByteSet& get_stored_bytes() const { return stored_; }

@@ -15,7 +15,7 @@ constexpr double contended_seed_share = 0.25;
 constexpr Duration minimum_interval = 15ms;
 constexpr Duration idle_interval = 500ms;
 constexpr Duration interest_interval = 100ms;
-/// This long after the last demand other than speculation, nobody is assumed to watch.
+/// This long after the last viewer or wait, the peers are no longer kept ready for a seek.
 constexpr Duration unwatched_delay = 15s;
 
 }  // namespace
@@ -126,7 +126,9 @@ void BlockDownload::schedule_requests() {
   update_interest();
   collect_unchoked_peers();
   std::vector<ByteDemand> demands = list_demands();
-  watch_time_ = !demands.empty() && demands.front().urgency != Urgency::speculative ? now_ : watch_time_;
+  if (get_playback_bytes_per_second() > 0 || (!demands.empty() && demands.front().urgency != Urgency::speculative)) {
+    watch_time_ = now_;
+  }
   const std::vector<FetchRange> fetches = list_fetches(std::move(demands));
   if (fetches.empty()) {
     const Duration speculation_interval = is_downloading_ ? interest_interval : idle_interval;

@@ -37,7 +37,7 @@ class BlockDownload final : public Download, PeerLink::Listener, DownloadProgres
   bool is_downloading_ = false;
   std::vector<PieceIndex> super_seeded_pieces_;
   TimePoint interest_time_;
-  /// The latest time with a demand other than speculation.
+  /// The latest time with a viewer, or a demand other than speculation.
   TimePoint watch_time_;
   LeafFetcher leaf_fetcher_;
   NetworkTimer planning_timer_;

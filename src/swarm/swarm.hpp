@@ -83,7 +83,7 @@ class FilmSource {
 
   virtual Task<SourceMetadata> wait_for_metadata(std::stop_token stop) = 0;
   /// Replaces the previous demands. They may overlap and may cover bytes that are already there.
-  /// `playback_bytes_per_second` is the film's mean bitrate.
+  /// `playback_bytes_per_second` is the film's mean bitrate, or 0 while nobody watches it.
   virtual void set_demands(std::vector<ByteDemand> demands, double playback_bytes_per_second) = 0;
   /// Waits for the first byte of `demand.range` and returns the longest available prefix of the range. While it waits,
   /// `demand` counts as one more demand. Pieces that come from disk are verified again.

@@ -97,10 +97,10 @@ class RequestPlanner {
   RequestPlan plan(std::span<const PeerState* const> states, std::span<const FetchRange> fetches) {
     forecast_peers(states);
     const ByteSet requested_urgent = forecast_wait(fetches);
-    const bool has_idle_peers = audience_.is_watching && !fetches.empty() &&
+    const bool has_idle_peers = audience_.playback_bytes_per_second > 0 && !fetches.empty() &&
                                 fetches.front().fetch_class == FetchClass::spare &&
                                 drop_slow_peers(layout_.find_piece(fetches.front().range.begin));
-    set_request_sizes(!audience_.is_watching || has_idle_peers ? spare_request_duration_s : request_duration_s);
+    set_request_sizes(!audience_.expects_wait || has_idle_peers ? spare_request_duration_s : request_duration_s);
     const ByteSet requested = pending_.find_requested_background_ranges();
     for (const FetchRange& fetch : fetches) {
       for (const ByteRange gap : (fetch.is_urgent() ? requested_urgent : requested).find_gaps(fetch.range)) {
@@ -268,7 +268,7 @@ class RequestPlanner {
         std::min(queue.is_measured() ? maximum_request_count : probe_count, peer.state->request_limit - 1);
     // A seeder gives its slots to those who download fastest, and unused credit to the others.
     std::optional<TimePoint> paced_send_time =
-        peer.state->is_contended || !audience_.is_watching ? std::nullopt : queue.get_paced_send_time(now_);
+        peer.state->is_contended || !audience_.expects_wait ? std::nullopt : queue.get_paced_send_time(now_);
     PeerForecast& forecast = peer.forecast;
     // A bursty peer can send its whole window at once. Others get it gradually, which keeps their bytes in order.
     const double& queued_s = queue.is_bursty() ? forecast.backlog_s : forecast.free_in_s;

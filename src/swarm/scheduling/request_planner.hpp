@@ -20,10 +20,10 @@ struct RequestPlan {
 };
 
 struct Audience {
-  /// The film's mean bitrate.
+  /// The film's mean bitrate; 0 without viewers.
   double playback_bytes_per_second = 0;
   /// Whether a wait is likely enough to keep the peers ready for it, at the cost of throughput.
-  bool is_watching = true;
+  bool expects_wait = true;
 };
 
 /// Returns the messages to send now, so that `fetches` arrive in order and the last urgent byte as early as possible.

@@ -44,7 +44,7 @@ void ModelSwarm::run(const std::vector<ByteDemand>& demands, Duration duration) 
       state.queue.take_skipped_requests(now());
     }
     const RequestPlan plan = plan_requests(states, order_fetches(demands, *this, estimate_capacity(), now()), *this,
-                                           layout, {playback_bytes_per_second, is_watched}, now());
+                                           layout, {is_watched ? playback_bytes_per_second : 0, is_watched}, now());
     for (const PlannedRequest& cancel : plan.cancels) {
       states_[cancel.peer_index].queue.cancel_request(cancel.range);
       peers_[cancel.peer_index]->send_cancel(cancel.range);
