@@ -47,6 +47,9 @@ SegmentIndex SavedSegments::find_first_unknown(const RenditionId& rendition, Seg
 
 std::optional<std::vector<HostId>> SavedSegments::find_encoder_hosts(const SegmentKey& key) const {
   const auto companion = companions_.find(key.track.rendition);
+  if (companion == companions_.end() && !tracks_.contains(key.track.rendition)) {
+    return std::nullopt;
+  }
   const auto& damaged =
       companion == companions_.end() ? tracks_.at(key.track.rendition).damaged : companion->second.damaged;
   if (damaged.contains(key.index)) {

@@ -26,12 +26,14 @@ std::string_view SegmentWaiters::find_wait_reason(const SegmentKey& key) const {
   } catch (const Error& error) {
     return get_error_name(error.get_code());
   }
+  // A reader of the film's own file needs no run.
+  const bool is_reader = key.track.rendition == original_rendition;
   if (const PlacedRun* placed = runs_.find_approaching_run(key.track.rendition, key.index);
-      placed == nullptr || placed->status.is<PendingRun>()) {
+      !is_reader && (placed == nullptr || placed->status.is<PendingRun>())) {
     return "queued";
   }
   if (download_.is_fetched(key.index)) {
-    return "encoding";
+    return is_reader ? "ready" : "encoding";
   }
   return download_.get_swarm_status().state == SwarmState::choked ? "swarm_choked" : "downloading";
 }

@@ -239,6 +239,17 @@ TEST_F(SingleHostTest, WaitOverFourSecondsIsCountedOnceWithItsStage) {
   EXPECT_EQ(counter.Value(), initial_count + 1);
 }
 
+TEST_F(SingleHostTest, WaitOfAReaderOfTheOriginalFileIsExplained) {
+  swarm_throughput_ratio = 0.2;
+  start_hosts(1);
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  client.set_playhead(FilmId("film"), ViewerKey("reader"),
+                      {{.position_s = 100, .rendition = original_rendition}, get_host(0).loop.now()});
+  advance_time(1s);
+  const Json film = cluster.run_task(0, client.describe_film(FilmId("film")));
+  EXPECT_EQ(film.at("playheads").at(0).at("wait").at("reason"), "downloading");
+}
+
 TEST_F(SingleHostTest, BlockedJobOfAnEndedViewingIsCancelledWithinThreeSeconds) {
   start_hosts(1);
   is_swarm_dead[FilmId("film")] = true;
