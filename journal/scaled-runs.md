@@ -4,12 +4,13 @@
 fleet's size or the scaling could be the cause.
 
 **Method.** 32 unsaved films of `evening-release`, one seeking viewer each, on six hosts with sleeping encoders, so that
-only the two divisors differ. Each row pools two runs on idle virtual machines. Seconds, p50 / p99:
+only the two divisors differ. Each row pools two runs on idle virtual machines. The row for 10 and 10 is from a later build, whose prefetch lowers the floor. Seconds, p50 / p99:
 
 | Bytes divided by | Peers divided by | Cold (count) | Floor | Excess | Stalls |
 |---|---|---|---|---|---|
 | 1 | 1 | 0.99 / 2.52 (744) | 0.76 / 2.20 | 0.18 / 0.56 | 0.11% |
 | 1 | 10 | 0.78 / 2.29 (748) | 0.68 / 2.04 | 0.05 / 0.65 | 0.10% |
+| 10 | 10 | 0.74 / 2.09 (745) | 0.56 / 1.61 | 0.16 / 0.70 | 0.14% |
 | 100 | 10 | 0.91 / 3.15 (743) | 0.68 / 1.92 | 0.19 / 1.35 | 0.57% |
 | 100 | 1 | 1.95 / 7.79 (751) | 0.70 / 1.83 | 1.20 / 6.30 | 2.4% |
 

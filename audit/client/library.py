@@ -14,13 +14,14 @@ READ_TIMEOUT_S = 15
 
 
 def poll_source_states(fleet: Fleet, films: list[Film]) -> set[str]:
-    """Return the ids of the films that are reported as kept."""
+    """Poll as the operator page does. Return the ids of the films that are reported as kept."""
     kept_film_ids = set()
     for film in films:
         url = f"{random.choice(fleet.host_urls)}/v1/films/{film.id}"
         source = fleet.call_api("GET", url, kind="film_status", film=film.id).get("reply", {}).get("source")
         if source and source["state"] == "kept":
             kept_film_ids.add(film.id)
+        fleet.call_api("GET", f"{url}/activity", kind="film_activity", film=film.id)
     time.sleep(POLL_INTERVAL_S)
     return kept_film_ids
 

@@ -55,9 +55,7 @@ class PlacementCheck : public Observer {
       runs_.record_change(event);
       pending_events_.push_back(event.fields);
       pending_events_.back()["is_new_loss"] = record_new_loss(event, context);
-    } else if (event.name == "run_dispatched") {
-      pending_events_.push_back(event.fields);
-    } else if (event.name == "segment_verified" ||
+    } else if (event.name == "run_dispatched" || event.name == "segment_verified" ||
                ((event.name == "segment_encoded" || event.name == "segment_abandoned") && event.is_transcoding())) {
       pending_events_.push_back(event.fields);
     } else if (event.name == "segment_begun" && event.is_transcoding()) {

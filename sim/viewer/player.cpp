@@ -158,7 +158,7 @@ void Player::begin_wait(const Action& action) {
 }
 
 void Player::fall_back(const std::vector<RenditionId>& offered) {
-  const auto best = std::ranges::find_if(rendition_names, [&](std::string_view name) {
+  const auto* best = std::ranges::find_if(rendition_names, [&](std::string_view name) {
     return std::ranges::count(offered, name, &RenditionId::value) > 0 && name != rendition_.value &&
            (name != source_rendition_name || film_.has_source_rendition);
   });
