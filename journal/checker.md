@@ -118,6 +118,9 @@ what "not computing" means for a job that holds a slot.
 - Chosen: a job computes only for five times its CPU time before its end. That is lenient on a loaded machine, and a
   job that is blocked for a minute gets almost no credit.
 
+A review found two gaps in the first version. Jobs of both pools counted as one queue, so three busy encoders excused an
+idle remux pool. And a saved segment was always in `delivery`, which would have hidden a lost notification.
+
 The time is summed, not taken in one stretch. Twenty exact opens in `source` shared one process in turns, so each viewer
 saw its own job run for 60 ms every 1.2 s, and no single gap reached 2 s. The download is observed at the peers, every
 100 ms. That also moved the download of a `source` segment from the stage `plan` to `last_block`.

@@ -42,16 +42,23 @@ def check_stored_chunks(history: History, span_digests: dict[SpanKey, str]) -> I
 
 
 def count_destroyed_copies(history: History, film: str, index: int, since: float) -> int:
-    """Return the number of hosts whose disk was replaced after since, or on which the chunk was ever damaged."""
-    faults = history.list_faults(since, float("inf"))
-    return len(
-        {fault["host"] for fault in faults if fault["kind"] in DISK_REPLACEMENTS}
-        | {
-            damage["host"]
-            for damage in history.list_records("damage")
-            if damage["key"][0] == film and damage["key"][1].startswith("file-") and damage["key"][2] == index
-        }
-    )
+    """Return the number of hosts whose disk was replaced after since, or that had a damaged copy of the chunk then."""
+    damages = [
+        damage
+        for damage in history.list_records("damage")
+        if damage["key"][0] == film and damage["key"][1].startswith("file-") and damage["key"][2] == index
+    ]
+    damaged_digests = {damage["digest"] for damage in damages}
+    hosts = {fault["host"] for fault in history.list_faults(since, float("inf")) if fault["kind"] in DISK_REPLACEMENTS}
+    for record in history.list_records("inventory", "source_chunk_removed"):
+        if record["type"] == "inventory":
+            is_damaged = any(digest in damaged_digests for *_, digest in record.get("chunks", []))
+        else:
+            is_rejected = (record["film"], record["index"], record["reason"]) == (film, index, "checksum")
+            is_damaged = is_rejected and any(damage["host"] == record["host"] for damage in damages)
+        if is_damaged and record["time"] > since:
+            hosts.add(record["host"])
+    return len(hosts)
 
 
 def check_kept_films(history: History) -> Iterator[Violation]:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from audit.checker.fault_scope import FaultScope
 from audit.checker.history import History, Violation
 from audit.checker.library import list_source_reports
-from audit.records import Json, SegmentKey, get_segment_key
+from audit.records import Json, SegmentKey, get_segment_key, is_transcode
 
 MAX_STARVED_S = 2
 SAMPLE_INTERVAL_S = 0.05
@@ -69,7 +69,8 @@ class ProgressCheck:
             and first["index"] - APPROACH_SEGMENT_COUNT <= item.key.segment_index <= last["index"]
         ]
         hosts = [item.host for item in own] or self._faults.list_owners(first["film"], start, end)
-        on_host = [item for item in overlapping if item.host in hosts[-1:]]
+        in_pool = [item for item in overlapping if is_transcode(item.key.rendition) == is_transcode(first["rendition"])]
+        on_host = [item for item in in_pool if item.host in hosts[-1:]]
         refusal_times = [request["time"] for request in requests if request.get("reply", {}).get("error") in REFUSALS]
         states = [report["state"] for report in self._reports.get(first["film"], []) if report["time"] < start]
 

@@ -20,15 +20,20 @@ struct Interruption {
   std::optional<int> planned_host;
 };
 
+/// The refusals that one viewer got.
+struct Refusals {
+  /// Those that name a lack of capacity.
+  std::vector<double> times;
+  /// The requests that were held until their timeout.
+  std::vector<Interval<double>> expired_holds;
+};
+
 /// Gives each moment of one wait or stall its cause.
 class CauseAnalysis {
  public:
-  CauseAnalysis(const Interruption& interruption, const JobTracker& jobs, const std::vector<double>& refusal_times,
+  CauseAnalysis(const Interruption& interruption, const JobTracker& jobs, const Refusals& refusals,
                 const CheckContext& context)
-      : event_(interruption.fields),
-        refusal_times_(refusal_times),
-        context_(context),
-        host_(interruption.planned_host) {
+      : event_(interruption.fields), refusals_(refusals), context_(context), host_(interruption.planned_host) {
     const SegmentKey key = event_.get_segment();
     const SegmentRange needed{event_.fields.value("first_index", key.index), key.index + 1};
     own_jobs_ = jobs.list_track_jobs(key.track, {needed.begin - approach_segment_count, needed.end}, period_);
@@ -41,6 +46,8 @@ class CauseAnalysis {
       }
     }
     host_jobs_ = host_ ? jobs.list_host_jobs(*host_, period_) : std::vector<Job>();
+    std::erase_if(host_jobs_,
+                  [&](const Job& job) { return is_transcode(job.key.track.rendition) != event_.is_transcoding(); });
   }
 
   std::map<std::string, double> sum_causes_s() const {
@@ -55,8 +62,8 @@ class CauseAnalysis {
  private:
   const char* find_cause(double time) const {
     const auto is_computing = [time](const Job& job) { return job.is_computing(time); };
-    const auto refusal_time = std::ranges::lower_bound(refusal_times_, time - refusal_lifetime_s);
-    if (refusal_time != refusal_times_.end() && *refusal_time <= time) {
+    const auto refusal_time = std::ranges::lower_bound(refusals_.times, time - refusal_lifetime_s);
+    if (refusal_time != refusals_.times.end() && *refusal_time <= time) {
       return "refused";
     }
     if (download_ms_ && download_ms_->contains(std::llround(1000 * (time - period_.begin)))) {
@@ -68,7 +75,8 @@ class CauseAnalysis {
     if (is_touched({time, failover_s})) {
       return "fault";
     }
-    if (time >= ready_time_) {
+    if (time >= ready_time_ &&
+        std::ranges::none_of(refusals_.expired_holds, [time](const auto& hold) { return hold.contains(time); })) {
       return "delivery";
     }
     if (std::ranges::count_if(host_jobs_, is_computing) >= context_.run.encoder_budget) {
@@ -84,7 +92,7 @@ class CauseAnalysis {
   }
 
   Event event_;
-  const std::vector<double>& refusal_times_;
+  const Refusals& refusals_;
   const CheckContext& context_;
   Interval<double> period_{event_.get<double>("start_time"), event_.time};
   std::optional<IntervalSet<std::int64_t>> download_ms_ =
@@ -93,6 +101,7 @@ class CauseAnalysis {
   /// From this time on, the segment only had to be saved and sent.
   double ready_time_ = infinite_time;
   std::vector<Job> own_jobs_;
+  /// Those in the same pool of workers as the segment.
   std::vector<Job> host_jobs_;
 };
 
@@ -103,7 +112,9 @@ class ProgressCheck : public Observer {
   void observe(const Event& event, CheckContext& context) override {
     jobs_.observe(event, context.faults);
     if (event.is_refusal("over_capacity") || event.is_refusal("swarm_unavailable") || event.is_refusal("disk_full")) {
-      refusal_times_[event.get("viewer_id")].push_back(event.time);
+      refusals_[event.get("viewer_id")].times.push_back(event.time);
+    } else if (event.is_refusal("hold_timeout") && event.fields.value("purpose", "") == "play") {
+      refusals_[event.get("viewer_id")].expired_holds.push_back({event.get<double>("sent_time"), event.time});
     } else if ((event.name == "wait" || event.name == "stall") &&
                event.time - event.get<double>("start_time") > max_starved_s) {
       const std::optional<int> run_host = jobs_.find_run_host(event.get_segment());
@@ -120,7 +131,7 @@ class ProgressCheck : public Observer {
     for (const Interruption& interruption : interruptions_) {
       const Event event(interruption.fields);
       const std::string viewer_id = event.get("viewer_id");
-      const auto causes_s = CauseAnalysis(interruption, jobs_, refusal_times_[viewer_id], context).sum_causes_s();
+      const auto causes_s = CauseAnalysis(interruption, jobs_, refusals_[viewer_id], context).sum_causes_s();
       if (causes_s.contains("starved") && causes_s.at("starved") > max_starved_s) {
         Json evidence = event.fields;
         evidence["causes_s"] = causes_s;
@@ -136,7 +147,7 @@ class ProgressCheck : public Observer {
 
  private:
   JobTracker jobs_;
-  std::map<std::string, std::vector<double>> refusal_times_;
+  std::map<std::string, Refusals> refusals_;
   std::vector<Interruption> interruptions_;
 };
 

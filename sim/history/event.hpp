@@ -4,6 +4,9 @@
 
 namespace playhead::sim {
 
+/// Returns whether a budgeted encoder makes `rendition`, and not a process that remuxes or extracts.
+inline bool is_transcode(const RenditionId& rendition) { return std::isdigit(rendition.value.front()) != 0; }
+
 /// A view of one line of a history.
 struct Event {
   explicit Event(const Json& event_fields) : fields(event_fields), name(fields.at("event")), time(fields.at("time")) {}
@@ -18,8 +21,7 @@ struct Event {
   TrackKey get_track() const { return {get_film(), {}, get<RenditionId>("rendition")}; }
   SegmentKey get_segment() const { return {get_track(), get<SegmentIndex>("index")}; }
   bool is_request(std::string_view kind) const { return name == "request" && get("kind") == kind; }
-  /// Whether a worker's event is that of a budgeted encoder, not of a process that remuxes or extracts.
-  bool is_transcoding() const { return std::isdigit(get("rendition").front()) != 0; }
+  bool is_transcoding() const { return is_transcode(get<RenditionId>("rendition")); }
   bool is_success() const { return get<int>("status") / 100 == 2; }
   bool is_refusal(std::string_view error) const { return name == "request" && fields.value("error", "") == error; }
 

@@ -138,10 +138,24 @@ def make_library(chunks_by_host, *last_report, is_readable=True):
     return [make_source_report(6), read, make_source_report(220, *last_report), *inventories]
 
 
-def make_slow_wait(*records, state="kept"):
+def make_damaged_chunks(removal_time):
+    """Hosts a and b reject their damaged copies at removal_time. The film is reported as kept at 100 s, and is lost."""
+    records = [*make_library({"a": []}, "incomplete", 0), make_source_report(100)]
+    for host in "ab":
+        records.append(make_record("damage", 7, host=host, key=CHUNK[:3], digest="damaged"))
+        records.append(make_record("source_chunk_removed", removal_time, host=host, index=0, reason="checksum"))
+    return records
+
+
+def make_slow_wait(*records, state="kept", rendition="source"):
     """A viewer waits for its segment from 100 s to 105 s."""
     inventory = make_record("inventory", 299, segments=[[*KEY, DIGEST]], chunks=[CHUNK])
-    return [make_source_report(6, state), inventory, make_request(100, 5, is_awaited=True), *records]
+    return [
+        make_source_report(6, state),
+        inventory,
+        make_request(100, 5, is_awaited=True, rendition=rendition, **REFUSAL),
+        *records,
+    ]
 
 
 def make_job(start, end, cpu_s, **fields):
@@ -150,7 +164,7 @@ def make_job(start, end, cpu_s, **fields):
 
 
 def make_busy_slots(cpu_times_s):
-    return [record for index, cpu_s in enumerate(cpu_times_s) for record in make_job(90, 106, cpu_s, index=index)]
+    return [record for index, cpu_s in enumerate(cpu_times_s) for record in make_job(90, 106, cpu_s, index=100 + index)]
 
 
 @pytest.mark.parametrize(
@@ -205,12 +219,14 @@ def make_busy_slots(cpu_times_s):
         ("wrong_source_stored", make_library({"a": [CHUNK], "b": [[*CHUNK[:3], "other"]]})),
         ("kept_film_lost", make_library({"a": [], "b": []}, "incomplete", 0)),
         ("kept_film_lost", [*make_library({"a": []}, "incomplete", 0), make_fault(100, kind="empty_disk")]),
+        ("kept_film_lost", make_damaged_chunks(removal_time=8)),
         ("source_state_wrong", make_library({"a": [CHUNK], "b": []})),
         ("kept_film_not_repaired", make_library({"a": [CHUNK], "b": []}, "degraded", 1)),
         ("kept_film_unreadable", make_library({"a": [CHUNK], "b": [CHUNK]}, is_readable=False)),
         ("starved", make_slow_wait()),
         ("starved", make_slow_wait(make_fault(101, host="d"))),
         ("starved", make_slow_wait(*make_busy_slots([9, 9, 0.1]))),
+        ("starved", make_slow_wait(*make_busy_slots([9, 9, 9]), rendition="360p")),
         ("unstated_rendition_encoded", [make_begin(6, rendition="720p")]),
         ("run_not_logged", [make_begin(6, run_id="other")]),
         ("run_repositioned", [make_begin(6, index=4)]),
@@ -255,10 +271,11 @@ def test_planted_violation_is_found(check, planted_records):
         [*make_link_use(130), make_fault(126, kind="partition", start=109)],
         make_library({"a": [CHUNK], "b": [CHUNK]}),
         [*make_library({"a": []}, "incomplete", 0), *(make_fault(100, kind="old_disk", host=host) for host in "ab")],
+        make_damaged_chunks(removal_time=110),
         make_slow_wait(state="fetching"),
         make_slow_wait(make_fault(101, host="b")),
         make_slow_wait(*make_busy_slots([9, 9, 9])),
-        make_slow_wait(*make_job(101.5, 105, 1, rendition="360p", run_id="run-1")),
+        make_slow_wait(*make_job(101.5, 105, 1)),
     ],
 )
 def test_permitted_behaviour_is_no_violation(planted_records):

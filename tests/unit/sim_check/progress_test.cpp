@@ -64,6 +64,13 @@ TEST_F(ProgressTest, AllowsAQueueOnlyWhileEverySlotComputes) {
   EXPECT_EQ(count_starved(), 0);
 }
 
+TEST_F(ProgressTest, JobsOfTheOtherPoolAreNoQueue) {
+  add_long_wait({{"rendition", "source"}});
+  add_job({9, 16}, 1, 3);
+  add_job({9, 16}, 100, 3, {{"slot", 1}, {"pid", 101}});
+  EXPECT_EQ(count_starved(), 1);
+}
+
 TEST_F(ProgressTest, JudgesTheSlotsOfTheRunsHost) {
   add_long_wait();
   add_job({9, 16}, 1, 3);
@@ -115,6 +122,9 @@ TEST_F(ProgressTest, NamesTheDeliveryOfASavedSegment) {
   add_long_wait();
   EXPECT_THAT(count_violations(), IsEmpty());
   EXPECT_EQ(get_slow_wait_counts(), Json({{"transfer: delivery", 1}}));
+
+  add_request(10, 14, {{"status", 503}, {"error", "hold_timeout"}, {"purpose", "play"}});
+  EXPECT_EQ(count_starved(), 1);
 }
 
 }  // namespace
