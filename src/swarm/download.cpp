@@ -279,7 +279,10 @@ std::vector<ByteDemand> Download::list_demands() const {
 void Download::add_fragment(PeerId peer, std::int64_t offset, std::string_view content) {
   unreported_size_ += std::ssize(content);
   membership_->record_download(peer, std::ssize(content));
-  if (!stored_pieces_.contains(layout_.find_piece(offset))) {
+  const PieceIndex piece = layout_.find_piece(offset);
+  // A late answer must not begin a piece again that has moved to the library, because begun pieces are completed.
+  const auto is_in_library = [piece](const File& file) { return file.get_library_pieces().contains(piece); };
+  if (!stored_pieces_.contains(piece) && std::ranges::none_of(files_ | std::views::values, is_in_library)) {
     assembler_->add_fragment(peer, offset, content, TimePoint::clock::now());
   }
 }

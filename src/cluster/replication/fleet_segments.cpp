@@ -26,7 +26,10 @@ FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Lo
 Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
   const ChecksummedBytes segment = co_await run_blocking(loop_, [&] { return attach_checksum(key, bytes); });
   co_await local_.save_segment(key, segment, SegmentStore::Origin::encoded);
-  local_.cache_segment(key, segment);
+  // No viewer may want what indexing makes, and an import would fill the memory cache with it.
+  if (key.index != init_segment_index) {
+    local_.cache_segment(key, segment);
+  }
   replicator_.replicate_segment(key);
 }
 

@@ -64,7 +64,8 @@ Task<> LocalSegments::purge_removed_films() {
 Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
   const ScopeExit on_exit([&] { loads_.erase(key); });
   auto segment = co_await store_.read_segment(key);
-  if (segment) {
+  // The readers of a media index keep it in parsed form.
+  if (segment && key != make_media_index_key(key.track.film, key.track.profile)) {
     cache_segment(key, *segment);
   }
   co_return segment;

@@ -267,6 +267,7 @@ void FilmPieces::forget_pieces(const std::vector<PieceIndex>& pieces) {
   for (const PieceIndex piece : pieces) {
     if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
       pieces_.erase(piece);
+      cache_.erase(get_piece_name(directory_, piece));
       lost_pieces.insert(piece);
     }
   }
@@ -282,6 +283,8 @@ Task<> FilmPieces::remove_all() {
 Task<> FilmPieces::delete_files() {
   co_await load();
   unwritten_.clear();
+  cache_.erase_if(
+      [prefix = directory_.filename().native() + "/"](const std::string& name) { return name.starts_with(prefix); });
   listeners_.notify(std::exchange(pieces_, {}));
   update_used_bytes();
   if (writer_) {
