@@ -19,6 +19,11 @@ The topic has no stored cursor. Reading all of it at each start is how a host le
 instead of 10, so that a hung relay is noticed within the promised 5 s; that is 72 polls a second at each relay of 3,000
 hosts (computed, not measured). A follower whose relay is of release 0.2.0 watches etcd itself until the fleet next changes.
 
+A watch on a hung member of etcd is silent, and the relay's empty answers then hide that. Only the lease's renewal noticed, after
+up to 3 s plus a timeout of 2.5 s; the slowest of nine revocations with a paused member took 4.1 s. A relay now reads a key every
+second, which bounds it at 3.5 s, as measured. Copying from peers all the time would have needed no such case, but costs 18,000
+calls a second in an idle fleet of 3,000.
+
 Peers are the hosts at distances 1, 2, 4 and so on in the order of addresses: 12 connections at 3,000 hosts, and every host
 is reached. Three random peers a round would have opened ever more connections during a long outage, and three fixed random
 peers leave 5% of the hosts unread.

@@ -79,3 +79,6 @@ always would have made every film with a dead swarm and an external subtitle fil
 A move prepares those renditions again, since 0.2.0 did not record which films were prepared. It does not mark them to be
 evicted last, or every popular film would be. `move-profile` had no
 check at all, and the upgrade notes recommended it with `--all`.
+
+While any host of release 0.2.0 is left, it owns the films of the old profile, and its own mover decides. So the indexer, which
+runs the new release, also looks for renditions that are mostly saved under the other profiles of the fleet, and prepares them.

@@ -4,6 +4,7 @@
 #include "coordination/publication.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
+#include "indexing/profile_mover.hpp"
 #include "indexing/torrent_indexer.hpp"
 
 namespace playhead {
@@ -152,6 +153,9 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     // The catalogue keeps every record in memory.
     outcome.info.timeline.cuts.reset();
     outcome.title = indexer.get_title();
+    if (!record->is_file_undecided) {
+      outcome.preparation = co_await find_abandoned_renditions(film, outcome.info);
+    }
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
     if (error.get_origin() == FailureOrigin::host || error.get_code() == ErrorCode::profile_mismatch) {
@@ -168,6 +172,27 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   co_await record_outcome(film, std::move(outcome), indexer.get_changed_torrent());
 }
 
+/// A host of release 0.2.0 that moves a film does not have its saved renditions prepared again, as ProfileMover does.
+Task<std::optional<Preparation>> FilmIndexer::find_abandoned_renditions(FilmId film, FilmInfo info) {
+  std::set<ProfileId> other_profiles;
+  for (const auto& [id, host] : membership_.get_hosts()) {
+    other_profiles.insert(host.profile);
+  }
+  other_profiles.erase(profile_);
+  for (const ProfileId& profile : other_profiles) {
+    try {
+      const auto earlier = std::make_shared<FilmRecord>(FilmRecord{.id = film, .profile = profile, .info = info});
+      if (const SavedRenditions saved = co_await list_saved_renditions(segments_, earlier);
+          !saved.mostly_saved.empty()) {
+        co_return Preparation{saved.mostly_saved};
+      }
+    } catch (const Error& error) {
+      log_debug("saved_renditions_unknown", {{"film", film}, {"reason", error.what()}});
+    }
+  }
+  co_return std::nullopt;
+}
+
 Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
   const auto store_outcome = [&](FilmRecord& record) {
     if (!is_indexable(record)) {
@@ -180,6 +205,7 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
     if (record.state == FilmState::ready) {
       record.title = record.has_custom_title ? record.title : outcome.title;
       record.is_file_undecided = false;
+      record.preparation = record.preparation ? record.preparation : outcome.preparation;
       drop_unknown_renditions(record);
     }
     return true;

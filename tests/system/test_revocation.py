@@ -2,7 +2,10 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from urllib.parse import urljoin
+
+import requests
 
 from harness import send_request, wait_until
 from harness.commands import get_output, run_on_host, run_playhead
@@ -92,6 +95,22 @@ def test_revocations_survive_old_and_empty_disks_and_an_etcd_outage(cluster, swa
     result = run_on_host(cluster.hosts[0], "revoke", "--member", "bo")
     assert result.returncode == 3 and "etcd has not stored it yet" in result.stderr
     wait_until(lambda: all(try_token(host, other_token) == "member_revoked" for host in cluster.hosts), "its spread")
+
+
+def test_revocation_cuts_a_reply_that_is_being_streamed(environment, host, synthetic_film):
+    film_id = host.add_film(environment.start_swarm(synthetic_film.path, throughput_ratio=500).torrent_path)
+    link = get_output(run_on_host(host, "link", film_id, "--original")).strip()
+    parts = send_request("GET", link, stream=True).iter_content(65536)
+    size = len(next(parts))
+
+    get_output(run_on_host(host, "revoke", "--link", link))
+
+    with suppress(requests.RequestException):
+        for part in parts:
+            size += len(part)
+    # The sockets' buffers hold a few megabytes.
+    assert size < synthetic_film.path.stat().st_size // 2
+    assert get_reason(send_request("GET", link)) == "link_revoked"
 
 
 def test_revoke_command_names_what_is_wrong(host):

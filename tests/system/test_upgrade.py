@@ -220,6 +220,20 @@ def test_film_keeps_its_profile_while_its_replica_hosts_do_not_answer(environmen
     assert not cluster.list_events("film_moved")
 
 
+def test_film_that_an_earlier_release_moves_is_prepared_again(environment, tmp_path):
+    cluster = environment.start_cluster(1, {"encoder.simulated_cost": "skip"})
+    film, _, film_id = prepare_small_film(environment, cluster.hosts[0], tmp_path / "content")
+    get_output(run_on_host(cluster.hosts[0], "prepare", film_id, "--cancel"))
+    new_host = environment.start_host(cluster.config | NEW_PROFILE)
+    cluster.hosts.append(new_host)
+    cluster.wait_until_converged()
+
+    # Like release 0.2.0, this changes only the profile and the state.
+    get_output(run_on_host(new_host, "move-profile", film_id, "--force"))
+    new_host.wait_for_event("film_prepared")
+    assert count_saved_segments(new_host, film_id) == 20
+
+
 def test_plain_link_from_before_an_upgrade_leads_to_the_new_profile(host, film_id, synthetic_film):
     body = {"film_id": film_id, "rendition": RENDITION, "plain": True}
     link = host.call_api("POST", "/v1/viewings", "viewer", json=body)["playlist_url"]

@@ -67,6 +67,7 @@ Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
       }
       is_watching_ = true;
       changed_.notify_all();
+      schedule_probe();
       co_await etcd_.watch_range(topic_.get_range(), cursor_.revision,
                                  std::bind_front(&ChangeRelay::apply_changes, this), stop);
       is_watching_ = false;
@@ -80,6 +81,16 @@ Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
   }
   is_following_ = is_watching_ = false;
   changed_.notify_all();
+}
+
+void ChangeRelay::schedule_probe() {
+  if (topic_.probe_interval && is_watching_) {
+    probe_timer_ = loop_.schedule(loop_.now() + *topic_.probe_interval, [this] {
+      // Its failure ends the watch.
+      start_task(loop_, etcd_.read_key(epoch_key));
+      schedule_probe();
+    });
+  }
 }
 
 Task<std::string> ChangeRelay::establish_epoch() {

@@ -18,6 +18,7 @@ class ChangeRelay {
   EncodedChangeBatch collect_changes(const ChangeCursor& cursor) const;
 
   Task<> follow_etcd(std::stop_token stop);
+  void schedule_probe();
   Task<std::string> establish_epoch();
   Task<> load_entries(std::string epoch);
   void apply_changes(const std::vector<EtcdEntry>& changes);
@@ -38,6 +39,7 @@ class ChangeRelay {
   Condition changed_;
   std::stop_source idle_stop_;
   Subscription idle_timer_;
+  Subscription probe_timer_;
 };
 
 }  // namespace playhead

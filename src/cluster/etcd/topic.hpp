@@ -40,6 +40,8 @@ struct Topic {
   RpcMethod<ChangeCursor, EncodedChangeBatch> poll_method;
   /// A poll without news is answered after this time, so a follower notices a hung relay a little later.
   Duration poll_duration = 10s;
+  /// If set, a relay reads from etcd this often. A watch on a hung member is silent until a request to it fails.
+  std::optional<Duration> probe_interval;
 
   std::string get_key(std::string_view suffix) const { return fmt::format("{}/{}", name, suffix); }
   Etcd::KeyRange get_range() const { return Etcd::KeyRange::from_prefix(get_key("")); }
@@ -47,6 +49,6 @@ struct Topic {
 
 inline constexpr Topic host_topic{"hosts", true, {"cluster.poll_hosts"}};
 inline constexpr Topic film_topic{"films", false, {"cluster.poll_films"}};
-inline constexpr Topic revocation_topic{"revocations", false, {"cluster.poll_revocations"}, 2s};
+inline constexpr Topic revocation_topic{"revocations", false, {"cluster.poll_revocations"}, 2s, 1s};
 
 }  // namespace playhead
