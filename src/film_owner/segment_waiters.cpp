@@ -1,5 +1,7 @@
 #include "film_owner/segment_waiters.hpp"
 
+#include "planner/original_file.hpp"
+
 namespace playhead {
 
 Task<std::vector<HostId>> SegmentWaiters::wait_for_segment(const SegmentKey& key) {

@@ -1,5 +1,6 @@
 #include "coordination_test.hpp"
 #include "core/metrics.hpp"
+#include "planner/original_file.hpp"
 
 namespace playhead {
 namespace {
