@@ -46,7 +46,7 @@ Download::~Download() = default;
 void Download::start() {
   self_ = shared_from_this();
   membership_ = std::make_unique<SwarmMembership>(
-      session_, hashes_, offered_pieces_,
+      session_, hashes_, stored_pieces_,
       SwarmMembership::Callbacks{.on_info_section = std::bind_front(&Download::receive_info_section, this),
                                  .on_connection = std::bind_front(&Download::on_peer_connected, this),
                                  .read_block = std::bind_front(&Download::read_block_for_upload, this)});
@@ -133,7 +133,12 @@ void Download::forget_pieces(OpenFileId file, const PieceSet& pieces) {
 }
 
 void Download::set_library_pieces(OpenFileId file, PieceSet pieces) {
-  change_file(file, [&](OpenFile& open_file) { open_file.set_library_pieces(std::move(pieces)); });
+  change_file(file, [&](OpenFile& open_file) {
+    open_file.set_library_pieces(std::move(pieces));
+    if (torrent_) {
+      update_stored_pieces();
+    }
+  });
 }
 
 void Download::set_demands(OpenFileId file, std::vector<ByteDemand> demands, double playback_bytes_per_second) {
@@ -161,19 +166,16 @@ void Download::update_stored_pieces() {
       stored_pieces_.erase(missing);
     }
   }
-  update_offered_pieces();
+  // Otherwise a late answer would begin a piece again that has moved to the library, and begun pieces are completed.
+  for (const File& file : files_ | std::views::values) {
+    std::ranges::for_each(file.get_library_pieces(), [this](PieceRange pieces) { stored_pieces_.insert(pieces); });
+  }
+  update_missing_size();
 }
 
-void Download::update_offered_pieces() {
-  offered_pieces_ = {};
-  for (const File& file : files_ | std::views::values) {
-    std::ranges::for_each(file.get_library_pieces(), [this](PieceRange pieces) { offered_pieces_.insert(pieces); });
-  }
-  // Seeds disconnect a peer that announces every piece, so one that is demanded does not count.
-  std::ranges::for_each(list_demanded_pieces(), [this](PieceRange pieces) { offered_pieces_.erase(pieces); });
-  std::ranges::for_each(stored_pieces_, [this](PieceRange pieces) { offered_pieces_.insert(pieces); });
+void Download::update_missing_size() {
   std::int64_t missing_size = 0;
-  for (const PieceRange missing : offered_pieces_.find_gaps(layout_.find_pieces(layout_.file))) {
+  for (const PieceRange missing : stored_pieces_.find_gaps(layout_.find_pieces(layout_.file))) {
     missing_size += count_content_bytes(layout_, layout_.get_range(missing));
   }
   membership_->get_counters().left = missing_size;
@@ -232,7 +234,7 @@ PieceSet Download::list_demanded_pieces() const {
 PieceSet Download::list_interesting_pieces() const {
   PieceSet pieces = list_demanded_pieces();
   for (const File& file : files_ | std::views::values) {
-    std::ranges::for_each(offered_pieces_.find_gaps(file.get_pieces()), [&](PieceRange gap) { pieces.insert(gap); });
+    std::ranges::for_each(stored_pieces_.find_gaps(file.get_pieces()), [&](PieceRange gap) { pieces.insert(gap); });
   }
   return pieces;
 }
@@ -255,7 +257,7 @@ std::vector<PieceIndex> Download::list_super_seeded_pieces() const {
     return {};
   }
   PieceSet known_pieces = verified_pieces_;
-  std::ranges::for_each(offered_pieces_, [&](PieceRange pieces) { known_pieces.insert(pieces); });
+  std::ranges::for_each(stored_pieces_, [&](PieceRange pieces) { known_pieces.insert(pieces); });
   std::vector<PieceIndex> result;
   for (const auto& connection : open_connections) {
     const std::vector<PieceIndex> offers = connection->list_pieces_outside(known_pieces, maximum_offer_count + 1);
@@ -279,10 +281,7 @@ std::vector<ByteDemand> Download::list_demands() const {
 void Download::add_fragment(PeerId peer, std::int64_t offset, std::string_view content) {
   unreported_size_ += std::ssize(content);
   membership_->record_download(peer, std::ssize(content));
-  const PieceIndex piece = layout_.find_piece(offset);
-  // A late answer must not begin a piece again that has moved to the library, because begun pieces are completed.
-  const auto is_in_library = [piece](const File& file) { return file.get_library_pieces().contains(piece); };
-  if (!stored_pieces_.contains(piece) && std::ranges::none_of(files_ | std::views::values, is_in_library)) {
+  if (!stored_pieces_.contains(layout_.find_piece(offset))) {
     assembler_->add_fragment(peer, offset, content, TimePoint::clock::now());
   }
 }
@@ -308,7 +307,7 @@ void Download::on_piece_assembled(PieceIndex piece, Bytes bytes) {
   verified_pieces_.insert(piece);
   if (is_stored) {
     stored_pieces_.insert(piece);
-    update_offered_pieces();
+    update_missing_size();
   }
   complete_reads();
 }
@@ -332,7 +331,7 @@ SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
 
 void Download::run_periodic_update() {
   if (torrent_ && !files_.empty()) {
-    update_offered_pieces();
+    update_missing_size();
   }
   membership_->update(
       !torrent_ || needs_bytes(), std::ranges::any_of(files_ | std::views::values, [](const File& file) {

@@ -37,8 +37,8 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
 
   /// Tells that the listener no longer has `pieces`.
   void forget_pieces(OpenFileId file, const PieceSet& pieces);
-  /// Replaces the pieces that the listener can read from the library. They are offered to peers like stored pieces, but
-  /// are still downloaded if they are demanded.
+  /// Replaces the pieces that the listener can read from the library. They count as stored: they are offered to
+  /// peers, and not downloaded.
   void set_library_pieces(OpenFileId file, PieceSet pieces);
   void set_demands(OpenFileId file, std::vector<ByteDemand> demands, double playback_bytes_per_second);
   void add_read(OpenFileId file, ReadId id, OpenFile::Read read);
@@ -99,7 +99,7 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   /// Applies `change` to `file` if it is open, and tells the subclass.
   void change_file(OpenFileId file, const std::function<void(OpenFile&)>& change);
   void update_stored_pieces();
-  void update_offered_pieces();
+  void update_missing_size();
   void read_block_for_upload(ByteRange range);
   void run_periodic_update();
   SwarmHealth::Observation observe_swarm(const OpenFile& file) const;
@@ -113,8 +113,6 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   TorrentLayout layout_;
   std::optional<PieceAssembler> assembler_;
   PieceSet stored_pieces_;
-  /// The pieces that some open file can upload.
-  PieceSet offered_pieces_;
   /// Those that this membership has downloaded, even if they were not stored.
   PieceSet verified_pieces_;
   /// The file whose listener is reading a block for a peer.

@@ -124,6 +124,22 @@ TEST_P(FilmSourceTest, ServesStoredPiecesAfterARestartWithoutPeers) {
   EXPECT_TRUE(host.read_range(*host.open_source({.metainfo = torrent.get_metainfo()}), whole_film) == film);
 }
 
+TEST_P(FilmSourceTest, DownloadsNoPieceWhileTheLibraryHasIt) {
+  SwarmHost host(data.get_path(), options);
+  const auto source = host.open_source(magnet);
+  host.wait_for_metadata(*source);
+  ByteSet library_bytes;
+  library_bytes.insert({0, 5 * piece_size});
+  source->set_library_bytes(library_bytes, [](ByteRange) -> Task<Bytes> { co_return Bytes(); });
+
+  source->set_demands({{whole_film, Urgency::playback, host.get_loop().now()}}, 400'000);
+  host.wait_until([&] { return source->get_status().verified.contains({5 * piece_size, whole_film.end}); });
+  EXPECT_FALSE(source->get_status().verified.contains(2 * piece_size));
+
+  source->set_library_bytes({}, {});
+  EXPECT_TRUE(host.read_range(*source, whole_film) == film);
+}
+
 TEST_P(FilmSourceTest, FetchesDamagedPiecesAgain) {
   store_whole_film();
   std::string flipped = read_file(get_film_directory() / "3.piece");
