@@ -73,7 +73,7 @@ void JobDispatcher::request_omitted_segment(const SegmentKey& key) {
 std::optional<Error> JobDispatcher::find_refusal(const SegmentKey& key) const {
   const auto failure = failures_.find(key.track.rendition);
   const bool needs_job = key.track.rendition == source_rendition || saved_.is_omitted(key);
-  return needs_job && failure != failures_.end() ? std::optional(failure->second) : std::nullopt;
+  return needs_job && failure != failures_.end() ? failure->second.refusal : std::nullopt;
 }
 
 std::map<SegmentKey, Priority> JobDispatcher::list_due_segments() const {
@@ -142,7 +142,6 @@ Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
       saved_.record_saved(key, film_.rpc.get_local_host(), {});
     }
     failures_.erase(key.track.rendition);
-    backoff_.reset();
     co_return;
   } catch (const std::exception& exception) {
     const Error error = Error::from_exception(exception);
@@ -156,12 +155,12 @@ Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
       co_return;
     }
     if (error.get_origin() == FailureOrigin::host) {
-      failures_.insert_or_assign(key.track.rendition, error);
+      failures_[key.track.rendition].refusal = error;
       film_.request_update();
     }
   }
   if (!stop.get_token().stop_requested()) {
-    co_await backoff_.wait(film_.loop);
+    co_await film_.loop.sleep_for(failures_[key.track.rendition].backoff.take_delay(film_.loop));
   }
 }
 

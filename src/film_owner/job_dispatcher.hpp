@@ -28,6 +28,12 @@ class JobDispatcher {
     std::stop_source withdrawal;
   };
 
+  struct Failure {
+    /// Set if the failure was this host's.
+    std::optional<Error> refusal;
+    ExponentialBackoff backoff{200ms, 2s};
+  };
+
   std::map<SegmentKey, Priority> list_due_segments() const;
   /// Replaces the request for `key`, if there is one. The job continues at the new priority.
   void start_request(const SegmentKey& key, const Priority& priority, bool is_lead_in = false);
@@ -40,10 +46,10 @@ class JobDispatcher {
   const RunTable& runs_;
   const FilmDownload& download_;
   std::map<SegmentKey, Request> requests_;
-  std::map<RenditionId, Error> failures_;
+  /// The tracks whose latest job has failed.
+  std::map<RenditionId, Failure> failures_;
   /// The hosts that have recently failed to make a segment.
   ExpiringSet<HostId> failed_hosts_;
-  ExponentialBackoff backoff_{200ms, 2s};
 };
 
 }  // namespace playhead

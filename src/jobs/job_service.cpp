@@ -11,8 +11,9 @@ namespace {
 constexpr Duration extraction_timeout = 90s;
 /// Beyond this many extractions, a segment is made only on request.
 constexpr std::size_t maximum_extraction_count = 1024;
-/// A host that takes longer for a segment whose bytes are fetched is overloaded or has failed.
-constexpr Duration remote_remux_timeout = 2s;
+/// Another host gets half of the time until a segment's deadline, within these limits. The owner then makes it itself.
+constexpr Duration minimum_remote_timeout = 2s;
+constexpr Duration maximum_remote_timeout = 10s;
 
 }  // namespace
 
@@ -34,8 +35,8 @@ JobService::JobService(Rpc& rpc, Catalogue& catalogue, SegmentService& segments,
 Task<OmittedTracks> JobService::remux_segment(HostId host, SegmentJob job, std::stop_token stop) {
   if (host != rpc_.get_local_host()) {
     RemuxRequest request{job.key, job.companions, job.priority.urgency, job.priority.deadline - loop_.now()};
-    return rpc_.call(std::move(host), remux_segment_method, std::move(request),
-                     {remote_remux_timeout, std::move(stop)});
+    const Duration timeout = std::clamp(request.due_in / 2, minimum_remote_timeout, maximum_remote_timeout);
+    return rpc_.call(std::move(host), remux_segment_method, std::move(request), {timeout, std::move(stop)});
   }
   check_profile(job.key, job.priority);
   job.source_host = host;

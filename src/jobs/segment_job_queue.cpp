@@ -99,6 +99,7 @@ void SegmentJobQueue::handle_encoder_change() {
     job.set_core_share(core_count_ / static_cast<double>(running_count));
   }
   encoder_callbacks_.notify();
+  request_remux_scheduling(remux_jobs_.empty() ? no_deadline : host_.loop.now());
 }
 
 Task<OmittedTracks> SegmentJobQueue::run_remux_job(SegmentJob job, std::stop_token stop) {
@@ -186,7 +187,10 @@ void SegmentJobQueue::schedule_remux_slots() {
       request_remux_scheduling(snapshot.is_preemptible || jobs.empty() ? no_deadline : timeout_at);
     }
   }
-  for (const auto& [job, index] : assign_remux_slots(queued, slots, now)) {
+  const bool is_encoder_awaited = std::ranges::any_of(encoder_jobs_, [](const JobExecution& job) {
+    return job.uses_cpu() && job.get_request().priority.urgency == Urgency::waiting;
+  });
+  for (const auto& [job, index] : assign_remux_slots(queued, slots, is_encoder_awaited, now)) {
     WorkerSlot& slot = remux_slots_[index];
     slot.job != nullptr ? slot.job->preempt() : jobs[job]->assign_slot(slot);
   }

@@ -23,7 +23,8 @@ bool is_remux_urgent(const Priority& priority, TimePoint now) {
 }
 
 std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queued,
-                                                std::span<const RemuxSlotSnapshot> slots, TimePoint now) {
+                                                std::span<const RemuxSlotSnapshot> slots, bool is_encoder_awaited,
+                                                TimePoint now) {
   std::vector<std::size_t> available_slots;
   std::size_t background_count = 0;
   for (std::size_t slot = 0; slot < slots.size(); ++slot) {
@@ -39,10 +40,11 @@ std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queue
     return std::pair(!queued[job].has_source, std::tie(queued[job].priority, queued[job].key));
   });
 
+  const std::size_t background_limit = is_encoder_awaited ? 0 : slots.size() / 2;
   std::vector<RemuxAssignment> assignments;
   for (const std::size_t job : order) {
     if (available_slots.empty() ||
-        (!is_remux_urgent(queued[job].priority, now) && ++background_count >= slots.size())) {
+        (!is_remux_urgent(queued[job].priority, now) && ++background_count > background_limit)) {
       continue;
     }
     const auto slot = std::ranges::min_element(

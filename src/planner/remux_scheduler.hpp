@@ -42,9 +42,11 @@ struct RemuxAssignment {
 bool is_remux_urgent(const Priority& priority, TimePoint now);
 
 /// Returns a slot for each of the `queued` jobs that may begin, by priority. A job on such a slot is to be preempted.
-/// Jobs that are not urgent leave one slot to those that are.
+/// Jobs that are not urgent take at most half of the slots, and none while a viewer waits for one of the host's
+/// encoders.
 std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queued,
-                                                std::span<const RemuxSlotSnapshot> slots, TimePoint now);
+                                                std::span<const RemuxSlotSnapshot> slots, bool is_encoder_awaited,
+                                                TimePoint now);
 
 /// What a film's owner knows when it chooses the host of a segment of `source_rendition`.
 struct RemuxSite {

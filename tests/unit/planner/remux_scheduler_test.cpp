@@ -17,7 +17,7 @@ SegmentKey make_key(std::int64_t index, const std::string& film = "film") {
 }
 
 std::vector<RemuxAssignment> assign(const std::vector<RemuxWork>& queued, const std::vector<RemuxSlotSnapshot>& slots) {
-  return assign_remux_slots(queued, slots, now);
+  return assign_remux_slots(queued, slots, false, now);
 }
 
 TEST(RemuxSchedulerTest, WaitingViewerPrecedesAnyNumberOfSpeculativeJobs) {
@@ -26,10 +26,16 @@ TEST(RemuxSchedulerTest, WaitingViewerPrecedesAnyNumberOfSpeculativeJobs) {
   EXPECT_THAT(assign(queued, {{.job = waiting}, {}}), ElementsAre(RemuxAssignment{1024, 1}));
 }
 
-TEST(RemuxSchedulerTest, RunAheadLeavesOneSlotToUrgentJobs) {
-  const std::vector<RemuxSlotSnapshot> slots{{.job = run_ahead}, {.job = run_ahead}, {}};
+TEST(RemuxSchedulerTest, RunAheadLeavesHalfOfTheSlotsToUrgentJobs) {
+  const std::vector<RemuxSlotSnapshot> slots{{.job = run_ahead}, {.job = run_ahead}, {}, {}};
   EXPECT_THAT(assign({{make_key(1), run_ahead}}, slots), IsEmpty());
   EXPECT_THAT(assign({{make_key(1), {Urgency::playback, now + 1s}}}, slots), ElementsAre(RemuxAssignment{0, 2}));
+}
+
+TEST(RemuxSchedulerTest, RunAheadLeavesTheCoresToAnAwaitedEncoder) {
+  const std::vector<RemuxWork> queued{{make_key(1), run_ahead}, {make_key(9), waiting}};
+  EXPECT_THAT(assign_remux_slots(queued, std::vector<RemuxSlotSnapshot>(4), true, now),
+              ElementsAre(RemuxAssignment{1, 0}));
 }
 
 TEST(RemuxSchedulerTest, BlockedJobIsPreemptedOnlyByOneThatHasItsSourceAndNoFreeSlot) {
