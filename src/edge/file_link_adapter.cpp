@@ -104,9 +104,9 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
       }
       history.is_admitted = history.is_admitted || history.steering_number == number_;
       const LinkedStopSource stop(stop_.get_token(), history.superseded.get_token());
-      FileRead read = make_read(*viewing, rest.intersect({offset, offset + part_size}));
+      const FileRead read = make_read(*viewing, rest.intersect({offset, offset + part_size}));
       const ScopeExit on_exit([&] { schedule_pause(*viewing); });
-      bytes = co_await adapter_.owners_.read_file(film, std::move(read), deadline, stop.get_token());
+      bytes = co_await adapter_.owners_.read_file(film, read, deadline, stop.get_token());
     }
     if (bytes.empty()) {
       throw Error(ErrorCode::source_damaged, fmt::format("the file ends before offset {}", offset));

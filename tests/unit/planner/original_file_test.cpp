@@ -20,6 +20,7 @@ class OriginalFileTest : public testing::Test {
   /// 100 segments of 2 s and 1,000 bytes, with a keyframe at every fifth.
   static std::vector<ByteRange> make_ranges() {
     std::vector<ByteRange> ranges;
+    ranges.reserve(100);
     for (std::int64_t index = 0; index < 100; ++index) {
       ranges.push_back({header_size + index / 5 * 5000, header_size + (index + 1) * 1000});
     }
