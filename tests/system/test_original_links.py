@@ -4,6 +4,7 @@ import os
 import random
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from urllib.parse import urljoin
 
@@ -172,6 +173,24 @@ def test_held_request_is_redirected_to_itself(environment, swarm):
     response = request_range(link, "20000000-", allow_redirects=False)
     assert response.status_code == 307
     assert urljoin(link["file_url"], response.headers["Location"]) == link["file_url"]
+
+
+def test_operator_sees_why_a_reader_waits(environment, swarm):
+    host = environment.start_host(ON_DEMAND | {"edge.hold_timeout_s": 10})
+    film_id = host.add_film(swarm.torrent_path)
+    swarm.pause()
+    with ThreadPoolExecutor() as pool:
+        response = pool.submit(request_range, open_link(host, film_id), "20000000-20000009")
+
+        def list_long_waits():
+            playheads = host.call_api("GET", f"/v1/films/{film_id}/activity")["playheads"]
+            return [playhead["wait"] for playhead in playheads if "wait" in playhead and playhead["age_s"] > 4.5]
+
+        assert wait_until(list_long_waits, "a long wait")[0]["reason"] in ("downloading", "swarm_unavailable")
+        assert host.send_request("GET", "/v1/health").ok and host.send_request("GET", "/v1/hosts").ok
+        swarm.resume()
+        assert response.result().status_code == 206
+    assert "map::at" not in host.read_log()
 
 
 def test_kept_film_is_served_without_its_swarm_and_its_owner(environment, synthetic_film):
