@@ -22,5 +22,11 @@ playhead_add_fuzzer(media_index SOURCES media/media_index.cpp LIBRARIES playhead
 playhead_add_fuzzer(rpc_frame SOURCES net/rpc/rpc_frame.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(url SOURCES net/url.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(worker_message SOURCES encoder/worker_protocol.cpp LIBRARIES playhead_encoder)
-playhead_add_fuzzer(film SOURCES media/container/matroska_scan.cpp media/container/backward_seek.cpp
-                    media/container/demuxer.cpp encoder/libav/subtitle_encoder.cpp LIBRARIES playhead_libav)
+playhead_add_fuzzer(media_parser SOURCES media/container/block_cache.cpp media/container/box_reader.cpp
+                    media/container/ebml_reader.cpp media/container/matroska_scan.cpp
+                    media/container/video_bitstream.cpp media/subtitles/ass_header.cpp media/subtitles/cue_text.cpp
+                    media/subtitles/matroska_cue_index.cpp LIBRARIES playhead_subtitles playhead_test_support)
+playhead_add_fuzzer(film SOURCES encoder/libav/downmix.cpp encoder/libav/mp4_writer.cpp
+                    encoder/libav/subtitle_encoder.cpp encoder/libav/video_remuxer.cpp media/container/audio_file.cpp
+                    media/container/backward_seek.cpp media/container/matroska_scan.cpp
+                    media/container/seekers/mp4_seeker.cpp media/container/source_rendition.cpp LIBRARIES playhead_libav)

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "encoder/backend.hpp"
 #include "fuzzer.hpp"
 #include "media/container/indexer.hpp"
@@ -5,13 +7,17 @@
 namespace playhead {
 namespace {
 
-class MemoryReader final : public SourceReader {
+/// Has `content` as its film, and again as an audio file beside it.
+class DoubledSource final : public SourceReader {
  public:
-  explicit MemoryReader(std::string_view content) : content_(content) {}
+  explicit DoubledSource(std::string_view content) : content_(content) {}
 
-  std::int64_t get_size() const override { return std::ssize(content_); }
+  std::int64_t get_size() const override { return 2 * std::ssize(content_); }
   std::size_t read(std::int64_t offset, std::span<char> buffer) override {
-    return content_.copy(buffer.data(), buffer.size(), offset);
+    return content_.copy(buffer.data(), buffer.size(), offset % content_.size());
+  }
+  std::vector<Sidecar> list_sidecars() override {
+    return {{.kind = SidecarKind::audio, .source_range = {std::ssize(content_), get_size()}}};
   }
 
  private:
@@ -20,20 +26,19 @@ class MemoryReader final : public SourceReader {
 
 }  // namespace
 
-/// Indexes `input` as a film and encodes its middle segment. Seed the corpus with tiny films of each container.
+/// Indexes `input` as a film, and makes its middle segment of each rendition. Seed the corpus with tiny films of each
+/// container.
 void fuzz_input(const std::string& input) {
-  MemoryReader source(input);
+  DoubledSource source(input);
   const MediaIndex media = parse_media_index(serialize_media_index(build_media_index(source)));
-  std::vector<RenditionId> renditions{RenditionId("360p")};
-  for (const Rendition& rendition : media.info.renditions) {
-    if (rendition.kind != RenditionKind::video) {
-      renditions.push_back(rendition.id);
-    }
-  }
+  const auto backend = make_x264_backend();
+  backend->make_init_segments(media);
+  const auto encoder = backend->open_film(media, source);
+  encoder->collect_fonts();
   EncodeMonitor monitor;
-  make_x264_backend()
-      ->open_film(media, source)
-      ->encode_segment(SegmentIndex(std::ssize(media.segments) / 2), renditions, monitor);
+  for (const Rendition& rendition : media.info.renditions | std::views::reverse) {
+    encoder->encode_segment(SegmentIndex(std::ssize(media.segments) / 2), {rendition.id}, monitor);
+  }
 }
 
 }  // namespace playhead

@@ -22,6 +22,11 @@ extern "C" {
 namespace playhead {
 namespace {
 
+/// Only such a rendition is made from bytes that are not verified yet.
+bool is_transcoded(const Rendition& rendition) {
+  return rendition.kind == RenditionKind::video && rendition.id != source_rendition;
+}
+
 /// Keeps its blocks from segment to segment, because each reads the header again.
 struct AudioFile {
   AudioFile(SourceReader& source, ByteRange range) : slice(source, range) {}
@@ -44,8 +49,10 @@ class X264FilmEncoder final : public FilmEncoder {
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                 EncodeMonitor& monitor) override {
     const ByteRange range = media_.segments.at(index.value).range;
-    cache_.clear();
+    // Every segment of a keyframe interval reads from its keyframe on.
+    cache_.retain_range(range);
     const Rendition& own = get_rendition(renditions.back());
+    cache_.set_reads_in_bulk(!is_transcoded(own));
     if (own.kind == RenditionKind::video ||
         (own.kind == RenditionKind::audio && !layout_.tracks.at(own.id).file_index)) {
       cache_.prefetch_range(range.begin, range.size());
@@ -76,6 +83,7 @@ class X264FilmEncoder final : public FilmEncoder {
 
   Bytes collect_fonts() override {
     cache_.clear();
+    cache_.set_reads_in_bulk(true);
     return subtitles_.collect_fonts();
   }
 
@@ -90,7 +98,7 @@ class X264FilmEncoder final : public FilmEncoder {
 
   std::future<Bytes> start_own_segment(const SegmentContext& segment, const Rendition& rendition,
                                        EncodeMonitor& monitor) {
-    if (rendition.kind == RenditionKind::video && rendition.id != source_rendition) {
+    if (is_transcoded(rendition)) {
       return transcoder_.start_segment(segment, rendition, monitor);
     }
     std::promise<Bytes> result;

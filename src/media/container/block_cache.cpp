@@ -9,6 +9,8 @@ namespace {
 constexpr std::int64_t capacity_bytes = 256 << 20;
 constexpr std::int64_t minimum_read_ahead_size = 64 << 10;
 constexpr std::int64_t maximum_read_ahead_size = 1 << 20;
+/// Fits the socket's buffer and the processor's cache, and saves 15 of 16 round trips to the host.
+constexpr std::int64_t maximum_bulk_size = 256 << 10;
 
 std::int64_t align_down(std::int64_t offset) { return offset - offset % BlockCache::block_size; }
 
@@ -49,7 +51,7 @@ std::int64_t BlockCache::find_signature(std::int64_t offset, std::string_view si
 void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   std::int64_t begin = align_down(std::max(offset, 0L));
   const std::int64_t end = std::min(align_down(offset + size + block_size - 1), get_size());
-  while (begin < end && header_blocks_.contains(begin)) {
+  while (begin < end && (header_blocks_.contains(begin) || blocks_.contains(begin))) {
     begin += block_size;
   }
   if (begin < end && !is_cached_only_) {
@@ -58,8 +60,9 @@ void BlockCache::prefetch_range(std::int64_t offset, std::int64_t size) {
   }
 }
 
-void BlockCache::clear() {
-  blocks_.clear();
+void BlockCache::retain_range(ByteRange range) {
+  std::erase_if(
+      blocks_, [range](const auto& block) { return range.intersect({block.first, block.first + block_size}).empty(); });
   prefetched_ = {};
   read_ahead_window_ = {};
 }
@@ -93,15 +96,30 @@ const Bytes& BlockCache::load_block(std::int64_t block_offset) {
   if (!prefetched_.contains(block_offset)) {
     read_ahead(block_offset);
   }
-  std::string block(std::min(block_size, get_size() - block_offset), '\0');
-  for (std::span<char> remainder = block; !remainder.empty();) {
-    const std::size_t count = source_.read(block_offset + (remainder.data() - block.data()), remainder);
+  read_blocks(block_offset);
+  return blocks_.at(block_offset);
+}
+
+void BlockCache::read_blocks(std::int64_t block_offset) {
+  const auto next_cached = blocks_.upper_bound(block_offset);
+  const std::int64_t end = std::min({block_offset + (reads_in_bulk_ ? maximum_bulk_size : block_size),
+                                     prefetched_.find_first_missing(block_offset),
+                                     next_cached == blocks_.end() ? get_size() : next_cached->first});
+  std::string content(end - block_offset, '\0');
+  const std::span<char> buffer = content;
+  std::int64_t size = 0;
+  while (size < std::min(block_size, std::ssize(buffer))) {
+    const std::size_t count = source_.read(block_offset + size, buffer.subspan(size));
     if (count == 0) {
       throw Error(ErrorCode::internal, fmt::format("the source ends before its size of {} bytes", get_size()));
     }
-    remainder = remainder.subspan(count);
+    size += static_cast<std::int64_t>(count);
   }
-  return blocks_[block_offset] = Bytes(std::move(block));
+  content.resize(size == std::ssize(buffer) ? size : align_down(size));
+  const Bytes bytes(std::move(content));
+  for (std::int64_t position = 0; position < std::ssize(bytes); position += block_size) {
+    blocks_[block_offset + position] = bytes.slice(position, block_size);
+  }
 }
 
 }  // namespace playhead

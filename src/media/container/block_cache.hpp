@@ -36,14 +36,20 @@ class BlockCache {
 
   /// Returns the blocks that were read from the source since the last clear().
   const SourceBlocks& get_blocks() const { return blocks_; }
-  void clear();
+  void clear() { retain_range({}); }
+  /// Drops the blocks that do not overlap `range`.
+  void retain_range(ByteRange range);
   /// Drops the blocks once they take a quarter of the limit. For a reader that passes over much of the file.
   void trim();
   /// While this is set, the source is not accessed: a read of any other block throws ErrorCode::not_found.
   void set_cached_only(bool is_cached_only) { is_cached_only_ = is_cached_only; }
+  /// While this is set, a read also takes the prefetched blocks after its own that have arrived, so which blocks are
+  /// cached depends on timing. It suits verified bytes only: each unverified one can delay a result by another piece.
+  void set_reads_in_bulk(bool reads_in_bulk) { reads_in_bulk_ = reads_in_bulk; }
 
  private:
   const Bytes& load_block(std::int64_t block_offset);
+  void read_blocks(std::int64_t block_offset);
   void read_ahead(std::int64_t block_offset);
 
   SourceReader& source_;
@@ -52,6 +58,7 @@ class BlockCache {
   ByteSet prefetched_;
   ByteRange read_ahead_window_;
   bool is_cached_only_ = false;
+  bool reads_in_bulk_ = false;
 };
 
 }  // namespace playhead

@@ -35,6 +35,23 @@ INSTANTIATE_TEST_SUITE_P(Containers, ReadVolumeTest,
                          testing::Values("-f matroska", "-f matroska -live 1", "-f mp4",
                                          "-f mp4 -movflags frag_keyframe+delay_moov", "-f avi ", "-f mpegts "));
 
+TEST(KeyframeIntervalTest, ConsecutiveSegmentsReadItOnce) {
+  const FilmWorkspace workspace;
+  IndexedFilm film(workspace.generate_film(
+      {.video_options = "-c:v libx264 -preset superfast -qp 5 -g 200 -sc_threshold 0", .duration_s = 10}));
+  for (const RenditionId& rendition : {video_rendition, source_rendition}) {
+    RecordingReader reader(film.source);
+    const auto encoder = film.backend->open_film(film.media, reader);
+    EncodeMonitor monitor;
+    std::int64_t requested_size = 0;
+    for (SegmentIndex index; index < film.media.info.timeline.get_end(); ++index) {
+      encoder->encode_segment(index, {audio_rendition, rendition}, monitor);
+      requested_size += count_bytes(std::exchange(reader.requested_bytes, {}));
+    }
+    EXPECT_LT(requested_size, 1.3 * static_cast<double>(reader.get_size())) << rendition.value;
+  }
+}
+
 TEST(AttachmentsTest, IndexingSkipsThem) {
   const FilmWorkspace workspace;
   workspace.generate_film({.duration_s = 3});

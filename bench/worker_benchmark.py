@@ -1,0 +1,143 @@
+#!/usr/bin/env python3
+"""Time the worker's part of seeks in `source`, with this script in the place of its host and the film in memory.
+
+Several workers are timed alternately on the same positions. Each has the film open and its bytes at hand.
+"""
+
+import argparse
+import bisect
+import json
+import mmap
+import os
+import random
+import socket
+import statistics
+import struct
+import subprocess
+import time
+from enum import IntEnum
+from pathlib import Path
+from typing import Any
+
+FRAME_HEADER = struct.Struct("=IIQ")
+CHANNEL_DESCRIPTOR = 3
+PROTOCOL_VERSION = 2
+
+
+class MessageType(IntEnum):
+    """As in src/encoder/worker_protocol.hpp."""
+
+    JOB = 0
+    DATA = 3
+    READ = 4
+    LOAD_INDEX = 6
+    OUTPUT = 8
+    DONE = 9
+    FAILED = 10
+    LIST_SIDECARS = 12
+
+
+class Worker:
+    def __init__(self, program: str, command: str, film: mmap.mmap, index: bytes = b"") -> None:
+        self.film, self.index, self.read_count = memoryview(film), index, 0
+        self.channel, remote = socket.socketpair()
+        self.replies = self.channel.makefile("rb")
+        profile = subprocess.check_output([program, "profile"], text=True).strip()
+        self.process = subprocess.Popen(
+            [program, command, "--identity", f"{PROTOCOL_VERSION}/{profile}", "--log-level", "off"],
+            preexec_fn=lambda: os.dup2(remote.fileno(), CHANNEL_DESCRIPTOR),
+            close_fds=False,
+        )
+        remote.close()
+
+    def send_message(self, message_type: MessageType, body: Any, payload: bytes | memoryview = b"") -> None:
+        text = json.dumps(body).encode()
+        self.channel.sendall(FRAME_HEADER.pack(message_type, len(text), len(payload)) + text)
+        if payload:
+            self.channel.sendall(payload)
+
+    def run_job(self, request: Any) -> dict[str, bytes]:
+        self.send_message(MessageType.JOB, request)
+        outputs: dict[str, bytes] = {}
+        while True:
+            message_type, body_size, payload_size = FRAME_HEADER.unpack(self.replies.read(FRAME_HEADER.size))
+            body, payload = json.loads(self.replies.read(body_size)), self.replies.read(payload_size)
+            if message_type == MessageType.READ:
+                self.read_count += 1
+                self.send_message(MessageType.DATA, None, self.film[body["begin"] : body["end"]])
+            elif message_type in (MessageType.LOAD_INDEX, MessageType.LIST_SIDECARS):
+                self.send_message(MessageType.DATA, None, self.index or b"[]")
+            elif message_type == MessageType.OUTPUT:
+                outputs[body] = payload
+            elif message_type == MessageType.FAILED:
+                raise RuntimeError(f"job {request} failed: {body}")
+            elif message_type == MessageType.DONE:
+                return outputs
+
+    def time_segment_ms(self, index: int, renditions: list[str]) -> float:
+        key = {"track": {"film": "film", "profile": "", "rendition": renditions[-1]}, "index": index}
+        start_time = time.perf_counter()
+        self.run_job({"key": key, "renditions": renditions, "run_id": "", "discard_previous_state": False})
+        return 1000 * (time.perf_counter() - start_time)
+
+    def stop(self) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Subject:
+    """One worker program, and the durations that have been measured with it."""
+
+    def __init__(self, program: str, film: mmap.mmap) -> None:
+        indexer = Worker(program, "index", film)
+        index = indexer.run_job(len(film))["index"]
+        indexer.stop()
+        cuts = json.loads(index[: index.index(b"\n")])["cuts"]
+        self.program, self.first_frames, self.seek_points = program, cuts["first_frames"], cuts["seek_points"]
+        self.worker = Worker(program, "remux", film, index)
+        self.worker.time_segment_ms(0, ["audio-0", "source"])
+        self.durations_ms: dict[str, list[float]] = {}
+        self.read_counts: dict[str, list[int]] = {}
+
+    def time_seeks(self, frame: int) -> None:
+        target = bisect.bisect_right(self.first_frames, frame) - 1
+        point = self.seek_points[bisect.bisect_right(self.seek_points, target) - 1]
+        for name, jobs in {
+            "seek point with audio": [(point, ["audio-0", "source"])],
+            "seek point alone": [(point, ["source"])],
+            "exact seek, in series": [(index, ["source"]) for index in range(point, target)]
+            + [(target, ["audio-0", "source"])],
+        }.items():
+            # This makes the worker drop the bytes of the previous measurement.
+            self.worker.time_segment_ms(0, ["source"])
+            self.worker.read_count = 0
+            self.durations_ms.setdefault(name, []).append(sum(self.worker.time_segment_ms(*job) for job in jobs))
+            self.read_counts.setdefault(name, []).append(self.worker.read_count)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("film", type=Path, help="a film that has the source rendition and audio")
+    parser.add_argument("programs", nargs="+", help="playhead-worker programs")
+    parser.add_argument("--seek-count", type=int, default=300)
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    with arguments.film.open("rb") as file:
+        film = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE)
+    subjects = [Subject(program, film) for program in arguments.programs]
+    generator = random.Random(arguments.seed)
+    for _ in range(arguments.seek_count):
+        frame = generator.randrange(subjects[0].first_frames[-2])
+        for subject in subjects:
+            subject.time_seeks(frame)
+    for subject in subjects:
+        subject.worker.stop()
+        print(subject.program)
+        for name, values in subject.durations_ms.items():
+            p50_ms, p99_ms = statistics.median(values), statistics.quantiles(values, n=100)[98]
+            read_count = statistics.mean(subject.read_counts[name])
+            print(f"  {name:22} p50 {p50_ms:5.1f} ms, p99 {p99_ms:5.1f} ms, {read_count:3.0f} reads ({len(values)})")
+
+
+if __name__ == "__main__":
+    main()
