@@ -792,6 +792,7 @@ components:
         is_visual_impaired: {type: boolean}
         is_commentary: {type: boolean}
         is_bitmap: {type: boolean, description: The cues of these subtitles are images.}
+        is_full_range: {type: boolean, description: "The samples of this video span 0 to 255, which Firefox shows wrongly."}
         is_styled: {type: boolean, description: The segments of these subtitles also carry their ASS events.}
         label: {type: string, description: For a menu of audio or subtitle tracks; distinct within a kind.}
         language_tag: {type: string, description: An audio or subtitle track's language in BCP 47; empty if unknown.}

@@ -50,3 +50,33 @@ the right came out with peaks of 1.24. `fast` saturates only when it has bits to
 
 Errors up to 0.33, without clipping, remain for 0.2 s after such a tone starts from digital silence; more dither does not
 help. Limited pink noise peaks at 0.96 after encoding, white noise at 1.5.
+
+## Layouts beyond 5.1 and 7.1
+
+Nearly half of a 6.1 track was silence. libswresample 4.7 has fast paths for one or two inputs per output and for 5.1 and
+7.1; its general loop handles 32-bit integers as if they had 16 bits. Floating-point mixing there would depend on the
+processor, and its matrix also drops LFE, height and wide channels. The mix is now a plain loop in a fixed order, with 24 dB
+of headroom for 22.2, and libswresample only resamples stereo.
+
+The test found two faults in its own inputs, not in the mix: FFmpeg 5.1 writes 6.1 Opus with a wrong channel order, and
+cannot decode its own WavPack with over 8 channels.
+
+A test of MP3 files then showed 50 ms of silence at every join. At 32 kbit/s, which a variable-rate encoder uses in quiet
+passages, the bit reservoir reaches back nine frames, and the warm-up covered five. It is now 0.35 s.
+
+## What the encoder costs
+
+AAC encoding is 62% of a `source` job on pink noise and more on a tone. CPU milliseconds per second of audio, on a busy
+machine, one run each:
+
+| Options | Tone | Pink noise | Speech | Room |
+|---|---|---|---|---|
+| As shipped | 54 | 7 | 10 | 14 |
+| No intensity stereo | 39 | 7 | 12 | 14 |
+| Nor temporal noise shaping | 37 | 6 | 10 | 14 |
+| Constant quality 1, at about 85 kbit/s | 10 | 13 | 14 | 9 |
+
+A tone cannot use its bits, so the rate loop encodes each frame up to six times. Only test films sound like that. In the
+worker, dropping intensity stereo gained nothing measurable, and constant quality lost up to 8 dB and would need a new bound
+on the bit rate. Splitting a segment among threads would repeat 10 frames of priming for each. The options stay; the gain is
+in not making the picture wait for its audio.

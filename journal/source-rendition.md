@@ -25,16 +25,94 @@ A segment begins with the first packet that is shown at or after its start. That
 B-frames that depend on it go with it. The same rule gives the keyframe at a seek point, also where an MP4 index states an
 open GOP's keyframe a few frames early.
 
-Matroska has no decoding times. FFmpeg's muxer, with signed composition offsets, forces the first sample's offset to zero,
-so a fragment's `tfdt` is its first packet's presentation time whatever we pass. Writing `moof` by hand would have allowed
-`tfdt` to equal the timeline everywhere. Instead the decoding times run evenly from one segment's first packet to the next
-one's. They are contiguous for any frame rate, and equal the timeline at seek points, which is all that hls.js needs.
+Matroska has no decoding times. At first FFmpeg's muxer wrote the fragments, with decoding times that ran evenly from one
+segment's first packet to the next one's. That was wrong; see the next section.
+
+## Durations: two headers for the same samples
+
+The muxer derives a sample's duration from the decoding times, so all samples of a segment were equally long. Media Source
+Extensions build the buffered range from presentation time plus duration. Firefox never passed a frame that was held for
+1.1 s, and a segment without any frame was refused, together with its audio.
+
+A browser needs each sample to last until the next is *shown*, and decoding times that are the running sum of those
+durations. With B-frames that makes composition offsets negative, by as much as the longest hold. libavformat needs them
+positive, or it delays the picture by the largest. No single header serves both. The first three options
+were rejected by reading the specification and libavformat, and not built:
+
+| Option | Why not |
+|---|---|
+| Decoding times are the sorted presentation times less a lead, as muxers write them | The long duration lands on a neighbour of the held frame, which leaves the gap and overlaps later frames |
+| A new fragment, with its own `tfdt`, at each hold | A jump of over twice the previous duration is a discontinuity, after which a browser drops frames until a keyframe |
+| A lead of 30 s, undone by an edit list | It depends on every player's handling of edit lists in fragments, and of decoding times far from the audio's |
+| The edge rewrites the boxes for each request (release 0.2.0) | It parses film-derived bytes outside the sandbox, on the event loop, and needs a whole keyframe interval |
+| The player library rewrites them | Safari's own player and other clients would get the gaps |
+| The worker writes both headers | Chosen |
+
+The segment begins with a `free` box whose content is a complete second `moof` and the header of an `mdat` that spans the
+rest of the segment, with one `trun` for each browser fragment. Dropping the first 8 bytes turns one layout into the other,
+so the edge parses nothing and can stream segment by segment. It costs about 12 bytes a frame. The project now writes all
+fragments itself, and cuts video into fragments of 0.25 s where the presentation order is closed.
+
+The last frame's duration needs the earliest frame of the next segment, which follows its anchor. Reading stops as soon as
+a frame leaves no room for another, so at a constant frame rate that is at most three packets, within the audio's own
+look-ahead. A still picture gives empty fragments.
+
+An MP4 index in libavformat has only decoding times. After a hold they are seconds before the keyframe's presentation time,
+so its seek point would be an empty segment. `ctts` is now read for the exact times, which also puts the seek points of
+open-GOP HEVC at their keyframes instead of up to four frames early.
+
+## Flags are checked in the bitstream
+
+A seek hung on H.264 recovery points and on files that flag every frame. Each seek point's first packet is now checked when
+it is remuxed. Refusing a bad one was the first idea, but a plain link has no other rendition, and FFmpeg plays such a film
+correctly in sequence. So the segment is served, and the type of its first box tells the player library to use a transcode.
+The same mark covers parameter sets that change the picture; a keyframe is decoded only if its SPS is new.
+
+Indexing still rejects what it can see cheaply, because a film that falls back at every seek point pays a wasted request
+each time. It checks the second keyframe if that is within 256 KiB. With 512 KiB, indexing a synthetic film read 64 KiB more.
+
+A browser also needs true presentation times. `ffmpeg -i film.h264 -c copy` gives B-frames their decoding times instead, and
+then the ladder misplaced 198 of 288 frames too. Indexing now decodes up to 12 frames of a stream that may be reordered,
+stopping at the first timestamp that descends, which in an ordinary film is the third. If only the decoder's output
+descends, the timestamps are treated like those of an AVI file, and there is no `source`.
+
+## Shape and colours
+
+Firefox takes the aspect ratio from the SPS, and browsers guess differently at untagged colours. Labels in the container
+alone therefore do not suffice. Every sequence header, in the init segment and in band, goes through FFmpeg's `*_metadata`
+filter with the values that the ladder uses. Only that NAL unit is filtered, so a slice that the filter's strict parser
+would reject does no harm. FFmpeg converts no primaries, so SD primaries are relabelled as BT.709; otherwise a switch
+between `source` and the ladder would change the colours.
+
+The guess that labels would suffice was wrong for the full range. Firefox 153, with software decoding, showed RGB 30, 191, 59
+for 39, 180, 60, on screen and in a canvas, in H.264 and VP9. Chromium and stock players are right, so the rendition stays
+and only Firefox avoids it.
 
 ## What qualifies
 
-Only the first frame is decoded, since any other would cost indexing another piece. Open GOPs and intra refresh in H.264
-cannot be seen there except in x264's options string, which is checked. HDR is left out because the playlist would need
+Only the first frame is decoded, since any other would cost indexing another piece. HDR is left out because the playlist would need
 `VIDEO-RANGE` and a switch to the tone-mapped ladder would be visible.
 
 `BANDWIDTH` must bound every segment, but Matroska's index gives only the size of a keyframe interval. The bound assumes
 that its shortest segment holds all of it, which is up to 7.5 times the mean. An estimate would be closer and sometimes wrong.
+
+## The worker's time
+
+An exact seek cost three times a plain one. `bench/worker_benchmark.py` showed two causes besides the audio. Each block of
+16 KiB was a round trip to the host, and each segment read its keyframe interval from the start again.
+
+A remux job now takes prefetched bytes in messages of 256 KiB. An encoder does not, because it reads unverified bytes, and
+one that it would not have needed could make it wait for another piece. Both keep the blocks of the current keyframe
+interval between jobs; the host's rule for a decoder's state already covers the case that they prove corrupt.
+
+Alternating on a busy machine, p50 / p99 in milliseconds:
+
+| Film and change | Seek point with audio | Exact seek, in series | Reads of an exact seek |
+|---|---|---|---|
+| 3.3 Mbit/s, release 0.2.0 (300) | 27 / 53 | 53 / 171 | 252 |
+| The same, now (300) | 21 / 40 | 36 / 64 | 9 |
+| 9 Mbit/s with a pure tone, without these two changes (30) | 105 / 324 | 191 / 664 | 939 |
+| The same with them (30) | 89 / 332 | 139 / 448 | 24 |
+
+The first pair includes the shorter first segment, 1 s instead of 1.17 s. The two changes were not timed apart. The video
+of a seek point alone takes 0.8 ms, so what remains is [the AAC encoder](audio-joins.md#what-the-encoder-costs).

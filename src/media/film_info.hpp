@@ -39,6 +39,8 @@ struct Rendition {
   bool is_styled = false;
   /// A bound on the bit rate of any one segment; 0 if it is `peak_bit_rate_factor` times `bits_per_second`.
   std::int64_t peak_bits_per_second = 0;
+  /// The samples of this video span 0 to 255, and not the usual 16 to 235.
+  bool is_full_range = false;
 
   /// Whether playback can begin without this track. A video segment is saved with the default audio, but never waits
   /// for an optional track.
@@ -46,7 +48,8 @@ struct Rendition {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rendition, id, kind, bits_per_second, codecs, width, height, language,
                                                 name, is_default, is_forced, is_hearing_impaired, is_visual_impaired,
-                                                is_commentary, is_bitmap, is_styled, peak_bits_per_second)
+                                                is_commentary, is_bitmap, is_styled, peak_bits_per_second,
+                                                is_full_range)
 
 struct Chapter {
   double start_s = 0;

@@ -9,7 +9,9 @@
 namespace playhead {
 namespace {
 
+/// Only an entry with appended files has version 2, so that release 0.2.0 refuses just those.
 constexpr int export_version = 1;
+constexpr int appended_files_export_version = 2;
 constexpr std::size_t max_page_entry_count = 100;
 constexpr std::size_t max_page_torrent_bytes = 1024 * 1024;
 
@@ -41,9 +43,9 @@ std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after
 
 ExportedFilm parse_exported_film(const Json& entry) {
   try {
-    if (entry.at("version") != export_version) {
-      throw std::invalid_argument(fmt::format("it has version {}, and this release reads version {}",
-                                              dump_json(entry.at("version")), export_version));
+    if (entry.at("version") != export_version && entry.at("version") != appended_files_export_version) {
+      throw std::invalid_argument(fmt::format("it has version {}, and this release reads versions up to {}",
+                                              dump_json(entry.at("version")), appended_files_export_version));
     }
     Json complete_entry = entry;
     complete_entry.emplace("appended_file_indexes", Json::array());
@@ -72,7 +74,12 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after) {
     ExportedFilm& exported = entries.emplace_back(export_version, film);
     if (const auto record = catalogue.find_film(film)) {
       const auto [metainfo, magnet, file_index, appended_file_indexes] = co_await catalogue.load_torrent(film);
-      exported = {export_version,       film, *record, encode_base64(metainfo.view()), magnet, file_index,
+      exported = {appended_file_indexes.empty() ? export_version : appended_files_export_version,
+                  film,
+                  *record,
+                  encode_base64(metainfo.view()),
+                  magnet,
+                  file_index,
                   appended_file_indexes};
       torrent_bytes += metainfo.size();
     }

@@ -11,7 +11,7 @@ namespace playhead {
 namespace {
 
 constexpr int fragments_per_second = 4;
-/// Keeps the sequence numbers of fragments ascending across segments.
+/// Keeps the sequence numbers of fragments ascending across segments, which have a few dozen at most.
 constexpr std::int64_t sequence_numbers_per_segment = 256;
 constexpr std::size_t box_header_size = 8;
 

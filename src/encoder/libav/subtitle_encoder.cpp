@@ -19,7 +19,8 @@ namespace {
 /// The cues of a segment by itself take up to a few seconds. With a video, they may take a few milliseconds.
 constexpr std::size_t maximum_cue_count = 200'000;
 constexpr std::size_t maximum_companion_cue_count = 200;
-/// More simultaneous positioned events than this are parts of one effect, such as the letters of a karaoke line.
+/// More overlapping positioned events of one style than this are parts of one effect, such as the letters of a karaoke
+/// line.
 constexpr std::ptrdiff_t maximum_sign_count = 3;
 /// A shorter positioned event is one step of an animation.
 constexpr std::int64_t minimum_sign_duration_ms = 300;
@@ -35,8 +36,6 @@ struct Cue {
   Interval<std::int64_t> time_ms;
   std::string identifier;
   CueText text;
-
-  auto operator<=>(const Cue&) const = default;
 };
 
 void free_subtitle(AVSubtitle** subtitle) {
@@ -82,17 +81,23 @@ std::vector<TextEvent> decode_text_events(AVCodecContext& decoder, const CuePack
 void remove_effects(std::vector<Cue>& cues) {
   std::erase_if(cues,
                 [](const Cue& cue) { return cue.text.is_positioned && cue.time_ms.size() < minimum_sign_duration_ms; });
-  std::vector<std::int64_t> begins;
-  std::vector<std::int64_t> ends;
+  struct Times {
+    std::vector<std::int64_t> begins;
+    std::vector<std::int64_t> ends;
+  };
+  std::map<std::string, Times> times_by_style;
   for (const Cue& cue : cues) {
     if (cue.text.is_positioned) {
-      begins.push_back(cue.time_ms.begin);
-      ends.push_back(cue.time_ms.end);
+      times_by_style[cue.text.style_name].begins.push_back(cue.time_ms.begin);
+      times_by_style[cue.text.style_name].ends.push_back(cue.time_ms.end);
     }
   }
-  std::ranges::sort(begins);
-  std::ranges::sort(ends);
+  for (auto& [style_name, times] : times_by_style) {
+    std::ranges::sort(times.begins);
+    std::ranges::sort(times.ends);
+  }
   std::erase_if(cues, [&](const Cue& cue) {
+    const auto& [begins, ends] = times_by_style[cue.text.style_name];
     const std::ptrdiff_t begun_count = std::ranges::lower_bound(begins, cue.time_ms.end) - begins.begin();
     const std::ptrdiff_t ended_count = std::ranges::upper_bound(ends, cue.time_ms.begin) - ends.begin();
     return cue.text.is_positioned && begun_count - ended_count > maximum_sign_count;
@@ -102,10 +107,10 @@ void remove_effects(std::vector<Cue>& cues) {
 std::vector<Cue> translate_events(const std::vector<TextEvent>& events, const AssHeader* header) {
   std::vector<Cue> cues;
   // Typesetters draw a border or a glow by repeating a text on several layers.
-  std::set<Cue> distinct_cues;
+  std::set<std::tuple<Interval<std::int64_t>, std::string, bool>> distinct_cues;
   for (const TextEvent& event : events) {
     const Cue cue{event.time_ms, "", translate_ass_event(event.fields, header)};
-    if (!cue.text.payload.empty() && distinct_cues.insert(cue).second) {
+    if (!cue.text.payload.empty() && distinct_cues.emplace(cue.time_ms, cue.text.payload, cue.text.is_at_top).second) {
       cues.push_back(cue);
     }
   }

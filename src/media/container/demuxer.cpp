@@ -76,4 +76,12 @@ double Demuxer::estimate_entry_end_s(const AVStream& stream, const AVIndexEntry&
                                {.timestamp = entry.timestamp + seeker_->estimate_entry_duration(stream, entry)});
 }
 
+void Demuxer::seek_to_start() {
+  if (can_seek_to_offset()) {
+    seek_to_offset(0);
+  } else {
+    seek_to_time(get_video_stream(), get_start().time_s);
+  }
+}
+
 }  // namespace playhead

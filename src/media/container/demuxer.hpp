@@ -10,7 +10,7 @@ namespace playhead {
 class Demuxer {
  public:
   /// Reads the header, the index and the time of the first frame. Throws ErrorCode::unsupported_media. Of `layout`,
-  /// which must outlive this, it uses the scanned entries and the timestamp jumps.
+  /// which must outlive this, it uses the scanned entries and what indexing found about the timestamps.
   Demuxer(BlockCache& source, const SourceLayout& layout);
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;
@@ -58,6 +58,8 @@ class Demuxer {
   std::int64_t seek_to_offset(std::int64_t offset, const Overlay& overlay = {}) {
     return seeker_->seek_to_offset(offset, overlay);
   }
+  /// Continues with the first video packet, and unless there is a packet index with those of all streams.
+  void seek_to_start();
   /// For Matroska. The next packet is that of the element `block`, with a meaningless timestamp.
   void seek_to_block(ByteRange block) { seeker_->seek_to_block(block); }
   /// Returns null at the end.

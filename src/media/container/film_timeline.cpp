@@ -92,6 +92,7 @@ MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
   if (needs_head) {
     demuxer.get_source().prefetch_range(demuxer.get_start().offset, typical_head_sample_size);
   }
+  layout.has_false_presentation_times = has_false_presentation_times(demuxer);
   PacketSample tail = needs_samples ? read_tail_sample(demuxer, audio_indexes) : PacketSample();
   const AVRational frame_rate = measure_frame_rate(demuxer, tail);
   const double frame_duration_s = 1 / av_q2d(frame_rate);

@@ -7,6 +7,8 @@ extern "C" {
 #include <libavutil/avstring.h>
 }
 
+#include "media/media_limits.hpp"
+
 namespace playhead {
 
 int check_libav_call(int result, std::string_view operation, ErrorCode code) {
@@ -50,6 +52,17 @@ Orientation get_orientation(const AVStream& stream) {
   // The matrix maps (x, y) to (a x + c y, b x + d y).
   const auto [a, b, c, d] = std::array<std::int64_t, 4>{matrix[0], matrix[1], matrix[3], matrix[4]};
   return std::abs(b) > std::abs(a) ? Orientation{true, c < 0, b < 0} : Orientation{false, a < 0, d < 0};
+}
+
+CodecContext open_probing_decoder(const AVStream& stream) {
+  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
+  CodecContext decoder(avcodec_alloc_context3(codec));
+  check_libav_call(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure the video decoder");
+  decoder->thread_count = 1;
+  decoder->error_concealment = 0;
+  decoder->skip_loop_filter = AVDISCARD_ALL;
+  decoder->max_pixels = maximum_frame_dimension * maximum_frame_dimension;
+  return avcodec_open2(decoder.get(), codec, nullptr) >= 0 ? std::move(decoder) : nullptr;
 }
 
 void set_extradata(AVCodecParameters& codec, std::string_view extradata) {

@@ -80,6 +80,9 @@ inline std::string_view get_extradata(const AVCodecParameters& codec) {
   return {reinterpret_cast<const char*>(codec.extradata), static_cast<std::size_t>(codec.extradata_size)};
 }
 
+/// Returns an open decoder with one thread for a few frames of the video `stream`, or null if it cannot be opened.
+CodecContext open_probing_decoder(const AVStream& stream);
+
 void set_extradata(AVCodecParameters& codec, std::string_view extradata);
 Packet make_packet(std::string_view data);
 

@@ -149,11 +149,7 @@ PacketSample read_sample_at(Demuxer& demuxer, std::int64_t offset, const SampleP
 }
 
 PacketSample read_head_sample(Demuxer& demuxer, std::span<const int> audio_indexes) {
-  if (demuxer.can_seek_to_offset()) {
-    demuxer.seek_to_offset(0);
-  } else {
-    demuxer.seek_to_time(demuxer.get_video_stream(), demuxer.get_start().time_s);
-  }
+  demuxer.seek_to_start();
   std::set<int> missing_indexes(audio_indexes.begin(), audio_indexes.end());
   missing_indexes.insert(demuxer.get_video_stream().index);
   return read_sample(demuxer, 0, [&](const PacketSample& sample) {

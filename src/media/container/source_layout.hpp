@@ -127,6 +127,8 @@ struct SourceLayout {
   std::int64_t frame_step = 1;
   /// The frame numbers that the video covers. Before and after them, the nearest frame is shown.
   Interval<std::int64_t> video_frames{0, std::numeric_limits<int>::max()};
+  /// The video is reordered, and the timestamps that the container gives as presentation times are decoding times.
+  bool has_false_presentation_times = false;
   std::map<RenditionId, SourceTrack> tracks;
   std::optional<int> poster_file_index;
   std::vector<int> font_file_indexes;
@@ -152,7 +154,8 @@ struct SourceLayout {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, frames_per_second, frame_step,
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
-                                                poster_file_index, font_file_indexes, remux_format)
+                                                poster_file_index, font_file_indexes, remux_format,
+                                                has_false_presentation_times)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

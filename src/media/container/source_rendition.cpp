@@ -129,23 +129,20 @@ double estimate_mean_bit_rate(const Demuxer& demuxer, const Timeline& timeline) 
 }  // namespace
 
 std::optional<PictureFormat> probe_picture_format(const AVStream& stream, const AVPacket& keyframe) {
-  const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
-  const CodecContext decoder(avcodec_alloc_context3(codec));
-  check_libav_call(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure the video decoder");
-  decoder->thread_count = 1;
-  decoder->error_concealment = 0;
-  decoder->max_pixels = maximum_frame_dimension * maximum_frame_dimension;
+  const CodecContext decoder = open_probing_decoder(stream);
+  if (!decoder) {
+    return std::nullopt;
+  }
   // A damaged frame still sets the decoder's format.
   const Frame frame(av_frame_alloc());
-  if (avcodec_open2(decoder.get(), codec, nullptr) >= 0 && avcodec_send_packet(decoder.get(), &keyframe) >= 0 &&
-      avcodec_send_packet(decoder.get(), nullptr) >= 0 && avcodec_receive_frame(decoder.get(), frame.get()) >= 0 &&
-      is_interlaced(*frame)) {
+  if (avcodec_send_packet(decoder.get(), &keyframe) >= 0 && avcodec_send_packet(decoder.get(), nullptr) >= 0 &&
+      avcodec_receive_frame(decoder.get(), frame.get()) >= 0 && is_interlaced(*frame)) {
     return std::nullopt;
   }
   // Phones and TVs do not decode H.264 with 10 bits.
-  const bool has_supported_samples = decoder->pix_fmt == AV_PIX_FMT_YUV420P ||
-                                     decoder->pix_fmt == AV_PIX_FMT_YUVJ420P ||
-                                     (decoder->pix_fmt == AV_PIX_FMT_YUV420P10LE && codec->id != AV_CODEC_ID_H264);
+  const bool has_supported_samples =
+      decoder->pix_fmt == AV_PIX_FMT_YUV420P || decoder->pix_fmt == AV_PIX_FMT_YUVJ420P ||
+      (decoder->pix_fmt == AV_PIX_FMT_YUV420P10LE && decoder->codec_id != AV_CODEC_ID_H264);
   constexpr std::array matrices{AVCOL_SPC_BT709, AVCOL_SPC_BT470BG, AVCOL_SPC_SMPTE170M, AVCOL_SPC_BT2020_NCL};
   const PictureFormat format = describe_picture(stream, *decoder);
   if (!has_supported_samples || format.width <= 0 || std::ranges::count(matrices, format.matrix) == 0 ||
@@ -178,7 +175,8 @@ std::optional<Rendition> describe_source_rendition(Demuxer& demuxer, SourceLayou
                    .codecs = *format_codec_string(codec, picture.bit_depth, layout.frames_per_second),
                    .width = picture.width,
                    .height = picture.height,
-                   .peak_bits_per_second = std::llround(*peak_bit_rate)};
+                   .peak_bits_per_second = std::llround(*peak_bit_rate),
+                   .is_full_range = picture.is_full_range};
 }
 
 }  // namespace playhead

@@ -33,6 +33,8 @@ constexpr double maximum_plausible_rate = 241;
 constexpr std::size_t sampled_frame_count = 72;
 /// Fewer frames say nothing about the rate.
 constexpr std::size_t minimum_frame_count = 12;
+/// A stream that may be reordered, but is not within this many frames, is believed.
+constexpr std::size_t reordering_frame_count = 12;
 /// The relative error of a measured rate.
 constexpr double rate_tolerance = 0.01;
 /// The distance, in frame intervals, that a rounding threshold keeps from frames. It exceeds a jitter of 1 ms.
@@ -180,6 +182,35 @@ AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail) {
   const bool is_credible = is_standard_rate(*measured_rate) || av_cmp_q(*measured_rate, *stated_rate) > 0;
   const auto matched_rate = match_stated_rate(*stated_rate, *measured_rate);
   return is_credible ? matched_rate.value_or(*measured_rate) : *stated_rate;
+}
+
+bool has_false_presentation_times(Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  if (!demuxer.has_framed_packets() || !demuxer.has_presentation_times() ||
+      (avcodec_descriptor_get(stream.codecpar->codec_id)->props & AV_CODEC_PROP_REORDER) == 0) {
+    return false;
+  }
+  const CodecContext decoder = open_probing_decoder(stream);
+  demuxer.seek_to_start();
+  std::vector<std::int64_t> stored_times;
+  std::vector<std::int64_t> shown_times;
+  const Frame frame(av_frame_alloc());
+  for (bool has_packet = decoder != nullptr; has_packet;) {
+    const Packet packet = stored_times.size() < reordering_frame_count ? demuxer.read_video_packet() : nullptr;
+    if ((has_packet = packet != nullptr)) {
+      stored_times.push_back(packet->pts);
+    }
+    if (!std::ranges::is_sorted(stored_times)) {
+      return false;
+    }
+    for (avcodec_send_packet(decoder.get(), packet.get()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
+      shown_times.push_back(frame->pts);
+    }
+    if (decoder->has_b_frames == 0) {
+      return false;
+    }
+  }
+  return !std::ranges::is_sorted(shown_times);
 }
 
 double get_video_end_s(std::span<const PacketRecord> records, double frame_duration_s) {

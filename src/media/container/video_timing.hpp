@@ -8,6 +8,10 @@ namespace playhead {
 /// header's rate counts unless the packets contradict it. `tail` holds the last packets, unless they are indexed.
 AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail);
 
+/// Whether the first frames of a Matroska or MP4 video are reordered although their timestamps ascend, as in an
+/// elementary stream that was muxed without parsing it.
+bool has_false_presentation_times(Demuxer& demuxer);
+
 /// Returns the source time at which the last frame of the consecutive video `records` ends. They must not be empty.
 double get_video_end_s(std::span<const PacketRecord> records, double frame_duration_s);
 

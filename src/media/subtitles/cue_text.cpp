@@ -26,6 +26,7 @@ class CueTextWriter {
   CueTextWriter(const AssHeader* header, std::string_view style_name)
       : header_(header), event_style_(find_style(style_name, find_style("Default", {}))), styles_(event_style_.tags) {
     cue_.is_at_top = event_style_.is_at_top;
+    cue_.style_name = style_name;
   }
 
   CueText translate_text(std::string_view input) {

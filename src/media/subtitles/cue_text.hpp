@@ -10,8 +10,7 @@ struct CueText {
   bool is_at_top = false;
   /// Whether the event has its own position, as a sign or a karaoke effect does.
   bool is_positioned = false;
-
-  auto operator<=>(const CueText&) const = default;
+  std::string style_name;
 };
 
 /// Translates an ASS event, into which FFmpeg decodes every text subtitle format. `fields` is the event without its

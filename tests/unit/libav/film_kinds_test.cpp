@@ -150,7 +150,8 @@ class FilmKindTest : public testing::TestWithParam<FilmKind> {
     split_reader.get_read_limit = [random = std::minstd_rand(1)]() mutable { return 1 + random() % 5000; };
     const auto encoder = film.backend->open_film(film.media, split_reader);
     EXPECT_TRUE(split_reader.requested_bytes.empty()) << "opening the film read the source";
-    for (const int index : {3, 4, 1, 2, 2, 0}) {
+    const int last = static_cast<int>(segments.size()) - 1;
+    for (const int index : {last - 1, last, 1, 2, 2, 0}) {
       EXPECT_TRUE(film.encode_segment(*encoder, index) == segments.at(index)) << index;
     }
   }

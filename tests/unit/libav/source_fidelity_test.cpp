@@ -331,6 +331,27 @@ TEST_F(SourceFidelityTest, ContainerAndBitstreamBothStateTheShapeAndTheColours) 
   encode_video(h264 + " -t 1 -g 12 -vf scale=1280:536,setsar=1", "film.mkv");
   ASSERT_TRUE(remux_file("film.mkv"));
   EXPECT_EQ(probe_output(entries), "1:1,tv,bt709,bt709,bt709\n1:1,tv,bt709,bt709,bt709\n");
+  EXPECT_FALSE(film->media.info.find_rendition(source_rendition)->is_full_range);
+  encode_video(h264 + " -t 1 -g 12 -pix_fmt yuvj420p", "film.mkv");
+  ASSERT_TRUE(remux_file("film.mkv"));
+  EXPECT_EQ(probe_output("color_range"), "pc\npc\n");
+  EXPECT_TRUE(film->media.info.find_rendition(source_rendition)->is_full_range);
+}
+
+TEST_F(SourceFidelityTest, BFramesWithDecodingTimesGiveNoSourceAndALadderInOrder) {
+  for (const auto& [options, stream] : {std::pair(h264, "film.h264"), {hevc, "film.hevc"}}) {
+    workspace.generate_film({stream, options + " -g 48", "-an", "24", "null", 5});
+    workspace.run_command(
+        fmt::format("ffmpeg -v fatal -y -r 24 -i {} -c copy -use_editlist 0 film.mp4 && ffmpeg -v fatal -y -i film.mp4 "
+                    "-c copy film.mkv",
+                    stream));
+    for (const std::string file_name : {"film.mkv", "film.mp4"}) {
+      EXPECT_FALSE(remux_file(file_name)) << stream;
+      EXPECT_EQ(workspace.decode_barcodes(film->join_segments(film->play_through_and_seek(), video_rendition)),
+                workspace.decode_source_barcodes(stream, "null"))
+          << stream << ' ' << file_name;
+    }
+  }
 }
 
 TEST_F(SourceFidelityTest, AStillPictureKeepsItsSound) {

@@ -70,13 +70,14 @@ TEST_F(StyledSubtitlesTest, TheCommentHasTheScriptAndThePlainCuesItsStyles) {
 
 TEST_F(StyledSubtitlesTest, EffectsStayOutOfThePlainCues) {
   std::string script = styles + events_header + format_event("Default", R"({\k20}ha{\k20}ha)");
+  script += format_event("Default", R"({\pos(9,700)}Dialogue)");
   for (int x = 0; const char letter : "haha song"s) {
     script += format_event("Top", fmt::format(R"({{\pos({},9)}}{})", x += 20, letter));
   }
   mux_script(script + format_event("Default", R"({\move(1,2,3,4)}One frame)", "00.04"));
   const auto [note, cues] = encode_first_segment();
-  EXPECT_EQ(note.at("events").size(), 11);
-  EXPECT_EQ(cues, "00:00:00.000 --> 00:00:01.000\nhaha\n\n");
+  EXPECT_EQ(note.at("events").size(), 12);
+  EXPECT_EQ(cues, "00:00:00.000 --> 00:00:01.000\nhaha\n\n00:00:00.000 --> 00:00:01.000\nDialogue\n\n");
 }
 
 TEST_F(StyledSubtitlesTest, FontsComeFromAttachmentsFromTheScriptAndFromFiles) {

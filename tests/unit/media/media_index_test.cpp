@@ -57,6 +57,14 @@ TEST(MediaIndexTest, RejectsInvalidCuts) {
   EXPECT_EQ(parse_media_index(serialize_media_index(index)).info.timeline.get_first_frame(SegmentIndex(1)), 40);
 }
 
+TEST(MediaIndexTest, VersionTwoOpensWithoutItsOptionalMembers) {
+  FramedJson stored = FramedJson::parse(serialize_media_index(make_index()));
+  ASSERT_EQ(stored.header.erase("appended_audio_size"), 1);
+  ASSERT_EQ(stored.header["info"]["renditions"][0].erase("is_styled"), 1);
+  ASSERT_EQ(stored.header["info"]["renditions"][0].erase("is_full_range"), 1);
+  EXPECT_EQ(parse_media_index(stored.serialize()).get_film_size(), 1000);
+}
+
 TEST(MediaIndexTest, VersionOneHasAUniformTimeline) {
   FramedJson stored = FramedJson::parse(serialize_media_index(make_index()));
   stored.header["version"] = 1;

@@ -10,6 +10,7 @@ export interface VideoRendition {
   width: number;
   height: number;
   bits_per_second: number;
+  is_full_range?: boolean;
 }
 
 export interface Track {

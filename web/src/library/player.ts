@@ -266,10 +266,12 @@ export class Player extends EventTarget {
   }
 
   /** Every supported browser claims to decode the transcodes. */
-  #canDecode({ id, codecs }: VideoRendition): boolean {
+  #canDecode({ id, codecs, is_full_range }: VideoRendition): boolean {
     const type = formatVideoType(codecs);
     const isSupported = this.#isNative ? this.#video.canPlayType(type) : getMediaSourceClass()?.isTypeSupported(type);
-    return (id !== SOURCE_RENDITION || Boolean(isSupported)) && !this.#failedRenditions.has(id);
+    // Firefox clips the full range as if it were the limited one, and no API reveals that.
+    const hasWrongColors = is_full_range && navigator.userAgent.includes("Firefox/");
+    return (id !== SOURCE_RENDITION || (Boolean(isSupported) && !hasWrongColors)) && !this.#failedRenditions.has(id);
   }
 
   #listTracks(): Track[] {

@@ -22,7 +22,8 @@ Packet ContainerSeeker::read_packet() {
   while (packet && packet->stream_index >= container_.stream_count) {
     packet = read_stored_packet();
   }
-  if (packet && packet->stream_index == container_.video.index && !has_presentation_times_) {
+  if (packet && packet->stream_index == container_.video.index && !has_presentation_times()) {
+    packet->dts = container_.layout.has_false_presentation_times ? packet->pts : packet->dts;
     packet->pts = AV_NOPTS_VALUE;
   }
   return packet;

@@ -25,7 +25,9 @@ class ContainerSeeker {
 
   const SeekPoint& get_start() const { return start_; }
   const std::vector<SeekPoint>& get_keyframes() const { return keyframes_; }
-  bool has_presentation_times() const { return has_presentation_times_; }
+  bool has_presentation_times() const {
+    return has_presentation_times_ && !container_.layout.has_false_presentation_times;
+  }
   virtual bool has_timestamps() const { return true; }
   virtual bool has_plain_video_track() const { return false; }
 

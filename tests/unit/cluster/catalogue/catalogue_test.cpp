@@ -328,7 +328,7 @@ TEST_F(CatalogueTest, RestoreRefusesInvalidEntries) {
   start_single_host(0, get_system_disk());
   add_film(0, "film");
   const Json valid_entry = export_catalogue(0).at(0);
-  for (const char* patch : {R"({"version": 2})", R"({"film": "other"})", R"({"metainfo_base64": "?"})", "[]",
+  for (const char* patch : {R"({"version": 3})", R"({"film": "other"})", R"({"metainfo_base64": "?"})", "[]",
                             R"({"film": "..", "record": {"id": ".."}})", R"({"metainfo_base64": "", "magnet": ""})"}) {
     Json entry = valid_entry;
     entry.merge_patch(Json::parse(patch));
