@@ -39,7 +39,7 @@ def write_revocations(cluster: Cluster, count: int) -> None:
         puts = [make_put() for _ in range(min(TRANSACTION_SIZE, count - begin))]
         send_request("POST", f"{cluster.etcd.url}/v3/kv/txn", json={"success": puts}).raise_for_status()
     for host in cluster.hosts:
-        wait_until(lambda: host.call_api("GET", "/v1/revocations")["link_count"] == count, "the revocations", 300)
+        wait_until(lambda: int(host.call_api("GET", "/v1/revocations")["link_count"]) == count, "the revocations", 300)
 
 
 def format_percentiles(durations_s: list[float]) -> str:
