@@ -28,9 +28,9 @@ void list_viewers(const ApiCommand& command) {
 }
 
 void revoke_access(const ApiCommand& command) {
-  const std::string subject = command.has_argument("--member") ? "member"
-                              : command.has_argument("--link") ? "link"
-                                                               : "key";
+  const std::array<std::string, 3> subjects{"member", "link", "key"};
+  const std::string& subject =
+      *std::ranges::find_if(subjects, [&](const std::string& name) { return command.has_argument("--" + name); });
   const Json reply =
       command.call_api({"POST", "/v1/revocations", {}, dump_json({{subject, command.get_argument("--" + subject)}})});
   if (!reply.at("is_confirmed").get<bool>()) {

@@ -90,12 +90,16 @@ void assess_film(HealthReport& report, const HostId& owner, const Json& descript
   }
 }
 
+ProblemKind classify_risk(SourceState state) {
+  if (state == SourceState::incomplete) {
+    return ProblemKind::film_incomplete;
+  }
+  return state == SourceState::degraded ? ProblemKind::film_degraded : ProblemKind::film_not_kept;
+}
+
 void assess_library(HealthReport& report, const HostId& owner, const LibrarySummary& library) {
   for (const auto& [film, status] : library.films_at_risk) {
-    const ProblemKind kind = status.state == SourceState::incomplete ? ProblemKind::film_incomplete
-                             : status.state == SourceState::degraded ? ProblemKind::film_degraded
-                                                                     : ProblemKind::film_not_kept;
-    report.problems.push_back({kind, owner, film, status.reason});
+    report.problems.push_back({classify_risk(status.state), owner, film, status.reason});
   }
   for (const auto& [state, count] : library.film_counts) {
     report.counts[state + "_films"] = count;

@@ -84,6 +84,11 @@ Task<bool> EtcdRevocations::add_revocation(Revocation revocation) {
 
 bool EtcdRevocations::is_current() const { return has_caught_up_ && loop_.now() < last_tick_at_ + pause_threshold; }
 
+void EtcdRevocations::mark_caught_up(TimePoint asked_at) {
+  has_caught_up_ = has_caught_up_ || asked_at >= resumed_at_;
+  caught_up_.notify_all();
+}
+
 void EtcdRevocations::apply_batch(const ChangeBatch& batch) {
   if (batch.is_reset) {
     for (const Shard& shard : get_shards()) {
@@ -99,10 +104,9 @@ void EtcdRevocations::apply_batch(const ChangeBatch& batch) {
       }
     }
   }
-  // The poll began after the previous batch, and only one that began after a pause proves anything.
   if (!batch.has_more) {
-    has_caught_up_ = std::exchange(last_batch_at_, loop_.now()) >= resumed_at_ || has_caught_up_;
-    caught_up_.notify_all();
+    // The poll began after the previous batch.
+    mark_caught_up(std::exchange(last_batch_at_, loop_.now()));
     batch_applied_.notify_all();
   }
 }
@@ -171,32 +175,21 @@ Task<> EtcdRevocations::check_peers(bool knows_fleet) {
 
 Task<> EtcdRevocations::copy_from_peers(bool knows_fleet) {
   const TimePoint started_at = loop_.now();
-  const auto mark_caught_up = [&] {
-    has_caught_up_ = has_caught_up_ || started_at >= resumed_at_;
-    caught_up_.notify_all();
-  };
-  // A peer that does not answer must not delay the answer of a current one.
-  const auto ask_peer = [&](HostId peer) -> Task<PeerAnswer> {
-    const PeerAnswer answer = co_await copy_from_peer(std::move(peer));
-    if (answer == PeerAnswer::current) {
-      mark_caught_up();
-    }
-    co_return answer;
-  };
-  std::vector<Future<PeerAnswer>> answers;
+  std::vector<Future<bool>> answers;
   for (HostId& peer : select_peers(hosts_, rpc_.get_local_host())) {
-    answers.push_back(start_task(loop_, ask_peer(std::move(peer))));
+    answers.push_back(start_task(loop_, copy_from_peer(std::move(peer))));
   }
   std::size_t answer_count = knows_fleet ? 1 : 0;
-  for (const Future<PeerAnswer>& answer : answers) {
-    answer_count += co_await answer.get() == PeerAnswer::none ? 0 : 1;
+  for (const Future<bool>& answer : answers) {
+    answer_count += co_await answer.get() ? 1 : 0;
   }
   if (2 * answer_count > answers.size() + 1) {
-    mark_caught_up();
+    mark_caught_up(started_at);
   }
 }
 
-Task<EtcdRevocations::PeerAnswer> EtcdRevocations::copy_from_peer(HostId peer) {
+Task<bool> EtcdRevocations::copy_from_peer(HostId peer) {
+  const TimePoint started_at = loop_.now();
   bool is_peer_current = true;
   try {
     for (std::size_t first_shard = 0; first_shard < shard_count;) {
@@ -208,10 +201,13 @@ Task<EtcdRevocations::PeerAnswer> EtcdRevocations::copy_from_peer(HostId peer) {
       first_shard = page.next_shard;
     }
   } catch (const Error& error) {
-    // A host of an earlier release has no revocations.
-    co_return error.get_code() == ErrorCode::protocol_mismatch ? PeerAnswer::possibly_outdated : PeerAnswer::none;
+    // A host of an earlier release has answered that it has no revocations.
+    co_return error.get_code() == ErrorCode::protocol_mismatch;
   }
-  co_return is_peer_current ? PeerAnswer::current : PeerAnswer::possibly_outdated;
+  if (is_peer_current) {
+    mark_caught_up(started_at);
+  }
+  co_return true;
 }
 
 RevocationPage EtcdRevocations::list_differences(const RevocationQuery& query) const {

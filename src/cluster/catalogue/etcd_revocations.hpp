@@ -39,9 +39,9 @@ class EtcdRevocations : public StoredRevocations {
   Task<bool> add_revocation(Revocation revocation) override;
 
  private:
-  enum class PeerAnswer { none, possibly_outdated, current };
-
   bool is_current() const;
+  /// An answer proves nothing if it was asked for before a pause.
+  void mark_caught_up(TimePoint asked_at);
   void apply_batch(const ChangeBatch& batch);
   void merge_unpublished(const Revocation& revocation);
   Task<> publish_revocation(std::string key);
@@ -49,7 +49,8 @@ class EtcdRevocations : public StoredRevocations {
 
   Task<> check_peers(bool knows_fleet);
   Task<> copy_from_peers(bool knows_fleet);
-  Task<PeerAnswer> copy_from_peer(HostId peer);
+  /// Returns whether `peer` has answered.
+  Task<bool> copy_from_peer(HostId peer);
   RevocationPage list_differences(const RevocationQuery& query) const;
 
   Rpc& rpc_;

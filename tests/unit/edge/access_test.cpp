@@ -10,7 +10,7 @@ namespace fs = std::filesystem;
 constexpr Duration promised_delay = 5s;
 
 struct AccessTest : EdgeTest {
-  HttpRequest authorize(HttpRequest request, const std::string& token) const {
+  static HttpRequest add_token(HttpRequest request, const std::string& token) {
     request.headers["authorization"] = "Bearer " + token;
     return request;
   }
@@ -21,7 +21,7 @@ struct AccessTest : EdgeTest {
 
   HttpResponse call_admin(int number, HttpRequest request) {
     return wait_for_response(
-        start_request(number, authorize(std::move(request), issue_token(secrets, {Role::admin}, 1h))));
+        start_request(number, add_token(std::move(request), issue_token(secrets, {Role::admin}, 1h))));
   }
 
   int revoke(int number, const Json& body) {
@@ -38,7 +38,7 @@ struct AccessTest : EdgeTest {
   }
 
   std::string try_token(int number, const std::string& token) {
-    return try_request(number, authorize({"GET", "/v1/films/film"}, token));
+    return try_request(number, add_token({"GET", "/v1/films/film"}, token));
   }
 
   TestViewing open_as(const std::string& token, bool is_link) {
@@ -167,7 +167,7 @@ TEST_F(AccessTest, PausedHostAnswersNothingBeforeItHasCaughtUp) {
   cluster.time.advance(3s);
   ASSERT_EQ(revoke(0, {{"member", "ada"}}), 200);
   cluster.time.advance(promised_delay);
-  const auto queued = start_request(2, authorize({"GET", "/v1/films/film"}, token));
+  const auto queued = start_request(2, add_token({"GET", "/v1/films/film"}, token));
   set_paused(2, false);
   EXPECT_EQ(get_reason(wait_for_response(queued)), "member_revoked");
 }
