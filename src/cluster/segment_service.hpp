@@ -18,8 +18,10 @@ class SegmentService {
   /// Returns the segment, its checksum verified, from this host, `providers` or its replicas; nullopt if no reachable
   /// host has it. Concurrent fetches of a key share one transfer.
   virtual Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> providers) = 0;
-  /// Makes a later fetch() of `key` fast. A local segment need not be read for that.
-  virtual Task<> prefetch(SegmentKey key) { co_await fetch(std::move(key), {}); }
+  /// Like fetch(), for a segment that no viewer is waiting for yet. Its transfer yields to those of fetch().
+  virtual Task<std::optional<Bytes>> fetch_in_background(SegmentKey key) { return fetch(std::move(key), {}); }
+  /// Makes a later fetch of `key` fast. A local segment need not be read for that.
+  virtual Task<> prefetch(SegmentKey key) { co_await fetch_in_background(std::move(key)); }
   /// Returns the segments in `range` that this host or a reachable replica has saved.
   virtual Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) = 0;
   /// Like list_saved(), but throws ErrorCode::host_unreachable unless every replica host answers.

@@ -27,7 +27,9 @@ std::uint64_t compute_checksum(std::string_view data, std::uint64_t seed) {
 
 std::string compute_sha256(std::string_view data) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  SHA256(as_input(data), data.size(), as_output(digest));
+  // SHA256() looks the algorithm up at each call, which costs more than a short input.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  EVP_Digest(data.data(), data.size(), as_output(digest), nullptr, algorithm, nullptr);
   return digest;
 }
 

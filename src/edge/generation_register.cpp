@@ -47,7 +47,9 @@ Error make_quorum_error(const ParallelCalls<RegisterValue>& calls, const std::ve
 GenerationRegister::GenerationRegister(Rpc& rpc, Membership& membership, ViewingTable& viewings)
     : loop_(rpc.get_loop()), rpc_(rpc), membership_(membership), viewings_(viewings) {
   rpc.register_method(exchange_method, [this](const ExchangeRequest& request, const RpcContext& /*call*/) {
-    return answer_exchange(decode_viewing_id(request.id), request.value);
+    const auto viewing = viewings_.find_viewing(compute_viewer_key(request.id));
+    return viewing ? answer_exchange(viewing->id, request.value)
+                   : answer_exchange(decode_viewing_id(request.id), request.value);
   });
   loop_.supervise("edge.refresh_silent_viewings", [this] { return refresh_silent_viewings(); });
 }

@@ -63,10 +63,14 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
                                                    request.key.index, request.key.track.rendition));
 }
 
-double SegmentDelivery::get_send_rate(const SegmentRequest& request) const {
+bool SegmentDelivery::is_run_ahead(const SegmentRequest& request) const {
   const auto viewing = viewings_.find_viewing(request.id.key);
-  if (!viewing || viewing->unserved_since || viewing->playhead.statement.state == PlaybackState::waiting ||
-      viewing->playhead.statement.generation != request.generation) {
+  return viewing && !viewing->unserved_since && viewing->playhead.statement.state != PlaybackState::waiting &&
+         viewing->playhead.statement.generation == request.generation;
+}
+
+double SegmentDelivery::get_send_rate(const SegmentRequest& request) const {
+  if (!is_run_ahead(request)) {
     return 0;
   }
   const std::int64_t top_bit_rate =
@@ -84,7 +88,8 @@ Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
 Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   const TimePoint started_at = loop_.now();
-  const auto fetched = start_task(loop_, segments_.fetch(request.key, {}));
+  const auto fetched = start_task(
+      loop_, is_run_ahead(request) ? segments_.fetch_in_background(request.key) : segments_.fetch(request.key, {}));
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
   if (is_stated && fetched.is_ready() && fetched.get_result()) {

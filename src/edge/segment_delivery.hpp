@@ -47,6 +47,7 @@ class SegmentDelivery {
   Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
 
  private:
+  bool is_run_ahead(const SegmentRequest& request) const;
   Task<Bytes> obtain_segment(const SegmentRequest& request);
   Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
   void refuse_if_superseded(const SegmentRequest& request) const;

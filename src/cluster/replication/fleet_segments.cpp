@@ -38,9 +38,14 @@ Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, std::vector<Host
   co_return segment ? std::optional(segment->bytes) : std::nullopt;
 }
 
+Task<std::optional<Bytes>> FleetSegments::fetch_in_background(SegmentKey key) {
+  const OptionalSegment segment = co_await fetcher_.fetch_segment(std::move(key), {}, true);
+  co_return segment ? std::optional(segment->bytes) : std::nullopt;
+}
+
 Task<> FleetSegments::prefetch(SegmentKey key) {
   if (!local_.get_store().get_table().contains(key)) {
-    co_await fetcher_.fetch_segment(std::move(key), {}, true);
+    co_await fetch_in_background(std::move(key));
   }
 }
 

@@ -14,6 +14,7 @@ class FleetSegments : public SegmentService {
 
   Task<> publish(SegmentKey key, Bytes bytes) override;
   Task<std::optional<Bytes>> fetch(SegmentKey key, std::vector<HostId> providers) override;
+  Task<std::optional<Bytes>> fetch_in_background(SegmentKey key) override;
   Task<> prefetch(SegmentKey key) override;
   Task<SegmentSet> list_saved(TrackKey track, SegmentRange range) override;
   Task<SegmentSet> list_saved_on_all_replicas(TrackKey track, SegmentRange range) override;

@@ -38,7 +38,9 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, std::vector<
     co_return segment;
   }
   const std::optional<HostId> relay = find_relay(key.track);
-  co_return co_await join_transfer({std::move(key), std::move(providers), relay}, is_background);
+  TransferKey transfer_key{std::move(key), std::move(providers), relay};
+  transfer_key.is_background = is_background && !transfers_.contains(transfer_key);
+  co_return co_await join_transfer(std::move(transfer_key));
 }
 
 std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
@@ -51,9 +53,9 @@ std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
   return relay == local_host ? std::nullopt : std::optional(relay);
 }
 
-Task<OptionalSegment> SegmentFetcher::join_transfer(TransferKey transfer_key, bool is_background) {
-  const auto [transfer, is_new] = transfers_.try_emplace(std::move(transfer_key), Future<OptionalSegment>(loop_),
-                                                         Future<OptionalSegment>(loop_), is_background);
+Task<OptionalSegment> SegmentFetcher::join_transfer(TransferKey transfer_key) {
+  const auto [transfer, is_new] =
+      transfers_.try_emplace(std::move(transfer_key), Future<OptionalSegment>(loop_), Future<OptionalSegment>(loop_));
   if (is_new) {
     loop_.spawn(run_transfer(transfer->first));
   }
@@ -103,9 +105,7 @@ Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
 }
 
 Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop) {
-  const auto transfer = transfers_.find(transfer_key);
-  const RpcCallOptions options{call_timeout, std::move(stop), true,
-                               transfer != transfers_.end() && transfer->second.is_background};
+  const RpcCallOptions options{call_timeout, std::move(stop), true, transfer_key.is_background};
   Request request{transfer_key.key};
   std::vector<HostId> path{std::move(source)};
   for (std::size_t call_count = 0; !path.empty() && call_count < max_call_count; ++call_count) {

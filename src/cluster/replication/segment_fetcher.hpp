@@ -16,7 +16,7 @@ class SegmentFetcher {
  public:
   SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentReplica& replica);
 
-  /// A transfer keeps the `is_background` of the call that began it; see RpcCallOptions.
+  /// A fetch joins a background transfer only if it `is_background` itself; see RpcCallOptions.
   Task<OptionalSegment> fetch_segment(SegmentKey key, std::vector<HostId> providers, bool is_background = false);
 
  private:
@@ -38,7 +38,6 @@ class SegmentFetcher {
     Future<OptionalSegment> result;
     /// Unlike `result`, this is set only when the transfer has ended.
     Future<OptionalSegment> outcome;
-    bool is_background = false;
     /// Reports a miss when one replica lacks the segment and the other stays silent. The transfer goes on to fill the
     /// cache.
     Subscription miss_timer;
@@ -48,6 +47,7 @@ class SegmentFetcher {
     std::vector<HostId> providers;
     /// A relay's transfers for its group have none, so relays never wait for each other.
     std::optional<HostId> relay;
+    bool is_background = false;
 
     auto operator<=>(const TransferKey&) const = default;
   };
@@ -61,7 +61,7 @@ class SegmentFetcher {
   };
 
   std::optional<HostId> find_relay(const TrackKey& track) const;
-  Task<OptionalSegment> join_transfer(TransferKey transfer_key, bool is_background = false);
+  Task<OptionalSegment> join_transfer(TransferKey transfer_key);
   Task<> run_transfer(TransferKey transfer_key);
   Task<OptionalSegment> search_sources(TransferKey transfer_key);
   /// Asks `source`, follows its redirects, and returns to the previous host after each dead end.

@@ -8,6 +8,9 @@
 namespace playhead {
 namespace {
 
+/// This many bytes take about 0.2 ms, and a change of thread costs as much.
+constexpr std::size_t max_inline_checksum_size = 4 * 1024 * 1024;
+
 void count_transfer(const SegmentKey& key, const std::string& direction, const Bytes& bytes) {
   const prometheus::Labels labels{{"direction", direction}};
   if (is_source_track(key.track)) {
@@ -43,7 +46,9 @@ Task<OptionalSegment> receive_segment(EventLoop& loop, SegmentKey key, SegmentRe
   if (!reply.body.checksum) {
     co_return std::nullopt;
   }
-  const ChecksummedBytes segment = co_await run_blocking(loop, [&] { return attach_checksum(key, reply.payload); });
+  const auto compute = [&] { return attach_checksum(key, reply.payload); };
+  const ChecksummedBytes segment =
+      reply.payload.size() <= max_inline_checksum_size ? compute() : co_await run_blocking(loop, compute);
   if (segment.checksum != reply.body.checksum) {
     log_warning(get_event_name(key, "transfer_damaged"), describe_segment(key));
     co_return std::nullopt;

@@ -33,7 +33,7 @@ constexpr Duration linger_timeout = 2s;
 /// The kernel accepts no more of a response while this many bytes wait for the client's window. Unlike SO_SNDBUF, it
 /// does not limit the bytes in flight, and so the throughput of a distant client.
 constexpr int max_unsent_socket_bytes = 128 * 1024;
-constexpr std::size_t paced_write_size = 128 * 1024;
+constexpr std::size_t paced_write_size = 256 * 1024;
 /// A paced stream may be this far ahead of its rate, so that its start is not slowed.
 constexpr Duration stream_burst_duration = 2500ms;
 constexpr int switching_protocols_status = 101;

@@ -51,8 +51,8 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   static Task<> wait_until_sent(std::shared_ptr<Stream> self, TimePoint deadline) {
-    if (self->callbacks_ && !self->queue_.empty()) {
-      co_await self->queue_drained_.wait(deadline);
+    if (self->callbacks_ && !self->queue_.empty() && !self->is_stalled_) {
+      self->is_stalled_ = !co_await self->queue_drained_.wait(deadline) && !self->queue_.empty();
     }
   }
 
@@ -172,6 +172,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
       co_await websocket_.async_write(buffers, asio::use_awaitable);
       queued_size_ -= frame.get_size();
     }
+    is_stalled_ = false;
     queue_drained_.notify_all();
   }
 
@@ -183,6 +184,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   std::deque<QueuedFrame> queue_;
   std::size_t queued_size_ = 0;
   Condition queue_drained_{loop_};
+  bool is_stalled_ = false;
 };
 
 RpcChannel::RpcChannel(EventLoop& loop, const HostId& host, const RpcHandshake& handshake, Callbacks callbacks)

@@ -27,7 +27,8 @@ class RpcChannel {
   bool is_established() const;
   /// Returns false, and drops `frame`, if the send queue is full.
   bool send(RpcFrame frame);
-  /// Returns once the kernel has taken every queued frame, the channel has closed, or `deadline` has passed.
+  /// Returns once the kernel has taken every queued frame, the channel has closed, or `deadline` has passed. After such
+  /// a timeout it returns at once, until the queue has drained.
   Task<> wait_until_sent(TimePoint deadline) const;
 
  private:

@@ -96,6 +96,27 @@ TEST_F(SegmentsTest, EncoderKeepsAndServesItsCopyUntilBothReplicasHaveTheirs) {
   EXPECT_THAT(find_copies(key), UnorderedElementsAreArray(replicas));
 }
 
+TEST_F(SegmentsTest, OnlyABackgroundFetchJoinsABackgroundTransfer) {
+  start_hosts(4);
+  Host& edge = get_host(find_non_replicas(key)[0]);
+  const int replica = find_replica_hosts(key)[0];
+  for (const bool is_first_background : {false, true}) {
+    ++key.index;
+    publish_segment(replica, key);
+    time.advance(1s);
+    const int previous_count = payload_counts[replica];
+    const auto first = start_task(
+        edge.loop, is_first_background ? edge.segments.fetch_in_background(key) : edge.segments.fetch(key, {}));
+    const auto background = start_task(edge.loop, edge.segments.fetch_in_background(key));
+    const auto urgent = start_task(edge.loop, edge.segments.fetch(key, {}));
+    time.advance(1s);
+    for (const auto& fetch : {first, background, urgent}) {
+      EXPECT_EQ(fetch.get_result(), make_test_bytes(key));
+    }
+    EXPECT_EQ(payload_counts[replica] - previous_count, is_first_background ? 2 : 1);
+  }
+}
+
 TEST_F(SegmentsTest, PausedReplicaCostsLittle) {
   start_hosts(5);
   const std::vector<int> others = find_non_replicas(key);
