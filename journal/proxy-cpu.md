@@ -1,0 +1,44 @@
+# The proxy's CPU with many viewers
+
+## Problem
+
+With 45 viewers a host (`evening-dense`), the proxy should stay below 0.25 core. Release 0.2.0 takes 0.28 on virtual
+machines that are joined by tunnels, and 0.12 on loopback.
+
+## Where it goes
+
+A profile of three hosts during the workload's busiest minute, on such machines:
+
+| Share | Of |
+|---|---|
+| 52% | The kernel. Context switches and wake-ups are 18 points of that, and copying bytes only 8. |
+| 10% | `malloc` and `free`, mostly for coroutine frames and JSON |
+| 3% | OpenSSL, which looked its algorithm up for every short digest |
+| 64% | The coordination thread, as a share of all threads |
+
+No function has over 4%. A host serves about 65 segments a second, 2.4 times what its viewers play, because each seek
+discards a buffer of 30 s. Each segment costs one exchange with a replica of the viewing (P3) and, unless it is local, one
+fetch. Those two are nine tenths of the 330 messages a second. So the cost is per segment and per wake-up, not per byte.
+
+## What was tried
+
+| Change | Proxy, cores | Verdict |
+|---|---|---|
+| None, on loopback: two hosts, all four variants at the same time | 0.121 | |
+| Checksum received segments on the loop, look SHA-256 up once, decode no known viewing id, pace in 256 KiB | 0.120 | |
+| The same with jemalloc | 0.121 | Dropped. I had expected half of `malloc`'s 10%. |
+| The same with mimalloc 2.0 | 0.156 | Dropped. It saved 65 MB and cost 30% more CPU. |
+| None, between machines: the even hosts of one fleet of 20 | 0.273 | |
+| The four small changes, on the odd hosts of that fleet | 0.263 | Kept. Hosts differ by 0.04, so this is at the limit of the noise. |
+
+## Not built
+
+- **A lease in place of the exchange per segment.** It would remove half of the messages, but a seek that moves to another
+  host would have to wait for the lease of a dead one.
+- **Redirecting a viewer to the segment's replica host.** It halves the bytes, but costs a viewer a round trip and often a
+  TLS handshake for each span.
+- **Choosing the edge by what it holds.** The 48 MB cache holds about 70 segments, and turns over in under two seconds.
+  Even a host that serves only the top film has its 45 viewers spread over some 4,000 segments, so by that arithmetic it would
+  hit about 2% of the time. Viewers who are at the same position, as in a premiere, already share transfers.
+- **Keeping hot segments on the edges.** The segment that one host sent 217 times in four minutes was a chapter start, sent
+  once for each seek to it. That is under 1 MB/s. In `evening-dense` on 20 hosts the most is 20 copies.
