@@ -14,7 +14,7 @@ constexpr Duration update_interval = 500ms;
 /// The weight of the latest interval in the reported download rate.
 constexpr double rate_smoothing = 0.3;
 /// A peer that has at most this many pieces that the host lacks may be a super-seeder. libtorrent offers two at a time.
-constexpr std::size_t maximum_offer_count = 4;
+constexpr std::size_t maximum_offer_count = 32;
 
 /// Returns the bytes of `range` that are no padding.
 std::int64_t count_content_bytes(const TorrentLayout& layout, ByteRange range) {

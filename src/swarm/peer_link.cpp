@@ -20,6 +20,8 @@ constexpr double duplicate_timeout_factor = 3;
 /// After this many failures in a row within one piece, the peer is not asked for that piece for a while.
 constexpr int maximum_piece_failure_count = 3;
 constexpr Duration piece_refusal_time = 3s;
+/// Failures this close together count as one, as when a peer drops its queue.
+constexpr Duration failure_batch_time = 100ms;
 /// Transmission rejects its queue just before it chokes.
 constexpr Duration reject_to_choke_time = 1s;
 /// A super-seeder offers its next piece within this time.
@@ -119,8 +121,9 @@ void PeerLink::send_probe(TimePoint now) {
 void PeerLink::record_close(TimePoint now) {
   const auto& requests = state_.queue.get_requests();
   if (std::ranges::any_of(requests, std::bind_front(&PeerLink::is_partial_block, this),
-                          &RequestQueue::Request::range)) {
-    partial_blocks_->record_failure(now);
+                          &RequestQueue::Request::range) &&
+      connection_->get_info().transport != Transport::web_seed) {
+    partial_blocks_->record_close(now);
   }
 }
 
@@ -135,6 +138,10 @@ void PeerLink::record_failure(ByteRange range, TimePoint now) {
     }
   }
   const PieceIndex piece = layout_.find_piece(range.begin);
+  if (piece == failing_piece_ && now < piece_failure_time_ + failure_batch_time) {
+    return;
+  }
+  piece_failure_time_ = now;
   piece_failure_count_ = std::exchange(failing_piece_, piece) == piece ? piece_failure_count_ + 1 : 1;
   if (piece_failure_count_ >= maximum_piece_failure_count) {
     state_.refused_pieces.insert(piece);

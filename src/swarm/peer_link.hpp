@@ -82,6 +82,7 @@ class PeerLink final : PeerConnection::Observer {
   /// The failures in a row of requests for `failing_piece_`.
   PieceIndex failing_piece_;
   int piece_failure_count_ = 0;
+  TimePoint piece_failure_time_;
   TimePoint refusal_end_;
   /// When a failure last began a fallback to whole blocks.
   TimePoint fallback_time_;

@@ -1,6 +1,8 @@
 """A film plays from a web server alone."""
 
+import itertools
 import shutil
+import threading
 import time
 
 import libtorrent
@@ -64,6 +66,24 @@ def test_a_web_seed_is_asked_again_only_after_its_retry_after(host, release):
         host.add_film(edit_torrent(write_torrent(release / "the film?.mkv"), "added", {"url-list": [server.url + "/"]}))
 
     assert not [request_time for request_time in request_times if 1 < request_time - request_times[0] < 5]
+
+
+def test_a_request_that_a_web_seed_leaves_unanswered_is_repeated(host, release):
+    request_count, is_finished, serve_file = itertools.count(), threading.Event(), serve_files(release)
+
+    def respond(request):
+        if next(request_count) == 2:
+            is_finished.wait()
+        return serve_file(request)
+
+    with run_http_server(respond) as server:
+        try:
+            torrent_path = write_torrent(release / "the film?.mkv")
+            host.add_film(edit_torrent(torrent_path, "added", {"url-list": [server.url + "/"]}))
+        finally:
+            is_finished.set()
+
+    assert not host.list_events("web_seed_failed")
 
 
 def test_broken_web_seeds_do_not_stop_a_working_one(host, synthetic_film, release):

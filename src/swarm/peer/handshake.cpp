@@ -80,16 +80,16 @@ Task<std::shared_ptr<PeerStream>> connect_stream(Network& network, Endpoint endp
 }
 
 Task<GreetedPeer> greet_peer(EventLoop& loop, std::shared_ptr<PeerStream> stream, Endpoint endpoint, LocalPeer local,
-                             bool is_encrypted, std::stop_token stop) {
+                             bool is_encrypted, Duration timeout, std::stop_token stop) {
   const TimePoint start = loop.now();
   const std::string handshake = encode_handshake(local, local.hashes.get_primary());
   if (is_encrypted) {
     co_await initiate_encryption(*stream, local.hashes.get_primary(), handshake, local.requires_encryption,
-                                 start + handshake_timeout, stop);
+                                 start + timeout, stop);
   } else {
     stream->send(handshake);
   }
-  const Handshake reply = co_await read_handshake(*stream, start + handshake_timeout, stop);
+  const Handshake reply = co_await read_handshake(*stream, start + timeout, stop);
   if (!has_info_hash(local, reply.info_hash)) {
     throw Error(ErrorCode::protocol_mismatch, "the peer answers for another torrent");
   }
@@ -109,7 +109,8 @@ Task<GreetedPeer> dial_peer(Network& network, Endpoint endpoint, LocalPeer local
     const std::shared_ptr<PeerStream> stream =
         co_await connect_stream(network, endpoint, transports, connect_timeout, stop);
     try {
-      co_return co_await greet_peer(network.get_loop(), stream, endpoint, local, is_encrypted, stop);
+      co_return co_await greet_peer(network.get_loop(), stream, endpoint, local, is_encrypted,
+                                    std::min(handshake_timeout, 4 * connect_timeout), stop);
     } catch (const Error& error) {
       const bool is_utp = stream->get_transport() == Transport::utp;
       if (error.get_code() != ErrorCode::host_unreachable || (is_utp && is_encrypted)) {

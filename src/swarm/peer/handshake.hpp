@@ -31,7 +31,8 @@ struct GreetedPeer {
 };
 
 /// Connects by TCP, and by uTP if that fails or is slow. Unless encryption is required, it greets in plain text, and
-/// once more with encryption if the peer then closes the connection. Throws an Error if the peer cannot be reached.
+/// once more with encryption if the peer then closes the connection. The handshake may take
+/// four times `connect_timeout`, at most 10 s. Throws an Error if the peer cannot be reached.
 Task<GreetedPeer> dial_peer(Network& network, Endpoint endpoint, LocalPeer local, Duration connect_timeout,
                             std::stop_token stop);
 

@@ -19,7 +19,9 @@ constexpr std::size_t maximum_candidate_count = 10'000;
 constexpr std::int64_t maximum_incoming_count_per_address = 8;
 /// After this many failures in a row, a peer has probably left the swarm.
 constexpr int maximum_failure_count = 5;
-/// A connection that ends sooner does not reset the backoff.
+/// In a starved swarm, a peer that has sent nothing for this long yields to one that waits for a dial.
+constexpr Duration trial_time = 12s;
+/// A connection that ends sooner, and has delivered nothing, does not reset the backoff.
 constexpr Duration stable_connection_time = 10s;
 /// A failed peer that is named again is dialled at most this long after its last dial.
 constexpr Duration renewed_retry_delay = 5s;
@@ -98,13 +100,31 @@ void PeerPool::ban_peer(PeerId peer) {
   }
 }
 
+void PeerPool::close_useless_connections() {
+  std::size_t needed_count = new_peers_.size();
+  for (const auto& connection : connections_) {
+    if (needed_count > 0 && !connection->has_delivered() &&
+        network_.get_loop().now() > connection->get_start_time() + trial_time) {
+      --needed_count;
+      connection->close();
+    }
+  }
+}
+
 void PeerPool::update(bool lacks_pieces, bool is_starved) {
+  if (is_starved) {
+    close_useless_connections();
+  }
   std::erase_if(connections_, [this](const auto& connection) {
     connection->check_liveness();
     if (connection->is_banned()) {
       banned_peers_.insert(connection->get_info().id);
     }
     if (connection->is_closed() && connection->get_peer().is_outgoing) {
+      if (const auto found = candidates_.find(connection->get_peer().endpoint);
+          found != candidates_.end() && connection->has_delivered()) {
+        found->second.backoff.reset();
+      }
       release_candidate(connection->get_peer().endpoint, true);
     }
     return connection->is_closed();

@@ -68,6 +68,7 @@ class PeerPool {
   };
 
   bool has_capacity() const;
+  void close_useless_connections();
   void dial_new_peers();
   bool is_due(const Endpoint& endpoint, const Candidate& candidate) const;
   void start_dial(const Endpoint& endpoint, Candidate& candidate);

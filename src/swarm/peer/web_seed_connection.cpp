@@ -13,6 +13,11 @@ constexpr std::size_t maximum_transfer_count = 4;
 constexpr std::int64_t maximum_transfer_size = 1 << 20;
 /// A connection, a TLS handshake and a request.
 constexpr Duration assumed_response_time = 200ms;
+/// A transfer has stalled after this multiple of the server's longest pause, or of the first value before its first
+/// bytes. The timeout doubles with each restart, until HttpFetcher's own closes the connection.
+constexpr Duration assumed_pause = 1s;
+constexpr int stall_pause_factor = 3;
+constexpr Duration minimum_stall_timeout = 700ms;
 
 PeerInfo describe_web_seed(const std::string& url) {
   return {.id = PeerId(compute_checksum(url)),
@@ -29,6 +34,7 @@ WebSeedConnection::WebSeedConnection(EventLoop& loop, HttpFetcher& http, std::st
                                      std::shared_ptr<const lt::torrent_info> torrent, const TorrentLayout& layout,
                                      FailureCallback on_failure)
     : ConnectionBase(describe_web_seed(url)),
+      loop_(loop),
       http_(http),
       url_(std::move(url)),
       torrent_(std::move(torrent)),
@@ -63,29 +69,52 @@ void WebSeedConnection::flush() {
   }
 }
 
+void WebSeedConnection::handle_timeouts() {
+  const Duration timeout = std::max(stall_pause_factor * longest_pause_.value_or(assumed_pause), minimum_stall_timeout);
+  for (auto transfer = transfers_.begin(); transfer != transfers_.end() && !is_closed(); ++transfer) {
+    if (!transfer->requests.empty() &&
+        loop_.now() > transfer->progress_time + timeout * (1 << transfer->timeout_count)) {
+      ++transfer->timeout_count;
+      continue_transfer(transfer);
+    }
+  }
+}
+
+void WebSeedConnection::close_transport() {
+  tasks_.cancel();
+  for (Transfer& transfer : transfers_) {
+    transfer.tasks.reset();
+  }
+}
+
 void WebSeedConnection::continue_transfer(TransferPosition transfer) {
   if (transfer->requests.empty()) {
     transfers_.erase(transfer);
     flush();
     return;
   }
+  if (is_closed()) {
+    return;
+  }
+  TaskGroup& tasks = transfer->tasks.emplace(loop_);
+  transfer->progress_time = loop_.now();
   const lt::file_storage& files = torrent_->orig_files();
   const std::int64_t offset = transfer->requests.front().begin + std::ssize(transfer->content);
   const lt::file_index_t index = files.file_index_at_offset(offset);
   const ByteRange file{files.file_offset(index), files.file_offset(index) + files.file_size(index)};
   const ByteRange part = file.intersect({offset, transfer->requests.back().end});
   if (files.pad_file_at(index)) {
-    tasks_.post([this, transfer, part] {
+    tasks.post([this, transfer, part] {
       receive_bytes(*transfer, std::string(part.size(), 0));
       continue_transfer(transfer);
     });
     return;
   }
   const auto redirect = redirected_urls_.find(index);
-  tasks_.start(
+  tasks.start(
       http_.fetch({redirect == redirected_urls_.end() ? get_file_url(index) : redirect->second,
                    ByteRange{part.begin - file.begin, part.end - file.begin}},
-                  std::bind_front(&WebSeedConnection::receive_bytes, this, std::ref(*transfer)), tasks_.get_token()),
+                  std::bind_front(&WebSeedConnection::receive_bytes, this, std::ref(*transfer)), tasks.get_token()),
       [this, transfer, index](std::string url) {
         has_delivered_ = true;
         redirected_urls_[index] = std::move(url);
@@ -95,6 +124,8 @@ void WebSeedConnection::continue_transfer(TransferPosition transfer) {
 }
 
 void WebSeedConnection::receive_bytes(Transfer& transfer, std::string_view bytes) {
+  const Duration pause = loop_.now() - std::exchange(transfer.progress_time, loop_.now());
+  longest_pause_ = std::max(longest_pause_.value_or(pause), pause);
   while (!bytes.empty() && find_observer()) {
     const ByteRange request = transfer.requests.front();
     const std::string_view part = bytes.substr(0, request.size() - transfer.content.size());

@@ -23,6 +23,9 @@ class WebSeedConnection final : public ConnectionBase {
 
   bool has_delivered() const { return has_delivered_; }
 
+  /// Call it periodically. It restarts the transfers that have stalled, from where they are.
+  void handle_timeouts();
+
   void send_request(ByteRange range) override { queued_requests_.push_back(range); }
   void send_cancel(ByteRange range) override;
   void send_hash_request(const LeafRequest& /*request*/) override {}
@@ -35,16 +38,22 @@ class WebSeedConnection final : public ConnectionBase {
     std::deque<ByteRange> requests;
     /// What has arrived of the first request.
     std::string content;
+    /// Runs the current HTTP request.
+    std::optional<TaskGroup> tasks;
+    /// The start of that request, or its latest bytes.
+    TimePoint progress_time;
+    int timeout_count = 0;
   };
   using TransferPosition = std::list<Transfer>::iterator;
 
-  void close_transport() override { tasks_.cancel(); }
+  void close_transport() override;
   void continue_transfer(TransferPosition transfer);
   void receive_bytes(Transfer& transfer, std::string_view bytes);
   void handle_failure(TransferPosition transfer, ByteRange file, const Error& error);
   void reject_request(ByteRange range);
   std::string get_file_url(int file_index) const;
 
+  EventLoop& loop_;
   HttpFetcher& http_;
   std::string url_;
   std::shared_ptr<const lt::torrent_info> torrent_;
@@ -54,6 +63,8 @@ class WebSeedConnection final : public ConnectionBase {
   /// By file index.
   std::map<int, std::string> redirected_urls_;
   bool has_delivered_ = false;
+  /// The longest pause after which a transfer went on.
+  std::optional<Duration> longest_pause_;
   TaskGroup tasks_;
 };
 

@@ -28,6 +28,9 @@ void WebSeedPool::add_url(const std::string& url) {
 void WebSeedPool::update(const std::shared_ptr<const lt::torrent_info>& torrent, const TorrentLayout& layout) {
   for (auto& [url, web_seed] : web_seeds_) {
     auto& [connection, backoff, retry_time] = web_seed;
+    if (connection) {
+      connection->handle_timeouts();
+    }
     if (connection && connection->is_closed()) {
       if (connection->has_delivered()) {
         backoff.reset();

@@ -196,6 +196,7 @@ void WireConnection::handle_piece(std::string_view body, std::size_t outstanding
     find_observer()->on_reject(range);
   } else if (!message->content.empty() && get_layout().find_block(begin).contains(begin) &&
              range.end <= get_layout().find_padded_block(begin).end) {
+    has_delivered_ = true;
     find_observer()->on_block_progress(range, message->content);
   }
 }

@@ -42,6 +42,9 @@ class WireConnection final : public ConnectionBase {
   void defer_dont_have(PieceIndex piece);
   /// Returns when the latest bytes of an incomplete message arrived, or the epoch if there is none.
   TimePoint get_partial_message_time() const { return partial_message_time_; }
+  /// Returns whether any payload has arrived.
+  bool has_delivered() const { return has_delivered_; }
+  TimePoint get_start_time() const { return start_time_; }
   std::int64_t get_unsent_size() const { return peer_.stream->get_unsent_size(); }
 
   void send_request(ByteRange range) override { queue_range_message(MessageId::request, range); }
@@ -72,6 +75,8 @@ class WireConnection final : public ConnectionBase {
   /// The peer's id for BEP 54; 0 if it has none.
   std::uint8_t dont_have_id_ = 0;
   TimePoint partial_message_time_;
+  bool has_delivered_ = false;
+  TimePoint start_time_ = loop_.now();
   TimePoint send_time_;
   TimePoint receive_time_;
 };

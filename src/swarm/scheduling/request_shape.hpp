@@ -21,11 +21,15 @@ class PartialBlockSupport {
   bool has_answers() const { return answer_count_ > 0; }
 
   void record_answer() { ++answer_count_; }
-  void record_failure(TimePoint now);
+  void record_failure(TimePoint now) { add_failures(1, now); }
+  /// A close costs far more than a failed request, so it weighs more.
+  void record_close(TimePoint now);
   /// Reverts the latest fallback, because its cause was a delay or a choke.
   void revert_fallback();
 
  private:
+  void add_failures(std::int64_t count, TimePoint now);
+
   std::int64_t answer_count_ = 0;
   int fallback_count_ = 0;
   /// The failures since the latest fallback.

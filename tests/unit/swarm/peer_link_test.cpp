@@ -36,7 +36,7 @@ class PeerLinkTest : public testing::Test, public PeerLink::Listener {
   void answer_partial_requests() {
     peer.on_have_all();
     peer.on_unchoke();
-    for (std::int64_t offset = 100; offset < 120; ++offset) {
+    for (std::int64_t offset = 100; offset < 200; ++offset) {
       link.send_request({0, {offset, offset + 1}}, start);
       peer.on_block_progress({offset, offset + 1}, "x");
     }
@@ -200,16 +200,20 @@ TEST_F(PeerLinkTest, KeepsPartialRequestsAfterTheCloseOfAPeerThatServedThem) {
   EXPECT_FALSE(partial_blocks->requires_whole_blocks(start));
 }
 
-TEST_F(PeerLinkTest, AvoidsAPieceThatThePeerKeepsRejectingForAWhile) {
+TEST_F(PeerLinkTest, AvoidsAPieceThatThePeerKeepsSkippingForAWhile) {
   answer_partial_requests();
-  for (int count = 0; count < 3; ++count) {
-    link.send_request({0, {0, 4}}, start);
-    peer.on_reject({0, 4});
+  for (int round = 1; round <= 3; ++round) {
+    EXPECT_TRUE(get_state().has_piece(PieceIndex(0)));
+    for (const ByteRange range : {ByteRange{0, 4}, {4, 8}, {8, 12}, {4 * block_size, 5 * block_size}}) {
+      link.send_request({0, range}, start);
+    }
+    peer.on_block_progress({4 * block_size, 5 * block_size}, std::string(block_size, 'x'));
+    link.handle_timeouts(start + round * 1min);
   }
   EXPECT_FALSE(get_state().has_piece(PieceIndex(0)));
   EXPECT_TRUE(get_state().has_piece(PieceIndex(1)));
 
-  link.handle_timeouts(start + 1min);
+  link.handle_timeouts(start + 4min);
   EXPECT_TRUE(get_state().has_piece(PieceIndex(0)));
 }
 
