@@ -22,7 +22,7 @@ export type FilmRecord = Film & {
 
 export function describeFilm(film: Film): string {
   return film.state === "ready"
-    ? [formatTime(film.duration_s), ...film.renditions.map(({ id }) => id)].join(" · ")
+    ? `${formatTime(film.duration_s)} · ${Math.max(...film.renditions.map(({ height }) => height))}p`
     : (film.failure?.message ?? film.indexing?.message ?? "");
 }
 
