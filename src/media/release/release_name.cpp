@@ -47,7 +47,7 @@ std::string remove_technical_terms(const std::string& text) {
 
 std::optional<EpisodeNumber> find_episode_number(std::string_view name) {
   static const std::regex number_pattern(
-      R"(\b(?:episode|ep|e|part|pt|cd|dis[ck]) ?(\d{1,4})\b| - (\d{1,3})(?:v\d)?\b|^(\d{1,3})\b| (\d{1,3})$)",
+      R"((?:\b(?:episode|ep|e|part|pt|cd|dis[ck])|#|第) ?(\d{1,4})(?:v\d)?\b| - (\d{1,3})(?:v\d)?\b|^(\d{1,3})\b| (\d{1,3})$)",
       std::regex::icase);
   const std::string text = remove_technical_terms(separate_words(name));
   const auto get_number = [](const std::smatch& match, std::initializer_list<int> groups) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "support/error_matchers.hpp"
 #include "unit/libav/test_film.hpp"
 
 namespace playhead {
@@ -42,6 +43,28 @@ TEST(TracksTest, TheDefaultAudioIsTheMainTrack) {
     EXPECT_FALSE(film.media.info.find_rendition(audio_rendition)->is_default) << first_track;
     EXPECT_TRUE(film.media.info.find_rendition(RenditionId("audio-1"))->is_default) << first_track;
   }
+}
+
+TEST(TracksTest, ATrackThatFailsAffectsNoOther) {
+  const FilmWorkspace workspace;
+  const auto path =
+      workspace.generate_film({.audio_options = "-map 0 -map 1 -map 1 -c:a:0 libvorbis -c:a:1 ac3", .duration_s = 4});
+  const RenditionBytes expected = IndexedFilm(path).play_through().at(1);
+  // Without its setup header, the default track's decoder does not open.
+  std::string content = read_file(path);
+  write_file(path, content.replace(content.find("\5vorbis"), 7, "damaged"));
+
+  IndexedFilm film(path);
+  const auto encoder = film.open_encoder();
+  EncodeMonitor monitor;
+  const RenditionId second("audio-1");
+  const RenditionBytes outputs =
+      encoder->encode_segment(SegmentIndex(1), {audio_rendition, second, video_rendition}, monitor);
+  EXPECT_FALSE(outputs.contains(audio_rendition));
+  EXPECT_TRUE(outputs.at(video_rendition) == expected.at(video_rendition));
+  EXPECT_TRUE(encoder->encode_segment(SegmentIndex(1), {second}, monitor).at(second) == expected.at(second));
+  EXPECT_THAT([&] { encoder->encode_segment(SegmentIndex(1), {audio_rendition}, monitor); },
+              throws_error(ErrorCode::source_damaged));
 }
 
 TEST(AudioTest, TheDownmixKeepsTheLevelOfDialogueAndDoesNotClip) {

@@ -28,7 +28,8 @@ TEST(ReleaseNameTest, EpisodeNumbersAreFound) {
   for (const char* name : {"24.S03E02.720p", "Show 3x02 Title"}) {
     EXPECT_EQ(find_episode_number(name), (EpisodeNumber{3, 2})) << name;
   }
-  for (const char* name : {"episode2", "[Group] 86 - 02v2 [720p]", "02 Title 7", "film.cd2", "Show_02"}) {
+  for (const char* name : {"episode2", "[Group] 86 - 02v2 [720p]", "02 Title 7", "film.cd2", "Show_02",
+                           "Show #02 Title", "Show 第02話", "Show Ep02v2"}) {
     EXPECT_EQ(find_episode_number(name), (EpisodeNumber{0, 2})) << name;
   }
   EXPECT_EQ(find_episode_number("Film.1999.1920x800.DTS.5.1"), std::nullopt);
