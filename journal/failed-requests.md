@@ -40,6 +40,20 @@ connection's own extension and trimming for Transmission went away.
 Learning a peer's queue limit from lost requests was designed and dropped. Bursts of random skips would have cut the
 queue of a good peer to one, and skip detection already recovers what a short queue drops.
 
+Seeders that fail in other ways, at 2x over 50 ms, 7 seeks a row:
+
+| Seeders | Seeks |
+|---|---|
+| 1, which answers everything | 1.1 to 1.8 s |
+| 1, which skips 20% | 1.2 to 1.8 s |
+| 1, which skips 10 in a row of every 100 | 1.3 to 2.5 s |
+| 1, which rejects 30% | 1.6 to 3.0 s |
+| 1, which closes at every 100th request | 1.1 to 3.2 s |
+| 10, which answer everything | 1.3 to 2.0 s |
+| 10, which skip 20% | 1.8 to 2.9 s |
+| 10, which ignore unaligned requests, close on them, or reject sizes other than powers of two | 1.7 to 2.9 s |
+| 10, which close on requests under 4 KiB | Up to 10.4 s while a close counted as one failure; 1.8 to 3.3 s now that it counts as 25 |
+
 ## Metadata
 
 I first kept two outstanding requests and fell back to one after a skip or a timeout. That failed once in two runs against

@@ -11,8 +11,8 @@ seed disconnects an interested peer after 60 s without a request.
 - Every peer is told every piece that the host can read, first as a bitfield: 11,000 `have` messages to each of 300 peers would be 30 MB.
 - Later `have` messages wait up to 2 s for a request to share a packet with. libtorrent charges 40 bytes of its upload limit for each
   packet that it receives, and two more a second would cost a peer at 1.4 kB/s 6%.
-- A piece of the library that is demanded anyway, because its holder is unreachable, is left out. Otherwise the host would
-  look complete and every seed would drop it.
+- Pieces of the library count as stored while one of their holders is reachable, so a host that has lost them no longer looks
+  complete to seeds.
 - Interest ends 45 s after the last demand, not at once, because Transmission unchokes only every 10 s.
 
 ## Does uploading shorten waits?

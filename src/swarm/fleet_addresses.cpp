@@ -13,7 +13,7 @@ constexpr Duration resolution_timeout = 1s;
 std::vector<Endpoint> resolve_host(boost::asio::io_context& context, const HostAndPort& name) {
   boost::system::error_code error;
   std::vector<Endpoint> endpoints;
-  for (const auto& entry : boost::asio::ip::tcp::resolver(context).resolve(name.host, "", {}, error)) {
+  for (const auto& entry : boost::asio::ip::tcp::resolver(context).resolve(name.host, "", error)) {
     endpoints.push_back(normalize_endpoint(entry.endpoint().address(), name.port));
   }
   if (error) {

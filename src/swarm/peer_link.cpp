@@ -9,8 +9,6 @@ namespace {
 /// Doubles with each reject in a row.
 constexpr Duration initial_reject_backoff = 30ms;
 constexpr int maximum_reject_doubling_count = 5;
-/// How long the peer's next packet is overdue at the first probe. It doubles with each one.
-constexpr double initial_timeout_s = 0.5;
 constexpr double silence_timeout_s = 30;
 constexpr std::int64_t probe_size = 16;
 /// A peer that has never served a partial block gets a whole one at this timeout in a row.
@@ -42,8 +40,7 @@ PeerLink::PeerLink(std::shared_ptr<PeerConnection> connection, std::shared_ptr<P
       layout_(layout),
       listener_(listener),
       state_(connection_->get_info().id,
-             RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)),
-      first_timeout_s_(initial_timeout_s) {
+             RequestQueue(assumed_bytes_per_second, connection_->get_info().handshake_time)) {
   connection_->set_observer(*this);
 }
 

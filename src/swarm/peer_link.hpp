@@ -73,7 +73,8 @@ class PeerLink final : PeerConnection::Observer {
   /// When the peer accepts requests again, after a choke or a reject.
   TimePoint accept_time_ = no_deadline;
   TimePoint choke_time_ = TimePoint::clock::now();
-  double first_timeout_s_;
+  /// How long the peer's next packet is overdue at the first probe. It doubles with each one.
+  double first_timeout_s_ = 0.5;
   /// The latest probe that was a copy of a pending request.
   ByteRange repeated_range_;
   /// The timeouts, and the rejects, since the last packet of an answer.

@@ -58,10 +58,10 @@ class DhtClient::Lookup {
   }
 
   /// A node without an `id` counts as the closest until it replies.
-  void add_node(const Endpoint& endpoint, std::string_view id, std::string referrer = {}) {
+  void add_node(const Endpoint& endpoint, std::string_view id, const std::string& referrer = {}) {
     if (get_ip_version(endpoint) == version_ && network_.get_filter().allows(endpoint) &&
         nodes_.size() < maximum_lookup_size) {
-      nodes_.try_emplace(endpoint, compute_distance(id), get_subnet(endpoint), std::move(referrer));
+      nodes_.try_emplace(endpoint, compute_distance(id), get_subnet(endpoint), referrer);
     }
   }
 

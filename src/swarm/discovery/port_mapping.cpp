@@ -48,7 +48,8 @@ std::optional<PortMapping> request_nat_pmp_mapping(natpmp_t& client, int protoco
     result = readnatpmpresponseorretry(&client, &response);
   }
   const auto& granted = response.pnu.newportmapping;
-  if (result != 0 || response.type != response_type || granted.mappedpublicport == 0 || granted.lifetime == 0) {
+  if (result != 0 || std::cmp_not_equal(response.type, response_type) || granted.mappedpublicport == 0 ||
+      granted.lifetime == 0) {
     return std::nullopt;
   }
   return PortMapping{request.internal_port, granted.mappedpublicport, granted.lifetime * 1s};
@@ -166,7 +167,7 @@ Task<> renew_mapping(EventLoop& loop, std::uint16_t port, PortMapper map_port, M
 }  // namespace
 
 void keep_port_mapped(EventLoop& loop, std::uint16_t port, PortMapper map_port, MappedPortCallback on_port,
-                      std::stop_token stop) {
+                      const std::stop_token& stop) {
   loop.supervise("swarm.renew_port_mapping",
                  std::bind_front(&renew_mapping, std::ref(loop), port, std::move(map_port), std::move(on_port), stop),
                  stop);

@@ -24,7 +24,7 @@ using MappedPortCallback = std::function<void(std::optional<std::uint16_t>)>;
 /// Calls `map_port` on a blocking thread, now and when half of each lifetime has passed, until `stop` is requested or
 /// `loop` shuts down.
 void keep_port_mapped(EventLoop& loop, std::uint16_t port, PortMapper map_port, MappedPortCallback on_port,
-                      std::stop_token stop);
+                      const std::stop_token& stop);
 
 /// Returns the gateway of a route through `interface`, preferably of the default route. Any interface matches "".
 std::optional<boost::asio::ip::address_v4> find_gateway(const std::string& interface);

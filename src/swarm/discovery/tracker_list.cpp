@@ -86,19 +86,22 @@ void TrackerList::update() {
       continue;
     }
     const bool is_first = served_tiers.insert(tier).second;
-    const bool is_used = listener_ != nullptr && (is_first || (is_starved_ && !is_private_));
-    const bool is_dismissed = listener_ ? is_private_ && !is_first : loop_.now() >= stop_time_;
-    if (tracker->is_pending) {
-      continue;
+    if (!tracker->is_pending) {
+      update_tracker(tracker, is_first);
     }
-    if ((is_dismissed || std::exchange(tracker->is_outdated, false)) && tracker->start_counters) {
-      start_announce(tracker, AnnounceEvent::stopped);
-    } else if (is_used && is_due(*tracker) && !tracker->start_counters) {
-      start_announce(tracker, AnnounceEvent::started);
-    } else if (is_used && is_due(*tracker)) {
-      const bool has_completed = counters_.left == 0 && tracker->start_counters->left > 0;
-      start_announce(tracker, has_completed ? AnnounceEvent::completed : AnnounceEvent::none);
-    }
+  }
+}
+
+void TrackerList::update_tracker(Position tracker, bool is_first) {
+  const bool is_used = listener_ != nullptr && (is_first || (is_starved_ && !is_private_));
+  const bool is_dismissed = listener_ ? is_private_ && !is_first : loop_.now() >= stop_time_;
+  if ((std::exchange(tracker->is_outdated, false) || is_dismissed) && tracker->start_counters) {
+    start_announce(tracker, AnnounceEvent::stopped);
+  } else if (is_used && is_due(*tracker) && !tracker->start_counters) {
+    start_announce(tracker, AnnounceEvent::started);
+  } else if (is_used && is_due(*tracker)) {
+    const bool has_completed = counters_.left == 0 && tracker->start_counters->left > 0;
+    start_announce(tracker, has_completed ? AnnounceEvent::completed : AnnounceEvent::none);
   }
 }
 

@@ -73,6 +73,8 @@ class TrackerList {
   };
   using Position = std::list<Tracker>::iterator;
 
+  /// `is_first` tells whether `tracker` is the one in use of its tier.
+  void update_tracker(Position tracker, bool is_first);
   bool is_due(const Tracker& tracker) const;
   bool is_same_group(const Tracker& left, const Tracker& right) const { return is_private_ || left.tier == right.tier; }
   void add_other_peers(const std::string& url, const std::vector<Endpoint>& peers);

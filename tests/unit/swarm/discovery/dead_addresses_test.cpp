@@ -157,7 +157,7 @@ class DhtTest : public DeadAddressesTest {
  protected:
   /// Starts a node whose id shares `common_byte_count` bytes with the info hash, and returns its compact form.
   std::string add_node(const std::string& address, std::size_t common_byte_count, const std::string& named_nodes,
-                       std::optional<Endpoint> listed_peer = {}, bool is_silent = false) {
+                       const std::optional<Endpoint>& listed_peer = {}, bool is_silent = false) {
     const std::string id = std::string(common_byte_count, 0) + "\x80" + generate_random_bytes(19 - common_byte_count);
     const auto respond = [=, this, &named_nodes](const std::string& datagram) {
       const lt::bdecode_node query = bdecode_dictionary(datagram);
