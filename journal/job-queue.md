@@ -63,3 +63,25 @@ A kept film is whole on its owner. Transfers between hosts and synced writes for
 | The edge, on each request | 0 | 1, for every viewer | 0 | 0.03 core for every viewer |
 
 A waiting viewer's segments stay on the owner, because another host would first load the index and open the film.
+
+One copy against two, side by side on one busy machine with sleeping encoders, one run each:
+
+| | One copy | Two copies |
+|---|---|---|
+| `evening-dense`, 4 hosts, half-size bytes: proxy cores | 0.148 | 0.152 |
+| `evening-loss`, 10 hosts, scaled: segments remuxed | 3,406 | 2,491 |
+| The same: slowest three of 142 waits in `source` after the loss, s | 0.15, 0.16, 0.22 | 0.05, 0.07, 0.15 |
+
+Wrong guess: that the second copy was a large part of the proxy's CPU. Only about a tenth of the `source` segments that are
+played are new, and in a profile copying bytes took 5% and writing segments 2%. Allocation took 20%, and sending and
+polling as much. Two copies stay: 3% does not pay for slower seeks after a loss, a listing that waits for one paused host,
+and a download where the film is not kept. Making the segment on the edge was not built, because 51 viewers of `source` on
+a host would take 1.5 cores however many share a film.
+
+## Run-ahead and waiting viewers
+
+On 20 full-cost hosts with 73 viewers each, the two cold waits that were furthest above their floor (by 1.55 and 0.93 s)
+had 1.3 and 1.6 s of remux CPU time beside them on their hosts. The first also shared its host with a second wait, which
+another owner had placed 20 ms later. The three slowest exact seeks in `source` queued for 80 to 110 ms, with run-ahead
+allowed on three of the four processes. Run-ahead now takes half of the pool, and does not begin while an awaited
+encoder computes. The gain of that has not been measured by itself.

@@ -31,3 +31,15 @@ measured directly and come off every limit.
 
 One seed of the steady-playback test had eight runs at 3.75 of 4 cores, and seven of them stalled: context switches took
 the rest, and no run was throttled below 100%. A host whose buffers are empty now throttles from 90%.
+
+## The lowest rendition
+
+With the order in place, `evening-overload` (6 hosts, scaled, one seed, one run each) still left 26 waits unserved, of six
+viewers who were never offered anything. Viewers who were watching kept the pool above the 60% up to which it takes new
+viewings. That limit exists to keep room for switches, which a quarter of a core hardly takes, so it no longer applies to a
+run of at most 0.3 cores.
+
+| | Unserved | Waits over 4 s | Stalls | Fallback |
+|---|---|---|---|---|
+| One limit for the pool | 26 | 28 | 0 | 0.08% |
+| The lowest rendition is exempt | 0 | 3, of 9 to 11 s, refused throughout | 0.005% | 0.9% |

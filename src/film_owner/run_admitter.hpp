@@ -29,7 +29,7 @@ class RunAdmitter {
   Duration measure_wait(const PlacedRun& placed) const;
   Task<> find_hosts(std::vector<SegmentKey> cursors);
   std::optional<HostId> find_adjacent_host(const PlacedRun& placed) const;
-  void admit(PlacedRun& placed, std::optional<HostChoice> choice);
+  static void admit(PlacedRun& placed, std::optional<HostChoice> choice);
   /// `selector` is null if the swarm is what lacks the capacity.
   void refuse(PlacedRun& placed, const HostSelector* selector);
   std::vector<RenditionId> list_available_renditions(const PlacedRun& placed, const HostSelector* selector) const;

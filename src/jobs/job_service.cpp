@@ -89,7 +89,7 @@ NoMessage JobService::handle_backfill(const std::vector<SegmentKey>& keys, const
   return {};
 }
 
-Task<OmittedTracks> JobService::handle_remux(RemuxRequest request, RpcContext context) {
+Task<OmittedTracks> JobService::handle_remux(const RemuxRequest& request, const RpcContext& context) {
   if (request.key.track.rendition != source_rendition) {
     throw Error(ErrorCode::bad_request, fmt::format("rendition {} needs an encoder", request.key.track.rendition));
   }

@@ -25,7 +25,7 @@ class JobService {
  private:
   Task<Bytes> handle_extract(SegmentKey key, RpcContext context);
   NoMessage handle_backfill(const std::vector<SegmentKey>& keys, const RpcContext& context);
-  Task<OmittedTracks> handle_remux(RemuxRequest request, RpcContext context);
+  Task<OmittedTracks> handle_remux(const RemuxRequest& request, const RpcContext& context);
   Task<Bytes> load_file(FilmId film, int file_index, Priority priority, std::stop_token stop);
   /// Asks for a move of the film if this host cannot make `key`, and a viewer needs it.
   void check_profile(const SegmentKey& key, const Priority& priority);

@@ -144,8 +144,11 @@ class ProgressScenario : public CoordinatedFleet {
         // A wait begins with a changed statement.
         Duration& starved_for = starved_times_[{viewer.get_key(), viewer.change_times.size()}];
         const std::optional<SegmentKey> key = viewer.find_awaited_segment();
-        if (key && !has_fault(get_time(), get_time()) && is_starved(*key) &&
-            (starved_for += sample_interval) == starvation_timeout + sample_interval) {
+        if (!key || has_fault(get_time(), get_time()) || !is_starved(*key)) {
+          continue;
+        }
+        starved_for += sample_interval;
+        if (starved_for == starvation_timeout + sample_interval) {
           starved_waits.push_back(
               fmt::format("{} at {} for {}", viewer.get_key(), describe_time(get_time()), Json(*key).dump()));
         }
