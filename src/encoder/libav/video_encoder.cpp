@@ -64,6 +64,7 @@ EncodedVideo VideoEncoder::finish_segment() {
   const int timescale = get_video_timescale(timeline_);
   const std::int64_t duration = timescale / timeline_.frame_rate_numerator * timeline_.frame_rate_denominator;
   std::vector<Mp4Sample> samples;
+  samples.reserve(packets_.size());
   for (const Packet& packet : packets_) {
     samples.push_back({Bytes(replace_start_codes(get_packet_data(*packet))), packet->pts * duration, duration,
                        (packet->flags & AV_PKT_FLAG_KEY) != 0});

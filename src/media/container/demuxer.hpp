@@ -62,6 +62,8 @@ class Demuxer {
   void seek_to_start();
   /// For Matroska. The next packet is that of the element `block`, with a meaningless timestamp.
   void seek_to_block(ByteRange block) { seeker_->seek_to_block(block); }
+  /// Unless this is set, subtitle packets may be skipped, of which a second can have thousands.
+  void set_reads_subtitles(bool reads_subtitles) { seeker_->set_reads_subtitles(reads_subtitles); }
   /// Returns null at the end.
   Packet read_packet() { return seeker_->read_packet(); }
   Packet read_video_packet() { return seeker_->read_video_packet(); }

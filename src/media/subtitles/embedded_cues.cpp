@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/scope_exit.hpp"
 #include "media/container/backward_seek.hpp"
 
 namespace playhead {
@@ -36,6 +37,8 @@ CuePackets EmbeddedCues::read_packets(int stream_index, SegmentIndex index, std:
   if (!track_indexes_) {
     track_indexes_ = read_track_indexes();
   }
+  demuxer_.set_reads_subtitles(true);
+  const ScopeExit skip_subtitles([this] { demuxer_.set_reads_subtitles(false); });
   const AVStream& stream = demuxer_.get_stream(stream_index);
   const TrackIndex& entries = (*track_indexes_)[stream_index];
   return {&stream, layout_.start_s,

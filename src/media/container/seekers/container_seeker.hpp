@@ -43,6 +43,7 @@ class ContainerSeeker {
   virtual void seek_to_time(const AVStream& stream, double time_s);
   virtual std::int64_t seek_to_offset(std::int64_t offset, const Overlay& overlay);
   virtual void seek_to_block(ByteRange block);
+  virtual void set_reads_subtitles(bool /*reads_subtitles*/) {}
   Packet read_packet();
   Packet read_video_packet();
 

@@ -12,6 +12,7 @@ class MatroskaSeeker final : public ContainerSeeker {
   explicit MatroskaSeeker(const OpenContainer& container) : ContainerSeeker(container) {
     // The demuxer has read the id of the first cluster, and loads the cues at the first seek.
     start_.offset = container.header_end_offset - top_level_id_size;
+    set_reads_subtitles(false);
     seek_to_offset(start_.offset, {});
     collect_keyframes(cursor_timestamp + 2);
     if (!keyframes_.empty() && keyframes_.front().offset == start_.offset) {
@@ -32,6 +33,14 @@ class MatroskaSeeker final : public ContainerSeeker {
   void seek_to_block(ByteRange block) override {
     const Overlay header = make_cluster_header(block);
     seek_to_cluster(header.offset, header);
+  }
+
+  void set_reads_subtitles(bool reads_subtitles) override {
+    for (AVStream* stream : list_streams(*container_.input.get_format())) {
+      if (stream->codecpar->codec_type == AVMEDIA_TYPE_SUBTITLE) {
+        stream->discard = reads_subtitles ? AVDISCARD_DEFAULT : AVDISCARD_ALL;
+      }
+    }
   }
 
  private:
