@@ -74,13 +74,16 @@ void fuzz_input(const std::string& input) {
   switch (const std::size_t selector = input[0] & 7) {
     case 4:
     case 5:
-      return parse_matroska(source);
+      parse_matroska(source);
+      break;
     case 6:
-      return parse_boxes(source);
+      parse_boxes(source);
+      break;
     case 7:
-      return parse_ass(head, content.substr(head.size()));
+      parse_ass(head, content.substr(head.size()));
+      break;
     default:
-      return parse_bitstream(codecs.at(selector), head, content.substr(head.size()));
+      parse_bitstream(codecs.at(selector), head, content.substr(head.size()));
   }
 }
 

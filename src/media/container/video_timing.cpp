@@ -197,7 +197,8 @@ bool has_false_presentation_times(Demuxer& demuxer) {
   const Frame frame(av_frame_alloc());
   for (bool has_packet = decoder != nullptr; has_packet;) {
     const Packet packet = stored_times.size() < reordering_frame_count ? demuxer.read_video_packet() : nullptr;
-    if ((has_packet = packet != nullptr)) {
+    has_packet = packet != nullptr;
+    if (has_packet) {
       stored_times.push_back(packet->pts);
     }
     if (!std::ranges::is_sorted(stored_times)) {

@@ -92,8 +92,10 @@ std::string decode_ass_font(std::string_view encoded) {
   int bit_count = 0;
   for (const unsigned char character : encoded) {
     bits = (bits << 6 | ((character - 33U) & 63)) & 0xFFFF;
-    if ((bit_count += 6) >= 8) {
-      font += static_cast<char>(bits >> (bit_count -= 8));
+    bit_count += 6;
+    if (bit_count >= 8) {
+      bit_count -= 8;
+      font += static_cast<char>(bits >> bit_count);
     }
   }
   return font;

@@ -47,7 +47,7 @@ TEST_P(AudioFileTest, ItsTrackHasTheSamplesThatFfmpegDecodesFromAnySegment) {
   const std::vector<float> samples = workspace.decode_samples(film.join_segments(segments, second_audio));
   const std::vector<float> expected = workspace.decode_source_samples(
       file_name + " -copyts", "aresample=48000:ochl=mono:osf=flt:async=1:first_pts=0:min_hard_comp=0.01");
-  for (std::size_t index = 15000; index < 6.8 * 48000; ++index) {
+  for (std::size_t index = 15000; index < 326'400; ++index) {
     ASSERT_NEAR(samples.at(index), expected.at(index), 0.06) << index;
   }
 }

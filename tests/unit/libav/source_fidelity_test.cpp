@@ -217,7 +217,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomSourceTest, testing::Range(0, 12));
 TEST_F(SourceFidelityTest, RecoveryPointsAreUnplayableButDecodeInSequence) {
   for (const std::string option : {"open-gop=1:b-adapt=0:bframes=4", "intra-refresh=1"}) {
     for (const std::string file_name : {"film.mkv", "film.mp4"}) {
-      SCOPED_TRACE(option + ' ' + file_name);
+      SCOPED_TRACE(fmt::format("{} {}", option, file_name));
       // Only the keyframe at 1 s is an IDR picture, so indexing finds nothing wrong.
       encode_video(fmt::format("{} -g 96 -forced-idr 1 -force_key_frames 0,1 -x264-params {}", h264, option),
                    file_name);
