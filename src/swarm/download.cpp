@@ -308,6 +308,7 @@ void Download::on_piece_assembled(PieceIndex piece, Bytes bytes) {
   if (is_stored) {
     stored_pieces_.insert(piece);
     update_missing_size();
+    membership_->announce_pieces();
   }
   complete_reads();
 }

@@ -49,6 +49,8 @@ class SwarmMembership {
   void upload_block(const Bytes& bytes);
   /// See Uploader::acknowledge_piece().
   void acknowledge_piece(PieceIndex piece) { uploader_.acknowledge_piece(piece); }
+  /// See Uploader::announce_changes().
+  void announce_pieces() { uploader_.announce_changes(); }
   void ban_peer(PeerId peer);
   /// Asks the trackers for peers as soon as they allow it.
   void request_peers() { finder_.get_trackers().request_peers(); }

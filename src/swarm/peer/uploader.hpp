@@ -28,13 +28,14 @@ class Uploader {
   std::int64_t send_block(const Bytes& bytes);
   /// Tells the peers that have `piece` at once that this host has verified it, whether it is stored or not.
   void acknowledge_piece(PieceIndex piece);
-  /// Announces new and lost pieces and assigns the upload slots. Call it periodically.
+  /// Announces the new and the lost pieces, with the next request to each peer.
+  void announce_changes();
+  /// Also assigns the upload slots. Call it periodically.
   void update();
 
  private:
   class Peer;
 
-  void announce_changes();
   void choose_unchoked_peers();
   void serve_next_request();
 
