@@ -187,7 +187,6 @@ class Host {
   std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
   FleetSourceManager source_manager_{{{loop_, rpc_, cluster_.get_host_directory(), catalogue_, config_.source},
                                       *swarm_,
-                                      segments_,
                                       storage_.get_segment_store(),
                                       storage_.get_quota(),
                                       storage_.get_library_space(),

@@ -56,7 +56,7 @@ bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t si
         list_partial_chunks(demands.empty() ? no_deadline : demands.front().deadline);
     demands.insert(demands.begin(), chunks.begin(), chunks.end());
   }
-  source_->set_prefetch_demands(std::move(demands));
+  source_->set_prefetch_demands(demands);
   return true;
 }
 

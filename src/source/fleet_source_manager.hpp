@@ -20,7 +20,6 @@ class FleetSourceManager final : public FilmSourceManager {
   struct Dependencies {
     LibraryContext library;
     Swarm& swarm;
-    SegmentService& segments;
     SegmentStore& store;
     EvictingQuota& quota;
     LibrarySpace& library_space;

@@ -106,7 +106,7 @@ void LibrarySource::set_demands(std::vector<ByteDemand> demands, double playback
   forward_demands();
 }
 
-void LibrarySource::set_prefetch_demands(std::vector<ByteDemand> demands) {
+void LibrarySource::set_prefetch_demands(const std::vector<ByteDemand>& demands) {
   if (std::exchange(prefetch_demands_, demands) != demands) {
     forward_demands();
   }
@@ -180,7 +180,7 @@ Task<SourceChunk> LibrarySource::read(ByteDemand demand, bool allow_unverified, 
     return swarm_source.read({stored_.find_gaps(demand.range).front(), demand.urgency, demand.deadline},
                              allow_unverified, std::move(call_stop));
   };
-  while (!demand.range.empty() && !(file_ && offset >= file_->size)) {
+  while (!demand.range.empty() && (!file_ || offset < file_->size)) {
     if (stored_.contains(offset)) {
       const ByteRange range = demand.range.intersect({0, file_->size});
       if (Bytes bytes = co_await context_.reader.read_range(film_->id, *file_, film_->copies, range, stop);
@@ -272,33 +272,44 @@ std::optional<SegmentIndex> LibrarySource::find_unstored_chunk() const {
 void LibrarySource::start_storing() {
   if (!is_storing_ && find_unstored_chunk()) {
     is_storing_ = true;
-    context_.loop.spawn(store_chunks(shared_from_this()));
+    context_.loop.spawn(store_chunks(context_.writer, weak_from_this()));
   }
 }
 
-Task<> LibrarySource::store_chunks(std::shared_ptr<LibrarySource> self) {
-  const SourceContext& context = self->context_;
-  const ScopeExit on_exit([&self] { self->is_storing_ = false; });
-  while (const std::optional<SegmentIndex> chunk = self->find_unstored_chunk()) {
-    const SourceFile file = self->file_.value();
-    const std::stop_source timeout;
-    const Subscription timer =
-        context.loop.schedule(context.loop.now() + piece_read_timeout, [&timeout] { timeout.request_stop(); });
-    std::string content;
-    try {
-      content = co_await self->read_verified({file.get_range(*chunk), Urgency::speculative, no_deadline},
-                                             timeout.get_token());
-    } catch (const std::exception& exception) {
-      // The next change of the swarm's status starts another attempt.
-      log_debug("source_chunk_not_read", {{"film", self->film_->id}, {"reason", exception.what()}});
+Task<> LibrarySource::store_chunks(ChunkWriter& writer, std::weak_ptr<LibrarySource> source) {
+  for (bool has_stored = true; has_stored;) {
+    const Subscription permit = co_await writer.acquire_download_permit();
+    const std::shared_ptr<LibrarySource> self = source.lock();
+    if (!self) {
       co_return;
     }
-    if (std::ssize(content) != file.get_range(*chunk).size()) {
-      co_return;
-    }
-    co_await context.writer.wait_for_download_turn(std::ssize(content));
-    co_await context.writer.write_chunk(self->film_, file, *chunk, Bytes(std::move(content)));
+    has_stored = false;
+    const ScopeExit on_exit([&] { self->is_storing_ = has_stored; });
+    has_stored = co_await self->store_next_chunk();
   }
+}
+
+Task<bool> LibrarySource::store_next_chunk() {
+  const std::optional<SegmentIndex> chunk = find_unstored_chunk();
+  if (!chunk || !file_) {
+    co_return false;
+  }
+  const SourceFile file = *file_;
+  const std::stop_source timeout;
+  const Subscription timer =
+      context_.loop.schedule(context_.loop.now() + piece_read_timeout, [&timeout] { timeout.request_stop(); });
+  std::string content;
+  try {
+    content = co_await read_verified({file.get_range(*chunk), Urgency::speculative, no_deadline}, timeout.get_token());
+  } catch (const std::exception& exception) {
+    // The next change of the swarm's status starts another attempt.
+    log_debug("source_chunk_not_read", {{"film", film_->id}, {"reason", exception.what()}});
+  }
+  if (std::ssize(content) != file.get_range(*chunk).size()) {
+    co_return false;
+  }
+  co_await context_.writer.write_chunk(film_, file, *chunk, Bytes(std::move(content)));
+  co_return true;
 }
 
 }  // namespace playhead

@@ -25,7 +25,7 @@ class LibrarySource final : public FilmSource, public std::enable_shared_from_th
   SwarmStatus get_status() const override;
 
   /// Replaces the demands that exist beside those of set_demands().
-  void set_prefetch_demands(std::vector<ByteDemand> demands);
+  void set_prefetch_demands(const std::vector<ByteDemand>& demands);
   const std::shared_ptr<LibraryFilm>& get_film() const { return film_; }
   /// Returns the bytes that can be read from the library.
   const ByteSet& get_stored_bytes() const { return stored_; }
@@ -52,7 +52,10 @@ class LibrarySource final : public FilmSource, public std::enable_shared_from_th
   /// Returns a chunk that the swarm has completed, and that the library lacks and wants.
   std::optional<SegmentIndex> find_unstored_chunk() const;
   void start_storing();
-  static Task<> store_chunks(std::shared_ptr<LibrarySource> self);
+  /// The task does not keep a source open that waits for its turn. Its pieces stay in the cache for a later download.
+  static Task<> store_chunks(ChunkWriter& writer, std::weak_ptr<LibrarySource> source);
+  /// Returns whether there was a chunk to store.
+  Task<bool> store_next_chunk();
 
   const SourceContext& context_;
   std::shared_ptr<LibraryFilm> film_;

@@ -4,11 +4,8 @@
 #include <fstream>
 
 #include <boost/endian/arithmetic.hpp>
-#include <fcntl.h>
-#include <unistd.h>
 
 #include "core/error.hpp"
-#include "core/file.hpp"
 #include "core/hash.hpp"
 
 namespace playhead {
@@ -28,15 +25,6 @@ struct Header {
   boost::endian::little_uint64_t size;
   boost::endian::little_uint64_t checksum;
 };
-
-/// Unlike read_file(), this copies each byte once: it is on the path of every warm request.
-Bytes read_regular_file(const std::filesystem::path& path) {
-  const FileDescriptor file = open_file(path, O_RDONLY);
-  const auto size = static_cast<std::size_t>(check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek"));
-  const auto buffer = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(modernize-avoid-c-arrays)
-  const ssize_t read_size = check_system_call(::pread(file.get(), buffer.get(), size, 0), "pread");
-  return {buffer, std::string_view(buffer.get(), read_size)};
-}
 
 /// Returns the header of a file of `file_size` bytes that begins with `prefix`, or throws if it is of a later version.
 ///
@@ -75,11 +63,23 @@ void write_checksummed_file(Disk& disk, const std::filesystem::path& durable_dir
 }
 
 std::optional<ChecksummedBytes> read_checksummed_file(const std::filesystem::path& path, std::string_view name) {
+  try {
+    return read_checksummed_file(get_system_disk(), path, name);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::io_error) {
+      throw;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<ChecksummedBytes> read_checksummed_file(Disk& disk, const std::filesystem::path& path,
+                                                      std::string_view name) {
   Bytes file;
   try {
-    file = read_regular_file(path);
+    file = disk.read_file(path);
   } catch (const std::system_error& error) {
-    if (error.code().value() != ENOENT && error.code().value() != EIO) {
+    if (error.code() != std::errc::no_such_file_or_directory) {
       throw;
     }
   }

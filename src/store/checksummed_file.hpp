@@ -38,6 +38,9 @@ void write_checksummed_file(Disk& disk, const std::filesystem::path& durable_dir
 /// missing, unreadable, damaged or written under another `name`. Throws std::system_error for
 /// failures that say nothing about the file, such as a lack of descriptors.
 std::optional<ChecksummedBytes> read_checksummed_file(const std::filesystem::path& path, std::string_view name);
+/// Likewise, but also throws for EIO, which may pass.
+std::optional<ChecksummedBytes> read_checksummed_file(Disk& disk, const std::filesystem::path& path,
+                                                      std::string_view name);
 
 /// Reads only the header, if there is one. Call it before removing a file that has not been read.
 void require_known_version(const std::filesystem::path& path);

@@ -11,6 +11,15 @@ namespace fs = std::filesystem;
 
 void Disk::create_directories(const fs::path& path) { fs::create_directories(path); }
 
+/// This copies each byte once: it is on the path of every warm request.
+Bytes Disk::read_file(const fs::path& path) {
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  const auto size = static_cast<std::size_t>(check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek"));
+  const auto buffer = std::make_shared_for_overwrite<char[]>(size);  // NOLINT(modernize-avoid-c-arrays)
+  const ssize_t read_size = check_system_call(::pread(file.get(), buffer.get(), size, 0), "pread");
+  return {buffer, std::string_view(buffer.get(), read_size)};
+}
+
 void Disk::write_file(const fs::path& path, Parts parts) {
   const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
   for (const std::string_view part : parts) {

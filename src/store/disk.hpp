@@ -5,10 +5,12 @@
 #include <initializer_list>
 #include <string_view>
 
+#include "core/bytes.hpp"
+
 namespace playhead {
 
-/// The blocking file system operations whose order decides what survives a power loss. Tests override them to inject
-/// faults. Each is thread-safe and throws std::system_error.
+/// The blocking file system operations of the stores, whose order decides what survives a power loss. Tests override
+/// them to inject faults. Each is thread-safe and throws std::system_error.
 class Disk {
  public:
   using Parts = std::initializer_list<std::string_view>;
@@ -16,6 +18,7 @@ class Disk {
   virtual ~Disk() = default;
 
   virtual void create_directories(const std::filesystem::path& path);
+  virtual Bytes read_file(const std::filesystem::path& path);
   /// Creates or truncates `path` and writes the concatenation of `parts`.
   virtual void write_file(const std::filesystem::path& path, Parts parts);
   /// Makes the content of a file, or the entries of a directory, durable.

@@ -43,7 +43,7 @@ void SegmentFiles::write_segment(const SegmentKey& key, const ChecksummedBytes& 
 }
 
 std::optional<ChecksummedBytes> SegmentFiles::read_segment(const SegmentKey& key) const {
-  return read_checksummed_file(get_path(key), get_relative_path(key));
+  return read_checksummed_file(*disk_, get_path(key), get_relative_path(key));
 }
 
 void SegmentFiles::remove_segment(const SegmentKey& key) const { disk_->remove(get_path(key)); }
@@ -108,7 +108,7 @@ StoreVerification SegmentFiles::verify_segments() const {
         ++result.segment_count;
         result.size_bytes += file.size;
         try {
-          if (const auto segment = read_segment(key);
+          if (const auto segment = read_checksummed_file(get_path(key), get_relative_path(key));
               segment ? segment->has_damaged_version : fs::exists(get_path(key))) {
             result.damaged.push_back(key);
           }

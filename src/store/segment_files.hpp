@@ -37,7 +37,7 @@ class SegmentFiles {
   /// Returns once the segment is durable. `is_track_durable` skips the syncs of the directories above the track's, and
   /// may be set after a write to the same track has returned.
   void write_segment(const SegmentKey& key, const ChecksummedBytes& segment, bool is_track_durable = false) const;
-  /// Returns nullopt if the file is missing or damaged.
+  /// Returns nullopt if the file is missing or damaged, and throws std::system_error if it cannot be read.
   std::optional<ChecksummedBytes> read_segment(const SegmentKey& key) const;
   void remove_segment(const SegmentKey& key) const;
   void remove_film(const FilmId& film) const;

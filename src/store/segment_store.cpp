@@ -116,7 +116,25 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_file(SegmentKey key) {
   try {
     co_return co_await run_blocking(loop_, [&] { return files_.read_segment(key); });
   } catch (const std::system_error& error) {
-    throw hide_path(error, key);
+    if (error.code() != std::errc::io_error) {
+      throw hide_path(error, key);
+    }
+  }
+  if (is_source_track(key.track)) {
+    unreadable_chunks_.insert(key);
+  }
+  co_return std::nullopt;
+}
+
+Task<> SegmentStore::recover_unreadable_chunks() {
+  for (const SegmentKey& key : std::set(unreadable_chunks_)) {
+    const Subscription lock = co_await lock_key(key);
+    unreadable_chunks_.erase(key);
+    if (const auto chunk = table_.contains(key) ? std::nullopt : co_await read_file(key)) {
+      table_.add_segment(key, get_file_size(*chunk));
+      update_gauges();
+      log_info("source_chunk_recovered", describe_segment(key));
+    }
   }
 }
 
@@ -289,6 +307,7 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::verify_segment(SegmentKey ke
   if (!table_.contains(key)) {
     co_return std::nullopt;
   }
+  unreadable_chunks_.erase(key);
   try {
     if (auto segment = co_await read_file(key)) {
       co_return segment;
@@ -299,7 +318,13 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::verify_segment(SegmentKey ke
     damage_callbacks_.notify(key);
     co_return std::nullopt;
   }
-  co_await remove_segment(key, "checksum");
+  if (unreadable_chunks_.contains(key)) {
+    // The error may pass, and this may be the only copy. A repair replaces the file.
+    log_warning("source_chunk_unreadable", describe_segment(key));
+    unlist_segment(key);
+  } else {
+    co_await remove_segment(key, "checksum");
+  }
   damage_callbacks_.notify(key);
   // What has deleted one file has probably deleted its neighbours.
   if (relisted_tracks_.insert(key.track).second) {

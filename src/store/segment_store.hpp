@@ -40,6 +40,9 @@ class SegmentStore : private QuotaConsumer {
   /// pass begins at most once per `minimum_pass_interval`. It never returns.
   Task<> scrub_files(std::int64_t bytes_per_second, Duration minimum_pass_interval);
 
+  /// Lists again the source chunks that returned I/O errors, if they can now be read.
+  Task<> recover_unreadable_chunks();
+
   /// See SegmentTable.
   void set_source_cached(const FilmId& film, bool is_cached);
   void set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks) {
@@ -102,6 +105,8 @@ class SegmentStore : private QuotaConsumer {
   std::set<FilmId> locked_films_;
   std::set<SegmentKey> locked_keys_;
   std::set<TrackKey> relisted_tracks_;
+  /// The source chunks whose last read has returned EIO. Their files stay on disk.
+  std::set<SegmentKey> unreadable_chunks_;
   /// By the chunk that was read, its protection and the timer that ends it.
   std::map<SegmentKey, std::pair<Subscription, Subscription>> read_protections_;
   Condition unlocked_;

@@ -184,6 +184,15 @@ std::optional<SegmentKey> SegmentTable::find_next(const SegmentKey& start) const
 }
 
 bool SegmentTable::is_protected(const SegmentKey& key) const {
+  if (key.index == init_segment_index) {
+    // The film's segments do not play without its objects, which its profile may no longer be there to make again.
+    const FilmId& film = key.track.film;
+    for (auto track = tracks_.lower_bound({film}); track != tracks_.end() && track->first.film == film; ++track) {
+      if (!is_source_track(track->first) && track->second.segments.rbegin()->first != init_segment_index) {
+        return true;
+      }
+    }
+  }
   const auto [first, last] = protected_ranges_.equal_range(key.track);
   return std::any_of(first, last, [&key](const auto& entry) { return entry.second.contains(key.index); });
 }

@@ -81,9 +81,9 @@ class ConcatenatedSource final : public FilmSource, public std::enable_shared_fr
     co_return true;
   }
 
-  void set_library_bytes(const ByteSet& bytes, std::function<Task<Bytes>(ByteRange)> read_range) override {
+  void set_library_bytes(const ByteSet& bytes, const std::function<Task<Bytes>(ByteRange)>& read_range) override {
     library_bytes_ = bytes;
-    read_library_range_ = std::move(read_range);
+    read_library_range_ = read_range;
     forward_library_bytes();
   }
 

@@ -95,7 +95,8 @@ class FilmSource {
   virtual SwarmStatus get_status() const = 0;
   /// Tells a swarm's source the bytes that the library has, and how to read a prefix of a range of them. It uploads
   /// those to peers from there, and drops its own copies.
-  virtual void set_library_bytes(const ByteSet& /*bytes*/, std::function<Task<Bytes>(ByteRange)> /*read_range*/) {}
+  virtual void set_library_bytes(const ByteSet& /*bytes*/,
+                                 const std::function<Task<Bytes>(ByteRange)>& /*read_range*/) {}
   /// Calls `on_change` after the result of get_status() has changed.
   Subscription subscribe_status(std::function<void()> on_change) {
     return status_callbacks_.subscribe(std::move(on_change));

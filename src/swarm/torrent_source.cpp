@@ -100,9 +100,9 @@ void TorrentSource::add_protected_pieces(ProtectedPieces& protection) const {
   }
 }
 
-void TorrentSource::set_library_bytes(const ByteSet& bytes, std::function<Task<Bytes>(ByteRange)> read_range) {
+void TorrentSource::set_library_bytes(const ByteSet& bytes, const std::function<Task<Bytes>(ByteRange)>& read_range) {
   library_bytes_ = bytes;
-  read_library_range_ = std::move(read_range);
+  read_library_range_ = read_range;
   update_library_pieces();
 }
 

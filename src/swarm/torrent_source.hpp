@@ -26,7 +26,7 @@ class TorrentSource final : public FilmSource,
   Task<bool> verify(std::vector<ReadChecksum> read_checksums, Urgency urgency, TimePoint deadline,
                     std::stop_token stop) override;
   SwarmStatus get_status() const override;
-  void set_library_bytes(const ByteSet& bytes, std::function<Task<Bytes>(ByteRange)> read_range) override;
+  void set_library_bytes(const ByteSet& bytes, const std::function<Task<Bytes>(ByteRange)>& read_range) override;
 
   void on_metadata(TorrentLayout layout, Bytes metainfo) override;
   /// Leaves the swarm, and makes every present and future wait throw `error`.

@@ -51,7 +51,7 @@ class PowerLossDisk : public Disk {
     Disk::write_file(path, parts);
     auto& inode = entries_[path].current;
     inode = inode ? inode : std::make_shared<Inode>();
-    *inode = {.content = read_file(path)};
+    *inode = {.content = playhead::read_file(path)};
   }
 
   void sync(const Path& path) override {

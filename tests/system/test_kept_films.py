@@ -76,6 +76,9 @@ def test_film_plays_after_its_swarm_and_any_host_have_gone(environment, fast_swa
     assert (source["size_bytes"], source["stored_bytes"], source["copy_count"]) == (30_000_000, 30_000_000, 2)
     fast_swarm.kill()
     owner = next(host for host in cluster.hosts if host.list_events("source_replicated"))
+    for host in filter(lambda host: list_chunk_files([host]), cluster.hosts):
+        wait_until(lambda: list(host.data_directory.glob("segments/*/*/index/-1.seg")), "a holder to have the index")
+        assert list(host.data_directory.glob("torrents/*"))
 
     owner.kill()
     assert_plays_anywhere(cluster.list_running_hosts()[0], film_id, synthetic_film, 10)

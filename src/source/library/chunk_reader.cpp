@@ -69,14 +69,15 @@ Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vect
 }
 
 Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<HostId> holders) {
-  OptionalSegment chunk = co_await read_from_any(key, std::move(holders), false);
+  OptionalSegment chunk = co_await read_from_any(key, holders, false);
   if (!chunk) {
     cache_.erase(key);
   }
   co_return chunk;
 }
 
-Task<OptionalSegment> ChunkReader::read_from_any(SegmentKey key, std::vector<HostId> holders, bool is_background) {
+Task<OptionalSegment> ChunkReader::read_from_any(const SegmentKey& key, const std::vector<HostId>& holders,
+                                                 bool is_background) {
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
   attempts.reserve(holders.size());
   for (const HostId& host : holders) {

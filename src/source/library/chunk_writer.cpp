@@ -6,6 +6,7 @@ namespace playhead {
 namespace {
 
 constexpr Duration store_timeout = 30s;
+constexpr std::size_t download_permit_count = 8;
 /// After this many chunks, the film to repair is chosen again.
 constexpr int chunks_per_batch = 32;
 
@@ -21,6 +22,7 @@ ChunkWriter::ChunkWriter(const LibraryContext& context, LibraryKeeper& keeper, C
       keeper_(keeper),
       reader_(reader),
       repair_bytes_per_second_(repair_bytes_per_second),
+      download_permits_(context.loop, download_permit_count),
       repair_added_(context.loop),
       keeper_subscription_(keeper.subscribe([this](const std::shared_ptr<LibraryFilm>& film) {
         if (find_missing_chunk(*film)) {
@@ -31,13 +33,10 @@ ChunkWriter::ChunkWriter(const LibraryContext& context, LibraryKeeper& keeper, C
   context.loop.supervise("library.repair_films", [this] { return repair_films(); });
 }
 
-Task<> ChunkWriter::wait_for_download_turn(std::int64_t size) {
-  const TimePoint time = std::max(next_download_time_, context_.loop.now());
-  next_download_time_ = time + compute_transfer_time(size, context_.options.bytes_per_second);
-  return context_.loop.sleep_for(time - context_.loop.now());
-}
-
 Task<> ChunkWriter::write_chunk(std::shared_ptr<LibraryFilm> film, SourceFile file, SegmentIndex chunk, Bytes bytes) {
+  const TimePoint time = std::max(next_download_time_, context_.loop.now());
+  next_download_time_ = time + compute_transfer_time(std::ssize(bytes), context_.options.bytes_per_second);
+  co_await context_.loop.sleep_for(time - context_.loop.now());
   const SegmentKey key{file.make_track(film->id), chunk};
   const ChecksummedBytes content = co_await run_blocking(context_.loop, [&] { return attach_checksum(key, bytes); });
   co_await send_to_targets(*film, file, chunk, content);
@@ -97,26 +96,28 @@ Task<> ChunkWriter::repair_chunk(std::shared_ptr<LibraryFilm> film, MissingChunk
 
 Task<std::int64_t> ChunkWriter::send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk,
                                                 ChecksummedBytes content) {
-  std::vector<Future<>> calls;
+  const SegmentKey key{file.make_track(film.id), chunk};
+  const WithPayload<ChunkHeader> request{{key, content.checksum}, content.bytes};
+  std::map<HostId, Future<std::optional<NoMessage>>> replies;
   for (const HostId& host : film.targets) {
     if (!film.copies[host].contains(file, chunk)) {
-      calls.push_back(start_task(context_.loop, send_to_host(film, host, {file.make_track(film.id), chunk}, content)));
+      replies.emplace(host, start_task(context_.loop, context_.hosts.try_call(host, store_chunk_method, request,
+                                                                              {store_timeout, {}, true, true})));
     }
   }
-  for (const Future<>& call : calls) {
-    co_await call.get();
+  for (const auto& [host, reply] : replies) {
+    co_await reply.get();
+  }
+  // All copies enter the view at once, so that a film's last chunk does not make it degraded for a moment.
+  for (const auto& [host, reply] : replies) {
+    if (reply.get_result()) {
+      keeper_.record_stored_chunk(film, host, key);
+    } else {
+      keeper_.record_failed_target(film, host);
+    }
   }
   keeper_.announce_change(film);
-  co_return std::ssize(calls);
-}
-
-Task<> ChunkWriter::send_to_host(LibraryFilm& film, HostId host, SegmentKey key, ChecksummedBytes content) {
-  const WithPayload<ChunkHeader> request{{key, content.checksum}, content.bytes};
-  if (co_await context_.hosts.try_call(host, store_chunk_method, request, {store_timeout, {}, true, true})) {
-    keeper_.record_stored_chunk(film, host, key);
-  } else {
-    keeper_.record_failed_target(film, host);
-  }
+  co_return std::ssize(replies);
 }
 
 }  // namespace playhead

@@ -12,9 +12,9 @@ class ChunkWriter {
   ChunkWriter(const LibraryContext& context, LibraryKeeper& keeper, ChunkReader& reader,
               std::int64_t repair_bytes_per_second);
 
-  /// Waits until the limit on the rate of downloads allows a chunk of `size` bytes.
-  Task<> wait_for_download_turn(std::int64_t size);
-  /// Returns once each target has the chunk or has failed.
+  /// Bounds the downloaded chunks that are in memory. Hold the result from reading one until write_chunk() returns.
+  Task<Subscription> acquire_download_permit() { return download_permits_.acquire(); }
+  /// Waits for the limit on the rate of downloads, and returns once each target has the chunk or has failed.
   Task<> write_chunk(std::shared_ptr<LibraryFilm> film, SourceFile file, SegmentIndex chunk, Bytes bytes);
 
  private:
@@ -29,12 +29,12 @@ class ChunkWriter {
   Task<> repair_chunk(std::shared_ptr<LibraryFilm> film, MissingChunk missing);
   /// Returns the number of hosts to which the chunk was sent.
   Task<std::int64_t> send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk, ChecksummedBytes content);
-  Task<> send_to_host(LibraryFilm& film, HostId host, SegmentKey key, ChecksummedBytes content);
 
   const LibraryContext& context_;
   LibraryKeeper& keeper_;
   ChunkReader& reader_;
   std::int64_t repair_bytes_per_second_;
+  Semaphore download_permits_;
   TimePoint next_download_time_;
   std::map<FilmId, std::shared_ptr<LibraryFilm>> repairs_;
   Condition repair_added_;

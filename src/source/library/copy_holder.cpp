@@ -6,13 +6,12 @@ namespace {
 /// A pass over 100 GB takes 14 hours.
 constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 constexpr Duration write_failure_memory = 10min;
+constexpr Duration index_timeout = 10s;
 
 }  // namespace
 
-CopyHolder::CopyHolder(const LibraryContext& context, SegmentService& segments, SegmentStore& store,
-                       LibrarySpace& space)
+CopyHolder::CopyHolder(const LibraryContext& context, SegmentStore& store, LibrarySpace& space)
     : context_(context),
-      segments_(segments),
       store_(store),
       space_(space),
       failed_films_(context.loop, write_failure_memory),
@@ -126,9 +125,15 @@ Task<> CopyHolder::store_metadata(FilmId film) {
     // The catalogue keeps on this disk each torrent that this host has loaded.
     co_await context_.catalogue.load_torrent(film);
     const SegmentKey key = make_media_index_key(film, record->profile);
-    const auto index = store_.get_table().contains(key) ? std::nullopt : co_await segments_.fetch(key, {});
-    if (index && context_.catalogue.find_film(film)) {
-      co_await store_.save_segment(key, attach_checksum(key, *index), SegmentStore::Origin::copy);
+    std::vector<HostId> providers = context_.hosts.find_remote_replica_hosts(SegmentShard(key));
+    providers.push_back(find_film_owner(context_.hosts, *record));
+    for (auto host = providers.begin(); host != providers.end() && !store_.get_table().contains(key); ++host) {
+      const auto reply =
+          co_await context_.hosts.try_call(*host, copy_method, {key, true}, {index_timeout, {}, true, true});
+      const OptionalSegment index = co_await receive_segment(context_.loop, key, reply.value_or(SegmentReply()));
+      if (index && context_.catalogue.find_film(film)) {
+        co_await store_.save_segment(key, *index, SegmentStore::Origin::copy);
+      }
     }
   } catch (const std::exception& exception) {
     log_warning("library_metadata_not_stored", {{"film", film}, {"reason", exception.what()}});
@@ -158,6 +163,7 @@ Task<> CopyHolder::report_copies() {
   co_await store_.wait_until_loaded();
   for (TimePoint next_report_time = context_.loop.now();;) {
     if (std::exchange(needs_full_report_, false) || context_.loop.now() >= next_report_time) {
+      co_await store_.recover_unreadable_chunks();
       unreported_films_.merge(space_.list_films());
       next_report_time = context_.loop.now() + context_.options.check_interval;
     }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "core/expiring_set.hpp"
 #include "source/library/library_context.hpp"
 #include "source/library/library_protocol.hpp"
@@ -14,7 +13,7 @@ namespace playhead {
 /// Every chunk on the disk belongs to the library until an owner releases it, so a restart can lose none.
 class CopyHolder {
  public:
-  CopyHolder(const LibraryContext& context, SegmentService& segments, SegmentStore& store, LibrarySpace& space);
+  CopyHolder(const LibraryContext& context, SegmentStore& store, LibrarySpace& space);
 
   /// Call it once the catalogue and the membership are current.
   void start();
@@ -34,7 +33,6 @@ class CopyHolder {
   Task<> report_to_owner(HostId owner, std::vector<FilmId> films);
 
   const LibraryContext& context_;
-  SegmentService& segments_;
   SegmentStore& store_;
   LibrarySpace& space_;
   /// The films of which a chunk could not be written. Their owners choose another host.

@@ -53,14 +53,12 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
     return make_status(SourceState::kept, "", false);
   }
   if ((record.was_kept || film.was_whole) && coverage.copy_count == 0) {
-    const std::string problem = describe_download(context, film);
-    const std::int64_t missing_bytes = sum_sizes(film.files) - coverage.stored_bytes;
-    return make_status(SourceState::incomplete,
-                       fmt::format("no reachable host has {} of its bytes; {}", missing_bytes,
-                                   film.targets.empty() ? "no host has room for them"
-                                   : problem.empty()    ? "its swarm is being asked for them"
-                                                        : problem),
-                       true);
+    const std::string problem = film.targets.empty() ? "no host has room for them" : describe_download(context, film);
+    return make_status(
+        SourceState::incomplete,
+        fmt::format("no reachable host has {} of its bytes; {}", sum_sizes(film.files) - coverage.stored_bytes,
+                    problem.empty() ? "its swarm is being asked for them" : problem),
+        true);
   }
   if (coverage.copy_count > 0) {
     return make_status(SourceState::degraded, describe_missing_copies(context, film, required_count), true);

@@ -283,8 +283,8 @@ Task<> FilmPieces::remove_all() {
 Task<> FilmPieces::delete_files() {
   co_await load();
   unwritten_.clear();
-  cache_.erase_if(
-      [prefix = directory_.filename().native() + "/"](const std::string& name) { return name.starts_with(prefix); });
+  const std::string prefix = directory_.filename().native() + "/";
+  cache_.erase_if([&prefix](const std::string& name) { return name.starts_with(prefix); });
   listeners_.notify(std::exchange(pieces_, {}));
   update_used_bytes();
   if (writer_) {

@@ -105,7 +105,7 @@ TEST_F(DownloadTest, PrefetchOfAFilmThatIsNotKeptTakesOnlyAPartOfAFullCache) {
   get_host(0).manager.set_viewer_positions(film, {});
   time.advance(1min);
 
-  EXPECT_NEAR(torrents.at(film).sent_bytes, quota_bytes / 4, 500'000);
+  EXPECT_NEAR(torrents.at(film).sent_bytes, 3'000'000, 500'000);
 }
 
 TEST_F(DownloadTest, LatestFilmsLingerInTheirSwarmsAndFetchALittle) {

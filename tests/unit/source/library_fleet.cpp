@@ -67,7 +67,6 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
       })),
       manager({{loop, *rpc, hosts, fleet.catalogue, fleet.options},
                swarm,
-               segments,
                store,
                quota,
                space,

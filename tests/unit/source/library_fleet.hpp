@@ -4,7 +4,6 @@
 
 #include "model_swarm.hpp"
 #include "source/fleet_source_manager.hpp"
-#include "support/production_fakes.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/virtual_network.hpp"
 #include "support/virtual_time.hpp"
@@ -45,7 +44,7 @@ class SharedCatalogue final : public Catalogue {
   CallbackList<const FilmId&> callbacks_;
 };
 
-/// A disk whose writes a test can make fail.
+/// A disk whose reads and writes a test can make fail.
 struct FaultyDisk : UnsyncedDisk {
   void write_file(const std::filesystem::path& path, Parts parts) override {
     if (is_failing) {
@@ -55,6 +54,14 @@ struct FaultyDisk : UnsyncedDisk {
     UnsyncedDisk::write_file(path, parts);
   }
 
+  Bytes read_file(const std::filesystem::path& path) override {
+    if (is_unreadable) {
+      throw std::system_error(std::make_error_code(std::errc::io_error), path.string());
+    }
+    return UnsyncedDisk::read_file(path);
+  }
+
+  bool is_unreadable = false;
   bool is_failing = false;
   std::int64_t write_count = 0;
 };
@@ -82,7 +89,6 @@ class LibraryFleet {
     EvictingQuota quota;
     SegmentStore store;
     LibrarySpace space{store, quota, 0.7};
-    FakeSegments segments;
     ModelSwarm swarm;
     Subscription removal_subscription;
     FleetSourceManager manager;

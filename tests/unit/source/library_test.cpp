@@ -209,6 +209,18 @@ TEST_F(LibraryTest, FullFleetThatStartsSlowlyLosesNoScatteredFilm) {
   EXPECT_TRUE(read_film(0, film));
 }
 
+TEST_F(LibraryTest, ReadErrorsThatPassCostNoChunk) {
+  start_hosts(1);
+  const FilmId film = keep_film();
+  get_host(0).disk.is_unreadable = true;
+  EXPECT_TRUE(wait_for_state(film, incomplete, 2 * options.check_interval));
+  time.advance(10min);
+
+  get_host(0).disk.is_unreadable = false;
+  EXPECT_TRUE(wait_for_state(film, kept, 2 * options.check_interval));
+  EXPECT_TRUE(read_film(0, film));
+}
+
 TEST_F(LibraryTest, ReadOfADamagedChunkUsesAnotherCopy) {
   start_hosts(2);
   const FilmId film = keep_film();

@@ -53,7 +53,7 @@ class ModelSwarmSource final : public FilmSource {
             .verified = verified_,
             .unit_size = piece_size};
   }
-  void set_library_bytes(const ByteSet& bytes, std::function<Task<Bytes>(ByteRange)> /*read_range*/) override {
+  void set_library_bytes(const ByteSet& bytes, const std::function<Task<Bytes>(ByteRange)>& /*read_range*/) override {
     std::ranges::for_each(bytes, [this](ByteRange range) { verified_.erase(range); });
   }
 

@@ -236,6 +236,7 @@ TEST_F(SegmentStoreTest, EvictsReleasedSourceThenRemuxedThenEncodedThenPreparedS
 
 TEST_F(SegmentStoreTest, IndexesOfALargeCatalogueLeaveHalfOfTheCacheToSegments) {
   StoreProcess process(directory, 10 * file_size);
+  process.save_segments({-1, 9});
   for (int film = 0; film < 30; ++film) {
     const SegmentKey index_key = make_media_index_key(FilmId(std::to_string(film)), key.track.profile);
     process.time.run_task(process.loop,
@@ -244,7 +245,7 @@ TEST_F(SegmentStoreTest, IndexesOfALargeCatalogueLeaveHalfOfTheCacheToSegments) 
   }
   process.save_segments({0, 1, 2, 3, 4, 5, 6, 7});
 
-  EXPECT_THAT(process.list_indexes(), ElementsAre(2, 3, 4, 5, 6, 7));
+  EXPECT_THAT(process.list_indexes(), ElementsAre(-1, 2, 3, 4, 5, 6, 7));
 }
 
 TEST_F(SegmentStoreTest, EachFlippedBitOfTheVersionIsDamageThatTheScrubMends) {
@@ -254,7 +255,7 @@ TEST_F(SegmentStoreTest, EachFlippedBitOfTheVersionIsDamageThatTheScrubMends) {
   process.loop.spawn(process.store.scrub_files(1'000'000, 10s));
   for (int bit = 0; bit < 32; ++bit) {
     std::string damaged = intact;
-    damaged.at(4 + bit / 8) ^= static_cast<char>(1 << bit % 8);
+    damaged.at(4 + bit / 8) = static_cast<char>(intact.at(4 + bit / 8) ^ (1 << (bit % 8)));
     get_system_disk().write_file(files.get_path(key), {damaged});
     EXPECT_THAT(files.verify_segments().damaged, ElementsAre(key));
     EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
