@@ -21,6 +21,8 @@ lost; it now asserts that for the data in use.
 
 ## Order of eviction
 
+This order lost films, and [was replaced](library-and-cache.md).
+
 Source pieces go first, then source chunks, each only down to a fifth of the quota; then segments; then the rest of the
 source. The reasoning: a saved segment saves a download and an encode, source saves only the download but serves every
 rendition, and without a minimum share the download for the next segment would evict itself. **This order was not measured.**

@@ -1,5 +1,7 @@
 # Keeping the source in the fleet
 
+The rules for space, placement and repair below were later replaced by [the library](library-and-cache.md).
+
 ## Problem
 
 A film's source existed only on its owner, and only while someone watched. The first viewer always waited for the swarm, an
