@@ -107,6 +107,17 @@ Hosts, viewings and films are now excused one by one, from the injected fault, t
 ownership. Taking ownership from the proxy's log is a concession: computing it would need the membership as each host
 saw it. A false takeover still shows, because none of its owners is touched.
 
+The narrower check then reported changes in the runs with overlapping faults and with capped links. Each was
+traced. One run, on an earlier build, showed a real defect: a host listed segments that it had yet to copy from a host
+that had since lost its disk, so the owner replaced one run three times for the same loss. The others were the checker's:
+
+| Report | What had happened | Correction |
+|---|---|---|
+| An expiry 59.0 s after the last statement | That statement had failed. The host counted from the one before. | Both times count |
+| The same loss named twice | The only copy was unreachable in two separate faults. | A new fault of a holder makes a new loss |
+| A move from a host that the run never had | The run had inherited its host, with no `run_dispatched`. | The host in every change counts |
+| A change 2.06 s after a close | The close had taken 2.1 s over the capped link. | A close counts until its reply |
+
 ## Progress
 
 All checks were of safety, and a viewer who waited 45 s behind a job that nobody needed passed them. The question is
@@ -120,6 +131,9 @@ what "not computing" means for a job that holds a slot.
 
 A review found two gaps in the first version. Jobs of both pools counted as one queue, so three busy encoders excused an
 idle remux pool. And a saved segment was always in `delivery`, which would have hidden a lost notification.
+
+On a capped link, a viewer who was refused for 80 s added up 2 s between refusals that arrived late. Two refusals up to 2 s
+apart now cover the time between them.
 
 The time is summed, not taken in one stretch. Twenty exact opens in `source` shared one process in turns, so each viewer
 saw its own job run for 60 ms every 1.2 s, and no single gap reached 2 s. The download is observed at the peers, every

@@ -34,13 +34,13 @@ def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple
             saving_hosts[event["film"], event["index"]].append(event["host"])
             continue
         if event["type"] == "placement_changed":
-            hosts = run_hosts[event["run_id"]][-2:] if event["cause"] == "fault" else []
+            # A host that is being terminated drains, which its owner logs as an operator's action.
+            hosts = run_hosts[event["run_id"]][-2:] if event["cause"] in ("fault", "operator") else []
             hosts = saving_hosts[event["film"], event["lost_index"]] if "lost_index" in event else hosts
             period = (event["time"] - FAULT_EFFECT_S, event["time"])
             has_touched_viewing = "viewer" in event and causes.faults.is_viewing_touched(event["viewer"], *period)
             yield event, has_touched_viewing or causes.is_touched(event["film"], hosts, event["time"])
-        if event["type"] != "placement_changed" or event.get("action") == "moved":
-            run_hosts[event["run_id"]].append(event.get("named_host") or event["host"])
+        run_hosts[event["run_id"]].append(event.get("named_host") or event["host"])
 
 
 def list_encoder_events(history: History, event_name: str) -> list[Json]:

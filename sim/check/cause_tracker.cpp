@@ -37,11 +37,22 @@ void CauseTracker::observe(const Event& event) {
     Film& film = films_[event.get_film()];
     film.record_change(film.viewings[event.get("viewer")], event.time);
   } else if (event.is_request("close") && event.is_success()) {
-    films_[event.get_film()].viewings.erase(event.get("viewer"));
+    // The close may have been in transit until now.
+    Film& film = films_[event.get_film()];
+    film.record_change(film.viewings[event.get("viewer")], event.time);
+    film.viewings.erase(event.get("viewer"));
+  } else if (event.is_request("statement") && !event.is_success()) {
+    auto& viewings = films_[event.get_film()].viewings;
+    if (const auto viewing = viewings.find(event.get("viewer")); viewing != viewings.end()) {
+      viewing->second.has_failed_statement = true;
+    }
   } else if (event.name == "statement") {
     Film& film = films_[event.get_film()];
     Viewing& viewing = film.viewings[event.get("viewer")];
     film.known_keys.insert(event.get("viewer"));
+    if (!std::exchange(viewing.has_failed_statement, false)) {
+      viewing.acknowledged_time = viewing.last_statement_time;
+    }
     viewing.last_statement_time = event.time;
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {
       film.record_change(viewing, event.time);
@@ -61,10 +72,13 @@ bool CauseTracker::has_expiry(const FilmId& film, double time) const {
   const auto is_expiring = [time](double statement_time) {
     return time - statement_time >= expiry_s - 1 && time - statement_time <= expiry_s + max_recovery_s;
   };
+  const auto is_viewing_expiring = [&](const Viewing& viewing) {
+    return is_expiring(viewing.last_statement_time) ||
+           (viewing.has_failed_statement && is_expiring(viewing.acknowledged_time));
+  };
   const auto found = films_.find(film);
   return found != films_.end() &&
-         (std::ranges::any_of(found->second.viewings | std::views::values, is_expiring,
-                              &Viewing::last_statement_time) ||
+         (std::ranges::any_of(found->second.viewings | std::views::values, is_viewing_expiring) ||
           std::ranges::any_of(found->second.unanswered_opens, is_expiring, &UnansweredOpen::time));
 }
 

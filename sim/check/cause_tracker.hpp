@@ -25,6 +25,9 @@ class CauseTracker {
   struct Viewing {
     Json changed_statement;
     double last_statement_time = 0;
+    /// The time of the last statement before those that have failed, from which a host may count the expiry instead.
+    double acknowledged_time = 0;
+    bool has_failed_statement = false;
   };
   /// An open without a reply may have created a viewing, which can only expire.
   struct UnansweredOpen {

@@ -63,6 +63,8 @@ class PlacementCheck : public Observer {
       hosts_[event.get_host()].job_times[event.get_track()] = event.time;
     } else if (event.name == "segment_saved") {
       loss_discovery_times_.erase(event.get_segment());
+    } else if (event.name == "fault") {
+      forget_repeatable_losses(event.time, context);
     } else if (event.name == "segment_discarded" && context.films.at(event.get_film()).has_corrupt_peers) {
       corruption_times_[event.get_film()] = event.time;
     } else if (event.name == "open" || event.name == "statement") {
@@ -133,6 +135,15 @@ class PlacementCheck : public Observer {
     return change.time - loss_discovery_times_.try_emplace(key, change.time).first->second <= plan_delay_s;
   }
 
+  /// A copy that was only unreachable is lost anew when its host has another fault.
+  void forget_repeatable_losses(double time, const CheckContext& context) {
+    std::erase_if(loss_discovery_times_, [&](const auto& loss) {
+      return std::ranges::any_of(context.intact_copies, [&](const auto& host) {
+        return host.second.contains(loss.first) && context.faults.is_host_touched(host.first, {time, 0});
+      });
+    });
+  }
+
   void judge_events_before(double time, CheckContext& context) {
     for (; !pending_events_.empty() && pending_events_.front().at("time").get<double>() < time;
          pending_events_.pop_front()) {
@@ -179,9 +190,7 @@ class PlacementCheck : public Observer {
     } else if (!has_viewer_cause) {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
-    if (event.get("action") == "moved") {
-      assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.fields.value("host", ""));
-    }
+    assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.fields.value("host", ""));
   }
 
   bool has_logged_viewer_cause(const Event& change) const {

@@ -62,8 +62,7 @@ class CauseAnalysis {
  private:
   const char* find_cause(double time) const {
     const auto is_computing = [time](const Job& job) { return job.is_computing(time); };
-    const auto refusal_time = std::ranges::lower_bound(refusals_.times, time - refusal_lifetime_s);
-    if (refusal_time != refusals_.times.end() && *refusal_time <= time) {
+    if (is_refused(time)) {
       return "refused";
     }
     if (download_ms_ && download_ms_->contains(std::llround(1000 * (time - period_.begin)))) {
@@ -83,6 +82,13 @@ class CauseAnalysis {
       return "queued";
     }
     return download_ms_ || context_.films.at(event_.get_film()).is_kept ? "starved" : "unobserved";
+  }
+
+  /// On a slow link the next refusal takes longer to arrive. A pause of over `max_starved_s` is judged like any wait.
+  bool is_refused(double time) const {
+    const auto next = std::ranges::upper_bound(refusals_.times, time);
+    return next != refusals_.times.begin() && (time - next[-1] <= refusal_lifetime_s ||
+                                               (next != refusals_.times.end() && *next - next[-1] <= max_starved_s));
   }
 
   bool is_touched(FaultTracker::Query query) const {

@@ -107,6 +107,13 @@ def make_fault(time, **fields):
     return make_record("fault", time, **{"kind": "pause", "start": time - 1, **fields})
 
 
+def make_move_after_drain(drained_host):
+    """Host d has the run."""
+    dispatch = make_record("run_dispatched", 3, run_id="run-1", named_host="d")
+    change = make_record("placement_changed", 100, run_id="run-1", cause="operator", action="moved")
+    return [dispatch, change, make_fault(99, kind="terminate", host=drained_host)]
+
+
 def make_seek_point(min_s, max_s, position_s, index):
     query = {"position_s": (min_s + max_s) / 2, "min_s": min_s, "max_s": max_s}
     return [make_request(6, kind="seek_point", query=query, reply={"position_s": position_s, "index": index})]
@@ -204,6 +211,7 @@ def make_busy_slots(cpu_times_s):
         ("change_without_cause", [make_change(100), make_fault(99, host=None, kind="etcd")]),
         ("change_without_cause", [make_change(100), make_fault(99, host=None, kind="partition", hosts=["d"])]),
         ("change_without_cause", [make_change(100, cause="fault", viewer="v"), make_fault(99, host="d")]),
+        ("change_without_cause", make_move_after_drain("e")),
         ("run_repositioned", [make_begin(100, index=4), make_fault(99, host="b")]),
         ("wrong_bytes_on_link", [make_request(6, kind="link_media", span=INTERVAL_SPAN, digest="other")]),
         ("wrong_bytes_on_link", [make_request(6, kind="link_media", span=FILE_SPAN, status=206, digest="other")]),
@@ -262,6 +270,7 @@ def test_planted_violation_is_found(check, planted_records):
         [make_change(100), make_fault(99, host="b")],
         [make_change(100, viewer="other"), make_fault(99)],
         [make_request(6, kind="link_media", span=INTERVAL_SPAN)],
+        make_move_after_drain("d"),
         make_seek_point(1, 5, 4, 2),
         make_seek_point(1, 3, 2, 1),
         make_link_use(114.9),

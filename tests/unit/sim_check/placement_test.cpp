@@ -149,6 +149,46 @@ TEST_F(FaultScopeTest, CopiesOnDeadHostsAreLostUntilTheseReturn) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+TEST_F(FaultScopeTest, ACopyIsLostAnewOnlyByAnotherFaultOfItsHost) {
+  add_segments(-1, "presaved", 10, 3);
+  add_segments(end_time, "store_contents", 10, 3);
+  add_fault(10, 20, "pause_host", {{"host_index", 3}});
+  add_placement(20, {{"cause", "fault"}, {"lost_index", 7}});
+  add_fault(35, 20, "pause_host", {{"host_index", 2}});
+  add_placement(40, {{"cause", "fault"}, {"lost_index", 7}});
+  expect_violation("the logged cause did not occur");
+
+  add_fault(35, 20, "pause_host", {{"host_index", 3}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, ARunCanInheritTheHostFromWhichItMoves) {
+  add_placement(0.1, {{"run_id", "c"}, {"host", "host-3"}});
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "c"}, {"host", "host-0"}});
+  add_fault(19, 0, "kill_host", {{"host_index", 3}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, AnExpiryCanCountFromBeforeAFailedStatement) {
+  add_statement(10, {{"position_s", 10}});
+  add_statement(20, {{"position_s", 20}});
+  add_placement(70, {{"cause", "expiry"}});
+  expect_violation("the logged cause did not occur");
+
+  add_request(20, 20.1, {{"kind", "statement"}, {"status", 0}, {"error", "host_unreachable"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, ACloseIsACauseUntilTwoSecondsAfterItsReply) {
+  add_event(20, "close");
+  add_request(20, 23, {{"kind", "close"}});
+  add_placement(22.9, {{"cause", "close"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_placement(25.1, {{"cause", "close"}});
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(FaultScopeTest, AnOpenWithoutAReplyCanExpire) {
   add_placement(161, {{"cause", "expiry"}, {"viewer", "unknown"}});
   expect_violation("the logged cause did not occur");

@@ -107,6 +107,19 @@ TEST_F(ProgressTest, AllowsARefusalButNoHoldTimeout) {
   EXPECT_EQ(count_starved(), 0);
 }
 
+TEST_F(ProgressTest, AllowsUpToTwoSecondsBetweenRefusals) {
+  add_long_wait();
+  for (const double time : {10.0, 14.8}) {
+    add_request(time, time, {{"status", 503}, {"error", "over_capacity"}});
+  }
+  EXPECT_EQ(count_starved(), 1);
+
+  for (const double time : {11.6, 13.2}) {
+    add_request(time, time, {{"status", 503}, {"error", "over_capacity"}});
+  }
+  EXPECT_EQ(count_starved(), 0);
+}
+
 TEST_F(ProgressTest, AllowsOnlyAFaultOfAHostThatIsInvolved) {
   add_long_wait();
   add_fault(9, 10, "pause_host", {{"host_index", 2}});
