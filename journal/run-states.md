@@ -43,3 +43,16 @@ run of at most 0.3 cores.
 |---|---|---|---|---|
 | One limit for the pool | 26 | 28 | 0 | 0.08% |
 | The lowest rendition is exempt | 0 | 3, of 9 to 11 s, refused throughout | 0.005% | 0.9% |
+
+## What admission still misses
+
+Two full-cost runs on virtual machines stalled although their hosts' committed load was within every limit.
+
+- `evening-cold-source` with each link capped at 300 Mbit/s stalled 7%. The encoders got about 2 of 4 cores, and a remux of
+  50 ms of CPU time took 130 ms, probably because the capped packet path ran on the same cores. The estimate of the cores
+  stops at 75%, and does not limit viewers who are watching.
+- One of ten seeds of `evening-faults` stalled 0.38%. One host gave two 1080p runs 1.8 cores in all. With a slot free, the
+  estimate takes no sample. Runs on that host were also throttled and released within 0.1 s, because the two limits are equal
+  on a degraded host.
+
+Measuring each job's CPU time against the time for which it was runnable would cover both. It has not been tried.
