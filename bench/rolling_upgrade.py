@@ -145,6 +145,11 @@ def store_films(environment: Environment, cluster: Cluster, kept_count: int) -> 
     return films
 
 
+def is_prepared(host: Host, film: StoredFilm) -> bool:
+    progress = host.call_api("GET", f"/v1/films/{film.film_id}/prepare?renditions={PREPARED_RENDITION}")
+    return bool(progress["saved_count"] == progress["total_count"])
+
+
 def format_waits(waits_s: list[float]) -> str:
     cuts = statistics.quantiles(waits_s, n=100, method="inclusive")
     long_count = sum(wait_s > 4 for wait_s in waits_s)
@@ -204,6 +209,9 @@ def main() -> None:
         for task in tasks:
             task.result()
 
+        # This comes first, because playing a film would encode what is missing.
+        for film in films[:2]:
+            wait_until(lambda: is_prepared(cluster.hosts[0], film), f"{film.name} to be prepared")
         for film in films:
             viewer = Viewer(cluster, token, film, PREPARED_RENDITION)
             for position_s in range(1, film.duration_s, film.duration_s // 30):
@@ -211,13 +219,8 @@ def main() -> None:
             link = get_output(run_on_host(cluster.hosts[0], "link", film.film_id, "--original")).strip()
             assert send_request("GET", link).content == film.path.read_bytes(), f"the source of {film.name} differs"
             description = cluster.hosts[0].call_api("GET", f"/v1/films/{film.film_id}")
-            progress = cluster.hosts[0].call_api(
-                "GET", f"/v1/films/{film.film_id}/prepare?renditions={PREPARED_RENDITION}"
-            )
-            print(
-                f"{film.name}: played; {len(cluster.list_events('film_moved', film=film.film_id))} moves;"
-                f" {progress['saved_count']} of {progress['total_count']} saved; {description['source']['state']}"
-            )
+            move_count = len(cluster.list_events("film_moved", film=film.film_id))
+            print(f"{film.name}: played; {move_count} moves; {description['source']['state']}")
         print(get_output(run_on_host(cluster.hosts[0], "status")), end="")
         if arguments.log_directory:
             for host in cluster.hosts:

@@ -213,9 +213,14 @@ paths:
     delete:
       summary: Cancel the film's preparation
       security: *admin
+      parameters:
+        - name: unpin
+          in: query
+          description: If the film has no `preparation`, empties its `prepared_renditions`.
+          schema: {type: boolean, default: false}
       responses:
         "200":
-          description: What is saved stays. Without a running preparation, it empties `prepared_renditions`.
+          description: What is saved stays.
           content:
             application/json:
               schema: {type: object, required: [film_id], properties: {film_id: {type: string}}}

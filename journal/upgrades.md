@@ -82,3 +82,16 @@ check at all, and the upgrade notes recommended it with `--all`.
 
 While any host of release 0.2.0 is left, it owns the films of the old profile, and its own mover decides. So the indexer, which
 runs the new release, also looks for renditions that are mostly saved under the other profiles of the fleet, and prepares them.
+
+## A rolling upgrade from 0.2.0
+
+`bench/rolling_upgrade.py`, with both releases' real programs. docs/fleet.md has the three runs of the final code. In every run,
+each of the six films stayed whole and played, and no prepared rendition was lost.
+
+- The first version had films of 90 s. Viewers had saved all of them before the second restart, so no watched film moved and p99
+  was a meaningless 0.9 s. The kept films now last an hour.
+- One run shared five cores with other programs at a load average of 140, and gave p99 26 s and at most 43 s over 507 seeks.
+  Workers got 0.04 s of CPU in 5 s, and hosts declared themselves sick. It lost nothing, but it shows the weak point: until a
+  film moves, the hosts that are not upgraded yet own and encode all films of the old profile, and the last one does so alone. Only
+  a refusal starts a move, and a slow `source` is never refused. Moving films as soon as most hosts are upgraded would end that,
+  at the price of every partly saved film's cache; it is not built.

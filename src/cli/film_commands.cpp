@@ -190,7 +190,8 @@ void prepare_film(const ApiCommand& command) {
   const std::string film = command.get_argument("FILM");
   const std::string path = get_film_path(film) + "/prepare";
   if (command.has_argument("--cancel")) {
-    command.call_api({"DELETE", path});
+    const bool is_finished = !command.call_api({.target = get_film_path(film)}).contains("preparation");
+    command.call_api({"DELETE", fmt::format("{}?unpin={}", path, is_finished)});
     return;
   }
   wait_until_indexed(command, film);

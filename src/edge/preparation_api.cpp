@@ -82,7 +82,7 @@ Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest&
   }
   const auto cancel = [&](FilmRecord& record) {
     if (!record.preparation) {
-      return !std::exchange(record.prepared_renditions, {}).empty();
+      return request.get_query("unpin") == "true" && !std::exchange(record.prepared_renditions, {}).empty();
     }
     for (const RenditionId& rendition : resolve_renditions(record, std::exchange(record.preparation, {})->renditions)) {
       if (!complete_renditions.contains(rendition)) {

@@ -114,7 +114,7 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
   if (preparation) {
     actions.Cancel = cancelPreparation;
   } else if (onRemoved && film.prepared_renditions?.length) {
-    actions.Unpin = cancelPreparation;
+    actions.Unpin = (fleet) => fleet.callApi(`${path}/prepare?unpin=true`, { method: "DELETE" });
   }
   actions.Rename = async (fleet) => {
     const newTitle = prompt("New title", title);
