@@ -1,5 +1,7 @@
 # How the player library uses hls.js
 
+This is the design of releases 0.1.0 and 0.2.0. [A feeder of our own](last-mile.md) has replaced hls.js since.
+
 ## Problem
 
 hls.js assumes that every segment exists and that a slow reply means a slow network. Here a segment exists only where a

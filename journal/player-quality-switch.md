@@ -1,5 +1,7 @@
 # Switching quality in the player
 
+[The last mile](last-mile.md) has the later change that shows a manual switch after 2 s.
+
 ## Problem
 
 The new rendition usually has no saved segment, so its first one needs an encoder start. The target is a freeze under

@@ -67,6 +67,10 @@ def test_exact_seek_on_a_slow_link_starts_with_a_transcode_and_moves_up(host, fi
     run_scenario("seeking.startWithTranscode", host, film_id)
 
 
+def test_seek_into_a_peak_of_the_bit_rate_starts_with_a_transcode(host, film_id):
+    run_scenario("seeking.avoidBitRatePeak", host, film_id)
+
+
 @pytest.mark.parametrize("signal", ["refusal", "skip"])
 def test_stretch_of_the_source_that_cannot_be_shown_plays_as_a_transcode(host, film_id, signal):
     run_scenario("seeking.leaveRefusedSource", host, film_id, signal=signal)

@@ -67,9 +67,8 @@ export class MediaPipeline {
 
   /** Returns whether the browser has been given all that it needs to play from `positionS`, or accepts no more. */
   hasLoaded(positionS: number): boolean {
-    const hasPassed = ({ run }: SegmentLoader): boolean =>
-      run.hasPassed(positionS) && run.hasPassed(positionS + START_BUFFER_S);
-    return this.#listLoaders().every(hasPassed) || this.#buffers.some(({ isFull }) => isFull);
+    const hasLoaded = (loader: SegmentLoader): boolean => loader.hasLoaded(positionS, positionS + START_BUFFER_S);
+    return this.#listLoaders().every(hasLoaded) || this.#buffers.some(({ isFull }) => isFull);
   }
 
   /** Returns whether no segment up to `endS` is still to be appended, so a gap in the buffer from `startS` stays. */

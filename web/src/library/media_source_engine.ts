@@ -172,7 +172,7 @@ export class MediaSourceEngine implements Engine {
           queueMicrotask(onChange);
         },
         onSourceRefused: () => {
-          selector.excludeRendition(SOURCE_RENDITION, performance.now());
+          selector.avoidSource(performance.now());
           onChange();
         },
         onFailure,
@@ -185,9 +185,11 @@ export class MediaSourceEngine implements Engine {
   }
 
   #selectStartRendition(timeline: Timeline): string {
-    const positionS = this.#context.playhead.getPositionS();
+    const { film, playhead, selector } = this.#context;
+    const positionS = playhead.getPositionS();
     const keyframeS = timeline.getStartS(timeline.findPreviousStart(SOURCE_RENDITION, timeline.findIndex(positionS)));
-    return this.#context.selector.selectStartRendition(positionS - keyframeS, performance.now());
+    const sourceBitsPerSecond = film.renditions.find(({ id }) => id === SOURCE_RENDITION)?.bits_per_second ?? 0;
+    return selector.selectStartRendition(((positionS - keyframeS) * sourceBitsPerSecond) / 8, performance.now());
   }
 
   #handleSeek(): void {
@@ -219,6 +221,22 @@ export class MediaSourceEngine implements Engine {
     if (this.#isStarting) {
       this.#isStarting = false;
       this.#context.selector.recordStart(transfer.holdS);
+      this.#avoidBitRatePeak(transfer.size);
+    }
+  }
+
+  /** Only its response tells that the first segment of `source` would arrive far more slowly than it plays. */
+  #avoidBitRatePeak(segmentSize: number): void {
+    const { selector, onChange } = this.#context;
+    if (this.#media && this.#rendition === SOURCE_RENDITION) {
+      const { timeline, pipeline } = this.#media;
+      const durationS = timeline.getDurationS(pipeline.video.run.endIndex);
+      const timelyByteCount = (durationS * selector.estimateBitsPerSecond(SOURCE_RENDITION)) / 8;
+      const rendition = selector.selectStartRendition(segmentSize - timelyByteCount, performance.now());
+      if (rendition !== SOURCE_RENDITION) {
+        pipeline.video.restart(rendition);
+        onChange();
+      }
     }
   }
 
@@ -244,15 +262,17 @@ export class MediaSourceEngine implements Engine {
     const rendition = selector.selectRendition(loader.rendition, secondsToStall, nowMs);
     const soon = { ...position, positionS: position.positionS + MIN_SWITCH_DELAY_S * position.rate };
     // An automatic switch keeps the buffer, so no position is encoded or transferred twice.
-    const isManual = rendition === selector.quality;
-    const index = isManual ? loader.run.findReplacement(rendition, soon) : loader.run.findLastTakeover(rendition, soon);
+    const replacesBuffer = selector.shouldReplaceBuffer(rendition);
+    const index = replacesBuffer
+      ? loader.run.findReplacement(rendition, soon)
+      : loader.run.findLastTakeover(rendition, soon);
     const isChange = rendition !== loader.rendition;
     if (isChange && state === "waiting" && !loader.run.hasPassed(position.positionS)) {
       loader.restart(rendition);
       playhead.seek(position.positionS);
     } else if (isChange && rendition === loader.run.rendition) {
       loader.switchRendition(undefined);
-    } else if (index !== undefined && (isChange || (isManual && !loader.takeover))) {
+    } else if (index !== undefined && (isChange || (replacesBuffer && !loader.takeover))) {
       this.#switchedAtMs = nowMs;
       loader.switchRendition({ rendition, index });
       this.#stateSwitch(rendition, timeline.getStartS(index));

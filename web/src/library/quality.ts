@@ -32,6 +32,7 @@ export class QualitySelector {
   #quality = "auto";
   #transfers: Transfer[] = [];
   #abandonedCount = 0;
+  #sourceAvoidedUntilMs = -Infinity;
   #startHoldsS: number[] = [];
   #encoderStalls: { rendition: string; timeMs: number }[] = [];
   /** The time until which each rendition is avoided. */
@@ -52,6 +53,7 @@ export class QualitySelector {
     this.#quality = quality;
     this.#exclusions.delete(quality);
     this.#abandonedCount = 0;
+    this.#sourceAvoidedUntilMs = -Infinity;
   }
 
   /** A long transfer replaces the earlier ones, so a drop in bandwidth is detected before that transfer ends. */
@@ -76,8 +78,14 @@ export class QualitySelector {
     }
   }
 
-  excludeRendition(excludedId: string, nowMs: number): void {
-    this.#excludeRenditions(({ id }) => id === excludedId, nowMs);
+  /** Avoids `source` for a while, whatever else is excluded, because a browser cannot show it at the playhead. */
+  avoidSource(nowMs: number): void {
+    this.#sourceAvoidedUntilMs = nowMs + EXCLUSION_DURATION_MS;
+  }
+
+  /** A switch that has been late takes over at the end of the buffer, where its encoder has the most time. */
+  shouldReplaceBuffer(rendition: string): boolean {
+    return rendition === this.#quality && this.#abandonedCount === 0;
   }
 
   /** Returns to `previousId` for a while, unless the switch to `nextId` was forced by the link or by a refusal. */
@@ -139,18 +147,12 @@ export class QualitySelector {
     return (8 * sumField("byteCount")) / sumField("durationS");
   }
 
-  /**
-   * Returns the rendition for an empty buffer. `preRollS` is the time from the preceding seek point to the playhead,
-   * all of which `source` would have to transfer before its first picture.
-   */
-  selectStartRendition(preRollS: number, nowMs: number): string {
+  /** Returns the rendition for an empty buffer. `source` would transfer `leadByteCount` before its picture moves. */
+  selectStartRendition(leadByteCount: number, nowMs: number): string {
     const id = this.selectRendition(undefined, 0, nowMs);
-    const [best] = this.#renditions;
-    const preRollTransferS = (preRollS * best.bits_per_second) / this.estimateBitsPerSecond(id);
+    const leadS = (8 * leadByteCount) / this.estimateBitsPerSecond(id);
     const isSlow =
-      id === SOURCE_RENDITION
-        ? preRollTransferS > ENCODER_START_S
-        : this.#startHoldsS.some((holdS) => holdS > SLOW_START_S);
+      id === SOURCE_RENDITION ? leadS > ENCODER_START_S : this.#startHoldsS.some((holdS) => holdS > SLOW_START_S);
     if (this.#quality !== "auto" || !isSlow) {
       return id;
     }
@@ -162,8 +164,11 @@ export class QualitySelector {
 
   /** A transcode with more bits than `source` is worse in every way, so only the viewer may select it. */
   #listCandidates(manual: VideoRendition | undefined, nowMs: number): VideoRendition[] {
-    const available = this.#renditions.filter(({ id }) => !this.#isExcluded(id, nowMs));
-    const allowed = available.length > 0 ? available : this.#renditions;
+    const playable = this.#renditions.filter(
+      ({ id }) => id !== SOURCE_RENDITION || nowMs >= this.#sourceAvoidedUntilMs,
+    );
+    const available = playable.filter(({ id }) => !this.#isExcluded(id, nowMs));
+    const allowed = [available, playable].find(({ length }) => length > 0) ?? this.#renditions;
     const source = allowed.find(({ id }) => id === SOURCE_RENDITION);
     return source && !manual
       ? allowed.filter((rendition) => rendition === source || rendition.bits_per_second < source.bits_per_second)

@@ -1,4 +1,4 @@
-import { concatenateBytes, PlayheadError, SOURCE_RENDITION, type Bytes } from "./api.js";
+import { concatenateBytes, PlayheadError, sleepFor, SOURCE_RENDITION, type Bytes } from "./api.js";
 import { SegmentRun, type Position } from "./segment_run.js";
 import type { Timeline } from "./timeline.js";
 import type { TrackBuffer } from "./track_buffer.js";
@@ -6,6 +6,7 @@ import type { Viewing } from "./viewing.js";
 
 /** A replacement is appended once it lasts this many times as long as its latest segment took to arrive. */
 const REPLACEMENT_SAFETY_FACTOR = 1.5;
+const REFUSAL_REMINDER_MS = 5000;
 
 export interface LoaderOwner {
   getPosition: () => Position;
@@ -42,6 +43,8 @@ export class SegmentLoader {
   readonly #owner: LoaderOwner;
   /** The rendition whose init segment the buffer has read since it was last truncated. */
   #streamRendition?: string;
+  /** The latest segment was damaged. */
+  #isAfterGap = false;
   #loading = new AbortController();
   #wakeUp?: () => void;
 
@@ -63,6 +66,11 @@ export class SegmentLoader {
   reaches(positionS: number): boolean {
     const isBuffered = this.run.getRenditionAt(positionS) !== undefined && this.#buffer.contains(positionS);
     return isBuffered || this.run.isApproaching(positionS);
+  }
+
+  /** Returns whether the media from `startS` to `endS` has been appended, and some after any gap in it. */
+  hasLoaded(startS: number, endS: number): boolean {
+    return this.run.hasPassed(startS) && this.run.hasPassed(endS) && (!this.#isAfterGap || this.run.isComplete);
   }
 
   /** Empties the buffer, and loads `rendition` for the playhead. */
@@ -113,6 +121,8 @@ export class SegmentLoader {
       const error = PlayheadError.from(cause);
       if (!signal.aborted && error.code === "source_damaged" && this.rendition === SOURCE_RENDITION) {
         this.#owner.onSourceRefused();
+        // If no switch has followed, the owner is told again.
+        void sleepFor(REFUSAL_REMINDER_MS).then(() => (signal.aborted ? undefined : this.#loadSegments()));
       } else if (!signal.aborted) {
         this.#owner.onFailure(error);
       }
@@ -133,6 +143,9 @@ export class SegmentLoader {
         chunks.splice(0).forEach((bytes) => this.#appendBytes(bytes));
       }
     });
+    // A browser shows nothing until each track has its init segment, also if that track's first segment is damaged.
+    this.#beginStream(rendition, await initSegment, signal);
+    this.#isAfterGap = run.byteCount === 0;
     run.completeSegment();
   }
 

@@ -1,10 +1,11 @@
-import type { Bytes, Track } from "./api.js";
+import { PlayheadError, sleepFor, type Bytes, type Track } from "./api.js";
 import type { AssRenderer, EngineContext } from "./engine.js";
 import type { Timeline } from "./timeline.js";
 import type { Viewing } from "./viewing.js";
 import { parseSubtitleSegment, type AssScript, type AssSegment, type CueDescription } from "./webvtt.js";
 
 const FORWARD_BUFFER_S = 20;
+const RETRY_DELAY_MS = 1000;
 const FONT_BUFFER_S = 5;
 /** A late segment then delays no other. A browser has six connections to a host, and the rest are needed. */
 const MAX_REQUEST_COUNT = 2;
@@ -80,12 +81,17 @@ export class SubtitleLoader {
       if (ass) {
         void this.#addAssEvents(ass);
       }
-    } catch {
+      this.#loadedIndexes.add(index);
+    } catch (error) {
       // A segment that cannot be made has no cues. An error of the whole viewing also reaches the video's loader.
+      if (PlayheadError.from(error).code === "source_damaged") {
+        this.#loadedIndexes.add(index);
+      } else {
+        await sleepFor(RETRY_DELAY_MS);
+      }
     }
     if (!request.signal.aborted) {
       this.#requests.delete(index);
-      this.#loadedIndexes.add(index);
       this.update();
     }
   }

@@ -29,6 +29,8 @@ export interface Playhead {
 export interface Transfer {
   /** The time before the response began, which is no part of `durationS`. */
   holdS: number;
+  /** The whole body's byte count, or 0 if the host has not stated it. */
+  size: number;
   byteCount: number;
   durationS: number;
   isComplete: boolean;
@@ -229,16 +231,12 @@ export class Viewing {
       const requestedAtMs = performance.now();
       const response = await checkResponse(await fetch(url, { headers, signal: request.signal }));
       const startedAtMs = performance.now();
-      const transfer: Transfer = {
-        holdS: (startedAtMs - requestedAtMs) / 1000,
-        byteCount: 0,
-        durationS: 0,
-        isComplete: false,
-      };
       // A reverse proxy may ignore the range, or drop the length.
       let offset = response.status === 206 ? progress.offset : 0;
       const length = response.headers.has("Content-Encoding") ? null : response.headers.get("Content-Length");
       progress.size = offset + Number(length ?? Infinity);
+      const [holdS, size] = [(startedAtMs - requestedAtMs) / 1000, Number(length)];
+      const transfer: Transfer = { holdS, size, byteCount: 0, durationS: 0, isComplete: false };
       // A Response could collect the chunks, but Firefox then reports each aborted request as an error of the page.
       const sink = new WritableStream<Bytes>({
         write: async (chunk) => {

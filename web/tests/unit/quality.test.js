@@ -112,7 +112,7 @@ test("a start uses 720p in place of a source with a long pre-roll, unless the li
     const selector = new QualitySelector([{ id: "source", bits_per_second: 9e6 }, ...LADDER]);
     selector.recordTransfer({ byteCount: bitsPerSecond / 8, durationS: 1 });
     selector.quality = quality;
-    return selector.selectStartRendition(preRollS, 0);
+    return selector.selectStartRendition((preRollS * 9e6) / 8, 0);
   };
   assert.deepEqual(
     [selectStart(20e6, 0), selectStart(20e6, 5), selectStart(1e9, 5), selectStart(20e6, 5, "source")],
@@ -138,4 +138,19 @@ test("a manual switch that was late is tried again after 5 s, and then after 10 
   assert.deepEqual([4999, 5000].map(selectAt), ["480p", "1080p"]);
   selector.abandonSwitch("480p", "1080p", 8000);
   assert.deepEqual([17_999, 18_000].map(selectAt), ["480p", "1080p"]);
+});
+
+test("a manual switch that was late no longer replaces the buffer", () => {
+  const selector = createSelector(50e6);
+  selector.quality = "360p";
+  assert.equal(selector.shouldReplaceBuffer("360p"), true);
+  selector.abandonSwitch("480p", "360p", 0);
+  assert.equal(selector.shouldReplaceBuffer("360p"), false);
+});
+
+test("a source that cannot be shown is avoided even if the proxy offers nothing else", () => {
+  const selector = new QualitySelector([{ id: "source", bits_per_second: 9e6 }, ...LADDER]);
+  selector.avoidSource(0);
+  selector.restrictRenditions(["source"], 1);
+  assert.equal(selector.selectRendition("source", 0, 2), "720p");
 });

@@ -103,7 +103,7 @@ test("the hold is not part of the transfer time", async (context) => {
   context.mock.method(performance, "now", () => nowMs);
   fleet.intercept = () => void (nowMs += 5000);
   const body = await fetchSegment(viewing);
-  assert.deepEqual(fleet.transfers, [{ holdS: 5, byteCount: body.length, durationS: 0, isComplete: false }]);
+  assert.deepEqual(fleet.transfers, [{ holdS: 5, size: 0, byteCount: body.length, durationS: 0, isComplete: false }]);
 });
 
 test("a restate token is echoed in the next statement", async (context) => {

@@ -246,6 +246,25 @@ export async function startWithTranscode(driver) {
   await driver.page.waitForFunction(() => document.querySelector(".rendition").textContent === "Original");
 }
 
+/** The segments after the seek state a size of 4 MB, which would take 4 s. */
+export async function avoidBitRatePeak(driver) {
+  await driver.limitBandwidth(8e6);
+  await driver.openFilm("Auto");
+  await driver.waitForText("Original", ".rendition");
+  await driver.page.evaluate(() => {
+    const fetchPlain = window.fetch;
+    window.fetch = async (url, options) => {
+      const response = await fetchPlain(url, options);
+      const isPeak = response.ok && /source\/[4-9]\d\.m4s/.test(url);
+      return isPeak ? new Response(response.body, { headers: { "Content-Length": 4e6 } }) : response;
+    };
+  });
+  const segment = driver.page.waitForResponse((response) => response.ok() && /0p\/\d+\.m4s/.test(response.url()));
+  await driver.seekExactly(72.001);
+  await segment;
+  await driver.waitForPlayback(72);
+}
+
 /** The keyframe interval from 11.5 s on cannot be shown. */
 export async function leaveRefusedSource(driver, { signal }) {
   const pattern = /source\/7\.m4s/;

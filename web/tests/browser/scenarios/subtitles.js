@@ -13,11 +13,16 @@ export async function followAudioLanguage(driver) {
 }
 
 export async function showCuesOnce(driver) {
+  const refusals = [{ error: "limit_exceeded", retryable: false, message: "" }];
+  await driver.mockReplies(/\/42\.vtt/, 429, () => refusals.pop());
   await driver.openFilm("Original");
   await driver.selectMenuItem("Subtitles", "English");
   await driver.selectMenuItem("Quality", "360p");
   await driver.waitForHeight(360);
+  const retry = driver.page.waitForResponse((response) => response.ok() && response.url().includes("/42.vtt"));
+  await driver.page.keyboard.press("k");
   await driver.seekExactly(85);
+  await retry;
   await driver.waitForSubtitle("Subtitle from 80 s");
   await driver.seekExactly(5);
   await driver.waitForSubtitle("Subtitle from 0 s");
