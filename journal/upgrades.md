@@ -85,7 +85,7 @@ runs the new release, also looks for renditions that are mostly saved under the 
 
 ## A rolling upgrade from 0.2.0
 
-`bench/rolling_upgrade.py`, with both releases' real programs. docs/fleet.md has the three runs of the final code. In every run,
+`bench/rolling_upgrade.py`, with both releases' real programs. docs/fleet.md has the four runs of the final code. In every run,
 each of the six films stayed whole and played, and no prepared rendition was lost.
 
 - The first version had films of 90 s. Viewers had saved all of them before the second restart, so no watched film moved and p99
