@@ -82,6 +82,17 @@ The third row cut the bytes in order after 0.8 s of a later wait from 339 to 249
 probably because only a tiny first request measures the latency. The last row keeps 330 kB. Growth factors of 1.5 to 4 per
 round trip and first windows of 0.05 to 0.6 s were within 0.15 s of each other.
 
+A faster ramp for a fast swarm of limiters (250 peers, 10x, 4 MiB pieces; 3.57 s against a floor near 1.6 s) was not found. Larger first
+requests, a larger first window, deeper queues and a shorter rate memory gave 3.41 to 3.78 s, and cost up to 0.7 s at 2x.
+
+## The whole system
+
+Real clients at 2x, seeds 7401 to 7410, side by side on a busy machine, 320 seeks each: 0.2.0 took 1.55 s at p50 and 2.22 s at p99, and this
+version 1.58 and 2.20 s. An open took 1.53 and 1.69 s, and one that must join the swarm 3.17 and 2.93 s (means of 10).
+
+`seek-2x-variants` has a p99 of 3.00 s (366 waits) in the runs in which the simulator lagged by under 0.03 s. The same seeds on an
+overloaded machine gave 3.3 and 3.7 s with a lag of 0.3 and 0.5 s, about 7 s with 3 s, and 25 s with 18 s.
+
 ## uTP under loss
 
 At 2% loss seeks were seen to take twice as long over uTP as over TCP. The cause is the sender's congestion control: that

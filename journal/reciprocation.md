@@ -41,5 +41,6 @@ Pacing and leaving out slow peers keep a swarm ready for a seek. Model, share of
 | And requests of 0.25 s (chosen) | 0.95 | 0.98 | 0.96 | 0.93 | 0.40 |
 | And requests of 0.5 s | 0.95 | 0.99 | 0.96 | 0.90 | 0.44 |
 
-The first seek afterwards finds no saved credit, and takes about 0.6 s longer. I first took "no demand but speculation" for
+From real clients, the stored bytes grew at 0.93 of the limits over 150 s at 2x (one run), and at 0.88 at 8x with 2 MiB pieces (two runs).
+Two runs at 2x on an overloaded machine gave 0.68. The first seek afterwards finds no saved credit, and takes about 0.5 s longer in the model. I first took "no demand but speculation" for
 "nobody watches". That also matched a viewer who plays prefetched source, so the film's owner now says whether it has viewers.
