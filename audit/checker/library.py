@@ -86,5 +86,5 @@ def check_kept_films(history: History) -> Iterator[Violation]:
             yield Violation("source_state_wrong", evidence)
         elif not missing and last["state"] != "kept":
             yield Violation("kept_film_not_repaired", evidence)
-        if not missing and not reads[film]["is_complete"]:
+        if not missing and reads[film]["is_stalled"]:
             yield Violation("kept_film_unreadable", reads[film])

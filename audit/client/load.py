@@ -103,11 +103,11 @@ def run_restart_phase(fleet: Fleet, films: list[Film], phase: Phase) -> None:
 
 def read_kept_films(fleet: Fleet, films: list[Film], phase: Phase) -> None:
     """Read each film, and wait until all have been repaired or the phase is about to end."""
+    deadline = phase.end - REFETCH_TIMEOUT_S
     for film in films:
-        read_whole_file(fleet, film)
-    while len(poll_source_states(fleet, films)) < len(films):
-        if fleet.transport.recorder.get_time() > phase.end - REFETCH_TIMEOUT_S:
-            return
+        read_whole_file(fleet, film, deadline)
+    while len(poll_source_states(fleet, films)) < len(films) and fleet.transport.recorder.get_time() < deadline:
+        pass
 
 
 def refetch_segments(fleet: Fleet, film: Film, keys: list[SegmentKey], phase: Phase) -> list[SegmentKey]:

@@ -141,7 +141,7 @@ def make_library(chunks_by_host, *last_report, is_readable=True):
         make_record("inventory", 299, host=host, segments=[[*KEY, DIGEST]], chunks=chunks)
         for host, chunks in chunks_by_host.items()
     ]
-    read = make_record("file_read", 210, is_complete=is_readable)
+    read = make_record("file_read", 210, is_complete=is_readable, is_stalled=not is_readable)
     return [make_source_report(6), read, make_source_report(220, *last_report), *inventories]
 
 
