@@ -208,3 +208,13 @@ On two cores, the short audit once reported a job that was discarded with no rec
 the scheduler gave the job of a cancelled run 6 s to finish, while the audit allows 5 s for a statement's effects. That
 timeout became 4 s. The window in which a new wait may displace a stalled job had the same length, and is now 4.25 s. The
 reasoning was incomplete: the 5 s apply only at the start of a quiet phase, and any later cause gets 3 s (finding 24).
+
+## Runs for 0.3.0
+
+Two rounds of three runs on six hosts each. The first found that `GET /v1/films/ID/activity` failed with an internal
+error on every host while a reader of a link to the film's own file was waiting. Only the supervisor asked for it, at the
+start of each seek storm, so it showed in one run of three. The client now polls it every second.
+
+In the second round, links had become paced. Reading a film through one link then outlasted the last phase, and the
+client reported every request after the hosts' exit, and two unreadable films, in each run. The read now uses 24 links
+and ends before the hosts do. That version has run only on one machine.

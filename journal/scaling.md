@@ -137,3 +137,21 @@ fastest 40% of every swarm. In `evening-peak`, whose swarms have 8 to 24 times t
 - Memory: 20 MB more on 3,000 hosts, where each host holds 25 times as many films and 30 times as many hosts.
 - Indexing while all films are added at once: the slowest took 11, 8, 11 and 22 s. etcd's machine was nearly saturated.
 - `merge` takes about ten minutes for the 2 GB history of 3,000 hosts on a busy machine, mostly in map lookups on one thread.
+
+## Earlier figures on 100 hosts at full cost
+
+Release 0.1.0 before the changes above, seed 101. Cold p50 / p99 in seconds (count):
+
+| Workload | Cold | Stalls | Other figures |
+|---|---|---|---|
+| `evening-peak` | 1.06 / 2.04 (357) | 0.0001% | Warm 63 / 274 ms; 0.19 core and 168 MB per proxy |
+| `premiere` | 1.88 / 3.27 (4,500) | 0.31% | At most 15 copies of a segment sent by a host |
+| `evening-faults` | 1.08 / 6.35 (357) | 0.04% | 10.8% encoded twice; the longest wait was 29.1 s, during a partition of 25 s |
+
+## The tail of `evening-release` in 0.3.0
+
+Its cold p99 on 100 hosts was 5.06 s, against 3.06 s for 0.2.0 on another seed, with floors of 2.42 and 1.36 s. The first
+guess was a regression in the swarm scheduler or from keeping the source. So 32 of its films ran with one seeking viewer
+each on idle machines, 745 cold waits per build. Release 0.2.0, 0.3.0 and 0.3.0 with `source.keep` off all had an excess p99
+of 0.50 to 0.63 s. What that comparison lacks is several viewers per swarm, minutes between seeks, and the tunnels. The
+next step is 0.2.0 on the same seed and machines.
