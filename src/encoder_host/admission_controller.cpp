@@ -34,9 +34,10 @@ bool AdmissionController::admit_run(const HostedFilm& film, const Run& run, cons
 }
 
 void AdmissionController::update_throttles() {
-  const MeasuredLoad measured = measure_load();
-  const double mean_urgent_run_count = urgency_.record_count(measured.load.urgent_run_count, loop_.now());
-  if (const std::optional<std::size_t> index = find_excess_run(measured.load, mean_urgent_run_count)) {
+  MeasuredLoad measured = measure_load();
+  is_stressed_ = is_host_stressed(urgency_.record_count(measured.load.urgent_run_count, loop_.now()));
+  measured.load.is_stressed = is_stressed_;
+  if (const std::optional<std::size_t> index = find_excess_run(measured.load)) {
     throttle_run(measured, *index);
     return;
   }
@@ -102,6 +103,7 @@ AdmissionController::MeasuredLoad AdmissionController::measure_load(const Hosted
     }
   }
   MeasuredLoad measured{{queue_.get_encoder_core_count(), std::ssize(snapshot.slots)}};
+  measured.load.is_stressed = is_stressed_;
   measured.load.unavailable_core_count = measured.load.core_count - snapshot.core_count;
   for (const auto& [time, entry] : active_runs) {
     measured.load.add_run(entry.second, is_run_urgent(snapshot, entry.first->id));

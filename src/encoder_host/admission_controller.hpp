@@ -49,6 +49,7 @@ class AdmissionController {
   Duration run_ahead_;
   HostedFilms& films_;
   UrgencyAverage urgency_;
+  bool is_stressed_ = false;
   std::map<FilmId, FilmQueue> queues_;
 };
 

@@ -59,9 +59,10 @@ double HostLoad::get_sustainable_core_count() const {
 }
 
 bool HostLoad::can_admit(const RunLoad& run) const {
-  const double core_limit = run.is_established
-                                ? established_utilization * core_count
-                                : std::min(new_viewing_utilization * core_count, get_sustainable_core_count());
+  const double utilization = run.is_established ? established_utilization : new_viewing_utilization;
+  const double core_limit = run.is_established && !is_stressed
+                                ? utilization * core_count
+                                : std::min(utilization * core_count, get_sustainable_core_count());
   return slot_count > 0 && (run_count == 0 || committed_core_count + run.core_count <= core_limit);
 }
 

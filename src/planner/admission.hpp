@@ -50,13 +50,15 @@ struct HostLoad {
   std::vector<RunLoad> runs;
   /// The runs that wait for capacity on this host or its neighbours. They are not part of the load.
   std::vector<QueuedRun> queue;
+  /// Whether the buffers are empty, so that the host throttles whatever exceeds get_sustainable_core_count().
+  bool is_stressed = false;
 
   double get_available_core_count() const { return core_count - unavailable_core_count; }
   /// Returns the load under which the runs still build up a lead, although they have none.
   double get_sustainable_core_count() const;
   bool has_free_slot() const { return run_count < slot_count; }
   /// Returns whether the host can keep up with `run` besides its own. A part of the CPU is reserved for viewers who are
-  /// already watching, and a host with no run admits any.
+  /// already watching, and a host with no run admits any. It admits no run that it would throttle at once.
   bool can_admit(const RunLoad& run) const;
   /// Returns whether `run` fits without the reserved part, so that the host's runs can still build up a lead.
   bool has_headroom(const RunLoad& run) const;
@@ -68,7 +70,7 @@ struct HostLoad {
   void add_run(const RunLoad& run, bool is_urgent);
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostLoad, core_count, slot_count, committed_core_count, run_count,
-                                                urgent_run_count, unavailable_core_count, runs, queue)
+                                                urgent_run_count, unavailable_core_count, runs, queue, is_stressed)
 
 /// Returns whether a pool of hosts has room for `run`. Under overload, new viewings would take each gap that a seek
 /// leaves on a host, until no host had room for a switch, so their limit applies to the pool as a whole.

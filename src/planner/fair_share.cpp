@@ -73,9 +73,11 @@ std::optional<std::vector<std::size_t>> select_yielding_runs(HostLoad host, Memb
   return yielding;
 }
 
-std::optional<std::size_t> find_excess_run(const HostLoad& host, double mean_urgent_run_count) {
-  const double core_limit = mean_urgent_run_count >= stressed_run_count ? host.get_sustainable_core_count()
-                                                                        : tolerated_utilization * host.core_count;
+bool is_host_stressed(double mean_urgent_run_count) { return mean_urgent_run_count >= stressed_run_count; }
+
+std::optional<std::size_t> find_excess_run(const HostLoad& host) {
+  const double core_limit =
+      host.is_stressed ? host.get_sustainable_core_count() : tolerated_utilization * host.core_count;
   if (host.committed_core_count <= core_limit ||
       std::ranges::count_if(host.runs, [](const RunLoad& run) { return run.core_count > 0; }) <= 1) {
     return std::nullopt;

@@ -31,8 +31,11 @@ std::optional<std::vector<std::size_t>> select_yielding_runs(HostLoad host, Memb
 
 /// Returns the index in `host.runs` of the run that yields because the load has grown beyond the cores since admission.
 /// That is a run of the largest member with several streams; then the fastest; then the one whose load rose last.
-/// A small excess is tolerated until `mean_urgent_run_count`, over the last seconds, shows that the buffers are empty.
-std::optional<std::size_t> find_excess_run(const HostLoad& host, double mean_urgent_run_count);
+/// A small excess is tolerated unless the host is stressed.
+std::optional<std::size_t> find_excess_run(const HostLoad& host);
+
+/// Returns whether `mean_urgent_run_count`, over the last seconds, shows that a host's buffers are empty.
+bool is_host_stressed(double mean_urgent_run_count);
 
 /// Returns whether the throttling of a run whose load was `throttled` covers `demand`.
 bool is_demand_throttled(const SegmentDemand& demand, const RunLoad& throttled);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "planner/fair_share.hpp"
+
 namespace playhead {
 namespace {
 
@@ -40,6 +42,21 @@ TEST(AdmissionTest, UnavailableCoresCauseTheRefusalOfNewcomersOnly) {
       .core_count = 4, .slot_count = 3, .committed_core_count = 2, .run_count = 2, .unavailable_core_count = 1};
   EXPECT_FALSE(load.can_admit({.core_count = 1}));
   EXPECT_TRUE(load.can_admit({.core_count = 1, .is_established = true}));
+}
+
+TEST(AdmissionTest, HostAdmitsNoRunThatItWouldThrottle) {
+  for (const double unavailable_core_count : {0.0, 0.3, 1.0}) {
+    for (const bool is_stressed : {false, true}) {
+      HostLoad load{.core_count = 4,
+                    .slot_count = 3,
+                    .unavailable_core_count = unavailable_core_count,
+                    .is_stressed = is_stressed};
+      for (const RunLoad run{.core_count = 0.25, .is_established = true}; load.can_admit(run);) {
+        load.add_run(run, false);
+        EXPECT_EQ(find_excess_run(load), std::nullopt) << load.committed_core_count << " cores";
+      }
+    }
+  }
 }
 
 TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
