@@ -101,9 +101,10 @@ void PeerPool::ban_peer(PeerId peer) {
 }
 
 void PeerPool::close_useless_connections() {
-  std::size_t needed_count = new_peers_.size();
+  // Pending dials free their capacity by themselves.
+  std::size_t needed_count = dial_count_ == 0 ? new_peers_.size() : 0;
   for (const auto& connection : connections_) {
-    if (needed_count > 0 && !connection->has_delivered() &&
+    if (needed_count > 0 && !connection->is_closed() && !connection->has_delivered() &&
         network_.get_loop().now() > connection->get_start_time() + trial_time) {
       --needed_count;
       connection->close();
