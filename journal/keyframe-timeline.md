@@ -147,7 +147,7 @@ Real clients, `source`, the same film and seeds, 192 seeks a row:
 | True ranges | 2.91 / 3.72 | 0 | 2.9% |
 | And the chosen row, with waits of up to 3.6 s, on a busy machine | 2.85 / 4.08 | 2 | 0.74% |
 
-The limit of a lengthened wait went back to 3.5 s after that. Other films stall more: the test film repeats a clip of about 20 keyframe
+The limit of a lengthened wait went back to 3.5 s after that. Three other films then stalled 1.3 to 1.5% (two pooled) and 0.46%: the test film repeats a clip of about 20 keyframe
 intervals, so a single pair of long intervals decides its share of bad targets.
 
 ## Prefetch

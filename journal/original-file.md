@@ -50,6 +50,13 @@ With a subtitle track selected, mpv starts a keyframe interval earlier if a cue 
 it. The release film has a cue every 5 s. An exact seek needs everything from the keyframe to the target, which is two pieces at
 the median. No server can shorten either; the docs give the figures of each kind of seek.
 
+## A greedy reader
+
+mpv fills a cache of 150 MB as fast as it can. After its first 20 s of film, a response therefore gets eight times the bitrate, as
+run-ahead segments do.
+
+An audit found that a waiting reader broke the operator's view of the film: the owner looked for its rendition's saved segments.
+
 ## The .m3u file
 
 | Attempt | Result |
