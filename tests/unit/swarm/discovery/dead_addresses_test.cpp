@@ -25,12 +25,13 @@ class UdpServer {
     start_receive();
   }
 
+  void stop_responding() { respond_ = nullptr; }
   Endpoint get_endpoint() const { return {socket_.local_endpoint().address(), socket_.local_endpoint().port()}; }
 
  private:
   void start_receive() {
     socket_.async_receive_from(boost::asio::buffer(input_), sender_, [this](auto error, std::size_t size) {
-      if (!error) {
+      if (!error && respond_) {
         if (const std::string reply = respond_(input_.substr(0, size)); !reply.empty()) {
           socket_.send_to(boost::asio::buffer(reply), sender_);
         }
@@ -56,7 +57,11 @@ std::string encode_endpoint(const Endpoint& endpoint) {
 
 class DeadAddressesTest : public testing::Test {
  protected:
-  ~DeadAddressesTest() override { loop.shut_down(); }
+  ~DeadAddressesTest() override {
+    // The responders refer to objects of the test, which are gone.
+    std::ranges::for_each(servers, &UdpServer::stop_responding);
+    loop.shut_down();
+  }
 
   UdpServer& add_server(const std::string& address, UdpServer::Responder respond, std::uint16_t port = 0) {
     return servers.emplace_back(loop, address, port, std::move(respond));
