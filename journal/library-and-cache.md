@@ -66,6 +66,17 @@ in 320 s of CPU, mostly in checks that found nothing. It now runs 60 days with a
 real code, so we planted three faults: eviction of library chunks, deletion of surplus before the targets are whole, and no
 scrub. They were caught on seeds 0, 5 and 3.
 
+## An import of 10,000 films
+
+Three hosts with 500 MB each, on three cores of an overloaded machine, one run. All films were ready after 531 s; 8,713 were
+kept and the rest refused, and no store exceeded its quota. RSS was 211 to 242 MB afterwards, against 128 MB after a restart,
+which is no better than in 0.2.0. On one host `malloc_stats` showed 100 MB in use of 217, and `malloc_trim` returned 32. So
+the rest is what a peak has left, and we have not found that peak.
+
+Idle hosts then took 5 to 7% of a core, against 0.4% in 0.2.0. Each holder's periodic report caused a check beside the
+sweep's, so each film was checked up to three times per interval. An unchanged report from a known holder is now ignored; that
+was not measured again.
+
 ## Not done
 
 - A host whose quota has shrunk below its library does not shed films. Doing so would delete a copy that is early in the order,

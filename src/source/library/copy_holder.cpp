@@ -152,7 +152,7 @@ void CopyHolder::handle_film_change(const FilmId& film) {
 
 void CopyHolder::request_report(std::optional<FilmId> film) {
   if (film) {
-    unreported_films_.insert(*std::move(film));
+    unreported_films_[*std::move(film)] = true;
   } else {
     needs_full_report_ = true;
   }
@@ -164,13 +164,15 @@ Task<> CopyHolder::report_copies() {
   for (TimePoint next_report_time = context_.loop.now();;) {
     if (std::exchange(needs_full_report_, false) || context_.loop.now() >= next_report_time) {
       co_await store_.recover_unreadable_chunks();
-      unreported_films_.merge(space_.list_films());
+      for (const FilmId& film : space_.list_films()) {
+        unreported_films_.try_emplace(film, false);
+      }
       next_report_time = context_.loop.now() + context_.options.check_interval;
     }
-    std::map<HostId, std::vector<FilmId>> films_by_owner;
-    for (const FilmId& film : std::exchange(unreported_films_, {})) {
+    std::map<HostId, CopyReport> films_by_owner;
+    for (const auto& [film, has_changed] : std::exchange(unreported_films_, {})) {
       if (const auto record = context_.catalogue.find_film(film)) {
-        films_by_owner[find_film_owner(context_.hosts, *record)].push_back(film);
+        films_by_owner[find_film_owner(context_.hosts, *record)].emplace(film, has_changed);
       }
     }
     for (auto& [owner, films] : films_by_owner) {
@@ -181,7 +183,7 @@ Task<> CopyHolder::report_copies() {
   }
 }
 
-Task<> CopyHolder::report_to_owner(HostId owner, std::vector<FilmId> films) {
+Task<> CopyHolder::report_to_owner(HostId owner, CopyReport films) {
   co_await context_.hosts.try_call(std::move(owner), report_copies_method, std::move(films), {library_call_timeout});
 }
 

@@ -30,7 +30,7 @@ class CopyHolder {
   void handle_film_change(const FilmId& film);
   void request_report(std::optional<FilmId> film);
   Task<> report_copies();
-  Task<> report_to_owner(HostId owner, std::vector<FilmId> films);
+  Task<> report_to_owner(HostId owner, CopyReport films);
 
   const LibraryContext& context_;
   SegmentStore& store_;
@@ -40,7 +40,7 @@ class CopyHolder {
   /// The films whose copy is being deleted.
   std::set<FilmId> deleting_films_;
   Semaphore metadata_mutex_;
-  std::set<FilmId> unreported_films_;
+  CopyReport unreported_films_;
   bool needs_full_report_ = true;
   Condition report_requested_;
   std::vector<Subscription> subscriptions_;

@@ -19,11 +19,13 @@ constexpr Duration status_timeout = 3s;
 }  // namespace
 
 LibraryKeeper::LibraryKeeper(const LibraryContext& context) : context_(context), loop_(context.loop) {
-  context.rpc.register_method(report_copies_method, [this](const std::vector<FilmId>& films, const RpcContext& call) {
-    for (const FilmId& id : films) {
+  context.rpc.register_method(report_copies_method, [this](const CopyReport& report, const RpcContext& call) {
+    for (const auto& [id, has_changed] : report) {
       const std::shared_ptr<LibraryFilm> film = get_film(id);
-      film->reporting_hosts.insert(call.caller);
-      request_check(*film, false);
+      if (has_changed || !film->copies.contains(call.caller)) {
+        film->reporting_hosts.insert(call.caller);
+        request_check(*film, false);
+      }
     }
     return NoMessage();
   });

@@ -26,6 +26,9 @@ struct ChunkHeader {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChunkHeader, key, checksum)
 
+/// The films of which the caller holds chunks or a reservation, and for each whether its copy or record has changed.
+using CopyReport = std::map<FilmId, bool>;
+
 /// Where a film's file can be read.
 struct FilmLocation {
   std::optional<SourceFile> file;
@@ -42,8 +45,7 @@ inline constexpr RpcMethod<DeleteCopyRequest, HostCopy> delete_copy_method{"libr
 inline constexpr RpcMethod<WithPayload<ChunkHeader>, NoMessage> store_chunk_method{"library.store_chunk"};
 
 // To an owner.
-/// The caller holds chunks or a reservation of these films, or has just lost some.
-inline constexpr RpcMethod<std::vector<FilmId>, NoMessage> report_copies_method{"library.report_copies"};
+inline constexpr RpcMethod<CopyReport, NoMessage> report_copies_method{"library.report_copies"};
 inline constexpr RpcMethod<FilmId, FilmLocation> locate_film_method{"library.locate_film"};
 inline constexpr RpcMethod<std::vector<FilmId>, std::map<FilmId, SourceStatus>> get_statuses_method{
     "library.get_statuses"};
