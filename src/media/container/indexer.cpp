@@ -72,7 +72,8 @@ MediaIndex build_media_index(SourceReader& source) {
   std::optional<Demuxer> opened_demuxer;
   open_demuxer(opened_demuxer, cache, state);
   reader.stop_read_ahead();
-  FilmInfo info{.renditions = list_video_renditions(*opened_demuxer)};
+  check_video_stream(*opened_demuxer);
+  FilmInfo info;
   const AVCodecParameters& video = *opened_demuxer->get_video_stream().codecpar;
   info.source_pixel_count = std::int64_t{video.width} * video.height;
   if (needs_index_scan(*opened_demuxer)) {
@@ -82,6 +83,7 @@ MediaIndex build_media_index(SourceReader& source) {
   Demuxer& demuxer = *opened_demuxer;
   const auto [timeline, audio_renditions] = measure_film(demuxer, state.layout);
   info.timeline = timeline;
+  info.renditions = list_video_renditions(demuxer);
   if (const std::optional<Rendition> remuxed = describe_source_rendition(demuxer, state.layout, timeline)) {
     info.renditions.push_back(*remuxed);
   }

@@ -27,6 +27,33 @@ std::string get_codec_name(const Demuxer& demuxer, const AVCodecParameters& code
   return avcodec_get_name(codec.codec_id);
 }
 
+void check_frame_size(const AVCodecParameters& codec, std::int64_t display_width) {
+  const auto [smallest, largest] = std::minmax<std::int64_t>({display_width, codec.width, codec.height});
+  if (smallest < 2 || largest > maximum_frame_dimension) {
+    throw Error(ErrorCode::unsupported_media, fmt::format("the frame size {}x{} is outside 2 to {} pixels",
+                                                          display_width, codec.height, maximum_frame_dimension));
+  }
+}
+
+/// Returns the container's sample aspect ratio, or else that of the first frame. The numerator is 0 if neither has one.
+AVRational probe_pixel_aspect(Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  const AVRational stated =
+      stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : stream.codecpar->sample_aspect_ratio;
+  if (stated.num > 0 || !demuxer.has_framed_packets()) {
+    return stated;
+  }
+  const CodecContext decoder = open_probing_decoder(stream);
+  demuxer.seek_to_start();
+  const Packet packet = demuxer.read_video_packet();
+  if (!decoder || !packet) {
+    return stated;
+  }
+  // A damaged frame still sets the decoder's format.
+  avcodec_send_packet(decoder.get(), packet.get());
+  return decoder->sample_aspect_ratio;
+}
+
 }  // namespace
 
 void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec) {
@@ -48,7 +75,7 @@ Rendition describe_stream(const AVStream& stream) {
           .is_commentary = has_flag(AV_DISPOSITION_COMMENT)};
 }
 
-std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
+void check_video_stream(const Demuxer& demuxer) {
   const AVStream& stream = demuxer.get_video_stream();
   const AVCodecParameters& codec = *stream.codecpar;
   if (!avcodec_find_decoder(codec.codec_id)) {
@@ -59,15 +86,16 @@ std::vector<Rendition> list_video_renditions(const Demuxer& demuxer) {
   if (dolby_vision && dolby_vision->dv_profile == 5) {
     throw Error(ErrorCode::unsupported_media, "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer");
   }
-  const AVRational pixel_aspect =
-      stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : codec.sample_aspect_ratio;
+  check_frame_size(codec, codec.width);
+}
+
+std::vector<Rendition> list_video_renditions(Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  const AVCodecParameters& codec = *stream.codecpar;
+  const AVRational pixel_aspect = probe_pixel_aspect(demuxer);
   const std::int64_t display_width =
       pixel_aspect.num > 0 ? av_rescale(codec.width, pixel_aspect.num, pixel_aspect.den) : codec.width;
-  const auto [smallest, largest] = std::minmax<std::int64_t>({display_width, codec.width, codec.height});
-  if (smallest < 2 || largest > maximum_frame_dimension) {
-    throw Error(ErrorCode::unsupported_media, fmt::format("the frame size {}x{} is outside 2 to {} pixels",
-                                                          display_width, codec.height, maximum_frame_dimension));
-  }
+  check_frame_size(codec, display_width);
   const auto width = static_cast<int>(display_width);
   return get_orientation(stream).is_transposed ? build_video_ladder(codec.height, width)
                                                : build_video_ladder(width, codec.height);

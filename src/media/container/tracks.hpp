@@ -7,7 +7,10 @@
 namespace playhead {
 
 /// Throws ErrorCode::unsupported_media, naming the codec or the value.
-std::vector<Rendition> list_video_renditions(const Demuxer& demuxer);
+void check_video_stream(const Demuxer& demuxer);
+
+/// Returns the ladder. May move the read position of `demuxer`. Throws ErrorCode::unsupported_media, naming the size.
+std::vector<Rendition> list_video_renditions(Demuxer& demuxer);
 
 /// Throws ErrorCode::unsupported_media, naming `codec`.
 [[noreturn]] void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec);

@@ -338,6 +338,23 @@ TEST_F(SourceFidelityTest, ContainerAndBitstreamBothStateTheShapeAndTheColours) 
   EXPECT_TRUE(film->media.info.find_rendition(source_rendition)->is_full_range);
 }
 
+TEST_F(SourceFidelityTest, TheLadderHasAShapeThatOnlyTheBitstreamStates) {
+  for (const auto& [codec, file_name] :
+       {std::pair(h264, "film.mp4"), {hevc, "film.mp4"}, {h264, "film.avi"}, {"-c:v mpeg4", "film.avi"}}) {
+    encode_video(codec + " -t 1 -g 12 -vf setsar=2", "wide.mp4");
+    workspace.run_command(fmt::format("ffmpeg -v error -y -i wide.mp4 -c copy -aspect 96:64 {}", file_name));
+    edit_file(file_name, [](std::string& content) {
+      if (const std::size_t offset = content.rfind("pasp"); offset != std::string::npos) {
+        content.replace(offset, 4, "free");
+      } else {
+        content.replace(content.find("vprp"), 4, "JUNK");
+      }
+    });
+    film.emplace(workspace.get_path(file_name));
+    EXPECT_EQ(film->media.info.renditions.front().width, 192) << codec << ' ' << file_name;
+  }
+}
+
 TEST_F(SourceFidelityTest, BFramesWithDecodingTimesGiveNoSourceAndALadderInOrder) {
   for (const auto& [options, stream] : {std::pair(h264, "film.h264"), {hevc, "film.hevc"}}) {
     workspace.generate_film({stream, options + " -g 48", "-an", "24", "null", 5});
