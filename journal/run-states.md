@@ -44,6 +44,24 @@ run of at most 0.3 cores.
 | One limit for the pool | 26 | 28 | 0 | 0.08% |
 | The lowest rendition is exempt | 0 | 3, of 9 to 11 s, refused throughout | 0.005% | 0.9% |
 
+## Two limits that disagreed
+
+With real CPU burn, `evening-overload` on six virtual machines stalled 0.44%, and created and throttled 9,509 runs. Sleeping
+encoders had shown none of that. A host with empty buffers admitted a watching viewer up to 95% of its cores, and throttled
+the run at once. The refusal offered another rendition by the same 95%, so the viewer alternated between two, 40 times a
+second. Offers had used the limit for new viewings until I made them use the viewer's own, which hid the disagreement.
+
+A host now states that it is stressed, and then admits only what it would keep. Two hosts with real CPU burn, on eight cores
+that the simulator and other work shared, one run each:
+
+| | Throttlings | Proxy cores | Encoder cores per host | Stalls |
+|---|---|---|---|---|
+| Before | 12,948 | 0.35 | 1.98 | 2.6% |
+| After | 54 | 0.20 | 2.22 | 2.2% |
+
+So the alternation was not the main cause of the stalls on that machine, whose hosts had little more than half of their cores.
+The run on six virtual machines has not been repeated.
+
 ## What admission still misses
 
 Two full-cost runs on virtual machines stalled although their hosts' committed load was within every limit.
