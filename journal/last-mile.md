@@ -45,7 +45,7 @@ The first four are read from the stages of the same runs, and were not switched 
 | The timeline in the open reply, and the film from the list | The first request leaves after 68 ms, not 240 ms |
 | Replace the buffer at the first boundary 0.7 s ahead, once one segment is there | A switch to a transcode shows after 1.96 s, not 4.46 s |
 | Start an exact seek in 720p | On a busy machine with only this changed, 9 seeks: median 2.64 to 1.73 s, longest 4.2 to 2.1 s |
-| Start in 720p if the first segment of `source` is far larger than the link carries | See the second point below |
+| Start in 720p if the first segment of `source` is far larger than the link carries | Over 300 seeks each: p90 3.03 to 0.81 s, p99 3.17 to 1.10 s, and 46 freezes to none. The median stayed at 0.42 s |
 | Start in 720p after a slow start | 2160p HDR: 1.41 to 1.12 s, and freezes after 4 seeks in 42, not 10. This includes the changes above and the host's |
 | Seek at the press of the mouse | The length of a click. The benchmark's clicks have none, so it is in no figure |
 
@@ -65,6 +65,9 @@ The first four are read from the stages of the same runs, and were not switched 
 
 ## Not built
 
+- The p99 of 1.1 s misses the target of 0.9 s. All seeks over 0.62 s met a peak, where the host makes the `source` segment
+  and then decodes 80 Mbit/s for a transcode. A timeline with each seek point's size would let the player avoid the first
+  step, or choose another seek point.
 - A switch to `source` waits for the next keyframe. Showing it sooner needs the pre-roll and a seek, which is a freeze.
 - Seeking to the end of the keyframe's display time would show motion 40 ms sooner, and no viewer would gain anything.
 - Leaving `source` between seek points loses the B-frames that depend on the replaced frame. The gap is skipped with a seek,

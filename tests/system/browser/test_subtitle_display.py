@@ -56,6 +56,10 @@ def test_cues_show_once_across_switches_and_seeks(host, film_id):
     run_scenario("subtitles.showCuesOnce", host, film_id)
 
 
+def test_cues_load_beside_the_picture_after_a_seek(host, film_id):
+    run_scenario("subtitles.loadCuesBesidePicture", host, film_id)
+
+
 @on_each_browser
 def test_ass_styles_and_positions_are_drawn_unless_a_font_is_missing(environment, host, tmp_path, browser):
     def format_script(*texts):

@@ -30,14 +30,20 @@ export async function showCuesOnce(driver) {
   assert.deepEqual(texts, [...new Set(texts)]);
 }
 
-/** Returns the position at which the cue appears after a seek into it. */
-export async function showCueAfterColdSeek(driver) {
+/** The picture of the seek never arrives, so the cue cannot have waited for it. */
+export async function loadCuesBesidePicture(driver) {
   await driver.openFilm("Original");
   await driver.selectMenuItem("Subtitles", "English");
   await driver.waitForSubtitle("Subtitle from 0 s");
+  await driver.mockReplies(/source\/[4-9]\d\.m4s/, 503, () => ({
+    error: "hold_timeout",
+    retryable: true,
+    message: "",
+  }));
   await driver.seekExactly(94);
-  await driver.waitForSubtitle("Subtitle from 80 s");
-  return driver.getPositionS();
+  await driver.page.waitForFunction(() =>
+    [...document.querySelector("video").textTracks[0].cues].some(({ text }) => text === "Subtitle from 80 s"),
+  );
 }
 
 /** Returns the bounds of the pixels of a screenshot of the video that have the given colour, as shares of its size. */
