@@ -54,7 +54,7 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
         if (self->loop_.now() >= deadline || self->stop_.get_token().stop_requested()) {
           throw Error(ErrorCode::hold_timeout, fmt::format("offset {} of the file is not ready yet", offset));
         }
-        is_failure = error.get_code() != ErrorCode::timeout && error.get_code() != ErrorCode::cancelled;
+        is_failure = error.get_code() != ErrorCode::timeout;
       }
       if (is_failure) {
         co_await backoff.wait(self->loop_);
@@ -99,7 +99,7 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
                                              stop_.get_token());
     }
     if (bytes.empty()) {
-      if (history.steering_number == number_ && !history.is_admitted) {
+      if (history.steering_number == number_ && !history.is_admitted && !is_playing_) {
         co_await require_admission(offset);
       }
       history.is_admitted = history.is_admitted || history.steering_number == number_;
@@ -113,7 +113,7 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     }
     bytes = bytes.slice(0, part_size);
     if (history.steering_number == number_) {
-      history.is_admitted = true;
+      is_playing_ = true;
       adapter_.state_position(request_.id, infer_position_s(*viewing, offset), PlaybackState::playing);
       history.read_s = request_.partition->find_position_s(offset + std::ssize(bytes));
       schedule_pause(*viewing);
@@ -205,6 +205,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
   Subscription hold_;
   /// Lets an older response steer again once this one has ended.
   Subscription steering_;
+  /// The response has sent frames, so it continues into bytes that are not stored without an admission.
+  bool is_playing_ = false;
   /// Up to this position, the player is waiting for whatever it reads.
   double preroll_end_s_ = -1;
 };

@@ -10,7 +10,6 @@ namespace {
 
 using testing::ElementsAre;
 using testing::Field;
-using testing::IsEmpty;
 
 class PlayheadTableTest : public testing::Test {
  protected:
