@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "core/exponential_backoff.hpp"
+#include "core/failure_policy.hpp"
 #include "core/log.hpp"
 #include "store/checksummed_file.hpp"
 #include "store/file_names.hpp"
@@ -24,15 +25,17 @@ struct DirectoryListing {
   fs::file_time_type write_time = fs::file_time_type::min();
 };
 
-/// Also removes the temporary files that a crash left.
+/// Also removes the temporary files that a crash left, and the empty piece files that a power loss left.
 DirectoryListing list_pieces(const fs::path& directory) {
   DirectoryListing listing;
   for (const std::string& name : list_file_names(directory)) {
     unsigned index = 0;
-    if (std::from_chars(name.data(), name.data() + name.size(), index).ptr == piece_extension) {
+    const bool is_piece = std::from_chars(name.data(), name.data() + name.size(), index).ptr == piece_extension;
+    if (const auto file_size = is_piece ? static_cast<std::int64_t>(fs::file_size(directory / name)) : 0;
+        file_size > 0) {
       listing.pieces.insert(PieceIndex(index));
-      listing.file_size = std::max(listing.file_size, static_cast<std::int64_t>(fs::file_size(directory / name)));
-    } else if (name.ends_with(temporary_file_extension)) {
+      listing.file_size = std::max(listing.file_size, file_size);
+    } else if (is_piece || name.ends_with(temporary_file_extension)) {
       fs::remove(directory / name);
     }
   }
@@ -256,6 +259,8 @@ Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
         fs::remove(get_path(piece));
       } catch (const UnknownVersionError& error) {
         log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
+      } catch (const std::system_error& error) {
+        report_failure("source_piece_not_removed", error, {{"film", directory_.filename()}, {"piece", piece}});
       }
     }
   });

@@ -80,6 +80,28 @@ TEST_F(PieceStoreTest, EvictionKeepsAFileOfALaterVersion) {
   EXPECT_TRUE(std::filesystem::exists(path));
 }
 
+TEST_F(PieceStoreTest, ScanRemovesEmptyPieceFiles) {
+  const auto path = directory.get_path() / "a/0.piece";
+  std::filesystem::create_directory(path.parent_path());
+  std::ofstream(path).close();
+
+  EXPECT_TRUE(add_pieces("a", 0).get_pieces().empty());
+  EXPECT_FALSE(std::filesystem::exists(path));
+  EXPECT_EQ(time.run_task(loop, store.evict(Content::source_pieces, 1)), 0);
+}
+
+TEST_F(PieceStoreTest, EvictionUnlistsAPieceWhoseFileCannotBeRemoved) {
+  const FilmPieces& pieces = add_pieces("a", 2);
+  const auto path = directory.get_path() / "a/0.piece";
+  std::filesystem::remove(path);
+  std::filesystem::create_directories(path / "child");
+
+  time.run_task(loop, store.evict(Content::source_pieces, 2 * piece_size));
+
+  EXPECT_TRUE(pieces.get_pieces().empty());
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "a/1.piece"));
+}
+
 TEST_F(PieceStoreTest, CountsThePiecesOfUnopenedFilmsAfterARestart) {
   add_pieces("a", 2);
   EvictingQuota restarted_quota(loop, 0);
