@@ -1,5 +1,7 @@
 #include "source/download_queue.hpp"
 
+#include "core/failure_policy.hpp"
+
 namespace playhead {
 namespace {
 
@@ -37,6 +39,7 @@ void DownloadQueue::handle_check(const std::shared_ptr<LibraryFilm>& film) {
   if (!needs_download(*film)) {
     keeper_.set_download_problem(*film, "");
     film->has_had_download_turn = false;
+    yielded_without_bytes_.erase(film->id);
     if (const auto running = running_.find(film->id); running != running_.end()) {
       running->second.request_stop();
     }
@@ -68,6 +71,10 @@ Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_
     if (!stop.stop_requested()) {
       keeper_.set_download_problem(*film, error.what());
     }
+  } catch (const std::exception& exception) {
+    report_failure("download_failed", exception, {{"film", film->id}});
+    // Members can read the problem, and the exception's message may contain a path.
+    keeper_.set_download_problem(*film, "its download failed with an internal error");
   }
   film->has_had_download_turn = needs_download(*film);
   running_.erase(film->id);
@@ -76,6 +83,16 @@ Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_
     waiting_.push_back(film);
   }
   start_waiting_films();
+}
+
+bool DownloadQueue::should_yield(const FilmId& film, bool has_gained_bytes, TimePoint start_time) const {
+  if (waiting_.empty()) {
+    return false;
+  }
+  const bool is_new_film_waiting = !waiting_.front()->has_had_download_turn;
+  const bool is_turn_over =
+      has_gained_bytes ? context_.loop.now() >= start_time + long_turn : !yielded_without_bytes_.contains(film);
+  return is_new_film_waiting || is_turn_over;
 }
 
 Task<bool> DownloadQueue::watch_progress(LibraryFilm& film, std::stop_token stop) {
@@ -90,6 +107,9 @@ Task<bool> DownloadQueue::watch_progress(LibraryFilm& film, std::stop_token stop
     co_await context_.loop.sleep_for(time_slice, stop);
     const Progress progress = downloader_.measure(film.id);
     const std::int64_t gained_size = progress.verified_size - std::exchange(verified_size, progress.verified_size);
+    if (gained_size > 0) {
+      yielded_without_bytes_.erase(film.id);
+    }
     if (gained_size > 0 || progress.is_paused) {
       progress_time = context_.loop.now();
     }
@@ -99,9 +119,11 @@ Task<bool> DownloadQueue::watch_progress(LibraryFilm& film, std::stop_token stop
     if (context_.loop.now() >= progress_time + stall_timeout) {
       co_return false;
     }
-    if (!waiting_.empty() && !progress.is_paused && static_cast<double>(gained_size) < slow_size &&
-        (gained_size <= 0 || !waiting_.front()->has_had_download_turn ||
-         context_.loop.now() >= start_time + long_turn)) {
+    const bool is_slow = !progress.is_paused && static_cast<double>(gained_size) < slow_size;
+    if (is_slow && should_yield(film.id, gained_size > 0, start_time)) {
+      if (gained_size <= 0) {
+        yielded_without_bytes_.insert(film.id);
+      }
       co_return gained_size > 0;
     }
   }

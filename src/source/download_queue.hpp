@@ -32,6 +32,8 @@ class DownloadQueue {
   void handle_check(const std::shared_ptr<LibraryFilm>& film);
   void start_waiting_films();
   Task<> run_download(std::shared_ptr<LibraryFilm> film, std::stop_token stop);
+  /// Returns whether a slow `film`, whose turn began at `start_time`, should release its slot to a waiting film.
+  bool should_yield(const FilmId& film, bool has_gained_bytes, TimePoint start_time) const;
   /// Returns whether the film should be queued again.
   Task<bool> watch_progress(LibraryFilm& film, std::stop_token stop);
 
@@ -41,6 +43,9 @@ class DownloadQueue {
   std::deque<std::shared_ptr<LibraryFilm>> waiting_;
   std::set<const LibraryFilm*> waiting_set_;
   std::map<FilmId, std::stop_source> running_;
+  /// Films that have received no bytes since they yielded. Gaining upload slots can take longer than `time_slice`, so
+  /// until `stall_timeout` they yield only to films that have had no turn.
+  std::set<FilmId> yielded_without_bytes_;
   Subscription keeper_subscription_;
 };
 

@@ -61,6 +61,31 @@ TEST_F(DownloadTest, SlowAndDeadFilmsHoldUpNoOther) {
   EXPECT_LE(std::ranges::count_if(slow_films, [this](const FilmId& film) { return is_in_swarm(film); }), 8);
 }
 
+TEST_F(DownloadTest, QueuedFilmsProgressAlthoughUnchokingTakesAMinute) {
+  options.check_interval = 10s;
+  start_hosts(1);
+  for (int number = 0; number < 40; ++number) {
+    torrents.at(add_film(100'000)).unchoke_delay = 1min;
+  }
+  time.advance(15min);
+
+  for (const auto& [film, torrent] : torrents) {
+    EXPECT_EQ(get_state(film), kept);
+  }
+}
+
+TEST_F(DownloadTest, FailedStartReleasesItsSlot) {
+  start_hosts(1);
+  const FilmId film = make_torrent(100'000);
+  torrents.at(film).is_open_failing = true;
+  add_film(film);
+  time.advance(5s);
+  EXPECT_EQ(get_state(film), fetching);
+
+  torrents.at(film).is_open_failing = false;
+  EXPECT_TRUE(wait_for_state(film, kept, 2 * options.check_interval));
+}
+
 TEST_F(DownloadTest, DownloadsPauseWhileAViewerNeedsALiveSwarm) {
   start_hosts(1);
   const FilmId watched = add_film_at_rate(5'000'000, 100'000);

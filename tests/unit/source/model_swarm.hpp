@@ -16,6 +16,10 @@ struct ModelTorrent {
   /// 0 for a dead swarm.
   std::int64_t bytes_per_second = 10'000'000;
   std::int64_t sent_bytes = 0;
+  /// The time from joining the swarm to the first bytes.
+  Duration unchoke_delay{};
+  /// ModelSwarm::open_file() throws std::system_error.
+  bool is_open_failing = false;
 };
 
 /// A source that receives its demands in order, at its torrent's rate, and keeps them in memory.
@@ -24,7 +28,11 @@ class ModelSwarmSource final : public FilmSource {
   static constexpr std::int64_t piece_size = 64 << 10;
 
   ModelSwarmSource(EventLoop& loop, ModelTorrent& torrent, int file_index)
-      : loop_(loop), torrent_(torrent), content_(torrent.files.at(file_index)), arrived_(loop) {
+      : loop_(loop),
+        torrent_(torrent),
+        content_(torrent.files.at(file_index)),
+        arrived_(loop),
+        unchoke_time_(loop.now() + torrent.unchoke_delay) {
     schedule_tick();
   }
 
@@ -69,7 +77,7 @@ class ModelSwarmSource final : public FilmSource {
     schedule_tick();
     std::vector<ByteDemand> wanted(reads_.begin(), reads_.end());
     wanted.insert(wanted.end(), demands.begin(), demands.end());
-    credit_ = std::min(credit_, piece_size) + torrent_.bytes_per_second / 2;
+    credit_ = std::min(credit_, piece_size) + (loop_.now() >= unchoke_time_ ? torrent_.bytes_per_second / 2 : 0);
     for (const ByteDemand& demand : wanted) {
       const std::int64_t end = std::min(demand.range.end, std::ssize(content_));
       for (std::int64_t offset = demand.range.begin / piece_size * piece_size;
@@ -93,6 +101,7 @@ class ModelSwarmSource final : public FilmSource {
   std::list<ByteDemand> reads_;
   std::int64_t credit_ = 0;
   Condition arrived_;
+  TimePoint unchoke_time_;
   Subscription tick_;
 };
 
@@ -104,6 +113,9 @@ class ModelSwarm final : public Swarm {
     return open_file(film, torrent, 0);
   }
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& /*torrent*/, int index) override {
+    if (torrents_.at(film).is_open_failing) {
+      throw std::system_error(std::make_error_code(std::errc::too_many_files_open));
+    }
     const auto source = std::make_shared<ModelSwarmSource>(loop_, torrents_.at(film), index);
     sources_[{film, index}] = source;
     ++join_count;
