@@ -82,9 +82,10 @@ Task<std::optional<SegmentSet>> SegmentReplica::accept_shard(ShardSegments offer
   const SegmentShard shard(keys.at(0));
   SegmentStore& store = local_.get_store();
   const SegmentSet stored = co_await store.list_segments(shard.track, shard.get_range());
-  // A provider that this host does not know yet offers again.
-  bool is_accepted = accepts_copies(shard) && hosts_.get_hosts().contains(context.caller);
+  bool is_accepted = accepts_copies(shard);
   for (const SegmentKey& key : keys) {
+    // A provider that this host does not know yet offers again. A known one may be removed during copy_segment().
+    is_accepted = is_accepted && hosts_.get_hosts().contains(context.caller);
     if (is_accepted && !stored.contains(key.index)) {
       add_to_backlog(context.caller, key);
       is_accepted = !is_urgent || (co_await copy_segment(context.caller, key, true) && !context.stop.stop_requested());
