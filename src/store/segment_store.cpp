@@ -130,10 +130,18 @@ Task<> SegmentStore::recover_unreadable_chunks() {
   for (const SegmentKey& key : std::set(unreadable_chunks_)) {
     const Subscription lock = co_await lock_key(key);
     unreadable_chunks_.erase(key);
-    if (const auto chunk = table_.contains(key) ? std::nullopt : co_await read_file(key)) {
-      table_.add_segment(key, get_file_size(*chunk));
-      update_gauges();
-      log_info("source_chunk_recovered", describe_segment(key));
+    try {
+      if (const auto chunk = table_.contains(key) ? std::nullopt : co_await read_file(key)) {
+        table_.add_segment(key, get_file_size(*chunk));
+        update_gauges();
+        log_info("source_chunk_recovered", describe_segment(key));
+      }
+    } catch (const UnknownVersionError& error) {
+      log_unknown_version(error);
+    } catch (const std::exception& exception) {
+      // This may be the only copy, so the next call retries it.
+      unreadable_chunks_.insert(key);
+      report_failure("source_chunk_unreadable", exception, describe_segment(key));
     }
   }
 }

@@ -433,6 +433,33 @@ TEST_F(SegmentStoreTest, PowerLossTestDetectsAMissingSync) {
   EXPECT_GT(count_segments_lost_to_power_loss<SyncSkippingDisk<fs::file_type::directory>>(1, 0), 0);
 }
 
+struct UnreadableDisk : Disk {
+  Bytes read_file(const fs::path& path) override {
+    if (read_error) {
+      throw std::system_error(std::make_error_code(*read_error));
+    }
+    return Disk::read_file(path);
+  }
+
+  std::optional<std::errc> read_error;
+};
+
+TEST_F(SegmentStoreTest, RecoversAChunkAfterDifferentReadErrors) {
+  UnreadableDisk disk;
+  StoreProcess process(directory, 0, disk);
+  const SegmentKey chunk{make_source_track(key.track.film, 0, file_size), SegmentIndex(0)};
+  process.save_segment(chunk);
+  disk.read_error = std::errc::io_error;
+  EXPECT_EQ(process.read_segment(chunk), std::nullopt);
+
+  disk.read_error = std::errc::too_many_files_open;
+  EXPECT_NO_THROW(process.time.run_task(process.loop, process.store.recover_unreadable_chunks()));
+  disk.read_error.reset();
+  process.time.run_task(process.loop, process.store.recover_unreadable_chunks());
+
+  EXPECT_EQ(process.read_segment(chunk), make_test_bytes(chunk));
+}
+
 struct StalledDisk : Disk {
   void sync(const fs::path& /*path*/) override { is_stalled.wait(true); }
 
