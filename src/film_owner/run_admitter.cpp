@@ -16,6 +16,9 @@ constexpr Duration swarm_load_lookahead = 2min;
 }  // namespace
 
 void RunAdmitter::admit_due_runs() {
+  if (move_requested_at_ && has_profile_host(film_.membership, film_.record->profile)) {
+    move_requested_at_.reset();
+  }
   const std::vector<PlacedRun*> candidates = list_candidates();
   std::vector<SwarmLoad> swarm_loads = candidates.empty() ? std::vector<SwarmLoad>() : list_swarm_loads();
   std::vector<SegmentKey> cursors;
