@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from audit.checker.causes import FAULT_EFFECT_S, Causes
+from audit.checker.fault_scope import touches_any_host
 from audit.checker.history import History, Violation
 from audit.records import Json, is_transcode
 
@@ -34,13 +35,21 @@ def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple
             saving_hosts[event["film"], event["index"]].append(event["host"])
             continue
         if event["type"] == "placement_changed":
-            # A host that is being terminated drains, which its owner logs as an operator's action.
-            hosts = run_hosts[event["run_id"]][-2:] if event["cause"] in ("fault", "operator") else []
+            recent_hosts = run_hosts[event["run_id"]][-2:]
+            hosts = recent_hosts if event["cause"] == "fault" or is_drain_move(history, event, recent_hosts) else []
             hosts = saving_hosts[event["film"], event["lost_index"]] if "lost_index" in event else hosts
             period = (event["time"] - FAULT_EFFECT_S, event["time"])
             has_touched_viewing = "viewer" in event and causes.faults.is_viewing_touched(event["viewer"], *period)
             yield event, has_touched_viewing or causes.is_touched(event["film"], hosts, event["time"])
         run_hosts[event["run_id"]].append(event.get("named_host") or event["host"])
+
+
+def is_drain_move(history: History, change: Json, hosts: list[str]) -> bool:
+    """Return whether change moves a run off one of hosts that drains, which the owner logs with cause "operator"."""
+    return (change["cause"], change.get("action")) == ("operator", "moved") and any(
+        fault["kind"] == "terminate" and touches_any_host(fault, hosts)
+        for fault in history.list_faults(change["time"] - FAULT_EFFECT_S, change["time"])
+    )
 
 
 def list_encoder_events(history: History, event_name: str) -> list[Json]:

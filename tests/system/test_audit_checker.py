@@ -107,11 +107,11 @@ def make_fault(time, **fields):
     return make_record("fault", time, **{"kind": "pause", "start": time - 1, **fields})
 
 
-def make_move_after_drain(drained_host):
+def make_move_after_drain(drained_host, fault_kind="terminate", action="moved"):
     """Host d has the run."""
     dispatch = make_record("run_dispatched", 3, run_id="run-1", named_host="d")
-    change = make_record("placement_changed", 100, run_id="run-1", cause="operator", action="moved")
-    return [dispatch, change, make_fault(99, kind="terminate", host=drained_host)]
+    change = make_record("placement_changed", 100, run_id="run-1", cause="operator", action=action)
+    return [dispatch, change, make_fault(99, kind=fault_kind, host=drained_host)]
 
 
 def make_seek_point(min_s, max_s, position_s, index):
@@ -212,6 +212,8 @@ def make_busy_slots(cpu_times_s):
         ("change_without_cause", [make_change(100), make_fault(99, host=None, kind="partition", hosts=["d"])]),
         ("change_without_cause", [make_change(100, cause="fault", viewer="v"), make_fault(99, host="d")]),
         ("change_without_cause", make_move_after_drain("e")),
+        ("change_without_cause", make_move_after_drain("d", fault_kind="pause")),
+        ("change_without_cause", make_move_after_drain("d", action="cancelled")),
         ("run_repositioned", [make_begin(100, index=4), make_fault(99, host="b")]),
         ("wrong_bytes_on_link", [make_request(6, kind="link_media", span=INTERVAL_SPAN, digest="other")]),
         ("wrong_bytes_on_link", [make_request(6, kind="link_media", span=FILE_SPAN, status=206, digest="other")]),
