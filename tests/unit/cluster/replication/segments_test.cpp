@@ -168,22 +168,30 @@ TEST_F(SegmentsTest, HotSegmentSpreadsAsATree) {
   start_hosts(200);
   // The second delay makes every host hedge.
   const std::vector<std::pair<Duration, bool>> cases{{1ms, false}, {40ms, false}, {1ms, true}, {40ms, true}};
-  for (const auto& [delay, has_duplicates] : cases) {
-    // Every message takes the same time, so the bound does not depend on the seed.
-    network.set_conditions({.minimum_delay = 3 * delay / 4, .maximum_delay = 3 * delay / 4});
-    ++key.index;
-    const std::map<int, int> previous_counts = payload_counts;
-    publish_segment(0, key);
-    const auto fetches = fetch_on_all_hosts({get_host_id(0)});
-    if (has_duplicates) {
-      // Other providers make these separate transfers, so each host asks a source up to three times.
-      fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
-      fetch_on_all_hosts({});
-    }
-    time.advance((has_duplicates ? 16 : 10) * delay);
-    for (const auto& [number, count] : payload_counts) {
-      EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
-      EXPECT_LE(count - previous_counts.at(number), 16) << number;
+  // With jitter, each message on the longest path takes at most `delay`.
+  constexpr int longest_path_message_count = 21;
+  for (const bool has_jitter : {false, true}) {
+    for (const auto& [delay, has_duplicates] : cases) {
+      SCOPED_TRACE(
+          fmt::format("delay_s={} has_duplicates={} has_jitter={}", to_seconds(delay), has_duplicates, has_jitter));
+      // Without jitter every message takes the same time, so the tighter time bounds do not depend on the seed.
+      const Duration jitter = has_jitter ? delay / 4 : Duration();
+      network.set_conditions({.minimum_delay = 3 * delay / 4 - jitter, .maximum_delay = 3 * delay / 4 + jitter});
+      const int constant_delay_bound = has_duplicates ? 16 : 10;
+      ++key.index;
+      const std::map<int, int> previous_counts = payload_counts;
+      publish_segment(0, key);
+      const auto fetches = fetch_on_all_hosts({get_host_id(0)});
+      if (has_duplicates) {
+        // Other providers make these separate transfers, so each host asks a source up to three times.
+        fetch_on_all_hosts({get_host_id(0), get_host_id(1)});
+        fetch_on_all_hosts({});
+      }
+      time.advance((has_jitter ? longest_path_message_count : constant_delay_bound) * delay);
+      for (const auto& [number, count] : payload_counts) {
+        EXPECT_EQ(fetches.at(number).get_result(), make_test_bytes(key));
+        EXPECT_LE(count - previous_counts.at(number), 16) << number;
+      }
     }
   }
 }
