@@ -74,3 +74,20 @@ Two full-cost runs on virtual machines stalled although their hosts' committed l
   on a degraded host.
 
 Measuring each job's CPU time against the time for which it was runnable would cover both. It has not been tried.
+
+## Stalls in a cold overload are still unexplained
+
+`evening-cold-source`, seed 7101, six four-core machines joined by tunnels, one run each. I suspected the library's downloads,
+because the hosts wrote 16,000 chunks in four minutes and the proxy took 0.38 core. Turning them off changed nothing, and
+0.2.0 stalls too.
+
+| Variant | Stalls | Viewer-seconds | Proxy, cores | Encoders during the overload, cores |
+|---|---|---|---|---|
+| Default | 5.0% | 11,550 | 0.38 | 2.15 |
+| `source.keep = false` | 5.1% | 11,905 | 0.30 | 2.40 |
+| `owner.prefetch_whole_film = false` | 4.2% | 11,544 | 0.35 | 2.27 |
+| Release 0.2.0, which ran without replicas of source | 3.8% | 11,211 | 0.32 | 2.08 |
+| Default, links of 300 Mbit/s | 6.7% | 10,727 | 0.37 | |
+
+In the default run, 598 stalls sum to 604 s, and over half of that time is on one film. One switch to 1080p froze for 75 s. With the
+cap, the checker found four starved waits, three of them stalls with 3.5 to 6.4 s in which nothing worked on the segment.
