@@ -16,6 +16,10 @@ constexpr std::size_t max_revocation_count = 250'000;
 
 std::string parse_member_name(const RequestBody& body) {
   std::string name = body.get_string("member");
+  // A sign-in link or a token would revoke nobody, and be stored and logged. A JWT's first two parts begin with "eyJ".
+  if (name.find(".eyJ", name.find("eyJ")) != std::string::npos || name.find("/v1/viewings/") != std::string::npos) {
+    throw Error(ErrorCode::bad_request, "member contains a token or a link; give the member's name instead");
+  }
   if (name.empty() || name.size() > max_member_name_size) {
     throw Error(ErrorCode::bad_request,
                 fmt::format("member has {} bytes; it must have 1 to {}", name.size(), max_member_name_size));

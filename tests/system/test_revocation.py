@@ -30,6 +30,15 @@ def try_link(link):
     return get_reason(send_request("GET", urljoin(link, SEGMENT)))
 
 
+def test_credential_is_refused_as_a_member_name(host, film_id):
+    token = host.make_token("viewer", "--member", "ada")
+    for credential in (token, f"{host.url}/#token={token}", make_link(host, film_id, token)):
+        result = run_on_host(host, "revoke", "--member", credential)
+        assert result.returncode != 0
+        assert "give the member's name" in result.stderr
+    assert try_token(host, token) == "ok"
+
+
 def test_member_is_revoked_on_a_single_host_and_admitted_by_a_new_token(host, film_id):
     name = 'Zoë "Z" <zoe@club>'
     token, other_token = (host.make_token("viewer", "--member", member) for member in (name, "bo"))

@@ -53,7 +53,10 @@ export function useSignIn(role: Role): SignIn {
     token: storage.getItem(storageKey) ?? "",
   });
   const storeToken = (value: string, newRejection?: Rejection): void => {
-    storage.setItem(storageKey, value);
+    // Another tab may have stored a newer token, which a rejection of this tab's must not replace.
+    if (!newRejection || storage.getItem(storageKey) === token) {
+      storage.setItem(storageKey, value);
+    }
     setState({ token: value, rejection: newRejection });
   };
 
