@@ -69,3 +69,25 @@ def test_episode_has_its_own_audio_file_subtitles_and_fonts(environment, tmp_pat
             assert f"Episode {number}" in viewing.fetch_segment(1, "subtitles-0").decode()
             assert viewing.request_path("fonts").content == b"\0\0\0\x09OTTO font"
         assert len(films) == 2
+
+
+def test_film_plays_without_an_audio_file_that_no_peer_has(environment, host, tmp_path):
+    video = make_sample_film(tmp_path / "film.mkv", 6, "128x72").path.read_bytes()
+    # Each audio file spans at least 3 pieces, so the middle of one shares no piece with another file.
+    audio = run_ffmpeg("-f lavfi -i sine=d=12 -b:a 640k", tmp_path / "film.ac3")
+    with seed_release(
+        environment, "Film", {"Film.mkv": video, "Film.rus.ac3": audio, "Film.ger.ac3": audio}
+    ) as release:
+        release.seeder.kill()
+        with open(release.directory / "Film.rus.ac3", "r+b") as missing_file:
+            missing_file.seek(len(audio) // 2)
+            missing_file.write(bytes(4096))
+        release.seeder.start()
+        film_id = host.add_film(release.torrent_path)
+        assert [track["label"] for track in host.wait_until_indexed(film_id)["tracks"]] == ["Audio", "German"]
+        assert [event["file"] for event in host.list_events("audio_file_unavailable")] == ["Film/Film.rus.ac3"]
+        wait_until_kept(host, film_id)
+        # The reference has only the audio files that are in the directory.
+        (release.directory / "Film.rus.ac3").unlink()
+        film, viewing = Film(release.directory / "Film.mkv", "x264"), host.open_viewing(film_id)
+        assert viewing.fetch_segment(1, "audio-1") == film.compute_reference("audio-1", 1)
