@@ -83,6 +83,12 @@ ReleaseFiles join_title_sets(const ReleaseFiles& files) {
 /// Returns the possible videos, and the largest volume of the archives with each count of markers.
 std::vector<Content> list_contents(ReleaseFiles files) {
   sort_largest_first(files);
+  const auto largest_video = std::ranges::find(files, FileKind::video, guess_file_kind);
+  // An .ogg file holds Theora video or a dub. It counts as a dub unless it is much larger than every video.
+  const auto may_be_ogg_video = [&](const ReleaseFile& file) {
+    return get_extension(file) == "ogg" &&
+           (largest_video == files.end() || largest_video->size < file.size / comparable_size_factor);
+  };
   std::vector<Content> contents;
   std::map<std::int64_t, std::size_t> archive_positions;
   for (const ReleaseFile& file : files) {
@@ -93,7 +99,8 @@ std::vector<Content> list_contents(ReleaseFiles files) {
         contents.push_back({file, true, 0, position->first});
       }
       contents[position->second].size += file.size;
-    } else if (kind == FileKind::video || kind == FileKind::unknown) {
+    } else if (kind == FileKind::video || kind == FileKind::unknown ||
+               (kind == FileKind::audio && may_be_ogg_video(file))) {
       contents.push_back(
           {file, false, file.size, count_extra_markers(file), find_episode_number(file.path.stem().string())});
     }

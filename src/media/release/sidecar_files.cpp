@@ -1,5 +1,6 @@
 #include "media/release/sidecar_files.hpp"
 
+#include <array>
 #include <regex>
 
 #include <boost/algorithm/string.hpp>
@@ -19,6 +20,8 @@ namespace {
 constexpr int maximum_name_suffix_count = 3;
 /// Each is fetched and kept with the film.
 constexpr std::size_t maximum_audio_file_count = 16;
+/// Equals maximum_scanned_size in container/audio_file.cpp.
+constexpr std::int64_t maximum_variable_rate_stream_size = 64 << 20;
 
 std::string fold_stem(const ReleaseFile& file) { return fold_text(file.path.stem().string()); }
 
@@ -77,6 +80,21 @@ bool may_be_music(const ReleaseFile& file) {
   return guess_file_kind(file) == FileKind::audio && std::regex_match(get_extension(file), pattern);
 }
 
+/// Whether the path of `file` has a word that marks a soundtrack album and is not in `film_stem`.
+bool has_soundtrack_marker(const ReleaseFile& file, const std::string& film_stem) {
+  const std::string path_words = fmt::format(" {} ", fold_text(file.path.string()));
+  const std::string film_words = fmt::format(" {} ", film_stem);
+  return std::ranges::any_of(std::array{" ost ", " soundtrack ", " score "}, [&](const char* word) {
+    return boost::contains(path_words, word) && !boost::contains(film_words, word);
+  });
+}
+
+/// Whether `file` is an elementary stream with a variable bit rate that list_audio_file_tracks() rejects for its size.
+bool is_too_large_to_index(const ReleaseFile& file) {
+  const std::string extension = get_extension(file);
+  return (extension == "thd" || extension == "aac") && file.size > maximum_variable_rate_stream_size;
+}
+
 /// Decides to which video of a directory a subtitle or audio file belongs.
 class SidecarMatcher {
  public:
@@ -109,7 +127,10 @@ class SidecarMatcher {
                             [&](const std::string& other) { return get_match_size(other) > match_size; })) {
       return false;
     }
-    return match_size > 0 || (!may_be_music(file) && (other_episodes_.empty() || is_own_episode(file)));
+    if (may_be_music(file)) {
+      return match_size > 0 && !has_soundtrack_marker(file, stem_);
+    }
+    return match_size > 0 || other_episodes_.empty() || is_own_episode(file);
   }
 
  private:
@@ -221,11 +242,35 @@ void append_fonts(std::vector<Sidecar>& sidecars, const ReleaseFiles& files, con
   }
 }
 
+/// Names each unnamed dub after its directory, if it has no language or another directory has a dub in its language.
+void name_dubs_by_directory(std::vector<Sidecar>& sidecars, const ReleaseFiles& files, const ReleaseFile& film) {
+  const auto get_directory = [&](const Sidecar& sidecar) {
+    return get_file(files, sidecar.file_index).path.parent_path();
+  };
+  for (Sidecar& dub : sidecars) {
+    if (dub.kind != SidecarKind::audio || !dub.track.name.empty() || get_directory(dub) == film.path.parent_path()) {
+      continue;
+    }
+    const auto is_ambiguous_with = [&](const Sidecar& other) {
+      return other.kind == SidecarKind::audio && other.track.language == dub.track.language &&
+             get_directory(other) != get_directory(dub);
+    };
+    if (dub.track.language.empty() || std::ranges::any_of(sidecars, is_ambiguous_with)) {
+      dub.track.name = make_label(get_directory(dub).filename().string(), maximum_label_size);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<int> list_appended_file_indexes(const ReleaseFiles& files, const ReleaseFile& film) {
   ReleaseFiles audio_files = list_own_files(files, film, FileKind::audio);
-  audio_files.resize(std::min(audio_files.size(), maximum_audio_file_count));
+  std::erase_if(audio_files, is_too_large_to_index);
+  if (audio_files.size() > maximum_audio_file_count) {
+    std::ranges::sort(audio_files, {},
+                      [](const ReleaseFile& file) { return std::pair(may_be_music(file), file.path); });
+    audio_files.resize(maximum_audio_file_count);
+  }
   std::vector<int> indexes;
   std::ranges::transform(list_following_parts(files, film), std::back_inserter(indexes), &ReleaseFile::index);
   std::ranges::transform(audio_files, std::back_inserter(indexes), &ReleaseFile::index);
@@ -247,14 +292,11 @@ std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile&
     range = {range.end, range.end + file.size};
     if (guess_file_kind(file) == FileKind::audio) {
       file.path = film.path.has_parent_path() ? file.path.lexically_relative(film.path.parent_path()) : file.path;
-      Rendition track = describe_sidecar(file, fold_stem(film));
-      // Several dubs in one language differ by their directories.
-      if (track.name.empty() && track.language.empty()) {
-        track.name = make_label(file.path.parent_path().filename().string(), maximum_label_size);
-      }
+      const Rendition track = describe_sidecar(file, fold_stem(film));
       sidecars.push_back({.file_index = index, .track = track, .kind = SidecarKind::audio, .source_range = range});
     }
   }
+  name_dubs_by_directory(sidecars, files, film);
   return sidecars;
 }
 

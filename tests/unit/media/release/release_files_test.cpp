@@ -143,5 +143,41 @@ TEST(SidecarFilesTest, APosterIsPreferredToOtherImages) {
   EXPECT_EQ(find_poster_file(make_files({{"screen1.png", 1}}), files.front()), std::nullopt);
 }
 
+TEST(FilmFilesTest, AnOggFileIsACandidateUnlessItMayBeADub) {
+  EXPECT_THAT(list_candidates({{"Film.ogg", 900}, {"Film.gif", 9}}), ElementsAre("Film.ogg", "Film.gif"));
+  EXPECT_THAT(list_candidates({{"Film.ogg", 900}, {"Sample.mkv", 9}}), ElementsAre("Film.ogg"));
+  EXPECT_THAT(list_candidates({{"Film.rus.ogg", 900}, {"Film.mkv", 800}}), ElementsAre("Film.mkv"));
+}
+
+TEST(SidecarFilesTest, ASoundtrackAlbumIsNoDub) {
+  EXPECT_THAT(describe_sidecars({"Amelie.mkv", "Amelie OST.flac", "Soundtrack/Amelie.mp3", "Amelie.rus.flac"}),
+              ElementsAre("Amelie.rus.flac ru"));
+  EXPECT_THAT(describe_sidecars({"The Score.mkv", "The Score.rus.mp3"}), ElementsAre("The Score.rus.mp3 ru"));
+}
+
+TEST(SidecarFilesTest, MusicFilesDoNotDisplaceADub) {
+  std::vector<std::string> paths{"Amelie.mkv", "Rus/Amelie.ac3"};
+  for (int number = 0; number < 20; ++number) {
+    paths.push_back(fmt::format("Amelie {}.mp3", number));
+  }
+  EXPECT_THAT(describe_sidecars(paths), testing::Contains("Amelie.ac3 ru"));
+}
+
+TEST(SidecarFilesTest, AStreamThatIsTooLargeToIndexIsNotAppended) {
+  const ReleaseFiles files = make_files(
+      {{"a.mkv", 900 << 20}, {"a.thd", 65 << 20}, {"a.aac", 65 << 20}, {"a.ac3", 65 << 20}, {"b.aac", 64 << 20}});
+  EXPECT_THAT(list_appended_file_indexes(files, files.front()), ElementsAre(3, 4));
+}
+
+TEST(SidecarFilesTest, DubsInOneLanguageAreNamedAfterTheirDirectories) {
+  const ReleaseFiles files = make_files(
+      {{"Film.mkv", 9}, {"StudioA/Film.rus.ac3", 1}, {"StudioB/Film.rus.ac3", 1}, {"Audio/Film.fra.ac3", 1}});
+  std::vector<std::string> names;
+  for (const Sidecar& sidecar : find_sidecars(files, files.front(), {1, 2, 3})) {
+    names.push_back(sidecar.track.name);
+  }
+  EXPECT_THAT(names, ElementsAre("StudioA", "StudioB", ""));
+}
+
 }  // namespace
 }  // namespace playhead
