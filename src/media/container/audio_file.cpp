@@ -17,6 +17,10 @@ constexpr int sampled_frame_count = 32;
 constexpr int maximum_padding_size = 2;
 /// A demuxer's seek can end after its target, by the duration of an Ogg page or a Matroska lace.
 constexpr double seek_margin_s = 1;
+/// If frames were padded by more than this mean number of bytes, the sampled frames would include a padded one.
+constexpr double minimum_detectable_padding_size = 0.1;
+/// A file's stated duration can exceed that of its packets by this much.
+constexpr double duration_tolerance_s = 10;
 
 void open_file(FormatInput& input) {
   const AVInputFormat* format = input.probe_format();
@@ -63,6 +67,9 @@ double measure_constant_frame_size(BlockCache& file, const AVStream& stream, con
     }
   }
   const double nominal_size = static_cast<double>(stream.codecpar->bit_rate) * get_duration_s(first, stream) / 8;
+  if (!is_padded && nominal_size - first.size > minimum_detectable_padding_size) {
+    return first.size;
+  }
   if (std::abs(nominal_size - first.size) <= maximum_padding_size && stream.codecpar->sample_rate % 11025 == 0) {
     return nominal_size;
   }
@@ -179,11 +186,19 @@ std::vector<Packet> AudioFileReader::read_packets(TimeWindow window) {
 }
 
 Packet AudioFileReader::seek_in_container(double time_s) {
-  if (time_s > seek_margin_s && input_.seek_to_time(get_stream(), time_s - seek_margin_s) < 0) {
-    // The file has ended by then.
-    return nullptr;
+  const AVStream& stream = get_stream();
+  const double target_s = time_s - seek_margin_s;
+  if (target_s <= to_source_time_s(std::max(stream.start_time, 0L), stream)) {
+    return read_packet();
   }
-  return read_packet();
+  const int result = input_.seek_to_time(stream, target_s);
+  const double duration_s = stream.duration > 0 ? to_source_time_s(stream.duration, stream)
+                                                : static_cast<double>(input_.get_format()->duration) / AV_TIME_BASE;
+  if (time_s < duration_s - duration_tolerance_s) {
+    check_libav_call(result, "seek in the audio file", ErrorCode::source_damaged);
+  }
+  // A seek can fail because the file has ended by `time_s`.
+  return result < 0 ? nullptr : read_packet();
 }
 
 Packet AudioFileReader::seek_in_elementary_stream(double time_s) {

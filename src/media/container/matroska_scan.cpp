@@ -1,5 +1,7 @@
 #include "media/container/matroska_scan.hpp"
 
+#include <unordered_set>
+
 #include "core/byte_order.hpp"
 #include "media/container/ebml_reader.hpp"
 #include "media/media_limits.hpp"
@@ -73,10 +75,12 @@ ByteRange find_last_cluster(BlockCache& source, ByteRange clusters) {
 }
 
 ByteRange find_last_blocks(BlockCache& source, ByteRange tail) {
+  // A chain that reaches an offset of an earlier chain fails as that one did, so each offset is followed once.
+  std::unordered_set<std::int64_t> visited_offsets;
   for (std::int64_t candidate = find_block_id(source, tail); candidate < tail.end;
        candidate = find_block_id(source, {candidate + 1, tail.end})) {
     std::int64_t offset = candidate;
-    while (offset < tail.end && is_block(source, offset)) {
+    while (offset < tail.end && is_block(source, offset) && visited_offsets.insert(offset).second) {
       offset = skip_element(source, offset);
     }
     if (offset == tail.end) {

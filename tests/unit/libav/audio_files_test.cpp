@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "media/container/audio_file.hpp"
 #include "media/container/indexer.hpp"
+#include "media/container/matroska_scan.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/libav/test_film.hpp"
 
@@ -90,6 +92,41 @@ TEST(AudioFilesTest, ADamagedOrShortFileIsNoTrack) {
   index_with_sidecars(film);
   EXPECT_EQ(film.media.info.find_rendition(second_audio), nullptr);
   EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).size(), 96);
+}
+
+TEST(AudioFilesTest, AnUnpaddedMp3HasItsActualFrameSize) {
+  const FilmWorkspace workspace;
+  // Silent frames of 417 bytes, at 44.1 kHz and 128 kbit/s.
+  workspace.run_command(
+      R"(for index in $(seq 200); do printf '\377\373\220\144'; head -c 413 /dev/zero; done > film.mp3)");
+  IndexedFilm film(workspace.generate_film({.duration_s = 4}));
+  film.source.scan_directory();
+  const std::int64_t file_size = std::int64_t{200} * 417;
+  const Sidecar sidecar{.source_range = {film.source.get_size() - file_size, film.source.get_size()}};
+  const auto tracks = list_audio_file_tracks(film.source, sidecar, {});
+  ASSERT_EQ(tracks.size(), 1);
+  EXPECT_EQ(tracks.front().second.audio_file.value().frame_size, 417);
+}
+
+TEST(AudioFilesTest, AFailedSeekBeforeTheEndIsAnError) {
+  const FilmWorkspace workspace;
+  workspace.run_command("ffmpeg -v error -f lavfi -i sine=d=200:r=8000 film.flac");
+  workspace.run_command(
+      "dd if=/dev/zero of=film.flac bs=$(($(stat -c %s film.flac) / 10)) seek=1 count=8 conv=notrunc status=none");
+  workspace.run_command("ffmpeg -v error -f lavfi -i color=s=32x32:r=2:d=200 -c:v mpeg4 film.mkv");
+  IndexedFilm film(workspace.get_path("film.mkv"));
+  index_with_sidecars(film);
+  EXPECT_THAT([&] { film.encode_segment(*film.open_encoder(), 20); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("seek in the audio file")));
+}
+
+TEST(MatroskaScanTest, ARunOfBlockIdsIsScannedInLinearTime) {
+  const FilmWorkspace workspace;
+  // The chains have a stride of 37 bytes, and each ends in the trailing zeros.
+  workspace.run_command(R"((head -c 1000000 /dev/zero | tr '\0' '\243'; head -c 99 /dev/zero) > tail.bin)");
+  FileSourceReader source(workspace.get_path("tail.bin"));
+  BlockCache cache(source);
+  EXPECT_TRUE(find_last_blocks(cache, {0, cache.get_size()}).empty());
 }
 
 }  // namespace
