@@ -154,6 +154,8 @@ void FilmOwner::update_plan() {
     if (const auto cause = causes.find(rendition); cause != causes.end()) {
       const std::vector<SegmentDemand> demands = demand_.list_demands(rendition, saved_.get_finished(rendition));
       placement_.replan_rendition(rendition, demands, cause->second);
+      // The first segment of a new position can be saved before the next periodic update.
+      saved_.protect_positions(rendition, demand_.get_playheads().list_positions(rendition, film_.loop.now()));
       earliest_update_at_ += pause_per_demand * std::ssize(demands);
     }
   }
