@@ -1,8 +1,12 @@
 """Browsers need a real film and a real encoder."""
 
+import json
+from contextlib import ExitStack, closing
+
 import pytest
 
 from harness.browser import TITLE, X264_CONFIG, format_release_video, make_numbered_film
+from harness.embedding_page import EmbeddingPage
 
 
 @pytest.fixture(scope="session")
@@ -31,3 +35,18 @@ def host(environment):
 @pytest.fixture
 def cluster(environment):
     return environment.start_cluster(config=X264_CONFIG)
+
+
+@pytest.fixture
+def open_page(environment):
+    """A function that opens a site with the library, whose startPlayer() plays film_id from host."""
+    with ExitStack() as stack:
+
+        def create_page(host, film_id, browser="chromium", *browser_options):
+            page = stack.enter_context(closing(EmbeddingPage(environment, browser, *browser_options)))
+            server_url = host.config.get("public_url", host.url)
+            settings = {"serverUrl": server_url, "token": host.make_token("viewer"), "filmId": film_id}
+            page.run_script(f"window.settings = {json.dumps(settings)}")
+            return page
+
+        yield create_page

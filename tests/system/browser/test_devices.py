@@ -6,6 +6,7 @@ import pytest
 
 from harness import Process, find_free_address, get_json, send_request, wait_until
 from harness.browser import DEVICES, X264_CONFIG, get_host_pids, run_scenario
+from harness.embedding_page import start_webkit_display
 from harness.http import is_healthy
 from harness.nginx import start_nginx
 
@@ -63,11 +64,8 @@ def test_both_pages_work_through_nginx_with_tls(environment, swarm):
 def call_webkit(environment, tmp_path):
     """A function that sends a command to a WebDriver session of WebKitGTK."""
     address = find_free_address()
-    variables = [f"HOME={tmp_path}", f"XDG_RUNTIME_DIR={tmp_path}", "WEBKIT_DISABLE_COMPOSITING_MODE=1"]
-    display = environment.start_process(Process(["Xvfb", "-displayfd", "1", "-nolisten", "tcp"], tmp_path / "xvfb.log"))
-    number = wait_until(lambda: [line for line in display.read_log().splitlines() if line.isdigit()], "a display")[0]
     options = ["--host={}".format(*address.split(":")), "--port={1}".format(*address.split(":"))]
-    command = ["env", *variables, f"DISPLAY=:{number}", "WebKitWebDriver", *options]
+    command = [*start_webkit_display(environment), "WebKitWebDriver", *options]
     environment.start_process(Process(command, tmp_path / "webkit.log"))
     wait_until(lambda: is_healthy(f"http://{address}/status"), "WebKitWebDriver to listen")
     session = get_json(send_request("POST", f"http://{address}/session", 90, json={"capabilities": {}}))["value"]

@@ -52,7 +52,8 @@ def test_silent_ntsc_film_plays_through_a_damaged_range(environment, host):
     intact_size = len(content) // 4
     path.write_bytes(content[:intact_size] + bytes(len(content) - 2 * intact_size) + content[-intact_size:])
     film_id = host.add_film(environment.start_swarm(path).torrent_path)
-    times_s = run_scenario("playback.playToEnd", host, film_id)
+    played_ranges, times_s = run_scenario("playback.playToEnd", host, film_id)
+    assert played_ranges[-1] == [0, 15], (played_ranges, times_s)
     assert {round(time_s) for time_s in times_s} == set(range(16))
 
 
@@ -83,3 +84,12 @@ def test_playback_continues_after_a_move_to_another_profile(host, film_id):
 
 def test_late_subtitle_segment_does_not_delay_the_next(host, film_id):
     run_scenario("playback.skipLateSubtitleSegment", host, film_id)
+
+
+@pytest.mark.parametrize("is_announced", [True, False])
+def test_profile_move_is_followed_despite_errors_and_a_seek(host, film_id, is_announced):
+    run_scenario("playback.followProfileMoveWithErrors", host, film_id, is_announced=is_announced)
+
+
+def test_segment_that_the_sound_has_passed_is_given_up(host, film_id):
+    run_scenario("playback.leavePassedSegment", host, film_id)

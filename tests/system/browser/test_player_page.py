@@ -126,3 +126,22 @@ def test_press_on_the_seek_bar_seeks_once_and_before_its_release(host, film_id, 
 def test_revoked_member_is_told_so(host, film_id):
     token = host.make_token("viewer", "--member", "ana")
     run_scenario("member.explainRevocation", host, film_id, viewer_token=token, member="ana")
+
+
+def test_error_that_ends_playback_keeps_the_position(host, film_id):
+    run_scenario("member.keepPositionAfterFailure", host, film_id)
+
+
+def test_sign_out_and_another_members_sign_in_reach_every_tab(host, film_id):
+    tokens = [host.make_token("viewer", "--member", name) for name in ("ana", "ben")]
+    run_scenario("member.signOutOfAllTabs", host, film_id, tokens=tokens)
+
+
+def test_skips_past_the_end_do_not_restart_the_film_on_a_phone(host, film_id):
+    run_scenario("member.skipPastEnd", host, film_id, device="phone")
+
+
+@pytest.mark.parametrize("scenario", ["openBeforeDiscovery", "openBesidePausedHost", "signInAfterHostDies"])
+def test_page_does_not_depend_on_its_own_host(cluster, swarm, scenario):
+    film_id = cluster.add_film(swarm.torrent_path)
+    run_scenario(f"member.{scenario}", cluster.hosts[0], film_id, host_pids=get_host_pids(cluster))

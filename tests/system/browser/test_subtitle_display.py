@@ -70,3 +70,9 @@ def test_ass_styles_and_positions_are_drawn_unless_a_font_is_missing(environment
     bounds = run_scenario("subtitles.drawAssScript", host, film_id, browser)
     assert bounds["sign"] == pytest.approx({"left": 0.1, "top": 0.5, "right": 0.3, "bottom": 0.7}, abs=0.02)
     assert [bounds["dialogue"][edge] for edge in ("top", "right")] == pytest.approx([0.06, 0.95], abs=0.02)
+
+
+def test_member_is_told_if_the_ass_renderer_cannot_be_loaded(environment, host, tmp_path):
+    script = ASS_HEADER + "Dialogue: 0,0:00:00.00,0:00:40.00,Default,,0,0,0,,Line\n"
+    film_id = add_film_with_subtitles(environment, host, tmp_path, {"eng.ass": (script, "")})
+    run_scenario("subtitles.explainPlainAss", host, film_id)

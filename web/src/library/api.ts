@@ -38,6 +38,8 @@ export interface ReadyFilm {
   film_id: string;
   state: "ready";
   title: string;
+  /** The encoder profile. */
+  profile: string;
   duration_s: number;
   /** The transcodes from the highest quality to the lowest, and then `source` if the film has it. */
   renditions: VideoRendition[];
@@ -145,6 +147,8 @@ export interface ApiRequest {
   body?: object;
   token?: string;
   timeoutMs?: number;
+  /** Gives the request up before its timeout. */
+  controller?: AbortController;
   /** Reads a successful response; as JSON by default. */
   readBody?: (response: Response) => Promise<unknown>;
 }
@@ -156,11 +160,15 @@ export async function callApi<Reply>(url: string, request: ApiRequest): Promise<
     ...(typeof body === "string" && { "Content-Type": "application/json" }),
     ...(token && { Authorization: `Bearer ${token}` }),
   };
+  const controller = request.controller ?? new AbortController();
+  const timer = setTimeout(() => controller.abort(`no reply within ${timeoutMs} ms`), timeoutMs);
   try {
-    const response = await fetch(url, { method, headers, body, signal: AbortSignal.timeout(timeoutMs) });
+    const response = await fetch(url, { method, headers, body, signal: controller.signal });
     return (await readBody(await checkResponse(response))) as Reply;
   } catch (error) {
     throw PlayheadError.from(error);
+  } finally {
+    clearTimeout(timer);
   }
 }
 
@@ -186,4 +194,25 @@ const MAX_RETRY_DELAY_MS = 4000;
 /** Exponential backoff with jitter, so the viewers of a failed host do not retry in step. */
 export function getRetryDelayMs(retryCount: number): number {
   return Math.min(RETRY_DELAY_MS * 2 ** retryCount, MAX_RETRY_DELAY_MS) * (0.5 + Math.random() / 2);
+}
+
+/** Repeats `sendRequest` until it succeeds. Returns undefined if `signal` aborts, and throws errors that are not retryable. */
+export async function retryRequest<Reply>(
+  sendRequest: () => Promise<Reply>,
+  signal: AbortSignal,
+  onRefusal?: (error: PlayheadError) => void,
+): Promise<Reply | undefined> {
+  for (let retryCount = 0; !signal.aborted; retryCount += 1) {
+    try {
+      return await sendRequest();
+    } catch (cause) {
+      const error = PlayheadError.from(cause);
+      if (!error.body.retryable) {
+        throw error;
+      }
+      onRefusal?.(error);
+      await sleepFor(getRetryDelayMs(retryCount));
+    }
+  }
+  return undefined;
 }

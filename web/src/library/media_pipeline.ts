@@ -22,6 +22,13 @@ export function getMediaSourceClass(): typeof MediaSource | undefined {
   return scope.MediaSource ?? scope.ManagedMediaSource;
 }
 
+/** Returns whether one source buffer can take both codecs. Without changeType(), only their profiles may differ. */
+export function canSwitchCodecs(left: string, right: string): boolean {
+  // An iPhone has only the managed kind, which has changeType().
+  const hasChangeType = typeof SourceBuffer === "undefined" || "changeType" in SourceBuffer.prototype;
+  return hasChangeType || left.split(".")[0] === right.split(".")[0];
+}
+
 export function formatVideoType(codecs: string): string {
   return `video/mp4; codecs="${codecs}"`;
 }
@@ -81,9 +88,15 @@ export class MediaPipeline {
     return this.#listLoaders().every(({ run }) => run.hasPassed(startS) && run.getRenditionAt(endS) !== undefined);
   }
 
-  /** Returns whether playback has reached media that the browser has evicted, so that only a new run can continue. */
-  isEvicted(): boolean {
-    return this.#listLoaders().some((loader) => loader.isEvicted(this.#options.playhead.getPositionS()));
+  /**
+   * Returns whether playback has reached media that the browser has evicted, or has left a run. Chromium plays the sound
+   * for 3 s beyond the end of the video, and no host makes the segments behind a playhead.
+   */
+  needsNewRun(): boolean {
+    const positionS = this.#options.playhead.getPositionS();
+    return this.#listLoaders().some(
+      (loader) => loader.isEvicted(positionS) || !(loader.run.hasPassed(positionS) || loader.reaches(positionS)),
+    );
   }
 
   /** Returns where loading continues while it is within a gap, which may be longer than the buffer. */

@@ -1,12 +1,14 @@
-import { PlayheadError, SOURCE_RENDITION, type SeekRange } from "./api.js";
+import { PlayheadError, SOURCE_RENDITION, type ReadyFilm, type SeekRange } from "./api.js";
 import { showBitmapSubtitles } from "./bitmap_subtitles.js";
 import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
+import { getFilmPath } from "./fleet_client.js";
 import { attachMediaSource, MediaPipeline } from "./media_pipeline.js";
 import { ProgressMonitor } from "./progress_monitor.js";
 import { SubtitleTracks } from "./subtitle_tracks.js";
 import { Timeline } from "./timeline.js";
 import { Viewing, type Playhead, type Transfer } from "./viewing.js";
 import { fetchWaitStatus, type OpenReply } from "./viewing_api.js";
+import { isWebKit, WaitCorrector } from "./webkit.js";
 
 /** A switch that has not taken over within this time is abandoned once the buffer has shrunk to the length below. */
 const ABANDON_SWITCH_DELAY_MS = 2500;
@@ -15,6 +17,8 @@ const ABANDON_SWITCH_BUFFER_S = 3;
 const MIN_SWITCH_DELAY_S = 0.3;
 const STALL_CHECK_INTERVAL_MS = 1000;
 const ENCODER_WAIT_REASONS = ["encoding", "queued"];
+/** The range of a statement's `rate`. Some browsers accept a wider one. */
+const [MIN_RATE, MAX_RATE] = [1 / 16, 16];
 
 /** Plays through a media source, and states every change of the playhead, whatever its origin. */
 export class MediaSourceEngine implements Engine {
@@ -22,6 +26,7 @@ export class MediaSourceEngine implements Engine {
   readonly #viewing: Viewing;
   readonly #mediaSource: Promise<MediaSource>;
   readonly #subtitles: SubtitleTracks;
+  readonly #waitCorrector = isWebKit() ? new WaitCorrector() : undefined;
   /** Set once the viewing and the media source are open. */
   #media?: { timeline: Timeline; pipeline: MediaPipeline; monitor: ProgressMonitor };
   /** The rendition of the current generation. */
@@ -46,6 +51,10 @@ export class MediaSourceEngine implements Engine {
       filmId: film.film_id,
       getPlayhead: () => this.#getPlayhead(),
       getStartRange: () => playhead.startRange,
+      isFilmUnchanged: async () => {
+        const current = await fleet.callApi<Partial<ReadyFilm>>(getFilmPath(film.film_id));
+        return (["profile", "duration_s", "segment_count"] as const).every((key) => current[key] === film[key]);
+      },
       onOpened: (reply) => void this.#handleOpening(reply),
       onTransfer: (transfer) => this.#handleTransfer(transfer),
       onRefusal: (error) => this.#handleRefusal(error),
@@ -54,8 +63,12 @@ export class MediaSourceEngine implements Engine {
     void this.#viewing.statePlayhead();
     this.#mediaSource = attachMediaSource(video, signal);
     this.#subtitles = new SubtitleTracks(context, this.#viewing);
-    video.addEventListener("loadedmetadata", () => playhead.seekToStart(), { signal });
-    video.addEventListener("seeking", () => playhead.isOwnSeek() || this.#handleSeek(), { signal });
+    video.addEventListener("loadedmetadata", () => this.#adoptEarlySeek() || playhead.seekToStart(), { signal });
+    const adoptSeek = (): void => {
+      playhead.adoptSeek();
+      this.#handleSeek();
+    };
+    video.addEventListener("seeking", () => playhead.isOwnSeek() || adoptSeek(), { signal });
     const reportMediaError = (): void =>
       onFailure(PlayheadError.createFatal("playback_failed", `the browser failed: ${video.error?.message ?? ""}`));
     video.addEventListener("error", reportMediaError, { signal });
@@ -117,7 +130,11 @@ export class MediaSourceEngine implements Engine {
       // The video element has yet to dispatch `seeking`.
       return;
     }
-    if (this.#media?.pipeline.isEvicted()) {
+    if (this.#adoptEarlySeek()) {
+      return;
+    }
+    this.#waitCorrector?.update(video, playhead);
+    if (this.#media?.pipeline.needsNewRun()) {
       this.seek(playhead.getPositionS());
       return;
     }
@@ -139,6 +156,15 @@ export class MediaSourceEngine implements Engine {
     this.#media?.monitor.update();
   }
 
+  /** Returns whether there was one. */
+  #adoptEarlySeek(): boolean {
+    const positionS = this.#context.playhead.findEarlySeekS();
+    if (positionS !== undefined) {
+      this.seek(positionS);
+    }
+    return positionS !== undefined;
+  }
+
   #getPlayhead(): Playhead {
     const { video, playhead } = this.#context;
     const positionS = playhead.getPositionS();
@@ -146,7 +172,7 @@ export class MediaSourceEngine implements Engine {
     return {
       position_s: positionS,
       state,
-      rate: video.playbackRate || 1,
+      rate: Math.min(Math.max(video.playbackRate || 1, MIN_RATE), MAX_RATE),
       rendition: this.#rendition,
       needed_from_s: state !== "waiting" && this.#takeoverS > positionS ? this.#takeoverS : undefined,
     };
@@ -201,7 +227,6 @@ export class MediaSourceEngine implements Engine {
 
   #handleSeek(): void {
     const { playhead, onChange } = this.#context;
-    playhead.adoptSeek();
     if (this.#media) {
       const { video, audio } = this.#media.pipeline;
       const positionS = playhead.getPositionS();
@@ -262,8 +287,9 @@ export class MediaSourceEngine implements Engine {
     const { playhead, selector } = this.#context;
     const [state, position, nowMs] = [playhead.getState(), playhead.getPosition(), performance.now()];
     const secondsToStall = selector.quality === "auto" || state === "playing" ? playhead.getSecondsToStall() : Infinity;
-    const isLate = secondsToStall < ABANDON_SWITCH_BUFFER_S && nowMs > this.#switchedAtMs + ABANDON_SWITCH_DELAY_MS;
-    if (state === "playing" && loader.takeover && isLate) {
+    const isLate =
+      playhead.getSecondsToStall() < ABANDON_SWITCH_BUFFER_S && nowMs > this.#switchedAtMs + ABANDON_SWITCH_DELAY_MS;
+    if (state !== "paused" && loader.takeover && isLate) {
       selector.abandonSwitch(loader.run.rendition, loader.rendition, nowMs);
     }
     const rendition = selector.selectRendition(loader.rendition, secondsToStall, nowMs);
@@ -274,11 +300,11 @@ export class MediaSourceEngine implements Engine {
       ? loader.run.findReplacement(rendition, soon)
       : loader.run.findLastTakeover(rendition, soon);
     const isChange = rendition !== loader.rendition;
-    if (isChange && state === "waiting" && !loader.run.hasPassed(position.positionS)) {
+    if (isChange && rendition === loader.run.rendition) {
+      loader.switchRendition(undefined);
+    } else if (isChange && state === "waiting" && !loader.run.hasPassed(position.positionS)) {
       loader.restart(rendition);
       playhead.seek(position.positionS);
-    } else if (isChange && rendition === loader.run.rendition) {
-      loader.switchRendition(undefined);
     } else if (index !== undefined && (isChange || (replacesBuffer && !loader.takeover))) {
       this.#switchedAtMs = nowMs;
       loader.switchRendition({ rendition, index });

@@ -1,6 +1,7 @@
 import { getRetryDelayMs, PlayheadError, sleepFor, type Track } from "./api.js";
 import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
-import { closeViewing, isHostAnswering, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
+import { isHostAnswering } from "./fleet_client.js";
+import { closeViewing, getServerUrl, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
 
 /** The browser does not tell a failed host from media that it cannot play, so this many links are tried in a row. */
 const MAX_FAILURE_COUNT = 3;
@@ -83,7 +84,11 @@ export class NativeEngine implements Engine {
   }
 
   update(): void {
-    const { video } = this.#context;
+    const { video, playhead } = this.#context;
+    const earlySeekS = video.readyState === HTMLMediaElement.HAVE_NOTHING ? playhead.findEarlySeekS() : undefined;
+    if (earlySeekS !== undefined) {
+      this.seek(earlySeekS);
+    }
     this.#wasPaused = video.error ? this.#wasPaused : video.paused;
     const rendition = this.#context.selector.selectRendition(undefined, 0, performance.now());
     if (rendition !== this.#rendition) {
@@ -101,7 +106,7 @@ export class NativeEngine implements Engine {
       this.#isCheckingHost = true;
       const isAnswering = async (): Promise<boolean> => {
         await sleepFor(HOST_CHECK_INTERVAL_MS);
-        return this.#context.playhead.getState() !== "waiting" || isHostAnswering(link.base_urls[0]);
+        return this.#context.playhead.getState() !== "waiting" || isHostAnswering(getServerUrl(link.base_urls[0]));
       };
       if (!(await isAnswering()) && !(await isAnswering()) && link === this.#link) {
         void this.#openLink();
@@ -129,7 +134,7 @@ export class NativeEngine implements Engine {
     try {
       const link = await openViewing(fleet, createRequest, recordRefusal, signal);
       if (link && signal.aborted) {
-        closeViewing(link.base_urls[0]);
+        closeViewing(link.base_urls);
       } else if (link) {
         [this.#link, this.#refusal] = [link, undefined];
         playhead.resolveStartRange(link.position_s);
@@ -147,7 +152,7 @@ export class NativeEngine implements Engine {
   #closeLink(): void {
     this.#opening.abort();
     if (this.#link) {
-      closeViewing(this.#link.base_urls[0]);
+      closeViewing(this.#link.base_urls);
       this.#link = undefined;
     }
   }

@@ -2,6 +2,7 @@ import {
   PlayheadError,
   PROFILE_CHANGED,
   rankRenditions,
+  retryRequest,
   sleepFor,
   SOURCE_RENDITION,
   type Film,
@@ -13,7 +14,7 @@ import {
 } from "./api.js";
 import type { AssRendererFactory, Engine, EngineStatus, TrackSelection } from "./engine.js";
 import { FleetClient, getFilmPath, type TokenSource } from "./fleet_client.js";
-import { formatVideoType, getMediaSourceClass } from "./media_pipeline.js";
+import { canSwitchCodecs, formatVideoType, getMediaSourceClass } from "./media_pipeline.js";
 import { MediaSourceEngine } from "./media_source_engine.js";
 import { NativeEngine } from "./native_engine.js";
 import { QualitySelector } from "./quality.js";
@@ -33,7 +34,7 @@ export interface PlayerOptions {
   startRange?: SeekRange;
   /** A rendition id, or "auto" (the default). */
   quality?: string;
-  /** Replaces the film's default tracks. An id that the film lacks is ignored. */
+  /** Replaces the film's default tracks; `subtitleTrack: undefined` means none. An id that the film lacks is ignored. */
   tracks?: TrackSelection;
   /** Called when an ASS track is first shown. Without it, such a track shows as plain text. */
   createAssRenderer?: AssRendererFactory;
@@ -97,10 +98,17 @@ export class Player extends EventTarget {
   #pendingSeek?: { positionS: number };
   #failure?: PlayheadError;
 
-  /** Throws a PlayheadError with the code `unsupported_browser` if there is neither a media source nor native HLS. */
-  constructor(video: HTMLVideoElement, options: PlayerOptions) {
+  /**
+   * Throws a PlayheadError with the code `unsupported_browser` if there is neither a media source nor native HLS.
+   * Playhead's own pages pass their `fleet`, and so share what each learns about the hosts.
+   */
+  constructor(
+    video: HTMLVideoElement,
+    options: PlayerOptions,
+    fleet = new FleetClient(options.serverUrl, options.token),
+  ) {
     super();
-    const { serverUrl, token, film, positionS = 0, startRange, quality = "auto", tracks } = options;
+    const { film, positionS = 0, startRange, quality = "auto", tracks } = options;
     if (this.#isNative && !video.canPlayType("application/vnd.apple.mpegurl")) {
       throw PlayheadError.createFatal("unsupported_browser", "the browser has no media source and no native HLS");
     }
@@ -108,7 +116,7 @@ export class Player extends EventTarget {
     this.#video = video;
     this.#film = film;
     this.#createAssRenderer = options.createAssRenderer;
-    this.#fleet = new FleetClient(serverUrl, token);
+    this.#fleet = fleet;
     this.#tracks = selectInitialTracks(this.#listTracks(), tracks);
     this.#session = this.#createSession(quality, positionS, startRange);
     this.#addListeners();
@@ -142,8 +150,12 @@ export class Player extends EventTarget {
    * not buffered is replaced by the position in that range with the shortest wait.
    */
   seek(positionS: number, range?: SeekRange): void {
-    const { playhead, engine } = this.#session;
+    const { playhead, engine, closing } = this.#session;
     const targetS = playhead.clampPosition(positionS);
+    if (closing.signal.aborted) {
+      playhead.startPositionS = targetS;
+      return;
+    }
     const baseUrl = engine.getBaseUrl();
     this.#pendingSeek = undefined;
     if (!range || baseUrl === undefined || playhead.getBufferedEndS(targetS) > targetS) {
@@ -207,6 +219,7 @@ export class Player extends EventTarget {
 
   #addListeners(): void {
     const { signal } = this.#listeners;
+    this.#video.addEventListener("seeked", () => this.#session.playhead.finishSeek(), { signal });
     for (const name of STATUS_EVENTS) {
       this.#video.addEventListener(name, () => this.#update(), { signal });
     }
@@ -268,7 +281,9 @@ export class Player extends EventTarget {
   /** Every supported browser claims to decode the transcodes. */
   #canDecode({ id, codecs, is_full_range }: VideoRendition): boolean {
     const type = formatVideoType(codecs);
-    const isSupported = this.#isNative ? this.#video.canPlayType(type) : getMediaSourceClass()?.isTypeSupported(type);
+    const isSupported = this.#isNative
+      ? this.#video.canPlayType(type)
+      : getMediaSourceClass()?.isTypeSupported(type) && canSwitchCodecs(codecs, this.#film.renditions[0].codecs);
     // Firefox clips the full range as if it were the limited one, and no API reveals that.
     const hasWrongColors = is_full_range && navigator.userAgent.includes("Firefox/");
     return (id !== SOURCE_RENDITION || (Boolean(isSupported) && !hasWrongColors)) && !this.#failedRenditions.has(id);
@@ -286,7 +301,9 @@ export class Player extends EventTarget {
 
   #selectTracks(change: TrackSelection): void {
     this.#tracks = { ...this.#tracks, ...change };
-    this.#session.engine.selectTracks(this.#tracks);
+    if (!this.#session.closing.signal.aborted) {
+      this.#session.engine.selectTracks(this.#tracks);
+    }
     this.#update();
   }
 
@@ -321,13 +338,14 @@ export class Player extends EventTarget {
 
   async #reloadFilm(): Promise<void> {
     while (!this.#listeners.signal.aborted) {
-      const film = await this.#fleet.callApi<Film>(getFilmPath(this.#film.film_id));
-      if (film.state === "ready") {
+      const fetchFilm = (): Promise<Film> => this.#fleet.callApi(getFilmPath(this.#film.film_id));
+      const film = await retryRequest(fetchFilm, this.#listeners.signal);
+      if (film?.state === "ready") {
         this.#film = film;
         this.#tracks = selectInitialTracks(this.#listTracks(), this.#tracks);
         return;
       }
-      if (film.failure) {
+      if (film?.failure) {
         throw new PlayheadError(film.failure);
       }
       await sleepFor(FILM_POLL_INTERVAL_MS);

@@ -6,7 +6,7 @@ const INITIAL_BITS_PER_SECOND = 4_500_000;
 /** A wrong guess of `source` wastes no encoder, so more is assumed for it. */
 const INITIAL_SOURCE_BITS_PER_SECOND = 15_000_000;
 const TRANSFER_WINDOW_SIZE = 3;
-/** A transfer below both limits measures latency rather than throughput. */
+/** A transfer below both limits measures latency too, so it may only raise the estimate. */
 const MIN_TRANSFER_BYTES = 50_000;
 const LONG_TRANSFER_S = 1;
 /** The shares of the throughput that a rendition may need to be selected, and to be kept. */
@@ -26,11 +26,25 @@ const MANUAL_RETRY_DELAY_MS = 5000;
 /** Automatic quality leaves a rendition that has stalled on its encoder this often within EXCLUSION_DURATION_MS. */
 const MAX_ENCODER_STALL_COUNT = 3;
 
+type Measurement = Pick<Transfer, "byteCount" | "durationS">;
+
+function sumMeasurements(measurements: Measurement[]): Measurement {
+  const sumField = (key: keyof Measurement): number => measurements.reduce((sum, each) => sum + each[key], 0);
+  return { byteCount: sumField("byteCount"), durationS: sumField("durationS") };
+}
+
+function getBitsPerSecond(measurements: Measurement[]): number {
+  const { byteCount, durationS } = sumMeasurements(measurements);
+  return (8 * byteCount) / durationS;
+}
+
 /** Selects the video rendition. Hold time causes no switch, so a slow swarm never starts another encoder. */
 export class QualitySelector {
   readonly #renditions: VideoRendition[];
   #quality = "auto";
-  #transfers: Transfer[] = [];
+  #transfers: Measurement[] = [];
+  /** The small transfers since the latest entry of `#transfers`. */
+  #smallTransfers: Measurement[] = [];
   #abandonedCount = 0;
   #sourceAvoidedUntilMs = -Infinity;
   #startHoldsS: number[] = [];
@@ -59,10 +73,22 @@ export class QualitySelector {
   /** A long transfer replaces the earlier ones, so a drop in bandwidth is detected before that transfer ends. */
   recordTransfer(transfer: Transfer): void {
     if (transfer.durationS >= LONG_TRANSFER_S) {
-      this.#transfers = [transfer];
+      this.#setTransfers([transfer]);
     } else if (transfer.isComplete && transfer.byteCount >= MIN_TRANSFER_BYTES) {
-      this.#transfers = [...this.#transfers, transfer].slice(-TRANSFER_WINDOW_SIZE);
+      this.#setTransfers([...this.#transfers, transfer]);
+    } else if (transfer.isComplete) {
+      this.#smallTransfers.push(transfer);
+      const sum = sumMeasurements(this.#smallTransfers);
+      if (sum.byteCount >= MIN_TRANSFER_BYTES) {
+        const isFaster = getBitsPerSecond([sum]) > this.estimateBitsPerSecond(SOURCE_RENDITION);
+        this.#setTransfers(isFaster ? [...this.#transfers, sum] : this.#transfers);
+      }
     }
+  }
+
+  #setTransfers(transfers: Measurement[]): void {
+    this.#transfers = transfers.slice(-TRANSFER_WINDOW_SIZE);
+    this.#smallTransfers = [];
   }
 
   /** Call it with the time for which the first segment after an open or a seek was held. */
@@ -142,9 +168,7 @@ export class QualitySelector {
     if (this.#transfers.length === 0) {
       return id === SOURCE_RENDITION ? INITIAL_SOURCE_BITS_PER_SECOND : INITIAL_BITS_PER_SECOND;
     }
-    const sumField = (key: "byteCount" | "durationS"): number =>
-      this.#transfers.reduce((sum, transfer) => sum + transfer[key], 0);
-    return (8 * sumField("byteCount")) / sumField("durationS");
+    return getBitsPerSecond(this.#transfers);
   }
 
   /** Returns the rendition for an empty buffer. `source` would transfer `leadByteCount` before its picture moves. */

@@ -1,10 +1,11 @@
-import { PlayheadError, sleepFor, SOURCE_RENDITION, type Bytes } from "./api.js";
+import { concatenateBytes, PlayheadError, sleepFor, SOURCE_RENDITION, type Bytes } from "./api.js";
 import { SegmentDownload } from "./segment_download.js";
 import { SegmentRun, type Position } from "./segment_run.js";
 import type { Timeline } from "./timeline.js";
 import type { TrackBuffer } from "./track_buffer.js";
 import { EMPTY_BUFFER_S } from "./video_playhead.js";
 import type { Viewing } from "./viewing.js";
+import { isWebKit } from "./webkit.js";
 
 /** A replacement is appended once it lasts this many times as long as its latest segment took to become playable. */
 const REPLACEMENT_SAFETY_FACTOR = 1.5;
@@ -173,7 +174,9 @@ export class SegmentLoader {
     // A browser shows nothing until each track has its init segment, also if that track's first segment is damaged.
     this.#beginStream(rendition, await initSegment, signal);
     await download.waitUntil(() => {
-      download.chunks.splice(0).forEach((bytes) => this.#appendBytes(bytes));
+      const chunks = download.chunks.splice(0);
+      const isJoined = chunks.length > 1 && isWebKit();
+      (isJoined ? [concatenateBytes(chunks)] : chunks).forEach((bytes) => this.#appendBytes(bytes));
       const isEnding = (download.remainingCount ?? Infinity) <= this.#owner.estimateByteCount(REQUEST_OVERLAP_S);
       if (isEnding && downloads.length === 0 && this.#shouldRequest(endIndex + 1)) {
         downloads.push(new SegmentDownload(this.#viewing, rendition, endIndex + 1, 0, signal));
@@ -198,14 +201,19 @@ export class SegmentLoader {
     const { positionS } = this.#owner.getPosition();
     // A frame after the film's end would lengthen the film.
     if (positionS + LEAD_IN_S < this.#timeline.getStartS(this.#timeline.segmentCount)) {
-      this.#buffer.append(createFiller(positionS, positionS + LEAD_IN_S));
+      this.#buffer.append(positionS, createFiller(positionS, positionS + LEAD_IN_S));
     }
   }
 
-  /** Frames are appended while the rest of their segment arrives, unless they would be played before that. */
+  /**
+   * Frames are appended while the rest of their segment arrives, unless they would be played before that. WebKitGTK
+   * corrupts the frames of a segment that is appended in parts.
+   */
   #waitUntilPlayable(download: SegmentDownload, index: number): Promise<void> {
     const durationS = this.#timeline.getDurationS(index);
-    return download.waitUntil(() => (download.remainingCount ?? 0) <= this.#owner.estimateByteCount(durationS));
+    return download.waitUntil(
+      () => !isWebKit() && (download.remainingCount ?? 0) <= this.#owner.estimateByteCount(durationS),
+    );
   }
 
   /**
@@ -265,12 +273,16 @@ export class SegmentLoader {
     signal.throwIfAborted();
     if (rendition !== this.#streamRendition) {
       this.#streamRendition = rendition;
-      this.#buffer.beginStream(this.#owner.getMimeType(rendition), initSegment);
+      this.#buffer.beginStream(
+        this.#timeline.getStartS(this.run.endIndex),
+        this.#owner.getMimeType(rendition),
+        initSegment,
+      );
     }
   }
 
   #appendBytes(bytes: Bytes): void {
     this.run.byteCount += bytes.length;
-    this.#buffer.append(bytes);
+    this.#buffer.append(this.#timeline.getStartS(this.run.endIndex), bytes);
   }
 }

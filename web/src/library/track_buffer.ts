@@ -1,6 +1,13 @@
 import { concatenateBytes, type Bytes } from "./api.js";
 
-type Operation = Bytes | ((buffer: SourceBuffer) => void);
+interface Operation {
+  /** The start of the segment or the range that it concerns. */
+  startS: number;
+  action: Bytes | ((buffer: SourceBuffer) => void);
+}
+
+/** A browser refuses an append as a whole, so a large one may never fit its quota. */
+const MAX_APPEND_SIZE = 2_000_000;
 
 /**
  * A source buffer with a queue, so that its callers never wait for it. Bytes may end anywhere in a segment: the browser
@@ -50,26 +57,25 @@ export class TrackBuffer {
     });
   }
 
-  append(bytes: Bytes): void {
-    this.#enqueue(bytes);
+  /** `startS` is the start of the segment to which `bytes` belong. */
+  append(startS: number, bytes: Bytes): void {
+    this.#enqueue(startS, bytes);
   }
 
-  /** Makes the next bytes begin a segment of the stream that `initSegment` describes. */
-  beginStream(type: string, initSegment: Bytes): void {
-    this.#enqueue((buffer) => {
-      if (type !== this.#type) {
+  /** Makes the next bytes begin the segment at `startS` of the stream that `initSegment` describes. */
+  beginStream(startS: number, type: string, initSegment: Bytes): void {
+    this.#enqueue(startS, (buffer) => {
+      if (type !== this.#type && "changeType" in buffer) {
         buffer.changeType((this.#type = type));
       }
     });
-    this.#enqueue(initSegment);
+    this.#enqueue(startS, initSegment);
   }
 
-  /** Drops an incomplete segment's remaining bytes, and the frames from `startS` on. */
+  /** Drops an incomplete segment's remaining bytes, and the frames from `startS` on, also those in the queue. */
   truncate(startS: number): void {
-    if (startS === 0) {
-      this.#queue = [];
-    }
-    this.#enqueue((buffer) => {
+    this.#queue = this.#queue.filter((operation) => operation.startS < startS);
+    this.#enqueue(startS, (buffer) => {
       if (this.#mediaSource.readyState === "open") {
         buffer.abort();
       }
@@ -97,24 +103,28 @@ export class TrackBuffer {
     }
   }
 
-  #enqueue(operation: Operation): void {
-    this.#queue.push(operation);
+  #enqueue(startS: number, action: Operation["action"]): void {
+    this.#queue.push({ startS, action });
     this.runQueue();
   }
 
   /** Consecutive chunks are appended together, because each append costs a task of the event loop. */
   #runOperation(): void {
-    const [operation] = this.#queue;
-    let count = 1;
-    if (typeof operation === "function") {
-      operation(this.#buffer);
+    const [{ action }] = this.#queue;
+    const chunks: Bytes[] = [];
+    if (typeof action === "function") {
+      action(this.#buffer);
     } else {
-      while (this.#queue[count] instanceof Uint8Array) {
-        count += 1;
+      let size = 0;
+      for (const { action: chunk } of this.#queue) {
+        if (typeof chunk === "function" || ((size += chunk.length) > MAX_APPEND_SIZE && chunks.length > 0)) {
+          break;
+        }
+        chunks.push(chunk);
       }
-      this.#buffer.appendBuffer(concatenateBytes(this.#queue.slice(0, count) as Bytes[]));
+      this.#buffer.appendBuffer(concatenateBytes(chunks));
     }
     this.#isFull = false;
-    this.#queue.splice(0, count);
+    this.#queue.splice(0, Math.max(chunks.length, 1));
   }
 }

@@ -23,7 +23,7 @@ export function selectDefaultSubtitles(tracks: Track[], audioTrack?: string): st
   return (subtitles.find(isTranslation) ?? forced.find((track) => getLanguage(track) === language) ?? forced.at(0))?.id;
 }
 
-/** Returns `preferred` as far as the film has its tracks. */
+/** Returns `preferred` as far as the film has its tracks. A `subtitleTrack` that is set to undefined means none. */
 export function selectInitialTracks(tracks: Track[], preferred?: TrackSelection): TrackSelection {
   const findTrack = (kind: Track["kind"], isMatch: (track: Track) => boolean): string | undefined =>
     tracks.find((track) => track.kind === kind && isMatch(track))?.id;
@@ -31,8 +31,9 @@ export function selectInitialTracks(tracks: Track[], preferred?: TrackSelection)
     findTrack("audio", ({ id }) => id === preferred?.audioTrack) ??
     findTrack("audio", ({ is_default }) => is_default) ??
     findTrack("audio", () => true);
-  const subtitleTrack = preferred
-    ? findTrack("subtitles", ({ id }) => id === preferred.subtitleTrack)
-    : selectDefaultSubtitles(tracks, audioTrack);
+  const subtitleTrack =
+    preferred && "subtitleTrack" in preferred
+      ? findTrack("subtitles", ({ id }) => id === preferred.subtitleTrack)
+      : selectDefaultSubtitles(tracks, audioTrack);
   return { audioTrack, subtitleTrack };
 }

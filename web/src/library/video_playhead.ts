@@ -8,6 +8,8 @@ export const EMPTY_BUFFER_S = 0.5;
 const BUFFER_HOLE_S = 0.1;
 /** Browsers round `currentTime` down, which would move a seek to a seek point into the segment before it. */
 const SEEK_POINT_OFFSET_S = 1e-3;
+/** No frame has the time of the film's end, so a seek to the end first presents the frame this far before it. */
+const LAST_FRAME_OFFSET_S = 0.03;
 
 /** Returns the position to seek to after the proxy has chosen `chosenS` for an approximate seek to `requestedS`. */
 export function getSeekTargetS(requestedS: number, chosenS: number): number {
@@ -22,8 +24,11 @@ export class VideoPlayhead {
   startRange?: SeekRange;
   readonly #video: HTMLVideoElement;
   readonly #durationS: number;
-  /** The target of the latest seek that the library knows of. */
+  /** The target of the seek in progress, if the library knows of it. */
   #seekTargetS = NaN;
+  #isSeekingToEnd = false;
+  /** The `currentTime` of the video element without media at the latest seek(). */
+  #earlyTimeS = 0;
 
   constructor(video: HTMLVideoElement, durationS: number, positionS: number, range?: SeekRange) {
     this.#video = video;
@@ -58,10 +63,21 @@ export class VideoPlayhead {
     this.startRange = undefined;
     this.startPositionS = hasMedia ? undefined : positionS;
     if (hasMedia) {
-      this.#video.currentTime = positionS;
-      this.adoptSeek();
+      const isSeekingToEnd = positionS >= this.#durationS;
+      this.#video.currentTime = isSeekingToEnd ? this.#durationS - LAST_FRAME_OFFSET_S : positionS;
+      this.#seekTargetS = this.#video.currentTime;
+      this.#isSeekingToEnd = isSeekingToEnd;
+    } else {
+      this.#earlyTimeS = this.#video.currentTime;
     }
     return hasMedia;
+  }
+
+  /** Returns a `currentTime` that was set before seekToStart(). Without media, no event reports it. */
+  findEarlySeekS(): number | undefined {
+    const { currentTime, seeking } = this.#video;
+    const isSet = currentTime > 0 ? currentTime !== this.#earlyTimeS : seeking;
+    return this.startPositionS !== undefined && isSet ? this.clampPosition(currentTime) : undefined;
   }
 
   /** Call it once the video element has media. */
@@ -78,8 +94,26 @@ export class VideoPlayhead {
     return Math.abs(this.#video.currentTime - this.#seekTargetS) < SEEK_POINT_OFFSET_S;
   }
 
+  /** Call it for a seek that came through the video element. */
   adoptSeek(): void {
     this.#seekTargetS = this.#video.currentTime;
+    this.#isSeekingToEnd = false;
+    if (this.#seekTargetS > this.#durationS - SEEK_POINT_OFFSET_S) {
+      this.seek(this.#durationS);
+    }
+  }
+
+  /** Call it at `seeked`. A later seek to the same target is a new one. */
+  finishSeek(): void {
+    const video = this.#video;
+    if (video.seeking) {
+      return;
+    }
+    this.#seekTargetS = NaN;
+    if (this.#isSeekingToEnd && video.paused && !video.ended) {
+      this.#seekTargetS = video.currentTime = video.duration;
+    }
+    this.#isSeekingToEnd = false;
   }
 
   getPosition(): Position {
@@ -87,7 +121,8 @@ export class VideoPlayhead {
   }
 
   getPositionS(): number {
-    return this.startPositionS ?? (this.#video.ended ? this.#durationS : this.clampPosition(this.#video.currentTime));
+    const isAtEnd = this.#video.ended || (this.#isSeekingToEnd && this.isOwnSeek());
+    return this.startPositionS ?? (isAtEnd ? this.#durationS : this.clampPosition(this.#video.currentTime));
   }
 
   /** Returns the end of the buffered range at `positionS`, or `positionS` if that is not buffered. */

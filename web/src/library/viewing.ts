@@ -7,6 +7,7 @@ import {
   PlayheadError,
   PROFILE_CHANGED,
   RETRY_DELAY_MS,
+  retryRequest,
   REVOCATION_REASONS,
   sleepFor,
   SOURCE_RENDITION,
@@ -47,6 +48,8 @@ export interface ViewingOptions {
   getPlayhead: () => Playhead;
   /** Returns the range in which the viewing may open, or undefined to open it exactly at the playhead. */
   getStartRange: () => SeekRange | undefined;
+  /** Returns whether the film's segments are still those of the first viewing. */
+  isFilmUnchanged: () => Promise<boolean>;
   /** Only the first reply has the timeline. */
   onOpened: (reply: OpenReply) => void;
   /** Called for each chunk of a video segment, with one object for all chunks of a response. */
@@ -74,8 +77,16 @@ const STATEMENT_TIMEOUT_MS = 2000;
 const SCRUB_INTERVAL_MS = 150;
 /** A majority of the viewing's hosts counts as lost when no statement has been acknowledged for this time. */
 const REOPEN_TIMEOUT_MS = 5000;
+/** At most this many statements are sent within the window below, which is half of a host's limit. */
+const MAX_STATEMENT_COUNT = 5;
+const STATEMENT_WINDOW_MS = 100;
 
-/** A viewing that is lost this way can be replaced, and its timeline and init segments stay valid. */
+/** The limits on an open viewing's statements and held requests pass by themselves. */
+function isTransient({ code, body }: PlayheadError): boolean {
+  return body.retryable || code === "limit_exceeded";
+}
+
+/** A viewing that is lost this way can be replaced. */
 function isReplaceable({ code, body }: PlayheadError): boolean {
   return (
     code === "not_found" ||
@@ -99,6 +110,7 @@ export class Viewing {
   #lastSeekAtMs = -Infinity;
   #scrubEndsAtMs = 0;
   #isStatementDue = false;
+  readonly #statementTimesMs = Array<number>(MAX_STATEMENT_COUNT).fill(-Infinity);
   #delivery?: Promise<void>;
   #heartbeat?: ReturnType<typeof setTimeout>;
   readonly #requests = new Set<AbortController>();
@@ -202,7 +214,7 @@ export class Viewing {
 
   #releaseViewing(): void {
     if (this.#opened) {
-      closeViewing(this.#opened.activeUrl);
+      closeViewing([...new Set([this.#opened.activeUrl, ...this.#opened.baseUrls])]);
       this.#opened = undefined;
     }
   }
@@ -269,15 +281,19 @@ export class Viewing {
 
   /** Playback does not wait for subtitles and their fonts, so their refusals are not reported. */
   async #recoverFromRefusal(opened: OpenedViewing, error: PlayheadError, isSubtitle: boolean): Promise<void> {
-    if (!error.body.retryable && !isReplaceable(error)) {
+    if (!isTransient(error) && !isReplaceable(error)) {
       throw error;
     }
     opened.restateToken = error.body.restate_token ?? opened.restateToken;
     if (!isSubtitle) {
       this.#options.onRefusal(error);
     }
+    if (error.code === "viewing_closed" && this.#opened === opened) {
+      // Another of its hosts may still accept statements.
+      this.#releaseViewing();
+    }
     await this.statePlayhead();
-    if (!error.body.retryable && this.#opened === opened) {
+    if (!isTransient(error) && this.#opened === opened) {
       throw error;
     }
   }
@@ -331,7 +347,7 @@ export class Viewing {
         if (isReplaceable(error)) {
           break;
         }
-        if (!error.body.retryable) {
+        if (!isTransient(error)) {
           throw error;
         }
         this.#options.onRefusal(error);
@@ -345,6 +361,11 @@ export class Viewing {
   }
 
   async #putStatement(opened: OpenedViewing, url: string, timeoutMs: number): Promise<void> {
+    const delayMs = (this.#statementTimesMs.shift() ?? 0) + STATEMENT_WINDOW_MS - performance.now();
+    if (delayMs > 0) {
+      await sleepFor(delayMs);
+    }
+    this.#statementTimesMs.push(performance.now());
     this.#sequence += 1;
     const body = {
       ...this.#options.getPlayhead(),
@@ -357,6 +378,15 @@ export class Viewing {
     if (url !== opened.activeUrl) {
       opened.activeUrl = url;
       this.#abortRequests();
+    }
+  }
+
+  /** The reply that ended the previous viewing may have been lost, and with it the reason. */
+  async #checkFilm(): Promise<void> {
+    const { isFilmUnchanged, onRefusal } = this.#options;
+    if ((await retryRequest(isFilmUnchanged, this.#closing.signal, onRefusal)) === false) {
+      const message = "the film has changed since the previous viewing";
+      throw new PlayheadError({ error: "viewing_closed", retryable: false, message, reason: PROFILE_CHANGED });
     }
   }
 
@@ -376,6 +406,12 @@ export class Viewing {
       };
     };
     const reply = await openViewing(fleet, createRequest, onRefusal, this.#closing.signal);
+    if (reply && this.#hasTimeline) {
+      await this.#checkFilm().catch((error: unknown) => {
+        closeViewing(reply.base_urls);
+        throw error;
+      });
+    }
     if (reply) {
       const baseUrls = reply.base_urls;
       this.#opened = { baseUrls, activeUrl: baseUrls[0], generationOffset: reply.generation - jumpCount };

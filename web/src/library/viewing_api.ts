@@ -1,6 +1,6 @@
 /** The requests that viewings with statements and plain links have in common. */
-import { callApi, getRetryDelayMs, PlayheadError, sleepFor } from "./api.js";
-import type { SeekRange, TimelineDescription, WaitStatus } from "./api.js";
+import { callApi, retryRequest } from "./api.js";
+import type { PlayheadError, SeekRange, TimelineDescription, WaitStatus } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 
 export interface OpenRequest {
@@ -33,7 +33,7 @@ export interface OpenReply {
 const SEEK_POINT_TIMEOUT_MS = 700;
 const STATUS_TIMEOUT_MS = 2000;
 
-function getServerUrl(baseUrl: string): string {
+export function getServerUrl(baseUrl: string): string {
   return baseUrl.slice(0, baseUrl.lastIndexOf("/v1/"));
 }
 
@@ -55,43 +55,25 @@ async function postViewing(fleet: FleetClient, request: OpenRequest): Promise<Op
 }
 
 /** Retries until a viewing opens. Returns undefined if `signal` aborts, and throws errors that are not retryable. */
-export async function openViewing(
+export function openViewing(
   fleet: FleetClient,
   createRequest: () => OpenRequest,
   onRefusal: (error: PlayheadError) => void,
   signal: AbortSignal,
 ): Promise<OpenReply | undefined> {
-  for (let retryCount = 0; !signal.aborted; retryCount += 1) {
-    try {
-      return await postViewing(fleet, createRequest());
-    } catch (cause) {
-      const error = PlayheadError.from(cause);
-      if (!error.body.retryable) {
-        throw error;
-      }
-      onRefusal(error);
-      await sleepFor(getRetryDelayMs(retryCount));
-    }
-  }
-  return undefined;
+  return retryRequest(() => postViewing(fleet, createRequest()), signal, onRefusal);
 }
 
-/** Also works while the page unloads. A viewing that does not get this request expires. */
-export function closeViewing(baseUrl: string): void {
-  fetch(baseUrl, { method: "DELETE", keepalive: true }).catch(() => undefined);
+/** Tries `baseUrls` in turn; the first also while the page unloads. A viewing that does not get this request expires. */
+export function closeViewing(baseUrls: string[]): void {
+  if (baseUrls.length > 0) {
+    fetch(baseUrls[0], { method: "DELETE", keepalive: true }).catch(() => closeViewing(baseUrls.slice(1)));
+  }
 }
 
 /** Returns undefined if the host does not answer. */
 export function fetchWaitStatus(baseUrl: string): Promise<WaitStatus | undefined> {
   return callApi<WaitStatus>(`${baseUrl}/status`, { timeoutMs: STATUS_TIMEOUT_MS }).catch(() => undefined);
-}
-
-/** Unlike the wait status, the answer depends on no other host. */
-export function isHostAnswering(baseUrl: string): Promise<boolean> {
-  return callApi(`${getServerUrl(baseUrl)}/healthz`, { timeoutMs: STATUS_TIMEOUT_MS }).then(
-    () => true,
-    () => false,
-  );
 }
 
 /** Returns the cheapest start in `range`, or `positionS` if the host does not answer. */

@@ -3,6 +3,8 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import puppeteer from "puppeteer-core";
 
+import { isAudible } from "./tone.js";
+
 export const FRAME_RATE = 24;
 /** The page's tolerance in a film of up to 1,000 s. */
 const SEEK_TOLERANCE_S = 2;
@@ -262,21 +264,6 @@ export class Driver {
   }
 
   waitForTone(frequencyHz) {
-    // A recording needs no audio device, whereas an AudioContext in Firefox does.
-    const isAudible = async (expected) => {
-      const video = document.querySelector("video");
-      window.capturedStream ??= (video.captureStream ?? video.mozCaptureStream).call(video);
-      const recorder = new MediaRecorder(new MediaStream(window.capturedStream.getAudioTracks()));
-      recorder.start();
-      setTimeout(() => recorder.stop(), 1000);
-      const { data } = await new Promise((resolve) => (recorder.ondataavailable = resolve));
-      const context = new OfflineAudioContext(1, 1, 48_000);
-      const sound = await context.decodeAudioData(await data.arrayBuffer()).catch(() => undefined);
-      const periods = sound
-        ?.getChannelData(0)
-        .filter((sample, index, samples) => sample > 0.01 && samples[index - 1] <= 0.01);
-      return sound && Math.abs(periods.length / sound.duration / expected - 1) < 0.1;
-    };
     return this.page.waitForFunction(isAudible, { polling: 100 }, frequencyHz);
   }
 

@@ -154,3 +154,13 @@ test("a source that cannot be shown is avoided even if the proxy offers nothing 
   selector.restrictRenditions(["source"], 1);
   assert.equal(selector.selectRendition("source", 0, 2), "720p");
 });
+
+test("small transfers raise the estimate after a stall, and never lower it", () => {
+  const selector = createSelector(0.5e6);
+  for (const durationS of [0.005, 0.5]) {
+    for (let count = 0; count < 9; count += 1) {
+      selector.recordTransfer({ byteCount: 20_000, durationS, isComplete: true });
+    }
+    assert.equal(selector.selectRendition("360p", 30, 0), "1080p");
+  }
+});

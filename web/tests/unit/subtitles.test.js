@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { selectDefaultSubtitles } from "../../src/library/tracks.ts";
+import { selectDefaultSubtitles, selectInitialTracks } from "../../src/library/tracks.ts";
 import { parseSubtitleSegment } from "../../src/library/webvtt.ts";
 
 /** Each description is a language tag followed by flags. Returns the description of the chosen track. */
@@ -52,4 +52,13 @@ test("a segment's cues keep their identifier, placement and lines", () => {
       { id: '{"image":""}', startS: 3, endS: 4, isAtTop: false, text: "" },
     ],
   });
+});
+
+test("a preferred audio track gets its forced subtitles, unless subtitles are turned off", () => {
+  const tracks = [
+    { id: "audio", kind: "audio" },
+    { id: "forced", kind: "subtitles", is_forced: true },
+  ];
+  assert.equal(selectInitialTracks(tracks, { audioTrack: "audio" }).subtitleTrack, "forced");
+  assert.equal(selectInitialTracks(tracks, { audioTrack: "audio", subtitleTrack: undefined }).subtitleTrack, undefined);
 });

@@ -37,6 +37,7 @@ async function openViewing(context) {
     filmId: "film",
     getPlayhead: () => playhead,
     getStartRange: () => undefined,
+    isFilmUnchanged: async () => !fleet.hasFilmChanged,
     onOpened: () => undefined,
     onTransfer: (transfer) => fleet.transfers.push(transfer),
     onRefusal: () => undefined,
@@ -192,5 +193,41 @@ test("a rejected statement closes the viewing and is reported once", async (cont
   assert.deepEqual(
     fleet.requests.map(({ method }) => method),
     ["POST", "PUT", "DELETE"],
+  );
+});
+
+for (const method of ["PUT", "GET"]) {
+  test(`a ${method} that exceeds a limit of the viewing is repeated`, async (context) => {
+    const { fleet, viewing } = await openViewing(context);
+    const refusals = [createRefusal("limit_exceeded", { retryable: false })];
+    fleet.intercept = (request) => request.method === method && refusals.pop();
+    await viewing.statePlayhead();
+    assert.match(await fetchSegment(viewing), /viewings\/1\/720p/);
+  });
+}
+
+test("statements stay below the host's limit of 100 a second", async (context) => {
+  const { viewing } = await openViewing(context);
+  const startMs = performance.now();
+  for (let count = 0; count < 30; count += 1) {
+    await viewing.statePlayhead();
+  }
+  assert.ok(performance.now() - startMs > 300);
+});
+
+test("a viewing that is closed for segments is replaced, although a statement succeeds", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = ({ url }) => url.includes("/1/720p") && createRefusal("viewing_closed", { retryable: false });
+  assert.match(await fetchSegment(viewing), /viewings\/2\/720p/);
+});
+
+test("a viewing is closed at the next host if the active one is down", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = ({ host }) => host === "a" && Promise.reject(new TypeError("fetch failed"));
+  viewing.close();
+  await new Promise(setImmediate);
+  assert.deepEqual(
+    fleet.requests.filter(({ method }) => method === "DELETE").map(({ host }) => host),
+    ["a", "b"],
   );
 });

@@ -69,7 +69,8 @@ function FilmHeading(props: { film?: Film; listUrl: string; children: ComponentC
 
 function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () => void }): JSX.Element {
   const [video, setVideo] = useState<HTMLVideoElement | null>(null);
-  const { playback, failure } = usePlayback(props.film, video);
+  const result = usePlayback(props.film, video);
+  const { playback } = result;
   const [linkPositionS, setLinkPositionS] = useState<number>();
   const film = playback?.status.film ?? props.film;
   const showLink = ({ detail, currentTarget }: TargetedMouseEvent<HTMLElement>): void => {
@@ -82,7 +83,7 @@ function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () =>
   };
   return (
     <>
-      <Stage film={film} playback={playback} failure={failure} onVideo={setVideo} onRetry={props.onRetry} />
+      <Stage film={film} {...result} onVideo={setVideo} onRetry={props.onRetry} />
       <FilmHeading film={film} listUrl={props.listUrl}>
         <button onClick={showLink}>
           <Tv size={16} /> Play on another device

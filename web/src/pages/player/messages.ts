@@ -43,6 +43,8 @@ export const DAMAGE_TEXTS = {
   video: "A damaged part of the film was skipped.",
 };
 
+export const PLAIN_SUBTITLES_TEXT = "The subtitles’ styles could not be loaded, so they show as plain text.";
+
 function describeConnection(): string {
   return navigator.onLine ? "Reconnecting to the server…" : "You are offline.";
 }

@@ -4,7 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 
 import type { PlayheadError, WaitStatus } from "../../library/index.js";
 import { startPlayback, type Playback } from "./actions.js";
-import { DAMAGE_TEXTS, describeError, describeWait } from "./messages.js";
+import { DAMAGE_TEXTS, describeError, describeWait, PLAIN_SUBTITLES_TEXT } from "./messages.js";
 
 /** Most waits are shorter, and cause no request. */
 const POLL_INTERVAL_MS = 2000;
@@ -35,7 +35,8 @@ export function FailureNotice({ error, onRetry }: { error: PlayheadError; onRetr
 }
 
 /** Says why the picture stands still, unless the viewer has paused it, or why picture or sound is missing. */
-export function PlaybackNotice({ playback }: { playback: Playback }): JSX.Element | null {
+export function PlaybackNotice(props: { playback: Playback; hasRendererFailed?: boolean }): JSX.Element | null {
+  const { playback, hasRendererFailed } = props;
   const { video, status } = playback;
   // A browser that blocks autoplay leaves the video paused, and may load nothing.
   if (video.ended || (video.paused && video.played.length === 0)) {
@@ -48,5 +49,6 @@ export function PlaybackNotice({ playback }: { playback: Playback }): JSX.Elemen
   if (status.state === "waiting") {
     return <WaitReason playback={playback} />;
   }
-  return status.damage ? <div class="damage">{DAMAGE_TEXTS[status.damage]}</div> : null;
+  const text = status.damage ? DAMAGE_TEXTS[status.damage] : hasRendererFailed && PLAIN_SUBTITLES_TEXT;
+  return text ? <div class="damage">{text}</div> : null;
 }

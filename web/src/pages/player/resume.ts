@@ -1,19 +1,10 @@
 import type { PlayerStatus, ReadyFilm, TrackSelection } from "../../library/index.js";
+import { getMemberName } from "../shared/sign_in.js";
 
 /** A position this close to either end of the film is not resumed. */
 const MARGIN_S = 5;
 
 type ItemName = "position" | "tracks";
-
-/** Returns the `sub` claim, which stays the same when a member gets a new token. Tokens without one share "". */
-function getMemberName(token: string): string {
-  try {
-    const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) as { sub?: string };
-    return claims.sub ?? "";
-  } catch {
-    return "";
-  }
-}
 
 function getStorageKey(token: string, name: ItemName, film: ReadyFilm): string {
   return `playhead.v2.${name}.${film.film_id}.${getMemberName(token)}`;
@@ -37,7 +28,8 @@ export function loadResumePosition(token: string, film: ReadyFilm): number {
 
 export function loadTrackSelection(token: string, film: ReadyFilm): TrackSelection | undefined {
   const text = loadItem(token, "tracks", film);
-  return text === null ? undefined : (JSON.parse(text) as TrackSelection);
+  // JSON omits the subtitle track if it is off.
+  return text === null ? undefined : { subtitleTrack: undefined, ...(JSON.parse(text) as TrackSelection) };
 }
 
 /** Saves only what has changed since `previous`, so that a paused tab never overwrites another's progress. */

@@ -33,7 +33,7 @@ interface StageProps extends PlaybackResult {
 }
 
 /** The video with its controls and notices. */
-export function Stage({ film, playback, failure, onVideo, onRetry }: StageProps): JSX.Element {
+export function Stage({ film, playback, failure, hasRendererFailed, onVideo, onRetry }: StageProps): JSX.Element {
   const [isIdle, recordActivity] = useIdleState();
   useWindowEvent("keydown", (event) => {
     recordActivity();
@@ -79,7 +79,7 @@ export function Stage({ film, playback, failure, onVideo, onRetry }: StageProps)
         {failure ? (
           <FailureNotice error={failure} onRetry={onRetry} />
         ) : (
-          playback && <PlaybackNotice playback={playback} />
+          playback && <PlaybackNotice playback={playback} hasRendererFailed={hasRendererFailed} />
         )}
       </div>
       {playback && !failure && <Controls playback={playback} />}

@@ -8,7 +8,11 @@ import { loadResumePosition, loadTrackSelection, saveProgress } from "./resume.j
 export interface PlaybackResult {
   playback?: Playback;
   failure?: PlayheadError;
+  /** Set for a while after the renderer of styled subtitles has failed to load. */
+  hasRendererFailed?: boolean;
 }
+
+const RENDERER_NOTICE_MS = 8000;
 
 const createAssRenderer: AssRendererFactory = async (...parameters) => {
   const url = new URL("ass_renderer.js", import.meta.url).href;
@@ -19,6 +23,13 @@ const createAssRenderer: AssRendererFactory = async (...parameters) => {
 export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): PlaybackResult {
   const { fleet, token } = useContext(SessionContext);
   const [result, setResult] = useState<PlaybackResult>({});
+  const [hasRendererFailed, setRendererFailed] = useState(false);
+  const createReportingRenderer: AssRendererFactory = (element, script, signal) =>
+    createAssRenderer(element, script, signal).catch((error: unknown) => {
+      setRendererFailed(!signal.aborted);
+      setTimeout(() => setRendererFailed(false), RENDERER_NOTICE_MS);
+      throw error;
+    });
   // A deferred effect would delay the first request by a frame.
   useLayoutEffect(() => {
     if (!video) {
@@ -29,24 +40,20 @@ export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): Pl
     const tracks = loadTrackSelection(token, film);
     let player: Player;
     try {
-      player = new Player(video, {
-        serverUrl: fleet.listServerUrls(),
-        token,
-        film,
-        positionS,
-        startRange,
-        tracks,
-        createAssRenderer,
-      });
+      const options = { serverUrl: fleet.listServerUrls(), token, film, positionS, startRange, tracks };
+      player = new Player(video, { ...options, createAssRenderer: createReportingRenderer }, fleet);
     } catch (error) {
       setResult({ failure: PlayheadError.from(error) });
       return;
     }
     let previous = player.getStatus();
+    // `played` is emptied whenever the player releases its media.
+    let hasPlayed = false;
     const updateResult = (): void => {
+      hasPlayed ||= video.played.length > 0;
       const status = player.getStatus();
       // An approximate start moves the position back, which must not add up over visits that play nothing.
-      const progress = video.played.length > 0 ? status : { ...status, positionS };
+      const progress = hasPlayed ? status : { ...status, positionS };
       saveProgress(token, previous, progress);
       previous = progress;
       setResult({ playback: { player, status, video }, failure: status.failure });
@@ -57,5 +64,5 @@ export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): Pl
     updateResult();
     return () => player.destroy();
   }, [video, film, fleet]);
-  return result;
+  return { ...result, hasRendererFailed };
 }

@@ -1,8 +1,8 @@
-import { useEffect, useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 
 import { PlayheadError, sleepFor } from "../../library/api.js";
 import { FleetClient, type Role } from "../../library/fleet_client.js";
-import { updateFragment, useFragment } from "./hooks.js";
+import { updateFragment, useFragment, useWindowEvent } from "./hooks.js";
 import type { Session } from "./resource.js";
 
 export type Rejection = "invalid" | "revoked";
@@ -23,17 +23,31 @@ const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
 const SERVER_REFRESH_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
 
+/** Returns the `sub` claim, which stays the same when a member gets a new token. Tokens without one share "". */
+export function getMemberName(token: string): string {
+  try {
+    const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) as { sub?: string };
+    return claims.sub ?? "";
+  } catch {
+    return "";
+  }
+}
+
 function classifyRejection({ body }: PlayheadError): Rejection {
   return body.reason === "member_revoked" ? "revoked" : "invalid";
 }
 
 /** Waits until a host has judged `token`. Returns undefined if it is valid. */
-async function checkToken(token: string, role: Role, signal: AbortSignal): Promise<Rejection | undefined> {
+async function checkToken(
+  serverUrls: string[],
+  token: string,
+  role: Role,
+  signal: AbortSignal,
+): Promise<Rejection | undefined> {
+  const fleet = new FleetClient(serverUrls, token);
   while (/^[\w.-]+$/.test(token) && !signal.aborted) {
     try {
-      return [role, "admin"].includes(await new FleetClient(SERVER_URL, token).discoverServers())
-        ? undefined
-        : "invalid";
+      return [role, "admin"].includes(await fleet.discoverServers()) ? undefined : "invalid";
     } catch (error) {
       if (!PlayheadError.from(error).body.retryable) {
         return classifyRejection(PlayheadError.from(error));
@@ -59,12 +73,29 @@ export function useSignIn(role: Role): SignIn {
     }
     setState({ token: value, rejection: newRejection });
   };
+  const signOut = (): void => {
+    storage.removeItem(storageKey);
+    setState({ token: "" });
+  };
+  // A token that has expired in another tab is stored as "", and must not end this tab's film.
+  const followOtherTabs = (): void => {
+    const stored = storage.getItem(storageKey);
+    if (token && (stored === null || (stored && getMemberName(stored) !== getMemberName(token)))) {
+      setState({ token: "" });
+    }
+  };
+  useWindowEvent("storage", followOtherTabs);
+  useWindowEvent("pageshow", followOtherTabs);
+
+  // The hosts outlast a session, so signing in again does not need the page's own host.
+  const latestFleet = useRef<FleetClient>();
+  const listServerUrls = (): string[] => latestFleet.current?.listServerUrls() ?? [SERVER_URL];
 
   const candidate = useFragment().get("token");
   useEffect(() => {
     const check = new AbortController();
     if (candidate !== null) {
-      void checkToken(candidate, role, check.signal).then((result) => {
+      void checkToken(listServerUrls(), candidate, role, check.signal).then((result) => {
         if (!check.signal.aborted) {
           storeToken(result ? token : candidate, result);
           updateFragment({ token: "" });
@@ -77,8 +108,9 @@ export function useSignIn(role: Role): SignIn {
   const session = useMemo((): Session | undefined => {
     const checkError = (error: PlayheadError): void =>
       error.code === "unauthorized" ? storeToken("", classifyRejection(error)) : undefined;
-    return token ? { fleet: new FleetClient(SERVER_URL, token), token, checkError } : undefined;
+    return token ? { fleet: new FleetClient(listServerUrls(), token), token, checkError } : undefined;
   }, [token]);
+  latestFleet.current = session?.fleet ?? latestFleet.current;
   useEffect(() => {
     // A token that expires during a film must not end the film, so errors are left to the page's own requests.
     const refreshServers = (): void => void session?.fleet.discoverServers().catch(() => undefined);
@@ -97,6 +129,6 @@ export function useSignIn(role: Role): SignIn {
     rejection,
     dismissRejection: () => setState({ token }),
     signIn,
-    signOut: () => storeToken(""),
+    signOut,
   };
 }

@@ -345,3 +345,84 @@ export async function explainRevocation(driver, { server_url, admin_token, membe
   await driver.page.reload();
   await driver.waitForText("The club has ended your access", "form");
 }
+
+export async function keepPositionAfterFailure(driver) {
+  await driver.openFilm("360p");
+  await driver.seekAndPlay(6);
+  await driver.mockReplies(/playhead$/, 400, () => ({ error: "bad_request", retryable: false, message: "" }));
+  await driver.waitForText("Try again");
+  await driver.press("a::-p-text(All films)");
+  await driver.page.waitForSelector(".film-card");
+  assert.match((await driver.listTexts(".film-card p"))[0], /Resume at 1:/);
+}
+
+export async function signOutOfAllTabs(driver, { tokens }) {
+  const tab = await driver.openWindow(true);
+  for (const [each, token] of [
+    [driver, tokens[0]],
+    [tab, tokens[1]],
+  ]) {
+    await each.page.bringToFront();
+    await each.openPage(`/#token=${token}`);
+    await each.page.waitForSelector(".film-card");
+  }
+  await driver.page.bringToFront();
+  await driver.waitForText("Sign in", "form");
+  await driver.page.reload();
+  await driver.press('[aria-label="Sign out"]');
+  await tab.page.bringToFront();
+  await tab.waitForText("Sign in", "form");
+}
+
+export async function skipPastEnd(driver) {
+  const { page } = driver;
+  await page.setViewport({ ...VIEWPORTS.phone, width: 390 });
+  await driver.openFilm("360p");
+  await driver.showControls();
+  const forward = await getBox(driver, '[aria-label="Forward 10 seconds"]');
+  await driver.seekExactly(119);
+  await driver.waitForText("Watch again");
+  await driver.saveScreenshot("watch-again");
+  assert.deepEqual(await getBox(driver, '[aria-label="Forward 10 seconds"]'), forward);
+  await page.touchscreen.tap(forward.left + 4, forward.top + forward.height / 2);
+  await sleepFor(500);
+  assert.ok((await driver.getPositionS()) > 119);
+}
+
+/** The session learns of the other hosts only after the open, which its own host never accepts. */
+export async function openBeforeDiscovery(driver, { server_url }) {
+  const { page } = driver;
+  const isOwnOpen = (request) => request.url() === `${server_url}/v1/viewings`;
+  const opening = page.waitForRequest(isOwnOpen);
+  let discoveryCount = 0;
+  await page.setRequestInterception(true);
+  page.on("request", async (request) => {
+    // The first request checks the token.
+    if (request.url().endsWith("/v1/servers") && (discoveryCount += 1) > 1) {
+      await opening;
+    }
+    await (isOwnOpen(request) ? request.abort() : request.continue());
+  });
+  await driver.openFilmPage();
+  await driver.waitForPlayback(0);
+}
+
+export async function openBesidePausedHost(driver, { server_url, host_pids }) {
+  await driver.openFilm("360p");
+  await driver.press("a::-p-text(All films)");
+  await driver.page.waitForSelector(".film-card");
+  process.kill(host_pids[server_url], "SIGSTOP");
+  const isOtherOpen = (request) => request.url().endsWith("/v1/viewings") && !request.url().startsWith(server_url);
+  // The open's own timeout is 16 s.
+  await Promise.all([driver.page.waitForRequest(isOtherOpen, { timeout: 8000 }), driver.press(".film-card")]);
+  await driver.seekAndPlay(5);
+}
+
+export async function signInAfterHostDies(driver, { server_url, host_pids, viewer_token, title }) {
+  await driver.openFilm("360p");
+  await driver.press('[aria-label="Sign out"]');
+  process.kill(host_pids[server_url], "SIGKILL");
+  await driver.page.locator("#token").fill(viewer_token);
+  await driver.press("form button");
+  await driver.waitForText(title, "h1");
+}

@@ -182,9 +182,42 @@ export async function fallBackUnderOverload(driver) {
   await driver.waitForHeight(360);
 }
 
-/** Returns the times of the presented frames, which outlast a restart of the media source. */
+/** Returns the played ranges, and the times of the presented frames. */
 export async function playToEnd(driver) {
   await driver.openFilmPage();
-  await driver.waitForEnd();
-  return (await driver.takeFrames()).map(({ mediaTime }) => mediaTime);
+  return [await driver.waitForEnd(), (await driver.takeFrames()).map(({ mediaTime }) => mediaTime)];
+}
+
+/** Unless `is_announced`, only the film tells of the move. The first requests for the film fail. */
+export async function followProfileMoveWithErrors(driver, { is_announced, ...film }) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  const oldUrl = getBaseUrl(driver);
+  const closure = { error: "viewing_closed", retryable: false, reason: is_announced ? "profile_changed" : "expired" };
+  let isFilmRefused = true;
+  const refusal = page.waitForResponse((response) => response.url().endsWith(film.film_id));
+  await driver.mockReplies(/films\/\w+$/, 503, () => isFilmRefused && { error: "host_unreachable", retryable: true });
+  await driver.mockReplies(/films\/\w+$/, 200, () => !isFilmRefused && { ...film, profile: "new" });
+  await driver.mockReplies(/viewings\//, 410, ({ href }) => href.startsWith(oldUrl) && closure);
+  await refusal;
+  await page.keyboard.press("8");
+  isFilmRefused = false;
+  await driver.waitForPlayback(94);
+  assert.equal(await page.evaluate(() => window.loadCount), 2);
+}
+
+/** A takeover removes the buffered video and keeps the audio, with which Chromium plays on for 3 s. */
+export async function leavePassedSegment(driver) {
+  const { page } = driver;
+  await driver.openFilm("Original");
+  await driver.fillBuffer(25);
+  await page.keyboard.press("k");
+  const index = Math.floor((await driver.getPositionS()) / 2) + 5;
+  const pattern = new RegExp(`360p/${index}\\.m4s`);
+  await driver.mockReplies(pattern, 503, () => ({ error: "not_planned", retryable: true, message: "" }));
+  const refusal = page.waitForResponse((response) => pattern.test(response.url()));
+  await driver.selectMenuItem("Quality", "360p");
+  await refusal;
+  await page.keyboard.press("k");
+  await driver.waitForPlayback(2 * index + 4);
 }

@@ -41,6 +41,13 @@ function hasRightPicture(frameRate, isFirefox) {
   );
 }
 
+/** Runs in the page. Only the walk's own pause or the film's end may interrupt play(). */
+function resumePlayback(video) {
+  if (!video.ended) {
+    video.play().catch((error) => (error.name === "AbortError" && video.paused) || Promise.reject(error));
+  }
+}
+
 /** Each action returns the position that it asks for, if any. */
 function listActions(driver, { drawItem, drawShare }, { duration_s, qualities, swarm_pid, host_pids }) {
   const { page } = driver;
@@ -107,7 +114,7 @@ export async function walkRandomly(driver, parameters) {
     assert.deepEqual(await driver.listTexts(".failure"), []);
     // A film that has ended is paused, so most of a walk would otherwise be.
     if (random.drawShare() < 0.6) {
-      await page.$eval("video", (video) => void (video.ended || video.play().catch(() => undefined)));
+      await page.$eval("video", resumePlayback);
     }
   }
   assert.equal(await page.evaluate(() => window.loadCount), 1, "the player had to start anew");

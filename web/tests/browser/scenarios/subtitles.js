@@ -113,3 +113,12 @@ export async function raiseCues(driver) {
     `the cue spans ${top} to ${bottom}`,
   );
 }
+
+export async function explainPlainAss(driver) {
+  await driver.mockReplies(/ass_renderer\.js/, 503, () => ({}));
+  await driver.openFilmPage();
+  await driver.waitForPlayback(0);
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.waitForText("show as plain text", ".notice");
+  await driver.waitForSubtitle("Line");
+}

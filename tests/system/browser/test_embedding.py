@@ -1,0 +1,185 @@
+"""The library in another site: the video element's own API, slow links and outages, in three browsers."""
+
+from contextlib import closing
+
+import pytest
+
+from harness import find_free_address
+from harness.browser import X264_CONFIG, make_numbered_film
+from harness.commands import get_output, run_on_host
+from harness.embedding_page import BROWSERS
+from harness.viewer_proxy import ViewerProxy
+
+on_each_browser = pytest.mark.parametrize("browser", BROWSERS)
+
+
+@pytest.fixture
+def numbered_film(release_film):
+    return release_film
+
+
+@pytest.fixture
+def proxy():
+    with closing(ViewerProxy(find_free_address())) as instance:
+        yield instance
+
+
+@pytest.fixture
+def host(environment, proxy):
+    return environment.start_host(X264_CONFIG | {"listen": proxy.target_address, "public_url": proxy.url})
+
+
+def test_second_seek_to_the_same_position_plays(host, film_id, open_page):
+    open_page(host, film_id).run_script(
+        """await startPlayer();
+        await waitForPlayback(0);
+        video.currentTime = 60;
+        await waitForPlayback(65);
+        player.selectAudioTrack("audio-1");
+        await waitForPlayback(video.currentTime);
+        video.currentTime = 60;
+        await waitForPlayback(60);"""
+    )
+
+
+@on_each_browser
+@pytest.mark.parametrize(
+    "script",
+    [
+        "video.addEventListener('loadedmetadata', () => (video.currentTime = 90)); await startPlayer();",
+        "await startPlayer({positionS: 10}); video.currentTime = 90;",
+        "await startPlayer(); video.currentTime = 10; player.seek(90);",
+    ],
+    ids=["listener", "immediate", "replaced"],
+)
+def test_current_time_that_is_set_before_the_media_is_the_start(host, film_id, open_page, browser, script):
+    open_page(host, film_id, browser).run_script(script + "await waitForPlayback(90)")
+
+
+def test_webkit_shows_the_right_picture_after_seeks_on_a_limited_link(host, film_id, open_page, proxy):
+    proxy.bytes_per_second = 2.5e6
+    offsets_s = open_page(host, film_id, "webkit").run_script(
+        """await startPlayer({quality: "480p"});
+        await waitUntil(() => video.currentTime > 0.5);
+        const offsetsS = [];
+        for (const targetS of [100, 50, 10, 87, 44, 4]) {
+          player.seek(targetS);
+          await waitUntil(() => !video.seeking && video.currentTime > targetS + 0.3);
+          offsetsS.push(readPictureS() - video.currentTime);
+        }
+        return offsetsS;"""
+    )
+    assert offsets_s == pytest.approx([0] * 6, abs=1)
+
+
+def test_webkit_switches_between_codec_profiles_without_a_restart(host, film_id, open_page):
+    status = open_page(host, film_id, "webkit").run_script(
+        """await startPlayer({quality: "source"});
+        await waitForPlayback(0);
+        for (const quality of ["360p", "source"]) {
+          player.selectQuality(quality);
+          await waitUntil((status) => status.displayedRendition === quality);
+          await waitForPlayback(video.currentTime);
+        }
+        return describePlayer();"""
+    )
+    assert status["loadCount"] == 1
+
+
+@pytest.mark.parametrize("quality", ["source", "360p"])
+def test_full_buffer_stalls_neither_playback_nor_a_switch(environment, host, open_page, tmp_path, quality):
+    """The quota holds just over two keyframe intervals of 10 s."""
+    options = "-preset ultrafast -g 240 -b:v 12M -minrate 12M -maxrate 12M -bufsize 2M -x264-params nal-hrd=cbr"
+    path = make_numbered_film(tmp_path / "film.mkv", 60, "640x360", options)
+    film_id = host.add_film(environment.start_swarm(path, throughput_ratio=20).torrent_path)
+    get_output(run_on_host(host, "prepare", film_id, "--rendition=source", f"--rendition={quality}"))
+    stalls = open_page(host, film_id, "chromium", "--mse-video-buffer-size-limit-mb=30").run_script(
+        f"const quality = '{quality}';"
+        """await startPlayer({quality: "source"});
+        await waitForPlayback(2);
+        const stalls = [];
+        const playUntil = (endS) => waitUntil((status) => {
+          status.bufferedEndS > status.positionS || stalls.push(describePlayer());
+          return status.positionS > endS;
+        });
+        await playUntil(13.3);
+        player.selectQuality(quality);
+        await playUntil(19);
+        const { displayedRendition } = player.getStatus();
+        await playUntil(42);
+        return displayedRendition === quality ? stalls : [displayedRendition];"""
+    )
+    assert stalls == []
+
+
+def test_late_switch_is_abandoned_after_the_buffer_has_run_out(host, film_id, open_page, proxy):
+    """The first three segments end at 2.9 s."""
+    blocked_paths = [b"/360p/", b"/source/3."]
+
+    def block_paths(block):
+        if any(path in block for path in blocked_paths):
+            raise ConnectionError
+
+    proxy.on_request = block_paths
+    page = open_page(host, film_id, "firefox-esr")
+    page.run_script(
+        """await startPlayer({quality: "source"});
+        await waitUntil((status) => status.bufferedEndS > 2.8 && status.positionS > 0.5);
+        video.pause();
+        player.seek(0.8);
+        await waitUntil(() => !video.seeking);
+        player.selectQuality("360p");
+        startPlayback();"""
+    )
+    blocked_paths.pop()
+    page.run_script("await waitForPlayback(8)")
+
+
+@pytest.mark.parametrize(
+    "browser, script",
+    [
+        ("firefox-esr", "for (const rate of [0.05, 17]) { video.playbackRate = rate; await sleepFor(0.5); }"),
+        ("chromium", "for (let rate = 1; rate < 2; rate += 0.002) { video.playbackRate = rate; await sleepFor(0); }"),
+    ],
+    ids=["out-of-range", "slider"],
+)
+def test_playback_rates_never_end_playback(host, film_id, open_page, browser, script):
+    open_page(host, film_id, browser).run_script(
+        f"await startPlayer(); await waitForPlayback(0); {script}"
+        "video.playbackRate = 1; await waitForPlayback(video.currentTime + 1)"
+    )
+
+
+@on_each_browser
+@pytest.mark.parametrize(
+    "script",
+    ["player.seek(999)", "video.pause(); player.seek(999)", "video.pause(); video.currentTime = 999"],
+    ids=["playing", "paused", "element"],
+)
+def test_seek_to_the_end_shows_the_last_picture_and_ends(host, film_id, open_page, browser, script):
+    open_page(host, film_id, browser).run_script(
+        f"await startPlayer(); await waitForPlayback(0); {script};"
+        "await waitUntil(() => video.ended && Math.abs(readPictureS() - 120) < 0.2)"
+    )
+
+
+@pytest.mark.parametrize("earlier_rate", [1, 2])
+def test_webkit_continues_at_the_position_and_rate_of_a_wait(host, film_id, open_page, earlier_rate):
+    page = open_page(host, film_id, "webkit")
+    page.run_script(
+        f"""await startPlayer({{positionS: 20, quality: "source"}});
+        await waitForPlayback(20);
+        video.playbackRate = {earlier_rate};
+        player.selectAudioTrack("audio-1");
+        await waitForPlayback(video.currentTime);"""
+    )
+    host.pause()
+    page.run_script("video.currentTime = 17; await sleepFor(2); video.playbackRate = 1; await sleepFor(2)")
+    host.resume()
+    elapsed_s = page.run_script(
+        """await waitUntil(() => Math.abs(readPictureS() - 18.5) < 1.4);
+        const startMs = performance.now() - 1000 * (readPictureS() - 17);
+        await waitUntil(() => readPictureS() > 25);
+        return (performance.now() - startMs) / 1000;"""
+    )
+    assert elapsed_s > 7
