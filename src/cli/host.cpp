@@ -62,7 +62,10 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
   std::string public_url = config.public_url.empty() ? "http://" + address.to_string() : config.public_url;
   parse_url(public_url);
   public_url.erase(public_url.find_last_not_of('/') + 1);
-  return {HostId(address.to_string()), public_url, query_encoder_profile(config.encoder)};
+  return {.id = HostId(address.to_string()),
+          .public_url = public_url,
+          .profile = query_encoder_profile(config.encoder),
+          .supports_source_tags = true};
 }
 
 /// The composition root. Each member may refer to those before it.

@@ -6,6 +6,8 @@
 
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
+#include "core/segment_key.hpp"
+#include "core/track_profile.hpp"
 #include "media/film_info.hpp"
 #include "swarm/torrent_description.hpp"
 
@@ -25,6 +27,27 @@ struct Preparation {
   Json failure;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Preparation, renditions, failure)
+
+/// Orders the writes to one film's entry, also across a loss of etcd's history. It is the Unix time in milliseconds,
+/// raised above every version that the writer has seen, or 0 if it is unknown.
+using EntryVersion = std::int64_t;
+/// A lower version stands in for that of an entry which an earlier release has written.
+inline constexpr EntryVersion minimum_clock_version = 1'000'000'000'000;
+/// The version of an entry from an export that has none.
+inline constexpr EntryVersion oldest_version = -1;
+
+/// The files of its torrent that a film consists of. They never change once they are chosen.
+struct SourceChoice {
+  /// As in TorrentDescription.
+  std::optional<int> file_index;
+  std::vector<int> appended_file_indexes;
+  std::int64_t size = 0;
+  /// Separates the film's segments and links from those of other sources that have had its id. It may be empty.
+  std::string tag;
+
+  bool operator==(const SourceChoice&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceChoice, file_index, appended_file_indexes, size, tag)
 
 struct FilmRecord {
   FilmId id;
@@ -47,15 +70,36 @@ struct FilmRecord {
   std::optional<bool> keep;
   /// The library has had the whole film, and has not released it since. Only the film's owner sets it.
   bool was_kept = false;
+  /// The indexes of the fonts and posters that the library has had, so their loss makes the film incomplete.
+  std::set<int> kept_optional_files;
+  /// Set by indexing. A film that an earlier release has indexed has its choice only in its torrent.
+  std::optional<SourceChoice> source;
+  /// The film has never been ready, so indexing may still choose the files that are appended to its source.
+  bool is_source_undecided = false;
+  /// The version of the request that added the film. It distinguishes the films that have had one id.
+  EntryVersion addition_version = 0;
+  /// The version of the removal of the previous film with this id, or 0 if there was none.
+  EntryVersion removal_version = 0;
+
+  bool is_new() const { return is_file_undecided || is_source_undecided; }
+  std::string get_source_tag() const { return source ? source->tag : ""; }
+  /// Returns the TrackKey::profile of all that is made from the film's source.
+  ProfileId get_track_profile() const { return make_track_profile(profile, get_source_tag()); }
+  TrackKey make_track(const RenditionId& rendition) const { return {id, get_track_profile(), rendition}; }
 
   /// Keeps or releases the film; returns whether the record has changed, as Catalogue::modify_film() expects.
   bool set_keep(bool should_keep) {
     was_kept = was_kept && should_keep;
+    if (!should_keep) {
+      kept_optional_files.clear();
+    }
     return std::exchange(keep, should_keep) != should_keep;
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
-                                                is_file_undecided, preparation, prepared_renditions, keep, was_kept)
+                                                is_file_undecided, preparation, prepared_renditions, keep, was_kept,
+                                                kept_optional_files, source, is_source_undecided, addition_version,
+                                                removal_version)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {
@@ -83,14 +127,21 @@ class Catalogue {
     const auto found = get_films().find(film);
     return found == get_films().end() ? nullptr : found->second;
   }
+  /// Throws the retryable ErrorCode::not_owner unless the snapshot has the film with the source that `tag` names. Call
+  /// it after reading source bytes by the film's id.
+  void require_source_tag(const FilmId& film, const std::string& tag) const {
+    if (const auto record = find_film(film); !record || record->is_new() || record->get_source_tag() != tag) {
+      throw Error(ErrorCode::not_owner, fmt::format("film {} has another source in this host's catalogue", film));
+    }
+  }
   /// Like find_film(), but also finds a film that another host has only just added.
   virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
   virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;
 
-  /// If the film exists, it keeps its record and gains the trackers and web seeds of `torrent`. One that has failed is
-  /// indexed again.
+  /// If the film exists, it keeps its record and its files, and gains the trackers and web seeds of `torrent`. One that
+  /// has failed is indexed again. If `record.addition_version` is set, a later removal of the film stays in effect.
   virtual Task<> add_film(FilmRecord record, TorrentDescription torrent) = 0;
-  /// Replaces the record, and the torrent if one is given. Throws ErrorCode::not_found if the film has been removed.
+  /// Replaces the record; see modify_film(). Throws ErrorCode::not_found if the film has been removed.
   Task<> update_film(const FilmRecord& record, std::optional<TorrentDescription> torrent) {
     const auto replace = [record](FilmRecord& current) {
       current = record;
@@ -99,19 +150,23 @@ class Catalogue {
     return modify_film(record.id, replace, std::move(torrent));
   }
   /// Applies `modify` to the durable record atomically, so it overwrites no concurrent change. `modify` returns whether
-  /// it has changed the record, and may be called several times. Throws like update_film().
+  /// it has changed the record, and may be called several times. `torrent` is merged into the stored one, whose
+  /// choice of files it replaces. Throws like update_film().
   virtual Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                              std::optional<TorrentDescription> torrent) = 0;
   virtual Task<> remove_film(FilmId film) = 0;
 
   /// Returns the films whose removal is recorded, so that a host with an old disk drops them too.
   virtual std::vector<FilmId> list_removed_films() const = 0;
+  virtual EntryVersion get_entry_version(const FilmId& film) const = 0;
   /// Writes `film`, or its removal if `record` is null, unless the durable catalogue has either; returns whether it
-  /// did. What the snapshot knows of the film takes precedence over `record`, so viewers see no change.
-  virtual Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record,
-                                  TorrentDescription torrent) = 0;
+  /// did. What the snapshot knows of the film takes precedence unless `version` is later, so viewers see no change. A
+  /// film that has lost its torrent, or lacks its metainfo, gains `torrent`.
+  virtual Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent,
+                                  EntryVersion version) = 0;
 
-  /// Calls `on_change` after a film has been added to, changed in or removed from the snapshot.
+  /// Calls `on_change` after a film has been added to, changed in or removed from the snapshot. If a film with
+  /// another source takes over the id, there are two calls, and the snapshot lacks the film during the first.
   virtual Subscription subscribe(std::function<void(const FilmId&)> on_change) = 0;
 };
 

@@ -22,10 +22,13 @@ struct HostInfo {
   /// The host's workers or disk fail, so it takes no films or runs that another host can take. The name is that of
   /// the member in etcd.
   bool is_sick = false;
+  /// False for a host of release 0.3.0 or before, which ignores SourceChoice::tag.
+  bool supports_source_tags = false;
 
   bool operator==(const HostInfo&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick,
+                                                supports_source_tags)
 
 /// This host's view of the fleet. Views may differ between hosts, so no answer's correctness may depend on them.
 class Membership {

@@ -13,8 +13,10 @@ struct FileRead {
   /// The priority of the first bytes of `range`. The others are returned only if they are there.
   Urgency urgency = Urgency::playback;
   Duration due_in{};
+  /// The SourceChoice::tag that the caller expects.
+  std::string source_tag;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileRead, file_index, range, urgency, due_in)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileRead, file_index, range, urgency, due_in, source_tag)
 
 struct FileReader {
   AccountId member;

@@ -32,7 +32,7 @@ Task<std::int64_t> count_prepared_segments(SegmentService& segments, std::shared
   SegmentSet missing;
   for (const Rendition& track : film->info.renditions) {
     if (track.kind == RenditionKind::video ? track.id == rendition : !track.is_optional()) {
-      const SegmentSet saved = co_await segments.list_saved({film->id, film->profile, track.id}, all_segments);
+      const SegmentSet saved = co_await segments.list_saved(film->make_track(track.id), all_segments);
       for (const SegmentRange gap : saved.find_gaps(all_segments)) {
         missing.insert(gap);
       }

@@ -143,7 +143,8 @@ Task<> PreparationRunner::renew_preparation(std::shared_ptr<const FilmRecord> fi
     log_warning("preparation_failed", {{"film", film->id}, {"cause", error.to_json()}});
   }
   const auto store_outcome = [&](FilmRecord& record) {
-    if (!record.preparation || record.preparation->renditions != renditions || record.profile != film->profile) {
+    if (!record.preparation || record.preparation->renditions != renditions ||
+        record.get_track_profile() != film->get_track_profile()) {
       return false;
     }
     record.preparation = outcome;

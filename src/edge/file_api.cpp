@@ -34,12 +34,15 @@ Task<HttpResponse> FileApi::get_file(const ApiRequest& request) {
       throw Error(ErrorCode::not_found, fmt::format("the film has no file '{:.100}'", name));
     }
     // The type is not derived from the torrent's file name, so that no browser runs the content on this origin.
-    auto [response, range] = make_range_response(request.http, "application/octet-stream", file->size,
-                                                 fmt::format("\"{}-{}\"", record->id, file->size));
+    auto [response, range] =
+        make_range_response(request.http, "application/octet-stream", file->size,
+                            fmt::format("\"{}{}-{}\"", record->id, record->get_source_tag(), file->size));
     if (range && !range->empty()) {
       response.max_bytes_per_second = run_ahead_speed * film->partition->get_bytes_per_second();
       response.stream = co_await file_links_.open_stream(
-          {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected}, deadline);
+          {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected,
+           std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag())},
+          deadline);
     }
     co_return response;
   } catch (const Error& error) {
@@ -59,12 +62,14 @@ Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {
 
 Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_ptr<const FilmRecord> film,
                                                                     std::stop_token stop) {
-  if (auto cached = films_.find({film->id, film->profile})) {
+  if (auto cached = films_.find({film->id, film->get_track_profile()})) {
     co_return *std::move(cached);
   }
   co_await indexes_.load_timeline(film, loop_.now() + hold_timeout_, stop);
-  const std::shared_ptr<const MediaIndex> media = co_await indexes_.load_media_index(film->id, film->profile, stop);
+  const std::shared_ptr<const MediaIndex> media =
+      co_await indexes_.load_media_index(film->id, film->get_track_profile(), stop);
   const TorrentDescription torrent = co_await catalogue_.load_torrent(film->id);
+  catalogue_.require_source_tag(film->id, film->get_source_tag());
   const TorrentContents contents = co_await run_blocking(loop_, [&torrent] { return inspect_torrent(torrent); });
   const ReleaseFile& source_file = contents.source_file.value();
 
@@ -89,7 +94,7 @@ Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_
     }
   }
   const auto files = std::make_shared<const FilmFiles>(std::move(result));
-  films_.insert({film->id, film->profile}, files, 1);
+  films_.insert({film->id, film->get_track_profile()}, files, 1);
   co_return files;
 }
 

@@ -118,13 +118,15 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
       }
       history.is_admitted = history.is_admitted || history.steering_number == number_;
       const LinkedStopSource stop(stop_.get_token(), history.superseded.get_token());
-      const FileRead read = make_read(*viewing, rest.intersect({offset, offset + part_size}));
+      FileRead read = make_read(*viewing, rest.intersect({offset, offset + part_size}));
+      read.source_tag = get_source_tag(request_.id.claims.profile);
       const ScopeExit on_exit([&] { schedule_pause(*viewing); });
       bytes = co_await adapter_.owners_.read_file(film, read, deadline, stop.get_token());
     }
     if (bytes.empty()) {
       throw Error(ErrorCode::source_damaged, fmt::format("the file ends before offset {}", offset));
     }
+    request_.require_source();
     bytes = bytes.slice(0, part_size);
     if (history.steering_number == number_) {
       is_playing_ = true;

@@ -15,6 +15,8 @@ struct FileRequest {
   std::optional<int> file_index;
   ByteRange range;
   std::stop_token disconnected;
+  /// Throws if the film no longer has the link's source.
+  std::function<void()> require_source;
 };
 
 /// Sends a film's own file, and infers the viewing's statements from how far its player has read.

@@ -11,7 +11,7 @@ Task<HttpResponse> get_viewing_fonts(FilmApiContext& context, const ViewingApi& 
   if (std::ranges::none_of(film->info.renditions, &Rendition::is_styled)) {
     throw Error(ErrorCode::not_found, "the film has no styled subtitles");
   }
-  const SegmentKey key{{film->id, film->profile, fonts_rendition}, init_segment_index};
+  const SegmentKey key{film->make_track(fonts_rendition), init_segment_index};
   std::optional<Bytes> fonts = co_await context.segments.fetch(key, {});
   try {
     if (!fonts) {

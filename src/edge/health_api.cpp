@@ -56,7 +56,7 @@ Task<HttpResponse> HealthApi::list_saved_segments(const ApiRequest& request) con
   for (const Rendition& rendition : film->info.renditions) {
     if (rendition.kind == RenditionKind::video) {
       const SegmentRange range{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
-      const SegmentSet indexes = co_await segments_.list_saved({id, film->profile, rendition.id}, range);
+      const SegmentSet indexes = co_await segments_.list_saved(film->make_track(rendition.id), range);
       saved[rendition.id.value] = indexes;
     }
   }

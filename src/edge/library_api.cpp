@@ -169,7 +169,7 @@ Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& r
 
 Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
-  const SegmentKey key = make_poster_key(film->id, film->profile);
+  const SegmentKey key = make_poster_key(film->id, film->get_track_profile());
   if (const std::optional<Bytes> poster = co_await context.segments.fetch(key, {})) {
     co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", "private, max-age=86400"}}, *poster};
   }

@@ -20,11 +20,11 @@ Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiReq
     co_return co_await handler(request);
   }
   std::shared_ptr<const FilmRecord> film = catalogue_.find_film(claims.film);
-  if (claims.plain_rendition && film && film->profile == claims.profile) {
+  if (claims.plain_rendition && film && film->get_track_profile() == claims.profile) {
     co_await move_if_incomplete(film, *claims.plain_rendition, request.disconnected);
     film = catalogue_.find_film(claims.film);
   }
-  if (!claims.plain_rendition || !film || film->profile == claims.profile) {
+  if (!claims.plain_rendition || !film || film->profile == get_encoder_profile(claims.profile)) {
     co_return co_await handler(request);
   }
   const std::string_view target = request.http.target;
@@ -37,7 +37,7 @@ Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiReq
     }
     co_return make_retry_redirect(error, name);
   }
-  claims.profile = film->profile;
+  claims.profile = make_track_profile(film->profile, get_source_tag(claims.profile));
   if (film->info.find_rendition(*claims.plain_rendition) == nullptr) {
     claims.plain_rendition = film->info.renditions.front().id;
   }
@@ -52,7 +52,7 @@ Task<> LinkUpgrader::move_if_incomplete(std::shared_ptr<const FilmRecord> film, 
     co_return;
   }
   const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
-  const TrackKey track{film->id, film->profile, rendition};
+  const TrackKey track = film->make_track(rendition);
   const SegmentIndex first_missing =
       (co_await segments_.list_saved(track, all_segments)).find_first_missing(all_segments.begin);
   if (first_missing >= all_segments.end) {

@@ -133,7 +133,7 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
     throw Error(ErrorCode::not_found, "subtitles have no init segment");
   }
   const auto loaded =
-      start_task(loop_, indexes_.load_init_segment({film->id, film->profile, rendition.id}, request.disconnected));
+      start_task(loop_, indexes_.load_init_segment(film->make_track(rendition.id), request.disconnected));
   try {
     co_return make_media_response(request, get_content_type(rendition.kind), co_await loaded.get(deadline));
   } catch (const Error& error) {
@@ -147,8 +147,7 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const Generation generation = id.claims.plain_rendition ? first_generation : parse_generation(request);
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   const std::string& name = request.path_parameters.at("segment");
-  SegmentRequest segment{id,         film,     {{film->id, film->profile, rendition.id}},
-                         generation, deadline, request.disconnected};
+  SegmentRequest segment{id, film, {film->make_track(rendition.id)}, generation, deadline, request.disconnected};
   if (id.claims.plain_rendition) {
     co_return co_await get_plain_segment(request, std::move(segment), rendition.kind);
   }

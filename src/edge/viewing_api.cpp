@@ -104,7 +104,10 @@ Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request, bool is_
   if (!film || film->state != FilmState::ready) {
     film = co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, options_.hold_timeout, request.disconnected);
   }
-  if (film->profile != id.claims.profile && !is_for_original) {
+  if (film->get_source_tag() != get_source_tag(id.claims.profile)) {
+    throw Error(ErrorCode::not_found, "the viewing's film has been removed, and its id now names other files");
+  }
+  if (film->get_track_profile() != id.claims.profile && !is_for_original) {
     throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing",
                 {{"reason", "profile_changed"}});
   }
@@ -159,7 +162,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   const ViewingId id =
       sign_viewing_id(secrets_, {.nonce = encode_base64url(generate_bytes_(12)),
                                  .film = film_id,
-                                 .profile = film->profile,
+                                 .profile = film->get_track_profile(),
                                  .hosts = assignment.hosts,
                                  .member = identify_member(request.claims, get_bearer_token(request.http)),
                                  .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,

@@ -88,8 +88,8 @@ Task<AssignmentReply> EncoderHost::handle_set_runs(RunAssignments assignments, R
   if (!plan.runs.empty()) {
     // A lookup would keep the runs here for as long as etcd is down, although another host could take them.
     std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film_id);
-    if (!record || record->state != FilmState::ready || record->profile != profile ||
-        membership_.get_hosts().at(rpc_.get_local_host()).profile != profile) {
+    if (!record || record->state != FilmState::ready || record->get_track_profile() != profile ||
+        membership_.get_hosts().at(rpc_.get_local_host()).profile != record->profile) {
       co_return AssignmentReply{list_run_ids(plan.runs)};
     }
     record = co_await indexes_.load_timeline(std::move(record), no_deadline, context.stop);

@@ -4,7 +4,8 @@ namespace playhead {
 
 HostedRun* HostedFilm::find_run(const SegmentKey& key) {
   for (auto& [id, run] : runs) {
-    if (record->profile == key.track.profile && run.rendition == key.track.rendition && run.range.contains(key.index)) {
+    if (record->get_track_profile() == key.track.profile && run.rendition == key.track.rendition &&
+        run.range.contains(key.index)) {
       return &run;
     }
   }
@@ -21,7 +22,7 @@ std::optional<SegmentIndex> HostedFilm::find_cursor(const Run& run) const {
 }
 
 std::optional<SegmentKey> HostedFilm::find_next_segment(const Run& run) const {
-  SegmentKey key{{record->id, record->profile, run.rendition}};
+  SegmentKey key{record->make_track(run.rendition)};
   for (const SegmentRange range : missing.at(run.rendition)) {
     const SegmentRange own = range.intersect(run.range);
     for (key.index = own.begin; key.index < own.end; ++key.index) {

@@ -13,7 +13,8 @@ void EncoderLinks::synchronize_hosts(std::map<HostId, HostPlan> plans) {
       link.sent_plan = plan;
       link.sent_revision = ++version_.revision;
       link.renew_at = now + run_renewal_interval;
-      film_.spawn_task(send_assignments(host, {film_.record->id, film_.record->profile, version_, std::move(plan)}));
+      film_.spawn_task(
+          send_assignments(host, {film_.record->id, film_.record->get_track_profile(), version_, std::move(plan)}));
     }
   }
 }

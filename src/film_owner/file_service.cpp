@@ -7,7 +7,7 @@ namespace {
 
 Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager& source_manager,
                         OwnerRequest<FileRead> request, RpcContext context) {
-  const auto& [file_index, range, urgency, due_in] = request.body;
+  const auto& [file_index, range, urgency, due_in, source_tag] = request.body;
   std::shared_ptr<FilmSource> source = file_index ? nullptr : source_manager.find_source(request.film);
   if (!source) {
     co_await fetch_ready_film(catalogue, request.film);
@@ -15,6 +15,7 @@ Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager
     source = file_index ? source_manager.open_file(request.film, torrent, *file_index)
                         : source_manager.open_source(request.film, torrent);
   }
+  catalogue.require_source_tag(request.film, source_tag);
   // The pieces of one demand all finish together, so a demand for the whole range would delay its first byte.
   const TimePoint deadline = loop.now() + due_in;
   co_await source->read({{range.begin, range.begin + 1}, urgency, deadline}, false, context.stop);

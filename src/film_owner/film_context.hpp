@@ -19,7 +19,7 @@ struct FilmContext : OwnerDependencies {
   /// The object that contains the parts.
   std::weak_ptr<void> owner;
 
-  TrackKey make_track(const RenditionId& rendition) const { return {record->id, record->profile, rendition}; }
+  TrackKey make_track(const RenditionId& rendition) const { return record->make_track(rendition); }
 
   /// Keeps every part alive until the task has ended, which it does on `stop`.
   void supervise_task(std::string name, std::function<Task<>()> make_task) const {

@@ -123,8 +123,8 @@ Task<> FilmDownload::load_source() {
   const FilmId& film = film_.record->id;
   const ScopeExit on_exit([this] { is_opening_ = false; });
   try {
-    const auto loading_index =
-        start_task(film_.loop, film_.indexes.load_media_index(film, film_.record->profile, film_.stop.get_token()));
+    const auto loading_index = start_task(
+        film_.loop, film_.indexes.load_media_index(film, film_.record->get_track_profile(), film_.stop.get_token()));
     source_ = film_.source_manager.open_source(film, co_await film_.catalogue.load_torrent(film));
     status_subscription_ = source_->subscribe_status([this] { handle_status_change(); });
     film_.request_update();

@@ -125,9 +125,9 @@ bool FilmOwner::is_idle() const {
 }
 
 void FilmOwner::check_profile(const SegmentKey& key) const {
-  if (key.track.profile != film_.record->profile) {
-    throw Error(ErrorCode::profile_mismatch,
-                fmt::format("the film has the profile {}, not {}", film_.record->profile, key.track.profile));
+  if (key.track.profile != film_.record->get_track_profile()) {
+    throw Error(ErrorCode::profile_mismatch, fmt::format("the film has the profile {}, not {}",
+                                                         film_.record->get_track_profile(), key.track.profile));
   }
 }
 

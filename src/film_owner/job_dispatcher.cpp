@@ -187,7 +187,8 @@ HostId JobDispatcher::select_remux_host(const SegmentJob& job) const {
   if (film_.options.pool_encoders && should_remux_at_replica(site, job.priority, film_.loop.now())) {
     const HostId replica = film_.membership.rank_hosts(SegmentShard(job.key).get_rendezvous_key(), 1).front();
     if (const HostInfo& info = film_.membership.get_hosts().at(replica);
-        info.profile == job.key.track.profile && !info.is_sick && !failed_hosts_.contains(replica)) {
+        info.profile == get_encoder_profile(job.key.track.profile) && !info.is_sick &&
+        !failed_hosts_.contains(replica)) {
       return replica;
     }
   }

@@ -37,7 +37,9 @@ Task<Reply> OwnerService::route_request(OwnerMethod<Body, Reply> method, Handler
         co_return co_await host_.rpc.call(*other_owner, method, std::move(request), {forwarding_timeout, context.stop});
       }
     }
-    add_owner(co_await host_.indexes.load_timeline(record, no_deadline, context.stop));
+    const auto complete_record = co_await host_.indexes.load_timeline(record, no_deadline, context.stop);
+    host_.catalogue.require_source_tag(record->id, record->get_source_tag());
+    add_owner(complete_record);
   }
   const std::shared_ptr<FilmOwner> owner = films_.at(request.film).owner;
   if constexpr (std::is_same_v<std::invoke_result_t<Handler, FilmOwner&, Body>, Reply>) {

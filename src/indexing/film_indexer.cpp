@@ -1,5 +1,7 @@
 #include "indexing/film_indexer.hpp"
 
+#include <ranges>
+
 #include "coordination/ownership.hpp"
 #include "coordination/publication.hpp"
 #include "core/exponential_backoff.hpp"
@@ -140,21 +142,25 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   if (!record) {
     throw make_missing_film_error(film);
   }
-  FilmRecord outcome{.state = FilmState::ready};
+  FilmRecord outcome{.id = film, .state = FilmState::ready, .profile = profile_};
   FilmLibrary library(loop_, catalogue_, profile_);
   // The source stays open until the record is updated, so that a viewer who waits for the film finds its peers
   // connected.
-  TorrentIndexer indexer(loop_, source_manager_, library, builder_, *record, torrent);
+  TorrentIndexer indexer(loop_, source_manager_, catalogue_, library, builder_, *record, torrent);
   try {
     const IndexedFilm indexed = co_await indexer.build_index(stop);
-    co_await publish_outputs(loop_, segments_, make_media_index_key(film, profile_), indexed.outputs);
+    // A host of an earlier release cannot play a film that has a tag.
+    outcome.source = indexer.get_source_choice(
+        std::ranges::all_of(std::views::values(membership_.get_hosts()), &HostInfo::supports_source_tags));
+    co_await publish_outputs(loop_, segments_, make_media_index_key(film, outcome.get_track_profile()),
+                             indexed.outputs);
     indexing.outputs.set_value(indexed.outputs);
     outcome.info = indexed.info;
     // The catalogue keeps every record in memory.
     outcome.info.timeline.cuts.reset();
     outcome.title = indexer.get_title();
-    if (!record->is_file_undecided) {
-      outcome.preparation = co_await find_abandoned_renditions(film, outcome.info);
+    if (!record->is_new()) {
+      outcome.preparation = co_await find_abandoned_renditions(outcome);
     }
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
@@ -162,18 +168,20 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
       launcher_.report_failure();
       throw;
     }
-    if (is_retryable(error.get_code())) {
+    // A removal fails the source of the attempt that it cancels, which says nothing about a later film of that id.
+    if (is_retryable(error.get_code()) || stop.stop_requested()) {
       throw;
     }
     indexing.outputs.set_error(error);
     outcome = {.state = FilmState::failed, .failure = error.to_json()};
     log_warning("indexing_failed", {{"film", film}, {"reason", error.what()}});
   }
+  outcome.addition_version = record->addition_version;
   co_await record_outcome(film, std::move(outcome), indexer.get_changed_torrent());
 }
 
 /// A host of release 0.2.0 that moves a film does not have its saved renditions prepared again, as ProfileMover does.
-Task<std::optional<Preparation>> FilmIndexer::find_abandoned_renditions(FilmId film, FilmInfo info) {
+Task<std::optional<Preparation>> FilmIndexer::find_abandoned_renditions(FilmRecord film) {
   std::set<ProfileId> other_profiles;
   for (const auto& [id, host] : membership_.get_hosts()) {
     other_profiles.insert(host.profile);
@@ -181,13 +189,14 @@ Task<std::optional<Preparation>> FilmIndexer::find_abandoned_renditions(FilmId f
   other_profiles.erase(profile_);
   for (const ProfileId& profile : other_profiles) {
     try {
-      const auto earlier = std::make_shared<FilmRecord>(FilmRecord{.id = film, .profile = profile, .info = info});
+      const auto earlier = std::make_shared<FilmRecord>(film);
+      earlier->profile = profile;
       if (const SavedRenditions saved = co_await list_saved_renditions(segments_, earlier);
           !saved.mostly_saved.empty()) {
         co_return Preparation{saved.mostly_saved};
       }
     } catch (const Error& error) {
-      log_debug("saved_renditions_unknown", {{"film", film}, {"reason", error.what()}});
+      log_debug("saved_renditions_unknown", {{"film", film.id}, {"reason", error.what()}});
     }
   }
   co_return std::nullopt;
@@ -195,7 +204,8 @@ Task<std::optional<Preparation>> FilmIndexer::find_abandoned_renditions(FilmId f
 
 Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
   const auto store_outcome = [&](FilmRecord& record) {
-    if (!is_indexable(record)) {
+    if (!is_indexable(record) || record.addition_version != outcome.addition_version ||
+        (record.source && outcome.source && record.source != outcome.source)) {
       return false;
     }
     record.profile = profile_;
@@ -204,7 +214,8 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
     record.failure = outcome.failure;
     if (record.state == FilmState::ready) {
       record.title = record.has_custom_title ? record.title : outcome.title;
-      record.is_file_undecided = false;
+      record.source = outcome.source;
+      record.is_file_undecided = record.is_source_undecided = false;
       record.preparation = record.preparation ? record.preparation : outcome.preparation;
       drop_unknown_renditions(record);
     }

@@ -46,8 +46,9 @@ class FilmIndexer {
   Indexing& start_indexing(const FilmId& film);
   Task<> run_indexing(std::shared_ptr<Indexing> indexing);
   Task<> index_film(const Indexing& indexing);
-  Task<std::optional<Preparation>> find_abandoned_renditions(FilmId film, FilmInfo info);
-  /// Stores the state, title, info, preparation and failure of `outcome`, unless the film has left state `indexing`.
+  Task<std::optional<Preparation>> find_abandoned_renditions(FilmRecord film);
+  /// Stores the state, title, info, source, preparation and failure of `outcome`, unless the film has left state
+  /// `indexing` or has been added again.
   Task<> record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent);
 
   EventLoop& loop_;

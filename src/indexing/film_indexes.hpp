@@ -15,6 +15,7 @@ class FilmIndexes {
  public:
   virtual ~FilmIndexes() = default;
 
+  /// `profile` is FilmRecord::get_track_profile().
   virtual Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId film, ProfileId profile,
                                                                    std::stop_token stop) = 0;
   /// Returns `film` with its timeline complete. Throws ErrorCode::hold_timeout at `deadline`.

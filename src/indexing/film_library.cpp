@@ -30,6 +30,8 @@ struct FilmLibrary::Release {
   ReleaseFiles episodes;
   /// The file of the film whose id is the info hash, if the catalogue has that film.
   std::optional<ReleaseFile> main_film_file;
+  /// That of the request which is being completed; 0 for a new request.
+  EntryVersion addition_version = 0;
 
   /// Returns the id under which `file` is, or would be, in the catalogue.
   FilmId find_film_id(const ReleaseFile& file) const {
@@ -67,8 +69,9 @@ FilmId FilmLibrary::choose_film_id(const Release& release, const ReleaseFile& fi
   return is_pack && catalogue_.find_film(indexed_film) ? indexed_film : main_film;
 }
 
-Task<> FilmLibrary::add_other_episodes(TorrentDescription torrent) {
-  const Release release = co_await inspect_release(std::move(torrent));
+Task<> FilmLibrary::add_other_episodes(TorrentDescription torrent, EntryVersion addition_version) {
+  Release release = co_await inspect_release(std::move(torrent));
+  release.addition_version = addition_version;
   co_await add_episodes(release, release.contents.make_film_id(std::nullopt));
 }
 
@@ -123,6 +126,9 @@ Task<FilmLibrary::Release> FilmLibrary::inspect_release(TorrentDescription torre
     if (known_film && known_film->id == main_film) {
       TorrentDescription main_torrent = known_torrent.value_or(TorrentDescription{.magnet = torrent.magnet});
       main_torrent.metainfo = release.torrent.metainfo;
+      if (known_film->source) {
+        main_torrent.file_index = known_film->source->file_index;
+      }
       release.main_film_file = find_main_file(inspect_torrent(main_torrent), known_film->is_file_undecided);
     }
   });
@@ -158,7 +164,12 @@ Task<> FilmLibrary::add_film(const Release& release, FilmId film, std::optional<
   const std::string title =
       co_await run_blocking(loop_, [&] { return make_film_title(release.contents, file, is_main_film); });
   const bool is_new = !catalogue_.find_film(film);
-  co_await catalogue_.add_film({.id = film, .title = title, .profile = profile_, .is_file_undecided = is_main_film},
+  co_await catalogue_.add_film({.id = film,
+                                .title = title,
+                                .profile = profile_,
+                                .is_file_undecided = is_main_film,
+                                .is_source_undecided = true,
+                                .addition_version = release.addition_version},
                                std::move(torrent));
   if (is_new) {
     added_films_.push_back(film);

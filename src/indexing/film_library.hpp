@@ -29,8 +29,9 @@ class FilmLibrary {
   /// Adds the chosen file, or else the main video and, if its files are known, every other episode. Returns the film
   /// of the chosen file or main video. It is idempotent. Throws ErrorCode::invalid_torrent or payload_too_large.
   Task<FilmId> add_torrent(TorrentDescription torrent);
-  /// Adds the episodes besides the main video, once the metadata of a magnet link has arrived.
-  Task<> add_other_episodes(TorrentDescription torrent);
+  /// Adds the episodes besides the main video, once the metadata of a magnet link has arrived. One that has been
+  /// removed after `addition_version`, that of the main film, stays removed.
+  Task<> add_other_episodes(TorrentDescription torrent, EntryVersion addition_version);
   /// Returns the videos of the torrent of `film` in the order of their paths, or none while its files are unknown.
   Task<std::vector<TorrentVideo>> list_videos(FilmId film);
   /// Returns the films that this object has added, and that the catalogue lacked.

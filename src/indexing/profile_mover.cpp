@@ -34,7 +34,7 @@ Task<SavedRenditions> list_saved_renditions(SegmentService& segments, std::share
   const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
   SavedRenditions result;
   for (const RenditionId& rendition : resolve_renditions(*film, {})) {
-    const TrackKey track{film->id, film->profile, rendition};
+    const TrackKey track = film->make_track(rendition);
     std::int64_t saved_count = 0;
     for (const SegmentRange saved : co_await list_all_saved(segments, track, all_segments)) {
       saved_count += saved.size();
@@ -48,18 +48,20 @@ Task<SavedRenditions> list_saved_renditions(SegmentService& segments, std::share
 }
 
 void ProfileMover::request_move(const SegmentKey& missing) {
-  if (find_successor_profile(membership_, missing.track.profile) && moving_films_.insert(missing.track.film).second) {
+  if (find_successor_profile(membership_, get_encoder_profile(missing.track.profile)) &&
+      moving_films_.insert(missing.track.film).second) {
     loop_.spawn(move_film(missing));
   }
 }
 
 Task<> ProfileMover::move_film(SegmentKey missing) {
-  const auto& [film, profile, rendition] = missing.track;
+  const FilmId& film = missing.track.film;
+  const ProfileId profile = get_encoder_profile(missing.track.profile);
   const ScopeExit on_exit([&] { moving_films_.erase(film); });
   std::shared_ptr<FilmSource> source;
   try {
     const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
-    if (!record || record->profile != profile || !co_await is_missing(record, missing)) {
+    if (!record || record->get_track_profile() != missing.track.profile || !co_await is_missing(record, missing)) {
       co_return;
     }
     const SavedRenditions saved = co_await list_saved_renditions(segments_, record);
@@ -89,7 +91,7 @@ Task<bool> ProfileMover::is_missing(std::shared_ptr<const FilmRecord> film, Segm
     }
   }
   for (const RenditionId& rendition : renditions) {
-    const TrackKey track{film->id, film->profile, rendition};
+    const TrackKey track = film->make_track(rendition);
     if ((co_await list_all_saved(segments_, track, {key.index, key.index + 1})).empty()) {
       co_return true;
     }

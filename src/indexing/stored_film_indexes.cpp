@@ -18,7 +18,14 @@ StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& memb
       catalogue_(catalogue),
       segments_(segments),
       indexer_(indexer),
-      mover_(mover) {
+      mover_(mover),
+      catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
+        if (!catalogue_.find_film(film)) {
+          const auto is_of_film = [&film](const SegmentKey& key) { return key.track.film == film; };
+          cache_.erase_if(is_of_film);
+          timelines_.erase_if(is_of_film);
+        }
+      })) {
   rpc.register_method(rebuild_method, std::bind_front(&StoredFilmIndexes::handle_rebuild, this));
 }
 
@@ -41,7 +48,7 @@ Task<std::shared_ptr<const FilmRecord>> StoredFilmIndexes::load_timeline(std::sh
   if (film->info.timeline.is_complete()) {
     co_return film;
   }
-  const SegmentKey key = make_media_index_key(film->id, film->profile);
+  const SegmentKey key = make_media_index_key(film->id, film->get_track_profile());
   std::optional<Timeline> timeline = timelines_.find(key);
   if (!timeline) {
     const auto loading = start_loading(key);
@@ -91,7 +98,8 @@ Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context
   const auto record = co_await fetch_record(key.track.film);
   const Rendition* rendition = record->info.find_rendition(key.track.rendition);
   const bool has_init_segment = rendition != nullptr && rendition->kind != RenditionKind::subtitles;
-  if (record->profile != key.track.profile || (!has_init_segment && key.track.rendition != media_index_rendition)) {
+  if (record->get_track_profile() != key.track.profile ||
+      (!has_init_segment && key.track.rendition != media_index_rendition)) {
     throw Error(ErrorCode::not_found, fmt::format("film {} has no init segment for rendition {} and profile {}",
                                                   key.track.film, key.track.rendition, key.track.profile));
   }

@@ -40,6 +40,7 @@ class StoredFilmIndexes final : public FilmIndexes {
   LruCache<SegmentKey, Future<std::shared_ptr<const MediaIndex>>> cache_{16};
   /// Unlike an index, a timeline is small, so these outlast `cache_`.
   LruCache<SegmentKey, Timeline> timelines_{512};
+  Subscription catalogue_subscription_;
 };
 
 }  // namespace playhead

@@ -1,5 +1,6 @@
 #include "indexing/torrent_indexer.hpp"
 
+#include "core/hash.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
@@ -53,6 +54,21 @@ Task<int> wait_for_stalled_audio_file(EventLoop& loop, std::shared_ptr<FilmSourc
   }
 }
 
+/// Equal files have equal tags, so a film that is added again with its earlier files keeps its links.
+std::string compute_source_tag(int file_index, const std::vector<int>& appended_file_indexes) {
+  return encode_hex(compute_sha256(dump_json({file_index, appended_file_indexes})).substr(0, 6));
+}
+
+/// Returns whether another request or swarm could give the film's id other files.
+bool has_several_sources(const TorrentContents& contents, const ReleaseFile& file, bool is_main_film) {
+  const auto may_be_other_video = [&file](const ReleaseFile& other) {
+    const FileKind kind = guess_file_kind(other);
+    return other.index != file.index && (kind == FileKind::video || kind == FileKind::unknown);
+  };
+  return !list_appended_file_indexes(contents.files, file).empty() ||
+         (is_main_film && std::ranges::any_of(contents.files, may_be_other_video));
+}
+
 bool is_unplayable(const Error& error) {
   return error.get_code() == ErrorCode::unsupported_media || error.get_code() == ErrorCode::source_damaged;
 }
@@ -70,11 +86,17 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
     try {
       TorrentDescription torrent = co_await run_blocking(loop_, [&] { return describe_file(contents, file); });
       IndexedFilm indexed = co_await index_file(contents, file, torrent, stop);
-      is_torrent_changed_ = is_torrent_changed_ || file.index != contents.source_file->index ||
-                            torrent.appended_file_indexes != torrent_.appended_file_indexes;
+      is_torrent_changed_ =
+          file.index != contents.source_file->index || torrent.appended_file_indexes != torrent_.appended_file_indexes;
       torrent_ = std::move(torrent);
       title_ = co_await run_blocking(loop_, [&] {
         const bool is_main_film = film_.id == contents.make_film_id(std::nullopt);
+        choice_ = {torrent_.file_index, torrent_.appended_file_indexes, inspect_torrent(torrent_).source_size,
+                   compute_source_tag(file.index, torrent_.appended_file_indexes)};
+        is_default_source_ = torrent_.appended_file_indexes.empty() && (!is_main_film || !torrent_.file_index);
+        is_tag_required_ = film_.is_new()
+                               ? film_.removal_version != 0 && has_several_sources(contents, file, is_main_film)
+                               : is_torrent_changed_;
         return apply_title_tag(make_film_title(contents, file, is_main_film), indexed.info.title);
       });
       co_return indexed;
@@ -90,17 +112,31 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
   throw Error(first_failure.value());
 }
 
+SourceChoice TorrentIndexer::get_source_choice(bool prefers_tag) const {
+  SourceChoice choice = choice_;
+  if (!is_tag_required_ && (!prefers_tag || is_default_source_ || !film_.is_new())) {
+    choice.tag.clear();
+  }
+  return film_.source.value_or(choice);
+}
+
 Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
   const bool is_magnet = torrent_.metainfo.empty();
   if (is_magnet) {
     source_ = source_manager_.open_source(film_.id, torrent_);
     torrent_.metainfo = (co_await source_->wait_for_metadata(stop)).metainfo;
-    is_torrent_changed_ = true;
   }
   TorrentContents contents = co_await run_blocking(loop_, [this] { return inspect_torrent(torrent_); });
+  if (is_magnet && film_.state != FilmState::ready) {
+    co_await store_metadata(contents);
+  }
+  co_return contents;
+}
+
+Task<> TorrentIndexer::store_metadata(const TorrentContents& contents) {
   try {
-    if (is_magnet && film_.is_file_undecided) {
-      co_await library_.add_other_episodes(torrent_);
+    if (film_.is_file_undecided) {
+      co_await library_.add_other_episodes(torrent_, film_.addition_version);
     }
   } catch (const Error& error) {
     if (is_retryable(error.get_code())) {
@@ -108,13 +144,21 @@ Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
     }
     log_warning("episodes_not_added", {{"film", film_.id}, {"reason", error.what()}});
   }
-  co_return contents;
+  // An earlier release does not mark an episode as new. One without metainfo has no stored source, unless only its
+  // torrent was lost.
+  film_.is_source_undecided = can_change_source(contents);
+  const auto mark_source = [this](FilmRecord& record) {
+    record.is_source_undecided = film_.is_source_undecided;
+    return record.addition_version == film_.addition_version && record.state != FilmState::ready &&
+           record.source == film_.source;
+  };
+  co_await catalogue_.modify_film(film_.id, mark_source, torrent_);
 }
 
 bool TorrentIndexer::can_change_source(const TorrentContents& contents) const {
-  // An episode's file is decided when it is added, so its record does not show whether it has been indexed before.
+  // An earlier release's record of an episode does not show whether it has been indexed before.
   const bool is_episode = film_.id != contents.make_film_id(std::nullopt);
-  return film_.is_file_undecided || (is_episode && film_.state != FilmState::ready && !film_.was_kept);
+  return film_.is_new() || (!film_.source && is_episode && film_.state != FilmState::ready && !film_.was_kept);
 }
 
 Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, const ReleaseFile& file,
@@ -164,11 +208,9 @@ Task<SidecarFiles> TorrentIndexer::fetch_sidecars(const TorrentContents& content
 }
 
 TorrentDescription TorrentIndexer::describe_file(const TorrentContents& contents, const ReleaseFile& file) const {
-  // A film whose metadata has just been fetched has no stored source, unless only its torrent was lost.
-  const bool is_new = film_.is_file_undecided || (is_torrent_changed_ && !film_.was_kept);
   return {torrent_.metainfo, torrent_.magnet,
           file.index == contents.source_file->index ? torrent_.file_index : file.index,
-          is_new ? list_appended_file_indexes(contents.files, file) : torrent_.appended_file_indexes};
+          film_.is_new() ? list_appended_file_indexes(contents.files, file) : torrent_.appended_file_indexes};
 }
 
 Task<std::int64_t> TorrentIndexer::open_source(const TorrentDescription& torrent, std::stop_token stop) {

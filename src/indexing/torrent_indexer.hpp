@@ -9,10 +9,11 @@ namespace playhead {
 /// it lives.
 class TorrentIndexer {
  public:
-  TorrentIndexer(EventLoop& loop, FilmSourceManager& source_manager, FilmLibrary& library, IndexBuilder& builder,
-                 FilmRecord film, TorrentDescription torrent)
+  TorrentIndexer(EventLoop& loop, FilmSourceManager& source_manager, Catalogue& catalogue, FilmLibrary& library,
+                 IndexBuilder& builder, FilmRecord film, TorrentDescription torrent)
       : loop_(loop),
         source_manager_(source_manager),
+        catalogue_(catalogue),
         library_(library),
         builder_(builder),
         film_(std::move(film)),
@@ -21,14 +22,19 @@ class TorrentIndexer {
   /// Returns the index of the first candidate whose content is playable. Throws the failure of the first if none is.
   Task<IndexedFilm> build_index(std::stop_token stop);
 
-  /// Returns the torrent if it has gained its metadata or its chosen file.
+  /// Returns the torrent if build_index() has changed its choice of files.
   std::optional<TorrentDescription> get_changed_torrent() const {
     return is_torrent_changed_ ? std::optional(torrent_) : std::nullopt;
   }
   /// Returns the title that the torrent and the file give to the film; empty unless build_index() has succeeded.
   const std::string& get_title() const { return title_; }
+  /// Returns the files that build_index() has chosen. Their tag is empty unless another source may have had the film's
+  /// id, or `prefers_tag` is set and the source is not just the torrent's default file.
+  SourceChoice get_source_choice(bool prefers_tag) const;
 
  private:
+  /// Adds the other episodes of a magnet link, and then stores its metainfo, so that no later attempt does either.
+  Task<> store_metadata(const TorrentContents& contents);
   Task<TorrentContents> fetch_contents(std::stop_token stop);
   /// Returns false if stored chunks or segments may depend on the files of the film's source.
   bool can_change_source(const TorrentContents& contents) const;
@@ -45,11 +51,15 @@ class TorrentIndexer {
 
   EventLoop& loop_;
   FilmSourceManager& source_manager_;
+  Catalogue& catalogue_;
   FilmLibrary& library_;
   IndexBuilder& builder_;
   FilmRecord film_;
   TorrentDescription torrent_;
   bool is_torrent_changed_ = false;
+  SourceChoice choice_;
+  bool is_tag_required_ = false;
+  bool is_default_source_ = true;
   std::string title_;
   std::shared_ptr<FilmSource> source_;
 };

@@ -8,10 +8,10 @@ namespace {
 /// `source` keeps the host in the swarm until the extractions have begun.
 Task<> backfill_film(Rpc& rpc, std::shared_ptr<const FilmRecord> film,
                      [[maybe_unused]] std::shared_ptr<FilmSource> source) {
-  std::vector keys{make_poster_key(film->id, film->profile)};
+  std::vector keys{make_poster_key(film->id, film->get_track_profile())};
   for (const Rendition& track : film->info.renditions) {
     if (track.kind == RenditionKind::subtitles) {
-      keys.push_back({{film->id, film->profile, track.id}, SegmentIndex(0)});
+      keys.push_back({film->make_track(track.id), SegmentIndex(0)});
     }
   }
   co_await request_backfill(rpc, rpc.get_local_host(), std::move(keys));

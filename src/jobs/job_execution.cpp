@@ -4,6 +4,7 @@
 #include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "core/track_profile.hpp"
 #include "store/segment_store.hpp"
 
 namespace playhead {
@@ -114,7 +115,7 @@ bool JobExecution::can_start_early() const {
 
 Task<> JobExecution::open_source() {
   const auto& [film, profile, rendition] = request_.key.track;
-  require_profile(host_.launcher.get_profile(), profile);
+  require_profile(host_.launcher.get_profile(), get_encoder_profile(profile));
   media_ = co_await host_.indexes.load_media_index(film, profile, cancellation_.get_token());
   if (request_.key.index != init_segment_index) {
     expected_range_ = media_->segments.at(request_.key.index.value).range;
@@ -132,7 +133,7 @@ Task<> JobExecution::open_source() {
 SourceRoute JobExecution::get_route() const {
   const Priority priority =
       state_ == State::running ? std::min(request_.priority, lowest_read_priority_) : request_.priority;
-  return {request_.source_host, priority.urgency, priority.deadline};
+  return {request_.source_host, priority.urgency, priority.deadline, get_source_tag(request_.key.track.profile)};
 }
 
 /// Runs the job again after each preemption, missing file and crash, until the crashes prove the source damaged.

@@ -108,7 +108,7 @@ Task<Bytes> JobService::load_file(FilmId film, int file_index, Priority priority
 }
 
 void JobService::check_profile(const SegmentKey& key, const Priority& priority) {
-  if (key.track.profile != profile_ && priority.urgency != Urgency::speculative) {
+  if (get_encoder_profile(key.track.profile) != profile_ && priority.urgency != Urgency::speculative) {
     indexes_.request_profile_move(key);
   }
 }

@@ -81,15 +81,8 @@ void validate_renditions(const std::vector<Rendition>& renditions) {
 
 void validate_index(const MediaIndex& index) {
   const Timeline& timeline = index.info.timeline;
-  validate_timeline(timeline);
+  validate_film_info(index.info);
   validate_cuts(timeline);
-  validate_renditions(index.info.renditions);
-  require_between(index.info.title.size(), 0, maximum_label_size, "title");
-  require_between(index.info.chapters.size(), 0, maximum_chapter_count, "chapter count");
-  for (const Chapter& chapter : index.info.chapters) {
-    require_between(chapter.start_s, 0, timeline.get_duration_s(), "chapter start");
-    require_between(chapter.title.size(), 0, maximum_label_size, "chapter title");
-  }
   require_between(index.appended_audio_size, 0, index.source_size, "size of appended audio");
   require_valid(std::ssize(index.segments) == timeline.get_segment_count(), "segment count");
   for (const SegmentSource& segment : index.segments) {
@@ -100,6 +93,18 @@ void validate_index(const MediaIndex& index) {
 }
 
 }  // namespace
+
+void validate_film_info(const FilmInfo& info) {
+  validate_timeline(info.timeline);
+  require_between(info.timeline.cut_count, 0, info.timeline.frame_count, "cut count");
+  validate_renditions(info.renditions);
+  require_between(info.title.size(), 0, maximum_label_size, "title");
+  require_between(info.chapters.size(), 0, maximum_chapter_count, "chapter count");
+  for (const Chapter& chapter : info.chapters) {
+    require_between(chapter.start_s, 0, info.timeline.get_duration_s(), "chapter start");
+    require_between(chapter.title.size(), 0, maximum_label_size, "chapter title");
+  }
+}
 
 Bytes serialize_media_index(const MediaIndex& index) {
   Json header = {{"version", format_version},

@@ -30,6 +30,9 @@ struct MediaIndex {
   std::int64_t get_film_size() const { return source_size - appended_audio_size; }
 };
 
+/// Throws ErrorCode::unsupported_media if a value is out of range. The timeline need not have its cuts.
+void validate_film_info(const FilmInfo& info);
+
 /// The stored format, which carries a version.
 Bytes serialize_media_index(const MediaIndex& index);
 /// Validates `serialized`, which a process that parsed untrusted bytes wrote. Throws ErrorCode::unsupported_media.

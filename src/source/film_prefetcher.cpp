@@ -82,8 +82,8 @@ void FilmPrefetcher::load_source_map() {
       }
       co_return index;
     };
-    index_ =
-        start_task(context_.loop, load_index(context_.load_media_index(record->id, record->profile), request_update_));
+    index_ = start_task(
+        context_.loop, load_index(context_.load_media_index(record->id, record->get_track_profile()), request_update_));
   }
   if (!index_ || !index_->is_ready()) {
     return;

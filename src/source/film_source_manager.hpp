@@ -16,8 +16,10 @@ class FilmSourceManager {
   /// Like open_source(), for any file of the film's torrent.
   virtual std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent,
                                                 int file_index) = 0;
-  /// Returns null unless a caller holds the result of open_source().
+  /// Returns null unless a caller holds the result of open_source() for the files that the catalogue names.
   virtual std::shared_ptr<FilmSource> find_source(const FilmId& film) = 0;
+  /// Calls Catalogue::require_source_tag() if `tag` is set.
+  virtual void require_source_tag(const FilmId& /*film*/, const std::optional<std::string>& /*tag*/) const {}
 
   /// Tells the prefetch of an open film the segments at which its viewers are.
   virtual void set_viewer_positions(const FilmId& film, const SegmentSet& positions) = 0;

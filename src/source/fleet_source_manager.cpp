@@ -62,7 +62,22 @@ std::shared_ptr<FilmSource> FleetSourceManager::open_file(const FilmId& film, co
 
 std::shared_ptr<FilmSource> FleetSourceManager::find_source(const FilmId& film) {
   const auto session = sessions_.find(film);
-  return session == sessions_.end() ? nullptr : session->second.handle.lock();
+  if (session == sessions_.end()) {
+    return nullptr;
+  }
+  // An attempt to index the film may have opened other files than the attempt that succeeded.
+  const auto record = context_.catalogue.find_film(film);
+  const bool is_other_source =
+      record && record->source &&
+      !is_same_file(session->second.source->get_torrent(),
+                    {{}, {}, record->source->file_index, record->source->appended_file_indexes});
+  return is_other_source ? nullptr : session->second.handle.lock();
+}
+
+void FleetSourceManager::require_source_tag(const FilmId& film, const std::optional<std::string>& tag) const {
+  if (tag) {
+    context_.catalogue.require_source_tag(film, *tag);
+  }
 }
 
 void FleetSourceManager::set_viewer_positions(const FilmId& film, const SegmentSet& positions) {
@@ -254,7 +269,10 @@ void FleetSourceManager::handle_film_change(const FilmId& film) {
 Task<> FleetSourceManager::update_torrent(FilmId film) {
   TorrentDescription torrent = co_await context_.catalogue.load_torrent(film);
   const auto session = sessions_.find(film);
-  if (session != sessions_.end() && is_same_file(session->second.source->get_torrent(), torrent)) {
+  if (session != sessions_.end()) {
+    // During indexing, the session has files that the catalogue does not name yet.
+    torrent.file_index = session->second.source->get_torrent().file_index;
+    torrent.appended_file_indexes = session->second.source->get_torrent().appended_file_indexes;
     session->second.source->set_torrent(std::move(torrent));
   }
 }

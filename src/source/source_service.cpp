@@ -12,8 +12,9 @@ struct SourceCall {
   FilmId film;
   Urgency urgency = Urgency::playback;
   Duration due_in{};
+  std::optional<std::string> source_tag;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceCall, film, urgency, due_in)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceCall, film, urgency, due_in, source_tag)
 
 struct ReadRequest {
   SourceCall call;
@@ -34,10 +35,13 @@ constexpr RpcMethod<VerifyRequest, bool> verify_method{"owner.verify_source"};
 
 SourceCall make_call(FilmId film, const SourceRoute& route, TimePoint now) {
   return {std::move(film), route.urgency,
-          std::clamp(route.deadline, now - maximum_deadline_distance, now + maximum_deadline_distance) - now};
+          std::clamp(route.deadline, now - maximum_deadline_distance, now + maximum_deadline_distance) - now,
+          route.source_tag};
 }
 
-std::shared_ptr<FilmSource> get_source(FilmSourceManager& source_manager, const FilmId& film) {
+std::shared_ptr<FilmSource> get_source(FilmSourceManager& source_manager, const SourceCall& call) {
+  const FilmId& film = call.film;
+  source_manager.require_source_tag(film, call.source_tag);
   auto source = source_manager.find_source(film);
   if (!source) {
     throw Error(ErrorCode::not_owner, fmt::format("the source host has no swarm session for film {}", film));
@@ -47,7 +51,7 @@ std::shared_ptr<FilmSource> get_source(FilmSourceManager& source_manager, const 
 
 Task<WithPayload<bool>> handle_read(EventLoop& loop, FilmSourceManager& source_manager, ReadRequest request,
                                     RpcContext context) {
-  const auto source = get_source(source_manager, request.call.film);
+  const auto source = get_source(source_manager, request.call);
   const ByteDemand demand{request.range, request.call.urgency, loop.now() + request.call.due_in};
   const SourceChunk chunk = co_await source->read(demand, request.allow_unverified, context.stop);
   co_return WithPayload<bool>{chunk.is_verified, chunk.bytes};
@@ -55,7 +59,7 @@ Task<WithPayload<bool>> handle_read(EventLoop& loop, FilmSourceManager& source_m
 
 Task<bool> handle_verify(EventLoop& loop, FilmSourceManager& source_manager, VerifyRequest request,
                          RpcContext context) {
-  const auto source = get_source(source_manager, request.call.film);
+  const auto source = get_source(source_manager, request.call);
   co_return co_await source->verify(std::move(request.read_checksums), request.call.urgency,
                                     loop.now() + request.call.due_in, context.stop);
 }
@@ -72,6 +76,7 @@ Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, Byte
                                             std::stop_token stop) {
   if (route.host != rpc_.get_local_host()) {
     if (Bytes bytes = co_await source_manager_.read_stored(film, range, stop); !bytes.empty()) {
+      source_manager_.require_source_tag(film, route.source_tag);
       co_return SourceChunk{std::move(bytes)};
     }
   }

@@ -10,6 +10,8 @@ struct SourceRoute {
   HostId host;
   Urgency urgency = Urgency::playback;
   TimePoint deadline;
+  /// The SourceChoice::tag that the reader expects. Unset for indexing, which has opened the source itself.
+  std::optional<std::string> source_tag;
 
   bool operator==(const SourceRoute&) const = default;
 };

@@ -10,6 +10,8 @@ namespace playhead {
 struct TorrentContents {
   /// In lower-case hexadecimal.
   std::string info_hash;
+  /// The second hash of a hybrid torrent, or empty.
+  std::string other_info_hash;
   /// Empty for a magnet link without one.
   std::string name;
   /// The files with content. Empty until a magnet link's metadata has been fetched.

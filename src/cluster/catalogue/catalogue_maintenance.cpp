@@ -3,8 +3,10 @@
 #include <ranges>
 #include <set>
 
+#include "cluster/catalogue/catalogue_entry.hpp"
 #include "core/base64.hpp"
 #include "core/log.hpp"
+#include "swarm/torrent_contents.hpp"
 
 namespace playhead {
 namespace {
@@ -14,6 +16,9 @@ constexpr int export_version = 1;
 constexpr int appended_files_export_version = 2;
 constexpr std::size_t max_page_entry_count = 100;
 constexpr std::size_t max_page_torrent_bytes = 1024 * 1024;
+/// Every JSON parser reads integers up to this exactly.
+constexpr EntryVersion max_entry_version = 1L << 53;
+constexpr std::size_t min_info_hash_size = 40;
 
 struct ExportedFilm {
   int version = export_version;
@@ -25,9 +30,15 @@ struct ExportedFilm {
   std::optional<int> file_index;
   /// Absent in the exports of release 0.2.0 and before.
   std::vector<int> appended_file_indexes;
+  /// Absent in the exports of release 0.3.0 and before.
+  EntryVersion entry_version = 0;
+
+  TorrentDescription get_torrent() const {
+    return {Bytes(decode_base64(metainfo_base64)), magnet, file_index, appended_file_indexes};
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportedFilm, version, film, record, metainfo_base64, magnet, file_index,
-                                   appended_file_indexes)
+                                   appended_file_indexes, entry_version)
 
 /// Returns the ids that follow `after`: all of them, or more than fit on a page.
 std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after) {
@@ -41,6 +52,27 @@ std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after
   return films;
 }
 
+void validate_torrent(const FilmRecord& record, const TorrentDescription& torrent) {
+  const TorrentContents contents = inspect_torrent(torrent);
+  const std::string info_hash = record.id.value.substr(0, record.id.value.find('-'));
+  if (info_hash.size() >= min_info_hash_size &&
+      ((info_hash != contents.info_hash && info_hash != contents.other_info_hash) ||
+       (record.id.value != info_hash &&
+        record.id.value != fmt::format("{}-{}", info_hash, torrent.file_index.value_or(-1))))) {
+    throw std::invalid_argument("its torrent or file_index is not that of film");
+  }
+  for (const int index : torrent.appended_file_indexes) {
+    if (contents.source_file && std::ranges::count(contents.files, index, &ReleaseFile::index) == 0) {
+      throw std::invalid_argument(fmt::format("appended_file_indexes has {}, which names no file with content", index));
+    }
+  }
+  if (record.source && (record.source->file_index != torrent.file_index ||
+                        record.source->appended_file_indexes != torrent.appended_file_indexes ||
+                        (contents.source_file && record.source->size != contents.source_size))) {
+    throw std::invalid_argument("record.source differs from the files that file_index and appended_file_indexes name");
+  }
+}
+
 ExportedFilm parse_exported_film(const Json& entry) {
   try {
     if (entry.at("version") != export_version && entry.at("version") != appended_files_export_version) {
@@ -49,12 +81,20 @@ ExportedFilm parse_exported_film(const Json& entry) {
     }
     Json complete_entry = entry;
     complete_entry.emplace("appended_file_indexes", Json::array());
+    complete_entry.emplace("entry_version", 0);
     auto exported = complete_entry.get<ExportedFilm>();
+    if (exported.entry_version < oldest_version || exported.entry_version > max_entry_version) {
+      throw std::invalid_argument(fmt::format("entry_version {} is out of range", exported.entry_version));
+    }
     if (exported.record && exported.record->id != exported.film) {
       throw std::invalid_argument("record.id differs from film");
     }
     if (exported.record && exported.metainfo_base64.empty() && exported.magnet.empty()) {
       throw std::invalid_argument("it has neither metainfo_base64 nor magnet");
+    }
+    if (exported.record) {
+      validate_record(*exported.record);
+      validate_torrent(*exported.record, exported.get_torrent());
     }
     return exported;
   } catch (const std::exception& exception) {
@@ -72,17 +112,18 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after) {
       co_return Json{{"entries", entries}, {"next", entries.back().film}};
     }
     ExportedFilm& exported = entries.emplace_back(export_version, film);
-    if (const auto record = catalogue.find_film(film)) {
+    if (catalogue.find_film(film)) {
       const auto [metainfo, magnet, file_index, appended_file_indexes] = co_await catalogue.load_torrent(film);
       exported = {appended_file_indexes.empty() ? export_version : appended_files_export_version,
                   film,
-                  *record,
+                  *catalogue.find_film(film),
                   encode_base64(metainfo.view()),
                   magnet,
                   file_index,
                   appended_file_indexes};
       torrent_bytes += metainfo.size();
     }
+    exported.entry_version = catalogue.get_entry_version(film);
   }
   co_return Json{{"entries", entries}, {"next", nullptr}};
 }
@@ -90,9 +131,8 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after) {
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
   const bool is_written = co_await catalogue.restore_film(
-      exported.film, exported.record ? std::make_shared<FilmRecord>(*exported.record) : nullptr,
-      {Bytes(decode_base64(exported.metainfo_base64)), exported.magnet, exported.file_index,
-       exported.appended_file_indexes});
+      exported.film, exported.record ? std::make_shared<FilmRecord>(*exported.record) : nullptr, exported.get_torrent(),
+      exported.entry_version);
   co_return Json{{"film_id", exported.film},
                  {"restored", is_written},
                  {"is_removed", exported.record && !catalogue.find_film(exported.film)}};

@@ -18,37 +18,37 @@ std::string get_shard_name(std::size_t shard_index) { return fmt::format("catalo
 
 /// Changes when a release adds a member to the record of a film.
 std::uint64_t compute_record_schema() {
-  FilmRecord record{.preparation = Preparation()};
+  FilmRecord record{.preparation = Preparation(), .source = SourceChoice()};
   record.info.renditions.emplace_back();
   record.info.chapters.emplace_back();
   return compute_checksum(dump_json(record));
 }
 
-/// A release drops the members that it does not know, so another one reads the whole catalogue again.
+/// A release drops the members that it does not know, so another one reads the whole catalogue again. So does a host
+/// that lacks one of the shards which the cursor covers.
 ChangeCursor read_cursor(const StateFiles& files) {
   const std::optional<Json> stored = files.read_json(cursor_name);
-  return stored && stored->value("record_schema", Json()) == compute_record_schema() ? stored->get<ChangeCursor>()
-                                                                                     : ChangeCursor();
+  const auto has_shard = [&](const Json& index) {
+    return std::filesystem::exists(files.get_path(get_shard_name(index)));
+  };
+  return stored && stored->value("record_schema", Json()) == compute_record_schema() &&
+                 std::ranges::all_of(stored->value("shards", Json::array()), has_shard)
+             ? stored->get<ChangeCursor>()
+             : ChangeCursor();
 }
 
-void write_cursor(const StateFiles& files, Json cursor) {
+void write_cursor(const StateFiles& files, Json cursor, const std::vector<std::size_t>& shard_indexes) {
   cursor["record_schema"] = compute_record_schema();
+  cursor["shards"] = shard_indexes;
   files.write_json(cursor_name, cursor);
 }
 
+bool has_same_content(const CatalogueEntry& left, const CatalogueEntry& right) {
+  return left.torrent_digest == right.torrent_digest &&
+         (left.record == right.record || (left.record && right.record && Json(*left.record) == Json(*right.record)));
+}
+
 }  // namespace
-
-void to_json(Json& output, const CatalogueEntry& entry) {
-  output = {{"record", entry.record ? Json(*entry.record) : Json()},
-            {"torrent_digest", entry.torrent_digest},
-            {"is_local", entry.is_local}};
-}
-
-void from_json(const Json& input, CatalogueEntry& entry) {
-  const Json& record = input.at("record");
-  entry = {record.is_null() ? nullptr : std::make_shared<FilmRecord>(record.get<FilmRecord>()),
-           input.at("torrent_digest"), input.at("is_local")};
-}
 
 CatalogueSnapshot::CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica)
     : loop_(loop), files_(std::move(files)), cursor_(read_cursor(files_)), flush_requested_(loop) {
@@ -78,37 +78,57 @@ std::optional<CatalogueEntry> CatalogueSnapshot::find_entry(const FilmId& film) 
   return shard.contains(film) ? std::optional(shard.at(film)) : std::nullopt;
 }
 
+bool CatalogueSnapshot::is_removed(const FilmId& film) const {
+  const std::optional<CatalogueEntry> entry = films_.contains(film) ? std::nullopt : find_entry(film);
+  return entry && !entry->record;
+}
+
 std::vector<FilmId> CatalogueSnapshot::list_removed_films() const {
+  return list_entries([](const CatalogueEntry& entry) { return !entry.record; });
+}
+
+std::vector<FilmId> CatalogueSnapshot::list_entries(const std::function<bool(const CatalogueEntry&)>& matches) const {
   std::vector<FilmId> films;
   for (const auto& [film, entry] : std::views::join(shards_)) {
-    if (!entry.record) {
+    if (matches(entry)) {
       films.push_back(film);
     }
   }
   return films;
 }
 
+EntryVersion CatalogueSnapshot::make_version() {
+  latest_version_ = std::max(latest_version_ + 1, std::lround(get_unix_time_s() * 1000));
+  return latest_version_;
+}
+
 Task<> CatalogueSnapshot::commit_entry(FilmId film, CatalogueEntry entry) {
+  if (cursor_ != ChangeCursor()) {
+    // The shards are about to differ from etcd's catalogue, which a later join must therefore read in full.
+    co_await run_blocking(loop_, [&] { write_cursor(files_, ChangeCursor(), {}); });
+    cursor_ = saved_cursor_ = {};
+  }
   Shard shard = shards_[get_shard_index(film)];
   shard[film] = entry;
   co_await write_shard(get_shard_index(film), std::move(shard));
   set_entry(film, std::move(entry));
 }
 
-bool CatalogueSnapshot::replicate_entry(const FilmId& film, CatalogueEntry entry, std::int64_t revision) {
-  entry.revision = revision;
+void CatalogueSnapshot::replicate_entry(const FilmId& film, CatalogueEntry entry) {
   Shard& shard = shards_[get_shard_index(film)];
-  if (const auto current = shard.find(film); current != shard.end()) {
-    const bool is_newer = entry.revision > current->second.revision;
-    current->second.revision = std::max(current->second.revision, entry.revision);
-    if (!is_newer || Json(entry) == Json(current->second)) {
-      return false;
-    }
+  const auto current = shard.find(film);
+  const bool is_changed = current == shard.end() || !has_same_content(current->second, entry);
+  if (is_changed || Json(entry) != Json(current->second)) {
+    dirty_shards_.insert(get_shard_index(film));
+    request_save();
   }
-  dirty_shards_.insert(get_shard_index(film));
-  request_save();
-  set_entry(film, std::move(entry));
-  return true;
+  if (is_changed) {
+    set_entry(film, std::move(entry));
+  } else {
+    latest_version_ = std::max(latest_version_, entry.version);
+    entry.record = current->second.record;
+    current->second = std::move(entry);
+  }
 }
 
 void CatalogueSnapshot::forget_revision(const FilmId& film) { shards_[get_shard_index(film)].at(film).revision = 0; }
@@ -138,6 +158,13 @@ void CatalogueSnapshot::set_entry(const FilmId& film, CatalogueEntry entry) {
   static auto& film_gauge = get_gauge("playhead_catalogue_films", "Films in this host's copy of the catalogue.");
   if (const auto previous = films_.extract(film)) {
     films_by_title_.erase(previous.mapped());
+  }
+  latest_version_ = std::max(latest_version_, entry.version);
+  if (const auto previous = find_entry(film);
+      previous && previous->record && entry.record && !has_same_source(*previous, entry)) {
+    // Subscribers drop their state of the previous film, whether or not this host has seen its removal.
+    callbacks_.notify(film);
+    replacement_callbacks_.notify(*previous, entry);
   }
   if (entry.record) {
     films_[film] = entry.record;
@@ -170,12 +197,15 @@ Task<> CatalogueSnapshot::save_changes() {
   while (!dirty_shards_.empty() || saved_cursor_ != cursor_) {
     const ChangeCursor cursor = cursor_;
     std::set<std::size_t> shard_indexes = std::exchange(dirty_shards_, {});
+    std::vector<std::size_t> used_shard_indexes;
+    std::ranges::copy_if(std::views::iota(0UL, shard_count), std::back_inserter(used_shard_indexes),
+                         [this](std::size_t shard_index) { return !shards_[shard_index].empty(); });
     try {
       for (const std::size_t shard_index : shard_indexes) {
         co_await write_shard(shard_index, shards_[shard_index]);
         co_await limit_save_rate(std::ssize(shards_[shard_index]));
       }
-      co_await run_blocking(loop_, [&] { write_cursor(files_, cursor); });
+      co_await run_blocking(loop_, [&] { write_cursor(files_, cursor, used_shard_indexes); });
       saved_cursor_ = cursor;
     } catch (const std::exception& exception) {
       // The next poll of the relay sets the cursor, and so tries again.

@@ -3,39 +3,33 @@
 #include <array>
 #include <set>
 
-#include "cluster/catalogue.hpp"
+#include "cluster/catalogue/catalogue_entry.hpp"
 #include "cluster/etcd/topic.hpp"
 #include "cluster/state_files.hpp"
 #include "core/future.hpp"
 
 namespace playhead {
 
-/// What the catalogue stores for one film id, on disk and in etcd.
-struct CatalogueEntry {
-  /// Null if the film has been removed. Only such an entry removes a film: a missing entry never does.
-  std::shared_ptr<const FilmRecord> record;
-  /// Names the film's torrent in the TorrentStore.
-  std::string torrent_digest;
-  /// A host without etcd wrote the entry, and publishes it when it joins a fleet.
-  bool is_local = false;
-  /// The entry's revision in etcd, if this process has seen it there. It is not stored.
-  std::int64_t revision = 0;
-};
-
-void to_json(Json& output, const CatalogueEntry& entry);
-void from_json(const Json& input, CatalogueEntry& entry);
-
 /// This host's copy of the catalogue, in memory and on disk. It is stored in shards, so that a change rewrites little.
 class CatalogueSnapshot {
  public:
-  /// A damaged shard is an error unless `is_replica` says that etcd can supply its entries again.
+  /// A damaged shard is an error unless `is_replica` says that etcd can supply its entries again, as it does those of a
+  /// missing one.
   CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_replica);
 
   const Catalogue::Films& get_films() const { return films_; }
   const Catalogue::FilmsByTitle& get_films_by_title() const { return films_by_title_; }
   std::optional<CatalogueEntry> find_entry(const FilmId& film) const;
-  bool is_removed(const FilmId& film) const { return !films_.contains(film) && find_entry(film); }
+  bool is_removed(const FilmId& film) const;
   std::vector<FilmId> list_removed_films() const;
+  std::vector<FilmId> list_entries(const std::function<bool(const CatalogueEntry&)>& matches) const;
+  /// Returns a version that is later than that of every entry.
+  EntryVersion make_version();
+  /// Calls `on_replacement` with the previous and the next entry when a film with another source takes over an id.
+  Subscription subscribe_replacements(
+      std::function<void(const CatalogueEntry&, const CatalogueEntry&)> on_replacement) {
+    return replacement_callbacks_.subscribe(std::move(on_replacement));
+  }
   Subscription subscribe(std::function<void(const FilmId&)> on_change) {
     return callbacks_.subscribe(std::move(on_change));
   }
@@ -43,9 +37,8 @@ class CatalogueSnapshot {
   /// Makes `entry` durable and only then visible. Calls must not overlap.
   Task<> commit_entry(FilmId film, CatalogueEntry entry);
 
-  /// Makes an entry from etcd visible unless a later revision is, and returns whether it did. It reaches the disk
-  /// later.
-  bool replicate_entry(const FilmId& film, CatalogueEntry entry, std::int64_t revision);
+  /// Makes an entry of the fleet visible. It reaches the disk later.
+  void replicate_entry(const FilmId& film, CatalogueEntry entry);
   /// Lets any revision of the film's entry replace the current one.
   void forget_revision(const FilmId& film);
   const ChangeCursor& get_cursor() const { return cursor_; }
@@ -71,6 +64,8 @@ class CatalogueSnapshot {
   Catalogue::Films films_;
   Catalogue::FilmsByTitle films_by_title_;
   CallbackList<const FilmId&> callbacks_;
+  CallbackList<const CatalogueEntry&, const CatalogueEntry&> replacement_callbacks_;
+  EntryVersion latest_version_ = minimum_clock_version;
   ChangeCursor cursor_;
   ChangeCursor saved_cursor_;
   std::set<std::size_t> dirty_shards_;

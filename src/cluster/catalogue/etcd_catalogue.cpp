@@ -31,6 +31,9 @@ EtcdCatalogue::EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirector
 
 Task<> EtcdCatalogue::start() {
   co_await follower_.start(snapshot_.get_cursor());
+  for (const FilmId& film : snapshot_.list_entries(&CatalogueEntry::needs_write_back)) {
+    request_check(film);
+  }
   loop_.supervise("catalogue.check_films", [this] { return check_films(); });
 }
 
@@ -52,20 +55,23 @@ Task<std::shared_ptr<const FilmRecord>> EtcdCatalogue::fetch_film(FilmId film) {
   co_return find_film(film);
 }
 
-Task<bool> EtcdCatalogue::modify_entry(FilmId film, std::optional<EncodedTorrent> torrent, Modification modify) {
+Task<bool> EtcdCatalogue::modify_entry(FilmId film, Planner plan) {
   while (true) {
     const EtcdEntry stored = co_await refresh_entry(film);
-    const OptionalEntry current = parse_etcd_value<CatalogueEntry>(stored);
-    const OptionalEntry next = modify(current);
+    // The snapshot now has etcd's entry or a later one. If that came from etcd too, the write below fails.
+    const OptionalEntry durable = parse_catalogue_entry(stored, std::nullopt);
+    const OptionalEntry current = durable ? snapshot_.find_entry(film) : std::nullopt;
+    const std::optional<Replacement> next = co_await plan(current);
     if (!next) {
       co_return false;
     }
     // A concurrent removal that deletes these chunks also changes the entry's revision, so the write below fails.
-    if (torrent && torrent->digest == next->torrent_digest) {
-      co_await torrents_.save_torrent(film, *torrent, stored.revision);
+    if (next->torrent) {
+      co_await torrents_.save_torrent(film, *next->torrent, stored.revision);
     }
-    Etcd::Write write{.key = stored.key, .value = dump_json(*next), .expected_revision = stored.revision};
-    if (const auto digest = find_obsolete_torrent(current, *next)) {
+    Etcd::Write write{
+        .key = stored.key, .value = dump_json(encode_shared_entry(next->entry)), .expected_revision = stored.revision};
+    if (const auto digest = find_obsolete_torrent(durable, next->entry)) {
       write.deleted_range = TorrentStore::get_etcd_range(*digest);
     }
     if (const auto revision = co_await etcd_.write_key(write)) {
@@ -97,15 +103,39 @@ void EtcdCatalogue::apply_batch(const ChangeBatch& batch) {
 
 void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
   const FilmId film(stored.get_name());
-  const OptionalEntry previous = snapshot_.find_entry(film);
-  const OptionalEntry entry = parse_etcd_value<CatalogueEntry>(stored);
-  if (!entry || !snapshot_.replicate_entry(film, *entry, stored.revision)) {
+  OptionalEntry known = snapshot_.find_entry(film);
+  if (known && stored.revision <= known->revision) {
     return;
   }
-  if (const auto digest = find_obsolete_torrent(previous, *entry)) {
-    loaded_digests_.erase(*digest);
-    loop_.spawn(torrents_.remove_file(*digest, stored.revision));
+  const OptionalEntry entry = parse_catalogue_entry(stored, known);
+  if (entry && known && is_outdated(*entry, *known)) {
+    known->needs_write_back = true;
+    snapshot_.replicate_entry(film, *known);
+    request_check(film);
+  } else if (entry) {
+    accept_entry(film, *entry);
   }
+}
+
+void EtcdCatalogue::accept_entry(const FilmId& film, CatalogueEntry entry) {
+  if (OptionalEntry previous = snapshot_.find_entry(film)) {
+    std::vector<CatalogueEntry> earlier_entries = std::exchange(previous->superseded, {});
+    earlier_entries.push_back(*previous);
+    for (const CatalogueEntry& earlier : earlier_entries) {
+      const std::optional<std::string> digest = find_obsolete_torrent(earlier, entry);
+      if (digest && is_removed_since(earlier, entry)) {
+        loop_.spawn(torrents_.remove_file(*digest, entry.revision));
+      } else if (digest) {
+        entry.superseded.push_back(earlier);
+      }
+      loaded_digests_.erase(digest.value_or(""));
+    }
+  }
+  snapshot_.replicate_entry(film, std::move(entry));
+  request_check(film);
+}
+
+void EtcdCatalogue::request_check(const FilmId& film) {
   unchecked_films_.insert(film);
   check_needed_.notify_all();
 }
@@ -142,13 +172,46 @@ Task<> EtcdCatalogue::check_films() {
   }
 }
 
+StoredCatalogue::Plan EtcdCatalogue::plan_write_back(FilmId film, OptionalEntry current) {
+  if (!current || !current->needs_write_back) {
+    co_return std::nullopt;
+  }
+  log_info("catalogue_entry_written_back", {{"film", film}});
+  Replacement replacement{*current};
+  if (current->record) {
+    replacement.torrent = co_await torrents_.load_torrent(film, current->torrent_digest);
+  }
+  co_return replacement;
+}
+
+Task<> EtcdCatalogue::remove_superseded_torrent(FilmId film, CatalogueEntry superseded) {
+  const std::string& digest = superseded.torrent_digest;
+  if (const std::optional<EncodedTorrent> torrent = co_await torrents_.read_from_disk(digest)) {
+    co_await modify_entry(film, std::bind_front(&EtcdCatalogue::plan_merge, this, superseded, torrent->decode()));
+  }
+  CatalogueEntry entry = *snapshot_.find_entry(film);
+  // The torrent may have become the film's again.
+  if (std::erase_if(entry.superseded, [&](const CatalogueEntry& other) { return other.torrent_digest == digest; }) >
+      0) {
+    snapshot_.replicate_entry(film, entry);
+    co_await torrents_.remove_file(digest, entry.accepted_revision);
+  }
+}
+
 Task<> EtcdCatalogue::check_film(FilmId film) {
+  if (snapshot_.find_entry(film)->needs_write_back) {
+    co_await modify_entry(film, std::bind_front(&EtcdCatalogue::plan_write_back, this, film));
+  }
+  const std::vector<CatalogueEntry> superseded_entries = snapshot_.find_entry(film)->superseded;
+  for (const CatalogueEntry& superseded : superseded_entries | std::views::reverse) {
+    co_await remove_superseded_torrent(film, superseded);
+  }
   const CatalogueEntry entry = *snapshot_.find_entry(film);
   if (!entry.record) {
     co_return;
   }
   if (entry.is_local) {
-    co_await restore_film(film, entry.record, co_await load_torrent(film));
+    co_await restore_film(film, entry.record, co_await load_torrent(film), entry.version);
   } else if (!loaded_digests_.contains(entry.torrent_digest) && torrents_.is_likely_owner(film)) {
     if (!co_await torrents_.load_torrent(film, entry.torrent_digest)) {
       throw Error(ErrorCode::catalogue_unavailable, "no copy of the torrent is reachable");

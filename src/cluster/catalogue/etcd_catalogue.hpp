@@ -9,6 +9,7 @@ namespace playhead {
 /// likely owners keep its torrent on disk.
 ///
 /// A host publishes only the films that it added while it ran alone, so an old disk brings no removed film back.
+/// It keeps an entry whose version is later than that in etcd, and writes it back.
 class EtcdCatalogue : public StoredCatalogue {
  public:
   EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
@@ -20,15 +21,20 @@ class EtcdCatalogue : public StoredCatalogue {
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
 
  protected:
-  Task<bool> modify_entry(FilmId film, std::optional<EncodedTorrent> torrent, Modification modify) override;
+  Task<bool> modify_entry(FilmId film, Planner plan) override;
 
  private:
   /// Returns the entry in etcd, after applying it to the snapshot.
   Task<EtcdEntry> refresh_entry(FilmId film);
   void apply_batch(const ChangeBatch& batch);
   void apply_entry(const EtcdEntry& stored);
+  void accept_entry(const FilmId& film, CatalogueEntry entry);
 
-  /// Publishes the local films and loads the torrents of `unchecked_films_`, until all has succeeded.
+  Plan plan_write_back(FilmId film, OptionalEntry current);
+  /// Deletes this host's copy of the torrent of `superseded`, once the film's entry has all that it contributes.
+  Task<> remove_superseded_torrent(FilmId film, CatalogueEntry superseded);
+  void request_check(const FilmId& film);
+  /// Publishes what etcd lacks and loads the torrents of `unchecked_films_`, until all has succeeded.
   Task<> check_films();
   Task<> check_film(FilmId film);
 

@@ -4,99 +4,214 @@
 #include "swarm/torrent_editing.hpp"
 
 namespace playhead {
+namespace {
+
+Error make_lost_torrent_error(const FilmId& film) {
+  return {ErrorCode::catalogue_unavailable,
+          fmt::format("no intact copy of the torrent of film {} is reachable; add the torrent again", film)};
+}
+
+}  // namespace
 
 Task<TorrentDescription> StoredCatalogue::load_torrent(FilmId film) {
-  if (!co_await fetch_film(film)) {
-    throw make_missing_film_error(film);
+  while (co_await fetch_film(film)) {
+    const std::string digest = snapshot_.find_entry(film)->torrent_digest;
+    std::optional<TorrentDescription> torrent = co_await find_torrent(film, digest);
+    // The caller pairs the result with the film's current record.
+    if (digest != snapshot_.find_entry(film)->torrent_digest) {
+      continue;
+    }
+    if (!torrent) {
+      throw make_lost_torrent_error(film);
+    }
+    co_return *std::move(torrent);
   }
-  const std::string digest = snapshot_.find_entry(film)->torrent_digest;
+  throw make_missing_film_error(film);
+}
+
+Task<std::optional<TorrentDescription>> StoredCatalogue::find_torrent(FilmId film, std::string digest) {
   if (const auto torrent = co_await torrents_.load_torrent(film, digest)) {
     co_return torrent->decode();
   }
-  if (auto magnet = co_await torrents_.load_magnet(digest)) {
-    co_return *std::move(magnet);
+  co_return co_await torrents_.load_magnet(digest);
+}
+
+Task<std::optional<TorrentDescription>> StoredCatalogue::merge_torrent(CatalogueEntry entry, TorrentDescription added) {
+  if (const auto stored = co_await torrents_.load_torrent(entry.record->id, entry.torrent_digest)) {
+    co_return co_await run_blocking(loop_, [&] { return merge_torrents(stored->decode(), added); });
   }
-  throw Error(ErrorCode::catalogue_unavailable,
-              fmt::format("no intact copy of the torrent of film {} is reachable; add the torrent again", film));
+  const std::optional<TorrentDescription> fallback = co_await torrents_.load_magnet(entry.torrent_digest);
+  co_return co_await run_blocking(loop_, [&] {
+    if (!fallback) {
+      return reconstruct_torrent(entry, added);
+    }
+    TorrentDescription merged = merge_torrents(*fallback, added);
+    merged.magnet = merged.metainfo.empty() ? merged.magnet : added.magnet;
+    return std::optional(merged);
+  });
+}
+
+Task<StoredCatalogue::Replacement> StoredCatalogue::make_replacement(FilmWithTorrent film) {
+  check_file_name(film.record.id.value);
+  const EncodedTorrent encoded =
+      co_await run_blocking(loop_, [&] { return EncodedTorrent(film.record.id, film.torrent); });
+  co_return Replacement{{std::make_shared<FilmRecord>(film.record), encoded.digest, snapshot_.make_version()}, encoded};
 }
 
 Task<> StoredCatalogue::add_film(FilmRecord record, TorrentDescription torrent) {
-  const EncodedTorrent encoded = co_await encode_torrent(record.id, torrent);
-  OptionalEntry known;
-  const auto add_if_missing = [&](const OptionalEntry& current) -> OptionalEntry {
-    known = current;
-    if (current && current->record) {
-      return std::nullopt;
-    }
-    // A film that only etcd has lost keeps its record, so that its viewers play on.
-    const auto known_record = current ? nullptr : find_film(record.id);
-    return CatalogueEntry{known_record ? known_record : std::make_shared<FilmRecord>(record), encoded.digest};
-  };
-  while (!co_await modify_entry(record.id, encoded, add_if_missing) &&
-         !co_await merge_torrent(record.id, *known, torrent)) {
-  }
+  const FilmWithTorrent added{std::move(record), std::move(torrent)};
+  co_await modify_entry(added.record.id, std::bind_front(&StoredCatalogue::plan_addition, this, added));
 }
 
-/// The entry is written even if nothing is new, because that also repairs a torrent that has been lost or damaged.
-Task<bool> StoredCatalogue::merge_torrent(FilmId film, CatalogueEntry known, TorrentDescription added) {
-  const std::optional<EncodedTorrent> stored = co_await torrents_.load_torrent(film, known.torrent_digest);
-  const EncodedTorrent merged = co_await run_blocking(
-      loop_, [&] { return EncodedTorrent(film, stored ? merge_torrents(stored->decode(), added) : added); });
-  co_return co_await modify_entry(film, merged, [&](const OptionalEntry& current) -> OptionalEntry {
-    if (!current || !current->record || current->torrent_digest != known.torrent_digest) {
-      return std::nullopt;
+/// A known film is written even if nothing is new, because that also repairs a torrent that has been lost or damaged.
+StoredCatalogue::Plan StoredCatalogue::plan_addition(FilmWithTorrent added, OptionalEntry current) {
+  // A film that only etcd has lost keeps its record and its choice of files, so that its viewers play on.
+  const OptionalEntry known = current ? current : snapshot_.find_entry(added.record.id);
+  if (!known || !known->record) {
+    FilmRecord& record = added.record;
+    record.removal_version = known ? std::max(known->version, 1L) : 0;
+    if (record.addition_version == 0) {
+      record.addition_version = snapshot_.make_version();
+    } else if (record.addition_version < record.removal_version) {
+      co_return std::nullopt;
     }
-    FilmRecord record = *current->record;
-    if (record.state == FilmState::failed) {
-      record.state = FilmState::indexing;
-      record.failure = {};
-    }
-    return CatalogueEntry{std::make_shared<FilmRecord>(std::move(record)), merged.digest};
-  });
+    co_return co_await make_replacement(std::move(added));
+  }
+  const std::optional<TorrentDescription> merged = co_await merge_torrent(*known, added.torrent);
+  FilmWithTorrent film{*known->record, merged.value_or(added.torrent)};
+  FilmRecord& record = film.record;
+  if (!merged) {
+    // The record of an earlier release does not name its files, so nothing that was derived from them may be used.
+    record.info = {};
+    record.is_file_undecided = added.record.is_file_undecided;
+    record.is_source_undecided = true;
+    record.keep = std::exchange(record.was_kept, false) ? true : record.keep;
+    record.addition_version = snapshot_.make_version();
+    record.removal_version = std::max(record.removal_version, 1L);
+  }
+  if (!merged || record.state == FilmState::failed) {
+    record.state = FilmState::indexing;
+    record.failure = {};
+  }
+  co_return co_await make_replacement(std::move(film));
 }
 
 Task<> StoredCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                                     std::optional<TorrentDescription> torrent) {
-  std::optional<EncodedTorrent> encoded;
-  if (torrent) {
-    encoded = co_await encode_torrent(film, *torrent);
+  co_await modify_entry(film, std::bind_front(&StoredCatalogue::plan_modification, this, film, modify, torrent));
+}
+
+StoredCatalogue::Plan StoredCatalogue::plan_modification(FilmId film, std::function<bool(FilmRecord&)> modify,
+                                                         std::optional<TorrentDescription> torrent,
+                                                         OptionalEntry current) {
+  if (!current && find_film(film)) {
+    throw Error(ErrorCode::catalogue_unavailable, fmt::format("etcd lacks film {}; restore the catalogue", film));
   }
-  co_await modify_entry(film, encoded, [&](const OptionalEntry& current) -> OptionalEntry {
-    if (!current && find_film(film)) {
-      throw Error(ErrorCode::catalogue_unavailable, fmt::format("etcd lacks film {}; restore the catalogue", film));
-    }
-    if (!current || !current->record) {
-      throw make_missing_film_error(film);
-    }
-    FilmRecord record = *current->record;
-    if (!modify(record)) {
-      return std::nullopt;
-    }
-    return CatalogueEntry{std::make_shared<FilmRecord>(std::move(record)),
-                          encoded ? encoded->digest : current->torrent_digest};
-  });
+  if (!current || !current->record) {
+    throw make_missing_film_error(film);
+  }
+  FilmWithTorrent next{*current->record};
+  if (!modify(next.record)) {
+    co_return std::nullopt;
+  }
+  if (!torrent) {
+    co_return Replacement{
+        {std::make_shared<FilmRecord>(next.record), current->torrent_digest, snapshot_.make_version()}};
+  }
+  next.torrent = (co_await merge_torrent(*current, *torrent)).value_or(*torrent);
+  next.torrent.file_index = torrent->file_index;
+  next.torrent.appended_file_indexes = torrent->appended_file_indexes;
+  co_return co_await make_replacement(std::move(next));
 }
 
 Task<> StoredCatalogue::remove_film(FilmId film) {
-  co_await modify_entry(film, std::nullopt, [&](const OptionalEntry& current) {
-    const auto record = current ? current->record : find_film(film);
-    return record ? OptionalEntry(std::in_place) : std::nullopt;
-  });
+  co_await modify_entry(film, std::bind_front(&StoredCatalogue::plan_removal, this, film));
+}
+
+StoredCatalogue::Plan StoredCatalogue::plan_removal(FilmId film, OptionalEntry current) {
+  if (!(current ? current->record : find_film(film))) {
+    co_return std::nullopt;
+  }
+  co_return Replacement{{.version = snapshot_.make_version()}};
+}
+
+EntryVersion StoredCatalogue::get_entry_version(const FilmId& film) const {
+  return snapshot_.find_entry(film).value_or(CatalogueEntry()).version;
 }
 
 Task<bool> StoredCatalogue::restore_film(FilmId film, std::shared_ptr<const FilmRecord> record,
-                                         TorrentDescription torrent) {
-  if (const auto known = snapshot_.find_entry(film)) {
-    const bool is_export_outdated = known->record && (!record || torrent.metainfo.empty());
-    record = known->record;
-    if (is_export_outdated && EncodedTorrent(film, torrent).digest != known->torrent_digest) {
-      torrent = co_await load_torrent(film);
+                                         TorrentDescription torrent, EntryVersion version) {
+  check_file_name(film.value);
+  const CatalogueEntry exported{.record = std::move(record), .version = version == 0 ? oldest_version : version};
+  return modify_entry(film, std::bind_front(&StoredCatalogue::plan_restore, this, film, exported, std::move(torrent)));
+}
+
+StoredCatalogue::Plan StoredCatalogue::plan_restore(FilmId film, CatalogueEntry exported, TorrentDescription torrent,
+                                                    OptionalEntry current) {
+  if (current && (!current->record || !exported.record)) {
+    co_return std::nullopt;
+  }
+  if (current) {
+    const std::optional<EncodedTorrent> stored = co_await torrents_.load_torrent(film, current->torrent_digest);
+    if (stored && (torrent.metainfo.empty() || !stored->decode().metainfo.empty())) {
+      co_return std::nullopt;
     }
   }
-  const EncodedTorrent encoded = co_await encode_torrent(film, std::move(torrent));
-  co_return co_await modify_entry(film, encoded, [&](const OptionalEntry& current) {
-    return current ? std::nullopt : OptionalEntry({record, record ? encoded.digest : ""});
+  const OptionalEntry known = current ? current : snapshot_.find_entry(film);
+  // This host may have missed changes that the export has.
+  const bool prefers_export = !known || (!current && exported.version >= minimum_clock_version && !known->is_local &&
+                                         known->version < exported.version);
+  const CatalogueEntry& entry = prefers_export ? exported : *known;
+  if (!entry.record) {
+    co_return Replacement{{.version = entry.version}};
+  }
+  FilmWithTorrent restored{*entry.record, torrent};
+  if (!exported.record) {
+    restored.torrent = co_await load_torrent(film);
+  } else if (!prefers_export) {
+    const std::optional<TorrentDescription> merged = co_await merge_torrent(entry, torrent);
+    if (!merged && (exported.record->state != FilmState::ready || !has_same_source(exported, entry))) {
+      throw make_lost_torrent_error(film);
+    }
+    restored.torrent = merged.value_or(torrent);
+  }
+  Replacement replacement = co_await make_replacement(std::move(restored));
+  if (!current) {
+    // A host that has a later entry must still recognize it as such.
+    replacement.entry.version = entry.version;
+  }
+  co_return replacement;
+}
+
+StoredCatalogue::Plan StoredCatalogue::plan_merge(CatalogueEntry superseded, TorrentDescription torrent,
+                                                  OptionalEntry current) {
+  const FilmId& id = superseded.record->id;
+  if (!current) {
+    throw make_missing_film_error(id);
+  }
+  if (is_removed_since(superseded, *current)) {
+    co_return std::nullopt;
+  }
+  const std::optional<TorrentDescription> stored = co_await find_torrent(id, current->torrent_digest);
+  FilmWithTorrent film{*current->record};
+  const bool is_adopted = co_await run_blocking(loop_, [&] {
+    const std::optional<TorrentDescription> known = stored ? stored : reconstruct_torrent(*current, torrent);
+    if (!known && (superseded.record->state != FilmState::ready || !has_same_source(superseded, *current))) {
+      throw make_lost_torrent_error(id);
+    }
+    film.torrent = known.value_or(torrent);
+    const bool has_adopted = adopt_indexed_film(film, {*superseded.record, torrent});
+    film.torrent = merge_torrents(film.torrent, torrent);
+    return has_adopted;
   });
+  if (is_adopted) {
+    film.record.addition_version = snapshot_.make_version();
+  }
+  const Replacement replacement = co_await make_replacement(std::move(film));
+  if (stored && !is_adopted && replacement.entry.torrent_digest == current->torrent_digest) {
+    co_return std::nullopt;
+  }
+  co_return replacement;
 }
 
 std::optional<std::string> StoredCatalogue::find_obsolete_torrent(const OptionalEntry& previous,
@@ -105,24 +220,19 @@ std::optional<std::string> StoredCatalogue::find_obsolete_torrent(const Optional
   return is_obsolete ? std::optional(previous->torrent_digest) : std::nullopt;
 }
 
-Task<EncodedTorrent> StoredCatalogue::encode_torrent(FilmId film, TorrentDescription torrent) {
-  check_file_name(film.value);
-  co_return co_await run_blocking(loop_, [&] { return EncodedTorrent(film, torrent); });
-}
-
-Task<bool> DiskCatalogue::modify_entry(FilmId film, std::optional<EncodedTorrent> torrent, Modification modify) {
+Task<bool> DiskCatalogue::modify_entry(FilmId film, Planner plan) {
   const Subscription lock = co_await mutex_.acquire();
   const OptionalEntry current = snapshot_.find_entry(film);
-  OptionalEntry next = modify(current);
+  std::optional<Replacement> next = co_await plan(current);
   if (!next) {
     co_return false;
   }
-  if (torrent && torrent->digest == next->torrent_digest) {
-    co_await torrents_.save_torrent(film, *torrent, 0);
+  if (next->torrent) {
+    co_await torrents_.save_torrent(film, *next->torrent, 0);
   }
-  next->is_local = true;
-  co_await snapshot_.commit_entry(film, *next);
-  if (const auto digest = find_obsolete_torrent(current, *next)) {
+  next->entry.is_local = true;
+  co_await snapshot_.commit_entry(film, next->entry);
+  if (const auto digest = find_obsolete_torrent(current, next->entry)) {
     co_await torrents_.remove_file(*digest, 0);
   }
   co_return true;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/catalogue/catalogue_snapshot.hpp"
+#include "cluster/catalogue/torrent_merge.hpp"
 #include "cluster/catalogue/torrent_store.hpp"
 
 namespace playhead {
@@ -20,18 +21,30 @@ class StoredCatalogue : public Catalogue {
                      std::optional<TorrentDescription> torrent) override;
   Task<> remove_film(FilmId film) override;
   std::vector<FilmId> list_removed_films() const override { return snapshot_.list_removed_films(); }
-  Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent) override;
+  EntryVersion get_entry_version(const FilmId& film) const override;
+  Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent,
+                          EntryVersion version) override;
   Subscription subscribe(std::function<void(const FilmId&)> on_change) override {
     return snapshot_.subscribe(std::move(on_change));
   }
 
  protected:
   using OptionalEntry = std::optional<CatalogueEntry>;
+  struct Replacement {
+    CatalogueEntry entry;
+    /// Saved before the entry is written.
+    std::optional<EncodedTorrent> torrent;
+  };
+  using Plan = Task<std::optional<Replacement>>;
   /// Maps the durable entry to its replacement, or to nullopt to keep it. It may be called several times.
-  using Modification = std::function<OptionalEntry(const OptionalEntry&)>;
+  using Planner = std::function<Plan(OptionalEntry)>;
 
-  /// Returns whether the entry was replaced. `torrent` is saved first if the replacement names it.
-  virtual Task<bool> modify_entry(FilmId film, std::optional<EncodedTorrent> torrent, Modification modify) = 0;
+  /// Returns whether the entry was replaced.
+  virtual Task<bool> modify_entry(FilmId film, Planner plan) = 0;
+
+  /// Gives `current` what it lacks of `superseded`, an earlier entry of the film whose torrent is `torrent`.
+  Plan plan_merge(CatalogueEntry superseded, TorrentDescription torrent, OptionalEntry current);
+  Task<Replacement> make_replacement(FilmWithTorrent film);
 
   /// Returns the digest of the torrent that `previous` names and `next` does not.
   static std::optional<std::string> find_obsolete_torrent(const OptionalEntry& previous, const CatalogueEntry& next);
@@ -41,9 +54,16 @@ class StoredCatalogue : public Catalogue {
   TorrentStore& torrents_;
 
  private:
-  /// Returns false if the film's torrent has been replaced or removed meanwhile.
-  Task<bool> merge_torrent(FilmId film, CatalogueEntry known, TorrentDescription added);
-  Task<EncodedTorrent> encode_torrent(FilmId film, TorrentDescription torrent);
+  /// Falls back to the magnet link in etcd.
+  Task<std::optional<TorrentDescription>> find_torrent(FilmId film, std::string digest);
+  /// Returns the torrent of `entry` with what `added` brings, or nullopt if it is lost with its choice of files.
+  Task<std::optional<TorrentDescription>> merge_torrent(CatalogueEntry entry, TorrentDescription added);
+
+  Plan plan_addition(FilmWithTorrent added, OptionalEntry current);
+  Plan plan_modification(FilmId film, std::function<bool(FilmRecord&)> modify,
+                         std::optional<TorrentDescription> torrent, OptionalEntry current);
+  Plan plan_removal(FilmId film, OptionalEntry current);
+  Plan plan_restore(FilmId film, CatalogueEntry exported, TorrentDescription torrent, OptionalEntry current);
 };
 
 /// The catalogue of a host that runs alone.
@@ -54,7 +74,7 @@ class DiskCatalogue : public StoredCatalogue {
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override { co_return find_film(film); }
 
  protected:
-  Task<bool> modify_entry(FilmId film, std::optional<EncodedTorrent> torrent, Modification modify) override;
+  Task<bool> modify_entry(FilmId film, Planner plan) override;
 
  private:
   Semaphore mutex_{loop_, 1};

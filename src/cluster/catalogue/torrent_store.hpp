@@ -32,6 +32,7 @@ class TorrentStore {
   Task<> save_torrent(FilmId film, EncodedTorrent torrent, std::int64_t revision);
   /// Returns the torrent from this disk, other hosts or etcd, and keeps it on this disk.
   Task<std::optional<EncodedTorrent>> load_torrent(FilmId film, std::string digest);
+  Task<std::optional<EncodedTorrent>> read_from_disk(std::string digest);
   /// Returns the magnet link that stands in for a large torrent while no host can supply it.
   Task<std::optional<TorrentDescription>> load_magnet(std::string digest);
   /// Removes a torrent that the entry of `revision` has made obsolete, unless it has been saved again since.
@@ -43,7 +44,6 @@ class TorrentStore {
  private:
   Task<> save_on_hosts(FilmId film, EncodedTorrent torrent, std::int64_t revision);
   Task<NoMessage> accept_torrent(WithPayload<std::int64_t> request);
-  Task<std::optional<EncodedTorrent>> read_from_disk(std::string digest);
   Task<std::optional<EncodedTorrent>> read_from_host(HostId host, std::string digest, std::stop_token stop);
   Task<std::optional<EncodedTorrent>> read_from_etcd(std::string digest, std::stop_token stop);
   Task<std::optional<EncodedTorrent>> verify_digest(Bytes bytes, std::string digest);

@@ -1,6 +1,7 @@
 #include "cluster/replication/local_segments.hpp"
 
 #include "core/scope_exit.hpp"
+#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
@@ -18,14 +19,20 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnap
       cache_(cache_bytes),
       catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
         purge_if_removed(film);
+        purge_other_sources(film);
         mark_prepared_tracks(film);
-      })) {
+      })),
+      replacement_subscription_(
+          catalogue.subscribe_replacements(std::bind_front(&LocalSegments::handle_replacement, this))) {
   for (const auto& [film, record] : catalogue.get_films()) {
     mark_prepared_tracks(film);
   }
 }
 
 Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
+  if (hidden_films_.contains(key.track.film) && !is_source_track(key.track)) {
+    co_return std::nullopt;
+  }
   if (auto segment = cache_.find(key)) {
     store_.mark_used(key);
     co_return segment;
@@ -62,6 +69,9 @@ Task<> LocalSegments::purge_removed_films() {
       purge_if_removed(film);
     }
   }
+  for (const auto& [film, record] : catalogue_.get_films()) {
+    purge_other_sources(film);
+  }
 }
 
 Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
@@ -93,6 +103,59 @@ void LocalSegments::purge_if_removed(const FilmId& film) {
     cache_.erase_if([&film](const SegmentKey& key) { return key.track.film == film; });
     loop_.spawn(store_.remove_film(film));
   }
+}
+
+void LocalSegments::purge_other_sources(const FilmId& film) {
+  const auto record = catalogue_.find_entry(film)->record;
+  const std::optional<SegmentKey> first_key = store_.get_table().find_next({{film}});
+  if (record && record->source && first_key && first_key->track.film == film && catalogue_.get_films().contains(film)) {
+    loop_.spawn(remove_tracks(film, [record](const TrackKey& track) {
+      return !is_source_track(track) && get_source_tag(track.profile) != record->source->tag;
+    }));
+  }
+}
+
+void LocalSegments::handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next) {
+  const FilmRecord& record = *previous.record;
+  const bool is_default_source =
+      record.source && !record.source->file_index && record.source->appended_file_indexes.empty();
+  // A new film gets no tag only if it chooses the default source too.
+  if (!record.is_new() && record.get_source_tag().empty() && !(is_default_source && next.record->is_new())) {
+    hidden_films_.insert(record.id);
+    loop_.spawn(remove_untagged_segments(record.id));
+  }
+  if (!record.source) {
+    return;
+  }
+  const auto make_chunk_track = [&record](const SourceChoice& source) {
+    return make_source_track(record.id, source.file_index, source.size);
+  };
+  const TrackKey chunks = make_chunk_track(*record.source);
+  if (is_removed_since(previous, next) || (next.record->source && make_chunk_track(*next.record->source) == chunks)) {
+    loop_.spawn(remove_tracks(record.id, [chunks](const TrackKey& track) { return track == chunks; }));
+  }
+}
+
+Task<> LocalSegments::remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches) {
+  co_await store_.wait_until_loaded();
+  for (auto key = store_.get_table().find_next({{film}}); key && key->track.film == film;
+       key = store_.get_table().find_next(*key)) {
+    if (matches(key->track)) {
+      co_await store_.remove_surplus_copy(*key, [] { return true; });
+      cache_.erase(*key);
+      ++key->index;
+    } else {
+      key->index = SegmentIndex(std::numeric_limits<std::int64_t>::max());
+    }
+  }
+}
+
+Task<> LocalSegments::remove_untagged_segments(FilmId film) {
+  const auto is_of_film = [&film](const SegmentKey& key) { return key.track.film == film; };
+  co_await remove_tracks(
+      film, [](const TrackKey& track) { return !is_source_track(track) && get_source_tag(track.profile).empty(); });
+  cache_.erase_if(is_of_film);
+  hidden_films_.erase(hidden_films_.find(film));
 }
 
 }  // namespace playhead

@@ -8,7 +8,7 @@
 namespace playhead {
 
 /// The segments that this host has: its store behind a bounded cache of verified bytes. It keeps none of a removed
-/// film.
+/// film, or of another source than the film has.
 class LocalSegments {
  public:
   LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnapshot& catalogue, std::size_t cache_bytes);
@@ -28,13 +28,22 @@ class LocalSegments {
   Task<OptionalSegment> load_segment(SegmentKey key);
   void mark_prepared_tracks(const FilmId& film);
   void purge_if_removed(const FilmId& film);
+  /// Removes what was made from the other sources that have had the film's id.
+  void purge_other_sources(const FilmId& film);
+  /// Removes what the keys do not tell apart: the previous source's chunks, and its segments if they have no tag.
+  void handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next);
+  Task<> remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches);
+  /// Also hides the film's segments until the removal is complete.
+  Task<> remove_untagged_segments(FilmId film);
 
   EventLoop& loop_;
   SegmentStore& store_;
   CatalogueSnapshot& catalogue_;
   LruCache<SegmentKey, ChecksummedBytes> cache_;
   std::map<SegmentKey, Future<OptionalSegment>> loads_;
+  std::multiset<FilmId> hidden_films_;
   Subscription catalogue_subscription_;
+  Subscription replacement_subscription_;
 };
 
 }  // namespace playhead

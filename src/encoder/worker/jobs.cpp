@@ -17,8 +17,8 @@ class OpenFilms {
       : host_(host), backend_(backend), films_(capacity) {}
 
   FilmEncoder& prepare_encoder(const EncodeRequest& request) {
-    const FilmId& id = request.key.track.film;
-    if (const FilmId previous_id = std::exchange(previous_id_, id); request.discard_previous_state) {
+    const SourceKey id(request.key.track.film, request.key.track.profile);
+    if (const SourceKey previous_id = std::exchange(previous_id_, id); request.discard_previous_state) {
       films_.erase(previous_id);
     }
     auto film = films_.find(id).value_or(nullptr);
@@ -30,6 +30,9 @@ class OpenFilms {
   }
 
  private:
+  /// The profile of a track includes the tag of its source.
+  using SourceKey = std::pair<FilmId, ProfileId>;
+
   struct OpenFilm {
     OpenFilm(HostConnection& host, Backend& backend)
         : media(parse_media_index(host.load_index())),
@@ -43,8 +46,8 @@ class OpenFilms {
 
   HostConnection& host_;
   Backend& backend_;
-  LruCache<FilmId, std::shared_ptr<OpenFilm>> films_;
-  FilmId previous_id_;
+  LruCache<SourceKey, std::shared_ptr<OpenFilm>> films_;
+  SourceKey previous_id_;
 };
 
 RenditionBytes make_outputs(FilmEncoder& encoder, const EncodeRequest& request, EncodeMonitor& monitor) {

@@ -145,7 +145,7 @@ Task<> CopyHolder::store_metadata(FilmId film) {
   try {
     // The catalogue keeps on this disk each torrent that this host has loaded.
     co_await context_.catalogue.load_torrent(film);
-    const SegmentKey key = make_media_index_key(film, record->profile);
+    const SegmentKey key = make_media_index_key(film, record->get_track_profile());
     std::vector<HostId> providers = context_.hosts.find_remote_replica_hosts(SegmentShard(key));
     providers.push_back(find_film_owner(context_.hosts, *record));
     for (auto host = providers.begin(); host != providers.end() && !store_.get_table().contains(key); ++host) {

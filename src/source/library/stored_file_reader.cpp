@@ -10,7 +10,14 @@ constexpr Duration refresh_interval = 2s;
 }  // namespace
 
 StoredFileReader::StoredFileReader(const LibraryContext& context, ChunkReader& reader)
-    : context_(context), reader_(reader), locations_(cached_location_count) {}
+    : context_(context),
+      reader_(reader),
+      locations_(cached_location_count),
+      catalogue_subscription_(context.catalogue.subscribe([this](const FilmId& film) {
+        if (!context_.catalogue.find_film(film)) {
+          locations_.erase(film);
+        }
+      })) {}
 
 Task<Bytes> StoredFileReader::read_range(FilmId film, ByteRange range, std::stop_token stop) {
   std::shared_ptr<const FilmLocation> previous;
@@ -41,6 +48,10 @@ Task<std::shared_ptr<const FilmLocation>> StoredFileReader::ask_owner(FilmId fil
   if (const auto record = context_.catalogue.find_film(film)) {
     const HostId owner = find_film_owner(context_.hosts, *record);
     location = co_await context_.hosts.try_call(owner, locate_film_method, film, {library_call_timeout});
+    // The owner's catalogue may be ahead of or behind this host's.
+    if (location && record->source && location->file != SourceFile{record->source->file_index, record->source->size}) {
+      location.reset();
+    }
   }
   co_return std::make_shared<const FilmLocation>(location.value_or(FilmLocation()));
 }

@@ -25,6 +25,7 @@ class StoredFileReader {
   const LibraryContext& context_;
   ChunkReader& reader_;
   LruCache<FilmId, CachedLocation> locations_;
+  Subscription catalogue_subscription_;
 };
 
 }  // namespace playhead

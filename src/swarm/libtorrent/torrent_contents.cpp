@@ -38,9 +38,11 @@ TorrentContents inspect_torrent(const TorrentDescription& torrent) {
   }
   const lt::add_torrent_params params = parse_torrent(torrent);
   const lt::info_hash_t& hashes = params.info_hashes;
-  TorrentContents contents{.info_hash = encode_hex(hashes.has_v1() ? hashes.v1.to_string() : hashes.v2.to_string()),
-                           .name = params.ti ? params.ti->name() : params.name,
-                           .selected_indexes = parse_selected_indexes(torrent.magnet)};
+  TorrentContents contents{
+      .info_hash = encode_hex(hashes.has_v1() ? hashes.v1.to_string() : hashes.v2.to_string()),
+      .other_info_hash = hashes.has_v1() && hashes.has_v2() ? encode_hex(hashes.v2.to_string()) : "",
+      .name = params.ti ? params.ti->name() : params.name,
+      .selected_indexes = parse_selected_indexes(torrent.magnet)};
   if (params.ti) {
     const lt::file_index_t source_index = select_file(*params.ti, torrent.file_index);
     make_layout(*params.ti, source_index);

@@ -5,6 +5,7 @@
 #include "coordination/preparation_runner.hpp"
 #include "fake_owner.hpp"
 #include "source/library.hpp"
+#include "support/uniform_film.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
@@ -88,8 +89,11 @@ TEST_F(HealthCollectorTest, PreparationWithoutProgressIsAProblem) {
   FakeOwner owner(host.loop, state);
   const PreparationRunner runner(host.loop, get_host_id(0), host.membership, host.catalogue, owner);
   const ScopeExit on_exit([&host] { host.loop.shut_down(); });
-  const FilmRecord film{
-      .id = FilmId("film"), .state = FilmState::ready, .profile = profile, .preparation = Preparation()};
+  const FilmRecord film{.id = FilmId("film"),
+                        .state = FilmState::ready,
+                        .profile = profile,
+                        .info = UniformFilm().media.info,
+                        .preparation = Preparation()};
   run_task(0, host.catalogue.add_film(film, make_test_torrent("film")));
   const auto list_problems_after = [&](Duration duration) {
     time.advance(duration);

@@ -3,6 +3,7 @@
 #include "store/file_names.hpp"
 #include "support/error_matchers.hpp"
 #include "support/power_loss_disk.hpp"
+#include "support/uniform_film.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
@@ -14,7 +15,7 @@ using testing::IsEmpty;
 
 struct CatalogueTest : testing::Test, TestFleet {
   void mark_ready(int number, const std::string& film, std::optional<TorrentDescription> torrent = std::nullopt) {
-    const FilmRecord record{FilmId(film), "Title", FilmState::ready, ProfileId("profile")};
+    const FilmRecord record{FilmId(film), "Title", FilmState::ready, ProfileId("profile"), UniformFilm().media.info};
     run_task(number, get_host(number).catalogue.update_film(record, std::move(torrent)));
   }
 

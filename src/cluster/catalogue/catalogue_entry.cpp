@@ -1,0 +1,131 @@
+#include "cluster/catalogue/catalogue_entry.hpp"
+
+#include "media/media_index.hpp"
+#include "store/file_names.hpp"
+
+namespace playhead {
+namespace {
+
+bool is_failure(const Json& value) {
+  return value.is_object() && value.value("error", Json()).is_string() && value.value("message", Json()).is_string();
+}
+
+std::shared_ptr<const FilmRecord> parse_record(const Json& input) {
+  auto record = std::make_shared<FilmRecord>(input.get<FilmRecord>());
+  // An earlier release indexes a film without clearing the flag.
+  record->is_source_undecided = record->is_source_undecided && record->state != FilmState::ready;
+  try {
+    validate_record(*record);
+  } catch (const Error& error) {
+    record->state = FilmState::failed;
+    record->info = {};
+    record->preparation.reset();
+    record->failure = Error(ErrorCode::unsupported_media,
+                            fmt::format("the film's record is invalid: {}; add its torrent again", error.what()))
+                          .to_json();
+  }
+  return record;
+}
+
+bool has_same_info(const FilmRecord& left, const FilmRecord& right) {
+  return dump_json(left.info) == dump_json(right.info);
+}
+
+/// Returns whether an earlier release may have made `received` by changing `known`, without a removal in between.
+bool is_modification(const CatalogueEntry& received, const CatalogueEntry& known) {
+  return received.record && known.record && (known.record->is_file_undecided || !received.record->is_file_undecided) &&
+         (!known.record->source || received.torrent_digest == known.torrent_digest ||
+          has_same_info(*received.record, *known.record));
+}
+
+}  // namespace
+
+Json encode_shared_entry(const CatalogueEntry& entry) {
+  return {{"record", entry.record ? Json(*entry.record) : Json()},
+          {"torrent_digest", entry.torrent_digest},
+          {"version", entry.version},
+          {"is_local", entry.is_local}};
+}
+
+// NOLINTNEXTLINE(misc-no-recursion): a superseded entry has no superseded entries.
+void to_json(Json& output, const CatalogueEntry& entry) {
+  output = encode_shared_entry(entry);
+  output.update({{"accepted_revision", entry.accepted_revision},
+                 {"needs_write_back", entry.needs_write_back},
+                 {"superseded", entry.superseded}});
+}
+
+// NOLINTNEXTLINE(misc-no-recursion)
+void from_json(const Json& input, CatalogueEntry& entry) {
+  const Json& record = input.at("record");
+  entry = {.record = record.is_null() ? nullptr : parse_record(record),
+           .torrent_digest = input.at("torrent_digest"),
+           .version = input.value("version", EntryVersion()),
+           .is_local = input.at("is_local"),
+           .accepted_revision = input.value("accepted_revision", std::int64_t()),
+           .needs_write_back = input.value("needs_write_back", false),
+           .superseded = input.value("superseded", std::vector<CatalogueEntry>())};
+}
+
+void validate_record(const FilmRecord& record) {
+  if (record.state == FilmState::ready) {
+    check_file_name(record.get_track_profile().value);
+    validate_film_info(record.info);
+  }
+  if ((record.state == FilmState::failed && !is_failure(record.failure)) ||
+      (record.preparation && !record.preparation->failure.is_null() && !is_failure(record.preparation->failure))) {
+    throw Error(ErrorCode::bad_request, "failure is no object with the strings error and message");
+  }
+}
+
+std::optional<CatalogueEntry> parse_catalogue_entry(const EtcdEntry& stored,
+                                                    const std::optional<CatalogueEntry>& known) {
+  std::optional<CatalogueEntry> entry = parse_etcd_value<CatalogueEntry>(stored);
+  if (!entry || (entry->record && entry->record->id.value != stored.get_name())) {
+    return std::nullopt;
+  }
+  entry->revision = entry->accepted_revision = stored.revision;
+  if (entry->version != 0) {
+    return entry;
+  }
+  // A snapshot of etcd preserves revisions, and every revision is lower than every version from a clock.
+  entry->version = stored.revision;
+  if (!known || known->is_local || stored.revision < known->accepted_revision) {
+    return entry;
+  }
+  entry->version = std::max(entry->version, known->version + (stored.revision == known->accepted_revision ? 0 : 1));
+  if (is_modification(*entry, *known)) {
+    Json members = *known->record;
+    members.update(Json::parse(stored.value).at("record"));
+    const auto incomplete_record = std::exchange(entry->record, parse_record(members));
+    entry->needs_write_back = Json(*incomplete_record) != Json(*entry->record);
+  }
+  return entry;
+}
+
+bool is_outdated(const CatalogueEntry& received, const CatalogueEntry& known) {
+  // A removal deletes a source for good, so only a version from a clock proves that a film precedes it.
+  const bool is_comparable = known.record || !received.record || received.version >= minimum_clock_version;
+  return !known.is_local && is_comparable && received.version < known.version;
+}
+
+bool has_same_source(const CatalogueEntry& previous, const CatalogueEntry& next) {
+  const FilmRecord& left = *previous.record;
+  const FilmRecord& right = *next.record;
+  if (left.source && right.source) {
+    return left.source == right.source;
+  }
+  if (left.state == FilmState::ready && right.state == FilmState::ready) {
+    return left.get_source_tag() == right.get_source_tag() &&
+           (previous.torrent_digest == next.torrent_digest ||
+            (!previous.is_local && !is_removed_since(previous, next) &&
+             (left.profile != right.profile || has_same_info(left, right))));
+  }
+  return left.addition_version == right.addition_version && (left.is_file_undecided || !right.is_file_undecided);
+}
+
+bool is_removed_since(const CatalogueEntry& previous, const CatalogueEntry& next) {
+  return !next.record || (!previous.is_local && next.record->removal_version > std::max(previous.version, 0L));
+}
+
+}  // namespace playhead

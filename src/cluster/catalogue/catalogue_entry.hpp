@@ -1,0 +1,57 @@
+#pragma once
+
+#include "cluster/catalogue.hpp"
+#include "cluster/etcd/etcd.hpp"
+
+// The catalogue's entries, and how two entries of one film id relate. Nothing here does I/O.
+namespace playhead {
+
+/// What the catalogue stores for one film id.
+struct CatalogueEntry {
+  /// Null if the film has been removed. Only such an entry removes a film: a missing entry never does.
+  std::shared_ptr<const FilmRecord> record;
+  /// Names the film's torrent in the TorrentStore.
+  std::string torrent_digest;
+  EntryVersion version = 0;
+  /// A host without etcd wrote the entry, and publishes it when it joins a fleet.
+  bool is_local = false;
+
+  // These three are stored on this host's disk only.
+
+  /// The revision at which this host last accepted the entry from etcd, in any epoch.
+  std::int64_t accepted_revision = 0;
+  /// etcd has an older or incomplete form of the entry, which this host has yet to replace.
+  bool needs_write_back = false;
+  /// Earlier entries whose torrents stay on this disk until the current torrent is known to contain them.
+  std::vector<CatalogueEntry> superseded;
+
+  /// The entry's revision in etcd, if this process has seen it there. It is not stored.
+  std::int64_t revision = 0;
+};
+
+/// The form on disk.
+void to_json(Json& output, const CatalogueEntry& entry);
+/// A record that fails validate_record() is read in state `failed`, so that no code acts on its values.
+void from_json(const Json& input, CatalogueEntry& entry);
+/// Returns the form in etcd and between hosts.
+Json encode_shared_entry(const CatalogueEntry& entry);
+
+/// Throws an Error that names the invalid member.
+void validate_record(const FilmRecord& record);
+
+/// Returns nullopt for a missing or malformed value. An earlier release writes no version and drops the members that it
+/// does not know; both are then derived from `known`, this host's entry.
+std::optional<CatalogueEntry> parse_catalogue_entry(const EtcdEntry& stored,
+                                                    const std::optional<CatalogueEntry>& known);
+
+/// Returns whether `received` precedes `known`, as it does after an etcd snapshot or an old export has been restored.
+bool is_outdated(const CatalogueEntry& received, const CatalogueEntry& known);
+
+/// Returns whether all that has been derived from the film of `previous` is valid for that of `next`. Both have
+/// records.
+bool has_same_source(const CatalogueEntry& previous, const CatalogueEntry& next);
+
+/// Returns whether the fleet has removed the film of `previous`, although `next` may have added its id again.
+bool is_removed_since(const CatalogueEntry& previous, const CatalogueEntry& next);
+
+}  // namespace playhead
