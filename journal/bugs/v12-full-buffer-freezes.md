@@ -5,5 +5,6 @@
 - **Cause:** All queued chunks went into one append, which could never fit. A takeover's removal queued behind that append.
 - **Fix:** An append joins at most 2 MB. Each queued operation knows its segment, so a truncation drops the queued segments
   that it would remove.
-- **Test:** `test_full_buffer_stalls_neither_playback_nor_a_switch` in `tests/system/browser/test_embedding.py`.
+- **Test:** `web/tests/unit/track_buffer.test.js`. A browser test with a fifth of the bit rate and the quota passed without
+  the fix, so it was dropped.
 - **Cost:** None.

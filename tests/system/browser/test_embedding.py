@@ -4,9 +4,8 @@ from contextlib import closing
 
 import pytest
 
-from harness import find_free_address
+from harness import find_free_address, run_command
 from harness.browser import X264_CONFIG, make_numbered_film
-from harness.commands import get_output, run_on_host
 from harness.embedding_page import BROWSERS
 from harness.viewer_proxy import ViewerProxy
 
@@ -86,32 +85,6 @@ def test_webkit_switches_between_codec_profiles_without_a_restart(host, film_id,
     assert status["loadCount"] == 1
 
 
-@pytest.mark.parametrize("quality", ["source", "360p"])
-def test_full_buffer_stalls_neither_playback_nor_a_switch(environment, host, open_page, tmp_path, quality):
-    """The quota holds just over two keyframe intervals of 10 s."""
-    options = "-preset ultrafast -g 240 -b:v 12M -minrate 12M -maxrate 12M -bufsize 2M -x264-params nal-hrd=cbr"
-    path = make_numbered_film(tmp_path / "film.mkv", 60, "640x360", options)
-    film_id = host.add_film(environment.start_swarm(path, throughput_ratio=20).torrent_path)
-    get_output(run_on_host(host, "prepare", film_id, "--rendition=source", f"--rendition={quality}"))
-    stalls = open_page(host, film_id, "chromium", "--mse-video-buffer-size-limit-mb=30").run_script(
-        f"const quality = '{quality}';"
-        """await startPlayer({quality: "source"});
-        await waitForPlayback(2);
-        const stalls = [];
-        const playUntil = (endS) => waitUntil((status) => {
-          status.bufferedEndS > status.positionS || stalls.push(describePlayer());
-          return status.positionS > endS;
-        });
-        await playUntil(13.3);
-        player.selectQuality(quality);
-        await playUntil(19);
-        const { displayedRendition } = player.getStatus();
-        await playUntil(42);
-        return displayedRendition === quality ? stalls : [displayedRendition];"""
-    )
-    assert stalls == []
-
-
 def test_late_switch_is_abandoned_after_the_buffer_has_run_out(host, film_id, open_page, proxy):
     """The first three segments end at 2.9 s."""
     blocked_paths = [b"/360p/", b"/source/3."]
@@ -170,8 +143,9 @@ def test_webkit_continues_at_the_position_and_rate_of_a_wait(host, film_id, open
         f"""await startPlayer({{positionS: 20, quality: "source"}});
         await waitForPlayback(20);
         video.playbackRate = {earlier_rate};
+        await sleepFor(0.1);
         player.selectAudioTrack("audio-1");
-        await waitForPlayback(video.currentTime);"""
+        await sleepFor(0.9);"""
     )
     host.pause()
     page.run_script("video.currentTime = 17; await sleepFor(2); video.playbackRate = 1; await sleepFor(2)")
@@ -183,3 +157,22 @@ def test_webkit_continues_at_the_position_and_rate_of_a_wait(host, film_id, open
         return (performance.now() - startMs) / 1000;"""
     )
     assert elapsed_s > 7
+
+
+def test_webkit_starts_with_selected_subtitles(host, film_id, open_page):
+    open_page(host, film_id, "webkit").run_script(
+        """await startPlayer({tracks: {subtitleTrack: "subtitles-0"}});
+        await waitForPlayback(0);
+        await waitUntil(() => video.textTracks[0].activeCues?.length > 0);"""
+    )
+
+
+def test_webkit_plays_through_a_still_picture(environment, host, open_page, tmp_path):
+    options = "-vf select='not(between(t,5,13))' -fps_mode vfr -preset veryfast -g 48 -c:a copy -sn"
+    numbered, path = make_numbered_film(tmp_path / "numbered.mkv", 30, "640x360"), tmp_path / "film.mp4"
+    run_command("ffmpeg", "-v", "error", "-i", numbered, *options.split(), path)
+    open_page(host, host.add_film(environment.start_swarm(path).torrent_path), "webkit").run_script(
+        """await startPlayer({quality: "source"});
+        await waitUntil(() => !video.seeking && Math.abs(video.currentTime - 9) < 2);
+        await waitForPlayback(13);"""
+    )

@@ -4,6 +4,9 @@ import type { QualitySelector } from "./quality.js";
 import type { VideoPlayhead } from "./video_playhead.js";
 import type { AssEvent, AssScript } from "./webvtt.js";
 
+/** The code of an engine's failure after which the player continues without `source`. */
+export const SOURCE_UNSUPPORTED = "source_unsupported";
+
 /** Draws ASS subtitles over a video element. If a method rejects, the track continues as plain text. */
 export interface AssRenderer {
   /** Each event is passed once. */

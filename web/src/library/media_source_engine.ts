@@ -1,6 +1,12 @@
 import { PlayheadError, SOURCE_RENDITION, type ReadyFilm, type SeekRange } from "./api.js";
 import { showBitmapSubtitles } from "./bitmap_subtitles.js";
-import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
+import {
+  SOURCE_UNSUPPORTED,
+  type Engine,
+  type EngineContext,
+  type EngineStatus,
+  type TrackSelection,
+} from "./engine.js";
 import { getFilmPath } from "./fleet_client.js";
 import { attachMediaSource, MediaPipeline } from "./media_pipeline.js";
 import { ProgressMonitor } from "./progress_monitor.js";
@@ -136,6 +142,11 @@ export class MediaSourceEngine implements Engine {
     this.#waitCorrector?.update(video, playhead);
     if (this.#media?.pipeline.needsNewRun()) {
       this.seek(playhead.getPositionS());
+      return;
+    }
+    if (isWebKit() && this.#media?.pipeline.video.lacksSourceFrames(playhead.getPositionS())) {
+      // WebKitGTK leaves a gap for a long frame before reordered ones, and never completes that append.
+      this.#context.onFailure(PlayheadError.createFatal(SOURCE_UNSUPPORTED, "the browser drops frames of the source"));
       return;
     }
     if (this.#media) {

@@ -12,7 +12,13 @@ import {
   type VideoRendition,
   type WaitStatus,
 } from "./api.js";
-import type { AssRendererFactory, Engine, EngineStatus, TrackSelection } from "./engine.js";
+import {
+  SOURCE_UNSUPPORTED,
+  type AssRendererFactory,
+  type Engine,
+  type EngineStatus,
+  type TrackSelection,
+} from "./engine.js";
 import { FleetClient, getFilmPath, type TokenSource } from "./fleet_client.js";
 import { canSwitchCodecs, formatVideoType, getMediaSourceClass } from "./media_pipeline.js";
 import { MediaSourceEngine } from "./media_source_engine.js";
@@ -315,6 +321,8 @@ export class Player extends EventTarget {
     try {
       if (error.body.reason === PROFILE_CHANGED) {
         await this.#reloadFilm();
+      } else if (error.code === SOURCE_UNSUPPORTED) {
+        this.#failedRenditions.add(SOURCE_RENDITION);
       } else if (error.code === "playback_failed" && performance.now() > this.#restartedAtMs + RESTART_INTERVAL_MS) {
         this.#restartedAtMs = performance.now();
       } else if (error.code === "playback_failed" && this.#hasRenditionToTry()) {

@@ -95,6 +95,13 @@ export class SegmentLoader {
     return isRemoved && isMissing && this.#buffer.isIdle;
   }
 
+  /** Returns whether the browser has buffered no frame just after `positionS`, although it got `source` for that. */
+  lacksSourceFrames(positionS: number): boolean {
+    const isMissing = (timeS: number): boolean =>
+      this.run.getRenditionAt(timeS) === SOURCE_RENDITION && this.#buffer.hasGapAt(timeS);
+    return isMissing(positionS + EMPTY_BUFFER_S) && isMissing(positionS + 2 * EMPTY_BUFFER_S);
+  }
+
   /** Returns whether the media from `startS` to `endS` has been appended, and some after any gap in it. */
   hasLoaded(startS: number, endS: number): boolean {
     return this.run.hasPassed(startS) && this.run.hasPassed(endS) && (!this.isAfterGap || this.run.isComplete);

@@ -2,6 +2,7 @@ import type { EngineContext } from "./engine.js";
 import { SubtitleLoader } from "./subtitle_loader.js";
 import type { Timeline } from "./timeline.js";
 import type { Viewing } from "./viewing.js";
+import { isWebKit } from "./webkit.js";
 
 /** Gives the video element a text track for each subtitle track, and loads the one that is showing. */
 export class SubtitleTracks {
@@ -19,6 +20,7 @@ export class SubtitleTracks {
     }
     video.append(...this.#elements.values());
     video.textTracks.addEventListener("change", () => this.#followElement(), { signal });
+    video.addEventListener("loadedmetadata", () => this.select(this.#selectedId), { signal });
     signal.addEventListener("abort", () => {
       this.#loader?.stop();
       this.#elements.forEach((element) => element.remove());
@@ -27,6 +29,10 @@ export class SubtitleTracks {
 
   select(id: string | undefined): void {
     this.#selectedId = id;
+    // WebKit plays nothing until the tracks that were enabled before its media have loaded, and these have no `src`.
+    if (isWebKit() && this.#context.video.readyState === HTMLMediaElement.HAVE_NOTHING) {
+      return;
+    }
     this.#elements.forEach(({ track }, trackId) => (track.mode = trackId === id ? "showing" : "disabled"));
   }
 

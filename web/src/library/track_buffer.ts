@@ -47,6 +47,11 @@ export class TrackBuffer {
     );
   }
 
+  hasGapAt(positionS: number): boolean {
+    const { buffered } = this.#buffer;
+    return buffered.length > 0 && positionS < buffered.start(buffered.length - 1) && !this.contains(positionS);
+  }
+
   /** Only a ManagedMediaSource reports removals. It may evict any range at any time, and reports the caller's too. */
   addRemovalListener(listener: (startS: number, endS: number) => void): void {
     this.#buffer.addEventListener("bufferedchange", (event) => {
