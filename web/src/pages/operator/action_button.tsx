@@ -14,6 +14,11 @@ export function FailureMessage({ error }: { error?: PlayheadError }): JSX.Elemen
   return <ErrorMessage message={error && describeFailure(error)} />;
 }
 
+/** The first click of a double click may have replaced the button. */
+export function isRepeatedClick({ detail }: MouseEvent): boolean {
+  return detail > 1;
+}
+
 interface ActionButtonProps {
   label: string;
   callApi: (fleet: FleetClient) => Promise<unknown>;
@@ -24,7 +29,7 @@ export function ActionButton({ label, callApi }: ActionButtonProps): JSX.Element
   return (
     <div class="button-row">
       <FailureMessage error={error} />
-      <button disabled={isRunning} onClick={() => run(callApi)}>
+      <button disabled={isRunning} onClick={(event) => isRepeatedClick(event) || run(callApi)}>
         {label}
       </button>
     </div>

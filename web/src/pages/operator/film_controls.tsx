@@ -3,11 +3,17 @@ import type { JSX } from "preact";
 import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
 import { formatShare } from "../shared/format.js";
 import { useAction, useResource } from "../shared/resource.js";
-import { FailureMessage } from "./action_button.js";
+import { FailureMessage, isRepeatedClick } from "./action_button.js";
 import { describeSource, getSourceSeverity, type FilmRecord } from "./film_record.js";
 
 /** Each request asks the replica hosts of the film's segments. */
 const PROGRESS_POLL_INTERVAL_MS = 2500;
+const PREPARED_POLL_INTERVAL_MS = 15_000;
+
+interface Progress {
+  saved_count: number;
+  total_count: number;
+}
 
 function ProgressBar({ label, value, limit }: { label: string; value: number; limit: number }): JSX.Element {
   const style = { "--value": formatShare(value, limit) };
@@ -34,7 +40,7 @@ function SourceLine({ film: { source } }: { film: FilmRecord }): JSX.Element {
 
 function PreparationProgress({ filmId, renditions }: { filmId: string; renditions: string }): JSX.Element {
   const path = `${getFilmPath(filmId)}/prepare`;
-  const { value } = useResource<{ saved_count: number; total_count: number }>(path, PROGRESS_POLL_INTERVAL_MS);
+  const { value } = useResource<Progress>(path, PROGRESS_POLL_INTERVAL_MS);
   return (
     <div class="info">
       <p class="fact">
@@ -43,6 +49,21 @@ function PreparationProgress({ filmId, renditions }: { filmId: string; rendition
       </p>
       <ProgressBar label="Preparation" value={value?.saved_count ?? 0} limit={value?.total_count ?? 1} />
     </div>
+  );
+}
+
+/** Prepared segments can be evicted, so they are counted. */
+function PreparedLine({ filmId, renditions }: { filmId: string; renditions: string[] }): JSX.Element {
+  const path = `${getFilmPath(filmId)}/prepare?renditions=${renditions.join()}`;
+  const { value } = useResource<Progress>(path, PREPARED_POLL_INTERVAL_MS);
+  if (value && value.saved_count === value.total_count) {
+    return <p class="fact ok">Prepared · {renditions.join(", ")}</p>;
+  }
+  return (
+    <p class={value ? "fact warning" : "fact info"}>
+      Pinned · {renditions.join(", ")}
+      {value && ` · only ${value.saved_count} of ${value.total_count} segments saved`}
+    </p>
   );
 }
 
@@ -59,7 +80,7 @@ function PreparationLine({ film }: { film: FilmRecord }): JSX.Element | null {
   if (preparation) {
     return <PreparationProgress filmId={film_id} renditions={preparation.renditions.join(", ") || "every rendition"} />;
   }
-  return prepared_renditions.length > 0 ? <p class="fact ok">Prepared · {prepared_renditions.join(", ")}</p> : null;
+  return prepared_renditions.length > 0 ? <PreparedLine filmId={film_id} renditions={prepared_renditions} /> : null;
 }
 
 /** The state of the film's source and of its preparation. */
@@ -95,9 +116,12 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
   const path = getFilmPath(film_id);
   const cancelPreparation = (fleet: FleetClient): Promise<unknown> =>
     fleet.callApi(`${path}/prepare`, { method: "DELETE" });
+  // The rows of a list may move just before a tap.
+  const confirmInList = (question: string): boolean => onRemoved !== undefined || confirm(question);
   const actions: Record<string, (fleet: FleetClient) => Promise<unknown>> = {};
   if (film.state === "ready" && source?.state === "not_kept" && !source.is_at_risk) {
-    actions.Keep = (fleet) => fleet.callApi(`${path}/keep`, { method: "PUT" });
+    actions.Keep = async (fleet) =>
+      confirmInList(`Keep “${title}”?`) && fleet.callApi(`${path}/keep`, { method: "PUT" });
   } else if (film.state === "ready" && source) {
     actions.Release = async (fleet) =>
       confirm(`Release “${title}”? Its source can then be evicted, and the film is lost if its swarm has gone.`) &&
@@ -105,6 +129,9 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
   }
   if (film.state === "ready" && (!preparation || preparation.failure)) {
     actions.Prepare = async (fleet) => {
+      if (!confirmInList(`Prepare “${title}”?`)) {
+        return;
+      }
       if (preparation) {
         await cancelPreparation(fleet);
       }
@@ -112,7 +139,7 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
     };
   }
   if (preparation) {
-    actions.Cancel = cancelPreparation;
+    actions.Cancel = async (fleet) => confirm(`Cancel the preparation of “${title}”?`) && cancelPreparation(fleet);
   } else if (onRemoved && film.prepared_renditions?.length) {
     actions.Unpin = (fleet) => fleet.callApi(`${path}/prepare?unpin=true`, { method: "DELETE" });
   }
@@ -124,7 +151,11 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
   return (
     <div class="button-row actions">
       {Object.entries(actions).map(([label, callApi]) => (
-        <button key={label} disabled={isRunning} onClick={() => run((fleet) => callApi(fleet).finally(onChange))}>
+        <button
+          key={label}
+          disabled={isRunning}
+          onClick={(event) => isRepeatedClick(event) || run((fleet) => callApi(fleet).finally(onChange))}
+        >
           {label}
         </button>
       ))}

@@ -115,9 +115,10 @@ function RenditionChoice(props: {
 
 /** With `onRemoved`, the panel has the film's controls. */
 export function FilmPanel({ filmId, onRemoved }: { filmId: string; onRemoved?: () => void }): JSX.Element {
-  const { value: film, error, reload } = useResource<FilmRecord>(getFilmPath(filmId), 2000);
+  const { value, error, reload } = useResource<FilmRecord>(getFilmPath(filmId), 2000);
+  const film = error?.code === "not_found" ? undefined : value;
   const [renditions, setRenditions] = useState<string[]>([]);
-  const title = film?.title ?? filmId;
+  const title = value?.title ?? filmId;
   return (
     <article class="panel film-panel">
       <div class="toolbar">

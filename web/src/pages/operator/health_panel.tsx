@@ -31,7 +31,8 @@ function ProblemRow({ problem, onChange }: { problem: Problem; onChange: () => v
       {kind === "host_lost" && (
         <ActionButton
           label="Forget"
-          callApi={(fleet) =>
+          callApi={async (fleet) =>
+            confirm(`Forget the lost host ${host}?`) &&
             fleet.callApi(`/v1/hosts/${encodeURIComponent(host)}`, { method: "DELETE" }).then(onChange)
           }
         />

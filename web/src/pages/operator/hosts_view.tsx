@@ -45,8 +45,8 @@ function HostLoad({ status }: { status: AnsweringHost }): JSX.Element {
     <>
       <p class="muted">
         {is_draining && "Draining · "}
-        {formatCount(viewing_count, "viewing")} · {formatCount(load.run_count, "run")} · owns{" "}
-        {formatCount(films.length, "film")}
+        {formatCount(viewing_count, "viewing")} · {formatCount(load.run_count, "run")} ·{" "}
+        {formatCount(films.length, "active film")}
       </p>
       {sickness && <p class="error cause">{sickness}</p>}
       {store.state !== "ok" && <p class="error">The disk is {store.state}.</p>}

@@ -4,6 +4,7 @@ import { useEffect, useState } from "preact/hooks";
 import { useFragment } from "../shared/hooks.js";
 import { useResource } from "../shared/resource.js";
 import { Shell } from "../shared/shell.js";
+import { useClickGuard } from "./click_guard.js";
 import { FilmPanel } from "./film_panel.js";
 import { Legend } from "./film_timeline.js";
 import type { Health } from "./health.js";
@@ -48,6 +49,7 @@ function useOverdueState(receivedAt?: Date): boolean {
 function Dashboard(): JSX.Element {
   const health = useResource<Health>("/v1/health", 1000);
   const isStale = useOverdueState(health.receivedAt) || health.error !== undefined;
+  const isClickIgnored = useClickGuard();
   const view = useFragment().get("view") ?? "activity";
   return (
     <>
@@ -66,6 +68,11 @@ function Dashboard(): JSX.Element {
         {view === "members" && <MembersView />}
         {view === "hosts" && <HostsView lostHosts={health.value?.lost_hosts ?? []} />}
       </div>
+      {isClickIgnored && (
+        <p class="panel error toast" role="alert">
+          The list moved under the pointer, so that click did nothing.
+        </p>
+      )}
     </>
   );
 }

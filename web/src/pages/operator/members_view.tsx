@@ -1,8 +1,7 @@
 import type { JSX } from "preact";
 import { useState } from "preact/hooks";
 
-import { PlayheadError } from "../../library/api.js";
-import type { FleetClient } from "../../library/fleet_client.js";
+import { isHostAnswering, type FleetClient } from "../../library/fleet_client.js";
 import { formatCount, formatTime } from "../shared/format.js";
 import { usePagedList } from "../shared/paging.js";
 import { useAction, useResource } from "../shared/resource.js";
@@ -37,22 +36,41 @@ interface RevocationList {
   link_count: number;
 }
 
-async function revokeAccess(fleet: FleetClient, body: object): Promise<void> {
+/** Returns `successText`, or what remains to be done. */
+async function revokeAccess(fleet: FleetClient, body: object, successText: string): Promise<string> {
   const { is_confirmed } = await fleet.callApi<{ is_confirmed: boolean }>("/v1/revocations", { method: "POST", body });
-  if (!is_confirmed) {
-    const message = "It is in effect on one host and spreads from there, but etcd has not stored it. Repeat it later.";
-    throw PlayheadError.createFatal("catalogue_unavailable", message);
+  return is_confirmed
+    ? successText
+    : "The revocation is in effect and spreads between the hosts, but etcd has not stored it yet. The hosts store it once etcd is back.";
+}
+
+/** The fleet has no list of members. It knows those who are watching, and those who have been revoked. */
+async function describeMemberRevocation(fleet: FleetClient, name: string): Promise<string> {
+  const query = `?query=${encodeURIComponent(name)}`;
+  const [{ viewings }, { revocations }] = await Promise.all([
+    fleet.callApi<ViewingList>(`/v1/viewings${query}`),
+    fleet.callApi<RevocationList>(`/v1/revocations${query}`),
+  ]);
+  if ([...viewings, ...revocations].some(({ member }) => member === name)) {
+    return `Revoked “${name}”.`;
   }
+  const similar = viewings.find(({ member }) => member.localeCompare(name, "en", { sensitivity: "base" }) === 0);
+  const hint = similar ? ` “${similar.member}” still has access.` : "";
+  return `“${name}” matches no known member. Only tokens with exactly that name have ended.${hint}`;
 }
 
 function confirmRevocation(member: string): boolean {
   return confirm(`End every token, viewing and link of ${member ? `“${member}”` : "this unnamed member"}?`);
 }
 
-function ViewingRow({ viewing, onChange }: { viewing: Viewing; onChange: () => void }): JSX.Element {
+function ViewingRow({ viewing, onRevoked }: { viewing: Viewing; onRevoked: (outcome: string) => void }): JSX.Element {
   const { member, member_key, viewing_key, film, title, is_link, state, rendition, position_s, is_shared } = viewing;
   const revokeMember = async (fleet: FleetClient): Promise<unknown> =>
-    confirmRevocation(member) && revokeAccess(fleet, member ? { member } : { key: member_key }).finally(onChange);
+    confirmRevocation(member) && revokeAccess(fleet, member ? { member } : { key: member_key }, "").then(onRevoked);
+  const revokeViewing = async (fleet: FleetClient): Promise<unknown> =>
+    confirm(
+      `End the ${is_link ? "link" : "viewing"} of ${member ? `“${member}”` : "an unnamed member"} for “${title}”?`,
+    ) && revokeAccess(fleet, { key: viewing_key }, "").then(onRevoked);
   return (
     <li class={`row ${is_shared ? "warning" : "info"}`}>
       <span class="badge">{is_shared ? "Shared link" : is_link ? "Link" : "Player"}</span>
@@ -70,10 +88,7 @@ function ViewingRow({ viewing, onChange }: { viewing: Viewing; onChange: () => v
         </p>
       </div>
       <div class="button-row actions">
-        <ActionButton
-          label={is_link ? "End link" : "End viewing"}
-          callApi={(fleet) => revokeAccess(fleet, { key: viewing_key }).finally(onChange)}
-        />
+        <ActionButton label={is_link ? "End link" : "End viewing"} callApi={revokeViewing} />
         <ActionButton label="Revoke member" callApi={revokeMember} />
       </div>
     </li>
@@ -83,7 +98,8 @@ function ViewingRow({ viewing, onChange }: { viewing: Viewing; onChange: () => v
 async function makeSignInLink(fleet: FleetClient, member: string): Promise<string> {
   const body = { member, lifetime_s: SIGN_IN_LINK_DAYS * 86_400 };
   const { token } = await fleet.callApi<{ token: string }>("/v1/tokens", { method: "POST", body });
-  return new URL(`${location.pathname.replace(/operator[^/]*\/?$/, "")}#token=${token}`, location.href).href;
+  const ownUrl = location.origin + location.pathname.replace(/\/operator[^/]*\/?$/, "");
+  return `${(await isHostAnswering(ownUrl)) ? ownUrl : fleet.listServerUrls()[0]}/#token=${token}`;
 }
 
 function SignInLink({ member, url }: { member: string; url: string }): JSX.Element {
@@ -97,10 +113,15 @@ function SignInLink({ member, url }: { member: string; url: string }): JSX.Eleme
   );
 }
 
-function AccessForm({ onChange }: { onChange: () => void }): JSX.Element {
+interface AccessFormProps {
+  result?: JSX.Element;
+  setResult: (result?: JSX.Element) => void;
+  onRevoked: (outcome: string) => void;
+}
+
+function AccessForm({ result, setResult, onRevoked }: AccessFormProps): JSX.Element {
   const { isRunning, error, run } = useAction();
   const [text, setText] = useState("");
-  const [result, setResult] = useState<JSX.Element>();
   const subject = text.trim();
   const isLink = subject.includes("/v1/viewings/");
   const revokeSubject = (event: Event): void => {
@@ -108,8 +129,8 @@ function AccessForm({ onChange }: { onChange: () => void }): JSX.Element {
     setResult(undefined);
     if (isLink || confirmRevocation(subject)) {
       run(async (fleet) => {
-        await revokeAccess(fleet, isLink ? { link: subject } : { member: subject }).finally(onChange);
-        setResult(<p role="status">{isLink ? "The link has ended." : `Revoked “${subject}”.`}</p>);
+        const successText = isLink ? "The link has ended." : await describeMemberRevocation(fleet, subject);
+        onRevoked(await revokeAccess(fleet, isLink ? { link: subject } : { member: subject }, successText));
         setText("");
       });
     }
@@ -138,7 +159,7 @@ function RevokedMemberRow({ member, revoked_at_s }: RevocationList["revocations"
   const [url, setUrl] = useState("");
   return (
     <li class="row info">
-      <span class="badge">Revoked</span>
+      <span class="badge">Old tokens</span>
       <div>
         {member ? <bdi class="member">{member}</bdi> : <span class="muted">An unnamed member</span>}
         <p class="muted cause">
@@ -155,12 +176,17 @@ export function MembersView(): JSX.Element {
   // The fleet lists only its first viewings, so the pager is not used.
   const list = usePagedList<ViewingList>("/v1/viewings", "Search members and films", 2000);
   const revoked = useResource<RevocationList>(`/v1/revocations?query=${encodeURIComponent(list.query)}`, 5000);
-  const reloadLists = (): void => [list, revoked].forEach(({ reload }) => reload());
+  // An outcome outlasts the row that caused it, and replaces a sign-in link that may now be void.
+  const [result, setResult] = useState<JSX.Element>();
+  const showOutcome = (outcome: string): void => {
+    setResult(outcome ? <p role="status">{outcome}</p> : undefined);
+    [list, revoked].forEach(({ reload }) => reload());
+  };
   const { viewings = [], total_count = 0, unreachable_host_count = 0 } = list.value ?? {};
   const { revocations = [], link_count = 0, total_count: revokedCount = 0 } = revoked.value ?? {};
   return (
     <>
-      <AccessForm onChange={reloadLists} />
+      <AccessForm result={result} setResult={setResult} onRevoked={showOutcome} />
       <div class="toolbar">
         <h2>{list.value && formatCount(total_count, list.query ? "matching viewing" : "viewing")}</h2>
         {list.searchField}
@@ -168,7 +194,7 @@ export function MembersView(): JSX.Element {
       <FailureMessage error={list.error ?? revoked.error} />
       <ul class="panel rows" aria-label="Viewings">
         {viewings.map((viewing) => (
-          <ViewingRow key={viewing.viewing_key + viewing.host} viewing={viewing} onChange={reloadLists} />
+          <ViewingRow key={viewing.viewing_key + viewing.host} viewing={viewing} onRevoked={showOutcome} />
         ))}
         {list.value && total_count === 0 && (
           <li class="muted">{list.query ? "No viewing matches." : "Nobody is watching."}</li>
@@ -188,7 +214,7 @@ export function MembersView(): JSX.Element {
       {revokedCount > 0 && (
         <ul class="panel rows" aria-label="Revoked members">
           {revocations.map((revocation) => (
-            <RevokedMemberRow {...revocation} key={revocation.key} />
+            <RevokedMemberRow {...revocation} key={`${revocation.key} ${revocation.revoked_at_s}`} />
           ))}
           {revokedCount > revocations.length && (
             <li class="muted">and {revokedCount - revocations.length} more; search to find them</li>

@@ -1,0 +1,64 @@
+"""The operator page acts on what was chosen, and reports what is true."""
+
+import pytest
+
+from harness import make_synthetic_film, wait_until
+from harness.browser import get_host_pids, run_scenario
+from harness.commands import get_output, run_on_host
+
+CONFIG = {"encoder.simulated_cost": "sleep", "owner.prefetch_whole_film": False, "edge.viewing_expiry_s": 600}
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host(CONFIG)
+
+
+@pytest.fixture
+def swarm(environment, synthetic_film):
+    return environment.start_swarm(synthetic_film.path)
+
+
+def open_link(host, film_id):
+    options = {"json": {"film_id": film_id, "plain": True}}
+    headers = {"Authorization": f"Bearer {host.make_token('viewer', '--member', 'bob')}"}
+    host.call_api("POST", "/v1/viewings", headers=headers, **options)
+
+
+def test_click_never_reaches_a_row_that_has_moved_under_the_pointer(host, film_id):
+    open_link(host, film_id)
+    other_token = host.make_token("viewer", "--member", "ana")
+    (question,) = run_scenario("operator_actions.clickAfterRowsMove", host, film_id, other_token=other_token)
+    assert "bob" in question
+
+
+@pytest.mark.parametrize(
+    "scenario", ["revokeMistypedName", "withdrawVoidSignInLink", "doubleClickPrepare", "showRemovedFilm"]
+)
+def test_outcome_of_an_action(host, film_id, scenario):
+    open_link(host, film_id)
+    run_scenario(f"operator_actions.{scenario}", host, film_id)
+
+
+def test_film_without_its_segments_is_not_shown_as_prepared(environment, host, tmp_path):
+    film = make_synthetic_film(tmp_path / "film.mkv", duration_s=20, size_bytes=3_000_000)
+    film_id = host.add_film(environment.start_swarm(film.path).torrent_path)
+    get_output(run_on_host(host, "prepare", film_id, "--rendition", "360p"))
+    wait_until(lambda: "preparation" not in host.call_api("GET", f"/v1/films/{film_id}"), "the preparation to end")
+    host.stop()
+    for path in host.list_segment_files():
+        if path.parent.name == "360p":
+            path.unlink()
+    host.start()
+    run_scenario("operator_actions.showEvictedPreparation", host, film_id)
+
+
+def test_access_is_managed_without_etcd_and_the_pages_host(environment, swarm):
+    cluster = environment.start_cluster(config=CONFIG)
+    film_id = cluster.add_film(swarm.torrent_path)
+    open_link(cluster.hosts[0], film_id)
+    cluster.etcd.kill()
+    url = run_scenario(
+        "operator_actions.manageAccessDuringFailures", cluster.hosts[0], None, host_pids=get_host_pids(cluster)
+    )
+    assert cluster.find_host(url) is not cluster.hosts[0]

@@ -1,0 +1,93 @@
+/** The browser side of tests/system/browser/test_operator_actions.py. */
+import assert from "node:assert/strict";
+
+const END_LINK = "button::-p-text(End link)";
+
+function callApi({ parameters }, method, path, body, token = parameters.admin_token) {
+  return fetch(parameters.server_url + path, {
+    method,
+    headers: { Authorization: `Bearer ${token}` },
+    body: JSON.stringify(body),
+  });
+}
+
+async function submitMember(driver, name, label) {
+  await driver.page.locator("[aria-label='Member or link']").fill(name);
+  await driver.press(`form button:enabled::-p-text(${label})`);
+}
+
+/** Returns the page's questions. */
+export async function clickAfterRowsMove(driver, { film_id, other_token }) {
+  const { page } = driver;
+  const questions = [];
+  page.on("dialog", (dialog) => questions.push(dialog.message()));
+  await driver.openOperatorPage("members");
+  await driver.waitForText("The fleet is healthy");
+  await (await page.waitForSelector(END_LINK)).hover();
+  const link = await (await callApi(driver, "POST", "/v1/viewings", { film_id, plain: true }, other_token)).json();
+  await driver.waitForText("2 viewings");
+  await page.mouse.down();
+  await page.mouse.up();
+  await driver.waitForText("that click did nothing");
+  await driver.press(`li:nth-child(2) ${END_LINK}`);
+  await driver.waitForText("1 link revoked");
+  assert.ok((await fetch(link.playlist_url)).ok);
+  return questions;
+}
+
+export async function revokeMistypedName(driver) {
+  await driver.openOperatorPage("members");
+  await submitMember(driver, "Bob", "Revoke");
+  await driver.waitForText("matches no known member");
+  await driver.waitForText("“bob” still has access");
+}
+
+export async function withdrawVoidSignInLink(driver) {
+  await driver.openOperatorPage("members");
+  await submitMember(driver, "bob", "Revoke");
+  await driver.waitForText("Nobody is watching");
+  await driver.press("button::-p-text(Admit again)");
+  await driver.page.waitForSelector(".sign-in-link");
+  await callApi(driver, "POST", "/v1/revocations", { member: "bob" });
+  await driver.page.waitForSelector(".sign-in-link", { hidden: true });
+}
+
+export async function doubleClickPrepare(driver, { film_id }) {
+  const { page } = driver;
+  const methods = [];
+  page.on("request", (request) => methods.push(request.method()));
+  await driver.openOperatorPage(`library&film=${film_id}`);
+  await driver.waitForText("The fleet is healthy");
+  await driver.press("button::-p-text(Prepare)");
+  await (await page.waitForSelector("button:enabled::-p-text(Cancel)")).hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await page.waitForResponse((response) => response.url().endsWith(film_id));
+  assert.ok(!methods.includes("DELETE"));
+}
+
+export async function showRemovedFilm(driver, { film_id }) {
+  await driver.openOperatorPage(`library&film=${film_id}`);
+  await driver.page.waitForSelector(".film-panel button");
+  await callApi(driver, "DELETE", `/v1/films/${film_id}`);
+  await driver.page.waitForSelector(".film-panel button", { hidden: true });
+}
+
+export async function showEvictedPreparation(driver) {
+  await driver.openOperatorPage("library");
+  await driver.waitForText("only 0 of 10 segments saved");
+  assert.doesNotMatch((await driver.listTexts(".facts")).join(), /Prepared/);
+}
+
+/** Returns a sign-in link that is made after the page's own host has died. */
+export async function manageAccessDuringFailures(driver, { server_url, host_pids }) {
+  await driver.openOperatorPage("members");
+  await driver.waitForText("etcd unavailable");
+  await driver.press(END_LINK);
+  await driver.waitForText("Nobody is watching");
+  await driver.waitForText("etcd has not stored it yet", "form");
+  process.kill(host_pids[server_url], "SIGKILL");
+  await driver.waitForText("Host unreachable");
+  await submitMember(driver, "bob", "Make a sign-in link");
+  return (await driver.page.waitForSelector(".sign-in-link input")).evaluate(({ value }) => value);
+}
