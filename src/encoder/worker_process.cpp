@@ -113,6 +113,9 @@ Task<std::string> WorkerProcess::wait_for_exit() {
   if (status.exit_code == identity_mismatch_exit_code) {
     co_return "the installed worker has another encoder profile or protocol than the running host";
   }
+  if (status.exit_code == resource_shortage_exit_code) {
+    co_return "it could not allocate memory or create a thread";
+  }
   co_return kill_reason_.empty() ? status.to_string() : kill_reason_;
 }
 
@@ -240,7 +243,7 @@ Task<WorkerResult> WorkerProcess::diagnose_exit() {
     throw Error(ErrorCode::profile_mismatch, message);
   }
   const bool was_killed_externally = kill_reason_.empty() && (signal == SIGKILL || signal == SIGTERM);
-  if (was_killed_externally || is_starved_ || message_count_ == 0) {
+  if (was_killed_externally || exit_code == resource_shortage_exit_code || is_starved_ || message_count_ == 0) {
     throw Error(ErrorCode::encoder_failed, message);
   }
   co_return WorkerResult{.failure = Error(ErrorCode::encoder_failed, message)};

@@ -16,6 +16,8 @@ inline constexpr int worker_slot_lock_descriptor = 4;
 inline constexpr int worker_protocol_version = 2;
 /// A worker exits with this code, before it takes a job, unless its identity is the one that its host expects.
 inline constexpr int identity_mismatch_exit_code = 78;
+/// The worker could not allocate memory or create a thread, which is no evidence about the film.
+inline constexpr int resource_shortage_exit_code = 79;
 
 inline std::string format_worker_identity(const ProfileId& profile) {
   return fmt::format("{}/{}", worker_protocol_version, profile);

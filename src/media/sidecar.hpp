@@ -27,7 +27,11 @@ struct Sidecar {
   SidecarKind kind = SidecarKind::subtitles;
   /// An audio file is too large to be loaded whole, so it is appended to the film's source, where it has this range.
   ByteRange source_range;
+  /// An audio file's index among all that match the film, and their count. Both include the files that are unavailable.
+  int audio_file_index = 0;
+  int audio_file_count = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sidecar, file_index, data_file_index, track, kind, source_range)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sidecar, file_index, data_file_index, track, kind, source_range, audio_file_index,
+                                   audio_file_count)
 
 }  // namespace playhead

@@ -61,7 +61,8 @@ std::vector<StereoSample> read_samples(const SegmentContext& segment, const Sour
                                        SampleRange samples) {
   const SourceLayout& layout = segment.layout;
   const auto file_reader = audio_file ? std::make_unique<AudioFileReader>(*audio_file, track, layout) : nullptr;
-  const AVStream& stream = file_reader ? file_reader->get_stream() : segment.demuxer.get_stream(track.stream_index);
+  const AVStream& stream =
+      file_reader ? file_reader->get_stream() : segment.demuxer.get_initial_stream(track.stream_index);
   const TimeWindow window = get_audio_window(stream, layout, add_join_margins(samples));
   const std::vector<Packet> packets =
       file_reader ? file_reader->read_packets(window)

@@ -43,6 +43,13 @@ void DamageDetector::mark_buffer(const AVFrame& frame, bool is_checked) {
   pending_buffers_.push_back({Frame(av_frame_clone(&frame)), is_checked});
 }
 
+void DamageDetector::mark_missing_reference(std::int64_t pts) {
+  const std::scoped_lock lock(mutex_);
+  for (Buffer& buffer : pending_buffers_) {
+    buffer.lacks_reference |= buffer.frame->pts == pts;
+  }
+}
+
 void DamageDetector::forget_buffers() {
   const std::scoped_lock lock(mutex_);
   pending_buffers_.clear();
@@ -55,7 +62,7 @@ bool DamageDetector::is_damaged(const AVFrame& frame) {
                                        [](const Buffer& buffer) { return buffer.frame->buf[0]->buffer; });
   if (found != pending_buffers_.end()) {
     has_found_damage_ |= std::any_of(pending_buffers_.begin(), std::next(found), [](const Buffer& buffer) {
-      return buffer.is_checked && has_sentinel(*buffer.frame);
+      return buffer.is_checked && (buffer.lacks_reference || has_sentinel(*buffer.frame));
     });
     pending_buffers_.erase(pending_buffers_.begin(), std::next(found));
   }

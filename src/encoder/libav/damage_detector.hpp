@@ -15,6 +15,8 @@ class DamageDetector {
   /// Marks the new buffer `frame`. The decoder's threads call this in decoding order. Unless `is_checked`, the frame
   /// may stay incomplete.
   void mark_buffer(const AVFrame& frame, bool is_checked);
+  /// Counts the pending frame with `pts`, if there is one, as damaged, because it lacks a reference frame.
+  void mark_missing_reference(std::int64_t pts);
   /// Stops checking the buffers that have been marked so far.
   void forget_buffers();
   /// Returns whether the decoder's output `frame`, or any frame that was decoded before it, is incomplete.
@@ -24,6 +26,7 @@ class DamageDetector {
   struct Buffer {
     Frame frame;
     bool is_checked = false;
+    bool lacks_reference = false;
   };
 
   std::mutex mutex_;

@@ -91,6 +91,11 @@ void VideoDecoder::mark_buffer(const AVFrame& frame) {
     // The earlier buffers of the first packet stand in for the frames that precede an open GOP.
     damage_detector_.forget_buffers();
   }
+  if (frame.pts > 0 && stream_.codecpar->codec_id == AV_CODEC_ID_HEVC) {
+    // A packet's further buffers replace lost reference frames. Their motion vectors are stale data from a pool, whose
+    // order varies with the threads' timing.
+    damage_detector_.mark_missing_reference(frame.pts);
+  }
   const std::scoped_lock lock(packets_mutex_);
   // The leading frames of an open GOP lack their references, and are never shown.
   const bool is_leading = frame.pts >= 0 && frame.pts < get_packet_count() &&
@@ -142,7 +147,10 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
       const bool is_damaged = damage_detector_.is_damaged(*frame) || has_failed_;
       is_first_frame_damaged_ = is_first_frame_damaged_.value_or(is_damaged);
       if (!has_false_keyframe_.has_value() && frame->pict_type != AV_PICTURE_TYPE_B) {
-        has_false_keyframe_ = frame->pict_type == AV_PICTURE_TYPE_P || frame->pict_type == AV_PICTURE_TYPE_S;
+        // FFmpeg 7 outputs the grey reference of a reordered stream without a picture type.
+        const bool is_placeholder = frame->pict_type == AV_PICTURE_TYPE_NONE && context_->has_b_frames > 0;
+        has_false_keyframe_ =
+            is_placeholder || frame->pict_type == AV_PICTURE_TYPE_P || frame->pict_type == AV_PICTURE_TYPE_S;
       }
       previous_frame_number_ = find_frame_number(*frame);
       if (previous_frame_number_) {

@@ -5,10 +5,28 @@
 #include "core/error.hpp"
 #include "core/log.hpp"
 #include "core/lru_cache.hpp"
+#include "encoder/worker/resource_guard.hpp"
 #include "media/container/indexer.hpp"
 
 namespace playhead {
 namespace {
+
+/// Returns the result of `job`. If that has exceeded `maximum_heap_size`, calls `discard_state` and throws instead.
+auto run_within_heap_limit(const auto& job, const std::function<void()>& discard_state = [] {}) {
+  try {
+    auto result = job();
+    if (!take_heap_limit_failure()) {
+      return result;
+    }
+  } catch (const std::exception&) {
+    if (!take_heap_limit_failure()) {
+      throw;
+    }
+  }
+  discard_state();
+  throw Error(ErrorCode::unsupported_media,
+              fmt::format("decoding the film needs more than a worker's {} MiB of memory", maximum_heap_size >> 20));
+}
 
 /// The films of a worker's latest jobs.
 class OpenFilms {
@@ -23,10 +41,21 @@ class OpenFilms {
     }
     auto film = films_.find(id).value_or(nullptr);
     if (!film) {
+      ++opened_count_;
       film = std::make_shared<OpenFilm>(host_, backend_);
       films_.insert(id, film, 1);
     }
     return *film->encoder;
+  }
+
+  /// Exits if other films may hold a part of the heap, so that a new worker repeats the job.
+  void discard_oversized_film() {
+    if (std::exchange(opened_count_, 0) > 1) {
+      exit_for_resource_shortage();
+    }
+    films_.erase(previous_id_);
+    // The decoder's threads may have failed again before they were joined.
+    take_heap_limit_failure();
   }
 
  private:
@@ -48,6 +77,7 @@ class OpenFilms {
   Backend& backend_;
   LruCache<SourceKey, std::shared_ptr<OpenFilm>> films_;
   SourceKey previous_id_;
+  std::size_t opened_count_ = 0;
 };
 
 RenditionBytes make_outputs(FilmEncoder& encoder, const EncodeRequest& request, EncodeMonitor& monitor) {
@@ -79,7 +109,9 @@ void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::s
     };
     log_event("segment_begun", {{"run_id", request.run_id}});
     try {
-      const RenditionBytes outputs = make_outputs(films.prepare_encoder(request), request, host);
+      const RenditionBytes outputs =
+          run_within_heap_limit([&] { return make_outputs(films.prepare_encoder(request), request, host); },
+                                [&films] { films.discard_oversized_film(); });
       const auto [cpu_time, first_read_time, last_read_time] = host.get_statistics();
       log_event("segment_encoded",
                 {{"cpu_s", cpu_time}, {"first_read_time", first_read_time}, {"last_read_time", last_read_time}});
@@ -94,7 +126,7 @@ void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::s
 void serve_index_job(HostConnection& host, Backend& backend) {
   HostSourceReader source(host, host.receive_job().get<std::int64_t>());
   try {
-    const MediaIndex media = build_media_index(source);
+    const MediaIndex media = run_within_heap_limit([&source] { return build_media_index(source); });
     RenditionBytes outputs = backend.make_init_segments(media);
     outputs[media_index_rendition] = serialize_media_index(media);
     if (const std::size_t size = outputs[media_index_rendition].size(); size > MessageChannel::maximum_payload_size) {
@@ -123,7 +155,8 @@ Bytes compute_reference(Backend& backend, SourceReader& source, const RenditionI
                 fmt::format("rendition {} has only the segments 0 to {}", rendition, media.segments.size() - 1));
   }
   EncodeMonitor monitor;
-  return backend.open_film(media, source)->encode_segment(index, {rendition}, monitor).at(rendition);
+  return run_within_heap_limit(
+      [&] { return backend.open_film(media, source)->encode_segment(index, {rendition}, monitor).at(rendition); });
 }
 
 }  // namespace playhead

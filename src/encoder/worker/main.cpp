@@ -6,6 +6,7 @@
 #include "core/cpu_time.hpp"
 #include "core/log.hpp"
 #include "encoder/worker/jobs.hpp"
+#include "encoder/worker/resource_guard.hpp"
 #include "encoder/worker/sandbox.hpp"
 #include "media/file_source_reader.hpp"
 
@@ -32,6 +33,7 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
   // Ctrl-C and a hangup reach the whole process group, and the host needs its workers while it drains.
   std::ignore = std::signal(SIGINT, SIG_IGN);
   std::ignore = std::signal(SIGHUP, SIG_IGN);
+  enable_resource_guard(false);
   try {
     const auto backend = make_backend(arguments.backend);
     // An upgrade under a running host replaces this program or its libraries.
@@ -75,6 +77,7 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
   segment->add_option("--index", arguments.index.value, "The segment, counted from 0")->check(CLI::NonNegativeNumber);
   segment->add_flag("--init")->description("The init segment");
   command->callback([&arguments] {
+    enable_resource_guard(true);
     FileSourceReader source(arguments.source_file);
     // The video of any other file depends on none beside it.
     if (const std::string& id = arguments.rendition.value; id.starts_with("subtitles") || id.starts_with("audio") ||

@@ -264,12 +264,27 @@ void AudioFileReader::require_silence(TimeWindow window) {
 }
 
 bool AudioFileReader::has_gap(TimeWindow times) {
-  if (!file_.seek_points.empty() || input_.seek_to_time(get_stream(), times.begin_s) < 0) {
+  if (!file_.seek_points.empty()) {
     return false;
+  }
+  // With a codec delay, Matroska's seek skips the packet of the cue point, which may be the last one before the gap.
+  FormatInput input(input_.get_source());
+  Packet packet;
+  for (double margin_s = 0; !packet || get_packet_time_s(*packet) > times.begin_s;) {
+    check_libav_call(input.open_format(*input_.get_format()->iformat, 0), "read the audio file's header again");
+    const bool is_at_start = times.begin_s - margin_s <= file_.first_time_s;
+    if (!is_at_start && input.seek_to_time(get_stream(), times.begin_s - margin_s) < 0) {
+      return false;
+    }
+    packet = input.read_packet();
+    if (is_at_start || !packet) {
+      break;
+    }
+    margin_s = std::max(2 * margin_s, seek_margin_s);
   }
   // The packets of a lace have the same position.
   std::optional<ByteRange> block;
-  while (const Packet packet = input_.read_packet()) {
+  for (; packet; packet = input.read_packet()) {
     const double time_s = get_packet_time_s(*packet).value_or(times.begin_s);
     if (block ? packet->pos - block->end > maximum_header_size : time_s > times.begin_s) {
       return false;

@@ -16,6 +16,19 @@ constexpr double extent_margin_s = 0.5;
 /// This many video frames can be stored ahead of their time, by seconds if the frame rate is variable.
 constexpr int maximum_reorder_depth = 4;
 
+/// Whether `codec` may be HE-AAC. A header need not signal that, but then states a core rate of at most 24 kHz.
+bool may_have_band_replication(const AVCodecParameters& codec) {
+  if (codec.codec_id != AV_CODEC_ID_AAC && codec.codec_id != AV_CODEC_ID_AAC_LATM) {
+    return false;
+  }
+  // ISO/IEC 14496-3, 1.6.2.1: 5 bits of object type, which is FFmpeg's profile plus 1, and 4 bits of frequency index.
+  const auto is_high_efficiency = [](int object_type) { return object_type == 5 || object_type == 29; };
+  constexpr int frequency_index_24_khz = 6;
+  const int configuration = codec.extradata_size < 2 ? 0 : codec.extradata[0] << 8 | codec.extradata[1];
+  return is_high_efficiency(codec.profile + 1) || is_high_efficiency(configuration >> 11) ||
+         (configuration >> 7 & 15) >= frequency_index_24_khz || codec.sample_rate <= 24000;
+}
+
 class AudioPacketReader {
  public:
   AudioPacketReader(Demuxer& demuxer, const SourceLayout& layout, const SourceTrack& track)
@@ -113,16 +126,21 @@ class AudioPacketReader {
 }  // namespace
 
 double get_decoder_warmup_s(const AVStream& stream) {
+  if (may_have_band_replication(*stream.codecpar)) {
+    // The upper half of the spectrum is missing until an SBR header, which encoders repeat at least once a second.
+    return 1.1;
+  }
   switch (stream.codecpar->codec_id) {
     case AV_CODEC_ID_AAC:
     case AV_CODEC_ID_AC3:
     case AV_CODEC_ID_EAC3:
     case AV_CODEC_ID_DTS:
-    case AV_CODEC_ID_MP2:
     case AV_CODEC_ID_FLAC:
       // These overlap each transform with the previous one at most.
       return 0.015;
+    case AV_CODEC_ID_MP2:
     case AV_CODEC_ID_MP3:
+      // A stream can change its layer, and either decoder decodes both.
       // Up to 511 bytes of a frame are stored in earlier ones, which are nine at the lowest bit rate.
       return 0.35;
     case AV_CODEC_ID_WMAV1:

@@ -84,13 +84,17 @@ std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxe
 void add_audio_file_tracks(SourceReader& source, const std::vector<Sidecar>& sidecars, FilmInfo& info,
                            SourceLayout& layout) {
   std::size_t count = std::ranges::count(info.renditions, RenditionKind::audio, &Rendition::kind);
+  const std::size_t embedded_count = count;
   for (const Sidecar& sidecar : sidecars) {
     if (sidecar.kind != SidecarKind::audio) {
       continue;
     }
+    // A number must not depend on the content of other files, which may be unavailable.
+    std::size_t number = embedded_count + sidecar.audio_file_index;
     for (const auto& [description, track] : list_audio_file_tracks(source, sidecar, layout)) {
       if (count < maximum_tracks_per_kind) {
-        Rendition& rendition = info.renditions.emplace_back(describe_output(description, count));
+        Rendition& rendition = info.renditions.emplace_back(describe_output(description, number));
+        number += sidecar.audio_file_count;
         rendition.is_default = count++ == 0;
         layout.tracks[rendition.id] = track;
       }

@@ -67,6 +67,11 @@ Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout) : input_(source
   }
   stream_count_ = static_cast<int>(get_format().nb_streams);
   video_stream_ = &select_video_stream(input_);
+  for (const AVStream* stream : get_streams()) {
+    AVStream& copy = *avformat_new_stream(initial_streams_.get(), nullptr);
+    check_libav_call(avcodec_parameters_copy(copy.codecpar, stream->codecpar), "copy the codec parameters");
+    copy.time_base = stream->time_base;
+  }
   // Inferred timestamps would depend on what was read before.
   input_.get_format()->flags |= AVFMT_FLAG_NOFILLIN | (has_framed_packets() ? AVFMT_FLAG_NOPARSE : 0);
   seeker_ = make_seeker(container_, {input_, layout, *video_stream_, stream_count_, header_end_offset});

@@ -21,6 +21,9 @@ class Demuxer {
   /// Leaves out the streams that libavformat discovers after the header, whose indexes depend on what was read.
   std::span<AVStream*> get_streams() const { return list_streams(get_format()).first(stream_count_); }
   const AVStream& get_stream(int stream_index) const { return *list_streams(get_format())[stream_index]; }
+  /// Returns a copy of a stream's codec parameters and time base as they were when the file was opened. Those of
+  /// get_stream() follow the packets that were read last.
+  const AVStream& get_initial_stream(int stream_index) const { return *list_streams(*initial_streams_)[stream_index]; }
   const AVStream& get_video_stream() const { return *video_stream_; }
   /// The time of the first video frame, and the offset at which packets begin.
   const SeekPoint& get_start() const { return seeker_->get_start(); }
@@ -73,6 +76,7 @@ class Demuxer {
   Container container_;
   AVStream* video_stream_ = nullptr;
   int stream_count_ = 0;
+  StreamOwner initial_streams_{avformat_alloc_context()};
   std::unique_ptr<ContainerSeeker> seeker_;
 };
 

@@ -28,6 +28,10 @@ using Packet = LibavPointer<AVPacket, av_packet_free>;
 using Frame = LibavPointer<AVFrame, av_frame_free>;
 using CodecContext = LibavPointer<AVCodecContext, avcodec_free_context>;
 
+inline void free_format_context(AVFormatContext** format) { avformat_free_context(*format); }
+/// A context without input or output, which only owns streams.
+using StreamOwner = LibavPointer<AVFormatContext, free_format_context>;
+
 /// Returns `result`, or throws an Error with `code` if it is negative. `operation` completes "cannot ...".
 int check_libav_call(int result, std::string_view operation, ErrorCode code = ErrorCode::internal);
 

@@ -284,6 +284,14 @@ std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile&
   if (const std::optional<int> poster_index = find_poster_file(files, film)) {
     sidecars.push_back({.file_index = *poster_index, .kind = SidecarKind::poster});
   }
+  std::vector<int> audio_indexes = list_appended_file_indexes(files, film);
+  for (const int index : appended_file_indexes) {
+    // An earlier release may have matched other files.
+    if (std::ranges::count(audio_indexes, index) == 0) {
+      audio_indexes.push_back(index);
+    }
+  }
+  std::erase_if(audio_indexes, [&](int index) { return guess_file_kind(get_file(files, index)) != FileKind::audio; });
   ByteRange range{0, get_file(files, film.index).size};
   for (const int index : appended_file_indexes) {
     ReleaseFile file = get_file(files, index);
@@ -291,7 +299,13 @@ std::vector<Sidecar> find_sidecars(const ReleaseFiles& files, const ReleaseFile&
     if (guess_file_kind(file) == FileKind::audio) {
       file.path = film.path.has_parent_path() ? file.path.lexically_relative(film.path.parent_path()) : file.path;
       const Rendition track = describe_sidecar(file, fold_stem(film));
-      sidecars.push_back({.file_index = index, .track = track, .kind = SidecarKind::audio, .source_range = range});
+      sidecars.push_back(
+          {.file_index = index,
+           .track = track,
+           .kind = SidecarKind::audio,
+           .source_range = range,
+           .audio_file_index = static_cast<int>(std::ranges::find(audio_indexes, index) - audio_indexes.begin()),
+           .audio_file_count = static_cast<int>(audio_indexes.size())});
     }
   }
   name_dubs_by_directory(sidecars, files, film);

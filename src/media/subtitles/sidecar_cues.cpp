@@ -72,8 +72,6 @@ Packet read_vobsub_packet(std::string_view data, int stream_number) {
   return packet;
 }
 
-void free_format_context(AVFormatContext** format) { avformat_free_context(*format); }
-
 }  // namespace
 
 struct SidecarCues::ParsedTrack {
@@ -108,8 +106,7 @@ struct SidecarCues::ParsedTrack {
     }
   }
 
-  /// Only owns `stream`.
-  LibavPointer<AVFormatContext, free_format_context> format{avformat_alloc_context()};
+  StreamOwner format{avformat_alloc_context()};
   AVStream& stream = *avformat_new_stream(format.get(), nullptr);
   std::vector<Packet> packets;
 };

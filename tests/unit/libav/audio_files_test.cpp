@@ -94,6 +94,21 @@ TEST(AudioFilesTest, ADamagedOrShortFileIsNoTrack) {
   EXPECT_EQ(workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition)).size(), 96);
 }
 
+TEST(AudioFilesTest, ATrackIdDoesNotDependOnTheContentOfOtherFiles) {
+  const FilmWorkspace workspace;
+  generate_audio_file(workspace, "-map 0 -map 0 -c:a ac3", "film.de.mka", 4);
+  generate_audio_file(workspace, "", "film.ru.ac3", 4);
+  const auto path = workspace.generate_film({.duration_s = 4});
+  for (const char* command : {"true", "echo text > film.de.mka"}) {
+    workspace.run_command(command);
+    IndexedFilm film(path);
+    index_with_sidecars(film);
+    EXPECT_THAT(film.media.info.find_rendition(RenditionId("audio-2")),
+                testing::Pointee(testing::Field(&Rendition::language, "ru")))
+        << command;
+  }
+}
+
 TEST(AudioFilesTest, AnUnpaddedMp3HasItsActualFrameSize) {
   const FilmWorkspace workspace;
   // Silent frames of 417 bytes, at 44.1 kHz and 128 kbit/s.

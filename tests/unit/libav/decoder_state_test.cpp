@@ -1,0 +1,87 @@
+#include <gmock/gmock.h>
+
+#include "unit/libav/film_mutations.hpp"
+#include "unit/libav/straight_decode.hpp"
+
+namespace playhead {
+namespace {
+
+class DecoderStateTest : public testing::Test {
+ protected:
+  FilmWorkspace workspace;
+};
+
+TEST_F(DecoderStateTest, ALostHevcReferenceFrameDoesNotMakeOutputDependOnHistory) {
+  workspace.run_command(
+      "ffmpeg -v error -f lavfi -i testsrc2=s=320x180:r=24:d=14,scroll=h=0.004:v=0.003,noise=alls=6:allf=t "
+      "-c:v libx265 -preset fast -x265-params log-level=none:keyint=240:scenecut=0:pools=2 intact.mkv");
+  const std::vector<double> times_s = workspace.list_packet_times_s(read_file(workspace.get_path("intact.mkv")));
+  const auto p_frame = std::max_element(times_s.begin(), times_s.begin() + 56);
+  workspace.run_command(fmt::format(R"(ffmpeg -v error -i intact.mkv -c copy -bsf:v 'noise=drop=eq(n\,{})' film.mkv)",
+                                    p_frame - times_s.begin()));
+  EXPECT_EQ(IndexedFilm(workspace.get_path("film.mkv")).play_through_and_seek().size(), 7);
+}
+
+TEST_F(DecoderStateTest, AChangeOfTheMpegAudioLayerDoesNotMakeOutputDependOnHistory) {
+  for (const std::string codec : {"mp2", "mp3"}) {
+    workspace.generate_film({.file_name = codec + ".ts", .audio_options = "-ar 44100 -b:a 128k -c:a " + codec});
+  }
+  workspace.run_command("cat mp2.ts mp3.ts > film.ts");
+  IndexedFilm film(workspace.get_path("film.ts"));
+  const auto encode_after = [&](int previous_index) {
+    EncodeMonitor monitor;
+    const auto encoder = film.open_encoder();
+    encoder->encode_segment(SegmentIndex(previous_index), {audio_rendition}, monitor);
+    return encoder->encode_segment(SegmentIndex(6), {audio_rendition}, monitor);
+  };
+  EXPECT_TRUE(encode_after(1) == encode_after(7));
+}
+
+/// Returns the ADTS `stream` of mono AAC-LC at 24 kHz with SBR data (ISO/IEC 14496-3, 4.4.2.8) that has a flat
+/// envelope. Every tenth frame has an SBR header.
+std::string add_band_replication(std::string_view stream) {
+  constexpr int size_offset = 30;
+  constexpr int size_bit_count = 13;
+  const auto format_bits = [](std::string_view bytes) {
+    return fmt::format("{:08b}", fmt::join(std::vector<std::uint8_t>(bytes.begin(), bytes.end()), ""));
+  };
+  const auto pad_bits = [](const std::string& bits) { return bits + std::string(-bits.size() % 8, '0'); };
+  std::string output;
+  for (int index = 0; !stream.empty(); ++index) {
+    const auto size = std::stoul(format_bits(stream.substr(0, 7)).substr(size_offset, size_bit_count), nullptr, 2);
+    const std::string frame = format_bits(stream.substr(0, size));
+    const std::string payload = pad_bits(
+        fmt::format("1101{}{:012b}{:07b}000000{:05b}000", index % 10 == 0 ? "11110010010000000" : "0", 0, 36, 6));
+    // A fill element precedes the final element, which is 111.
+    std::string bits =
+        pad_bits(fmt::format("{}110{:04b}{}111", frame.substr(0, frame.rfind("111")), payload.size() / 8, payload));
+    bits.replace(size_offset, size_bit_count, fmt::format("{:013b}", bits.size() / 8));
+    for (std::size_t offset = 0; offset < bits.size(); offset += 8) {
+      output += static_cast<char>(std::stoi(bits.substr(offset, 8), nullptr, 2));
+    }
+    stream.remove_prefix(size);
+  }
+  return output;
+}
+
+TEST_F(DecoderStateTest, HighEfficiencyAacKeepsItsTrebleInEverySegment) {
+  write_file(
+      workspace.get_path("audio.aac"),
+      add_band_replication(workspace.run_command(
+          "ffmpeg -v error -f lavfi -i anoisesrc=r=24000:d=9:a=0.2:seed=1 -b:a 32k -flags +bitexact -f adts -")));
+  for (const char* file_name : {"film.mkv", "film.mp4", "film.ts"}) {
+    IndexedFilm film(workspace.generate_film(
+        {.file_name = file_name, .audio_options = "-map 0 -map 2 -c:a copy", .extra_inputs = "-i audio.aac"}));
+    write_file(workspace.get_path("audio.mp4"), film.join_segments(film.play_through_and_seek(), audio_rendition));
+    const std::vector<float> treble = workspace.decode_source_samples(
+        "audio.mp4", R"(pan=mono|c0=c0,firequalizer=gain=if(between(f\,12500\,14000)\,0\,-120):zero_phase=1)");
+    ASSERT_GT(treble.size(), 400'000);
+    for (int offset = 20'000; offset < 399'000; offset += 1000) {
+      ASSERT_GT(std::ranges::max(std::span(treble).subspan(offset, 1000)), std::ranges::max(treble) / 20)
+          << file_name << ' ' << offset;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace playhead
