@@ -34,8 +34,10 @@ std::string FrameConverter::describe_filters(const AVFrame& frame) const {
           ? "out_range=tv,format=yuv420p10"
           : fmt::format("out_range=tv:in_color_matrix={}:out_color_matrix=bt709,format=yuv420p",
                         get_input_matrix_name(frame));
-  return fmt::format("sws_flags={};buffer=video_size={}x{}:pix_fmt={}:time_base=1/1,{}{}scale={}:{}:{},buffersink",
-                     scaler_flags, frame.width, frame.height, frame.format,
+  // The scaler converts a palette to YUV with BT.601, whatever the output matrix.
+  const char* palette_expansion = frame.format == AV_PIX_FMT_PAL8 ? "scale,format=rgb24," : "";
+  return fmt::format("sws_flags={};buffer=video_size={}x{}:pix_fmt={}:time_base=1/1,{}{}{}scale={}:{}:{},buffersink",
+                     scaler_flags, frame.width, frame.height, frame.format, palette_expansion,
                      is_interlaced(frame) ? "bwdif=mode=send_frame," : "", reorientation, width_, height_,
                      color_conversion);
 }

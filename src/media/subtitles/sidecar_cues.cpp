@@ -72,6 +72,15 @@ Packet read_vobsub_packet(std::string_view data, int stream_number) {
   return packet;
 }
 
+/// Removes the blocks before the first cue of a WebVTT file. FFmpeg 5 stops reading at a STYLE or REGION block.
+std::string remove_webvtt_definitions(std::string text) {
+  const std::size_t arrow_offset = text.find("-->");
+  if ((text.starts_with("WEBVTT") || text.starts_with("\uFEFFWEBVTT")) && arrow_offset != std::string::npos) {
+    text.replace(0, text.find_last_of("\r\n", arrow_offset) + 1, "WEBVTT\n\n");
+  }
+  return text;
+}
+
 }  // namespace
 
 struct SidecarCues::ParsedTrack {
@@ -144,7 +153,7 @@ std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const S
   } else if (content.view().starts_with(pgs_signature)) {
     parsed->read_file(content.view(), frames_per_second_);
   } else {
-    parsed->read_file(convert_to_utf8(content.view(), language), frames_per_second_);
+    parsed->read_file(remove_webvtt_definitions(convert_to_utf8(content.view(), language)), frames_per_second_);
   }
   return parsed;
 }

@@ -18,6 +18,8 @@ constexpr const char* western_encoding = "WINDOWS-1252";
 /// With fewer bytes outside ASCII, or fewer distinct ones, the detector cannot tell the Latin encodings apart.
 constexpr std::size_t minimum_evidence_size = 200;
 constexpr std::size_t minimum_evidence_variety = 6;
+/// With fewer bytes outside ASCII, it cannot even tell the scripts apart.
+constexpr std::size_t minimum_script_evidence_size = 32;
 
 std::string detect_encoding(std::string_view text) {
   const std::unique_ptr<uchardet, decltype(&uchardet_delete)> detector(uchardet_new(), uchardet_delete);
@@ -60,6 +62,13 @@ std::string choose_encoding(std::string_view text, std::string_view language) {
   const bool is_reliable = evidence.size() >= minimum_evidence_size &&
                            std::set(evidence.begin(), evidence.end()).size() >= minimum_evidence_variety;
   std::string encoding = detect_encoding(text);
+  static const std::set<std::string_view> non_latin_code_pages{"WINDOWS-1251", "WINDOWS-1253", "WINDOWS-1255",
+                                                               "WINDOWS-1256", "WINDOWS-874"};
+  if (std::string code_page = find_code_page(language);
+      evidence.size() < minimum_script_evidence_size && !encoding.starts_with("UTF-16") &&
+      !encoding.starts_with("UTF-32") && non_latin_code_pages.contains(code_page)) {
+    return code_page;
+  }
   if (!is_reliable && (common_latin_encodings.contains(encoding) || other_latin_encodings.contains(encoding))) {
     if (std::string code_page = find_code_page(language); !code_page.empty()) {
       return code_page;
