@@ -9,7 +9,17 @@ namespace {
 Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_ptr<const FilmRecord> record) {
   const bool is_indexed = record->state == FilmState::ready || record->was_kept;
   if (!film.are_files_final && (is_indexed || film.open_count > 0)) {
-    const TorrentDescription torrent = co_await context.catalogue.load_torrent(film.id);
+    TorrentDescription torrent;
+    try {
+      torrent = co_await context.catalogue.load_torrent(film.id);
+    } catch (const Error& error) {
+      if (!is_indexed) {
+        throw;
+      }
+      film.torrent_failure = error.what();
+      co_return;
+    }
+    film.torrent_failure.clear();
     film.torrent_files = co_await run_blocking(context.loop, [&torrent] { return list_film_files(torrent); });
     film.files = film.torrent_files;
     film.are_files_final = is_indexed && !film.files.empty();

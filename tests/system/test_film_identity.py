@@ -1,0 +1,345 @@
+"""A film's id serves only the files that the catalogue names, and no catalogue operation destroys a kept film."""
+
+import base64
+import json
+import random
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from harness import make_synthetic_film, run_command, wait_until
+from harness.commands import get_output, run_on_host
+from harness.films import Film
+from harness.http import send_request
+from harness.releases import seed_release
+
+EPISODE_DURATIONS_S = {"Show.S01E01.mkv": 10, "Show.S01E02.mkv": 12, "Show.S01E03.mkv": 14}
+UNUSED_TRACKER = "http://127.0.0.1:1/added"
+
+
+@pytest.fixture(scope="module")
+def videos(tmp_path_factory):
+    """By duration in seconds. A longer one is larger."""
+    path = tmp_path_factory.mktemp("videos") / "video.mkv"
+    return {
+        length: make_synthetic_film(path, duration_s=length, size_bytes=60_000 * length).path.read_bytes()
+        for length in (8, *EPISODE_DURATIONS_S.values())
+    }
+
+
+@pytest.fixture
+def seed_files(environment):
+    with ExitStack() as stack:
+        yield lambda name, files: stack.enter_context(seed_release(environment, name, files))
+
+
+@pytest.fixture
+def pack(seed_files, videos):
+    return seed_files("Show", {name: videos[duration_s] for name, duration_s in EPISODE_DURATIONS_S.items()})
+
+
+@pytest.fixture
+def dubbed(seed_files, videos, tmp_path):
+    """A film with an audio file, and with a larger extra, which is the torrent's default file."""
+    run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "sine=d=8:r=48000", tmp_path / "audio.ac3")
+    audio = (tmp_path / "audio.ac3").read_bytes()
+    return seed_files("Film", {"Film.mkv": videos[8], "Film.fre.ac3": audio, "Extras/Making.Of.mkv": videos[10]})
+
+
+def run_checked(host, *arguments):
+    return get_output(run_on_host(host, *arguments))
+
+
+def add_magnet(host, magnet):
+    return host.call_api("POST", "/v1/films", json={"magnet": magnet})["film_id"]
+
+
+def select_first_episodes(pack):
+    """Return a magnet link whose main film is episode 2. That of the whole pack is episode 3."""
+    return f"{pack.magnet}&so={pack.file_indexes['Show.S01E01.mkv']},{pack.file_indexes['Show.S01E02.mkv']}"
+
+
+def wait_until_kept(host, film_id):
+    def is_kept():
+        return (host.send_request("GET", f"/v1/films/{film_id}").json().get("source") or {}).get("state") == "kept"
+
+    wait_until(is_kept, f"film {film_id} to be kept", 60)
+    return film_id
+
+
+def open_original(host, film_id):
+    return host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["file_url"]
+
+
+def assert_plays(host, film_id, path, index=1):
+    viewing = host.open_viewing(film_id, position_s=2 * index)
+    assert viewing.fetch_segment(index) == Film(path, "simulated").compute_reference("360p", index)
+    viewing.close()
+    file_url = open_original(host, film_id)
+    assert wait_until(lambda: send_request("GET", file_url), "the original file").content == path.read_bytes()
+
+
+def export_catalogue(host, path):
+    path.write_text(run_checked(host, "catalogue", "export"))
+    return {entry["film"]: entry for entry in map(json.loads, path.read_text().splitlines())}
+
+
+def run_etcdctl(etcd, *arguments):
+    return run_command("etcdctl", "--endpoints", etcd.url, *arguments)
+
+
+def replace_etcd_data(cluster, snapshot_path=None):
+    """Restart the fleet with an empty etcd, or with the snapshot restored as documented."""
+    hosts, etcd = cluster.list_running_hosts(), cluster.etcd
+    for process in [*hosts, etcd]:
+        process.stop()
+    shutil.rmtree(etcd.data_directory)
+    if snapshot_path:
+        run_etcdctl(etcd, "snapshot", "restore", snapshot_path, "--data-dir", etcd.data_directory)
+    etcd.start()
+    run_etcdctl(etcd, "del", "/playhead/v1/epoch")
+    for host in hosts:
+        host.start()
+
+
+def test_id_that_is_added_again_serves_its_new_file_and_ends_old_links(host, pack):
+    film_id = wait_until_kept(host, add_magnet(host, select_first_episodes(pack)))
+    assert_plays(host, film_id, pack.directory / "Show.S01E02.mkv")
+    old_viewing = host.open_viewing(film_id)
+    run_checked(host, "remove", film_id, "--all-episodes")
+
+    assert host.add_film(pack.torrent_path) == film_id
+
+    assert_plays(host, film_id, pack.directory / "Show.S01E03.mkv")
+    assert old_viewing.request_segment(1).status_code == 404
+
+
+def test_host_that_missed_the_removal_drops_the_old_segments_and_chunks(environment, pack):
+    first, second = environment.start_cluster(2).hosts
+    film_id = wait_until_kept(first, add_magnet(first, select_first_episodes(pack)))
+    assert_plays(first, film_id, pack.directory / "Show.S01E02.mkv")
+    wait_until(lambda: list(second.data_directory.glob(f"segments/{film_id}/*/360p/1.seg")), "the second replica")
+    second.stop()
+    old_files = list(second.data_directory.glob(f"s*/{film_id}/*/*/*.seg"))
+    run_checked(first, "remove", film_id, "--all-episodes")
+    first.restart()
+    first.add_film(pack.torrent_path)
+
+    second.start()
+
+    assert_plays(second, film_id, pack.directory / "Show.S01E03.mkv")
+    wait_until(lambda: not any(path.exists() for path in old_files), "the removed film's files to be deleted")
+
+
+def test_joining_host_with_other_files_under_the_same_id_spreads_nothing(environment, host, pack):
+    film_id = wait_until_kept(host, host.add_film(pack.torrent_path))
+    assert_plays(host, film_id, pack.directory / "Show.S01E03.mkv")
+    cluster = environment.start_cluster(1)
+    wait_until_kept(cluster.hosts[0], add_magnet(cluster.hosts[0], select_first_episodes(pack)))
+
+    host.config |= cluster.config
+    host.restart()
+
+    assert_plays(host, film_id, pack.directory / "Show.S01E02.mkv")
+
+
+def test_adding_a_damaged_torrent_again_keeps_its_files(host, dubbed):
+    film_id = wait_until_kept(host, add_magnet(host, dubbed.magnet))
+    dubbed.seeder.kill()
+    for path in (host.data_directory / "torrents").iterdir():
+        path.write_bytes(path.read_bytes()[:-1])
+
+    host.post_torrent(dubbed.torrent_path)
+    host.restart()
+
+    assert_plays(host, film_id, dubbed.directory / "Film.mkv")
+
+
+@pytest.mark.parametrize("repair", ["add", "restore"])
+def test_repair_of_an_empty_etcd_keeps_the_files_of_a_film(environment, dubbed, tmp_path, repair):
+    cluster = environment.start_cluster(1)
+    (host,) = cluster.hosts
+    dubbed.seeder.pause()
+    film_id = host.post_torrent(dubbed.torrent_path)
+    export_catalogue(host, tmp_path / "export")
+    dubbed.seeder.resume()
+    wait_until_kept(host, film_id)
+    dubbed.seeder.kill()
+    replace_etcd_data(cluster)
+
+    run_checked(
+        host, *(["add", dubbed.torrent_path] if repair == "add" else ["catalogue", "restore", tmp_path / "export"])
+    )
+    host.restart()
+
+    assert_plays(host, film_id, dubbed.directory / "Film.mkv")
+
+
+def test_etcd_snapshot_undoes_neither_an_addition_nor_indexing(environment, pack, dubbed, tmp_path):
+    cluster = environment.start_cluster(1)
+    (host,) = cluster.hosts
+    run_checked(host, "remove", host.add_film(pack.torrent_path), "--all-episodes")
+    dubbed.seeder.pause()
+    film_id = add_magnet(host, dubbed.magnet)
+    run_etcdctl(cluster.etcd, "snapshot", "save", tmp_path / "snapshot")
+    dubbed.seeder.resume()
+    episode_id = wait_until_kept(host, host.add_film(pack.torrent_path))
+    wait_until_kept(host, film_id)
+    pack.seeder.kill()
+    dubbed.seeder.kill()
+
+    replace_etcd_data(cluster, tmp_path / "snapshot")
+
+    assert_plays(host, episode_id, pack.directory / "Show.S01E03.mkv")
+    assert_plays(host, film_id, dubbed.directory / "Film.mkv")
+    key = f"/playhead/v1/films/{episode_id}"
+    wait_until(lambda: b'"state":"ready"' in run_etcdctl(cluster.etcd, "get", key), "the entry to be written back")
+
+
+def test_joining_host_resolves_the_magnet_link_of_the_fleet(environment, host, dubbed):
+    film_id = wait_until_kept(host, add_magnet(host, dubbed.magnet))
+    dubbed.seeder.kill()
+    cluster = environment.start_cluster(1)
+    run_checked(cluster.hosts[0], "rename", add_magnet(cluster.hosts[0], dubbed.magnet), "Title of the fleet")
+
+    host.config |= cluster.config
+    host.restart()
+
+    assert cluster.hosts[0].wait_until_indexed(film_id)["title"] == "Title of the fleet"
+    assert_plays(host, film_id, dubbed.directory / "Film.mkv")
+
+
+def test_indexing_keeps_a_tracker_that_was_added_meanwhile(host, dubbed, tmp_path):
+    film_id = add_magnet(host, dubbed.magnet.partition("&tr=")[0])
+    wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}").get("indexing"), "indexing to begin")
+
+    add_magnet(host, f"{dubbed.magnet}&tr={UNUSED_TRACKER}")
+    host.wait_until_indexed(film_id)
+
+    entry = export_catalogue(host, tmp_path / "export")[film_id]
+    assert UNUSED_TRACKER.encode() in base64.b64decode(entry["metainfo_base64"])
+
+
+def test_indexing_with_an_audio_file_uses_an_added_tracker(host, dubbed):
+    film_id = host.post_torrent(next(dubbed.directory.parent.glob("*.torrent")))
+    wait_until(lambda: any("index" in child.cmdline() for child in host.list_children()), "the index worker")
+
+    host.post_torrent(dubbed.torrent_path)
+
+    assert host.wait_until_indexed(film_id)["state"] == "ready"
+
+
+def test_lost_torrent_is_reported_and_a_restore_brings_it_back(host, dubbed, tmp_path):
+    film_id = wait_until_kept(host, host.add_film(dubbed.torrent_path))
+    export_catalogue(host, tmp_path / "export")
+    dubbed.seeder.kill()
+    host.stop()
+    shutil.rmtree(host.data_directory / "torrents")
+    host.start()
+
+    assert "torrent" in host.wait_for_event("source_at_risk", film=film_id, state="incomplete")["reason"]
+    run_checked(host, "catalogue", "restore", tmp_path / "export")
+    assert_plays(host, wait_until_kept(host, film_id), dubbed.directory / "Film.mkv")
+
+
+class RandomOperator:
+    """Applies catalogue operations to a fleet, and records which file each film must play."""
+
+    def __init__(self, environment, pack, dubbed, seed):
+        self.environment, self.pack, self.dubbed = environment, pack, dubbed
+        self.generator = random.Random(seed)
+        self.cluster = environment.start_cluster(2)
+        self.host = self.cluster.hosts[0]
+        self.paths_by_duration = {duration_s: pack.directory / name for name, duration_s in EPISODE_DURATIONS_S.items()}
+        self.paths_by_duration[8] = dubbed.directory / "Film.mkv"
+        self.expected_paths = {}
+        self.save_backups()
+
+    def list_film_ids(self):
+        return sorted(film["film_id"] for film in self.host.call_api("GET", "/v1/films")["films"])
+
+    def save_backups(self):
+        export_catalogue(self.host, self.environment.directory / "export")
+        run_etcdctl(self.cluster.etcd, "snapshot", "save", self.environment.directory / "snapshot")
+
+    def add_film(self, *arguments):
+        choices = [
+            [self.pack.magnet],
+            [select_first_episodes(self.pack)],
+            [self.pack.torrent_path, "--file-index", str(self.generator.randrange(3))],
+            [self.dubbed.torrent_path],
+            [self.dubbed.magnet],
+        ]
+        run_checked(self.host, "add", "--wait", *(arguments or self.generator.choice(choices)))
+        for film_id in self.list_film_ids():
+            duration_s = round(self.host.wait_until_indexed(film_id)["duration_s"])
+            self.expected_paths.setdefault(film_id, self.paths_by_duration[duration_s])
+
+    def choose_film(self):
+        return self.generator.choice(sorted(self.expected_paths, key=self.expected_paths.get))
+
+    def remove_film(self, film_id=None):
+        film_id = film_id or self.choose_film()
+        run_checked(self.host, "remove", film_id)
+        del self.expected_paths[film_id]
+
+    def keep_film(self):
+        run_checked(self.host, "keep", self.choose_film())
+
+    def replace_pack(self):
+        had_last_episode = self.paths_by_duration[14] in self.expected_paths.values()
+        for film_id, path in list(self.expected_paths.items()):
+            if path.parent == self.pack.directory:
+                self.remove_film(film_id)
+        self.add_film(select_first_episodes(self.pack) if had_last_episode else self.pack.torrent_path)
+
+    def recover_etcd(self):
+        directory = self.environment.directory
+        replace_etcd_data(self.cluster, self.generator.choice([None, directory / "snapshot"]))
+        if (directory / "export").stat().st_size:
+            run_checked(self.host, "catalogue", "restore", directory / "export")
+        export_catalogue(self.host, directory / "current")
+        run_checked(self.host, "catalogue", "restore", directory / "current")
+
+    def join_host(self):
+        """The fleet has or has removed each of the host's ids, so its entries win."""
+        host = self.environment.start_host()
+        film_id = wait_until_kept(host, host.add_film(self.pack.torrent_path))
+        assert_plays(host, film_id, self.paths_by_duration[14])
+        for film in host.call_api("GET", "/v1/films")["films"]:
+            if film["film_id"] != film_id:
+                run_checked(host, "remove", film["film_id"])
+        host.config |= self.cluster.config
+        host.restart()
+        self.cluster.hosts.append(host)
+
+    def apply_operation(self, operation):
+        absent_host = self.cluster.hosts[1]
+        if operation not in (self.join_host, self.keep_film) and self.generator.random() < 0.5:
+            absent_host.stop()
+        operation()
+        if not absent_host.is_running():
+            absent_host.start()
+        if not self.expected_paths:
+            self.add_film()
+
+    def check_films(self, index):
+        assert self.list_film_ids() == sorted(self.expected_paths)
+        for film_id, path in self.expected_paths.items():
+            assert_plays(self.generator.choice(self.cluster.hosts), wait_until_kept(self.host, film_id), path, index)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_random_operations_serve_the_named_files_and_lose_no_film(environment, pack, dubbed, seed):
+    operator = RandomOperator(environment, pack, dubbed, seed)
+    operations = [operator.add_film, operator.add_film, operator.remove_film, operator.keep_film, operator.join_host]
+    operations += [operator.replace_pack, operator.save_backups, operator.recover_etcd]
+    operator.generator.shuffle(operations)
+    for operation in [operator.replace_pack, *operations, operator.replace_pack, operator.recover_etcd]:
+        operator.apply_operation(operation)
+        operator.check_films(3)
+
+    pack.seeder.kill()
+    dubbed.seeder.kill()
+    operator.check_films(0)
