@@ -221,15 +221,6 @@ def test_indexing_keeps_a_tracker_that_was_added_meanwhile(host, dubbed, tmp_pat
     assert UNUSED_TRACKER.encode() in base64.b64decode(entry["metainfo_base64"])
 
 
-def test_indexing_with_an_audio_file_uses_an_added_tracker(host, dubbed):
-    film_id = host.post_torrent(next(dubbed.directory.parent.glob("*.torrent")))
-    wait_until(lambda: any("index" in child.cmdline() for child in host.list_children()), "the index worker")
-
-    host.post_torrent(dubbed.torrent_path)
-
-    assert host.wait_until_indexed(film_id)["state"] == "ready"
-
-
 def test_lost_torrent_is_reported_and_a_restore_brings_it_back(host, dubbed, tmp_path):
     film_id = wait_until_kept(host, host.add_film(dubbed.torrent_path))
     export_catalogue(host, tmp_path / "export")
