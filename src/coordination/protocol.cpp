@@ -61,12 +61,14 @@ RpcMessage RpcCodec<RunAssignments>::encode(const RunAssignments& assignments, T
     }
     runs.push_back(Json::array({tie_run(run), std::move(demands)}));
   }
-  return {.body = Json::array({tie_assignments(assignments), std::move(runs)})};
+  return {.body = Json::array({tie_assignments(assignments), std::move(runs), assignments.plan.is_source_uncertain})};
 }
 
 RunAssignments RpcCodec<RunAssignments>::decode(const RpcMessage& message, TimePoint now) {
   RunAssignments assignments;
   unpack_array(message.body.at(0), tie_assignments(assignments));
+  // Release 0.3.0 does not send it.
+  assignments.plan.is_source_uncertain = message.body.size() > 2 && message.body[2].get<bool>();
   for (const Json& fields : message.body.at(1)) {
     Run& run = assignments.plan.runs.emplace_back();
     unpack_array(fields.at(0), tie_run(run));

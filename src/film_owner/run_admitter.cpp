@@ -24,7 +24,11 @@ void RunAdmitter::admit_due_runs() {
   std::vector<SegmentKey> cursors;
   for (PlacedRun* placed : candidates) {
     const bool has_host = placed->status.find_host() || find_adjacent_host(*placed);
-    if (!has_host && !claim_swarm_capacity(*placed, swarm_loads)) {
+    if (needs_encoder(placed->run.rendition) && !placed->status.find_host() &&
+        admission_.is_source_unavailable(runs_.find_cursor(*placed))) {
+      // It demands its source, and takes no capacity until that arrives. Its viewers get `swarm_unavailable`.
+      placed->status = refuse_run(reconsider_run(std::move(placed->status)), std::nullopt, film_.loop.now());
+    } else if (!has_host && !claim_swarm_capacity(*placed, swarm_loads)) {
       refuse(*placed, nullptr);
     } else if (needs_encoder(placed->run.rendition)) {
       cursors.push_back({film_.make_track(placed->run.rendition), runs_.find_cursor(*placed)});
@@ -120,20 +124,17 @@ Task<> RunAdmitter::find_hosts(std::vector<SegmentKey> cursors) {
     if (candidate == nullptr) {
       continue;
     }
-    const QueuedRun claimant = describe_claim(*candidate);
-    std::optional<HostChoice> choice;
-    if (candidate->status.is<ThrottledRun>()) {
-      co_await selector.load_pool();
-    } else if (const std::optional<HostId> adjacent = find_adjacent_host(*candidate)) {
-      choice = {*adjacent};
-    } else {
-      choice = co_await selector.select_host(claimant, candidate->status.excluded_hosts);
-    }
-    if (PlacedRun* placed = find_candidate(); placed != nullptr && choice && !placed->status.find_host()) {
+    QueuedRun claimant = describe_claim(*candidate);
+    claimant.load = admission_.estimate_reduced_load(candidate->run).value_or(claimant.load);
+    // A run that hosts keep declining would reserve capacity that it cannot use.
+    const bool is_declined = candidate->status.was_refused && !candidate->status.excluded_hosts.empty();
+    const std::optional<HostId> previous_host = candidate->status.find_host();
+    std::optional<HostChoice> choice = co_await select_host(selector, *candidate);
+    if (PlacedRun* placed = find_candidate(); placed != nullptr && choice && placed->status.find_host() == previous_host) {
       admit(*placed, std::move(choice));
-    } else if (placed != nullptr) {
+    } else if (placed != nullptr && !choice) {
       refuse(*placed, &selector);
-      if (placed->status.is<RefusedRun>() && !placed->status.failure && claimant.wait > Duration()) {
+      if (placed->status.find_refusal() && !placed->status.failure && claimant.wait > Duration() && !is_declined) {
         refused.push_back(claimant);
       }
     }
@@ -143,6 +144,29 @@ Task<> RunAdmitter::find_hosts(std::vector<SegmentKey> cursors) {
     selector.queue_runs(std::move(refused));
   }
   film_.request_update();
+}
+
+Task<std::optional<HostChoice>> RunAdmitter::select_host(HostSelector& selector, PlacedRun placed) const {
+  if (const std::optional<HostId> adjacent = find_adjacent_host(placed)) {
+    co_return HostChoice{*adjacent};
+  }
+  std::set<HostId>& excluded = placed.status.excluded_hosts;
+  if (placed.status.is<ThrottledRun>()) {
+    if (!find_wait_start(placed.run, runs_.find_cursor(placed)) && film_.loop.now() >= placed.movable_until) {
+      co_await selector.load_pool();
+      co_return std::nullopt;
+    }
+    excluded.insert(*placed.status.find_host());
+  }
+  QueuedRun claimant = describe_claim(placed);
+  const bool may_throttle = has_deadline(placed.run, film_.get_encoding_horizon()) && !placed.status.is<ThrottledRun>();
+  const std::optional<RunLoad> reduced_load = admission_.estimate_reduced_load(placed.run);
+  std::optional<HostChoice> choice = co_await selector.select_host(claimant, excluded, may_throttle && !reduced_load);
+  if (!choice && reduced_load) {
+    claimant.load = *reduced_load;
+    choice = co_await selector.select_host(claimant, excluded, may_throttle);
+  }
+  co_return choice;
 }
 
 /// Returns a host that may already have begun the run's first segments. Only that host can avoid making them twice.
@@ -167,6 +191,11 @@ void RunAdmitter::admit(PlacedRun& placed, std::optional<HostChoice> choice) {
                 {{"cause", placed.cause.name}})
         .Increment();
   }
+  if (placed.status.is<ThrottledRun>()) {
+    log_info("throttled_run_released", {{"run_id", placed.run.id}, {"host", *placed.status.find_host()}});
+    placed.status = release_run(std::move(placed.status), false);
+  }
+  placed.confirmed_host.reset();
   placed.status = admit_run(std::move(placed.status), std::move(choice));
 }
 

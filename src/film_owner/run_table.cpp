@@ -17,6 +17,12 @@ bool has_same_playback(const Run& first, const Run& second) {
   return std::ranges::equal(first.demands, second.demands, {}, get_playback, get_playback);
 }
 
+std::int64_t count_waits(const Run& run, SegmentIndex index) {
+  return std::ranges::count_if(run.demands, [&](const SegmentDemand& demand) {
+    return demand.urgency == Urgency::waiting && demand.range.contains(index);
+  });
+}
+
 auto* find_containing_run(auto& runs, const RenditionId& rendition, SegmentIndex index) {
   const auto found = std::ranges::partition_point(runs, [&](const PlacedRun& placed) {
     return std::tie(placed.run.rendition, placed.run.range.end) <= std::tie(rendition, index);
@@ -56,7 +62,11 @@ void RunTable::replan_rendition(const RenditionId& rendition, std::span<const Se
     } else {
       PlacedRun& placed = planned.emplace_back(std::move(kept.mapped()));
       if (!has_same_playback(placed.run, run)) {
-        placed.demand_change = {cause, film_.loop.now()};
+        placed.movable_until = film_.loop.now() + cause_lifetime;
+      }
+      if (const SegmentIndex cursor = find_cursor(placed); count_waits(run, cursor) > count_waits(placed.run, cursor)) {
+        placed.wait_cause = {cause, film_.loop.now()};
+        placed.status = reconsider_run(std::move(placed.status));
       }
       if (std::exchange(placed.run, run).range != run.range) {
         log_placement_change(film_, "resized", placed, cause);
@@ -100,6 +110,10 @@ void RunTable::check_invariants() const {
 }
 
 PlacedRun* RunTable::find_run(const RenditionId& rendition, SegmentIndex index) {
+  return find_containing_run(runs_, rendition, index);
+}
+
+const PlacedRun* RunTable::find_run(const RenditionId& rendition, SegmentIndex index) const {
   return find_containing_run(runs_, rendition, index);
 }
 

@@ -34,7 +34,7 @@ JobService::JobService(Rpc& rpc, Catalogue& catalogue, SegmentService& segments,
 
 Task<OmittedTracks> JobService::remux_segment(HostId host, SegmentJob job, std::stop_token stop) {
   if (host != rpc_.get_local_host()) {
-    RemuxRequest request{job.key, job.companions, job.priority.urgency, job.priority.deadline - loop_.now()};
+    RemuxRequest request{job.key, job.companions, job.priority.urgency, job.priority.deadline - loop_.now(), job.member};
     const Duration timeout = std::clamp(request.due_in / 2, minimum_remote_timeout, maximum_remote_timeout);
     return rpc_.call(std::move(host), remux_segment_method, std::move(request), {timeout, std::move(stop)});
   }
@@ -93,8 +93,9 @@ Task<OmittedTracks> JobService::handle_remux(const RemuxRequest& request, const 
   if (request.key.track.rendition != source_rendition) {
     throw Error(ErrorCode::bad_request, fmt::format("rendition {} needs an encoder", request.key.track.rendition));
   }
-  return queue_.run_remux_job(
-      {request.key, request.companions, context.caller, {request.urgency, loop_.now() + request.due_in}}, context.stop);
+  SegmentJob job{request.key, request.companions, context.caller, {request.urgency, loop_.now() + request.due_in}};
+  job.member = request.member;
+  return queue_.run_remux_job(std::move(job), context.stop);
 }
 
 Task<Bytes> JobService::load_file(FilmId film, int file_index, Priority priority, std::stop_token stop) {

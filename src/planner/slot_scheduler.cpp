@@ -39,6 +39,8 @@ constexpr Duration early_wait_duration = 1s;
 static_assert(std::max(orphan_timeout, early_wait_duration + blocked_timeout) < settling_time,
               "no job is cancelled in steady playback");
 
+/// A swarm that delivers no needed byte for this long is dead or choked.
+constexpr Duration swarm_failure_timeout = 6s;
 /// Covers the variation of CPU time between segments.
 constexpr double cost_margin = 1.3;
 constexpr double threads_per_job = 4;
@@ -76,7 +78,7 @@ bool has_job(const HostSnapshot& host, const RunSnapshot& run) {
 
 /// Returns whether a viewer waits for `run`, which has its source and lacks only a slot.
 bool awaits_slot(const HostSnapshot& host, const RunSnapshot& run) {
-  return run.next && run.next->priority.urgency == Urgency::waiting && !run.lacks_source && !has_job(host, run);
+  return run.next && run.next->priority.urgency == Urgency::waiting && run.has_source() && !has_job(host, run);
 }
 
 /// A blocked job holds its slot until a statement allows its cancellation. So a job begins without its source only
@@ -102,7 +104,8 @@ struct ReadyRun {
   Duration laxity{};
   /// Whether a viewer waits for this run or for one that is queued behind it.
   bool is_awaited = false;
-  bool lacks_source = false;
+  bool has_source = false;
+ bool lacks_source = false;
 };
 
 /// Returns the runs that could begin a job, by ascending laxity. Each laxity leaves time for the runs after it.
@@ -111,7 +114,7 @@ std::vector<ReadyRun> list_ready_runs(const HostSnapshot& host) {
   for (const RunSnapshot& run : host.runs) {
     if (has_runnable_work(host, run) && !has_job(host, run)) {
       runs.push_back({run.id, *run.next, compute_laxity(host, *run.next),
-                      run.next->priority.urgency == Urgency::waiting, run.lacks_source});
+                      run.next->priority.urgency == Urgency::waiting, run.has_source(), run.lacks_source});
     }
   }
   std::ranges::sort(runs, {},
@@ -182,7 +185,9 @@ bool may_take_slot(const HostSnapshot& host, const ReadyRun& run, const SlotSnap
   if (slot.run == run.id) {
     return true;
   }
-  if (host.is_steady && (slot.job || count_steady_switches(host, slot) >= maximum_steady_switch_count)) {
+  const bool has_live_job = slot.job && slot.job->blocked_for <= swarm_failure_timeout;
+const bool is_job_protected = has_live_job || (slot.job && run.lacks_source);
+if (host.is_steady && (is_job_protected || count_steady_switches(host, slot) >= maximum_steady_switch_count)) {
     return false;
   }
   const std::optional<PreemptionVictim> victim = find_victim(host, slot);
@@ -193,7 +198,7 @@ bool may_take_slot(const HostSnapshot& host, const ReadyRun& run, const SlotSnap
   // waits that displaced such jobs would displace each other for ever.
   const auto& [urgency, deadline] = run.work.priority;
   const bool is_overdue_wait = urgency == Urgency::waiting && host.now > deadline + early_wait_duration;
-  if (is_overdue_wait && !run.lacks_source && slot.job && slot.job->is_waiting_for_source && slot.job->lacks_source &&
+  if (is_overdue_wait && run.has_source && slot.job && slot.job->is_waiting_for_source && slot.job->lacks_source &&
       host.is_oversubscribed()) {
     return true;
   }

@@ -24,7 +24,8 @@ struct SlotAssignment {
 /// Returns the runs that begin their next segment, each on a slot of its own. A job on such a slot is to be cancelled.
 ///
 /// A run keeps its slot unless the host is oversubscribed or the run's work is speculative. In steady playback no job
-/// is cancelled, and no slot has more than six context switches a minute.
+/// is cancelled, except one whose swarm has failed, for a viewer who would otherwise stall. No slot then has more than
+/// six context switches a minute.
 std::vector<SlotAssignment> assign_slots(const HostSnapshot& host);
 /// Gives `slot` to `run`, and counts the context switch if that is one.
 void record_assignment(const HostSnapshot& host, const RunId& run, SlotSnapshot& slot);
