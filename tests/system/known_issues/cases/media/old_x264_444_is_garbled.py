@@ -1,0 +1,64 @@
+"""4:4:4 H.264 from x264 before build 151 (2017) is garbled from its third keyframe on.
+
+FFmpeg decodes it with a workaround that the version SEI of the first frame turns on. --control repeats that SEI
+at every keyframe.
+"""
+
+import base64
+
+from media_harness import IS_CONTROL, check_pictures, run_check, run_ffmpeg, write_file
+
+SEI_UNIT_TYPE = 6
+# One keyframe interval of FFmpeg's `mandelbrot` source, from x264 core 138 with `--output-csp i444 --bframes 0 --crf
+# 30`.
+KEYFRAME_INTERVAL = base64.b64decode(
+    """
+AAAAAWf0AAqRlkCDbARAAAADAEAAAAYjxImSAAAAAWjrwRESEQAAAQYF//9o3EXpvebZSLeWLNgg2SPu73gyNjQgLSBjb3JlIDEzOCByMjggMDYzNWJkZiAt
+IEguMjY0L01QRUctNCBBVkMgY29kZWMgLSBDb3B5bGVmdCAyMDAzLTIwMTMgLSBodHRwOi8vd3d3LnZpZGVvbGFuLm9yZy94MjY0Lmh0bWwgLSBvcHRpb25z
+OiBjYWJhYz0xIHJlZj0zIGRlYmxvY2s9MTowOjAgYW5hbHlzZT0weDM6MHgxMTMgbWU9aGV4IHN1Ym1lPTcgcHN5PTEgcHN5X3JkPTEuMDA6MC4wMCBtaXhl
+ZF9yZWY9MSBtZV9yYW5nZT0xNiBjaHJvbWFfbWU9MSB0cmVsbGlzPTEgOHg4ZGN0PTEgY3FtPTAgZGVhZHpvbmU9MjEsMTEgZmFzdF9wc2tpcD0xIGNocm9t
+YV9xcF9vZmZzZXQ9NCB0aHJlYWRzPTEgbG9va2FoZWFkX3RocmVhZHM9MSBzbGljZWRfdGhyZWFkcz0wIG5yPTAgZGVjaW1hdGU9MSBpbnRlcmxhY2VkPTAg
+Ymx1cmF5X2NvbXBhdD0wIGNvbnN0cmFpbmVkX2ludHJhPTAgYmZyYW1lcz0wIHdlaWdodHA9MiBrZXlpbnQ9MjQga2V5aW50X21pbj0yIHNjZW5lY3V0PTQw
+IGludHJhX3JlZnJlc2g9MCByY19sb29rYWhlYWQ9MjQgcmM9Y3JmIG1idHJlZT0xIGNyZj0zMC4wIHFjb21wPTAuNjAgcXBtaW49MCBxcG1heD02OSBxcHN0
+ZXA9NCBpcF9yYXRpbz0xLjQwIGFxPTE6MS4wMACAAAABZYiEf/zgJoBkVVO+Th9TGy4Mg9R0i7Ump02xP/gxPY9q1PWusaIdxyJirP8d9heCBXpxN8feDy1f
+9J7vehNiRZmC+Dysk6ubOa/VHX38nizbkk0V7bIgOpNZ53LXZTC3lF+0vLvyaGZnwnmXBhGxYHGe/1gpeDkCZbU/icjMw9QwAqtNiinFoDOWGf64wUNbRnQq
+3U1TqBlsg+xCBACHhLjuPa2o9GYQ+yxHXg9Y/LNhkHTyoH++zCrq91D37A9sTH0N5LL1s0EZqeUW3wupInAP+goV9arKwDsLF2IwRIugvckbwpP7bEqP5Ppu
+GkBR2Z7ewl6sDT4lpc1tggto0q0aK45XmW9GScWJ62pV5Seb1dRgBkrJ0gRahhaygnL4ehhjf8/fb4qcqCEZLFVXvuE8Bv3nZeeOYgXEZBtWTFYCgnXl3KQ/
+ZvIZ3dISGsKHMNDEoM3jwU+Uby8N6KW9GLI+EseOj4IsIDO9gBhC4wePgHTnRqfBpxOGA5IBIBt9UYutZvCwutfAIWav5b/6FOak58uC1QU/NRaCC4ISESS9
+dxYttrhwoQI9V2osmJfxR7Sx8f9JUB7Mp7sS8ZlZ0aMsLfmR+WJDgRZAFF8d70DXRDj1yeN0HQwa+zexvkIvzvScdnRvnJEdjAFYkDBTgnkoqSFHAy6VWtLo
+DhQ/xREc8dgNhJJJi5UtxfGBYYUZ4uJbiAfNwvpu/2AOn/Ky0IKyMOgqG2elfUa5Bb/MwUYM0X12lFwwYHbuWfDksp/EbfahsBq0LCRUmn2rdXjn+QvBNeEA
+AAABQZo7HyM3a+Y8lxSAW0AAAAABQZpPCGTKYf/KsRorVuInsEtXFVdfoWH38ozywtfs+qCfE/Ueqt42l+toY9cAAAABQZpyeEPJlMC/6+EmKipBdPChsK3W
+PBH4wp0u/6HQQoJOKO9MySYuUfQ8O38CRHmjDW/fu4cVYhEoJoJJf/9B9aXNYqTh7ZwAAAABQZqSeEPJlMD/0QpqF+AqpfrpAZD9NMofDt6VyBUUVIrjkule
+zHu7uwcLZckXBOPeJcbWqPnuUS03uH2IdIcj9PMq4v4g/U99VBaZXcrFd0+XrwAAAAFBmrJ4Q8mUwL8Lp30G9w36PMdRGK7JOiVChfrbukDqCcWAssUYMYub
+2uglaIIk2SwJAAAAAUGa0nhDyZTA/9BE0Zt35uzKaVhAjmxiQEbY6si7D2ZaBOtXMWA3M5hgf3JZMFXnNBOxAVbrWMQac04uHdysCihJWaRCGSf0z0YVbR+T
+AAAAAUGa8nhDyZTA/5lSjLkP3XBV8z2srKwHYW2iA6NTJhHsLSFNUNJ0Ji3+GmblJkYTEzrBgt+ecNbNzKkVdQ0SHuAzgnj1kafy4QAAAAFBmxJ4Q8mUwP/R
+CqHZJzDKmH81JfCERpwVdKJlLDCD0cR3MjBEA+IDXVt9h/5ksN5H/dCI/xQ6r03/SGbz3z8cBssDvV7vEfL2AAAAAUGbMnhDyZTA/w2Zw64Wt1HohoM2O6MQ
+s52o3WtdufPxk1bD3n6gh1VuvRknwAAAAAFBm1J4Q8mUwK/SZ1M7nJlOIEqyGAySxKFmOAmoxokdoRr5/MOQEC2pKIIJeXevpKwREVSt3E4Kacc9DYlrx07e
+M5tAankAAAABQZtyeEPJlMD/SWHfaTn1I1jamP74qoQrJQAgavpUTB4Vb1OoHYaGIydnUxbeI0OXkuPqtihpclWLhlBRofO0LyVQbDZujKX1UZo7oJzXwAAA
+AAFBm5J4Q8mUwP/QQzF2RMzxkID3ajRtiTc1Td+kCmnwV4E9agcSESwfJA0tOXdMVqbYd9chKA05QB9SNXcNCOHP8jYaP/KwmKxFwAAAAAFBm7J4Q8mUwK88
+bGNvpYQZms4ZllYCfnKsYArcF6YRkHKjgQAAAAFBm9J4Q8mUwK/SZ1NhfrcH8nBneYghUJdy5jJ64pZzieTdBEsxkvM2lo777Dmc2MVHmfNkkvM2qtEv7m4Y
+Ui7dWvb9s5WCrpPvpWj4m8EAAAABQZvyeEPJlMCvDcI5j03kEgLabrxg3oS33yXig9OPRLHmupnct8K75fxzZ76U3sTNAAAAAUGaEnhDyZTAr9JnUx7zhh+q
+41CnRisTvNsOzwYNOWioGXkrelJ4HDJhVJrnKldw+8vxeCThOEEUbI9OdN6bxKktXFUHp+i8adKcHgAAAAFBmjJ4Q8mUwP8MV5vrmKGCJ23ho2CuAoJbu75t
+hOEpmSegvAlBoHJAmKn3Hj5SEAAAAAFBmlJ4Q8mUwP/RCmojXdHQi/n0qNSh1U2Lba2wsFxF1t7vJOEAcXrxuF5DsO9upA+O28Jt+hynf1LOHQAAAAFBmnJ4
+Q8mUwK8KY4fm5RHWHdz3Hs1fzQdf+n4ehoErblvZ58V9Ivzo2KpN86lTClmeNnctgcAAAAABQZqSeEPJlMD/0QppdKeLXgiScTufZFmx+RjqWaPPzLmlZhDk
+R9FHXKi94c/Gyj+NAAAAAUGasnhDyZTA/9EKaYvb77eIEd9EaTgfoKwrOwgXDSqrH2Ces5eFPdqRQ3sJwI3NfVdjul7VOORq0XEAAAABQZrSeEPJlMD/Wvp3
+8qUg0PGi0cVwqoZ+1tJUO8rEFykn/ugfsKNJqI9hDmvAxV3gAAAAAUGa8nhDyZTAk/+hjcz68oW8mkfc9+p/URWYd+LiHMZ39CBgIVl3eUYudOW2GQ==
+"""
+)
+
+
+def check_film():
+    units = [unit.rstrip(b"\0") for unit in KEYFRAME_INTERVAL.split(b"\0\0\1")[1:]]
+    write_file(
+        "film.h264",
+        b"".join(
+            b"\0\0\0\1" + unit
+            for index in range(10)
+            for unit in units
+            if IS_CONTROL or index == 0 or unit[0] & 31 != SEI_UNIT_TYPE
+        ),
+    )
+    return check_pictures(run_ffmpeg("-r 12 -i film.h264 -c copy", "film.mp4"))
+
+
+run_check(check_film)
