@@ -283,6 +283,7 @@ paths:
                       properties:
                         entry_version: {type: integer, description: "Orders the entries of one film, so that a restore replaces no later one."}
                         origin: {type: string, description: "Distinguishes the entry from those of other fleets."}
+                        observed_versions: {type: object, description: "For each other origin, the latest version that a removal covers."}
                   failures: {type: array, items: {type: string}}
                   next: {type: [string, "null"]}
         default: *error

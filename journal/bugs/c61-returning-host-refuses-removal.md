@@ -9,3 +9,4 @@
 - **Tests:** `SecondOriginTest.SecondAdditionContinuesUnderTheFirstOrigin` and `PeersRemovalAppliesAfterAWriteOfAnEarlierRelease`.
 - **Cost:** By reading, C52's fix no longer covers a joining host's removal of a film that 0.3.0 wrote, if its etcd had the higher
   revision and a host copies it from that peer.
+- **Replaced:** C64's `observed_versions` replace the comparison of revisions, and end that cost.

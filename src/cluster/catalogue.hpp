@@ -38,6 +38,14 @@ inline constexpr EntryVersion minimum_clock_version = 1'000'000'000'000;
 /// The version of an entry from an export that has none.
 inline constexpr EntryVersion oldest_version = -1;
 
+/// For each origin checksum, as a decimal string, the latest version of an entry of that origin that has been observed.
+using ObservedVersions = std::map<std::string, EntryVersion>;
+/// See CatalogueEntry::origin_checksum and CatalogueEntry::observed_versions.
+struct EntryOrigin {
+  std::uint64_t checksum = 0;
+  ObservedVersions observed_versions;
+};
+
 /// The files of its torrent that a film consists of. They never change once they are chosen.
 struct SourceChoice {
   /// As in TorrentDescription.
@@ -195,15 +203,14 @@ class Catalogue {
   /// Returns the films whose removal is recorded, so that a host with an old disk drops them too.
   virtual std::vector<FilmId> list_removed_films() const = 0;
   virtual EntryVersion get_entry_version(const FilmId& film) const = 0;
-  /// See CatalogueEntry::origin_checksum.
-  virtual std::uint64_t get_origin_checksum(const FilmId& /*film*/) const { return 0; }
+  virtual EntryOrigin get_origin(const FilmId& /*film*/) const { return {}; }
   /// Returns a lower bound for the version of the request with which an earlier release has added `film`.
   virtual EntryVersion estimate_addition_version(const FilmId& /*film*/) const { return oldest_version; }
   /// Writes `film`, or its removal if `record` is null, unless the durable catalogue has either; returns whether it
   /// did. What the snapshot knows of the film takes precedence unless `version` is later, so viewers see no change. A
   /// film that has lost its torrent, or lacks its metainfo, gains `torrent`.
   virtual Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent,
-                                  EntryVersion version, std::uint64_t origin_checksum) = 0;
+                                  EntryVersion version, EntryOrigin origin) = 0;
 
   /// Calls `on_change` after a film has been added to, changed in or removed from the snapshot. If a film with
   /// another source takes over the id, there are two calls, and the snapshot lacks the film during the first.

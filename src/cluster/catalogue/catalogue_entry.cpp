@@ -58,6 +58,14 @@ bool is_modification(const CatalogueEntry& received, const CatalogueEntry& known
          (!known.record->source || received.torrent_digest == known.torrent_digest || is_info_unchanged);
 }
 
+/// Returns whether the history of `observer` includes the latest addition of the film of `entry`.
+bool has_observed_addition(const CatalogueEntry& observer, const CatalogueEntry& entry) {
+  const auto observed = observer.observed_versions.find(std::to_string(entry.origin_checksum));
+  return observer.origin_checksum == entry.origin_checksum ||
+         (observed != observer.observed_versions.end() &&
+          (entry.is_addition_assumed || entry.get_change_versions().addition <= observed->second));
+}
+
 }  // namespace
 
 Json encode_shared_entry(const CatalogueEntry& entry) {
@@ -67,7 +75,9 @@ Json encode_shared_entry(const CatalogueEntry& entry) {
           {"is_local", entry.is_local},
           {"change_versions", entry.change_versions},
           {"origin_checksum", entry.origin_checksum},
-          {"is_addition_assumed", entry.is_addition_assumed}};
+          {"is_addition_assumed", entry.is_addition_assumed},
+          {"observed_versions", entry.observed_versions},
+          {"is_restored", entry.is_restored}};
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): a superseded entry has no superseded entries.
@@ -89,6 +99,8 @@ void from_json(const Json& input, CatalogueEntry& entry) {
            .change_versions = input.value("change_versions", Json()).get<std::optional<ChangeVersions>>(),
            .origin_checksum = input.value("origin_checksum", std::uint64_t()),
            .is_addition_assumed = input.value("is_addition_assumed", false),
+           .observed_versions = input.value("observed_versions", ObservedVersions()),
+           .is_restored = input.value("is_restored", false),
            .accepted_revision = input.value("accepted_revision", std::int64_t()),
            .is_version_derived = input.value("is_version_derived", false),
            .needs_write_back = input.value("needs_write_back", false),
@@ -149,14 +161,38 @@ bool precedes_removal(const CatalogueEntry& entry, const CatalogueEntry& other) 
   }
   // A removal deletes a source for good, so otherwise only a version from a clock proves that a film precedes it.
   const EntryVersion addition_version = entry.get_change_versions().addition;
-  return entry.record && addition_version >= minimum_clock_version &&
-         addition_version < (other.record ? other.record->removal_version : other.version);
+  return entry.record && addition_version >= minimum_clock_version && addition_version < other.get_removal_version();
+}
+
+bool is_unobserved_by_removal(const CatalogueEntry& entry, const CatalogueEntry& removal) {
+  return entry.record && !removal.record && !has_observed_addition(removal, entry);
 }
 
 bool precedes_foreign_removal(const CatalogueEntry& entry, const CatalogueEntry& other) {
-  // A film that has been added again is ordered by its versions alone, because one fleet can have several origins.
-  return !other.record && entry.origin_checksum != 0 && other.origin_checksum != 0 &&
-         entry.origin_checksum != other.origin_checksum && precedes_removal(entry, other);
+  return is_unobserved_by_removal(entry, other) && precedes_removal(entry, other);
+}
+
+bool precedes_foreign_replacement(const CatalogueEntry& entry, const CatalogueEntry& other) {
+  // An earlier release's write drops `observed_versions`, so a film that follows one is ordered by its versions alone.
+  return other.record && has_addition_origin(other) && precedes_removal(entry, other) &&
+         !has_observed_addition(other, entry);
+}
+
+void record_observation(CatalogueEntry& entry, const CatalogueEntry& other) {
+  const auto record_version = [&entry](const std::string& origin, EntryVersion version) {
+    EntryVersion& latest_version = entry.observed_versions[origin];
+    latest_version = std::max(latest_version, version);
+  };
+  record_version(std::to_string(other.origin_checksum), other.version);
+  for (const auto& [origin, version] : other.observed_versions) {
+    record_version(origin, version);
+  }
+  entry.observed_versions.erase(std::to_string(entry.origin_checksum));
+}
+
+bool has_addition_origin(const CatalogueEntry& entry) {
+  return std::cmp_greater_equal(entry.origin_checksum, minimum_clock_version) &&
+         std::cmp_less_equal(entry.origin_checksum, entry.version);
 }
 
 std::uint64_t inherit_origin(const std::optional<CatalogueEntry>& previous, const FilmRecord& record) {

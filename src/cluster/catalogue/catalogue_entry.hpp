@@ -39,6 +39,10 @@ struct CatalogueEntry {
   std::uint64_t origin_checksum = 0;
   /// Nobody has added the film since an earlier release wrote it, so its version of `addition` is only an upper bound.
   bool is_addition_assumed = false;
+  /// The entries of other origins that this one has replaced or been merged with, on this host or on a writer.
+  ObservedVersions observed_versions;
+  /// The entry came to etcd from a disk or an export, so its removal or addition may be a command of another fleet.
+  bool is_restored = false;
 
   // These four are stored on this host's disk only.
 
@@ -55,6 +59,8 @@ struct CatalogueEntry {
   std::int64_t revision = 0;
 
   ChangeVersions get_change_versions() const { return change_versions.value_or(ChangeVersions::make_uniform(version)); }
+  /// Returns the version of the id's latest removal, or 0 if there was none.
+  EntryVersion get_removal_version() const { return record ? record->removal_version : version; }
   bool has_clock_version() const { return !is_version_derived && version >= minimum_clock_version; }
 };
 
@@ -75,9 +81,18 @@ std::optional<CatalogueEntry> parse_catalogue_entry(const EtcdEntry& stored,
 
 /// Returns whether `other` proves that the film of `entry` has been removed since it was last added.
 bool precedes_removal(const CatalogueEntry& entry, const CatalogueEntry& other);
-/// Like precedes_removal(), but the removal is from another history, such as that of another fleet. Such a removal
-/// applies only if etcd has it.
+/// Returns whether `removal` is a removal, and `entry` a film whose addition it has not observed. Such a removal
+/// applies only if a command has written it to this fleet's etcd.
+bool is_unobserved_by_removal(const CatalogueEntry& entry, const CatalogueEntry& removal);
+/// Returns whether both precedes_removal() and is_unobserved_by_removal() hold.
 bool precedes_foreign_removal(const CatalogueEntry& entry, const CatalogueEntry& other);
+/// Like precedes_foreign_removal(), but `other` is a film that has been added again since that removal.
+bool precedes_foreign_replacement(const CatalogueEntry& entry, const CatalogueEntry& other);
+/// Adds `other`, and all that it has observed, to `entry.observed_versions`.
+void record_observation(CatalogueEntry& entry, const CatalogueEntry& other);
+/// Returns whether `entry.origin_checksum` is the version of an addition, and not the checksum of an earlier release's
+/// write.
+bool has_addition_origin(const CatalogueEntry& entry);
 /// Returns the `origin_checksum` of an entry with `record` that replaces `previous`.
 std::uint64_t inherit_origin(const std::optional<CatalogueEntry>& previous, const FilmRecord& record);
 

@@ -36,13 +36,15 @@ struct ExportedFilm {
   EntryVersion entry_version = 0;
   /// CatalogueEntry::origin_checksum as a decimal string, because it may exceed `max_entry_version`. Absent likewise.
   std::string origin = "0";
+  /// Absent likewise.
+  ObservedVersions observed_versions;
 
   TorrentDescription get_torrent() const {
     return {Bytes(decode_base64(metainfo_base64)), magnet, file_index, appended_file_indexes};
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportedFilm, version, film, record, metainfo_base64, magnet, file_index,
-                                   appended_file_indexes, entry_version, origin)
+                                   appended_file_indexes, entry_version, origin, observed_versions)
 
 /// Returns the ids that follow `after`: all of them, or more than fit on a page.
 std::set<FilmId> list_next_films(const Catalogue& catalogue, const FilmId& after) {
@@ -88,6 +90,7 @@ ExportedFilm parse_exported_film(const Json& entry) {
     complete_entry.emplace("appended_file_indexes", Json::array());
     complete_entry.emplace("entry_version", 0);
     complete_entry.emplace("origin", "0");
+    complete_entry.emplace("observed_versions", Json::object());
     auto exported = complete_entry.get<ExportedFilm>();
     if (!Json::parse(exported.origin, nullptr, false).is_number_unsigned()) {
       throw std::invalid_argument("origin is no unsigned decimal number of 64 bits");
@@ -156,7 +159,9 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_
       }
     }
     exported.entry_version = catalogue.get_entry_version(film);
-    exported.origin = std::to_string(catalogue.get_origin_checksum(film));
+    EntryOrigin origin = catalogue.get_origin(film);
+    exported.origin = std::to_string(origin.checksum);
+    exported.observed_versions = std::move(origin.observed_versions);
     entries.push_back(std::move(exported));
   }
   co_return Json{{"entries", entries}, {"next", next}, {"failures", failures}};
@@ -164,9 +169,10 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_
 
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
+  const EntryOrigin origin{Json::parse(exported.origin), exported.observed_versions};
   const bool is_written = co_await catalogue.restore_film(
       exported.film, exported.record ? std::make_shared<FilmRecord>(*exported.record) : nullptr, exported.get_torrent(),
-      exported.entry_version, Json::parse(exported.origin));
+      exported.entry_version, origin);
   const bool has_entry = catalogue.get_entry_version(exported.film) != 0 || catalogue.find_film(exported.film) ||
                          std::ranges::count(catalogue.list_removed_films(), exported.film) > 0;
   co_return Json{{"film_id", exported.film},

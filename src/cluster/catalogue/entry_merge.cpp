@@ -54,12 +54,26 @@ ChangeVersions make_initial_versions(const FilmRecord& record, EntryVersion writ
 /// A host that lacked `removal` has added the film of `received`. Hosts that still have the removed film must learn of
 /// that removal, or they would merge the two films.
 CatalogueEntry merge_removal(CatalogueEntry received, const CatalogueEntry& removal) {
-  if (removal.has_clock_version() && received.has_clock_version() &&
-      received.record->removal_version < removal.version && removal.version < received.record->addition_version) {
+  if (!removal.has_clock_version() || !received.has_clock_version() ||
+      received.record->removal_version >= removal.version) {
+    return received;
+  }
+  ChangeVersions versions = received.get_change_versions();
+  const bool is_later_film = removal.version < received.record->addition_version;
+  // An earlier merge with the removed film must not leave this one evictable.
+  const bool has_outdated_release = received.record->keep == false && versions.keep < removal.version &&
+                                    received.origin_checksum == removal.origin_checksum;
+  if (is_later_film || has_outdated_release) {
     auto record = std::make_shared<FilmRecord>(*received.record);
-    record->removal_version = removal.version;
+    if (is_later_film) {
+      record->removal_version = removal.version;
+    }
+    if (has_outdated_release) {
+      record->keep.reset();
+      versions.keep = removal.version;
+    }
     received.record = std::move(record);
-    received.change_versions = received.get_change_versions();
+    received.change_versions = versions;
     received.needs_write_back = true;
     ++received.version;
   }
@@ -68,9 +82,19 @@ CatalogueEntry merge_removal(CatalogueEntry received, const CatalogueEntry& remo
 
 }  // namespace
 
-bool has_addition_origin(const CatalogueEntry& entry) {
-  return std::cmp_greater_equal(entry.origin_checksum, minimum_clock_version) &&
-         std::cmp_less_equal(entry.origin_checksum, entry.version);
+CatalogueEntry discard_foreign_removal(CatalogueEntry known, const CatalogueEntry& received) {
+  auto record = std::make_shared<FilmRecord>(*known.record);
+  ChangeVersions versions = known.get_change_versions();
+  for (EntryVersion* version : {&versions.title, &versions.keep, &versions.preparation}) {
+    *version = *version <= record->removal_version ? oldest_version : *version;
+  }
+  record->removal_version = received.record->removal_version;
+  // The merged entry must be unobserved by that removal on every further host that has it.
+  versions.addition = received.get_change_versions().addition;
+  known.origin_checksum = received.origin_checksum;
+  known.record = std::move(record);
+  known.change_versions = versions;
+  return known;
 }
 
 void record_changes(const std::optional<CatalogueEntry>& previous, CatalogueEntry& next, bool is_addition) {
@@ -151,7 +175,11 @@ CatalogueEntry merge_entries(CatalogueEntry received, const CatalogueEntry& know
   const bool lacks_origin =
       has_addition_origin(known) && has_addition_origin(received) && known.origin_checksum < received.origin_checksum;
   if (lacks_addition || lacks_origin || Json(record) != Json(*received.record)) {
-    received.origin_checksum = lacks_origin ? known.origin_checksum : received.origin_checksum;
+    if (lacks_origin) {
+      const CatalogueEntry second_addition = received;
+      received.origin_checksum = known.origin_checksum;
+      record_observation(received, second_addition);
+    }
     received.is_addition_assumed = received.is_addition_assumed && !lacks_addition;
     received.record = std::make_shared<FilmRecord>(std::move(record));
     received.torrent_digest = base.torrent_digest;

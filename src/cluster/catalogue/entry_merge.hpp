@@ -10,9 +10,9 @@ namespace playhead {
 /// operator has added the film again.
 void record_changes(const std::optional<CatalogueEntry>& previous, CatalogueEntry& next, bool is_addition);
 
-/// Returns whether `entry.origin_checksum` is the version of an addition, and not the checksum of an earlier release's
-/// write.
-bool has_addition_origin(const CatalogueEntry& entry);
+/// Returns `known` as a second addition of the film of `received`, without the removal between them; see
+/// precedes_foreign_replacement().
+CatalogueEntry discard_foreign_removal(CatalogueEntry known, const CatalogueEntry& received);
 
 /// Returns `received` with each part that `known` has changed later. If there is one, the result has a higher version
 /// and `needs_write_back`.

@@ -113,6 +113,13 @@ Task<bool> EtcdCatalogue::modify_entry(FilmId film, Planner plan) {
       next->entry.change_versions.reset();
     }
     record_changes(known, next->entry, next->is_addition);
+    if (known) {
+      record_observation(next->entry, *known);
+    }
+    if (next->entry.record) {
+      next->entry.is_restored = !next->is_new_film && (!durable || durable->is_restored ||
+                                                       durable->origin_checksum != next->entry.origin_checksum);
+    }
     // A concurrent removal that deletes these chunks also changes the entry's revision, so the write below fails.
     if (next->torrent) {
       co_await torrents_.save_torrent(film, *next->torrent, stored.revision, next->is_new_film);
@@ -161,27 +168,46 @@ void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
     return;
   }
   const OptionalEntry entry = parse_catalogue_entry(stored, known);
-  if (entry && known && is_outdated(*entry, *known) &&
-      (!precedes_foreign_removal(*entry, *known) || is_confirmed_removal(film, *known))) {
+  if (entry && known && prefers_known_entry(film, *entry, *known)) {
+    record_observation(*known, *entry);
     known->needs_write_back = true;
     snapshot_.replicate_entry(film, *known);
     request_check(film);
   } else if (entry) {
-    if (!entry->record) {
-      confirmed_removal_versions_[film] = entry->version;
+    if (entry->is_restored && !entry->record) {
+      confirmed_removal_versions_.erase(film);
+    } else if (entry->get_removal_version() != 0) {
+      confirmed_removal_versions_[film] = entry->get_removal_version();
     }
     accept_entry(film, *entry);
   }
 }
 
-bool EtcdCatalogue::is_confirmed_removal(const FilmId& film, const CatalogueEntry& removal) const {
+bool EtcdCatalogue::prefers_known_entry(const FilmId& film, const CatalogueEntry& received,
+                                        const CatalogueEntry& known) const {
+  if (received.is_restored && !known.is_local && is_unobserved_by_removal(known, received)) {
+    return true;
+  }
+  return is_outdated(received, known) && !is_foreign_replacement(film, received, known) &&
+         (!precedes_foreign_removal(received, known) || is_confirmed_removal(film, known));
+}
+
+bool EtcdCatalogue::is_foreign_replacement(const FilmId& film, const CatalogueEntry& received,
+                                           const CatalogueEntry& known) const {
+  return !received.is_restored && precedes_foreign_replacement(received, known) && !is_confirmed_removal(film, known);
+}
+
+bool EtcdCatalogue::is_confirmed_removal(const FilmId& film, const CatalogueEntry& entry) const {
   const auto found = confirmed_removal_versions_.find(film);
-  return found != confirmed_removal_versions_.end() && found->second == removal.version;
+  return found != confirmed_removal_versions_.end() && found->second == entry.get_removal_version();
 }
 
 void EtcdCatalogue::accept_entry(const FilmId& film, CatalogueEntry entry) {
   if (OptionalEntry previous = snapshot_.find_entry(film)) {
-    entry = merge_entries(std::move(entry), *previous);
+    const CatalogueEntry known =
+        is_foreign_replacement(film, entry, *previous) ? discard_foreign_removal(*previous, entry) : *previous;
+    entry = merge_entries(std::move(entry), known);
+    record_observation(entry, known);
     std::vector<CatalogueEntry> earlier_entries = std::exchange(previous->superseded, {});
     earlier_entries.push_back(*previous);
     for (const CatalogueEntry& earlier : earlier_entries) {
@@ -263,6 +289,8 @@ StoredCatalogue::Plan EtcdCatalogue::plan_write_back(FilmId film, OptionalEntry 
   Replacement replacement{*current};
   if (current->record) {
     replacement.torrent = co_await torrents_.load_torrent(film, current->torrent_digest);
+  } else {
+    replacement.entry.is_restored = !is_confirmed_removal(film, *current);
   }
   co_return replacement;
 }
@@ -307,7 +335,8 @@ Task<> EtcdCatalogue::check_film(FilmId film) {
     co_await modify_entry(film, std::bind_front(&EtcdCatalogue::plan_clock_version, this));
   }
   if (entry.is_local) {
-    co_await restore_film(film, entry.record, co_await load_torrent(film), entry.version, entry.origin_checksum);
+    const EntryOrigin origin = get_origin(film);
+    co_await restore_film(film, entry.record, co_await load_torrent(film), entry.version, origin);
   } else if (!loaded_digests_.contains(entry.torrent_digest) && torrents_.is_likely_owner(film)) {
     const std::optional<EncodedTorrent> torrent = co_await torrents_.load_torrent(film, entry.torrent_digest);
     if (!torrent) {

@@ -40,8 +40,13 @@ class EtcdCatalogue : public StoredCatalogue {
   void apply_entry(const EtcdEntry& stored);
   void accept_entry(const FilmId& film, CatalogueEntry entry);
   void accept_peer_entry(const FilmId& film, CatalogueEntry entry);
-  /// Returns whether this process has read `removal` from etcd. It is then this fleet's, whatever its origin.
-  bool is_confirmed_removal(const FilmId& film, const CatalogueEntry& removal) const;
+  /// Returns whether this process has read the latest removal in `entry` from etcd, except as a restored removal. It is
+  /// then this fleet's, whatever its origin.
+  bool is_confirmed_removal(const FilmId& film, const CatalogueEntry& entry) const;
+  /// Returns whether `known` must be written over `received`, which etcd has.
+  bool prefers_known_entry(const FilmId& film, const CatalogueEntry& received, const CatalogueEntry& known) const;
+  /// Returns whether `received` is this fleet's film, and `known` follows a removal that may be another fleet's.
+  bool is_foreign_replacement(const FilmId& film, const CatalogueEntry& received, const CatalogueEntry& known) const;
   /// Accepts a peer's `entry` unless etcd has one; see precedes_foreign_removal().
   Task<> replace_foreign_removal(FilmId film, CatalogueEntry entry);
 

@@ -1,7 +1,5 @@
 #include "cluster/catalogue/peer_catalogues.hpp"
 
-#include "cluster/catalogue/entry_merge.hpp"
-
 namespace playhead {
 namespace {
 
@@ -13,12 +11,6 @@ constexpr Duration shard_timeout = 5s;
 /// Each round makes `peer_count` calls on every host, so rounds are rarer in a large fleet.
 constexpr Duration round_interval = 3s;
 constexpr Duration round_interval_per_host = 100ms;
-
-/// An earlier release's write begins another origin, so a `removal` that follows one is related by its revision.
-bool precedes_unrelated_removal(const CatalogueEntry& entry, const CatalogueEntry& removal) {
-  return precedes_foreign_removal(entry, removal) &&
-         (has_addition_origin(removal) || removal.accepted_revision <= entry.accepted_revision);
-}
 
 }  // namespace
 
@@ -98,8 +90,8 @@ void PeerCatalogues::receive_entry(const FilmId& film, CatalogueEntry entry) con
       // A peer's removal may be outdated, and would delete this host's source.
       return entry.record != nullptr;
     }
-    return precedes_unrelated_removal(entry, *known) ||
-           (!precedes_unrelated_removal(*known, entry) &&
+    return precedes_foreign_removal(entry, *known) ||
+           (!precedes_foreign_removal(*known, entry) && !precedes_foreign_replacement(*known, entry) &&
             ((is_outdated(*known, entry) && known->has_clock_version()) || has_later_revision()));
   };
   if (!entry.is_local && (!known || is_later())) {

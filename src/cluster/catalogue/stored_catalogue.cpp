@@ -197,12 +197,12 @@ EntryVersion StoredCatalogue::estimate_addition_version(const FilmId& film) cons
 }
 
 Task<bool> StoredCatalogue::restore_film(FilmId film, std::shared_ptr<const FilmRecord> record,
-                                         TorrentDescription torrent, EntryVersion version,
-                                         std::uint64_t origin_checksum) {
+                                         TorrentDescription torrent, EntryVersion version, EntryOrigin origin) {
   check_file_name(film.value);
   const CatalogueEntry exported{.record = std::move(record),
                                 .version = version == 0 ? oldest_version : version,
-                                .origin_checksum = origin_checksum};
+                                .origin_checksum = origin.checksum,
+                                .observed_versions = std::move(origin.observed_versions)};
   return modify_entry(film, std::bind_front(&StoredCatalogue::plan_restore, this, film, exported, std::move(torrent)));
 }
 
@@ -225,13 +225,16 @@ StoredCatalogue::Plan StoredCatalogue::plan_restore(FilmId film, CatalogueEntry 
   }
   // This host may have missed changes that the export has.
   const bool prefers_export =
-      !known || (!current && exported.version >= minimum_clock_version && !known->is_local &&
-                 known->version < exported.version && !precedes_foreign_removal(*known, exported));
+      !known ||
+      (!current && exported.version >= minimum_clock_version && !known->is_local && known->version < exported.version &&
+       !is_unobserved_by_removal(*known, exported) && !precedes_foreign_replacement(*known, exported));
   const CatalogueEntry& entry = prefers_export ? exported : *known;
   if (!entry.record) {
     // A removal that this host made while it ran alone must not delete a film that stopped hosts have.
-    co_return Replacement{
-        {.version = entry.is_local ? oldest_version : entry.version, .origin_checksum = entry.origin_checksum}};
+    co_return Replacement{{.version = entry.is_local ? oldest_version : entry.version,
+                           .origin_checksum = entry.origin_checksum,
+                           .observed_versions = entry.observed_versions,
+                           .is_restored = true}};
   }
   FilmWithTorrent restored{*entry.record, torrent};
   if (!exported.record) {
@@ -249,6 +252,7 @@ StoredCatalogue::Plan StoredCatalogue::plan_restore(FilmId film, CatalogueEntry 
     replacement.entry.version = entry.version;
     replacement.entry.change_versions = entry.get_change_versions();
     replacement.entry.origin_checksum = entry.origin_checksum;
+    replacement.entry.observed_versions = entry.observed_versions;
     replacement.entry.is_addition_assumed = entry.is_addition_assumed;
   }
   co_return replacement;

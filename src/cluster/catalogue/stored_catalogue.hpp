@@ -23,12 +23,13 @@ class StoredCatalogue : public Catalogue {
   Task<> remove_film(FilmId film) override;
   std::vector<FilmId> list_removed_films() const override { return snapshot_.list_removed_films(); }
   EntryVersion get_entry_version(const FilmId& film) const override;
-  std::uint64_t get_origin_checksum(const FilmId& film) const override {
-    return snapshot_.find_entry(film).value_or(CatalogueEntry()).origin_checksum;
+  EntryOrigin get_origin(const FilmId& film) const override {
+    const CatalogueEntry entry = snapshot_.find_entry(film).value_or(CatalogueEntry());
+    return {entry.origin_checksum, entry.observed_versions};
   }
   EntryVersion estimate_addition_version(const FilmId& film) const override;
   Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent,
-                          EntryVersion version, std::uint64_t origin_checksum) override;
+                          EntryVersion version, EntryOrigin origin) override;
   Subscription subscribe(std::function<void(const FilmId&)> on_change) override {
     return snapshot_.subscribe(std::move(on_change));
   }

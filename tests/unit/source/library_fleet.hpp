@@ -35,7 +35,7 @@ class SharedCatalogue final : public Catalogue {
   std::vector<FilmId> list_removed_films() const override { return {}; }
   EntryVersion get_entry_version(const FilmId& /*film*/) const override { throw std::logic_error("unexpected call"); }
   Task<bool> restore_film(FilmId /*film*/, std::shared_ptr<const FilmRecord> /*record*/, TorrentDescription /*torrent*/,
-                          EntryVersion /*version*/, std::uint64_t /*origin_checksum*/) override {
+                          EntryVersion /*version*/, EntryOrigin /*origin*/) override {
     throw std::logic_error("unexpected call");
   }
 

@@ -422,8 +422,15 @@ struct SecondOriginTest : EntryOrderTest {
     hosts.clear();
     etcd.erase_data();
     Catalogue& catalogue = start_host(number).catalogue;
-    run_task(number, catalogue.restore_film(FilmId("other"), nullptr, {}, version, 0));
+    run_task(number, catalogue.restore_film(FilmId("other"), nullptr, {}, version, {}));
     add_film(number, "film");
+  }
+
+  void expect_no_further_write(int number) {
+    const std::unique_ptr<Etcd> client = etcd.connect_client(get_host(number).loop);
+    const std::int64_t expected = run_task(number, client->read_key("films/film")).revision;
+    time.advance(60s);
+    EXPECT_EQ(run_task(number, client->read_key("films/film")).revision, expected);
   }
 
   /// Leaves the origin that follows a write by release 0.3.0.
@@ -452,7 +459,7 @@ TEST_F(SecondOriginTest, JoiningSingleHostUndoesNoRemovalOfARunningFleet) {
   const EntryVersion version = get_host(1).catalogue.get_entry_version(film);
   kill_host(1);
   start_host(0);
-  run_task(0, get_host(0).catalogue.restore_film(FilmId("other"), nullptr, {}, version, 0));
+  run_task(0, get_host(0).catalogue.restore_film(FilmId("other"), nullptr, {}, version, {}));
   add_film(0, "film");
   remove_film(0, "film");
   etcd.erase_data();
@@ -532,8 +539,75 @@ TEST_F(SecondOriginTest, RemovalInEtcdDeletesNoFilmOfAnotherOrigin) {
   start_host(0);
   time.advance(10s);
 
-  // Expected to fail: a removal that etcd has applies whatever its origin.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_films(0), ElementsAre("film")), "list_films");
+  EXPECT_THAT(list_films(0), ElementsAre("film"));
+  EXPECT_THAT(list_films(1), ElementsAre("film"));
+  expect_no_further_write(0);
+}
+
+TEST_F(SecondOriginTest, RemovalThatIsWrittenOverAnEarlierOneDeletesNoFilmThatWasAddedSince) {
+  start_with_film(1);
+  remove_film(0, "film");
+  const Json first_removal = read_etcd_entry(0);
+  add_film(0, "film");
+  add_film_after_data_loss(1);
+  remove_film(1, "film");
+  restore_snapshot(first_removal);
+
+  for (const int number : {1, 0}) {
+    start_host(number);
+    time.advance(10s);
+  }
+
+  for (const int number : {0, 1, 2}) {
+    EXPECT_THAT(list_films(number), ElementsAre("film")) << number;
+  }
+  expect_no_further_write(0);
+}
+
+TEST_F(SecondOriginTest, PeersRemovalOfAnEarlierReleasesFilmDeletesNoFilmOfAnotherOrigin) {
+  start_with_film(1);
+  add_film_after_data_loss(1);
+  // The other etcd has the higher revision.
+  Json entry = read_etcd_entry(1);
+  entry["origin_checksum"] = 9'000'000'000'000'000'000U;
+  for (int write_count = 0; write_count < 50; ++write_count) {
+    run_task(1, etcd.connect_client(get_host(1).loop)->write_key({"films/film", dump_json(entry)}));
+  }
+  remove_film(1, "film");
+  etcd.erase_data();
+
+  start_host(0);
+  time.advance(30s);
+
+  EXPECT_THAT(list_films(0), ElementsAre("film"));
+}
+
+TEST_F(SecondOriginTest, RestoredRemovalDeletesAFilmThatItHasObservedUnderAnotherOrigin) {
+  start_with_film(2);
+  kill_host(1);
+  replace_origin();
+  remove_film(0, "film");
+  const Json removal = export_film(0);
+  kill_host(0);
+  etcd.erase_data();
+  run_task(2, restore_catalogue_entry(start_host(2).catalogue, removal));
+
+  start_host(1);
+  time.advance(10s);
+
+  EXPECT_THAT(list_films(1), IsEmpty());
+  expect_no_further_write(1);
+}
+
+TEST_F(SecondOriginTest, RemovalByACommandUnderThisEtcdAppliesToEveryOrigin) {
+  start_with_film(1);
+  add_film_after_data_loss(1);
+  remove_film(1, "film");
+
+  start_host(0);
+  time.advance(10s);
+
+  EXPECT_THAT(list_films(0), IsEmpty());
 }
 
 TEST_F(SecondOriginTest, FilmThatAnotherFleetAddedAgainUndoesNoCommand) {
@@ -543,13 +617,56 @@ TEST_F(SecondOriginTest, FilmThatAnotherFleetAddedAgainUndoesNoCommand) {
   add_film_after_data_loss(1);
   remove_film(1, "film");
   add_film(1, "film");
+  modify_film(1, [](FilmRecord& record) { record.source = SourceChoice{.file_index = 1, .tag = "other"}; });
+  start_host(3);
   restore_snapshot(fleet_entry);
 
-  start_host(1);
+  for (const int number : {1, 3}) {
+    start_host(number);
+    time.advance(10s);
+  }
+
+  for (const char* member : {"title", "keep", "source"}) {
+    EXPECT_EQ(Json(get_record(1)).at(member), fleet_entry.at("record").at(member));
+    EXPECT_EQ(Json(get_record(2)).at(member), fleet_entry.at("record").at(member));
+  }
+  expect_no_further_write(1);
+}
+
+TEST_F(SecondOriginTest, RestoredFilmThatAnotherFleetAddedAgainUndoesNoCommand) {
+  start_with_film(1);
+  rename_film(0, "Custom");
+  add_film_after_data_loss(1);
+  remove_film(1, "film");
+  add_film(1, "film");
+  time.advance(5s);
+  etcd.erase_data();
+  run_task(1, restore_catalogue_entry(get_host(1).catalogue, export_film(1)));
+
+  start_host(0);
   time.advance(10s);
 
-  // Expected to fail: the joining host takes the fleet's entry for that of a restored snapshot.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(2).title, "Custom"), "title");
+  // Expected to fail: either film may be the fleet's, so the later one stays.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(0).title, "Custom"), "title");
+}
+
+TEST_F(SecondOriginTest, ReleaseOfARemovedFilmEndsWhenItsRemovalReturns) {
+  start_with_film(2);
+  modify_film(0, [](FilmRecord& record) { record.set_keep(false); });
+  time.advance(5s);
+  kill_host(1);
+  remove_film(0, "film");
+  add_film_after_data_loss(2);
+
+  for (const int number : {1, 0}) {
+    start_host(number);
+    time.advance(10s);
+  }
+
+  for (const int number : {0, 1, 2}) {
+    EXPECT_EQ(get_record(number).keep, std::nullopt) << number;
+  }
+  expect_no_further_write(0);
 }
 
 TEST_F(SecondOriginTest, RestartedHostWritesItsRemovalOverAFilmOfAnotherOrigin) {
