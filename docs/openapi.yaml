@@ -147,7 +147,7 @@ paths:
       summary: Get a film's poster
       description: >
         It is made shortly after indexing. Until then, and if that fails, the reply is `not_found`. While a host that
-        may have it does not answer, the reply is `host_unreachable`.
+        may have it does not answer or cannot read its files, the reply is `host_unreachable`.
       security: *viewer
       responses:
         "200": {description: At most 640 by 640 pixels., content: {image/jpeg: {}}}
@@ -194,6 +194,12 @@ paths:
               type: object
               properties:
                 renditions: {type: array, items: {type: string}, description: The default is every video rendition.}
+                should_start:
+                  type: boolean
+                  default: true
+                  description: >-
+                    If false, nothing starts. A running preparation records which of `renditions` are complete, and its
+                    cancellation leaves those pinned even while their segments are unreachable.
             example: {renditions: [360p]}
       responses: &progress
         "200":
@@ -225,7 +231,7 @@ paths:
       parameters:
         - name: unpin
           in: query
-          description: If the film has no `preparation`, empties its `prepared_renditions`.
+          description: If the film has no `preparation`, or a complete one, empties its `prepared_renditions`.
           schema: {type: boolean, default: false}
       responses:
         "200":
@@ -329,6 +335,7 @@ paths:
   /v1/hosts/{host}:
     delete:
       summary: Stop reporting a lost host
+      description: A registered host gets `conflict`. For one that the fleet has never had, the reply's `is_known` is false.
       security: *admin
       parameters: [{name: host, in: path, required: true, schema: {type: string}, example: "10.0.0.9:8080"}]
       responses:

@@ -302,11 +302,16 @@ Json call_until_answered(const ApiCommand& command, const HttpRequest& request) 
   }
 }
 
+bool has_all_segments(const Json& progress) { return progress.at("saved_count") == progress.at("total_count"); }
+
 void prepare_film(const ApiCommand& command) {
   const std::string film = command.get_argument("FILM");
   const std::string path = get_film_path(film) + "/prepare";
   if (command.has_argument("--cancel")) {
-    const bool is_finished = !command.call_api({.target = get_film_path(film)}).contains("preparation");
+    const Json record = command.call_api({.target = get_film_path(film)});
+    // A preparation stays in the record for some seconds after its last segment.
+    const bool is_finished = !record.contains("preparation") ||
+                             (record.at("state") == "ready" && has_all_segments(command.call_api({.target = path})));
     command.call_api({"DELETE", fmt::format("{}?unpin={}", path, is_finished)});
     return;
   }
@@ -318,8 +323,13 @@ void prepare_film(const ApiCommand& command) {
   const HttpRequest poll{.target = fmt::format("{}?renditions={}", path, fmt::join(renditions, ","))};
   Json progress = call_until_answered(command, {"POST", path, {}, dump_json({{"renditions", renditions}})});
   for (std::int64_t printed_count = -1;; progress = call_until_answered(command, poll)) {
+    if (has_all_segments(progress) && progress.value("is_running", false)) {
+      // Until the catalogue records the completion, a cancellation unpins a rendition whose segments are unreachable.
+      const Json body{{"renditions", renditions}, {"should_start", false}};
+      progress = call_until_answered(command, {"POST", path, {}, dump_json(body)});
+    }
     const std::int64_t saved_count = progress.at("saved_count");
-    const bool is_finished = saved_count == progress.at("total_count");
+    const bool is_finished = has_all_segments(progress);
     if (std::exchange(printed_count, saved_count) != saved_count) {
       fmt::print(stderr, "{} segments{}", format_progress_bar(saved_count, progress.at("total_count")),
                  is_finished || ::isatty(STDERR_FILENO) == 0 ? '\n' : '\r');

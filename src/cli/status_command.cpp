@@ -66,7 +66,10 @@ void print_problems(const Json& health) {
 
 void print_status(const ApiCommand& command) {
   if (command.has_argument("--forget")) {
-    command.call_api({"DELETE", "/v1/hosts/" + encode_url_component(command.get_argument("--forget"))});
+    const std::string host = command.get_argument("--forget");
+    if (!command.call_api({"DELETE", "/v1/hosts/" + encode_url_component(host)}).value("is_known", true)) {
+      throw Error(ErrorCode::not_found, fmt::format("the fleet has no lost host '{}'", host));
+    }
   }
   const Json health = command.call_api({.target = "/v1/health"});
   const Json hosts = list_hosts_with_lost_ones(command, health);

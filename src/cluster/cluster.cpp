@@ -181,6 +181,16 @@ void Cluster::start_scrub(Duration interval) {
   loop.supervise("cluster.scrub_revocations", [&revocations, &loop, interval] {
     return repeat_periodically(loop, interval, [&revocations] { return revocations.scrub_shards(); });
   });
+  if (parts_->etcd) {
+    loop.supervise("cluster.scrub_membership", [this, &loop, interval] {
+      return repeat_periodically(loop, interval, [this] { return parts_->membership->scrub_files(); });
+    });
+  } else {
+    loop.spawn(parts_->snapshot.restore_reserve());
+    loop.supervise("cluster.restore_reserve", [this, &loop, interval] {
+      return repeat_periodically(loop, interval, [this] { return parts_->snapshot.restore_reserve(); });
+    });
+  }
 }
 
 void Cluster::set_unhealthy(bool is_unhealthy) {

@@ -49,6 +49,8 @@ class Membership {
   /// The hosts that this process has seen leave the fleet without draining, until they return or are forgotten.
   virtual const std::set<HostId>& get_lost_hosts() const = 0;
   virtual void forget_lost_host(const HostId& host) = 0;
+  /// Returns whether `host` is lost or retired, or this host has yet to learn which hosts are.
+  virtual bool may_be_former_host(const HostId& host) const { return get_lost_hosts().contains(host); }
 
   /// False while `host` is not registered or this host's failure detector suspects it.
   virtual bool is_reachable(const HostId& host) const = 0;

@@ -18,6 +18,9 @@ struct FetchOptions {
   bool is_background = false;
   /// A miss will count as the segment's loss, so a slow replica is awaited until it replies or is suspected.
   bool is_exhaustive = false;
+  /// With `is_exhaustive`, a miss throws ErrorCode::host_unreachable unless every host that was asked lacks the
+  /// segment. A host that is silent or cannot read its files may have it.
+  bool requires_certain_miss = false;
 };
 
 struct SegmentListing {

@@ -68,8 +68,14 @@ Task<HttpResponse> HealthApi::forget_host(const ApiRequest& request) {
   if (membership_.get_hosts().contains(host)) {
     throw Error(ErrorCode::conflict, fmt::format("host {} is registered; only a lost host can be forgotten", host));
   }
+  if (!membership_.may_be_former_host(host)) {
+    const HealthReport report = co_await collector_.get_fleet_report(std::nullopt);
+    if (!report.lost_hosts.contains(host)) {
+      co_return make_json_response({{"is_known", false}});
+    }
+  }
   co_await collector_.forget_host(std::move(host));
-  co_return make_json_response(Json::object());
+  co_return make_json_response({{"is_known", true}});
 }
 
 Task<HttpResponse> HealthApi::list_saved_segments(const ApiRequest& request) const {

@@ -17,8 +17,6 @@
 namespace playhead {
 namespace {
 
-constexpr Duration poster_listing_timeout = 2s;
-
 constexpr std::int64_t default_page_size = 100;
 constexpr std::int64_t max_page_size = 1000;
 constexpr std::int64_t max_title_character_count = 200;
@@ -138,14 +136,14 @@ Task<> request_poster(FilmApiContext& context, std::shared_ptr<const FilmRecord>
   }
 }
 
-/// Throws ErrorCode::host_unreachable unless each replica host answers that it lacks the poster.
-Task<> confirm_missing_poster(SegmentService& segments, SegmentKey key) {
-  const SegmentListing listing =
-      co_await segments.query_replicas(key.track, {key.index, key.index + 1}, poster_listing_timeout);
-  if (!listing.silent_replicas.empty() || listing.segments.contains(key.index)) {
-    throw Error(ErrorCode::host_unreachable,
-                fmt::format("a host that may have the poster of film {} has not sent it", key.track.film));
+/// Sets `failure` after a miss, unless each replica host has answered that it lacks the poster.
+Task<std::optional<Bytes>> fetch_poster(SegmentService& segments, SegmentKey key, std::optional<Error>& failure) {
+  try {
+    co_return co_await segments.fetch(std::move(key), {.is_exhaustive = true, .requires_certain_miss = true});
+  } catch (const Error& error) {
+    failure = error;
   }
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -210,14 +208,15 @@ Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& r
 Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
   SegmentKey key = make_poster_key(film->id, film->get_track_profile());
-  std::optional<Bytes> poster = co_await context.segments.fetch(key, {});
+  std::optional<Error> failure;
+  std::optional<Bytes> poster = co_await fetch_poster(context.segments, key, failure);
   if (!poster && film->state == FilmState::ready) {
     // If no host has the film's profile, the owner makes a poster under its own. The film does not move for that.
     const HostId owner = find_film_owner(context.membership, *film);
     const ProfileId profile = context.membership.get_hosts().at(owner).profile;
     key = make_poster_key(film->id, make_track_profile(profile, film->get_source_tag()));
     if (profile != film->profile) {
-      poster = co_await context.segments.fetch(key, {});
+      poster = co_await fetch_poster(context.segments, key, failure);
     }
     if (!poster && (profile == film->profile || film->was_kept)) {
       context.loop.spawn(request_poster(context, film, owner, key));
@@ -226,8 +225,8 @@ Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& re
   if (poster) {
     co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", "private, max-age=86400"}}, *poster};
   }
-  if (film->state == FilmState::ready) {
-    co_await confirm_missing_poster(context.segments, key);
+  if (failure && film->state == FilmState::ready) {
+    throw Error(*failure);
   }
   throw Error(ErrorCode::not_found, fmt::format("film {} has no poster", film->id));
 }

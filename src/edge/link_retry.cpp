@@ -61,7 +61,8 @@ Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, A
     bool lacks_revocations = false;
     try {
       co_return co_await router.dispatch_request(request, disconnected);
-    } catch (const Error& error) {
+    } catch (const std::runtime_error& exception) {
+      const Error error = Error::from_exception(exception);
       redirect = redirect_link_request(request, error);
       if (!redirect) {
         throw;

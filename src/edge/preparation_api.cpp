@@ -49,6 +49,22 @@ Task<std::set<RenditionId>> find_complete_renditions(FilmApiContext& context, st
   co_return complete_renditions;
 }
 
+/// Makes the running preparation's cancellation leave those of `renditions` pinned that are complete.
+Task<HttpResponse> record_completion(FilmApiContext& context, std::shared_ptr<const FilmRecord> film,
+                                     std::vector<RenditionId> renditions) {
+  const std::set<RenditionId> complete_renditions = co_await find_complete_renditions(context, film, renditions);
+  const auto stored = std::make_shared<FilmRecord>();
+  const auto add_renditions = [&](FilmRecord& record) {
+    if (record.preparation) {
+      record.preparation->earlier_renditions.insert(complete_renditions.begin(), complete_renditions.end());
+    }
+    *stored = record;
+    return record.preparation.has_value();
+  };
+  co_await context.catalogue.modify_film(film->id, add_renditions, std::nullopt);
+  co_return co_await describe_progress(context, stored, std::move(renditions));
+}
+
 }  // namespace
 
 Task<HttpResponse> start_preparation(FilmApiContext& context, const ApiRequest& request) {
@@ -56,6 +72,9 @@ Task<HttpResponse> start_preparation(FilmApiContext& context, const ApiRequest& 
   const auto film = co_await wait_for_requested_film(context, request);
   const std::vector<RenditionId> renditions = parse_renditions(
       film->info, body.contains("renditions") ? body.get_strings("renditions") : std::vector<std::string>());
+  if (body.contains("should_start") && !body.get_boolean("should_start")) {
+    co_return co_await record_completion(context, film, renditions);
+  }
   // A preparation stays in the record after its last segment, until the runner's next pass.
   std::set<RenditionId> complete_renditions;
   if (film->preparation) {
@@ -97,7 +116,12 @@ Task<HttpResponse> cancel_preparation(FilmApiContext& context, const ApiRequest&
   const auto film = co_await fetch_requested_film(context, request);
   const std::set<RenditionId> complete_renditions =
       co_await find_complete_renditions(context, film, std::vector<RenditionId>());
+  const auto is_complete = [&](const RenditionId& rendition) { return complete_renditions.contains(rendition); };
   const auto cancel = [&](FilmRecord& record) {
+    if (record.preparation &&
+        std::ranges::all_of(resolve_renditions(record, record.preparation->renditions), is_complete)) {
+      record.preparation.reset();
+    }
     if (!record.preparation) {
       if (request.get_query("unpin") == "true") {
         record.prepared_renditions.clear();

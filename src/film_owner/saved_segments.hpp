@@ -67,6 +67,8 @@ class SavedSegments {
   /// Causes the missing segments to be listed again, because another owner may have had them encoded.
   void invalidate_listings();
 
+  /// Returns whether the latest protect_positions() of a video rendition had a position.
+  bool has_positions(const RenditionId& rendition) const { return !tracks_.at(rendition).protections.empty(); }
   /// Spares the segments from `positions` of a video rendition up to the run-ahead from eviction, and no others.
   void protect_positions(const RenditionId& rendition, const SegmentSet& positions);
 

@@ -57,7 +57,26 @@ PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
   return std::nullopt;
 }
 
+void SegmentWaiters::omit_unplanned_companion(const SegmentKey& key) const {
+  bool has_only_video = false;
+  for (const RenditionId& rendition : saved_.list_producing_renditions(key.track.rendition)) {
+    const PlacedRun* placed = runs_.find_approaching_run(rendition, key.index);
+    if (rendition == key.track.rendition || saved_.get_finished(rendition).contains(key.index) ||
+        (placed != nullptr && find_priority(placed->run.demands, key.index, film_.get_encoding_horizon()))) {
+      return;
+    }
+    if (saved_.has_positions(rendition)) {
+      saved_.request_listing(rendition, {key.index, key.index + 1});
+      has_only_video = has_only_video || saved_.find_missing_audio(rendition, key.index);
+    }
+  }
+  if (has_only_video && film_.record->info.find_rendition(key.track.rendition) != nullptr) {
+    saved_.record_omitted(key);
+  }
+}
+
 bool SegmentWaiters::answer_poll(const SegmentKey& key, const Poll& poll) const {
+  omit_unplanned_companion(key);
   if (saved_.is_omitted(key)) {
     dispatcher_.request_omitted_segment(key);
   }

@@ -8,7 +8,7 @@ namespace playhead {
 /// The polls that wait for segments of one film. They have no effect on the runs.
 class SegmentWaiters {
  public:
-  SegmentWaiters(const FilmContext& film, const SavedSegments& saved, const RunTable& runs, JobDispatcher& dispatcher,
+  SegmentWaiters(const FilmContext& film, SavedSegments& saved, const RunTable& runs, JobDispatcher& dispatcher,
                  const FilmDownload& download)
       : film_(film), saved_(saved), runs_(runs), dispatcher_(dispatcher), download_(download) {}
 
@@ -30,11 +30,14 @@ class SegmentWaiters {
 
   /// Throws the reason why `key` will not be saved soon.
   PollReply find_reply(const SegmentKey& key) const;
+  /// Gives the unsaved audio or subtitle segment `key` a job of its own, if a watched rendition has only the video
+  /// there and no run is due to complete that segment.
+  void omit_unplanned_companion(const SegmentKey& key) const;
   /// Returns whether `poll` is answered.
   bool answer_poll(const SegmentKey& key, const Poll& poll) const;
 
   const FilmContext& film_;
-  const SavedSegments& saved_;
+  SavedSegments& saved_;
   const RunTable& runs_;
   JobDispatcher& dispatcher_;
   const FilmDownload& download_;

@@ -46,6 +46,10 @@ class SegmentStore : private QuotaConsumer {
   /// Returns nullopt if the segment is missing, unreadable or damaged, or if its read hangs. A file of a later format
   /// version counts as missing, and stays on disk.
   Task<std::optional<ChecksummedBytes>> read_segment(SegmentKey key);
+  /// Returns whether the disk may have the file of `key`, even if read_segment() cannot read it.
+  bool may_have_segment(const SegmentKey& key) const {
+    return table_.contains(key) || suspect_films_.contains(key.track.film);
+  }
   Task<SegmentSet> list_segments(TrackKey track, SegmentRange range);
   /// Removes a copy that other hosts have taken over. `is_surplus` is evaluated at the moment of the removal.
   Task<> remove_surplus_copy(SegmentKey key, std::function<bool()> is_surplus);

@@ -4,12 +4,13 @@ import os
 import random
 import shutil
 import signal
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from urllib.parse import urljoin
 
 import pytest
 
-from harness import make_sample_film, make_synthetic_film, wait_until
+from harness import make_sample_film, make_synthetic_film, send_request, wait_until
 from harness.commands import get_output, run_on_host, run_playhead
 from harness.disk_faults import flip_bit, get_source, inject_fault, list_chunk_files, wait_for_state
 from harness.libtorrent_peer import edit_torrent
@@ -550,3 +551,57 @@ def test_kept_film_moves_to_a_new_profile_without_vobsub_files_that_gave_it_no_t
     wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["state"] == "ready", "the new index")
     assert host.open_viewing(film_id, 150).fetch_segment(75)
     assert len(cluster.list_events("film_moved")) == 1 and not cluster.list_events("catalogue_entry_written_back")
+
+
+@pytest.mark.parametrize("host_count", [1, 3])
+def test_unreadable_poster_gets_a_retryable_error(environment, tmp_path, host_count):
+    cluster = environment.start_cluster(host_count, {"encoder.backend": "x264", "cluster.cache_bytes": 0})
+    content = make_sample_film(tmp_path / "film.mkv", 8, "320x180").path.read_bytes()
+
+    def find_posters():
+        return {host: path for host in cluster.hosts for path in host.data_directory.glob("segments/*/*/poster/-1.seg")}
+
+    with seed_release(environment, "release", {"film.mkv": content}) as release:
+        url = f"/v1/films/{cluster.add_film(release.torrent_path)}/poster"
+        wait_until(lambda: len(find_posters()) >= min(host_count, 2), "the replicas of the poster")
+        holder, path = next(iter(find_posters().items()))
+        name = path.relative_to(holder.data_directory)
+        with ExitStack() as faults:
+            for host in cluster.hosts:
+                faults.enter_context(inject_fault(host, "pread64", "error=EIO", [host.data_directory / name]))
+            assert {host.send_request("GET", url, "viewer").status_code for host in cluster.hosts * 2} == {503}
+
+        for host in cluster.hosts:
+            wait_until(lambda: host.send_request("GET", url, "viewer"), "the poster")
+
+
+def test_plain_link_gets_a_redirect_in_a_descriptor_shortage(environment):
+    host = environment.start_host(CONFIG | {"cluster.cache_bytes": 0})
+    (film_id,) = keep_films(environment, host, 1)
+    expected = host.open_viewing(film_id).fetch_segment(0)
+    link = get_output(run_on_host(host, "link", film_id, "--rendition", "360p"))
+    url = urljoin(link.strip(), "360p/0.m4s")
+
+    with inject_fault(host, "openat", "error=EMFILE", host.data_directory.glob("segments/*/*/360p/0.seg")):
+        assert send_request("GET", url, allow_redirects=False).status_code == 307
+
+    assert send_request("GET", url).content == expected
+
+
+@pytest.mark.parametrize("is_fleet", [False, True])
+def test_running_host_rewrites_the_state_files_of_an_emptied_data_directory(environment, tmp_path, is_fleet):
+    hosts = environment.start_cluster(3, CONFIG).hosts if is_fleet else [environment.start_host(CONFIG)]
+    host = hosts[0]
+    get_output(run_on_host(host, "add", f"magnet:?xt=urn:btih:{1:040x}"))
+    host.call_api("POST", "/v1/revocations", json={"member": "ada"})
+    patterns = ["catalogue/films-*[0-9]", "catalogue/revocations-*[0-9]"]
+    if is_fleet:
+        hosts[-1].stop()
+        patterns += ["hosts", "retired-hosts"]
+
+    # A write that is pending can restore a file after the first deletion.
+    for deletion_index in range(3):
+        for pattern in patterns:
+            wait_until(lambda: list(host.data_directory.glob(pattern)), f"the file {pattern}")
+        for name in {pattern.split("/")[0] for pattern in patterns}:
+            (host.data_directory / name).rename(tmp_path / f"{name}-{deletion_index}")

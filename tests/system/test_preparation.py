@@ -98,6 +98,20 @@ def test_health_reports_a_prepared_film_that_has_lost_segments(environment, tmp_
     assert "prepared segments" not in run_on_host(host, "status").stderr
 
 
+def test_cancellation_just_after_a_finished_preparation_unpins_it(environment, tmp_path):
+    host = environment.start_host({"encoder.simulated_cost": "skip"})
+    film = make_synthetic_film(tmp_path / "Film.mkv", duration_s=8, size_bytes=500_000)
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=500).torrent_path)
+    path = f"/v1/films/{film_id}/prepare"
+    host.call_api("POST", path, json={"renditions": [RENDITION]})
+    wait_until(lambda: host.call_api("GET", f"{path}?renditions={RENDITION}")["saved_count"] == 4, "all segments")
+
+    get_output(run_on_host(host, "prepare", film_id, "--cancel"))
+
+    assert host.call_api("GET", f"/v1/films/{film_id}")["prepared_renditions"] == []
+    assert not host.call_api("POST", path, json={"should_start": False})["is_running"]
+
+
 def test_repeated_command_outdates_a_delayed_write_of_the_opposite_one(cluster, swarm):
     film_id = cluster.add_film(swarm.torrent_path)
     key = base64.b64encode(f"/playhead/v1/films/{film_id}".encode()).decode()
@@ -112,14 +126,7 @@ def test_repeated_command_outdates_a_delayed_write_of_the_opposite_one(cluster, 
         assert get_revision() > compared_revision
 
 
-@pytest.mark.parametrize(
-    "completion_observer",
-    [
-        "runner",
-        "request",
-        pytest.param("none", marks=pytest.mark.xfail(reason="H65: the completion is not recorded yet", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("completion_observer", ["runner", "request", "none"])
 def test_cancellation_keeps_an_earlier_rendition_pinned_while_its_segments_are_unreachable(
     environment, tmp_path, completion_observer
 ):

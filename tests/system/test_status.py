@@ -44,6 +44,18 @@ def test_killed_host_is_lost_until_it_is_forgotten_and_a_stopped_one_is_not(envi
     assert get_metric(survivor, "playhead_cluster_lost_hosts") == 0
 
 
+def test_forgetting_an_unknown_host_fails_and_a_forgotten_one_succeeds(environment):
+    survivor, killed = environment.start_cluster(2, {"cluster.lease_s": 3}).hosts
+    killed.kill()
+    wait_for_problem(survivor, f"critical: host_lost {killed.address}")
+
+    for host in (survivor, environment.start_host()):
+        result = run_on_host(host, "status", "--forget", "nonsense")
+        assert result.returncode == 5 and "no lost host 'nonsense'" in result.stderr
+    for _ in range(2):
+        get_output(run_on_host(survivor, "status", "--forget", killed.address))
+
+
 def test_status_fails_while_etcd_is_down_and_a_host_does_not_answer(cluster):
     cluster.etcd.kill()
     assert wait_for_problem(cluster.hosts[0], "critical: etcd_unavailable .*etcd").returncode == 1

@@ -5,7 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from harness import Host, get_error_code, make_synthetic_film, wait_until
+from harness import Host, get_error_code, make_sample_film, make_synthetic_film, wait_until
+from harness.commands import get_output, run_on_host
+from harness.releases import seed_release
 
 RENDITION = "360p"
 
@@ -90,6 +92,12 @@ def start_host_on_small_file_system(environment, size, config):
     return environment.start_process(host)
 
 
+def fill_file_system(filler_path):
+    with pytest.raises(OSError, match="No space left"), filler_path.open("ab", buffering=0) as filler:
+        while True:
+            filler.write(bytes(2**20))
+
+
 def test_full_disk_gives_retryable_refusals_and_loses_nothing_in_use(environment, swarm, synthetic_film):
     host = start_host_on_small_file_system(environment, "64m", {"owner.prefetch_whole_film": False})
     film_id = host.add_film(swarm.torrent_path)
@@ -100,9 +108,7 @@ def test_full_disk_gives_retryable_refusals_and_loses_nothing_in_use(environment
 
     def is_refused_on_full_disk():
         # The filler also takes the space that eviction frees.
-        with pytest.raises(OSError, match="No space left"), filler_path.open("ab", buffering=0) as filler:
-            while True:
-                filler.write(bytes(2**20))
+        fill_file_system(filler_path)
         paused_viewing.send_statement(state="paused")
         viewing.seek(viewing.statement["position_s"] + 20)
         response = viewing.request_segment(viewing.statement["position_s"] // 2)
@@ -134,3 +140,41 @@ def test_prefetch_on_a_small_file_system_causes_no_refusal(environment, syntheti
         assert viewing.fetch_segment(index) == synthetic_film.compute_reference(RENDITION, index)
     assert host.list_events("source_pieces_evicted") and not host.list_events("job_failed")
     assert host.call_api("GET", "/v1/hosts")["hosts"][0]["store"]["quota_bytes"] < 60 * 2**20 * 0.96
+
+
+def test_single_host_removes_a_film_from_a_full_file_system(environment):
+    host = start_host_on_small_file_system(environment, "16m", {"source.check_interval_s": 2})
+    data_directory = Path(f"/proc/{host.pid}/root{host.data_directory}")
+    film_ids = [f"{number:040x}" for number in (1, 2)]
+    for film_id in film_ids:
+        get_output(run_on_host(host, "add", f"magnet:?xt=urn:btih:{film_id}"))
+
+    for film_id in film_ids:
+        wait_until((data_directory / "removal-reserve").exists, "the reserve file")
+        fill_file_system(data_directory / "filler")
+        get_output(run_on_host(host, "remove", film_id))
+        (data_directory / "filler").unlink()
+
+    assert host.call_api("GET", "/v1/films")["total_count"] == 0
+
+
+@pytest.mark.parametrize("state", ["paused", "playing"])
+def test_lost_audio_is_made_again_throughout_the_hold_window(environment, tmp_path, state):
+    host = environment.start_host({"encoder.backend": "x264"})
+    content = make_sample_film(tmp_path / "film.mkv", 144, "128x72").path.read_bytes()
+    with seed_release(environment, "release", {"film.mkv": content}) as release:
+        film_id = host.add_film(release.torrent_path)
+        get_output(run_on_host(host, "prepare", film_id, "--rendition", "source", "--detach"))
+        wait_until(lambda: host.list_events("film_prepared"), "the preparation", 180)
+        # The owner lists saved segments in blocks of 64.
+        for playhead_index, lost_index in [(10, 9), (64, 63), (10, 60), (20, 70)]:
+            expected = host.open_viewing(film_id, 0, "source").fetch_segment(lost_index, "audio-0")
+            host.kill()
+            next(host.data_directory.glob(f"segments/*/*/audio-0/{lost_index}.seg")).unlink()
+            host.start()
+            viewing = host.open_viewing(film_id, 2 * playhead_index + 0.5, "source")
+            viewing.fetch_segment(playhead_index)
+            # At this rate, the playhead stays within its segment for 24 s.
+            viewing.send_statement(state=state, rate=1 / 16)
+
+            assert viewing.fetch_segment(lost_index, "audio-0", 20) == expected

@@ -1,5 +1,6 @@
 #include "cluster/catalogue/catalogue_snapshot.hpp"
 
+#include <random>
 #include <ranges>
 
 #include "core/hash.hpp"
@@ -9,6 +10,8 @@ namespace playhead {
 namespace {
 
 constexpr auto cursor_name = "catalogue/cursor";
+constexpr auto reserve_name = "removal-reserve";
+constexpr std::size_t reserve_size = 1 << 20;
 /// These limit a replica to one shard a second and to about 50 kB/s, after a burst of `save_burst_duration`.
 constexpr Duration save_delay_per_shard = 1s;
 constexpr Duration save_delay_per_entry = 20ms;
@@ -117,16 +120,51 @@ EntryVersion CatalogueSnapshot::make_version() {
 }
 
 Task<> CatalogueSnapshot::commit_entry(FilmId film, CatalogueEntry entry) {
+  const Subscription permit = co_await shard_mutex_.acquire();
+  bool needs_reserve = false;
+  try {
+    co_await write_local_entry(film, entry);
+  } catch (const Error& error) {
+    if (entry.record || error.get_code() != ErrorCode::disk_full) {
+      throw;
+    }
+    needs_reserve = true;
+  }
+  if (needs_reserve) {
+    co_await run_blocking(loop_, [this] { files_.remove_file(reserve_name); });
+    co_await write_local_entry(film, entry);
+  }
+  set_entry(film, std::move(entry));
+}
+
+Task<> CatalogueSnapshot::restore_reserve() {
+  if (co_await run_blocking(loop_, [this] { return files_.has_file(reserve_name); })) {
+    co_return;
+  }
+  // A write that does not fit takes all free space until it fails.
+  const Subscription permit = co_await shard_mutex_.acquire();
+  try {
+    co_await run_blocking(loop_, [this] {
+      // A file system cannot compress random bytes.
+      std::string content(reserve_size, 0);
+      std::ranges::generate(
+          content, [random = std::mt19937(std::random_device()())]() mutable { return static_cast<char>(random()); });
+      files_.write_file(reserve_name, Bytes(std::move(content)));
+    });
+  } catch (const std::runtime_error& error) {
+    log_debug("removal_reserve_not_written", {{"reason", error.what()}});
+  }
+}
+
+Task<> CatalogueSnapshot::write_local_entry(FilmId film, CatalogueEntry entry) {
   if (cursor_ != ChangeCursor()) {
     // The shards are about to differ from etcd's catalogue, which a later join must therefore read in full.
     co_await run_blocking(loop_, [&] { write_cursor(files_, ChangeCursor(), {}); });
     cursor_ = saved_cursor_ = {};
   }
-  const Subscription permit = co_await shard_mutex_.acquire();
   Shard shard = shards_[get_shard_index(film)];
-  shard[film] = entry;
+  shard[film] = std::move(entry);
   co_await write_shard(get_shard_index(film), std::move(shard));
-  set_entry(film, std::move(entry));
 }
 
 void CatalogueSnapshot::replicate_entry(const FilmId& film, CatalogueEntry entry) {
@@ -178,10 +216,16 @@ Task<> CatalogueSnapshot::flush() {
 Task<> CatalogueSnapshot::scrub_shards() {
   for (std::size_t shard_index = 0; shard_index < shard_count; ++shard_index) {
     const std::string name = get_shard_name(shard_index);
-    const bool is_expected = !shards_[shard_index].empty() && (!saving_ || saving_->is_ready());
+    const bool has_entries = !shards_[shard_index].empty();
+    const bool is_expected = has_entries && (!saving_ || saving_->is_ready());
     if (co_await run_blocking(loop_, [&] { return files_.needs_rewrite(name, is_expected); })) {
       log_warning("catalogue_file_damaged", {{"path", files_.get_path(name)}});
       co_await save_shard(shard_index);
+    } else if (has_entries && !is_expected) {
+      // The file may be lost or not yet written, and the save in progress covers only the changed shards.
+      if (!co_await run_blocking(loop_, [&] { return files_.has_file(name); })) {
+        co_await save_shard(shard_index);
+      }
     }
   }
 }

@@ -42,8 +42,11 @@ class CatalogueSnapshot {
     return callbacks_.subscribe(std::move(on_change));
   }
 
-  /// Makes `entry` durable and only then visible. Calls must not overlap.
+  /// Makes `entry` durable and only then visible. Calls must not overlap. On a full file system, a removal takes the
+  /// space of the reserve file.
   Task<> commit_entry(FilmId film, CatalogueEntry entry);
+  /// Writes the reserve file if it is missing and fits.
+  Task<> restore_reserve();
 
   /// Makes an entry of the fleet visible. It reaches the disk later.
   void replicate_entry(const FilmId& film, CatalogueEntry entry);
@@ -67,6 +70,7 @@ class CatalogueSnapshot {
   void set_entry(const FilmId& film, CatalogueEntry entry);
   /// Replaces the entry in its shard, without notifying subscribers.
   void store_entry(const FilmId& film, CatalogueEntry entry);
+  Task<> write_local_entry(FilmId film, CatalogueEntry entry);
   Task<> write_shard(std::size_t shard_index, Shard shard);
   Task<> save_shard(std::size_t shard_index);
   void request_save();

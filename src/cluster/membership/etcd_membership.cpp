@@ -39,6 +39,7 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
     return std::vector(infos.begin(), infos.end());
   });
   if (const auto snapshot = files_.read_json(snapshot_name)) {
+    has_snapshot_file_ = true;
     epoch_ = snapshot->at("epoch");
     const HostId previous_id = snapshot->value("local_host", hosts_.get_local_host().id);
     std::vector<HostDirectory::Registration> registrations;
@@ -100,6 +101,15 @@ Task<bool> EtcdMembership::copy_hosts_from(HostId peer) {
   }
   update_directory(registrations, false);
   co_return !registrations.empty();
+}
+
+Task<> EtcdMembership::scrub_files() {
+  const bool is_expected = has_snapshot_file_;
+  if (co_await run_blocking(loop_, [&] { return is_expected && files_.needs_rewrite(snapshot_name, true); })) {
+    log_warning("hosts_file_damaged", {{"path", files_.get_path(snapshot_name)}});
+    request_save();
+  }
+  co_await roster_.scrub_retirements();
 }
 
 Task<bool> EtcdMembership::discover_relays() {
@@ -219,6 +229,7 @@ Task<> EtcdMembership::save_snapshot() {
                                           {"is_fleet_size_known", known_size > 0},
                                           {"earlier_fleet_sizes", earlier_sizes}});
       });
+      has_snapshot_file_ = true;
       saved_version = version;
       saved_fleet_size_ = known_size;
     } catch (const std::exception& exception) {

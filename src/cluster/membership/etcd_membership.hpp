@@ -29,6 +29,9 @@ class EtcdMembership {
     departed_hosts_.insert(host.info.id);
     update_directory({}, false);
   }
+  /// Starts to rewrite from memory the files of the hosts and the retirements, if they are missing, unreadable or
+  /// damaged.
+  Task<> scrub_files();
   HostRegistration& get_registration() { return registration_; }
 
  private:
@@ -59,6 +62,7 @@ class EtcdMembership {
   std::vector<HostId> former_hosts_;
   Subscription former_hosts_timer_;
   Subscription peak_save_timer_;
+  bool has_snapshot_file_ = false;
   bool is_saving_ = false;
   std::size_t saved_fleet_size_ = 0;
   Subscription hosts_subscription_ = hosts_.subscribe([this] { save_changed_fleet_size(); });

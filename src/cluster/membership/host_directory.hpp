@@ -26,6 +26,9 @@ class HostDirectory : public Membership {
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const override;
   const std::set<HostId>& get_lost_hosts() const override { return lost_hosts_; }
   void forget_lost_host(const HostId& host) override;
+  bool may_be_former_host(const HostId& host) const override {
+    return lost_hosts_.contains(host) || absent_hosts_.contains(host) || assumed_fleet_size_ != 0UL;
+  }
   bool is_reachable(const HostId& host) const override { return hosts_.contains(host) && !is_suspected(host); }
   Subscription monitor_host(const HostId& host) override { return detector_.monitor_host(host); }
   void report_failure(const HostId& host) override { std::ignore = monitor_host(host); }

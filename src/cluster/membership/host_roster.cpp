@@ -91,6 +91,15 @@ void HostRoster::request_reconciliation() {
   requested_.notify_all();
 }
 
+Task<> HostRoster::scrub_retirements() {
+  const bool is_expected = are_retirements_saved_ && !retirements_.empty();
+  if (co_await run_blocking(loop_, [&] { return is_expected && files_.needs_rewrite(retirements_name, true); })) {
+    log_warning("hosts_file_damaged", {{"path", files_.get_path(retirements_name)}});
+    are_retirements_saved_ = false;
+    request_reconciliation();
+  }
+}
+
 Task<> HostRoster::copy_fleet_size() {
   ExponentialBackoff backoff(500ms, 5s);
   for (co_await backoff.wait(loop_); !has_reconciled_; co_await backoff.wait(loop_)) {

@@ -48,6 +48,8 @@ class HostRoster {
   void request_reconciliation();
   /// Call it before the directory gets the registration of `host`, whose key has `revision`.
   void handle_registration(const HostInfo& host, std::int64_t revision);
+  /// Requests a reconciliation that rewrites the file of the retirements, if it is missing, unreadable or damaged.
+  Task<> scrub_retirements();
 
   /// Returns the other hosts that have not been seen to retire, for the caller to save with the directory.
   const Entries& get_members() const { return members_; }

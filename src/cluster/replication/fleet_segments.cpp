@@ -38,8 +38,13 @@ Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
 }
 
 Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, FetchOptions options) {
-  const OptionalSegment segment = co_await fetcher_.fetch_segment(std::move(key), std::move(options));
-  co_return segment ? std::optional(segment->bytes) : std::nullopt;
+  try {
+    const OptionalSegment segment = co_await fetcher_.fetch_segment(std::move(key), std::move(options));
+    co_return segment ? std::optional(segment->bytes) : std::nullopt;
+  } catch (const std::system_error& error) {
+    // The store throws it in a shortage of descriptors or memory, and callers retry only after an Error.
+    throw Error::from_exception(error);
+  }
 }
 
 Task<> FleetSegments::prefetch(SegmentKey key) {

@@ -37,6 +37,7 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, FetchOptions
   if (auto segment = co_await local_.read_segment(key)) {
     co_return segment;
   }
+  const bool may_be_unreadable = local_.get_store().may_have_segment(key);
   const std::optional<HostId> relay = options.is_exhaustive ? std::nullopt : find_relay(key.track);
   TransferKey transfer_key{std::move(key), std::move(options.providers), relay};
   if (options.is_background && !transfers_.contains(transfer_key)) {
@@ -44,7 +45,12 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, FetchOptions
   }
   const Transfer& transfer = join_transfer(std::move(transfer_key));
   const Future<OptionalSegment> segment = options.is_exhaustive ? transfer.outcome : transfer.result;
-  co_return co_await segment.get();
+  const std::shared_ptr<const bool> has_failed_source = transfer.has_failed_source;
+  OptionalSegment result = co_await segment.get();
+  if (!result && options.requires_certain_miss && (may_be_unreadable || *has_failed_source)) {
+    throw Error(ErrorCode::host_unreachable, "a host that may have the file has not sent it, or cannot read it");
+  }
+  co_return result;
 }
 
 std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
@@ -124,6 +130,10 @@ Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey t
     if (auto segment = reply ? co_await receive_segment(loop_, request.key, *reply) : std::nullopt) {
       co_return segment;
     }
+    if (const auto transfer = transfers_.find(transfer_key);
+        transfer != transfers_.end() && (!reply || reply->body.checksum || reply->body.may_be_unreadable)) {
+      *transfer->second.has_failed_source = true;
+    }
     request.failed_hosts.insert(path.back());
     path.pop_back();
     if (reply && path.empty()) {
@@ -154,7 +164,7 @@ Task<SegmentReply> SegmentFetcher::serve_request(Request request, RpcContext con
       co_return SegmentReply{{.redirect = provider}};
     }
   }
-  co_return SegmentReply();
+  co_return SegmentReply{{.may_be_unreadable = local_.get_store().may_have_segment(request.key)}};
 }
 
 Task<OptionalSegment> SegmentFetcher::fetch_for_group(SegmentKey key, std::vector<HostId> providers) {

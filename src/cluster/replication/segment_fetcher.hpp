@@ -41,6 +41,8 @@ class SegmentFetcher {
     /// Reports a miss when one replica lacks the segment and the other stays silent. The transfer goes on to fill the
     /// cache.
     Subscription miss_timer;
+    /// Whether a source has failed to send the segment without showing that it lacks it.
+    std::shared_ptr<bool> has_failed_source = std::make_shared<bool>(false);
   };
   struct TransferKey {
     SegmentKey key;

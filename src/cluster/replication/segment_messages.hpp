@@ -39,14 +39,16 @@ using OfferReply = std::vector<std::optional<SegmentSet>>;
 
 inline constexpr RpcMethod<OfferRequest, OfferReply> offer_method{"segments.offer_copies"};
 
-/// Both members are absent if the callee has neither the segment nor a host to name.
+/// `checksum` and `redirect` are absent if the callee has neither the segment nor a host to name.
 struct SegmentHeader {
   /// Set if the payload is the segment.
   std::optional<std::uint64_t> checksum;
   /// The host that the caller should ask.
   std::optional<HostId> redirect;
+  /// After a miss, whether the callee may have a file that it cannot read. Release 0.3.0 omits it.
+  bool may_be_unreadable = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, checksum, redirect)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SegmentHeader, checksum, redirect, may_be_unreadable)
 
 using SegmentReply = WithPayload<SegmentHeader>;
 
