@@ -22,8 +22,11 @@ Address parse_address(std::string_view bytes) {
 }  // namespace
 
 Endpoint normalize_endpoint(const IpAddress& address, std::uint16_t port) {
-  const bool is_mapped = address.is_v6() && address.to_v6().is_v4_mapped();
-  return {is_mapped ? ip::make_address_v4(ip::v4_mapped, address.to_v6()) : address, port};
+  if (address.is_v4() || address.to_v6().is_link_local()) {
+    return {address, port};
+  }
+  const ip::address_v6 unscoped(address.to_v6().to_bytes());
+  return {unscoped.is_v4_mapped() ? IpAddress(ip::make_address_v4(ip::v4_mapped, unscoped)) : unscoped, port};
 }
 
 Endpoint convert_socket_address(const sockaddr& address, std::size_t size) {

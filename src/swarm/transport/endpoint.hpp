@@ -19,7 +19,7 @@ inline IpVersion get_ip_version(const Endpoint& endpoint) {
   return endpoint.address().is_v4() ? IpVersion::v4 : IpVersion::v6;
 }
 
-/// Replaces an IPv4-mapped IPv6 address by its IPv4 address.
+/// Replaces an IPv4-mapped IPv6 address by its IPv4 address, and drops a scope id that the kernel would ignore.
 Endpoint normalize_endpoint(const IpAddress& address, std::uint16_t port);
 Endpoint convert_socket_address(const sockaddr& address, std::size_t size);
 std::string format_endpoint(const Endpoint& endpoint);

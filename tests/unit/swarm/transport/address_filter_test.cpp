@@ -77,6 +77,17 @@ TEST(AddressFilter, NoSettingAllowsTheFleetsServicesOrAnAddressThatIsNotUnicast)
   EXPECT_TRUE(filter.allows(make_endpoint("10.0.0.8", 8080)));
 }
 
+TEST(AddressFilter, AScopeIdHidesNoAddressOfTheFleet) {
+  AddressFilter filter({.allowed_networks = {"::1", "fe80::/10"}});
+  filter.set_fleet_endpoints(
+      {make_endpoint("::1", 4001), make_endpoint("2a00:1::5", 4001), make_endpoint("fe80::5%1", 4001)});
+
+  EXPECT_FALSE(filter.allows(make_endpoint("::1%1", 4001)));
+  EXPECT_FALSE(filter.allows(make_endpoint("2a00:1::5%1")));
+  EXPECT_FALSE(filter.allows(make_endpoint("fe80::5%1", 4001)));
+  EXPECT_TRUE(filter.allows(make_endpoint("fe80::5%2", 4001)));
+}
+
 TEST(AddressFilter, RefusesTheFleetsServicesAtAddressesThatTheyDoNotAdvertise) {
   boost::asio::io_context context;
   // It never listens.
