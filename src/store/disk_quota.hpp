@@ -6,6 +6,13 @@
 
 namespace playhead {
 
+/// The allocation unit of common file systems.
+constexpr std::int64_t disk_block_size = 4096;
+
+constexpr std::int64_t round_up_to_blocks(std::int64_t size, std::int64_t block_size = disk_block_size) {
+  return (size + block_size - 1) / block_size * block_size;
+}
+
 /// The kinds of stored data that eviction tells apart. All but `library_chunks` make up the cache.
 enum class Content {
   /// The source of kept films, which is never evicted.

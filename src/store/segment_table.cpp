@@ -14,7 +14,7 @@ constexpr std::array segment_contents{Content::remuxed_segments, Content::encode
 }  // namespace
 
 std::int64_t SegmentTable::compute_used_bytes(const TrackKey& track, std::int64_t size) const {
-  return is_source_track(track) ? size : (size + block_size_ - 1) / block_size_ * block_size_;
+  return is_source_track(track) ? size : round_up_to_blocks(size, block_size_);
 }
 
 void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::int64_t use_time_ns) {

@@ -13,8 +13,7 @@ class SegmentStore;
 struct StoreOptions {
   std::int64_t quota_bytes = 100'000'000'000;
   double library_fraction = 0.7;
-  /// The allocation unit of common file systems.
-  std::int64_t block_size = 4096;
+  std::int64_t block_size = disk_block_size;
 };
 
 void declare_settings(StoreOptions& options, Settings& settings);

@@ -34,7 +34,7 @@ DirectoryListing list_pieces(const fs::path& directory) {
     if (const auto file_size = is_piece ? static_cast<std::int64_t>(fs::file_size(directory / name)) : 0;
         file_size > 0) {
       listing.pieces.insert(PieceIndex(index));
-      listing.file_size = std::max(listing.file_size, file_size);
+      listing.file_size = std::max(listing.file_size, round_up_to_blocks(file_size));
     } else if (is_piece || name.ends_with(temporary_file_extension)) {
       fs::remove(directory / name);
     }
@@ -105,7 +105,7 @@ Task<> FilmPieces::scan_directory() {
 void FilmPieces::add_piece(PieceIndex piece, Bytes bytes) {
   limit_unwritten_size(maximum_unwritten_size);
   record_use();
-  file_size_ = std::max(file_size_, get_file_size({bytes}));
+  file_size_ = std::max(file_size_, round_up_to_blocks(get_file_size({bytes})));
   pieces_.insert(piece);
   unwritten_[piece] = std::move(bytes);
   if (!writer_) {

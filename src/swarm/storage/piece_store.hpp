@@ -96,7 +96,7 @@ class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
   PieceSet removing_;
   Semaphore removal_mutex_{loop_, 1};
   CallbackList<ProtectedPieces&> protectors_;
-  /// The size of the largest file, which is that of every file but the last piece's.
+  /// The disk space of the largest file, which is that of every file but the last piece's.
   std::int64_t file_size_ = 0;
   std::filesystem::file_time_type last_use_ = std::filesystem::file_time_type::min();
   TimePoint eviction_end_;

@@ -12,6 +12,8 @@ namespace playhead {
 namespace {
 
 constexpr std::int64_t piece_size = 1 << 20;
+/// The checksum header takes another block.
+constexpr std::int64_t used_bytes_per_piece = piece_size + 4096;
 
 /// The quota holds three pieces.
 class PieceStoreTest : public testing::Test {
@@ -130,18 +132,16 @@ TEST_F(PieceStoreTest, CountsThePiecesOfUnopenedFilmsAfterARestart) {
   PieceStore restarted_store(loop, restarted_quota, directory.get_path());
   time.advance(1ms);
 
-  EXPECT_EQ(restarted_store.get_used_bytes(Content::source_pieces),
-            2 * std::filesystem::file_size(directory.get_path() / "a/0.piece"));
+  EXPECT_EQ(restarted_store.get_used_bytes(Content::source_pieces), 2 * used_bytes_per_piece);
 }
 
 TEST_F(PieceStoreTest, UsedBytesFollowEvictionAndRemoval) {
   add_pieces("a", 2);
   FilmPieces& removed = add_pieces("b", 2);
-  const auto file_size = std::filesystem::file_size(directory.get_path() / "b/0.piece");
-  EXPECT_EQ(store.get_used_bytes(Content::source_pieces), 3 * file_size);
+  EXPECT_EQ(store.get_used_bytes(Content::source_pieces), 3 * used_bytes_per_piece);
 
   time.run_task(loop, removed.remove_all());
-  EXPECT_EQ(store.get_used_bytes(Content::source_pieces), file_size);
+  EXPECT_EQ(store.get_used_bytes(Content::source_pieces), used_bytes_per_piece);
 }
 
 TEST_F(PieceStoreTest, BoundsItsMemoryWhileNothingCanBeWritten) {
