@@ -19,6 +19,8 @@ constexpr Duration catch_up_timeout = 2s;
 constexpr Duration max_confirmation_age = 2500ms;
 /// Shorter than `catch_up_timeout`, so that a silent peer only delays the first requests of a host that has etcd.
 constexpr Duration peer_timeout = 1800ms;
+/// How long after a pause a silent peer's catalogue may delay requests. It is shorter than `catch_up_timeout`.
+constexpr Duration catalogue_copy_timeout = 1s;
 /// How long the reply to a revocation that etcd has stored waits for a copy on a peer.
 constexpr Duration published_delivery_timeout = 500ms;
 constexpr Duration publication_timeout = 2s;
@@ -260,6 +262,17 @@ Task<> EtcdRevocations::learn_fleet(HostId peer) {
   }
 }
 
+Task<> EtcdRevocations::wait_for_resumption_copy() const {
+  try {
+    if (resumption_copy_ && !resumption_copy_->is_ready()) {
+      co_await resumption_copy_->get(resumed_at_ + catalogue_copy_timeout);
+    }
+  } catch (const Error& error) {
+    // The entries of the peers that have answered are in the snapshot.
+    log_debug("peer_lookup_incomplete", {{"reason", error.what()}});
+  }
+}
+
 Task<> EtcdRevocations::check_peers() {
   for (std::optional<Future<>> catching_up;; co_await loop_.sleep_for(tick_interval)) {
     const TimePoint now = loop_.now();
@@ -268,6 +281,7 @@ Task<> EtcdRevocations::check_peers() {
       resumed_at_ = now;
       catching_up.reset();
       exchanges_.clear();
+      resumption_copy_ = start_task(loop_, copy_catalogue_());
     }
     std::erase_if(exchanges_, [](const auto& entry) { return entry.second.is_ready(); });
     if (!has_caught_up_ || !has_recent_confirmation() || !unpublished_keys_.empty()) {
@@ -345,6 +359,7 @@ Task<EtcdRevocations::PeerAnswer> EtcdRevocations::exchange_with_peer(HostId pee
     co_return error.get_code() == ErrorCode::protocol_mismatch ? PeerAnswer::knows_fleet : PeerAnswer::none;
   }
   co_await learn_fleet(peer);
+  co_await wait_for_resumption_copy();
   if (is_peer_current) {
     mark_caught_up(started_at);
   }

@@ -50,7 +50,7 @@ class EtcdRevocations : public StoredRevocations {
   /// which `has_stored_films` is false, has an empty disk, so it may have peers which it does not know.
   ///
   /// While it is not current, it copies the list of hosts from any host that it meets and does not know. It then runs
-  /// `copy_catalogue`, and becomes current only afterwards.
+  /// `copy_catalogue`, and becomes current only afterwards. It also runs that after a pause.
   void start_peer_checks(bool has_stored_films, std::function<Task<>()> copy_catalogue);
 
   bool is_current() const override;
@@ -78,6 +78,7 @@ class EtcdRevocations : public StoredRevocations {
 
   void handle_caller(const HostId& caller);
   Task<> learn_fleet(HostId peer);
+  Task<> wait_for_resumption_copy() const;
   Task<> check_peers();
   Task<> catch_up();
   /// Returns the exchange with `peer` that is in progress, or a new one.
@@ -106,6 +107,8 @@ class EtcdRevocations : public StoredRevocations {
   /// The hosts for which learn_fleet() is running, and the number of its calls that are copying the catalogue.
   std::multiset<HostId> learning_hosts_;
   int catalogue_copy_count_ = 0;
+  /// The copy of the catalogue that began at `resumed_at_`.
+  std::optional<Future<>> resumption_copy_;
   /// This host has every revocation that etcd had at this time.
   TimePoint confirmed_at_ = TimePoint::min();
   std::map<HostId, Future<PeerAnswer>> exchanges_;
