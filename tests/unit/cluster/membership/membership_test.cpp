@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/membership/change_follower.hpp"
 #include "support/power_loss_disk.hpp"
 #include "unit/cluster/test_fleet.hpp"
@@ -601,6 +603,29 @@ TEST_F(RosterTest, SnapshotFromTheMiddleOfARestartHidesNoLaterLoss) {
   restore_etcd();
   etcd.delete_prefix("epoch");
   expect_fleet_size(2);
+}
+
+TEST_F(RosterTest, SnapshotUndoesNoRetirementFromAnEmptiedEtcd) {
+  start_host(0);
+  // The snapshot's revisions are higher than those of the emptied etcd.
+  for (int number = 0; number < 20; ++number) {
+    kill_host(0);
+    start_host(0);
+  }
+  start_other_host();
+  const auto restore_etcd = etcd.save_snapshot();
+  etcd.erase_data();
+  time.advance(30s);
+  stop_other_host();
+  expect_fleet_size(1);
+
+  restore_etcd();
+  etcd.delete_prefix("epoch");
+  time.advance(2min);
+
+  const std::size_t lost_host_count = get_host(0).membership.get_lost_hosts().size();
+  // Expected to fail: the roster compares revisions of different histories.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_host_count, 0), "lost_host_count");
 }
 
 TEST_F(RosterTest, SnapshotMakesNoRetiredLegacyHostLost) {
