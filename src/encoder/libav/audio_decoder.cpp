@@ -103,7 +103,7 @@ std::vector<Frame> decode_packets(const AVStream& stream, StreamHeaders headers,
     avcodec_send_packet(decoder.get(), timed_packet.get());
     for (const Frame frame(av_frame_alloc()); avcodec_receive_frame(decoder.get(), frame.get()) == 0;) {
       // With extradata, the AAC decoder keeps the rate with which it was opened.
-      if (decoder_codec && needs_program_config(*stream.codecpar, *packet)) {
+      if (needs_program_config(*stream.codecpar, *packet)) {
         frame->sample_rate = get_adts_sample_rate(*packet) * frame->nb_samples / static_cast<int>(aac_frame_size);
       }
       if (frame->sample_rate <= 0) {
@@ -153,7 +153,7 @@ CodecContext open_audio_decoder(const AVStream& stream, const StreamHeaders& hea
   const std::optional<AudioCodec> changed_codec = get_changed_codec(packet);
   CodecContext decoder = changed_codec ? changed_codec->allocate_context() : allocate_decoder(stream);
   decoder->pkt_timebase = stream.time_base;
-  if (changed_codec && needs_program_config(*stream.codecpar, packet)) {
+  if (needs_program_config(*stream.codecpar, packet)) {
     decoder->sample_rate = get_adts_sample_rate(packet);
   }
   // Timestamps already account for the samples that a decoder would drop at its start.

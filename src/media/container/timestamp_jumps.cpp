@@ -17,6 +17,7 @@ constexpr std::int64_t scan_size = 256 << 10;
 constexpr std::int64_t maximum_margin_size = 8 << 20;
 constexpr std::int64_t probe_size = 32 << 10;
 constexpr std::int64_t head_sample_size = 64 << 10;
+constexpr std::size_t minimum_head_frame_count = 6;
 /// Adjacent intervals are suspect if their bit rates differ by more than this factor.
 constexpr double maximum_rate_ratio = 2.5;
 /// Bounds the work on a file whose timestamps are noise.
@@ -46,24 +47,52 @@ bool has_audio_between(const PacketSample& sample, const PacketRecord& previous,
   });
 }
 
-/// Returns the inverse bit rate of the consecutive records `video` after their last jump, or 0 if it is unknown.
+/// Returns the inverse bit rate of the consecutive records `video` after their last jump, or 0 if it is unknown. It
+/// omits the largest frame, because a keyframe can be most of a sample that is shorter than a keyframe interval.
 double measure_seconds_per_byte(std::span<const PacketRecord> video) {
   for (auto jump = video.begin(); (jump = std::ranges::adjacent_find(video, is_timestamp_jump)) != video.end();) {
     video = {std::next(jump), video.end()};
   }
-  return video.empty() || video.back().offset <= video.front().offset
-             ? 0
-             : (video.back().decoding_time_s - video.front().decoding_time_s) /
-                   static_cast<double>(video.back().offset - video.front().offset);
+  if (video.size() < 3) {
+    return 0;
+  }
+  std::int64_t largest_size = 0;
+  for (std::size_t index = 1; index < video.size(); ++index) {
+    largest_size = std::max(largest_size, video[index].offset - video[index - 1].offset);
+  }
+  const std::int64_t size = video.back().offset - video.front().offset - largest_size;
+  return size <= 0 ? 0 : (video.back().decoding_time_s - video[1].decoding_time_s) / static_cast<double>(size);
 }
 
-/// Returns the video records that begin in the first `head_sample_size` bytes, and the next one.
+/// Returns at least `minimum_head_frame_count` video records, which span the first `head_sample_size` bytes.
 std::vector<PacketRecord> read_first_video_records(Demuxer& demuxer) {
   const int video_index = demuxer.get_video_stream().index;
   const PacketSample sample = read_sample_at(demuxer, 0, [=](const PacketSample& partial) {
-    return partial.records.back().stream_index == video_index && partial.records.back().offset >= head_sample_size;
+    return partial.records.back().stream_index == video_index && partial.records.back().offset >= head_sample_size &&
+           partial.select_stream(video_index).size() >= minimum_head_frame_count;
   });
   return sample.select_stream(video_index);
+}
+
+/// Whether reordering cannot explain the difference between the presentation and the decoding time of `record`.
+bool has_conflicting_times(const PacketRecord& record, double frame_duration_s) {
+  return std::abs(record.time_s - record.decoding_time_s) >
+         maximum_gap_s + maximum_reordered_frame_count * frame_duration_s;
+}
+
+/// Returns the end time of `video`, which are the records of `sample` before a jump. It ignores damaged timestamps.
+double measure_end_before_jump_s(const PacketSample& sample, std::span<const PacketRecord> video,
+                                 double frame_duration_s) {
+  std::vector<PacketRecord> intact;
+  std::ranges::copy_if(video, std::back_inserter(intact), [&](const PacketRecord& frame) {
+    // A late frame ends a still picture if the sound lasts until its time.
+    return !has_conflicting_times(frame, frame_duration_s) ||
+           std::ranges::any_of(sample.records, [&](const PacketRecord& record) {
+             return record.stream_index != frame.stream_index &&
+                    std::abs(record.time_s - frame.time_s) < maximum_gap_s / 4;
+           });
+  });
+  return find_intact_video_end_s(intact.empty() ? video : intact, frame_duration_s);
 }
 
 class JumpSearch {
@@ -282,8 +311,11 @@ class JumpSearch {
     const std::int64_t offset = std::max(interval.begin - margin_size, 0L);
     demuxer_.get_source().trim();
     demuxer_.get_source().prefetch_range(offset, end_offset + probe_size - offset);
-    const PacketSample sample = read_sample_at(demuxer_, offset, [=](const PacketSample& partial) {
-      return partial.records.back().stream_index == video_index && partial.records.back().offset >= end_offset;
+    const PacketSample sample = read_sample_at(demuxer_, offset, [&](const PacketSample& partial) {
+      const PacketRecord& record = partial.records.back();
+      // The next frame shows which of two conflicting times is damaged.
+      return record.stream_index == video_index &&
+             record.offset >= end_offset + (has_conflicting_times(record, frame_duration_s_) ? 1 : 0);
     });
     const std::vector<PacketRecord> video = sample.select_stream(video_index);
     for (std::size_t first = 0, index = 1; index < video.size(); ++index) {
@@ -296,8 +328,13 @@ class JumpSearch {
           scan_interval(interval, 2 * margin_size);
           return;
         }
-        const double end_s = get_video_end_s(std::span(video).subspan(first, index - first), frame_duration_s_);
-        steps_[next.offset] = {{next.time_s, next.offset}, end_s - next.time_s};
+        const double end_s =
+            measure_end_before_jump_s(sample, std::span(video).subspan(first, index - first), frame_duration_s_);
+        const bool is_time_damaged = has_conflicting_times(next, frame_duration_s_) && index + 1 < video.size() &&
+                                     !is_timestamp_jump(next, video[index + 1]) &&
+                                     !has_conflicting_times(video[index + 1], frame_duration_s_);
+        const double begin_s = is_time_damaged ? next.decoding_time_s : next.time_s;
+        steps_[next.offset] = {{begin_s, next.offset}, end_s - begin_s};
         speculative_probe_count_ = phase_probe_count_ = 0;
       }
       first = index;

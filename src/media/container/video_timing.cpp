@@ -347,6 +347,19 @@ double find_last_time_s(Demuxer& demuxer, std::vector<double> times_s, double fr
   return latest_s;
 }
 
+/// Returns the time at which the consecutive video `records` end, without those that are later than `last_time_s`.
+double get_video_end_s(std::vector<PacketRecord> records, double last_time_s, double frame_duration_s) {
+  std::erase_if(records, [=](const PacketRecord& record) { return record.time_s > last_time_s; });
+  if (!records.empty() && records.back().packet_count > 1) {
+    const PacketRecord& last = records.back();
+    const bool is_reordered =
+        std::ranges::any_of(records, [](const PacketRecord& record) { return record.time_s > record.decoding_time_s; });
+    const int following_count = last.packet_count - (is_reordered ? 0 : 1);
+    last_time_s = std::max(last_time_s, last.decoding_time_s + following_count * frame_duration_s);
+  }
+  return last_time_s + frame_duration_s;
+}
+
 }  // namespace
 
 AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail) {
@@ -393,16 +406,11 @@ bool has_false_presentation_times(Demuxer& demuxer) {
   return !std::ranges::is_sorted(shown_times);
 }
 
-double get_video_end_s(std::span<const PacketRecord> records, double frame_duration_s) {
-  const PacketRecord& last = records.back();
-  double last_time_s = std::ranges::max(records, {}, &PacketRecord::time_s).time_s;
-  if (last.packet_count > 1) {
-    const bool is_reordered =
-        std::ranges::any_of(records, [](const PacketRecord& record) { return record.time_s > record.decoding_time_s; });
-    const int following_count = last.packet_count - (is_reordered ? 0 : 1);
-    last_time_s = std::max(last_time_s, last.decoding_time_s + following_count * frame_duration_s);
-  }
-  return last_time_s + frame_duration_s;
+double find_intact_video_end_s(std::span<const PacketRecord> records, double frame_duration_s) {
+  std::vector<double> times_s;
+  std::ranges::transform(records, std::back_inserter(times_s), &PacketRecord::time_s);
+  return get_video_end_s({records.begin(), records.end()}, find_latest_intact_time_s(times_s, frame_duration_s),
+                         frame_duration_s);
 }
 
 double measure_video_end_s(Demuxer& demuxer, const PacketSample& tail, double frame_duration_s) {
@@ -411,10 +419,7 @@ double measure_video_end_s(Demuxer& demuxer, const PacketSample& tail, double fr
   if (!demuxer.has_packet_index()) {
     std::vector<PacketRecord> records = tail.select_stream(stream.index);
     std::ranges::transform(records, std::back_inserter(times_s), &PacketRecord::time_s);
-    const double last_time_s = find_last_time_s(demuxer, times_s, frame_duration_s);
-    std::erase_if(records, [=](const PacketRecord& record) { return record.time_s > last_time_s; });
-    const double end_s = last_time_s + frame_duration_s;
-    return records.empty() ? end_s : std::max(end_s, get_video_end_s(records, frame_duration_s));
+    return get_video_end_s(std::move(records), find_last_time_s(demuxer, times_s, frame_duration_s), frame_duration_s);
   }
   for (const AVIndexEntry& entry : list_index_entries(stream)) {
     if ((entry.flags & AVINDEX_DISCARD_FRAME) == 0 && entry.pos < demuxer.get_source().get_size()) {

@@ -13,7 +13,8 @@ AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail);
 bool has_false_presentation_times(Demuxer& demuxer);
 
 /// Returns the source time at which the last frame of the consecutive video `records` ends. They must not be empty.
-double get_video_end_s(std::span<const PacketRecord> records, double frame_duration_s);
+/// It ignores a late timestamp whose position among the others shows that it is damaged.
+double find_intact_video_end_s(std::span<const PacketRecord> records, double frame_duration_s);
 
 /// Returns the source time at which the last video frame of the file ends.
 double measure_video_end_s(Demuxer& demuxer, const PacketSample& tail, double frame_duration_s);

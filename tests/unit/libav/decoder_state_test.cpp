@@ -194,8 +194,7 @@ TEST_F(DecoderStateTest, AacWithAProgramConfigKeepsItsPitchAfterASampleRateChang
   const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
   // The tone's frequency is 300 + 60 t, and the middle of this window is at t = 5.5 s of the second part.
   const int frequency_hz = count_rising_zero_crossings(samples, 14 * 48000UL, 48000);
-  // Expected to fail: a decoder with new extradata keeps the stream's initial sample rate.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(frequency_hz, 630, 15), "frequency_hz");
+  EXPECT_NEAR(frequency_hz, 630, 15);
 }
 
 TEST_F(DecoderStateTest, AudioThatIsDeclaredAsPrivateDataPlays) {

@@ -154,8 +154,7 @@ TEST(JoinedRecordingsTest, APartWithALowBitRateAndALargeFirstKeyframeIsFound) {
                     options));
   }
   const double duration_s = IndexedFilm(workspace.get_path("film")).media.info.timeline.get_duration_s();
-  // Expected to fail: the bit rate of the file's head is measured over its first keyframe alone.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 24, 0.5), "duration_s");
+  EXPECT_NEAR(duration_s, 24, 0.5);
 }
 
 TEST(JoinedRecordingsTest, ADamagedTimestampBeforeAJoinDoesNotExtendTheFilm) {
@@ -171,8 +170,30 @@ TEST(JoinedRecordingsTest, ADamagedTimestampBeforeAJoinDoesNotExtendTheFilm) {
   damaged.at(offset + 10) ^= 0x40;
   write_file(workspace.get_path("film"), damaged + intact);
   const double duration_s = IndexedFilm(workspace.get_path("film")).media.info.timeline.get_duration_s();
-  // Expected to fail: a part ends at its largest PTS, even if that is damaged.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 60, 1), "duration_s");
+  EXPECT_NEAR(duration_s, 60, 1);
+}
+
+TEST(JoinedRecordingsTest, ADamagedTimestampOfAnyFrameAroundAJoinKeepsTheDuration) {
+  const FilmWorkspace workspace;
+  const std::string part = read_file(workspace.generate_film({.file_name = "part.ts", .duration_s = 3}));
+  const std::string intact = part + part;
+  const std::string_view video_start_code("\0\0\1\xE0", 4);
+  std::vector<std::size_t> offsets;
+  for (std::size_t offset = 0; (offset = intact.find(video_start_code, offset + 1)) != std::string::npos;) {
+    offsets.push_back(offset);
+  }
+  ASSERT_EQ(offsets.size(), 144);
+  for (std::size_t index = 54; index < 76; ++index) {
+    const bool has_dts = (intact.at(offsets[index] + 7) & 0x40) != 0;
+    // The bytes with bit 28 of the PTS and of the DTS.
+    for (const int field_offset : {10, has_dts ? 15 : 10}) {
+      std::string damaged = intact;
+      damaged.at(offsets[index] + field_offset) ^= 0x40;
+      write_file(workspace.get_path("film"), damaged);
+      EXPECT_NEAR(IndexedFilm(workspace.get_path("film")).media.info.timeline.get_duration_s(), 6, 0.5)
+          << index << ' ' << field_offset;
+    }
+  }
 }
 
 /// A recording of two parts, of which the first lasts 68 s. Padding hides the jump between them from the probes.
