@@ -8,6 +8,9 @@ namespace playhead {
 
 StreamHeaders find_video_headers(const Demuxer& demuxer, const SourceLayout& layout, const AVPacket& keyframe,
                                  bool needs_verification) {
+  if (get_part_stream(keyframe)) {
+    return {};
+  }
   const AVCodecParameters& codec = *demuxer.get_video_stream().codecpar;
   StreamHeaders headers = find_stream_headers(layout.video_headers, keyframe.pos);
   if (layout.has_all_headers || !(layout.has_in_band_headers || needs_verification) || !can_have_header_units(codec) ||

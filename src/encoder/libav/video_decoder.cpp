@@ -29,18 +29,24 @@ VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, S
       headers_(std::move(headers)),
       has_presentation_times_(demuxer.has_presentation_times()),
       first_needed_number_(first_needed_number),
-      mode_(mode),
-      context_(allocate_decoder(stream_)) {
+      mode_(mode) {
+  open_context(stream_, demuxer.has_framed_packets());
+}
+
+void VideoDecoder::open_context(const AVStream& stream, bool has_framed_packets) {
+  context_ = allocate_decoder(stream);
   // A damaged slice of MPEG-4 can fill its macroblocks and fail only at its end, which leaves no sentinel.
-  is_parallel_ = mode == DecodingMode::parallel && context_->codec_id != AV_CODEC_ID_MPEG4 &&
+  is_parallel_ = mode_ == DecodingMode::parallel && context_->codec_id != AV_CODEC_ID_MPEG4 &&
+                 context_->codec != nullptr &&
                  (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
-  const bool has_disposable = demuxer.has_framed_packets() && has_disposable_frames(*stream_.codecpar);
+  const bool has_disposable = has_framed_packets && has_disposable_frames(*stream_.codecpar);
   can_skip_frames_ = is_parallel_ && has_disposable;
-  if (can_skip_frames_ && format_codec_string(*stream_.codecpar, 8, layout.frames_per_second)) {
+  if (can_skip_frames_ && format_codec_string(*stream_.codecpar, 8, layout_.frames_per_second)) {
     bitstream_.emplace(*stream_.codecpar);
   }
+  parser_.reset();
   if (context_->codec_id == AV_CODEC_ID_H264) {
-    parser_.emplace(*stream_.codecpar);
+    parser_.emplace(*stream.codecpar);
   }
   context_->opaque = this;
   context_->get_buffer2 = allocate_buffer;
@@ -56,19 +62,42 @@ VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, S
   }
   // These output nothing before their recovery point, which may be a P-frame. Others predict from a grey picture.
   if (context_->codec_id == AV_CODEC_ID_H264 || context_->codec_id == AV_CODEC_ID_HEVC) {
-    has_false_keyframe_ = false;
+    has_false_keyframe_ = has_false_keyframe_.value_or(false);
   }
-  headers_.configure_decoder(*context_);
+  if (!part_stream_) {
+    headers_.configure_decoder(*context_);
+  }
   open_codec(*context_);
 }
 
+void VideoDecoder::start_part(const AVStream& stream) {
+  send_packet(nullptr);
+  damage_detector_.forget_buffers();
+  previous_buffer_.reset();
+  if (packets_.empty()) {
+    has_false_keyframe_.reset();
+  }
+  part_stream_ = &stream;
+  first_packet_index_ = get_packet_count();
+  open_context(stream, false);
+}
+
 void VideoDecoder::decode_packet(const AVPacket& packet) {
-  const Packet numbered_packet =
-      packets_.empty() ? headers_.complete_keyframe(*stream_.codecpar, packet) : Packet(av_packet_clone(&packet));
+  const AVStream* part_stream = get_part_stream(packet);
+  if (part_stream && part_stream != part_stream_ && (packet.flags & AV_PKT_FLAG_KEY) != 0) {
+    start_part(*part_stream);
+  }
+  const Packet numbered_packet = packets_.empty() && !part_stream
+                                     ? headers_.complete_keyframe(*stream_.codecpar, packet)
+                                     : Packet(av_packet_clone(&packet));
   numbered_packet->pts = numbered_packet->dts = get_packet_count();
   {
     const std::scoped_lock lock(packets_mutex_);
     packets_.push_back({packet.pos, packet.pts, packet.dts, packet.size});
+  }
+  if (part_stream != part_stream_) {
+    // The frames before a part's first keyframe lack their references.
+    return;
   }
   if (parser_ && !has_fields_) {
     const AVCodecParserContext& picture = parser_->parse_packet(*numbered_packet);
@@ -99,11 +128,12 @@ int VideoDecoder::allocate_buffer(AVCodecContext* context, AVFrame* frame, int f
 }
 
 void VideoDecoder::mark_buffer(const AVFrame& frame) {
-  if (frame.pts == 0 && stream_.codecpar->codec_id == AV_CODEC_ID_H264) {
+  const AVCodecID codec_id = (part_stream_ ? *part_stream_ : stream_).codecpar->codec_id;
+  if (frame.pts == first_packet_index_ && codec_id == AV_CODEC_ID_H264) {
     // The earlier buffers of the first packet stand in for the frames that precede an open GOP.
     damage_detector_.forget_buffers();
   }
-  if (frame.pts > 0 && stream_.codecpar->codec_id == AV_CODEC_ID_HEVC) {
+  if (frame.pts > first_packet_index_ && codec_id == AV_CODEC_ID_HEVC) {
     // A packet's further buffers replace lost reference frames. Their motion vectors are stale data from a pool, whose
     // order varies with the threads' timing.
     damage_detector_.mark_missing_reference(frame.pts);
@@ -111,7 +141,8 @@ void VideoDecoder::mark_buffer(const AVFrame& frame) {
   const std::scoped_lock lock(packets_mutex_);
   // The leading frames of an open GOP lack their references, and are never shown.
   const bool is_leading = frame.pts >= 0 && frame.pts < get_packet_count() &&
-                          packets_[frame.pts].pts != AV_NOPTS_VALUE && packets_[frame.pts].pts < packets_.front().pts;
+                          packets_[frame.pts].pts != AV_NOPTS_VALUE &&
+                          packets_[frame.pts].pts < packets_[first_packet_index_].pts;
   damage_detector_.mark_buffer(frame, !is_leading);
 }
 

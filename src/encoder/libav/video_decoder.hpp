@@ -62,6 +62,9 @@ class VideoDecoder {
     bool operator==(const PacketIdentity&) const = default;
   };
 
+  void open_context(const AVStream& stream, bool has_framed_packets);
+  /// Drains the decoder, and replaces it with one for the part of MPEG-TS that `stream` describes.
+  void start_part(const AVStream& stream);
   static int allocate_buffer(AVCodecContext* context, AVFrame* frame, int flags);
   void mark_buffer(const AVFrame& frame);
   void initialize_buffer(AVFrame& frame);
@@ -77,6 +80,9 @@ class VideoDecoder {
   const bool has_presentation_times_;
   const std::int64_t first_needed_number_;
   const DecodingMode mode_;
+  /// The result of get_part_stream() for the packets of `context_`, and the index of the first of them.
+  const AVStream* part_stream_ = nullptr;
+  std::int64_t first_packet_index_ = 0;
   bool is_parallel_ = false;
   bool can_skip_frames_ = false;
   /// Present if the packets have NAL units with lengths, and frames can be skipped.

@@ -47,4 +47,15 @@ void set_changed_codec(AVPacket& packet, AudioCodec codec) {
   std::construct_at(reinterpret_cast<AudioCodec*>(packet.opaque_ref->data), codec);
 }
 
+void update_changed_codec(AVPacket& packet, const AVCodecParameters& source, const AVCodecParameters& destination) {
+  constexpr int maximum_channel_count = 8;
+  const bool needs_channel_count = source.codec_id == AV_CODEC_ID_OPUS || source.codec_id == AV_CODEC_ID_TRUEHD;
+  const AudioCodec codec = get_changed_codec(packet).value_or(AudioCodec{
+      source.codec_id, needs_channel_count ? std::min(source.ch_layout.nb_channels, maximum_channel_count) : 0});
+  av_buffer_unref(&packet.opaque_ref);
+  if (!codec.matches_parameters(destination)) {
+    set_changed_codec(packet, codec);
+  }
+}
+
 }  // namespace playhead

@@ -11,6 +11,10 @@ struct AudioCodec {
   int channel_count = 0;
 
   bool operator==(const AudioCodec&) const = default;
+  /// Whether a decoder with `parameters` decodes this codec.
+  bool matches_parameters(const AVCodecParameters& parameters) const {
+    return id == parameters.codec_id && (channel_count == 0 || channel_count == parameters.ch_layout.nb_channels);
+  }
   /// The result is not open yet.
   CodecContext allocate_context() const;
 };
@@ -18,5 +22,7 @@ struct AudioCodec {
 /// Returns the codec of the audio `packet` if the decoder for its stream's first codec cannot decode it.
 std::optional<AudioCodec> get_changed_codec(const AVPacket& packet);
 void set_changed_codec(AVPacket& packet, AudioCodec codec);
+/// For a `packet` that moves from a stream with the parameters `source` to one with `destination`.
+void update_changed_codec(AVPacket& packet, const AVCodecParameters& source, const AVCodecParameters& destination);
 
 }  // namespace playhead

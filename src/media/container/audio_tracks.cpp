@@ -3,6 +3,7 @@
 #include "media/container/audio_extent.hpp"
 #include "media/container/audio_file.hpp"
 #include "media/container/tracks.hpp"
+#include "media/container/video_selection.hpp"
 #include "media/media_limits.hpp"
 #include "media/track_labels.hpp"
 
@@ -12,13 +13,6 @@ namespace {
 constexpr std::int64_t audio_bits_per_second = 128'000;
 /// Timestamps with at least this unit need a frame grid to be exact to the sample.
 constexpr double coarse_time_base_s = 1e-4;
-
-bool is_in_video_program(const Demuxer& demuxer, const AVStream& stream) {
-  auto* format = const_cast<AVFormatContext*>(&demuxer.get_format());
-  const AVProgram* program = av_find_program_from_stream(format, nullptr, demuxer.get_video_stream().index);
-  return program == nullptr || av_find_program_from_stream(format, nullptr, stream.index) == nullptr ||
-         std::ranges::count(std::span(program->stream_index, program->nb_stream_indexes), stream.index) > 0;
-}
 
 std::optional<double> find_frame_grid_origin_s(const Demuxer& demuxer, const AVStream& stream,
                                                const PacketSample& head) {
@@ -43,7 +37,8 @@ std::vector<int> list_audio_streams(const Demuxer& demuxer) {
   const AVStream* unsupported_stream = nullptr;
   for (const AVStream* stream : demuxer.get_streams()) {
     if (demuxer.get_initial_stream(stream->index).codecpar->codec_type != AVMEDIA_TYPE_AUDIO ||
-        indexes.size() == maximum_tracks_per_kind || !is_in_video_program(demuxer, *stream)) {
+        indexes.size() == maximum_tracks_per_kind ||
+        !is_in_same_program(demuxer.get_format(), demuxer.get_video_stream(), *stream)) {
       continue;
     }
     if (avcodec_find_decoder(stream->codecpar->codec_id)) {

@@ -26,7 +26,8 @@ bool has_timed_fragments(BlockCache& source) {
 
 /// Reads the header, but neither a Matroska file's attachments nor the header of every MP4 fragment.
 Container open_container(FormatInput& input) {
-  const AVInputFormat* format = input.probe_format();
+  const bool is_part = input.get_range().size() < input.get_source().get_size();
+  const AVInputFormat* format = is_part ? av_find_input_format("mpegts") : input.probe_format();
   Container container = identify_container(format);
   if (container == Container::mp4 && has_timed_fragments(input.get_source())) {
     container = Container::fragmented_mp4;
@@ -50,7 +51,8 @@ std::unique_ptr<ContainerSeeker> make_seeker(Container kind, const OpenContainer
       return make_avi_seeker(container);
     case Container::mpegts:
     case Container::mpegps:
-      return make_mpeg_seeker(container, kind == Container::mpegps);
+      return container.layout.part_offsets.empty() ? make_mpeg_seeker(container, kind == Container::mpegps)
+                                                   : make_multipart_seeker(container);
     default:
       return make_generic_seeker(container);
   }
@@ -58,7 +60,9 @@ std::unique_ptr<ContainerSeeker> make_seeker(Container kind, const OpenContainer
 
 }  // namespace
 
-Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout) : input_(source), container_(open_container(input_)) {
+Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<ByteRange> part)
+    : input_(source, layout.part_offsets.empty() ? part : ByteRange{0, layout.part_offsets.front()}),
+      container_(open_container(input_)) {
   const std::int64_t header_end_offset = avio_tell(input_.get_format()->pb);
   if (!has_framed_packets() || std::ranges::any_of(list_streams(get_format()), lacks_frame_size)) {
     input_.probe_streams();

@@ -11,12 +11,14 @@ class Demuxer {
  public:
   /// Reads the header, the index and the time of the first frame. Throws ErrorCode::unsupported_media. Of `layout`,
   /// which must outlive this, it uses the scanned entries, the late streams and what indexing found about the
-  /// timestamps.
-  Demuxer(BlockCache& source, const SourceLayout& layout);
+  /// timestamps and the parts. With `part`, it reads only that range, which must be MPEG-TS.
+  Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<ByteRange> part = {});
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;
 
   BlockCache& get_source() const { return input_.get_source(); }
+  /// The part of the file that get_format() and the streams describe.
+  ByteRange get_format_range() const { return input_.get_range(); }
   Container get_container() const { return container_; }
   const AVFormatContext& get_format() const { return *input_.get_format(); }
   /// Leaves out the streams that libavformat discovers after the header, whose indexes depend on what was read.

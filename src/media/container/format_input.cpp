@@ -16,8 +16,9 @@ constexpr std::int64_t private_probe_margin_size = 256 << 10;
 
 }  // namespace
 
-FormatInput::FormatInput(BlockCache& source)
+FormatInput::FormatInput(BlockCache& source, std::optional<ByteRange> range)
     : source_(source),
+      range_(range.value_or(ByteRange{0, source.get_size()})),
       io_(avio_alloc_context(static_cast<std::uint8_t*>(av_malloc(BlockCache::block_size)), BlockCache::block_size, 0,
                              this, read_source, nullptr, seek_source)) {
   disable_libav_log();
@@ -36,7 +37,7 @@ int FormatInput::open_format(const AVInputFormat& input_format, int flags) {
   if (identify_container(&input_format) == Container::mp4) {
     track_runs_.emplace(source_);
   }
-  avio_seek(io_.get(), 0, SEEK_SET);
+  avio_seek(io_.get(), range_.begin, SEEK_SET);
   AVFormatContext* format = avformat_alloc_context();
   format->pb = io_.get();
   format->flags |= flags;
@@ -138,8 +139,9 @@ int FormatInput::read_source(void* opaque, std::uint8_t* buffer, int size) {
   auto& self = *static_cast<FormatInput*>(opaque);
   int count = 0;
   try {
-    if (!self.source_failure_ && !self.has_reached_read_limit()) {
-      std::string_view bytes = self.read_available_bytes().substr(0, size);
+    if (!self.source_failure_ && !self.has_reached_read_limit() && self.position_ < self.range_.end) {
+      std::string_view bytes =
+          self.read_available_bytes().substr(0, size).substr(0, self.range_.end - std::max(self.position_, 0L));
       // In direct mode, samples are read into their packets, and boxes into the context's buffer.
       const std::span io_buffer(self.io_->buffer, self.io_->buffer_size);
       if (self.track_runs_ && std::less_equal()(io_buffer.data(), buffer) &&
@@ -159,7 +161,7 @@ int FormatInput::read_source(void* opaque, std::uint8_t* buffer, int size) {
 
 std::int64_t FormatInput::seek_source(void* opaque, std::int64_t offset, int whence) {
   auto& self = *static_cast<FormatInput*>(opaque);
-  return whence == AVSEEK_SIZE ? self.source_.get_size() : self.position_ = offset;
+  return whence == AVSEEK_SIZE ? self.range_.end : self.position_ = offset;
 }
 
 void FormatInput::free_io_context(AVIOContext** context) {

@@ -18,11 +18,13 @@ struct Overlay {
 /// An AVFormatContext that reads from a BlockCache, and can open nothing else.
 class FormatInput {
  public:
-  explicit FormatInput(BlockCache& source);
+  /// With `range`, it reads only that part of a transport stream. Offsets still count from the start of `source`.
+  explicit FormatInput(BlockCache& source, std::optional<ByteRange> range = {});
   FormatInput(const FormatInput&) = delete;
   FormatInput& operator=(const FormatInput&) = delete;
 
   BlockCache& get_source() const { return source_; }
+  ByteRange get_range() const { return range_; }
   const Overlay& get_overlay() const { return overlay_; }
   /// Takes effect at the next seek.
   void set_overlay(Overlay overlay) { overlay_ = std::move(overlay); }
@@ -61,6 +63,7 @@ class FormatInput {
   std::string_view read_available_bytes();
 
   BlockCache& source_;
+  const ByteRange range_;
   Overlay overlay_;
   /// Set while the format is MP4.
   std::optional<TrackRunFilter> track_runs_;

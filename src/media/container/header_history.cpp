@@ -162,15 +162,16 @@ void index_stream_headers(Demuxer& demuxer, HeaderRecorders recorders, SourceLay
   if (recorders.empty() && record_first_video_headers(demuxer, first_video_headers, layout)) {
     recorders = scan_stream_headers(demuxer);
   }
-  layout.has_all_headers = !recorders.empty();
-  layout.video_headers =
-      (layout.has_all_headers ? recorders[video.index] : first_video_headers).get_history(*video.codecpar);
-  if (const std::string& palette = demuxer.get_first_palette(); !layout.has_all_headers && !palette.empty()) {
+  const bool is_scanned = !recorders.empty();
+  // A scan covers only the first part.
+  layout.has_all_headers = is_scanned && layout.part_offsets.empty();
+  layout.video_headers = (is_scanned ? recorders[video.index] : first_video_headers).get_history(*video.codecpar);
+  if (const std::string& palette = demuxer.get_first_palette(); !is_scanned && !palette.empty()) {
     layout.video_headers = {{.palette = palette}};
   }
   for (auto& [id, track] : layout.tracks) {
     HeaderRecorder& recorder = recorders[track.stream_index];
-    if (!layout.has_all_headers) {
+    if (!is_scanned) {
       record_first_audio_headers(demuxer, recorder, layout, track);
     }
     track.headers = recorder.get_history(*demuxer.get_initial_stream(track.stream_index).codecpar);

@@ -111,7 +111,7 @@ std::vector<ScannedEntry> scan_index(const Demuxer& demuxer, HeaderRecorders& re
 }
 
 HeaderRecorders scan_stream_headers(const Demuxer& demuxer) {
-  FormatInput input(demuxer.get_source());
+  FormatInput input(demuxer.get_source(), demuxer.get_format_range());
   HeaderRecorders recorders;
   scan_packets(demuxer, input, recorders, [](const AVPacket& /*packet*/) {});
   return recorders;

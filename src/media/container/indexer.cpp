@@ -7,6 +7,7 @@
 #include "media/container/late_streams.hpp"
 #include "media/container/segment_sources.hpp"
 #include "media/container/source_rendition.hpp"
+#include "media/container/stream_parts.hpp"
 #include "media/container/subtitle_tracks.hpp"
 #include "media/container/tracks.hpp"
 
@@ -16,6 +17,7 @@ namespace {
 /// Typical sizes of a header with its first frame, and of the cues of a feature-length Matroska file.
 constexpr std::int64_t head_prefetch_size = 48 << 10;
 constexpr std::int64_t tail_prefetch_size = 64 << 10;
+constexpr int maximum_part_search_count = 3;
 
 /// Announces the reads that follow from a parser's current one, so that they do not cost a round trip each.
 class ReadAheadReader final : public SourceReader {
@@ -59,6 +61,30 @@ void open_demuxer(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerS
   state.header_blocks = cache.get_blocks();
 }
 
+/// Measures the film, and opens it again if it has several parts.
+MeasuredFilm measure_parts(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerState& state) {
+  const SourceLayout unmeasured_layout = state.layout;
+  const auto update_parts = [&] {
+    std::vector<std::int64_t> offsets = find_part_offsets(*demuxer, state.layout.timestamp_jumps);
+    if (offsets.size() <= state.layout.part_offsets.size()) {
+      return false;
+    }
+    state.layout = unmeasured_layout;
+    state.layout.part_offsets = std::move(offsets);
+    cache.clear();
+    open_demuxer(demuxer, cache, state);
+    return true;
+  };
+  update_parts();
+  MeasuredFilm film = measure_film(*demuxer, state.layout);
+  // A short part shows only by the timestamp jump at its end.
+  for (int round = 0; round < maximum_part_search_count && !state.layout.timestamp_jumps.empty() && update_parts();
+       ++round) {
+    film = measure_film(*demuxer, state.layout);
+  }
+  return film;
+}
+
 }  // namespace
 
 MediaIndex build_media_index(SourceReader& source) {
@@ -87,8 +113,8 @@ MediaIndex build_media_index(SourceReader& source) {
     cache.clear();
     open_demuxer(opened_demuxer, cache, state);
   }
+  const auto [timeline, audio_renditions] = measure_parts(opened_demuxer, cache, state);
   Demuxer& demuxer = *opened_demuxer;
-  const auto [timeline, audio_renditions] = measure_film(demuxer, state.layout);
   index_stream_headers(demuxer, std::move(header_recorders), state.layout);
   info.timeline = timeline;
   info.renditions = list_video_renditions(demuxer);

@@ -113,12 +113,15 @@ class JumpSearch {
     }
   }
 
-  std::vector<TimestampJump> find_jumps() {
+  std::vector<TimestampJump> find_jumps(std::span<const std::int64_t> part_offsets) {
     std::vector<std::int64_t> offsets(initial_interval_count);
     for (int index = 0; index < initial_interval_count; ++index) {
       offsets[index] = last_record_.offset / initial_interval_count * index;
     }
     probes_[last_record_.offset] = {last_record_};
+    for (const std::int64_t offset : part_offsets) {
+      scan_part_start(offset);
+    }
     while (probes_.size() < maximum_probe_count) {
       probe_offsets(std::exchange(offsets, {}));
       std::vector<ByteRange> suspects = list_suspect_intervals();
@@ -302,13 +305,19 @@ class JumpSearch {
     return deviating;
   }
 
-  void scan_interval(ByteRange interval, std::int64_t margin_size = scan_size) {
+  void scan_interval(ByteRange interval) {
     probes_.at(interval.begin).is_scanned = true;
-    const std::int64_t begin_offset = probes_.at(interval.begin).record.offset;
-    const std::int64_t end_offset = probes_.at(interval.end).record.offset;
+    scan_frames(interval.begin, probes_.at(interval.begin).record.offset, probes_.at(interval.end).record.offset);
+  }
+
+  void scan_part_start(std::int64_t offset) { scan_frames(offset, offset - probe_size, offset + probe_size); }
+
+  /// Records the jumps before the video frames after `begin_offset`, up to the first at or after `end_offset`.
+  void scan_frames(std::int64_t seek_offset, std::int64_t begin_offset, std::int64_t end_offset,
+                   std::int64_t margin_size = scan_size) {
     const int video_index = demuxer_.get_video_stream().index;
     // The margin holds the frames that are stored before a jump but shown last.
-    const std::int64_t offset = std::max(interval.begin - margin_size, 0L);
+    const std::int64_t offset = std::max(seek_offset - margin_size, 0L);
     demuxer_.get_source().trim();
     demuxer_.get_source().prefetch_range(offset, end_offset + probe_size - offset);
     const PacketSample sample = read_sample_at(demuxer_, offset, [&](const PacketSample& partial) {
@@ -325,7 +334,7 @@ class JumpSearch {
       }
       if (next.offset > begin_offset) {
         if (first == 0 && index <= maximum_reordered_frame_count && offset > 0 && margin_size < maximum_margin_size) {
-          scan_interval(interval, 2 * margin_size);
+          scan_frames(seek_offset, begin_offset, end_offset, 2 * margin_size);
           return;
         }
         const double end_s =
@@ -369,9 +378,10 @@ bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next) {
   return step_s < -maximum_overlap_s || step_s > maximum_gap_s;
 }
 
-std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const PacketSample& tail, double frame_duration_s) {
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, std::span<const std::int64_t> part_offsets,
+                                                const PacketSample& tail, double frame_duration_s) {
   return can_have_jumps(demuxer) && tail.has_stream(demuxer.get_video_stream().index)
-             ? JumpSearch(demuxer, tail, frame_duration_s).find_jumps()
+             ? JumpSearch(demuxer, tail, frame_duration_s).find_jumps(part_offsets)
              : std::vector<TimestampJump>();
 }
 

@@ -8,7 +8,7 @@ constexpr int sampled_packet_count = 32;
 
 std::map<int, int> count_leading_packets(const FormatInput& input) {
   // Reading adds to the index of a context, so this uses one of its own.
-  FormatInput copy(input.get_source());
+  FormatInput copy(input.get_source(), input.get_range());
   copy.set_overlay(input.get_overlay());
   copy.open_format(*input.get_format()->iformat, input.get_format()->flags);
   std::map<int, int> counts;
@@ -29,6 +29,13 @@ std::map<int, int> count_leading_packets(const FormatInput& input) {
 
 bool is_film_video(const AVStream* stream) {
   return stream->codecpar->codec_type == AVMEDIA_TYPE_VIDEO && (stream->disposition & AV_DISPOSITION_ATTACHED_PIC) == 0;
+}
+
+bool is_in_same_program(const AVFormatContext& context, const AVStream& video, const AVStream& stream) {
+  auto* format = const_cast<AVFormatContext*>(&context);
+  const AVProgram* program = av_find_program_from_stream(format, nullptr, video.index);
+  return program == nullptr || av_find_program_from_stream(format, nullptr, stream.index) == nullptr ||
+         std::ranges::count(std::span(program->stream_index, program->nb_stream_indexes), stream.index) > 0;
 }
 
 AVStream& select_video_stream(const FormatInput& input) {

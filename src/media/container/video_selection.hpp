@@ -11,4 +11,7 @@ bool is_film_video(const AVStream* stream);
 /// one that has frames throughout, the default one, and the one with more pixels. Throws ErrorCode::unsupported_media.
 AVStream& select_video_stream(const FormatInput& input);
 
+/// True unless a multiplex lists `stream` only in other programs than that of `video`.
+bool is_in_same_program(const AVFormatContext& context, const AVStream& video, const AVStream& stream);
+
 }  // namespace playhead

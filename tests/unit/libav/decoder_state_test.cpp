@@ -1,6 +1,7 @@
+#include <numeric>
+
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
 #include "media/container/seekers/audio_splitter.hpp"
@@ -17,6 +18,17 @@ int count_rising_zero_crossings(const std::vector<float>& samples, std::size_t s
     crossing_count += samples.at(index) < 0 && samples.at(index + 1) >= 0 ? 1 : 0;
   }
   return crossing_count;
+}
+
+void expect_repeated_tone(const std::vector<float>& samples, std::size_t part_count, int part_duration_s) {
+  // Blocks of 0.25 s, but for those at the joins. The tone's frequency is 300 + 60 t.
+  for (std::size_t block = 0; block < part_count * 4 * part_duration_s; ++block) {
+    const int crossing_count = count_rising_zero_crossings(samples, block * 12000, 12000);
+    if (const double time_s = std::fmod(0.25 * static_cast<double>(block) + 0.125, part_duration_s);
+        time_s > 0.25 && time_s < part_duration_s - 0.25) {
+      EXPECT_NEAR(crossing_count, (300 + 60 * time_s) / 4, 2) << block;
+    }
+  }
 }
 
 class DecoderStateTest : public testing::Test {
@@ -93,8 +105,7 @@ class VideoCodecChangeTest : public testing::Test {
 
 TEST_F(VideoCodecChangeTest, AChangeOfTheVideoCodecDoesNotEndTheFilm) {
   const double duration_s = measure_duration_s("cat mpeg2.ts h264.ts");
-  // Expected to fail: the first codec's parser finds no frame in the second part, and so no timestamp jump.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 18, 0.25), "duration_s");
+  EXPECT_NEAR(duration_s, 18, 0.25);
 }
 
 TEST_F(VideoCodecChangeTest, AFragmentOfAnotherCodecBetweenTwoRecordingsLosesNeither) {
@@ -114,8 +125,97 @@ TEST_F(VideoCodecChangeTest, AnotherProgramMayHaveAnotherCodec) {
 TEST_F(VideoCodecChangeTest, AChangeOfTheVideoPidDoesNotEndTheFilm) {
   const double duration_s =
       measure_duration_s("cat mpeg2.ts; ffmpeg -v error -i h264.ts -c copy -mpegts_start_pid 512 -f mpegts -");
-  // Expected to fail: libavformat makes new streams of the second part, whose packets are dropped.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 18, 0.25), "duration_s");
+  EXPECT_NEAR(duration_s, 18, 0.25);
+}
+
+/// Joins recordings of 3 s, whose barcodes and tones show which instant of them the output holds.
+class StreamPartsTest : public testing::Test {
+ protected:
+  void append_part(const std::string& video_options, const std::string& audio_options) {
+    workspace.generate_film({.file_name = fmt::format("{}.ts", part_count),
+                             .video_options = "-g 24 -c:v " + video_options,
+                             .audio_options = "-c:a " + audio_options,
+                             .duration_s = 3});
+    workspace.run_command(fmt::format("cat {}.ts >> film", part_count++));
+  }
+
+  void expect_all_parts(const std::vector<RenditionId>& audio_renditions = {audio_rendition}) const {
+    IndexedFilm film(workspace.get_path("film"));
+    const std::vector<RenditionBytes> segments = film.play_through_and_seek();
+    std::vector<int> expected(72 * part_count);
+    std::ranges::generate(expected, [index = 0]() mutable { return index++ % 72; });
+    ASSERT_EQ(workspace.decode_barcodes(film.join_segments(segments, video_rendition)), expected);
+    for (const RenditionId& rendition : audio_renditions) {
+      SCOPED_TRACE(fmt::format("{}", rendition));
+      expect_repeated_tone(workspace.decode_samples(film.join_segments(segments, rendition)), part_count, 3);
+    }
+  }
+
+  FilmWorkspace workspace;
+  std::size_t part_count = 0;
+};
+
+TEST_F(StreamPartsTest, EveryVideoCodecOnOnePidPlays) {
+  for (const char* codec : {"libx264", "mpeg2video -bf 2 -q:v 3", "libx265 -x265-params log-level=none:pools=2",
+                            "mpeg4 -q:v 3", "libx264 -s 640x360"}) {
+    append_part(codec, "ac3");
+  }
+  expect_all_parts();
+}
+
+TEST_F(StreamPartsTest, PictureAndSoundFollowTheirPids) {
+  append_part("libx264", "ac3");
+  append_part("libx264", "aac -mpegts_start_pid 512 -mpegts_pmt_start_pid 100 -mpegts_service_id 7");
+  append_part("libx264", "mp2 -streamid 0:513 -streamid 1:512 -output_ts_offset 5000");
+  append_part("libx264", "libopus -ac 6");
+  expect_all_parts();
+}
+
+TEST_F(StreamPartsTest, SoundFollowsItsPidIfTheVideoStays) {
+  for (const char* options : {"mp2", "ac3 -streamid 1:600", "mp2"}) {
+    append_part("libx264", options);
+  }
+  expect_all_parts();
+}
+
+TEST_F(StreamPartsTest, ShortPartsBetweenTheProbesPlay) {
+  append_part("libx264", "ac3 -muxrate 20M");
+  append_part("libx264", "ac3 -mpegts_start_pid 512");
+  append_part("libx264", "ac3 -muxrate 13M");
+  append_part("mpeg2video -q:v 3", "ac3");
+  append_part("libx264", "ac3 -muxrate 15M");
+  expect_all_parts();
+}
+
+TEST_F(StreamPartsTest, AVideoCodecChangeInM2tsPlays) {
+  for (const char* codec : {"mpeg2video -q:v 3", "libx264"}) {
+    append_part(codec, "ac3 -mpegts_m2ts_mode 1");
+  }
+  expect_all_parts();
+}
+
+TEST_F(StreamPartsTest, TracksFollowTheirLanguageOrElseTheRemainingSound) {
+  const std::string two_tracks = "ac3 -map 0 -map 1 -map 1 -metadata:s:a:0 language=deu -metadata:s:a:1 language=eng";
+  append_part("libx264", two_tracks);
+  append_part("libx264", "ac3 -mpegts_start_pid 512");
+  append_part("libx264",
+              "ac3 -map 0 -map 1 -map 1 -map 1 -filter:a:0 volume=0 -metadata:s:a:0 language=fra "
+              "-metadata:s:a:1 language=eng -metadata:s:a:2 language=deu -mpegts_start_pid 768");
+  expect_all_parts({audio_rendition, RenditionId("audio-1")});
+}
+
+TEST_F(StreamPartsTest, APartThatBeginsBetweenKeyframesShowsNoUndecodableFrame) {
+  append_part("mpeg2video -q:v 3", "ac3");
+  append_part("libx264 -sc_threshold 0", "ac3 -mpegts_start_pid 512");
+  workspace.run_command("(cat 0.ts; tail -c +5001 1.ts) > film");
+  IndexedFilm film(workspace.get_path("film"));
+  std::vector<int> barcodes =
+      workspace.decode_barcodes(film.join_segments(film.play_through_and_seek(), video_rendition));
+  barcodes.erase(std::ranges::unique(barcodes).begin(), barcodes.end());
+  std::vector<int> expected(72 + 48);
+  std::iota(expected.begin(), expected.begin() + 72, 0);
+  std::iota(expected.begin() + 72, expected.end(), 24);
+  EXPECT_EQ(barcodes, expected);
 }
 
 class AudioCodecChangeTest : public testing::TestWithParam<std::string> {
@@ -126,14 +226,7 @@ class AudioCodecChangeTest : public testing::TestWithParam<std::string> {
     IndexedFilm film(workspace.get_path("film.ts"));
     const std::vector<float> samples =
         workspace.decode_samples(film.join_segments(film.play_through_and_seek(), audio_rendition));
-    // Blocks of 0.25 s, but for those at the joins. The tone's frequency is 300 + 60 t.
-    for (std::size_t block = 0; block < parts.size() * 4 * part_duration_s; ++block) {
-      const int crossing_count = count_rising_zero_crossings(samples, block * 12000, 12000);
-      if (const double time_s = std::fmod(0.25 * static_cast<double>(block) + 0.125, part_duration_s);
-          time_s > 0.25 && time_s < part_duration_s - 0.25) {
-        EXPECT_NEAR(crossing_count, (300 + 60 * time_s) / 4, 2) << block;
-      }
-    }
+    expect_repeated_tone(samples, parts.size(), part_duration_s);
   }
 
   /// `name` is an encoder's, or a key of `variants`.

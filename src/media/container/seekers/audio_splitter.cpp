@@ -220,14 +220,9 @@ void AudioSplitter::open_parser(AudioCodec codec) {
   const bool is_lpcm = codec_ == AV_CODEC_ID_PCM_BLURAY || codec_ == AV_CODEC_ID_S302M;
   check_libav_call(parser_ || is_lpcm ? 0 : AVERROR(ENOMEM), "open an audio parser");
   context_ = codec.allocate_context();
-  if (codec_ == AV_CODEC_ID_OPUS && is_initial_codec(codec) && initial_codec_.extradata_size > 0) {
+  if (codec_ == AV_CODEC_ID_OPUS && codec.matches_parameters(initial_codec_) && initial_codec_.extradata_size > 0) {
     set_extradata(*context_, get_extradata(initial_codec_));
   }
-}
-
-bool AudioSplitter::is_initial_codec(AudioCodec codec) const {
-  return codec.id == initial_codec_.codec_id &&
-         (codec.channel_count == 0 || codec.channel_count == initial_codec_.ch_layout.nb_channels);
 }
 
 void AudioSplitter::split_lpcm(std::string_view data, std::deque<Packet>& frames) {
@@ -248,7 +243,7 @@ AVPacket& AudioSplitter::append_frame(std::string_view data, std::deque<Packet>&
   frame.flags = AV_PKT_FLAG_KEY;
   // FFmpeg's TrueHD decoder needs the channel count that the parser has found.
   const AudioCodec codec{codec_, codec_ == AV_CODEC_ID_TRUEHD ? context_->ch_layout.nb_channels : opus_channel_count_};
-  if (!is_initial_codec(codec)) {
+  if (!codec.matches_parameters(initial_codec_)) {
     set_changed_codec(frame, codec);
   }
   return frame;

@@ -29,7 +29,6 @@ class AudioSplitter {
   void release_pending_payloads(std::deque<Packet>& frames);
   void split_payload(const AVPacket& payload, AVCodecID family, std::deque<Packet>& frames);
   void open_parser(AudioCodec codec);
-  bool is_initial_codec(AudioCodec codec) const;
   void split_lpcm(std::string_view data, std::deque<Packet>& frames);
   AVPacket& append_frame(std::string_view data, std::deque<Packet>& frames) const;
   /// Returns the size of the prefix of `data` that the parser has consumed. Empty `data` ends the stream.

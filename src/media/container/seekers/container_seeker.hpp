@@ -81,6 +81,7 @@ std::unique_ptr<ContainerSeeker> make_mp4_seeker(const OpenContainer& container)
 std::unique_ptr<ContainerSeeker> make_fragmented_mp4_seeker(const OpenContainer& container);
 std::unique_ptr<ContainerSeeker> make_avi_seeker(const OpenContainer& container);
 std::unique_ptr<ContainerSeeker> make_mpeg_seeker(const OpenContainer& container, bool is_program_stream);
+std::unique_ptr<ContainerSeeker> make_multipart_seeker(const OpenContainer& container);
 std::unique_ptr<ContainerSeeker> make_generic_seeker(const OpenContainer& container);
 
 }  // namespace playhead

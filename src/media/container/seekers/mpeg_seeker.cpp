@@ -33,7 +33,7 @@ class MpegSeeker final : public ContainerSeeker {
     container_.input.seek_frame(-1, offset, AVSEEK_FLAG_BYTE);
     unsynchronized_streams_.clear();
     for (const AVStream* stream : list_streams(*container_.input.get_format())) {
-      if (offset > 0 && stream->codecpar->codec_type != AVMEDIA_TYPE_SUBTITLE) {
+      if (offset > container_.input.get_range().begin && stream->codecpar->codec_type != AVMEDIA_TYPE_SUBTITLE) {
         unsynchronized_streams_.insert(stream->index);
       }
     }

@@ -1,0 +1,134 @@
+#include <deque>
+
+#include "media/container/audio_codec.hpp"
+#include "media/container/demuxer.hpp"
+#include "media/container/seekers/timestamp_corrector.hpp"
+#include "media/container/video_selection.hpp"
+
+namespace playhead {
+namespace {
+
+std::string_view get_language_tag(const AVStream& stream) {
+  const AVDictionaryEntry* entry = av_dict_get(stream.metadata, "language", nullptr, 0);
+  return entry ? entry->value : "";
+}
+
+/// Returns the streams in the video's program that can continue an audio or subtitle track with `codec`.
+std::vector<const AVStream*> list_compatible_streams(const Demuxer& part, const AVCodecParameters& codec) {
+  std::vector<const AVStream*> streams;
+  std::ranges::copy_if(part.get_streams(), std::back_inserter(streams), [&](const AVStream* stream) {
+    const AVCodecParameters& candidate = *stream->codecpar;
+    return candidate.codec_type == codec.codec_type &&
+           is_in_same_program(part.get_format(), part.get_video_stream(), *stream) &&
+           (codec.codec_type == AVMEDIA_TYPE_AUDIO
+                ? avcodec_find_decoder(candidate.codec_id) != nullptr
+                : is_subtitle_stream(stream) && candidate.codec_id == codec.codec_id);
+  });
+  return streams;
+}
+
+/// Returns the stream of `part` that continues `stream` of `first_part`, or null.
+const AVStream* find_successor(const Demuxer& first_part, const AVStream& stream, const Demuxer& part) {
+  if (&part == &first_part) {
+    return &stream;
+  }
+  if (&stream == &first_part.get_video_stream()) {
+    return &part.get_video_stream();
+  }
+  const std::vector<const AVStream*> siblings = list_compatible_streams(first_part, *stream.codecpar);
+  const std::vector<const AVStream*> candidates = list_compatible_streams(part, *stream.codecpar);
+  const auto rank_candidate = [&](const AVStream* candidate) {
+    // An audio stream that only a program map table lists has no sample rate.
+    return std::tuple(candidate->codecpar->sample_rate > 0, get_language_tag(*candidate) == get_language_tag(stream),
+                      candidate->disposition == stream.disposition,
+                      std::ranges::find(candidates, candidate) - candidates.begin() ==
+                          std::ranges::find(siblings, &stream) - siblings.begin());
+  };
+  return candidates.empty() ? nullptr : std::ranges::max(candidates, {}, rank_candidate);
+}
+
+/// Reads each part of a transport stream with a Demuxer of its own, and gives the packets the first part's streams.
+class MultipartSeeker final : public ContainerSeeker {
+ public:
+  explicit MultipartSeeker(const OpenContainer& container) : ContainerSeeker(container) {
+    std::vector<std::int64_t> end_offsets = container.layout.part_offsets;
+    end_offsets.push_back(get_source().get_size());
+    for (std::int64_t begin = 0; const std::int64_t end : end_offsets) {
+      Part& part = parts_.emplace_back(
+          std::make_unique<Demuxer>(get_source(), empty_layout_, ByteRange{std::exchange(begin, end), end}));
+      for (const AVStream* stream : get_first_part().get_streams()) {
+        if (const AVStream* successor = find_successor(get_first_part(), *stream, *part.demuxer)) {
+          part.output_indexes.emplace(successor->index, stream->index);
+        }
+      }
+    }
+    start_ = get_first_part().get_start();
+    has_presentation_times_ = get_first_part().has_presentation_times();
+  }
+
+  std::int64_t seek_to_offset(std::int64_t offset, const Overlay& /*overlay*/) override {
+    part_index_ = container_.layout.find_part_index(offset);
+    packets_.clear();
+    corrector_ = TimestampCorrector(offset);
+    return parts_[part_index_].demuxer->seek_to_offset(offset);
+  }
+
+ private:
+  struct Part {
+    explicit Part(std::unique_ptr<Demuxer> opened) : demuxer(std::move(opened)) {}
+
+    std::unique_ptr<Demuxer> demuxer;
+    /// From the index of each stream to those of the first part's streams that it continues.
+    std::multimap<int, int> output_indexes;
+  };
+
+  const Demuxer& get_first_part() const { return *parts_.front().demuxer; }
+
+  Packet read_stored_packet() override {
+    while (packets_.empty()) {
+      if (const Packet packet = parts_[part_index_].demuxer->read_packet()) {
+        queue_packet(*packet);
+      } else if (part_index_ + 1 < parts_.size()) {
+        const std::int64_t offset = container_.layout.part_offsets[part_index_];
+        parts_[++part_index_].demuxer->seek_to_offset(offset);
+      } else {
+        return nullptr;
+      }
+    }
+    Packet packet = std::move(packets_.front());
+    packets_.pop_front();
+    return packet;
+  }
+
+  void queue_packet(AVPacket& packet) {
+    const Part& part = parts_[part_index_];
+    const bool is_video = packet.stream_index == part.demuxer->get_video_stream().index;
+    corrector_.correct_packet(packet, is_video, container_.layout.timestamp_jumps);
+    const AVStream& stream = part.demuxer->get_initial_stream(packet.stream_index);
+    for (auto [entry, end] = part.output_indexes.equal_range(packet.stream_index); entry != end; ++entry) {
+      Packet copy(av_packet_clone(&packet));
+      check_libav_call(copy ? 0 : AVERROR(ENOMEM), "copy a packet");
+      copy->stream_index = entry->second;
+      if (part_index_ > 0 && is_video) {
+        set_part_stream(*copy, stream);
+      } else if (part_index_ > 0 && stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+        update_changed_codec(*copy, *stream.codecpar, *get_first_part().get_initial_stream(entry->second).codecpar);
+      }
+      packets_.push_back(std::move(copy));
+    }
+  }
+
+  const SourceLayout empty_layout_;
+  std::vector<Part> parts_;
+  std::size_t part_index_ = 0;
+  std::deque<Packet> packets_;
+  TimestampCorrector corrector_;
+};
+
+}  // namespace
+
+std::unique_ptr<ContainerSeeker> make_multipart_seeker(const OpenContainer& container) {
+  return std::make_unique<MultipartSeeker>(container);
+}
+
+}  // namespace playhead

@@ -1,0 +1,279 @@
+#include "media/container/stream_parts.hpp"
+
+#include <numeric>
+#include <set>
+
+#include "core/byte_order.hpp"
+#include "media/container/transport_reader.hpp"
+
+namespace playhead {
+namespace {
+
+/// The probes for timestamp jumps divide the file alike, and so reuse these blocks.
+constexpr std::int64_t interval_count = 8;
+constexpr std::int64_t probe_size = BlockCache::block_size;
+/// Fewer frames of another stream are a fragment, which is skipped.
+constexpr std::size_t minimum_frame_count = 16;
+/// Indexing reads this size before the end of the file, and before a timestamp jump, in any case.
+constexpr std::int64_t margin_size = 256 << 10;
+constexpr std::int64_t maximum_video_sample_size = 64 << 20;
+constexpr std::int64_t maximum_audio_sample_size = 2 << 20;
+/// Bounds the work on a file whose timestamps are noise.
+constexpr std::size_t maximum_jump_count = 256;
+
+/// Returns the codec that the first start code of a video PES packet implies. It only has to tell streams apart.
+AVCodecID guess_video_codec(std::string_view payload) {
+  const std::size_t zero_count = payload.find_first_not_of('\0');
+  if (zero_count < 2 || zero_count >= payload.size() - 1 || payload[zero_count] != 1) {
+    return AV_CODEC_ID_NONE;
+  }
+  // MPEG-TS requires an access unit delimiter in H.264 and HEVC.
+  static const std::map<int, AVCodecID> codecs{{0x09, AV_CODEC_ID_H264},       {0x46, AV_CODEC_ID_HEVC},
+                                               {0x00, AV_CODEC_ID_MPEG2VIDEO}, {0xB3, AV_CODEC_ID_MPEG2VIDEO},
+                                               {0xB8, AV_CODEC_ID_MPEG2VIDEO}, {0xB0, AV_CODEC_ID_MPEG4},
+                                               {0xB6, AV_CODEC_ID_MPEG4}};
+  const auto found = codecs.find(parse_integer<1>(payload, zero_count + 1));
+  return found == codecs.end() ? AV_CODEC_ID_NONE : found->second;
+}
+
+/// A PID and a guessed codec.
+using VideoIdentity = std::pair<int, AVCodecID>;
+
+VideoIdentity identify_video(const TransportPacket& packet) {
+  return {packet.packet_id, guess_video_codec(packet.payload)};
+}
+
+/// What libavformat finds at the start of a part.
+struct PartStreams {
+  explicit PartStreams(const Demuxer& demuxer)
+      : selected_video(demuxer.get_video_stream().id,
+                       demuxer.get_initial_stream(demuxer.get_video_stream().index).codecpar->codec_id) {
+    for (const AVStream* stream : demuxer.get_streams()) {
+      const AVCodecParameters& codec = *demuxer.get_initial_stream(stream->index).codecpar;
+      packet_ids.insert(stream->id);
+      if (codec.codec_type == AVMEDIA_TYPE_AUDIO) {
+        audio_ids.insert(stream->id);
+      } else if (codec.codec_type == AVMEDIA_TYPE_VIDEO && codec.width > 0) {
+        videos.emplace(stream->id, codec.codec_id);
+      }
+    }
+  }
+
+  bool replaces_streams(const PartStreams& previous) const {
+    return videos.contains(selected_video) &&
+           (!videos.contains(previous.selected_video) ||
+            (selected_video == previous.selected_video && !std::ranges::includes(audio_ids, previous.audio_ids)));
+  }
+
+  VideoIdentity selected_video;
+  /// Only the streams that have a picture.
+  std::set<VideoIdentity> videos;
+  std::set<int> audio_ids;
+  std::set<int> packet_ids;
+};
+
+class PartSearch {
+ public:
+  explicit PartSearch(const Demuxer& demuxer) : source_(demuxer.get_source()), first_streams_(demuxer) {
+    check_libav_call(av_opt_get_int(demuxer.get_format().priv_data, "ts_packetsize", 0, &packet_size_),
+                     "get ts_packetsize");
+  }
+
+  std::vector<std::int64_t> find_offsets(const std::set<std::int64_t>& jump_offsets) {
+    std::set<std::int64_t> video_changes = find_video_changes(jump_offsets);
+    video_changes.insert(source_.get_size());
+    std::set<std::int64_t> candidates = jump_offsets;
+    candidates.insert(video_changes.begin(), video_changes.end());
+    std::vector<std::int64_t> offsets;
+    PartStreams previous = first_streams_;
+    for (auto candidate = candidates.begin(); *candidate < source_.get_size(); ++candidate) {
+      const bool is_video_change = video_changes.contains(*candidate);
+      const std::int64_t end = *(is_video_change ? video_changes : candidates).upper_bound(*candidate);
+      if (!is_video_change && !may_replace_audio({*candidate, end}, previous)) {
+        continue;
+      }
+      const std::int64_t previous_begin = offsets.empty() ? 0 : offsets.back();
+      const std::int64_t begin = find_table_offset(*candidate, previous.selected_video.first);
+      const std::optional<PartStreams> streams = probe_streams({begin, end});
+      if (begin > previous_begin && streams && streams->replaces_streams(previous) &&
+          (!offsets.empty() || has_first_video({0, begin}))) {
+        offsets.push_back(begin);
+        previous = *streams;
+      }
+    }
+    return offsets;
+  }
+
+ private:
+  using FrameSample = std::vector<TransportPacket>;
+
+  bool is_current_video(const TransportPacket& frame) const { return current_videos_.contains(identify_video(frame)); }
+
+  /// Returns up to `minimum_frame_count` video frames from `offset` on, which end before one of `current_videos_`.
+  FrameSample read_other_frames(std::int64_t offset) {
+    source_.trim();
+    TransportReader reader(source_, packet_size_, {offset, offset + maximum_video_sample_size});
+    FrameSample frames;
+    while (frames.size() < minimum_frame_count) {
+      const std::optional<TransportPacket> packet = reader.read_packet();
+      if (!packet || (packet->begins_video() && is_current_video(*packet))) {
+        break;
+      }
+      if (packet->begins_video()) {
+        frames.push_back(*packet);
+      }
+    }
+    return frames;
+  }
+
+  bool has_other_video(std::int64_t offset) { return read_other_frames(offset).size() == minimum_frame_count; }
+
+  /// Returns an offset in `range` that has another video, if the range ends with one.
+  std::optional<std::int64_t> probe_range_end(ByteRange range) {
+    for (std::int64_t size = margin_size; size <= maximum_video_sample_size; size *= 2) {
+      TransportReader reader(source_, packet_size_, range.intersect({range.end - size, range.end}));
+      std::vector<std::int64_t> offsets;
+      bool has_current_video = false;
+      while (const std::optional<TransportPacket> packet = reader.read_packet()) {
+        if (packet->begins_video() && is_current_video(*packet)) {
+          has_current_video = true;
+          offsets.clear();
+        } else if (packet->begins_video()) {
+          offsets.push_back(packet->offset);
+        }
+        if (offsets.size() == minimum_frame_count) {
+          return offsets.front();
+        }
+      }
+      if (has_current_video || size >= range.size()) {
+        break;
+      }
+    }
+    return std::nullopt;
+  }
+
+  /// Bisects `range`, which begins with the current video and ends with another. Makes the video after the change the
+  /// current one, and returns the offset of its first frame.
+  std::int64_t apply_next_change(ByteRange range) {
+    while (range.size() > 1) {
+      const std::int64_t middle = std::midpoint(range.begin, range.end);
+      (has_other_video(middle) ? range.end : range.begin) = middle;
+    }
+    const FrameSample frames = read_other_frames(range.end);
+    // The first frames may be a fragment of a third stream.
+    set_current_videos(std::span(frames).subspan(frames.size() / 2));
+    return std::ranges::find_if(frames, [this](const auto& frame) { return is_current_video(frame); })->offset;
+  }
+
+  void set_current_videos(std::span<const TransportPacket> frames) {
+    current_videos_.clear();
+    std::ranges::transform(frames, std::inserter(current_videos_, current_videos_.end()), identify_video);
+  }
+
+  std::set<std::int64_t> find_video_changes(const std::set<std::int64_t>& jump_offsets) {
+    std::set<std::int64_t> probe_offsets = jump_offsets;
+    probe_offsets.insert(source_.get_size());
+    source_.prefetch_range(source_.get_size() - margin_size, margin_size);
+    for (std::int64_t index = 1; index < interval_count; ++index) {
+      source_.prefetch_range(*probe_offsets.insert(source_.get_size() / interval_count * index).first, probe_size);
+    }
+    FrameSample head = read_other_frames(0);
+    const auto selected = std::ranges::find(head, first_streams_.selected_video.first, &TransportPacket::packet_id);
+    if (selected == head.end()) {
+      return {};
+    }
+    // Only the other programs of a multiplex are interleaved with the selected video.
+    for (const VideoIdentity identity = identify_video(*selected); identify_video(head.back()) != identity;) {
+      head.pop_back();
+    }
+    set_current_videos(head);
+    std::set<std::int64_t> changes;
+    std::int64_t current_offset = 0;
+    for (const std::int64_t offset : probe_offsets) {
+      const bool is_end = offset == source_.get_size() || jump_offsets.contains(offset);
+      while (current_offset < offset) {
+        const std::optional<std::int64_t> other_offset = is_end ? probe_range_end({current_offset, offset}) : offset;
+        if (!other_offset || !has_other_video(*other_offset)) {
+          break;
+        }
+        const std::int64_t change_offset = apply_next_change({current_offset, *other_offset});
+        changes.insert(change_offset);
+        current_offset = std::max(change_offset, current_offset + packet_size_);
+      }
+    }
+    return changes;
+  }
+
+  /// Whether the start of `range` lacks an audio stream of `previous`, and has a stream that `previous` lacks.
+  bool may_replace_audio(ByteRange range, const PartStreams& previous) {
+    source_.trim();
+    TransportReader reader(source_, packet_size_, range.intersect({0, range.begin + maximum_audio_sample_size}));
+    bool has_new_stream = false;
+    for (std::set<int> missing_ids = previous.audio_ids; !missing_ids.empty();) {
+      const std::optional<TransportPacket> packet = reader.read_packet();
+      if (!packet) {
+        return has_new_stream;
+      }
+      missing_ids.erase(packet->packet_id);
+      has_new_stream |= packet->stream_id != 0 && !previous.packet_ids.contains(packet->packet_id);
+    }
+    return false;
+  }
+
+  /// Returns the offset of the last program association table between the video with `previous_id` and the frame at
+  /// `frame_offset`, or else `frame_offset`.
+  std::int64_t find_table_offset(std::int64_t frame_offset, int previous_id) {
+    TransportReader reader(source_, packet_size_, {frame_offset - margin_size, frame_offset});
+    std::int64_t offset = frame_offset;
+    while (const std::optional<TransportPacket> packet = reader.read_packet()) {
+      if (packet->packet_id == 0) {
+        offset = packet->offset;
+      } else if (packet->packet_id == previous_id || packet->begins_video()) {
+        offset = frame_offset;
+      }
+    }
+    return offset;
+  }
+
+  /// Returns nullopt if `range` has no video keyframe.
+  std::optional<PartStreams> probe_streams(ByteRange range) {
+    source_.trim();
+    try {
+      const SourceLayout layout;
+      return PartStreams(Demuxer(source_, layout, range));
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::unsupported_media) {
+        throw;
+      }
+      return std::nullopt;
+    }
+  }
+
+  /// If libavformat has selected the video after a short first part, the film keeps that video's size and tracks.
+  bool has_first_video(ByteRange range) {
+    const std::optional<PartStreams> streams = probe_streams(range);
+    return streams && streams->selected_video == first_streams_.selected_video &&
+           streams->videos.contains(streams->selected_video);
+  }
+
+  BlockCache& source_;
+  const PartStreams first_streams_;
+  std::int64_t packet_size_ = 0;
+  /// The video streams of the part that the search has reached. A multiplex has several.
+  std::set<VideoIdentity> current_videos_;
+};
+
+}  // namespace
+
+std::vector<std::int64_t> find_part_offsets(const Demuxer& demuxer, std::span<const TimestampJump> jumps) {
+  if (demuxer.get_container() != Container::mpegts) {
+    return {};
+  }
+  std::set<std::int64_t> jump_offsets;
+  for (const TimestampJump& jump : jumps.first(std::min(jumps.size(), maximum_jump_count))) {
+    jump_offsets.insert(jump.position.offset);
+  }
+  return PartSearch(demuxer).find_offsets(jump_offsets);
+}
+
+}  // namespace playhead
