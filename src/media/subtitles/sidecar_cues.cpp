@@ -77,6 +77,33 @@ Packet read_vobsub_packet(std::string_view data, int stream_number) {
   return packet;
 }
 
+/// Returns `content` up to the first NUL byte after its last timestamp, if that byte follows an empty line or precedes
+/// binary data. UTF-16 and UTF-32 are returned unchanged.
+std::string_view remove_trailing_garbage(std::string_view content) {
+  constexpr std::size_t maximum_garbage_size = 1 << 20;
+  static const std::regex timestamp_pattern(R"(\d:\d\d[:.,]\d|\d[}\]][{\[]\d{1,9}[}\]]|<sync)", std::regex::icase);
+  if (content.find('\0') < 4 || content.starts_with("\xFF\xFE") || content.starts_with("\xFE\xFF")) {
+    return content;
+  }
+  std::size_t offset = content.find('\0', content.size() - std::min(content.size(), maximum_garbage_size));
+  for (std::cmatch match; offset != std::string_view::npos &&
+                          std::regex_search(content.begin() + offset, content.end(), match, timestamp_pattern);) {
+    offset = content.find('\0', offset + match.position());
+  }
+  if (offset == std::string_view::npos) {
+    return content;
+  }
+  const std::string_view text = content.substr(0, offset);
+  const std::string_view tail = content.substr(offset);
+  const auto is_control_code = [](unsigned char byte) {
+    return byte != 0 && (byte < '\t' || (byte > '\r' && byte < ' '));
+  };
+  const bool is_garbage = text.ends_with("\n\n") || text.ends_with("\n\r\n") ||
+                          std::ranges::any_of(tail, is_control_code) ||
+                          (remove_invalid_utf8(tail) != tail && remove_invalid_utf8(text) == text);
+  return is_garbage ? text : content;
+}
+
 /// Returns `content` without NUL characters, at which libavformat stops reading. A long run of them is a hole, and ends
 /// its line. Content with many runs is binary data or has an unrecognized encoding, and is returned unchanged.
 std::string remove_null_characters(std::string_view content) {
@@ -300,7 +327,8 @@ std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const S
   } else if (content.view().starts_with(pgs_signature)) {
     parsed->read_file(content.view(), layout_.frames_per_second);
   } else {
-    parsed->read_file(normalize_subtitle_file(convert_to_utf8(content.view(), language)), layout_.frames_per_second);
+    parsed->read_file(normalize_subtitle_file(convert_to_utf8(remove_trailing_garbage(content.view()), language)),
+                      layout_.frames_per_second);
   }
   return parsed;
 }

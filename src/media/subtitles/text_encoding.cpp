@@ -6,6 +6,7 @@
 #include <set>
 
 #include <uchardet.h>
+#include <unicode/uchar.h>
 #include <unicode/ulocdata.h>
 #include <unicode/uniset.h>
 #include <unicode/unistr.h>
@@ -99,16 +100,21 @@ bool is_iso_8859_2(std::string_view text, std::string_view language) {
   return count_characters(text, "ISO-8859-2", characters) > count_characters(text, "WINDOWS-1250", characters);
 }
 
-/// Returns the characters outside ASCII that are usual in `language`: its small letters, and punctuation.
-std::u16string list_usual_characters(std::string_view language) {
-  constexpr char16_t latin_letters_end = 0x250;
+icu::UnicodeSet load_locale_letters(const std::string& locale) {
   UErrorCode status = U_ZERO_ERROR;
-  const icu::LocalULocaleDataPointer data(ulocdata_open(find_language_tag(language).c_str(), &status));
+  const icu::LocalULocaleDataPointer data(ulocdata_open(locale.c_str(), &status));
   icu::UnicodeSet letters;
   // For a language without data, ICU would use the locale of the process.
   if (status != U_USING_DEFAULT_WARNING) {
     ulocdata_getExemplarSet(data.getAlias(), letters.toUSet(), 0, ULOCDATA_ES_STANDARD, &status);
   }
+  return letters;
+}
+
+/// Returns the characters outside ASCII that are usual in `language`: its small letters, and punctuation.
+std::u16string list_usual_characters(std::string_view language) {
+  constexpr char16_t latin_letters_end = 0x250;
+  const icu::UnicodeSet letters = load_locale_letters(find_language_tag(language));
   std::u16string characters = u"«»„“”‘’…–—¿¡\u00A0";
   for (char16_t letter = 0x80; letter < latin_letters_end; ++letter) {
     characters.append(letters.contains(letter) != 0 ? 1 : 0, letter);
@@ -123,6 +129,40 @@ bool fits_language(std::string_view text, std::size_t evidence_size, std::string
   const std::u16string characters = list_usual_characters(language);
   const std::ptrdiff_t count = count_characters(text, code_page, characters);
   return std::cmp_greater_equal(10 * count, 9 * evidence_size) && count > count_characters(text, detected, characters);
+}
+
+/// Returns the double-byte code page with which `text` has the largest share of usual characters, or an empty string
+/// if that share is too small. The detector rejects such an encoding at the first character of a vendor's extension.
+std::string find_double_byte_encoding(std::string_view text, std::string_view language) {
+  const std::string tag = find_language_tag(language);
+  std::string best_encoding;
+  double best_share = tag.empty() ? 0.85 : 0.6;
+  for (const auto& [encoding, locale] : {std::pair<const char*, std::string>("SHIFT_JIS", "ja"),
+                                         {"WINDOWS-949", "ko"},
+                                         {"GB18030", "zh"},
+                                         {"BIG5", "zh_Hant"},
+                                         {"BIG5-HKSCS", "zh_Hant"}}) {
+    if (!tag.empty() && tag.substr(0, tag.find('-')) != locale.substr(0, 2)) {
+      continue;
+    }
+    icu::UnicodeSet characters = load_locale_letters(locale);
+    // General and CJK punctuation, and the full-width forms.
+    characters.add(0x2010, 0x2027).add(0x3000, 0x301F).add(0xFF01, 0xFF5E);
+    const icu::UnicodeString decoded = decode_text(text, encoding);
+    double usual_count = 0;
+    double total_count = 0;
+    for (const char16_t unit : std::u16string_view(decoded.getBuffer(), decoded.length())) {
+      usual_count += characters.contains(unit) != 0 ? 1 : 0;
+      // A code page without the extension maps its characters to the private use area.
+      usual_count -= u_charType(unit) == U_PRIVATE_USE_CHAR ? 1 : 0;
+      total_count += unit > 0x7F ? 1 : 0;
+    }
+    if (const double share = usual_count / std::max(total_count, 1.0); share > best_share) {
+      best_share = share;
+      best_encoding = encoding;
+    }
+  }
+  return best_encoding;
 }
 
 std::string choose_encoding(std::string_view text, std::string_view language) {
@@ -140,6 +180,11 @@ std::string choose_encoding(std::string_view text, std::string_view language) {
     return code_page;
   }
   const bool is_latin = common_latin_encodings.contains(encoding) || other_latin_encodings.contains(encoding);
+  if (is_reliable && (is_latin || encoding == "BIG5")) {
+    if (std::string found = find_double_byte_encoding(text, is_latin ? language : "zh"); !found.empty()) {
+      return found;
+    }
+  }
   if (!is_reliable && is_latin) {
     if (!code_page.empty()) {
       return code_page == "WINDOWS-1250" && is_iso_8859_2(text, language) ? "ISO-8859-2" : code_page;

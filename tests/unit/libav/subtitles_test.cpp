@@ -326,6 +326,18 @@ TEST(SubtitlesTest, NullBytesInAFileLoseNoCue) {
   }
 }
 
+TEST(SubtitlesTest, GarbageAfterATrailingNullByteIsNoCueText) {
+  using namespace std::string_literals;
+  for (const auto& [file_name, text] :
+       std::map<std::string, std::string>{{"film.vtt", "WEBVTT\n\n00:00.100 --> 00:00.500\nDéjà"},
+                                          {"film.srt", "1\n00:00:00,100 --> 00:00:00,500\nDéjà"}}) {
+    for (const std::string& ending : {" vu\n\0\1x\0y\n"s, " vu\0\xFF\xC0x"s, " vu\n\n\0stale text\n"s, " v\0u\n"s}) {
+      EXPECT_EQ(encode_file_cues(file_name, text + ending).at(0), "00:00:00.100 --> 00:00:00.500\nDéjà vu\n\n")
+          << file_name << ' ' << testing::PrintToString(ending);
+    }
+  }
+}
+
 TEST(SubtitlesTest, ASamiCueSurvivesAnIrregularHeaderAndHardSpaces) {
   for (const auto& [header, paragraphs] : {std::pair("<sami>", "<P Class=ENCC>One"),
                                            {"\r\n<SAMI>", "<P Class=ENCC>One"},

@@ -23,6 +23,24 @@ TEST(TextEncodingTest, TheLanguageDecidesForAShortText) {
   }
 }
 
+TEST(TextEncodingTest, ACharacterOfAVendorExtensionKeepsADoubleByteEncoding) {
+  for (const auto& [rare_line, line, encoding, language] :
+       {std::tuple("髙橋さん", "今日はどこへ行くんですか\nそれは私の問題ではありません\n", "cp932", "jpn"),
+        {"똠얌꿍 먹자", "안녕하세요, 오늘 어디에 가세요?\n그것은 나의 문제가 아닙니다\n", "windows-949", "kor"},
+        {"我嘅", "你好，我們今天去哪裡？\n這不是我的問題\n", "Big5-HKSCS", "zh-HK"}}) {
+    std::string lines = "\n";
+    for (int count = 0; count < 100; ++count) {
+      lines += line;
+    }
+    for (const std::string& text : {rare_line + lines, lines + rare_line}) {
+      for (const char* stated_language : {language, ""}) {
+        EXPECT_TRUE(convert_to_utf8(encode_text(text.c_str(), encoding), stated_language) == text)
+            << encoding << ' ' << stated_language << ' ' << text.find(rare_line);
+      }
+    }
+  }
+}
+
 TEST(TextEncodingTest, TheContentOverridesAWrongLanguage) {
   const char* text = "Я не знаю, где он.";
   for (const char* encoding : {"cp1251", "koi8-r", "utf-16"}) {
