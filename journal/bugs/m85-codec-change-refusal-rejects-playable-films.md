@@ -6,4 +6,4 @@
 - **Cause:** The fix of [M80](m80-video-codec-change-ends-film.md) trusted every table with a valid CRC, without examining the stream.
 - **Fix:** That refusal is reverted.
 - **Test:** `AFragmentOfAnotherCodecBetweenTwoRecordingsLosesNeither` in `tests/unit/libav/decoder_state_test.cpp`.
-- **Cost:** M80 is open again.
+- **Cost:** M80 was open again, until it got another fix.

@@ -8,7 +8,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from harness import Cluster, Etcd, Process, get_binary, get_error_code, wait_until
+from harness import Cluster, Environment, Etcd, Process, get_binary, get_error_code, wait_until
 
 RENDITION = "360p"
 PROGRESS_MESSAGE_TYPE = 7
@@ -126,12 +126,33 @@ def test_film_that_crashes_three_workers_of_a_healthy_host_is_damaged_until_it_i
     assert host.add_film(swarm.torrent_path) == film_id
 
 
-@pytest.mark.parametrize("faulty_count", [1, 2])
-def test_remux_crashes_mark_a_segment_as_damaged_only_if_two_hosts_have_them(environment, sample_film, faulty_count):
+def start_two_installed_hosts(environment: Environment) -> Cluster:
     etcd = environment.start_process(Etcd(environment.directory, "etcd"))
     cluster = Cluster(etcd, {"cluster.etcd": [etcd.url], "encoder.backend": "x264"})
     cluster.hosts = [environment.start_installed_host(cluster.config) for _ in range(2)]
     cluster.wait_until_converged()
+    return cluster
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="only a film's owner can index it")
+def test_indexer_crashes_on_one_of_two_hosts_fail_no_film(environment, sample_film):
+    cluster = start_two_installed_hosts(environment)
+    torrent_path = environment.start_swarm(sample_film.path, throughput_ratio=1000).torrent_path
+    for host in cluster.hosts:
+        crash_workers(host, "index")
+    film_id = cluster.hosts[0].post_torrent(torrent_path)
+    for host in cluster.hosts:
+        host.wait_until_indexed(film_id)
+    owner, other_host = sorted(cluster.hosts, key=lambda host: not host.list_events("indexing_failed"))
+    other_host.get_worker_path().unlink()
+    other_host.get_worker_path().symlink_to(get_binary("playhead-worker"))
+
+    assert owner.wait_until_indexed(owner.post_torrent(torrent_path))["state"] == "ready"
+
+
+@pytest.mark.parametrize("faulty_count", [1, 2])
+def test_remux_crashes_mark_a_segment_as_damaged_only_if_two_hosts_have_them(environment, sample_film, faulty_count):
+    cluster = start_two_installed_hosts(environment)
     film_id = cluster.add_film(environment.start_swarm(sample_film.path, throughput_ratio=1000).torrent_path)
     hosts = sorted(cluster.hosts, key=lambda host: not host.list_events("film_indexed"))
     for host in hosts[:faulty_count]:

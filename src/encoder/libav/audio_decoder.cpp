@@ -151,6 +151,10 @@ TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, 
 
 CodecContext open_audio_decoder(const AVStream& stream, const StreamHeaders& headers, const AVPacket& packet) {
   const std::optional<AudioCodec> changed_codec = get_changed_codec(packet);
+  if (changed_codec && changed_codec->channel_count == AudioCodec::unknown_mapping) {
+    throw Error(ErrorCode::source_damaged,
+                "cannot decode the Opus audio: its program map table states no standard channel mapping");
+  }
   CodecContext decoder = changed_codec ? changed_codec->allocate_context() : allocate_decoder(stream);
   decoder->pkt_timebase = stream.time_base;
   if (needs_program_config(*stream.codecpar, packet)) {

@@ -6,6 +6,9 @@ namespace playhead {
 
 /// What a parser or a decoder needs for a part of an MPEG-TS audio stream.
 struct AudioCodec {
+  /// The `channel_count` of Opus whose program map table states no standard channel mapping.
+  static constexpr int unknown_mapping = -1;
+
   AVCodecID id = AV_CODEC_ID_NONE;
   /// 0 if it is unknown or not needed. At most 8.
   int channel_count = 0;

@@ -51,7 +51,7 @@ std::unique_ptr<ContainerSeeker> make_seeker(Container kind, const OpenContainer
       return make_avi_seeker(container);
     case Container::mpegts:
     case Container::mpegps:
-      return container.layout.part_offsets.empty() ? make_mpeg_seeker(container, kind == Container::mpegps)
+      return container.layout.parts.ranges.empty() ? make_mpeg_seeker(container, kind == Container::mpegps)
                                                    : make_multipart_seeker(container);
     default:
       return make_generic_seeker(container);
@@ -61,7 +61,7 @@ std::unique_ptr<ContainerSeeker> make_seeker(Container kind, const OpenContainer
 }  // namespace
 
 Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<ByteRange> part)
-    : input_(source, layout.part_offsets.empty() ? part : ByteRange{0, layout.part_offsets.front()}),
+    : input_(source, layout.parts.ranges.empty() ? part : layout.parts.ranges.at(layout.parts.primary_index)),
       container_(open_container(input_)) {
   const std::int64_t header_end_offset = avio_tell(input_.get_format()->pb);
   if (!has_framed_packets() || std::ranges::any_of(list_streams(get_format()), lacks_frame_size)) {

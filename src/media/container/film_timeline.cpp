@@ -101,7 +101,7 @@ MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
   PacketSample tail = needs_samples ? read_tail_sample(demuxer, audio_indexes) : PacketSample();
   const AVRational frame_rate = measure_frame_rate(demuxer, tail);
   const double frame_duration_s = 1 / av_q2d(frame_rate);
-  layout.timestamp_jumps = find_timestamp_jumps(demuxer, layout.part_offsets, tail, frame_duration_s);
+  layout.timestamp_jumps = find_timestamp_jumps(demuxer, layout.parts, tail, frame_duration_s);
   if (!layout.timestamp_jumps.empty()) {
     tail = read_tail_sample(demuxer, audio_indexes);
   }

@@ -159,12 +159,13 @@ std::vector<StreamHeaders> HeaderRecorder::get_history(const AVCodecParameters& 
 void index_stream_headers(Demuxer& demuxer, HeaderRecorders recorders, SourceLayout& layout) {
   const AVStream& video = demuxer.get_initial_stream(demuxer.get_video_stream().index);
   HeaderRecorder first_video_headers;
-  if (recorders.empty() && record_first_video_headers(demuxer, first_video_headers, layout)) {
+  if (recorders.empty() && layout.parts.primary_index == 0 &&
+      record_first_video_headers(demuxer, first_video_headers, layout)) {
     recorders = scan_stream_headers(demuxer);
   }
   const bool is_scanned = !recorders.empty();
   // A scan covers only the first part.
-  layout.has_all_headers = is_scanned && layout.part_offsets.empty();
+  layout.has_all_headers = is_scanned && layout.parts.ranges.empty();
   layout.video_headers = (is_scanned ? recorders[video.index] : first_video_headers).get_history(*video.codecpar);
   if (const std::string& palette = demuxer.get_first_palette(); !is_scanned && !palette.empty()) {
     layout.video_headers = {{.palette = palette}};

@@ -61,16 +61,34 @@ void open_demuxer(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerS
   state.header_blocks = cache.get_blocks();
 }
 
+/// Like open_demuxer(), but passes over a first part whose video has no keyframe.
+void open_first_video(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerState& state) {
+  try {
+    open_demuxer(demuxer, cache, state);
+  } catch (const Error& error) {
+    if (error.get_origin() != FailureOrigin::source) {
+      throw;
+    }
+    cache.trim();
+    state.layout.parts = find_stream_parts(cache, {});
+    if (state.layout.parts.ranges.empty()) {
+      throw;
+    }
+    cache.clear();
+    open_demuxer(demuxer, cache, state);
+  }
+}
+
 /// Measures the film, and opens it again if it has several parts.
 MeasuredFilm measure_parts(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerState& state) {
   const SourceLayout unmeasured_layout = state.layout;
   const auto update_parts = [&] {
-    std::vector<std::int64_t> offsets = find_part_offsets(*demuxer, state.layout.timestamp_jumps);
-    if (offsets.size() <= state.layout.part_offsets.size()) {
+    StreamParts parts = find_stream_parts(cache, state.layout.timestamp_jumps);
+    if (parts.ranges.size() <= state.layout.parts.ranges.size()) {
       return false;
     }
     state.layout = unmeasured_layout;
-    state.layout.part_offsets = std::move(offsets);
+    state.layout.parts = std::move(parts);
     cache.clear();
     open_demuxer(demuxer, cache, state);
     return true;
@@ -97,7 +115,7 @@ MediaIndex build_media_index(SourceReader& source) {
 
   ContainerState state;
   std::optional<Demuxer> opened_demuxer;
-  open_demuxer(opened_demuxer, cache, state);
+  open_first_video(opened_demuxer, cache, state);
   reader.stop_read_ahead();
   check_video_stream(*opened_demuxer);
   FilmInfo info;

@@ -55,8 +55,8 @@ inline constexpr int estimated_time_flag = 1 << 16;
 /// Returns the source time of `packet`: its presentation time, or its decoding time if the container has no other.
 std::optional<double> get_packet_time_s(const AVPacket& packet);
 
-/// Returns the stream with the codec parameters of a video `packet` after one of SourceLayout::part_offsets, or else
-/// null. The packet's Demuxer owns that stream.
+/// Returns the stream with the codec parameters of a video `packet` of one of SourceLayout::parts, or null
+/// if the packet precedes every change and the film's video stream describes it. The packet's Demuxer owns that stream.
 inline const AVStream* get_part_stream(const AVPacket& packet) { return static_cast<const AVStream*>(packet.opaque); }
 inline void set_part_stream(AVPacket& packet, const AVStream& stream) {
   packet.opaque = const_cast<AVStream*>(&stream);

@@ -111,6 +111,15 @@ struct LateStream {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LateStream, id, offset)
 
+/// The ranges of MPEG-TS between which its streams move to other PIDs, or its video changes its codec.
+struct StreamParts {
+  /// Consecutive. Empty if the file has no such change.
+  std::vector<ByteRange> ranges;
+  /// The part whose picture size and tracks the film has.
+  std::size_t primary_index = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamParts, ranges, primary_index)
+
 /// How the ladder displays a picture of the source, and so how a player must.
 struct PictureFormat {
   int width = 0;
@@ -166,12 +175,8 @@ struct SourceLayout {
   /// Empty unless the file can be sought neither by its own index nor by its timestamps.
   std::vector<ScannedEntry> scanned_entries;
   std::vector<LateStream> late_streams;
-  /// The sorted offsets at which the streams of MPEG-TS move to other PIDs, or its video changes its codec.
-  std::vector<std::int64_t> part_offsets;
+  StreamParts parts;
 
-  std::size_t find_part_index(std::int64_t offset) const {
-    return std::ranges::upper_bound(part_offsets, offset) - part_offsets.begin();
-  }
   TimeWindow get_segment_window(const Timeline& timeline, SegmentIndex index) const {
     return {start_s + timeline.get_segment_start_s(index), start_s + timeline.get_segment_start_s(index + 1)};
   }
@@ -190,7 +195,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, fr
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
                                                 poster_file_index, font_file_indexes, remux_format,
                                                 has_false_presentation_times, video_headers, has_all_headers,
-                                                has_in_band_headers, late_streams, part_offsets)
+                                                has_in_band_headers, late_streams, parts)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

@@ -1,10 +1,13 @@
 #include "media/container/stream_parts.hpp"
 
+#include <array>
 #include <numeric>
 #include <set>
 
 #include "core/byte_order.hpp"
+#include "media/container/timestamp_jumps.hpp"
 #include "media/container/transport_reader.hpp"
+#include "media/container/video_selection.hpp"
 
 namespace playhead {
 namespace {
@@ -45,24 +48,36 @@ VideoIdentity identify_video(const TransportPacket& packet) {
 
 /// What libavformat finds at the start of a part.
 struct PartStreams {
-  explicit PartStreams(const Demuxer& demuxer)
-      : selected_video(demuxer.get_video_stream().id,
-                       demuxer.get_initial_stream(demuxer.get_video_stream().index).codecpar->codec_id) {
-    for (const AVStream* stream : demuxer.get_streams()) {
-      const AVCodecParameters& codec = *demuxer.get_initial_stream(stream->index).codecpar;
+  /// `input` must be open. Throws ErrorCode::unsupported_media.
+  explicit PartStreams(FormatInput& input) {
+    input.probe_streams();
+    const AVStream& video = select_video_stream(input);
+    selected_video = {video.id, video.codecpar->codec_id};
+    pixel_count = std::int64_t{video.codecpar->width} * video.codecpar->height;
+    for (const AVStream* stream : list_streams(*input.get_format())) {
+      const AVCodecParameters& codec = *stream->codecpar;
       packet_ids.insert(stream->id);
-      if (codec.codec_type == AVMEDIA_TYPE_AUDIO) {
+      const bool is_track = is_in_same_program(*input.get_format(), video, *stream);
+      if (codec.codec_type == AVMEDIA_TYPE_AUDIO && is_track) {
         audio_ids.insert(stream->id);
       } else if (codec.codec_type == AVMEDIA_TYPE_VIDEO && codec.width > 0) {
         videos.emplace(stream->id, codec.codec_id);
       }
+      subtitle_count += is_subtitle_stream(stream) && is_track ? 1 : 0;
     }
   }
 
   bool replaces_streams(const PartStreams& previous) const {
-    return videos.contains(selected_video) &&
-           (!videos.contains(previous.selected_video) ||
-            (selected_video == previous.selected_video && !std::ranges::includes(audio_ids, previous.audio_ids)));
+    return !videos.contains(previous.selected_video) ||
+           (selected_video == previous.selected_video && !std::ranges::includes(audio_ids, previous.audio_ids));
+  }
+
+  /// Whether a film with these streams has more, and loses nothing of `other`. Sound outweighs everything else.
+  bool is_superset_of(const PartStreams& other) const {
+    const std::array differences{pixel_count - other.pixel_count, subtitle_count - other.subtitle_count,
+                                 std::ssize(audio_ids) - std::ssize(other.audio_ids)};
+    return (std::ranges::min(differences) >= 0 && std::ranges::max(differences) > 0) ||
+           (other.audio_ids.empty() && !audio_ids.empty());
   }
 
   VideoIdentity selected_video;
@@ -70,38 +85,57 @@ struct PartStreams {
   std::set<VideoIdentity> videos;
   std::set<int> audio_ids;
   std::set<int> packet_ids;
+  std::int64_t subtitle_count = 0;
+  std::int64_t pixel_count = 0;
 };
+
+void open_input(FormatInput& input, const AVInputFormat& format) {
+  check_libav_call(input.open_format(format, 0), "read the MPEG-TS header", ErrorCode::unsupported_media);
+}
 
 class PartSearch {
  public:
-  explicit PartSearch(const Demuxer& demuxer) : source_(demuxer.get_source()), first_streams_(demuxer) {
-    check_libav_call(av_opt_get_int(demuxer.get_format().priv_data, "ts_packetsize", 0, &packet_size_),
+  explicit PartSearch(FormatInput& input)
+      : source_(input.get_source()), format_(*input.get_format()->iformat), first_streams_(input) {
+    check_libav_call(av_opt_get_int(input.get_format()->priv_data, "ts_packetsize", 0, &packet_size_),
                      "get ts_packetsize");
   }
 
-  std::vector<std::int64_t> find_offsets(const std::set<std::int64_t>& jump_offsets) {
+  StreamParts find_parts(const std::set<std::int64_t>& jump_offsets) {
     std::set<std::int64_t> video_changes = find_video_changes(jump_offsets);
     video_changes.insert(source_.get_size());
     std::set<std::int64_t> candidates = jump_offsets;
     candidates.insert(video_changes.begin(), video_changes.end());
-    std::vector<std::int64_t> offsets;
-    PartStreams previous = first_streams_;
+    StreamParts parts{{{0, source_.get_size()}}};
+    std::vector streams{first_streams_};
     for (auto candidate = candidates.begin(); *candidate < source_.get_size(); ++candidate) {
       const bool is_video_change = video_changes.contains(*candidate);
       const std::int64_t end = *(is_video_change ? video_changes : candidates).upper_bound(*candidate);
-      if (!is_video_change && !may_replace_audio({*candidate, end}, previous)) {
+      if (!is_video_change && !may_replace_audio({*candidate, end}, streams.back())) {
         continue;
       }
-      const std::int64_t previous_begin = offsets.empty() ? 0 : offsets.back();
-      const std::int64_t begin = find_table_offset(*candidate, previous.selected_video.first);
-      const std::optional<PartStreams> streams = probe_streams({begin, end});
-      if (begin > previous_begin && streams && streams->replaces_streams(previous) &&
-          (!offsets.empty() || has_first_video({0, begin}))) {
-        offsets.push_back(begin);
-        previous = *streams;
+      ByteRange& range = parts.ranges.back();
+      const std::int64_t begin = find_table_offset(*candidate, streams.back().selected_video.first);
+      const std::optional<PartStreams> next = begin > range.begin ? probe_streams({begin, end}) : std::nullopt;
+      if (!next) {
+        continue;
+      }
+      // The probe of the whole file may have read beyond the first part.
+      const std::optional<PartStreams> previous = range.begin == 0 ? probe_streams({0, begin}) : streams.back();
+      if (!previous && is_video_change) {
+        range.begin = begin;
+        streams = {*next};
+      } else if (previous && next->replaces_streams(*previous)) {
+        range.end = begin;
+        parts.ranges.push_back({begin, source_.get_size()});
+        streams.back() = *previous;
+        streams.push_back(*next);
+        if (next->is_superset_of(streams[parts.primary_index])) {
+          parts.primary_index = streams.size() - 1;
+        }
       }
     }
-    return offsets;
+    return parts.ranges.back().begin == 0 ? StreamParts() : parts;
   }
 
  private:
@@ -178,16 +212,18 @@ class PartSearch {
       source_.prefetch_range(*probe_offsets.insert(source_.get_size() / interval_count * index).first, probe_size);
     }
     FrameSample head = read_other_frames(0);
-    const auto selected = std::ranges::find(head, first_streams_.selected_video.first, &TransportPacket::packet_id);
-    if (selected == head.end()) {
+    if (head.empty()) {
       return {};
     }
-    // Only the other programs of a multiplex are interleaved with the selected video.
-    for (const VideoIdentity identity = identify_video(*selected); identify_video(head.back()) != identity;) {
+    // Only the other programs of a multiplex are interleaved with the first video.
+    while (identify_video(head.back()) != identify_video(head.front())) {
       head.pop_back();
     }
     set_current_videos(head);
     std::set<std::int64_t> changes;
+    if (has_stale_audio_before(head.front().offset)) {
+      changes.insert(head.front().offset);
+    }
     std::int64_t current_offset = 0;
     for (const std::int64_t offset : probe_offsets) {
       const bool is_end = offset == source_.get_size() || jump_offsets.contains(offset);
@@ -202,6 +238,27 @@ class PartSearch {
       }
     }
     return changes;
+  }
+
+  /// Whether a short stretch of audio precedes the first frame, and its timestamps then jump.
+  bool has_stale_audio_before(std::int64_t frame_offset) {
+    TransportReader reader(source_, packet_size_, {0, frame_offset <= margin_size ? maximum_audio_sample_size : 0});
+    std::map<int, double> times_s;
+    while (const std::optional<TransportPacket> packet = reader.read_packet()) {
+      if (packet->offset >= frame_offset && times_s.empty()) {
+        break;
+      }
+      if (!packet->time_s || !first_streams_.audio_ids.contains(packet->packet_id)) {
+        continue;
+      }
+      if (packet->offset < frame_offset) {
+        times_s[packet->packet_id] = *packet->time_s;
+      } else if (times_s.contains(packet->packet_id)) {
+        return is_timestamp_jump({.decoding_time_s = times_s.at(packet->packet_id)},
+                                 {.decoding_time_s = *packet->time_s});
+      }
+    }
+    return false;
   }
 
   /// Whether the start of `range` lacks an audio stream of `previous`, and has a stream that `previous` lacks.
@@ -235,12 +292,17 @@ class PartSearch {
     return offset;
   }
 
-  /// Returns nullopt if `range` has no video keyframe.
+  /// Returns nullopt if `range` has no picture.
   std::optional<PartStreams> probe_streams(ByteRange range) {
     source_.trim();
     try {
       const SourceLayout layout;
-      return PartStreams(Demuxer(source_, layout, range));
+      // This throws unless the video has a keyframe.
+      const Demuxer demuxer(source_, layout, range);
+      FormatInput input(source_, range);
+      open_input(input, format_);
+      const PartStreams streams(input);
+      return streams.pixel_count > 0 ? std::optional(streams) : std::nullopt;
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::unsupported_media) {
         throw;
@@ -249,14 +311,8 @@ class PartSearch {
     }
   }
 
-  /// If libavformat has selected the video after a short first part, the film keeps that video's size and tracks.
-  bool has_first_video(ByteRange range) {
-    const std::optional<PartStreams> streams = probe_streams(range);
-    return streams && streams->selected_video == first_streams_.selected_video &&
-           streams->videos.contains(streams->selected_video);
-  }
-
   BlockCache& source_;
+  const AVInputFormat& format_;
   const PartStreams first_streams_;
   std::int64_t packet_size_ = 0;
   /// The video streams of the part that the search has reached. A multiplex has several.
@@ -265,15 +321,18 @@ class PartSearch {
 
 }  // namespace
 
-std::vector<std::int64_t> find_part_offsets(const Demuxer& demuxer, std::span<const TimestampJump> jumps) {
-  if (demuxer.get_container() != Container::mpegts) {
+StreamParts find_stream_parts(BlockCache& source, std::span<const TimestampJump> jumps) {
+  FormatInput input(source);
+  const AVInputFormat* format = input.probe_format();
+  if (format != av_find_input_format("mpegts")) {
     return {};
   }
+  open_input(input, *format);
   std::set<std::int64_t> jump_offsets;
   for (const TimestampJump& jump : jumps.first(std::min(jumps.size(), maximum_jump_count))) {
     jump_offsets.insert(jump.position.offset);
   }
-  return PartSearch(demuxer).find_offsets(jump_offsets);
+  return PartSearch(input).find_parts(jump_offsets);
 }
 
 }  // namespace playhead

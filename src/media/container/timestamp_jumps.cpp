@@ -113,14 +113,14 @@ class JumpSearch {
     }
   }
 
-  std::vector<TimestampJump> find_jumps(std::span<const std::int64_t> part_offsets) {
+  std::vector<TimestampJump> find_jumps(const StreamParts& parts) {
     std::vector<std::int64_t> offsets(initial_interval_count);
     for (int index = 0; index < initial_interval_count; ++index) {
       offsets[index] = last_record_.offset / initial_interval_count * index;
     }
     probes_[last_record_.offset] = {last_record_};
-    for (const std::int64_t offset : part_offsets) {
-      scan_part_start(offset);
+    for (const ByteRange& range : parts.ranges) {
+      scan_frames(range.begin, range.begin - probe_size, range.begin + probe_size);
     }
     while (probes_.size() < maximum_probe_count) {
       probe_offsets(std::exchange(offsets, {}));
@@ -310,8 +310,6 @@ class JumpSearch {
     scan_frames(interval.begin, probes_.at(interval.begin).record.offset, probes_.at(interval.end).record.offset);
   }
 
-  void scan_part_start(std::int64_t offset) { scan_frames(offset, offset - probe_size, offset + probe_size); }
-
   /// Records the jumps before the video frames after `begin_offset`, up to the first at or after `end_offset`.
   void scan_frames(std::int64_t seek_offset, std::int64_t begin_offset, std::int64_t end_offset,
                    std::int64_t margin_size = scan_size) {
@@ -378,10 +376,10 @@ bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next) {
   return step_s < -maximum_overlap_s || step_s > maximum_gap_s;
 }
 
-std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, std::span<const std::int64_t> part_offsets,
-                                                const PacketSample& tail, double frame_duration_s) {
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const StreamParts& parts, const PacketSample& tail,
+                                                double frame_duration_s) {
   return can_have_jumps(demuxer) && tail.has_stream(demuxer.get_video_stream().index)
-             ? JumpSearch(demuxer, tail, frame_duration_s).find_jumps(part_offsets)
+             ? JumpSearch(demuxer, tail, frame_duration_s).find_jumps(parts)
              : std::vector<TimestampJump>();
 }
 

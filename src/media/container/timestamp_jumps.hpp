@@ -9,9 +9,9 @@ namespace playhead {
 ///
 /// It probes a few offsets, and then bisects each interval whose duration is negative or does not fit the bit rate of
 /// a neighbor, and a few that fit the median bit rate worst. A jump that is smaller than the effect of the varying bit
-/// rate on those durations goes unnoticed, unless it is at one of `part_offsets`.
-std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, std::span<const std::int64_t> part_offsets,
-                                                const PacketSample& tail, double frame_duration_s);
+/// rate on those durations goes unnoticed, unless it is between two of `parts`.
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const StreamParts& parts, const PacketSample& tail,
+                                                double frame_duration_s);
 
 /// Throws ErrorCode::source_damaged if `window` lies within a forward jump that find_timestamp_jumps() has missed. It
 /// reads from the video of `seek_time_s` to the window's first packet.

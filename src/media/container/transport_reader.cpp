@@ -19,6 +19,12 @@ TransportPacket parse_packet(std::int64_t offset, std::string_view data) {
   if (is_unit_start && data.size() >= pes_header_size && data.starts_with("\0\0\1"sv)) {
     packet.stream_id = parse_integer<1>(data, 3);
     packet.payload = data.substr(std::min(pes_header_size + parse_integer<1>(data, 8), data.size()));
+    if ((parse_integer<1>(data, 7) & 0x80) != 0 && data.size() >= pes_header_size + 5) {
+      // Fields of 3, 15 and 15 bits, each before a marker bit, count ticks of 90 kHz.
+      const std::uint64_t ticks = std::uint64_t{parse_integer<1>(data, 9) & 0x0EU} << 29 |
+                                  (parse_integer<2>(data, 10) & 0xFFFEU) << 14 | parse_integer<2>(data, 12) >> 1;
+      packet.time_s = static_cast<double>(ticks) / 90'000;
+    }
   }
   return packet;
 }

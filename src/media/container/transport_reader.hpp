@@ -12,6 +12,8 @@ struct TransportPacket {
   int stream_id = 0;
   /// The bytes after that PES packet's header.
   std::string payload;
+  /// Its presentation time, if it has one.
+  std::optional<double> time_s;
 
   bool begins_video() const { return stream_id >> 4 == 0xE; }
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
 #include "media/container/seekers/audio_splitter.hpp"
@@ -85,6 +86,21 @@ TEST_F(DecoderStateTest, AChangeOfTheAudioCodecToOpusIsFollowed) {
   }
   workspace.run_command("cat ac3.ts libopus.ts > film.ts");
   expect_continuous_sound(workspace, "film.ts");
+}
+
+TEST_F(DecoderStateTest, OpusWithoutAStandardChannelMappingIsReported) {
+  workspace.generate_film({.file_name = "ac3.ts", .audio_options = "-c:a ac3", .duration_s = 4});
+  workspace.generate_film({.file_name = "opus.ts", .audio_options = "-v fatal -c:a libopus -ac 2 -mapping_family 255"});
+  workspace.run_command("cat ac3.ts opus.ts > joined.ts");
+  for (const char* file_name : {"opus.ts", "joined.ts"}) {
+    IndexedFilm film(workspace.get_path(file_name));
+    EncodeMonitor monitor;
+    EXPECT_THAT([&] { film.open_encoder()->encode_segment(SegmentIndex(3), {audio_rendition}, monitor); },
+                testing::ThrowsMessage<Error>(testing::HasSubstr("channel mapping")));
+    EXPECT_TRUE(film.open_encoder()
+                    ->encode_segment(SegmentIndex(3), {audio_rendition, video_rendition}, monitor)
+                    .contains(video_rendition));
+  }
 }
 
 class VideoCodecChangeTest : public testing::Test {
@@ -178,6 +194,16 @@ TEST_F(StreamPartsTest, SoundFollowsItsPidIfTheVideoStays) {
   expect_all_parts();
 }
 
+TEST_F(StreamPartsTest, SoundFollowsItsPidWithoutATimestampJump) {
+  append_part("libx264", "mp2");
+  append_part("libx264", "mp2 -streamid 1:600 -output_ts_offset 3.1");
+  IndexedFilm film(workspace.get_path("film"));
+  const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
+  const int frequency_hz = count_rising_zero_crossings(samples, 4 * 48000UL, 48000);
+  // Expected to fail: only a change of the video or a timestamp jump begins a part.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(frequency_hz, 390, 15), "frequency_hz");
+}
+
 TEST_F(StreamPartsTest, ShortPartsBetweenTheProbesPlay) {
   append_part("libx264", "ac3 -muxrate 20M");
   append_part("libx264", "ac3 -mpegts_start_pid 512");
@@ -195,13 +221,33 @@ TEST_F(StreamPartsTest, AVideoCodecChangeInM2tsPlays) {
 }
 
 TEST_F(StreamPartsTest, TracksFollowTheirLanguageOrElseTheRemainingSound) {
-  const std::string two_tracks = "ac3 -map 0 -map 1 -map 1 -metadata:s:a:0 language=deu -metadata:s:a:1 language=eng";
-  append_part("libx264", two_tracks);
+  append_part("libx264",
+              "ac3 -map 0 -map 1 -map 1 -map 1 -metadata:s:a:0 language=deu "
+              "-metadata:s:a:1 language=eng -metadata:s:a:2 language=fra");
   append_part("libx264", "ac3 -mpegts_start_pid 512");
   append_part("libx264",
               "ac3 -map 0 -map 1 -map 1 -map 1 -filter:a:0 volume=0 -metadata:s:a:0 language=fra "
               "-metadata:s:a:1 language=eng -metadata:s:a:2 language=deu -mpegts_start_pid 768");
   expect_all_parts({audio_rendition, RenditionId("audio-1")});
+}
+
+TEST_F(StreamPartsTest, TheFilmHasTheLargerPictureAndTheFurtherTracksOfALaterPart) {
+  append_part("mpeg2video -q:v 3", "mp2");
+  append_part("libx264 -preset veryfast -s 854x480", "ac3 -map 0 -map 1 -map 1 -mpegts_start_pid 512");
+  EXPECT_TRUE(IndexedFilm(workspace.get_path("film")).media.info.find_rendition(RenditionId("480p")));
+  expect_all_parts({audio_rendition, RenditionId("audio-1")});
+}
+
+TEST_F(StreamPartsTest, ALeadingFragmentWithoutAPictureIsSkipped) {
+  workspace.generate_film({"other.ts", "-c:v mpeg2video -g 250 -sc_threshold 1000000000", "-c:a mp2"});
+  append_part("libx264", "ac3");
+  const std::string other = read_file(workspace.get_path("other.ts"));
+  // The first fragment has a few frames, and the second only audio.
+  for (const std::size_t offset : {other.size() - 28'200, other.rfind(std::string_view("\0\0\1\xE0", 4))}) {
+    SCOPED_TRACE(offset);
+    write_file(workspace.get_path("film"), other.substr(offset) + read_file(workspace.get_path("0.ts")));
+    expect_all_parts();
+  }
 }
 
 TEST_F(StreamPartsTest, APartThatBeginsBetweenKeyframesShowsNoUndecodableFrame) {

@@ -27,47 +27,51 @@ std::vector<const AVStream*> list_compatible_streams(const Demuxer& part, const 
   return streams;
 }
 
-/// Returns the stream of `part` that continues `stream` of `first_part`, or null.
-const AVStream* find_successor(const Demuxer& first_part, const AVStream& stream, const Demuxer& part) {
-  if (&part == &first_part) {
+/// Returns the stream of `part` that continues `stream` of `primary_part`, or null.
+const AVStream* find_successor(const Demuxer& primary_part, const AVStream& stream, const Demuxer& part) {
+  if (&part == &primary_part) {
     return &stream;
   }
-  if (&stream == &first_part.get_video_stream()) {
+  if (&stream == &primary_part.get_video_stream()) {
     return &part.get_video_stream();
   }
-  const std::vector<const AVStream*> siblings = list_compatible_streams(first_part, *stream.codecpar);
+  const std::vector<const AVStream*> siblings = list_compatible_streams(primary_part, *stream.codecpar);
   const std::vector<const AVStream*> candidates = list_compatible_streams(part, *stream.codecpar);
   const auto rank_candidate = [&](const AVStream* candidate) {
+    const auto has_language = [&](const AVStream* other) {
+      return get_language_tag(*other) == get_language_tag(*candidate);
+    };
     // An audio stream that only a program map table lists has no sample rate.
-    return std::tuple(candidate->codecpar->sample_rate > 0, get_language_tag(*candidate) == get_language_tag(stream),
-                      candidate->disposition == stream.disposition,
+    return std::tuple(candidate->codecpar->sample_rate > 0, has_language(&stream),
+                      std::ranges::none_of(siblings, has_language), candidate->disposition == stream.disposition,
                       std::ranges::find(candidates, candidate) - candidates.begin() ==
                           std::ranges::find(siblings, &stream) - siblings.begin());
   };
   return candidates.empty() ? nullptr : std::ranges::max(candidates, {}, rank_candidate);
 }
 
-/// Reads each part of a transport stream with a Demuxer of its own, and gives the packets the first part's streams.
+/// Reads each part of a transport stream with a Demuxer of its own, and gives the packets the primary part's streams.
 class MultipartSeeker final : public ContainerSeeker {
  public:
   explicit MultipartSeeker(const OpenContainer& container) : ContainerSeeker(container) {
-    std::vector<std::int64_t> end_offsets = container.layout.part_offsets;
-    end_offsets.push_back(get_source().get_size());
-    for (std::int64_t begin = 0; const std::int64_t end : end_offsets) {
-      Part& part = parts_.emplace_back(
-          std::make_unique<Demuxer>(get_source(), empty_layout_, ByteRange{std::exchange(begin, end), end}));
-      for (const AVStream* stream : get_first_part().get_streams()) {
-        if (const AVStream* successor = find_successor(get_first_part(), *stream, *part.demuxer)) {
+    for (const ByteRange& range : container.layout.parts.ranges) {
+      parts_.emplace_back(std::make_unique<Demuxer>(get_source(), empty_layout_, range));
+    }
+    for (Part& part : parts_) {
+      for (const AVStream* stream : get_primary_part().get_streams()) {
+        if (const AVStream* successor = find_successor(get_primary_part(), *stream, *part.demuxer)) {
           part.output_indexes.emplace(successor->index, stream->index);
         }
       }
     }
-    start_ = get_first_part().get_start();
-    has_presentation_times_ = get_first_part().has_presentation_times();
+    start_ = parts_.front().demuxer->get_start();
+    has_presentation_times_ = parts_.front().demuxer->has_presentation_times();
   }
 
   std::int64_t seek_to_offset(std::int64_t offset, const Overlay& /*overlay*/) override {
-    part_index_ = container_.layout.find_part_index(offset);
+    const std::vector<ByteRange>& ranges = container_.layout.parts.ranges;
+    offset = std::max(offset, ranges.front().begin);
+    part_index_ = std::ranges::upper_bound(ranges, offset, {}, &ByteRange::begin) - ranges.begin() - 1;
     packets_.clear();
     corrector_ = TimestampCorrector(offset);
     return parts_[part_index_].demuxer->seek_to_offset(offset);
@@ -78,18 +82,18 @@ class MultipartSeeker final : public ContainerSeeker {
     explicit Part(std::unique_ptr<Demuxer> opened) : demuxer(std::move(opened)) {}
 
     std::unique_ptr<Demuxer> demuxer;
-    /// From the index of each stream to those of the first part's streams that it continues.
+    /// From the index of each stream to those of the primary part's streams that it continues.
     std::multimap<int, int> output_indexes;
   };
 
-  const Demuxer& get_first_part() const { return *parts_.front().demuxer; }
+  const Demuxer& get_primary_part() const { return *parts_[container_.layout.parts.primary_index].demuxer; }
 
   Packet read_stored_packet() override {
     while (packets_.empty()) {
       if (const Packet packet = parts_[part_index_].demuxer->read_packet()) {
         queue_packet(*packet);
       } else if (part_index_ + 1 < parts_.size()) {
-        const std::int64_t offset = container_.layout.part_offsets[part_index_];
+        const std::int64_t offset = container_.layout.parts.ranges[part_index_].end;
         parts_[++part_index_].demuxer->seek_to_offset(offset);
       } else {
         return nullptr;
@@ -109,10 +113,10 @@ class MultipartSeeker final : public ContainerSeeker {
       Packet copy(av_packet_clone(&packet));
       check_libav_call(copy ? 0 : AVERROR(ENOMEM), "copy a packet");
       copy->stream_index = entry->second;
-      if (part_index_ > 0 && is_video) {
+      if (is_video && (part_index_ > 0 || container_.layout.parts.primary_index > 0)) {
         set_part_stream(*copy, stream);
-      } else if (part_index_ > 0 && stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
-        update_changed_codec(*copy, *stream.codecpar, *get_first_part().get_initial_stream(entry->second).codecpar);
+      } else if (stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
+        update_changed_codec(*copy, *stream.codecpar, *get_primary_part().get_initial_stream(entry->second).codecpar);
       }
       packets_.push_back(std::move(copy));
     }

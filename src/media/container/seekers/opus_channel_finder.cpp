@@ -1,6 +1,7 @@
 #include "media/container/seekers/opus_channel_finder.hpp"
 
 #include "core/byte_order.hpp"
+#include "media/container/audio_codec.hpp"
 
 namespace playhead {
 namespace {
@@ -36,7 +37,7 @@ int OpusChannelFinder::find_channel_count(std::int64_t offset) {
   for (std::int64_t end = offset; end > std::max(limit, 0L); end -= BlockCache::block_size) {
     const ByteRange range{std::max({end - BlockCache::block_size - transport_packet_size, limit, 0L}), end};
     if (const auto code = find_channel_code(source_.read_range(range), packet_id_)) {
-      channel_count_ = *code <= maximum_channel_count ? *code : 0;
+      channel_count_ = *code <= maximum_channel_count ? *code : AudioCodec::unknown_mapping;
       break;
     }
   }

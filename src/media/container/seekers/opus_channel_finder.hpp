@@ -9,7 +9,7 @@ class OpusChannelFinder {
  public:
   OpusChannelFinder(BlockCache& source, int packet_id) : source_(source), packet_id_(packet_id) {}
 
-  /// Returns the count for the payload at `offset`, or 0 unless a table shortly before it states a standard layout.
+  /// Returns the count for the payload at `offset` as in AudioCodec, or 0 without a table shortly before it.
   /// `offset` must not decrease between calls.
   int find_channel_count(std::int64_t offset);
 
