@@ -143,12 +143,12 @@ class PartSearch {
 
   bool is_current_video(const TransportPacket& frame) const { return current_videos_.contains(identify_video(frame)); }
 
-  /// Returns up to `minimum_frame_count` video frames from `offset` on, which end before one of `current_videos_`.
-  FrameSample read_other_frames(std::int64_t offset) {
+  /// Returns up to `count` video frames from `offset` on, which end before one of `current_videos_`.
+  FrameSample read_other_frames(std::int64_t offset, std::size_t count = minimum_frame_count) {
     source_.trim();
     TransportReader reader(source_, packet_size_, {offset, offset + maximum_video_sample_size});
     FrameSample frames;
-    while (frames.size() < minimum_frame_count) {
+    while (frames.size() < count) {
       const std::optional<TransportPacket> packet = reader.read_packet();
       if (!packet || (packet->begins_video() && is_current_video(*packet))) {
         break;
@@ -193,13 +193,18 @@ class PartSearch {
       const std::int64_t middle = std::midpoint(range.begin, range.end);
       (has_other_video(middle) ? range.end : range.begin) = middle;
     }
-    const FrameSample frames = read_other_frames(range.end);
-    // The first frames may be a fragment of a third stream.
-    set_current_videos(std::span(frames).subspan(frames.size() / 2));
+    const FrameSample frames = read_other_frames(range.end, 4 * minimum_frame_count);
+    // The first frames may be a fragment of a third stream, and the last may belong to the next part.
+    set_current_videos(frames, identify_video(frames.at(minimum_frame_count - 1)));
     return std::ranges::find_if(frames, [this](const auto& frame) { return is_current_video(frame); })->offset;
   }
 
-  void set_current_videos(std::span<const TransportPacket> frames) {
+  /// Selects `identity`, which must be among `frames`, and the other programs that are interleaved with it.
+  void set_current_videos(std::span<const TransportPacket> frames, VideoIdentity identity) {
+    frames = {std::ranges::find(frames, identity, identify_video), frames.end()};
+    while (identify_video(frames.back()) != identity) {
+      frames = frames.first(frames.size() - 1);
+    }
     current_videos_.clear();
     std::ranges::transform(frames, std::inserter(current_videos_, current_videos_.end()), identify_video);
   }
@@ -211,15 +216,11 @@ class PartSearch {
     for (std::int64_t index = 1; index < interval_count; ++index) {
       source_.prefetch_range(*probe_offsets.insert(source_.get_size() / interval_count * index).first, probe_size);
     }
-    FrameSample head = read_other_frames(0);
+    const FrameSample head = read_other_frames(0);
     if (head.empty()) {
       return {};
     }
-    // Only the other programs of a multiplex are interleaved with the first video.
-    while (identify_video(head.back()) != identify_video(head.front())) {
-      head.pop_back();
-    }
-    set_current_videos(head);
+    set_current_videos(head, identify_video(head.front()));
     std::set<std::int64_t> changes;
     if (has_stale_audio_before(head.front().offset)) {
       changes.insert(head.front().offset);

@@ -132,6 +132,12 @@ TEST_F(VideoCodecChangeTest, AFragmentOfAnotherCodecAtTheEndIsIgnored) {
   EXPECT_NEAR(measure_duration_s("cat mpeg2.ts; head -c 1880 h264.ts"), 9, 0.25);
 }
 
+TEST_F(VideoCodecChangeTest, AFragmentOfAThirdStreamDoesNotHideTheNextPart) {
+  EXPECT_NEAR(measure_duration_s("cat mpeg2.ts; ffmpeg -v error -i mpeg2.ts -an -frames 12 -c copy "
+                                 "-mpegts_start_pid 512 -f mpegts -; cat h264.ts"),
+              18, 0.25);
+}
+
 TEST_F(VideoCodecChangeTest, AnotherProgramMayHaveAnotherCodec) {
   EXPECT_NEAR(measure_duration_s("ffmpeg -v error -i mpeg2.ts -i h264.ts -map 0 -map 1 -c copy "
                                  "-program st=0:st=1 -program st=2:st=3 -f mpegts -"),
