@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from audit.checker.copies import CopyTable, list_damaged_digests, list_inventory_files
 from audit.checker.durability import get_library_copy_count
@@ -97,8 +98,15 @@ def check_source_reports(history: History) -> Iterator[Violation]:
             yield Violation("source_state_wrong", report)
 
 
-def check_kept_films(history: History) -> Iterator[Violation]:
-    """Compare the outcome of the last phase with the last inventory of each host."""
+class FinalFilmState(NamedTuple):
+    file_read: Json
+    last_report: Json
+    is_whole: bool
+    copy_count: int
+
+
+def list_final_film_states(history: History) -> Iterator[FinalFilmState]:
+    """Yield each film that the last phase read, with its state by the last inventory of each host."""
     inventories = {inventory["host"]: inventory for inventory in history.list_records("inventory")}
     files = [file for inventory in inventories.values() for file in list_inventory_files(inventory)]
     damaged_digests, reports = list_damaged_digests(history), list_source_reports(history)
@@ -108,8 +116,12 @@ def check_kept_films(history: History) -> Iterator[Violation]:
         indexes = range(-(-last["size_bytes"] // SOURCE_CHUNK_SIZE))
         is_whole = set(indexes) <= {chunk.segment_index for chunk in chunks if chunk.digest not in damaged_digests}
         file_counts = Counter(chunk.segment_index for chunk in chunks)
-        copy_count = min((file_counts[index] for index in indexes), default=0)
-        evidence = {"film": film, "report": last, "copy_count_on_disks": copy_count}
+        yield FinalFilmState(read, last, is_whole, min((file_counts[index] for index in indexes), default=0))
+
+
+def check_kept_films(history: History) -> Iterator[Violation]:
+    for read, last, is_whole, copy_count in list_final_film_states(history):
+        evidence = {"film": read["film"], "report": last, "copy_count_on_disks": copy_count}
         if last["copy_count"] > copy_count:
             yield Violation("source_state_wrong", evidence)
         elif is_whole and last["state"] != "kept":

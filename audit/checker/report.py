@@ -24,6 +24,7 @@ from audit.checker.library import (
     check_kept_films,
     check_source_reports,
     check_stored_chunks,
+    list_final_film_states,
     list_report_ages_s,
     list_source_reports,
     list_stored_chunks,
@@ -116,6 +117,7 @@ def measure_coverage(history: History, causes: Causes) -> Json:
         "waits_beside_refused_greedy_member": len(list_contended_waits(history)),
         "compared_replies_by_profile": Counter(request["profile"] for request in list_served_requests(history)),
         "whole_files_read": sum(read["is_complete"] for read in history.list_records("file_read")),
+        "destroyed_films": sum(not state.is_whole for state in list_final_film_states(history)),
         "compared_segments": len(list_reference_keys(history)),
         "encoded_segments_by_host": Counter(
             f"{event['host']} ({processors[event['host']]})" for event in history.list_records("segment_encoded")

@@ -12,6 +12,7 @@ from harness import Process, find_free_address, get_binary, run_command
 
 PHASES = "active:12,overload:8,quiet:12,faults:30,active:5,restart:120"
 SETUP_DURATION_S = 10
+FILM_COUNT = 3
 SWARM_ADDRESS = "127.1.0.254"
 HOST_CONFIG = f"""
 log_level = "debug"
@@ -73,6 +74,8 @@ def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path)
     assert coverage["compared_replies_by_rendition"].keys() > {"source", "audio-0", "audio-1", "subtitles-0"}
     assert coverage["compared_link_replies"].keys() > {"original"}
     assert coverage["confirmed_revocations"] > 0 and coverage["requests_after_revocation"] > 0
-    assert coverage["compared_chunks"] > 0 and coverage["whole_files_read"] > 0
+    assert coverage["compared_chunks"] > 0
+    # Two disk replacements just before the swarms stop can destroy every film. Any other loss is a violation.
+    assert coverage["whole_files_read"] > 0 or coverage["destroyed_films"] == FILM_COUNT
     assert coverage["max_workers"] == 3
     assert coverage["faults"].keys() > {"fleet_restart"}
