@@ -182,6 +182,20 @@ def test_webkit_applies_a_pause_during_a_seek(host, film_id, open_page, should_r
     assert page.run_script("return describePlayer()")["loadCount"] == 1
 
 
+@pytest.mark.xfail(raises=queue.Empty, strict=False, reason="without compositing, WebKitGTK can deadlock at a seek")
+def test_webkit_ends_the_film_when_current_time_is_set_to_the_duration(host, film_id, open_page):
+    position_s = open_page(host, film_id, "webkit").run_script(
+        """await startPlayer({quality: "360p", positionS: 20});
+        await waitForPlayback(20);
+        video.currentTime = video.duration;
+        await sleepFor(3);
+        await waitUntil(({positionS}) => video.ended || positionS < 10);
+        return player.getStatus().positionS;""",
+        timeout_s=90,
+    )
+    assert position_s == pytest.approx(120, abs=0.1)
+
+
 @pytest.mark.xfail(strict=False, reason="without compositing, WebKitGTK deadlocks if a flush races with a repaint")
 def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page):
     page = open_page(host, film_id, "webkit")
@@ -384,6 +398,21 @@ def test_native_playback_keeps_a_current_time_that_is_set_while_its_next_link_op
             }
             return response;
         };
+        player.selectAudioTrack("audio-1");
+        await waitUntil(() => describePlayer().loadCount === 2 && video.readyState >= video.HAVE_CURRENT_DATA);
+        return video.currentTime;"""
+    )
+    assert position_s == pytest.approx(70, abs=0.1)
+
+
+def test_native_playback_keeps_a_current_time_that_is_set_while_its_next_link_loads(host, film_id, open_page):
+    position_s = open_page(host, film_id).run_script(
+        """delete window.MediaSource;
+        video.crossOrigin = "anonymous";
+        await startPlayer({quality: "360p", positionS: 20});
+        await waitForPlayback(20);
+        video.pause();
+        video.addEventListener("loadstart", () => (video.currentTime = 70), {once: true});
         player.selectAudioTrack("audio-1");
         await waitUntil(() => describePlayer().loadCount === 2 && video.readyState >= video.HAVE_CURRENT_DATA);
         return video.currentTime;"""

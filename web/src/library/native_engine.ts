@@ -39,7 +39,13 @@ export class NativeEngine implements Engine {
     this.#rendition = selector.selectRendition(undefined, 0, performance.now());
     const addListener = (target: EventTarget | undefined, name: string, listener: () => void): void =>
       target?.addEventListener(name, listener, { signal });
-    addListener(video, "loadedmetadata", () => playhead.seekToStart(START_TOLERANCE_S));
+    addListener(video, "loadedmetadata", () => {
+      // WebKit may seek to the link's own start position here, which a later seek() has outdated.
+      if (!isWebKit()) {
+        this.#adoptEarlySeek();
+      }
+      playhead.seekToStart(START_TOLERANCE_S);
+    });
     addListener(video, "seeking", () => this.#recordSeekWithoutLink());
     addListener(video, "playing", () => (this.#playingSinceMs ??= performance.now()));
     addListener(video, "error", () => void this.#recoverFromError());
@@ -92,10 +98,9 @@ export class NativeEngine implements Engine {
   }
 
   update(): void {
-    const { video, playhead } = this.#context;
-    const earlySeekS = video.readyState === HTMLMediaElement.HAVE_NOTHING ? playhead.findEarlySeekS() : undefined;
-    if (earlySeekS !== undefined) {
-      this.seek(earlySeekS);
+    const { video } = this.#context;
+    if (video.readyState === HTMLMediaElement.HAVE_NOTHING) {
+      this.#adoptEarlySeek();
     }
     this.#wasPaused = video.error ? this.#wasPaused : video.paused;
     const rendition = this.#context.selector.selectRendition(undefined, 0, performance.now());
@@ -104,6 +109,13 @@ export class NativeEngine implements Engine {
       void this.#openLink();
     } else if (this.#context.playhead.getState() === "waiting") {
       void this.#checkHost();
+    }
+  }
+
+  #adoptEarlySeek(): void {
+    const earlySeekS = this.#context.playhead.findEarlySeekS();
+    if (earlySeekS !== undefined) {
+      this.seek(earlySeekS);
     }
   }
 

@@ -65,14 +65,18 @@ export class VideoPlayhead {
     if (hasMedia) {
       const isSeekingToEnd = positionS >= this.#durationS;
       const timeS = isSeekingToEnd ? this.#durationS - LAST_FRAME_OFFSET_S : positionS;
-      // The element's own setter may be that of FirstFrameGuard.
-      Reflect.set(HTMLMediaElement.prototype, "currentTime", timeS, this.#video);
+      this.#setCurrentTime(timeS);
       this.#seekTargetS = this.#video.currentTime;
       this.#isSeekingToEnd = isSeekingToEnd;
     } else {
       this.#earlyTimeS = this.#video.currentTime;
     }
     return hasMedia;
+  }
+
+  /** The element's own setter may be that of FirstFrameGuard. */
+  #setCurrentTime(timeS: number): void {
+    Reflect.set(HTMLMediaElement.prototype, "currentTime", timeS, this.#video);
   }
 
   /** Returns a `currentTime` that was set before seekToStart(). Without media, no event reports it. */
@@ -115,7 +119,8 @@ export class VideoPlayhead {
     }
     this.#seekTargetS = NaN;
     if (this.#isSeekingToEnd && video.paused && !video.ended) {
-      this.#seekTargetS = video.currentTime = video.duration;
+      this.#seekTargetS = video.duration;
+      this.#setCurrentTime(video.duration);
     }
     this.#isSeekingToEnd = false;
   }

@@ -54,7 +54,8 @@ export function resumePausedPipeline(video: HTMLVideoElement): void {
 
 /**
  * A seek or a change of audio track between the metadata and the first frame can deadlock the page (WebKit bug 272975).
- * This defers both, and until then passes the video element's `currentTime` setter on to `onSeek`.
+ * This defers both, and until then passes the video element's `currentTime` setter on to `onSeek`. It always passes on
+ * a seek to the end, which the element itself turns into a seek to time 0.
  */
 export class FirstFrameGuard {
   readonly #video: HTMLVideoElement;
@@ -64,20 +65,25 @@ export class FirstFrameGuard {
   constructor(video: HTMLVideoElement, signal: AbortSignal, onSeek: (positionS: number) => void) {
     this.#video = video;
     const get = (): number => Reflect.get(HTMLMediaElement.prototype, "currentTime", video);
-    // The element's own setter converts its value too.
-    const set = (value: unknown): void => onSeek(Number(value));
+    const set = (value: unknown): void => {
+      // The element's own setter converts its value too.
+      const timeS = Number(value);
+      if (this.#actions || timeS >= video.duration) {
+        onSeek(timeS);
+      } else {
+        Reflect.set(HTMLMediaElement.prototype, "currentTime", timeS, video);
+      }
+    };
     Object.defineProperty(video, "currentTime", { configurable: true, get, set });
     const releaseActions = (): void => {
       const actions = this.#actions;
       this.#actions = undefined;
-      if (actions) {
-        Reflect.deleteProperty(video, "currentTime");
-        actions.forEach((action) => signal.aborted || action());
-      }
+      actions?.forEach((action) => signal.aborted || action());
     };
     video.addEventListener("loadedmetadata", () => setTimeout(releaseActions, FIRST_FRAME_TIMEOUT_MS), { signal });
     video.addEventListener("loadeddata", releaseActions, { signal });
     signal.addEventListener("abort", releaseActions);
+    signal.addEventListener("abort", () => Reflect.deleteProperty(video, "currentTime"));
   }
 
   /** Returns false, and drops `action`, if the caller may act at once. */
