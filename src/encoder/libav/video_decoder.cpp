@@ -19,6 +19,13 @@ bool has_disposable_frames(const AVCodecParameters& codec) {
           (codec.extradata[hvcc_layer_count_offset] >> 3 & 7) == 1);
 }
 
+/// A damaged slice of MPEG-4 can fill its macroblocks and fail only at its end, which leaves no sentinel. The decoder
+/// of VP3, VP4 and Theora has a race between its frame threads.
+bool is_reproducible_with_threads(AVCodecID codec) {
+  return codec != AV_CODEC_ID_MPEG4 && codec != AV_CODEC_ID_THEORA && codec != AV_CODEC_ID_VP3 &&
+         codec != AV_CODEC_ID_VP4;
+}
+
 }  // namespace
 
 VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, StreamHeaders headers,
@@ -35,8 +42,7 @@ VideoDecoder::VideoDecoder(const Demuxer& demuxer, const SourceLayout& layout, S
 
 void VideoDecoder::open_context(const AVStream& stream, bool has_framed_packets) {
   context_ = allocate_decoder(stream);
-  // A damaged slice of MPEG-4 can fill its macroblocks and fail only at its end, which leaves no sentinel.
-  is_parallel_ = mode_ == DecodingMode::parallel && context_->codec_id != AV_CODEC_ID_MPEG4 &&
+  is_parallel_ = mode_ == DecodingMode::parallel && is_reproducible_with_threads(context_->codec_id) &&
                  context_->codec != nullptr &&
                  (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
   const bool has_disposable = has_framed_packets && has_disposable_frames(*stream_.codecpar);

@@ -1,3 +1,5 @@
+#include <complex>
+#include <numbers>
 #include <numeric>
 
 #include <fmt/ranges.h>
@@ -46,6 +48,48 @@ TEST_F(DecoderStateTest, ALostHevcReferenceFrameDoesNotMakeOutputDependOnHistory
   workspace.run_command(fmt::format(R"(ffmpeg -v error -i intact.mkv -c copy -bsf:v 'noise=drop=eq(n\,{})' film.mkv)",
                                     p_frame - times_s.begin()));
   EXPECT_EQ(IndexedFilm(workspace.get_path("film.mkv")).play_through_and_seek().size(), 7);
+}
+
+TEST_F(DecoderStateTest, TheoraGivesTheSameBytesInEveryRun) {
+  workspace.run_command(
+      R"(ffmpeg -v error -f lavfi -i 'color=s=16x16:r=25,geq=30+mod(N*37\,190):128:128,scale=320x180,setsar=1,)"
+      "noise=alls=6:allf=t' -t 12 -c:v libtheora film.ogv");
+  EXPECT_EQ(IndexedFilm(workspace.get_path("film.ogv")).play_through_and_seek().size(), 6);
+}
+
+/// Returns the largest step, in radians, between the phases of adjacent 50 ms blocks in the output for a steady tone
+/// that mkvmerge has stored. A shift of 1 ms is a step of 2.8.
+double measure_largest_phase_step(const FilmWorkspace& workspace, const std::string& audio_options) {
+  workspace.run_command(fmt::format(
+      "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24000/1001 -f lavfi -i sine=r=48000 -t 30 -c:v libx264 -g 48 {} "
+      "film.mp4 && mkvmerge -q -o film.mkv film.mp4",
+      audio_options));
+  IndexedFilm film(workspace.get_path("film.mkv"));
+  const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
+  const auto correlate_block = [&](int block) {
+    std::complex<double> sum;
+    for (int index = 2400 * block; index < 2400 * (block + 1); ++index) {
+      sum += static_cast<double>(samples.at(index)) * std::polar(1.0, 2 * std::numbers::pi * 440 * index / 48000);
+    }
+    return sum;
+  };
+  double step = 0;
+  for (int block = 10; block < 590; ++block) {
+    step = std::max(step, std::abs(std::arg(correlate_block(block + 1) / correlate_block(block))));
+  }
+  return step;
+}
+
+TEST_F(DecoderStateTest, LacedAacKeepsItsPhaseAtEveryJoin) {
+  for (const int rate : {44100, 48000, 24000}) {
+    EXPECT_LT(measure_largest_phase_step(workspace, fmt::format("-c:a aac -ar {}", rate)), 0.2) << rate;
+  }
+}
+
+TEST_F(DecoderStateTest, TrueHdInMatroskaKeepsItsPhaseAtEveryJoin) {
+  const double phase_step = measure_largest_phase_step(workspace, "-c:a truehd -strict -2 -f matroska");
+  // Expected to fail: frames of 0.83 ms are shorter than the unit of their timestamps.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(phase_step, 0.2), "phase_step");
 }
 
 TEST_F(DecoderStateTest, AChangeOfTheMpegAudioLayerDoesNotMakeOutputDependOnHistory) {
