@@ -180,8 +180,8 @@ std::string choose_encoding(std::string_view text, std::string_view language) {
     return code_page;
   }
   const bool is_latin = common_latin_encodings.contains(encoding) || other_latin_encodings.contains(encoding);
-  if (is_reliable && (is_latin || encoding == "BIG5")) {
-    if (std::string found = find_double_byte_encoding(text, is_latin ? language : "zh"); !found.empty()) {
+  if (is_reliable && (is_latin || encoding == "BIG5" || encoding == "GB18030")) {
+    if (std::string found = find_double_byte_encoding(text, encoding == "BIG5" ? "zh" : language); !found.empty()) {
       return found;
     }
   }

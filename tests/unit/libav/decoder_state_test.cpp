@@ -61,7 +61,7 @@ TEST_F(DecoderStateTest, TheoraGivesTheSameBytesInEveryRun) {
 /// that mkvmerge has stored. A shift of 1 ms is a step of 2.8.
 double measure_largest_phase_step(const FilmWorkspace& workspace, const std::string& audio_options) {
   workspace.run_command(fmt::format(
-      "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24000/1001 -f lavfi -i sine=r=48000 -t 30 -c:v libx264 -g 48 {} "
+      "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24000/1001 -f lavfi -i sine=r=48000 -t 30 -c:v libx264 -g 50 {} "
       "film.mp4 && mkvmerge -q -o film.mkv film.mp4",
       audio_options));
   IndexedFilm film(workspace.get_path("film.mkv"));

@@ -27,7 +27,7 @@ TEST(TextEncodingTest, ACharacterOfAVendorExtensionKeepsADoubleByteEncoding) {
   for (const auto& [rare_line, line, encoding, language] :
        {std::tuple("髙橋さん", "今日はどこへ行くんですか\nそれは私の問題ではありません\n", "cp932", "jpn"),
         {"똠얌꿍 먹자", "안녕하세요, 오늘 어디에 가세요?\n그것은 나의 문제가 아닙니다\n", "windows-949", "kor"},
-        {"我嘅", "你好，我們今天去哪裡？\n這不是我的問題\n", "Big5-HKSCS", "zh-HK"}}) {
+        {"我嘅", "你好，我們今天去哪裡？\n這不是我的問題\n請你等一下\n", "Big5-HKSCS", "zh-HK"}}) {
     std::string lines = "\n";
     for (int count = 0; count < 100; ++count) {
       lines += line;
