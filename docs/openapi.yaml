@@ -105,6 +105,13 @@ paths:
     delete:
       summary: Remove a film, with its source and segments, from every host
       security: *admin
+      parameters:
+        - name: cancel_episodes
+          in: query
+          description: >
+            For a torrent's main film, also ends the addition of its magnet link's episodes. This applies even if the film has been
+            removed before, and the reply is `not_found`.
+          schema: {type: boolean, default: false}
       responses: &film_change
         "200":
           description: The change is durable. It has not touched `sibling_film_ids`, the other films of the same torrent.

@@ -19,6 +19,7 @@
 - **Cost:** Two members of entries and one of exports. A restored removal is undone by a host whose addition no exporting or removing host
   had observed. While etcd is down, that host serves the film. A snapshot from before a loss of etcd's data restores its choice of
   files over that of a film that was added, removed and added again by hosts that never had the first, if they have restarted.
+- **See also** C72, which covers a host that moves without its `hosts` file.
 - **Failed attempts:** C52's fix covered case 2, but deleted a kept film (C59).
 - **What remains,** each with its expected failure:
   - Case 2, if etcd's entry is itself a copy or 0.3.0 has changed the joining host's (`RestoredFilmThatAnotherFleetAddedAgainUndoesNoCommand`).

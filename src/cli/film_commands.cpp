@@ -20,8 +20,6 @@ constexpr Duration indexing_poll_interval = 100ms;
 /// How long the owner of a film gets to find space for it.
 constexpr Duration keep_timeout = 5s;
 constexpr Duration keep_indexing_timeout = 20s;
-/// The addition of a magnet link's episodes counts as complete after this interval without a new one.
-constexpr Duration episode_poll_interval = 2s;
 
 std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
 
@@ -162,74 +160,39 @@ std::set<std::string> change_films(const ApiCommand& command,
   return changed;
 }
 
-/// Indexing of `main_film` adds the episodes of a magnet link, and continues to do so after that film's removal.
-bool can_gain_episodes(const ApiCommand& command, const std::string& main_film) {
-  try {
-    return command.call_api({.target = get_film_path(main_film)}).value("state", "") == "indexing";
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) {
-      throw;
-    }
-    return true;
-  }
-}
-
-/// Calls `remove_film` for each episode of the removed `main_films` that appears, until a poll finds none.
-void remove_late_episodes(const ApiCommand& command, std::set<std::string> main_films,
-                          const std::function<void(const std::string&)>& remove_film) {
-  while (!main_films.empty()) {
-    std::this_thread::sleep_for(episode_poll_interval);
-    const Json films = command.fetch_films("");
-    // A pack that has been added again keeps its episodes.
-    for (const Json& film : films) {
-      main_films.erase(film.at("film_id").get<std::string>());
-    }
-    const std::set<std::string> polled_films = std::exchange(main_films, {});
-    for (const Json& film : films) {
-      if (const auto id = film.at("film_id").get<FilmId>(); polled_films.contains(get_info_hash(id))) {
-        remove_film(id.value);
-        main_films.insert(get_info_hash(id));
-      }
-    }
-  }
-}
-
 /// An interrupted removal can be repeated: a missing film fails the command only at its end, and with `--all-episodes`
 /// it stands for the remaining films of its torrent.
 void remove_films(const ApiCommand& command) {
   std::set<std::string> found_torrents;
-  std::set<std::string> incomplete_torrents;
   std::vector<std::string> failures;
+  const bool includes_episodes = command.has_argument("--all-episodes");
   const auto remove_film = [&](const std::string& film) {
     const std::string info_hash = get_info_hash(FilmId(film));
-    if (command.has_argument("--all-episodes") && !found_torrents.contains(info_hash) &&
-        can_gain_episodes(command, info_hash)) {
-      incomplete_torrents.insert(info_hash);
-    }
+    const bool cancels_episodes = includes_episodes && film == info_hash;
     std::vector<std::string> siblings;
     try {
-      siblings = change_film(command, "DELETE", "", film);
+      siblings = change_film(command, "DELETE", cancels_episodes ? "?cancel_episodes=true" : "", film);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::not_found) {
         throw;
       }
-      if (command.has_argument("--all-episodes")) {
-        if (found_torrents.contains(info_hash)) {
-          return siblings;
-        }
+      const bool is_torrent_found = includes_episodes && found_torrents.contains(info_hash);
+      if (cancels_episodes || (includes_episodes && !is_torrent_found)) {
         siblings = fetch_sibling_films(command, FilmId(film));
       }
-      if (siblings.empty()) {
+      if (siblings.empty() && !is_torrent_found) {
         failures.emplace_back(error.what());
         return siblings;
       }
     }
     found_torrents.insert(info_hash);
+    if (includes_episodes) {
+      // Indexing continues to add a magnet link's episodes if only the main film has been removed.
+      siblings.push_back(info_hash);
+    }
     return siblings;
   };
   change_films(command, remove_film);
-  std::erase_if(incomplete_torrents, [&](const std::string& info_hash) { return !found_torrents.contains(info_hash); });
-  remove_late_episodes(command, std::move(incomplete_torrents), remove_film);
   if (!failures.empty()) {
     throw Error(ErrorCode::not_found, fmt::format("{}", fmt::join(failures, "; ")));
   }

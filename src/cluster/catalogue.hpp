@@ -98,6 +98,8 @@ struct FilmRecord {
   bool is_source_undecided = false;
   /// The film was added as a magnet link, and indexing has yet to add the other episodes of its torrent.
   bool has_pending_episodes = false;
+  /// While `has_pending_episodes`, the file indexes in the `so` of each added link; an empty set selects all files.
+  std::set<std::set<int>> pending_selections;
   /// The version of the request that added the film. It distinguishes the films that have had one id.
   EntryVersion addition_version = 0;
   /// The version of the removal of the previous film with this id, or 0 if there was none.
@@ -140,8 +142,8 @@ struct FilmRecord {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
                                                 is_file_undecided, preparation, prepared_renditions, keep, was_kept,
                                                 was_stalled, kept_optional_files, source, is_source_undecided,
-                                                has_pending_episodes, addition_version, removal_version, info_hashes,
-                                                previous_profile, expected_film_size)
+                                                has_pending_episodes, pending_selections, addition_version,
+                                                removal_version, info_hashes, previous_profile, expected_film_size)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {
@@ -183,7 +185,8 @@ class Catalogue {
   virtual bool is_magnet_fallback(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) const { return false; }
 
   /// If the film exists, it keeps its record and its files, and gains the trackers and web seeds of `torrent`. One that
-  /// has failed is indexed again. If `record.addition_version` is set, a later removal of the film stays in effect.
+  /// has failed is indexed again. If `record.addition_version` is set, a later removal of the film stays in effect, as
+  /// does a later remove_with_pending_episodes().
   virtual Task<> add_film(FilmRecord record, TorrentDescription torrent) = 0;
   /// Replaces the record; see modify_film(). Throws ErrorCode::not_found if the film has been removed.
   Task<> update_film(const FilmRecord& record, std::optional<TorrentDescription> torrent) {
@@ -199,6 +202,9 @@ class Catalogue {
   virtual Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                              std::optional<TorrentDescription> torrent) = 0;
   virtual Task<> remove_film(FilmId film) = 0;
+  /// Removes a torrent's main film, unless it is removed already, and ends the addition of episodes for all earlier
+  /// requests. On return, the snapshot has every episode that those have added.
+  virtual Task<> remove_with_pending_episodes(FilmId main_film) { return remove_film(std::move(main_film)); }
 
   /// Returns the films whose removal is recorded, so that a host with an old disk drops them too.
   virtual std::vector<FilmId> list_removed_films() const = 0;

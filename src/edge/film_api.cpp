@@ -6,6 +6,7 @@
 #include "core/future.hpp"
 #include "core/info_hash.hpp"
 #include "core/log.hpp"
+#include "indexing/film_library.hpp"
 #include "indexing/profile_mover.hpp"
 
 namespace playhead {
@@ -105,10 +106,21 @@ RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name)
 }
 
 Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& request) {
-  const auto film = co_await fetch_requested_film(context, request);
-  co_await context.catalogue.remove_film(film->id);
-  log_info("film_removed", {{"film", film->id}, {"operator", request.claims.subject}});
-  co_return acknowledge_change(context.catalogue, film->id);
+  const FilmId id(request.path_parameters.at("film_id"));
+  request.require_film_access(id);
+  const std::shared_ptr<const FilmRecord> film = co_await context.catalogue.fetch_film(id);
+  if (request.get_query("cancel_episodes") == "true") {
+    co_await context.catalogue.remove_with_pending_episodes(id);
+  } else if (film) {
+    FilmLibrary library(context.loop, context.catalogue, context.segments, context.local_profile);
+    co_await library.complete_episodes(*film);
+    co_await context.catalogue.remove_film(id);
+  }
+  if (!film) {
+    throw make_missing_film_error(id);
+  }
+  log_info("film_removed", {{"film", id}, {"operator", request.claims.subject}});
+  co_return acknowledge_change(context.catalogue, id);
 }
 
 Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& request) {

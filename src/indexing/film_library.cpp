@@ -60,7 +60,30 @@ struct FilmLibrary::Release {
 };
 
 Task<FilmId> FilmLibrary::add_torrent(TorrentDescription torrent) {
+  const Release release = co_await inspect_release(torrent);
+  const FilmId film = co_await add_release(release);
+  // The metadata may have arrived since the inspection, too early for indexing to see this link's selection.
+  if (const auto record = catalogue_.find_film(film);
+      release.torrent.metainfo.empty() && !release.torrent.file_index && record && !record->has_pending_episodes) {
+    if (Release current = co_await inspect_release(std::move(torrent)); !current.torrent.metainfo.empty()) {
+      co_return co_await add_release(std::move(current));
+    }
+  }
+  co_return film;
+}
+
+Task<> FilmLibrary::add_selection(TorrentDescription torrent, std::set<int> selected_indexes,
+                                  EntryVersion addition_version) {
   Release release = co_await inspect_release(std::move(torrent));
+  release.torrent.file_index.reset();
+  release.contents.selected_indexes = std::move(selected_indexes);
+  release.episodes =
+      co_await run_blocking(loop_, [&] { return list_episodes(release.contents.list_selected_files()); });
+  release.addition_version = addition_version;
+  co_await add_release(std::move(release));
+}
+
+Task<FilmId> FilmLibrary::add_release(Release release) {
   const std::optional<int> file_index = release.torrent.file_index;
   const std::optional<ReleaseFile> file =
       co_await run_blocking(loop_, [&] { return find_main_file(release.contents, !file_index); });
@@ -102,6 +125,35 @@ Task<> FilmLibrary::add_other_episodes(TorrentDescription torrent, EntryVersion 
                                    : catalogue_.estimate_addition_version(main_film);
   }
   co_await add_episodes(release, main_film);
+}
+
+Task<> FilmLibrary::complete_episodes(FilmRecord main_film) {
+  if (!main_film.has_pending_episodes) {
+    co_return;
+  }
+  const auto films = list_known_films({.info_hash = main_film.id.value});
+  const auto episode = std::ranges::find_if(films, [&main_film](const auto& film) {
+    return film->id != main_film.id && film->addition_version == main_film.addition_version;
+  });
+  if (episode == films.end()) {
+    co_return;
+  }
+  TorrentDescription torrent;
+  try {
+    torrent = co_await catalogue_.load_torrent(main_film.id);
+    torrent.file_index.reset();
+    torrent.metainfo = (co_await catalogue_.load_torrent((*episode)->id)).metainfo;
+  } catch (const Error& error) {
+    // A film whose torrent is lost must remain removable.
+    log_warning("episodes_not_added", {{"film", main_film.id}, {"reason", error.what()}});
+    co_return;
+  }
+  co_await add_other_episodes(torrent, main_film.addition_version);
+  main_film.pending_selections.erase(
+      co_await run_blocking(loop_, [&] { return inspect_torrent(torrent).selected_indexes; }));
+  for (const std::set<int>& selection : main_film.pending_selections) {
+    co_await add_selection(torrent, selection, main_film.addition_version);
+  }
 }
 
 Task<std::vector<TorrentVideo>> FilmLibrary::list_videos(FilmId film) {
@@ -230,12 +282,18 @@ Task<> FilmLibrary::add_film(const Release& release, FilmId film, std::optional<
   const std::string title =
       co_await run_blocking(loop_, [&] { return make_film_title(release.contents, file, is_main_film); });
   const bool is_new = !catalogue_.find_film(film);
+  const bool has_pending_episodes = is_main_film && release.torrent.metainfo.empty();
+  std::set<std::set<int>> pending_selections;
+  if (has_pending_episodes) {
+    pending_selections.insert(release.contents.selected_indexes);
+  }
   co_await catalogue_.add_film({.id = film,
                                 .title = title,
                                 .profile = profile_,
                                 .is_file_undecided = is_main_film,
                                 .is_source_undecided = true,
-                                .has_pending_episodes = is_main_film && release.torrent.metainfo.empty(),
+                                .has_pending_episodes = has_pending_episodes,
+                                .pending_selections = pending_selections,
                                 .addition_version = release.addition_version,
                                 .info_hashes = release.contents.list_hybrid_hashes(),
                                 .expected_film_size = is_main_film ? release.expected_film_size : 0},

@@ -33,6 +33,11 @@ class FilmLibrary {
   /// Adds the episodes besides the main video, once the metadata of a magnet link has arrived. One that has been
   /// removed after `addition_version`, that of the main film, stays removed.
   Task<> add_other_episodes(TorrentDescription torrent, EntryVersion addition_version);
+  /// Likewise adds the films of a further magnet link of `torrent`, whose `so` has `selected_indexes`.
+  Task<> add_selection(TorrentDescription torrent, std::set<int> selected_indexes, EntryVersion addition_version);
+  /// Completes an addition of episodes that the indexing of `main_film` has begun. No host would resume it after that
+  /// film's removal.
+  Task<> complete_episodes(FilmRecord main_film);
   /// Returns the videos of the torrent of `film` in the order of their paths, or none while its files are unknown.
   Task<std::vector<TorrentVideo>> list_videos(FilmId film);
   /// Returns the films that this object has added, and that the catalogue lacked.
@@ -42,6 +47,8 @@ class FilmLibrary {
   struct Release;
 
   Task<Release> inspect_release(TorrentDescription torrent);
+  /// Returns the film of the chosen file or main video.
+  Task<FilmId> add_release(Release release);
   /// Only the torrent names the files of an earlier release's film, but the film's index has their size.
   Task<std::int64_t> find_expected_film_size(std::shared_ptr<const FilmRecord> film, bool is_torrent_lost);
   /// Returns the films of the torrent, whichever of its hashes they were added by.

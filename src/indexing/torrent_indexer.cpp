@@ -105,6 +105,18 @@ bool has_several_sources(const TorrentContents& contents, const ReleaseFile& fil
          (is_main_film && std::ranges::any_of(contents.files, may_be_other_video));
 }
 
+/// Runs `addition`. Only a retryable error of it interrupts the indexing of `main_film`.
+Task<> try_add_episodes(FilmId main_film, Task<> addition) {
+  try {
+    co_await std::move(addition);
+  } catch (const Error& error) {
+    if (is_retryable(error.get_code())) {
+      throw;
+    }
+    log_warning("episodes_not_added", {{"film", main_film}, {"reason", error.what()}});
+  }
+}
+
 bool is_unplayable(const Error& error) {
   return error.get_code() == ErrorCode::unsupported_media || error.get_code() == ErrorCode::source_damaged;
 }
@@ -180,27 +192,34 @@ Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
 }
 
 Task<> TorrentIndexer::store_metadata(const TorrentContents& contents) {
-  try {
-    if (film_.is_file_undecided) {
-      co_await library_.add_other_episodes(torrent_, film_.addition_version);
-    }
-  } catch (const Error& error) {
-    if (is_retryable(error.get_code())) {
-      throw;
-    }
-    log_warning("episodes_not_added", {{"film", film_.id}, {"reason", error.what()}});
+  if (film_.is_file_undecided) {
+    co_await try_add_episodes(film_.id, library_.add_other_episodes(torrent_, film_.addition_version));
   }
   // An earlier release does not mark an episode as new. One without metainfo has no stored source, unless only its
   // torrent was lost.
   film_.is_source_undecided = can_change_source(contents);
+  std::set<std::set<int>> added_selections{contents.selected_indexes};
+  std::vector<std::set<int>> missing_selections;
   const auto mark_source = [&](FilmRecord& record) {
+    missing_selections.clear();
+    if (record.addition_version != film_.addition_version || record.state == FilmState::ready ||
+        record.source != film_.source) {
+      return false;
+    }
+    std::ranges::set_difference(record.pending_selections, added_selections, std::back_inserter(missing_selections));
+    record.pending_selections.clear();
     record.info_hashes = contents.list_hybrid_hashes();
     record.is_source_undecided = film_.is_source_undecided;
     record.has_pending_episodes = false;
-    return record.addition_version == film_.addition_version && record.state != FilmState::ready &&
-           record.source == film_.source;
+    return missing_selections.empty();
   };
-  co_await catalogue_.modify_film(film_.id, mark_source, torrent_);
+  do {
+    co_await catalogue_.modify_film(film_.id, mark_source, torrent_);
+    for (const std::set<int>& selection : missing_selections) {
+      co_await try_add_episodes(film_.id, library_.add_selection(torrent_, selection, film_.addition_version));
+      added_selections.insert(selection);
+    }
+  } while (!missing_selections.empty());
 }
 
 bool TorrentIndexer::can_change_source(const TorrentContents& contents) const {

@@ -184,9 +184,10 @@ std::optional<std::int64_t> FakeEtcd::write_key(const Etcd::Write& write) {
   check_request(!is_full_, "database space exceeded");
   check_request(write.value.size() < max_request_size, "the request is too large");
   check_request(write.lease == 0 || leases_.contains(write.lease), "the lease was not found");
-  const std::int64_t key_revision = entries_.contains(write.key) ? entries_.at(write.key).entry.revision : 0;
-  if (write.expected_revision.value_or(key_revision) != key_revision) {
-    return std::nullopt;
+  for (const auto& [key, revision] : write.list_expected_revisions()) {
+    if (revision != (entries_.contains(key) ? entries_.at(key).entry.revision : 0)) {
+      return std::nullopt;
+    }
   }
   entries_[write.key] = {history_.emplace_back(write.key, write.value, ++revision_), write.lease};
   if (write.deleted_range) {

@@ -451,6 +451,16 @@ def test_removal_of_the_main_film_does_not_end_the_addition_of_episodes(environm
     wait_until(lambda: get_film_count(host) == LARGE_EPISODE_COUNT - 1, "all other episodes", 60)
 
 
+def test_other_episodes_appear_if_the_owner_crashes_after_the_removal_of_the_main_film(environment, large_pack):
+    film_id, owner, host = pause_owner_during_addition(environment, large_pack)
+    wait_until(lambda: get_film_count(host) > 1, "the first episode", 60)
+
+    run_checked(host, "remove", film_id)
+    owner.kill()
+
+    wait_until(lambda: get_film_count(host) == LARGE_EPISODE_COUNT - 1, "all other episodes", 60)
+
+
 def test_pack_that_is_removed_during_its_addition_and_added_again_has_all_episodes(environment, large_pack):
     film_id, owner, host = pause_owner_during_addition(environment, large_pack)
 
@@ -461,7 +471,6 @@ def test_pack_that_is_removed_during_its_addition_and_added_again_has_all_episod
     wait_until(lambda: get_film_count(host) == LARGE_EPISODE_COUNT, "all episodes", 60)
 
 
-@pytest.mark.xfail(reason="the catalogue does not record the removal of a whole pack", strict=False)
 def test_paused_owner_adds_no_episode_after_the_removal_of_its_pack(environment, large_pack):
     film_id, owner, host = pause_owner_during_addition(environment, large_pack)
 
@@ -470,6 +479,18 @@ def test_paused_owner_adds_no_episode_after_the_removal_of_its_pack(environment,
 
     with pytest.raises(TimeoutError):
         wait_until(lambda: get_film_count(host) > 0, "further episodes", 5)
+
+
+@pytest.mark.parametrize("has_selection", [True, False])
+def test_second_link_that_precedes_the_metadata_adds_its_episodes(host, pack, has_selection):
+    film_id = add_magnet(host, select_first_episodes(pack).replace(pack.magnet, pack.magnet.partition("&tr=")[0]))
+    selection = f"&so={pack.file_indexes['Show.S01E02.mkv']},{pack.file_indexes['Show.S01E03.mkv']}"
+
+    add_magnet(host, pack.magnet + (selection if has_selection else ""))
+
+    wait_until_kept(host, film_id)
+    titles = [film["title"] for film in host.call_api("GET", "/v1/films")["films"]]
+    assert titles == ["Show S01E01", "Show S01E02", "Show S01E03"]
 
 
 def test_pack_gets_its_episodes_if_another_request_supplies_the_metainfo(environment, host, pack):

@@ -77,7 +77,8 @@ Json encode_shared_entry(const CatalogueEntry& entry) {
           {"origin_checksum", entry.origin_checksum},
           {"is_addition_assumed", entry.is_addition_assumed},
           {"observed_versions", entry.observed_versions},
-          {"is_restored", entry.is_restored}};
+          {"is_restored", entry.is_restored},
+          {"pack_removal_version", entry.pack_removal_version}};
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): a superseded entry has no superseded entries.
@@ -101,6 +102,7 @@ void from_json(const Json& input, CatalogueEntry& entry) {
            .is_addition_assumed = input.value("is_addition_assumed", false),
            .observed_versions = input.value("observed_versions", ObservedVersions()),
            .is_restored = input.value("is_restored", false),
+           .pack_removal_version = input.value("pack_removal_version", EntryVersion()),
            .accepted_revision = input.value("accepted_revision", std::int64_t()),
            .is_version_derived = input.value("is_version_derived", false),
            .needs_write_back = input.value("needs_write_back", false),
@@ -188,6 +190,10 @@ void record_observation(CatalogueEntry& entry, const CatalogueEntry& other) {
     record_version(origin, version);
   }
   entry.observed_versions.erase(std::to_string(entry.origin_checksum));
+  // A film that stays must get its episodes, also if it is an earlier release's or the removal is another fleet's.
+  if (!entry.record || entry.record->addition_version > other.pack_removal_version) {
+    entry.pack_removal_version = std::max(entry.pack_removal_version, other.pack_removal_version);
+  }
 }
 
 bool has_addition_origin(const CatalogueEntry& entry) {

@@ -30,7 +30,7 @@ struct CatalogueEntry {
   /// Names the film's torrent in the TorrentStore.
   std::string torrent_digest;
   EntryVersion version = 0;
-  /// A host without etcd wrote the entry, and publishes it when it joins a fleet.
+  /// The entry is from a host without etcd, or from another fleet. The host publishes it when it joins a fleet.
   bool is_local = false;
   /// If unset, every part is as of `version`.
   std::optional<ChangeVersions> change_versions;
@@ -43,6 +43,8 @@ struct CatalogueEntry {
   ObservedVersions observed_versions;
   /// The entry came to etcd from a disk or an export, so its removal or addition may be a command of another fleet.
   bool is_restored = false;
+  /// In the entry of a torrent's main film: requests before this version add no further episode. 0 if there is none.
+  EntryVersion pack_removal_version = 0;
 
   // These four are stored on this host's disk only.
 
@@ -88,7 +90,7 @@ bool is_unobserved_by_removal(const CatalogueEntry& entry, const CatalogueEntry&
 bool precedes_foreign_removal(const CatalogueEntry& entry, const CatalogueEntry& other);
 /// Like precedes_foreign_removal(), but `other` is a film that has been added again since that removal.
 bool precedes_foreign_replacement(const CatalogueEntry& entry, const CatalogueEntry& other);
-/// Adds `other`, and all that it has observed, to `entry.observed_versions`.
+/// Adds `other`, and all that it has observed, to `entry.observed_versions`. Also passes on `pack_removal_version`.
 void record_observation(CatalogueEntry& entry, const CatalogueEntry& other);
 /// Returns whether `entry.origin_checksum` is the version of an addition, and not the checksum of an earlier release's
 /// write.

@@ -82,6 +82,7 @@ CatalogueSnapshot::CatalogueSnapshot(EventLoop& loop, StateFiles files, bool is_
                                                      path));
       }
       log_warning("catalogue_file_damaged", {{"path", path}});
+      had_damaged_shard_ = true;
       cursor_ = {};
       dirty_shards_.insert(shard_index);
     }

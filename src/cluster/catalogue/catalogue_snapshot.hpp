@@ -26,6 +26,8 @@ class CatalogueSnapshot {
   const Catalogue::Films& get_films() const { return films_; }
   const Catalogue::FilmsByTitle& get_films_by_title() const { return films_by_title_; }
   std::optional<CatalogueEntry> find_entry(const FilmId& film) const;
+  /// Returns whether a shard's file was damaged or unreadable at the start.
+  bool had_damaged_shard() const { return had_damaged_shard_; }
   bool is_removed(const FilmId& film) const;
   std::vector<FilmId> list_removed_films() const;
   std::vector<FilmId> list_entries(const std::function<bool(const CatalogueEntry&)>& matches) const;
@@ -88,6 +90,7 @@ class CatalogueSnapshot {
   CallbackList<const FilmId&> callbacks_;
   CallbackList<const CatalogueEntry&, const CatalogueEntry&> replacement_callbacks_;
   EntryVersion latest_version_ = minimum_clock_version;
+  bool had_damaged_shard_ = false;
   ChangeCursor cursor_;
   ChangeCursor saved_cursor_;
   /// The file may cover a shard that was missing or damaged at the start. Writing that shard would hide this.

@@ -16,14 +16,20 @@ bool is_later_change(const CatalogueEntry& received, const CatalogueEntry& known
          (version >= minimum_clock_version || version <= known.accepted_revision);
 }
 
+/// The time of a removal without a clock version is unknown, so it counts unless `earlier` has it too.
+bool has_removal_between(const FilmRecord& earlier, const FilmRecord& later) {
+  return later.removal_version != 0 && later.removal_version != earlier.removal_version &&
+         (later.removal_version < minimum_clock_version || later.removal_version > earlier.addition_version);
+}
+
 bool prefers_known_index(const CatalogueEntry& received, const CatalogueEntry& known) {
   const FilmRecord& left = *received.record;
   const FilmRecord& right = *known.record;
   if (left.addition_version != 0 && right.addition_version != 0) {
     // A host that lacks a film's entry takes a second request for the first. Only a removal allows other files.
     const FilmRecord& earlier = left.addition_version < right.addition_version ? left : right;
-    const bool replaces_files =
-        earlier.source && left.source != right.source && left.removal_version == right.removal_version;
+    const FilmRecord& later = left.addition_version < right.addition_version ? right : left;
+    const bool replaces_files = earlier.source && left.source != right.source && !has_removal_between(earlier, later);
     if (left.addition_version != right.addition_version && !replaces_files) {
       return left.addition_version < right.addition_version;
     }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "cluster/catalogue/entry_merge.hpp"
+#include "cluster/catalogue/fleet_change_marker.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/scope_exit.hpp"
 
@@ -14,6 +15,7 @@ constexpr Duration catch_up_timeout = 3s;
 constexpr Duration confirmation_lifetime = film_topic.poll_duration + 5s;
 /// Limits what requests for unknown films can cost etcd.
 constexpr std::size_t max_refresh_count = 64;
+constexpr std::size_t episode_page_size = 50;
 constexpr Duration purge_delay = 1min;
 constexpr Duration initial_retry_delay = 1s;
 constexpr Duration maximum_retry_delay = 30s;
@@ -21,16 +23,30 @@ constexpr std::int64_t checks_per_iteration = 100;
 /// A check of all films ranks the whole fleet for each, so it runs less often in a large fleet.
 constexpr Duration check_interval_per_host = 5ms;
 
+std::vector<FilmId> list_fleet_entries(const CatalogueSnapshot& snapshot) {
+  return snapshot.list_entries(std::not_fn(&CatalogueEntry::is_local));
+}
+
+/// Returns whether `known` came from an etcd, in which its film was added again after `removal`.
+bool is_later_fleet_addition(const CatalogueEntry& known, const CatalogueEntry& removal) {
+  return known.record && !removal.record && known.accepted_revision != 0 &&
+         known.origin_checksum == removal.origin_checksum && known.record->removal_version >= removal.version;
+}
+
 }  // namespace
 
 EtcdCatalogue::EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
-                             TorrentStore& torrents)
+                             TorrentStore& torrents, StateFiles files, bool has_hosts_file)
     : StoredCatalogue(loop, snapshot, torrents),
       etcd_(etcd),
       hosts_(hosts),
+      files_(std::move(files)),
+      is_fleet_change_pending_(
+          update_fleet_change_marker(files_, !has_hosts_file && !list_fleet_entries(snapshot).empty())),
       relay_(loop, rpc, etcd, film_topic),
       follower_(loop, rpc, hosts, film_topic, std::bind_front(&EtcdCatalogue::apply_batch, this)),
-      peers_(loop, rpc, hosts, snapshot, std::bind_front(&EtcdCatalogue::accept_peer_entry, this)),
+      peers_(loop, rpc, hosts, snapshot, std::bind_front(&EtcdCatalogue::accept_peer_entry, this),
+             [this] { return !is_fleet_change_pending_; }),
       check_needed_(loop),
       hosts_subscription_(hosts.subscribe([this] { check_needed_.notify_all(); })) {}
 
@@ -96,6 +112,20 @@ Task<> EtcdCatalogue::remove_film(FilmId film) {
   }
 }
 
+Task<> EtcdCatalogue::remove_with_pending_episodes(FilmId main_film) {
+  co_await StoredCatalogue::remove_with_pending_episodes(main_film);
+  // The relay may be on a stalled host.
+  Etcd::KeyRange range = Etcd::KeyRange::from_prefix(film_topic.get_key(main_film.value + "-"));
+  while (true) {
+    const Etcd::Page page = co_await etcd_.read_range(range, episode_page_size);
+    std::ranges::for_each(page.entries, std::bind_front(&EtcdCatalogue::apply_entry, this));
+    if (page.entries.size() < episode_page_size) {
+      co_return;
+    }
+    range.begin = page.entries.back().key + '\0';
+  }
+}
+
 Task<bool> EtcdCatalogue::modify_entry(FilmId film, Planner plan) {
   while (true) {
     const EtcdEntry stored = co_await refresh_entry(film);
@@ -129,6 +159,9 @@ Task<bool> EtcdCatalogue::modify_entry(FilmId film, Planner plan) {
     if (const auto digest = find_obsolete_torrent(durable, next->entry)) {
       write.deleted_range = TorrentStore::get_etcd_range(*digest);
     }
+    for (const auto& [other_film, revision] : next->expected_revisions) {
+      write.other_expected_revisions[film_topic.get_key(other_film.value)] = revision;
+    }
     if (const auto revision = co_await etcd_.write_key(write)) {
       apply_entry({write.key, write.value, *revision});
       co_return true;
@@ -154,11 +187,38 @@ void EtcdCatalogue::apply_batch(const ChangeBatch& batch) {
   if (const std::string& epoch = snapshot_.get_cursor().epoch; !epoch.empty() && epoch != batch.cursor.epoch) {
     torrents_.forget_revisions();
   }
+  if (std::exchange(is_fleet_change_pending_, false)) {
+    resolve_fleet_change(snapshot_.get_cursor().epoch != batch.cursor.epoch);
+  }
   snapshot_.set_cursor(batch.cursor);
   for (const EtcdEntry& entry : batch.entries) {
     apply_entry(entry);
   }
   batch_applied_.notify_all();
+}
+
+void EtcdCatalogue::resolve_fleet_change(bool is_other_etcd) {
+  for (const FilmId& film : is_other_etcd ? list_fleet_entries(snapshot_) : std::vector<FilmId>()) {
+    CatalogueEntry entry = *snapshot_.find_entry(film);
+    entry.is_local = true;
+    entry.needs_write_back = false;
+    snapshot_.replicate_entry(film, std::move(entry));
+  }
+  loop_.spawn(save_fleet_change());
+}
+
+Task<> EtcdCatalogue::save_fleet_change() {
+  try {
+    for (std::size_t shard_index = 0; shard_index < CatalogueSnapshot::shard_count; ++shard_index) {
+      if (const CatalogueSnapshot::Shard& shard = snapshot_.get_shard(shard_index); !shard.empty()) {
+        co_await snapshot_.save_entry(shard.begin()->first);
+      }
+    }
+    co_await run_blocking(loop_, [this] { remove_fleet_change_marker(files_); });
+  } catch (const std::exception& exception) {
+    // The marker stays, so the next start repeats the comparison.
+    log_warning("catalogue_snapshot_failed", {{"reason", exception.what()}});
+  }
 }
 
 void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
@@ -170,6 +230,7 @@ void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
   const OptionalEntry entry = parse_catalogue_entry(stored, known);
   if (entry && known && prefers_known_entry(film, *entry, *known)) {
     record_observation(*known, *entry);
+    known->is_local = false;
     known->needs_write_back = true;
     snapshot_.replicate_entry(film, *known);
     request_check(film);
@@ -185,7 +246,11 @@ void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
 
 bool EtcdCatalogue::prefers_known_entry(const FilmId& film, const CatalogueEntry& received,
                                         const CatalogueEntry& known) const {
-  if (received.is_restored && !known.is_local && is_unobserved_by_removal(known, received)) {
+  if (known.is_local) {
+    // A host of this fleet may have lost its `hosts` file while a snapshot of etcd was restored.
+    return is_later_fleet_addition(known, received);
+  }
+  if (received.is_restored && is_unobserved_by_removal(known, received)) {
     return true;
   }
   return is_outdated(received, known) && !is_foreign_replacement(film, received, known) &&

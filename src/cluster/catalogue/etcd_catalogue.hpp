@@ -14,7 +14,7 @@ namespace playhead {
 class EtcdCatalogue : public StoredCatalogue {
  public:
   EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
-                TorrentStore& torrents);
+                TorrentStore& torrents, StateFiles files, bool has_hosts_file);
 
   /// Returns once the snapshot is current. It stays current from then on.
   Task<> start();
@@ -28,15 +28,20 @@ class EtcdCatalogue : public StoredCatalogue {
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
   /// Also waits until the snapshot has the episodes that the film's indexing has added.
   Task<> remove_film(FilmId film) override;
+  Task<> remove_with_pending_episodes(FilmId main_film) override;
 
  protected:
   Task<bool> modify_entry(FilmId film, Planner plan) override;
+  Task<std::int64_t> fetch_revision(FilmId film) override { co_return (co_await refresh_entry(film)).revision; }
 
  private:
   bool is_following_etcd() const;
   /// Returns the entry in etcd, after applying it to the snapshot.
   Task<EtcdEntry> refresh_entry(FilmId film);
   void apply_batch(const ChangeBatch& batch);
+  /// If `is_other_etcd`, treats every entry like those of a host that ran alone, so that this fleet's entries win.
+  void resolve_fleet_change(bool is_other_etcd);
+  Task<> save_fleet_change();
   void apply_entry(const EtcdEntry& stored);
   void accept_entry(const FilmId& film, CatalogueEntry entry);
   void accept_peer_entry(const FilmId& film, CatalogueEntry entry);
@@ -62,6 +67,9 @@ class EtcdCatalogue : public StoredCatalogue {
 
   Etcd& etcd_;
   HostDirectory& hosts_;
+  StateFiles files_;
+  /// The entries may be another fleet's, until the first batch shows etcd's epoch.
+  bool is_fleet_change_pending_;
   ChangeRelay relay_;
   ChangeFollower follower_;
   PeerCatalogues peers_;

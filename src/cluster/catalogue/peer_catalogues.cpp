@@ -15,14 +15,20 @@ constexpr Duration round_interval_per_host = 100ms;
 }  // namespace
 
 PeerCatalogues::PeerCatalogues(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, const CatalogueSnapshot& snapshot,
-                               EntryHandler on_later_entry)
+                               EntryHandler on_later_entry, std::function<bool()> is_shareable)
     : loop_(loop),
       hosts_(hosts),
       snapshot_(snapshot),
       on_later_entry_(std::move(on_later_entry)),
+      is_shareable_(std::move(is_shareable)),
       transfer_mutex_(loop, 1) {
-  rpc.register_method(read_digests_method,
-                      [this](const NoMessage&, const RpcContext&) { return snapshot_.get_shard_digests(); });
+  rpc.register_method(
+      read_digests_method, [this](const NoMessage&, const RpcContext&) {
+        if (!is_shareable_()) {
+          throw Error(ErrorCode::catalogue_unavailable, "this host's catalogue may be that of another fleet");
+        }
+        return snapshot_.get_shard_digests();
+      });
   rpc.register_method(read_shard_method,
                       [this](std::size_t shard_index, const RpcContext&) { return snapshot_.get_shard(shard_index); });
 }

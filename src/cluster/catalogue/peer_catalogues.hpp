@@ -11,9 +11,10 @@ class PeerCatalogues {
  public:
   using EntryHandler = std::function<void(const FilmId&, CatalogueEntry)>;
 
-  /// `on_later_entry` gets each entry that `snapshot` lacks or has in an earlier version.
+  /// `on_later_entry` gets each entry that `snapshot` lacks or has in an earlier version. While `is_shareable` returns
+  /// false, peers get no entries from this host.
   PeerCatalogues(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, const CatalogueSnapshot& snapshot,
-                 EntryHandler on_later_entry);
+                 EntryHandler on_later_entry, std::function<bool()> is_shareable);
 
   /// Returns whether a peer has answered.
   Task<bool> copy_entries();
@@ -30,6 +31,7 @@ class PeerCatalogues {
   HostDirectory& hosts_;
   const CatalogueSnapshot& snapshot_;
   EntryHandler on_later_entry_;
+  std::function<bool()> is_shareable_;
   /// Shards are read from one peer at a time, so what several peers have is transferred once.
   Semaphore transfer_mutex_;
   /// The version of the fleet's hosts for which every selected peer has answered.

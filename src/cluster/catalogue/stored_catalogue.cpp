@@ -1,5 +1,6 @@
 #include "cluster/catalogue/stored_catalogue.hpp"
 
+#include "core/info_hash.hpp"
 #include "store/file_names.hpp"
 #include "swarm/torrent_editing.hpp"
 #include "swarm/torrent_validation.hpp"
@@ -94,13 +95,27 @@ StoredCatalogue::Plan StoredCatalogue::plan_addition(FilmWithTorrent added, Opti
   if (!known || !known->record) {
     FilmRecord& record = added.record;
     record.removal_version = known ? std::max(known->version, 1L) : 0;
+    std::map<FilmId, std::int64_t> expected_revisions;
     if (record.addition_version == 0) {
       record.addition_version = snapshot_.make_version();
     } else if (known && record.addition_version < record.removal_version) {
       co_return std::nullopt;
+    } else {
+      std::set<std::string> info_hashes = record.info_hashes;
+      info_hashes.insert(get_info_hash(record.id));
+      for (const std::string& info_hash : info_hashes) {
+        const FilmId main_film(info_hash);
+        const std::int64_t revision = co_await fetch_revision(main_film);
+        const EntryVersion version = snapshot_.find_entry(main_film).value_or(CatalogueEntry()).pack_removal_version;
+        if (version != 0 && record.addition_version < version) {
+          co_return std::nullopt;
+        }
+        expected_revisions[main_film] = revision;
+      }
     }
     Replacement replacement = co_await make_replacement(std::move(added));
     replacement.is_new_film = true;
+    replacement.expected_revisions = std::move(expected_revisions);
     co_return replacement;
   }
   // Indexing the film again would bring back the bytes that were checked against wrong piece layers.
@@ -110,6 +125,9 @@ StoredCatalogue::Plan StoredCatalogue::plan_addition(FilmWithTorrent added, Opti
   const std::optional<TorrentDescription> merged = co_await merge_torrent(*known, added.torrent);
   FilmWithTorrent film{*known->record, merged.value_or(added.torrent)};
   FilmRecord& record = film.record;
+  if (record.has_pending_episodes) {
+    record.pending_selections.merge(added.record.pending_selections);
+  }
   if (!merged) {
     // The record of an earlier release does not name its files, so nothing that was derived from them may be used.
     record.info = {};
@@ -177,6 +195,24 @@ StoredCatalogue::Plan StoredCatalogue::plan_removal(FilmId film, OptionalEntry c
   }
   co_return Replacement{
       {.version = snapshot_.make_version(), .origin_checksum = snapshot_.find_entry(film)->origin_checksum}};
+}
+
+Task<> StoredCatalogue::remove_with_pending_episodes(FilmId main_film) {
+  co_await modify_entry(main_film, std::bind_front(&StoredCatalogue::plan_pack_removal, this, main_film));
+}
+
+StoredCatalogue::Plan StoredCatalogue::plan_pack_removal(FilmId main_film, OptionalEntry current) {
+  std::optional<Replacement> removal = co_await plan_removal(main_film, current);
+  if (!removal && current) {
+    // The film is removed already. A later version would also cover an addition that only stopped hosts have.
+    removal = Replacement{{.version = current->has_clock_version() ? current->version : snapshot_.make_version(),
+                           .origin_checksum = current->origin_checksum,
+                           .is_restored = current->is_restored}};
+  }
+  if (removal) {
+    removal->entry.pack_removal_version = removal->entry.version;
+  }
+  co_return removal;
 }
 
 EntryVersion StoredCatalogue::get_entry_version(const FilmId& film) const {
@@ -324,6 +360,9 @@ Task<bool> DiskCatalogue::modify_entry(FilmId film, Planner plan) {
     co_await torrents_.save_torrent(film, *next->torrent, 0);
   }
   next->entry.is_local = true;
+  if (current) {
+    record_observation(next->entry, *current);
+  }
   if (next->entry.record && !next->entry.change_versions) {
     next->entry.origin_checksum = inherit_origin(current, *next->entry.record);
   }

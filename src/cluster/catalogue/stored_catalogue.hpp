@@ -21,6 +21,7 @@ class StoredCatalogue : public Catalogue {
   Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                      std::optional<TorrentDescription> torrent) override;
   Task<> remove_film(FilmId film) override;
+  Task<> remove_with_pending_episodes(FilmId main_film) override;
   std::vector<FilmId> list_removed_films() const override { return snapshot_.list_removed_films(); }
   EntryVersion get_entry_version(const FilmId& film) const override;
   EntryOrigin get_origin(const FilmId& film) const override {
@@ -46,6 +47,8 @@ class StoredCatalogue : public Catalogue {
     bool is_addition = false;
     /// See TorrentStore::save_torrent().
     bool is_new_film = false;
+    /// The write happens only while fetch_revision() of each of these other films is unchanged.
+    std::map<FilmId, std::int64_t> expected_revisions;
   };
   using Plan = Task<std::optional<Replacement>>;
   /// Maps the durable entry to its replacement, or to nullopt to keep it. It may be called several times.
@@ -53,6 +56,8 @@ class StoredCatalogue : public Catalogue {
 
   /// Returns whether the entry was replaced.
   virtual Task<bool> modify_entry(FilmId film, Planner plan) = 0;
+  /// Updates the film's entry in the snapshot, and returns its durable revision; 0 if writes never overlap.
+  virtual Task<std::int64_t> fetch_revision(FilmId /*film*/) { co_return 0; }
 
   /// Gives `current` what it lacks of `superseded`, an earlier entry of the film whose torrent is `torrent`.
   Plan plan_merge(CatalogueEntry superseded, TorrentDescription torrent, OptionalEntry current);
@@ -79,6 +84,7 @@ class StoredCatalogue : public Catalogue {
   Plan plan_modification(FilmId film, std::function<bool(FilmRecord&)> modify,
                          std::optional<TorrentDescription> torrent, OptionalEntry current);
   Plan plan_removal(FilmId film, OptionalEntry current);
+  Plan plan_pack_removal(FilmId main_film, OptionalEntry current);
   Plan plan_restore(FilmId film, CatalogueEntry exported, TorrentDescription torrent, OptionalEntry current);
 
   std::function<Task<bool>(FilmId)> has_source_;

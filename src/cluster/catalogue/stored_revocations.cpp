@@ -44,6 +44,7 @@ StoredRevocations::StoredRevocations(EventLoop& loop, StateFiles files, bool is_
                                                      path));
       }
       log_warning("catalogue_file_damaged", {{"path", path}});
+      had_damaged_shard_ = true;
       dirty_shards_.insert(shard_index);
     }
   }

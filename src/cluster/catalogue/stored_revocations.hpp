@@ -24,6 +24,8 @@ class StoredRevocations : public Revocations {
   Task<bool> add_revocation(Revocation revocation) override;
   /// Rewrites from memory each shard whose file is missing, unreadable or damaged.
   Task<> scrub_shards();
+  /// Returns whether a shard's file was damaged or unreadable at the start.
+  bool had_damaged_shard() const { return had_damaged_shard_; }
 
  protected:
   /// Revocations are saved and compared in shards, so that a change rewrites and transfers little.
@@ -55,6 +57,7 @@ class StoredRevocations : public Revocations {
   StateFiles files_;
   std::array<Shard, shard_count> shards_;
   std::set<std::size_t> dirty_shards_;
+  bool had_damaged_shard_ = false;
   /// The save that will include all of `dirty_shards_`, if it has not started yet.
   std::optional<Future<>> next_save_;
   Semaphore save_mutex_{loop_, 1};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "core/event_loop.hpp"
@@ -81,6 +82,16 @@ class Etcd {
     /// If set, the write happens only if `key` has this revision; 0 stands for a missing key.
     std::optional<std::int64_t> expected_revision;
     std::optional<KeyRange> deleted_range;
+    /// Like `expected_revision`, for other keys.
+    std::map<std::string, std::int64_t> other_expected_revisions;
+
+    std::map<std::string, std::int64_t> list_expected_revisions() const {
+      std::map<std::string, std::int64_t> revisions = other_expected_revisions;
+      if (expected_revision) {
+        revisions[key] = *expected_revision;
+      }
+      return revisions;
+    }
   };
 
   using ChangeHandler = std::function<void(const std::vector<EtcdEntry>&)>;
@@ -91,7 +102,7 @@ class Etcd {
   virtual Task<Page> read_range(KeyRange range, std::size_t limit) = 0;
   /// Describes `range` and its writes after `revision`. etcd visits every key of the range for it.
   virtual Task<RangeSummary> summarize_range(KeyRange range, std::int64_t revision) = 0;
-  /// Returns the new revision, or nullopt if `expected_revision` did not match.
+  /// Returns the new revision, or nullopt if an expected revision did not match.
   virtual Task<std::optional<std::int64_t>> write_key(Write write) = 0;
   /// Reports each change after `revision`. Returns only if etcd has compacted some of those changes. A watch
   /// whose connection has been dropped silently reports nothing and does not end.

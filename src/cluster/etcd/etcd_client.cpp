@@ -119,9 +119,9 @@ class EtcdClient : public Etcd {
     if (write.deleted_range) {
       transaction["success"][1]["request_delete_range"] = encode_range(*write.deleted_range, {});
     }
-    if (write.expected_revision) {
-      transaction["compare"][0] =
-          encode_range({write.key}, {{"target", "MOD"}, {"mod_revision", std::to_string(*write.expected_revision)}});
+    for (const auto& [key, revision] : write.list_expected_revisions()) {
+      transaction["compare"].push_back(
+          encode_range({key}, {{"target", "MOD"}, {"mod_revision", std::to_string(revision)}}));
     }
     const Json reply = co_await call("kv/txn", transaction);
     co_return reply.value("succeeded", false) ? std::optional(get_integer(reply.at("header"), "revision"))

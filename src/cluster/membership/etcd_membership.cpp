@@ -72,6 +72,13 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
   }
 }
 
+bool EtcdMembership::has_snapshot(const StateFiles& files) { return files.has_file(snapshot_name); }
+
+void EtcdMembership::forget_fleet_size() {
+  hosts_.set_assumed_fleet_size(std::nullopt);
+  request_save();
+}
+
 Task<> EtcdMembership::follow_hosts() {
   // Without the list of relays, each host of a cold start would read all registrations from etcd.
   ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);

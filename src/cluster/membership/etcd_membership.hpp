@@ -17,6 +17,11 @@ class EtcdMembership {
   EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, StateFiles files, Duration time_to_live,
                  bool has_stored_films);
 
+  /// Returns whether the `hosts` file exists, even if it is damaged.
+  static bool has_snapshot(const StateFiles& files);
+  /// Makes the fleet's size unknown, also in that file, until etcd or another host reports it.
+  void forget_fleet_size();
+
   /// Waits for the registration, and returns once the directory is current. It stays current from then on.
   Task<> follow_hosts();
   /// Adds the hosts that `peer` knows, unless etcd has supplied its list. Returns whether it has added any.

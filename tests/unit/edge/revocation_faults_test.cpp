@@ -234,6 +234,31 @@ TEST_F(RevocationFaultTest, HostWithoutItsHostsFileDoesNotTakeItselfForTheWholeF
   expect_refusal_on_all_hosts();
 }
 
+TEST_F(RevocationFaultTest, OnlyHostWithADamagedShardWaitsForEtcdAlsoAfterAnotherRestart) {
+  start_settled_hosts(1);
+  ASSERT_EQ(revoke_member(0), 200);
+  for (const std::string prefix : {"revocations-", "films-"}) {
+    kill_host(0);
+    for (const auto& file : std::filesystem::directory_iterator(cluster.get_data_directory(0) / "catalogue")) {
+      if (file.path().filename().string().starts_with(prefix)) {
+        flip_file_byte(file.path(), file.file_size() - 2);
+      }
+    }
+    cluster.etcd.set_available(false);
+
+    for (int start_count = 1; start_count <= 2; ++start_count) {
+      kill_host(0);
+      restart_host(0);
+      cluster.time.advance(10s);
+      EXPECT_EQ(try_token(0, token), "no_quorum") << prefix << start_count;
+    }
+
+    cluster.etcd.set_available(true);
+    cluster.time.advance(30s);
+    expect_refusal_on_all_hosts();
+  }
+}
+
 TEST_F(RevocationFaultTest, LastHostOfAFleetDoesNotAcknowledgeARevocationWithoutEtcd) {
   start_settled_hosts(2);
   kill_host(1);

@@ -114,6 +114,43 @@ TEST_F(EntryOrderTest, EpisodeOfAnEarlierRequestStaysRemoved) {
   EXPECT_THAT(list_films(0), ElementsAre("film", "film-1"));
 }
 
+TEST_F(EntryOrderTest, RemovalOfAPackEndsTheAdditionOfEpisodesForEarlierRequestsOnly) {
+  start_host(0);
+  start_single_host(1, get_system_disk());
+  for (const int number : {0, 1}) {
+    Catalogue& catalogue = get_host(number).catalogue;
+    add_film(number, "film");
+    FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(number).addition_version};
+    remove_film(number, "film");
+    run_task(number, catalogue.remove_with_pending_episodes(film));
+    add_film(number, "film");
+
+    run_task(number, catalogue.add_film(episode, make_test_torrent("film")));
+    EXPECT_THAT(list_films(number), ElementsAre("film"));
+
+    episode.addition_version = get_record(number).addition_version;
+    run_task(number, catalogue.add_film(episode, make_test_torrent("film")));
+    EXPECT_THAT(list_films(number), ElementsAre("film", "film-1"));
+  }
+}
+
+TEST_F(EntryOrderTest, EpisodeIsNotWrittenIfItsPackIsRemovedWhileItsTorrentIsSaved) {
+  start_with_film(3);
+  const FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version};
+  // The addition of a large torrent waits for this host.
+  set_isolated(2, true);
+  const Future<> addition =
+      start_task(get_host(0).loop, get_host(0).catalogue.add_film(episode, make_test_torrent("film", 100'000)));
+  time.advance(100ms);
+  run_task(1, get_host(1).catalogue.remove_with_pending_episodes(film));
+  ASSERT_FALSE(addition.is_ready());
+
+  run_task(0, addition.get());
+
+  time.advance(30s);
+  EXPECT_THAT(list_films(0), IsEmpty());
+}
+
 TEST_F(EntryOrderTest, RestoreRefusesARecordThatCannotBePlayed) {
   start_with_film(1);
   const Json valid_entry = export_film(0);
@@ -484,6 +521,22 @@ TEST_F(SecondOriginTest, SecondAdditionContinuesUnderTheFirstOrigin) {
   EXPECT_EQ(read_etcd_entry(1).at("origin_checksum"), expected);
 }
 
+TEST_F(SecondOriginTest, SecondAdditionKeepsTheFilesOfAFilmThatWasOnceRemoved) {
+  start_with_film(1);
+  remove_film(0, "film");
+  add_film(0, "film");
+  mark_kept(0);
+  const Json expected = get_record(0);
+  add_film_after_data_loss(1);
+
+  start_host(0);
+  time.advance(10s);
+
+  EXPECT_EQ(Json(get_record(0)), expected);
+  EXPECT_EQ(Json(get_record(1)), expected);
+  expect_no_further_write(0);
+}
+
 TEST_F(SecondOriginTest, PeersRemovalAppliesAfterAWriteOfAnEarlierRelease) {
   start_with_film(2);
   kill_host(1);
@@ -700,6 +753,113 @@ TEST_F(SecondOriginTest, CommandsOfARemovedFilmDoNotApplyIfItsHostReturnsBeforeT
   // Expected to fail: the two additions are merged before any running host has the removal.
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_record(2).title, "Removed"), "title");
 }
+
+/// Host 1 moves to the fleet of host 0 as documented, without its `hosts` file.
+struct FleetChangeTest : SecondOriginTest {
+  void move_host(const Json& fleet_entry) {
+    restore_snapshot(fleet_entry);
+    start_host(0);
+    const std::filesystem::path directory = get_data_directory(1);
+    std::filesystem::rename(directory / "hosts", directory / "previous-hosts");
+    etcd.set_available(false);
+    start_host(1);
+    time.advance(10s);
+    kill_host(1);
+    // As if the host had written that file again just before its crash.
+    std::filesystem::rename(directory / "previous-hosts", directory / "hosts");
+    etcd.set_available(true);
+    start_host(1);
+    time.advance(30s);
+  }
+};
+
+TEST_F(FleetChangeTest, RemovalInAFleetThatWasFilledFromAnExportDeletesNothing) {
+  start_with_film(1);
+  const Json fleet_entry = read_etcd_entry(0);
+  const Json exported = export_film(0);
+  hosts.clear();
+  etcd.erase_data();
+  run_task(1, restore_catalogue_entry(start_host(1).catalogue, exported));
+  remove_film(1, "film");
+
+  move_host(fleet_entry);
+
+  EXPECT_EQ(read_etcd_entry(0), fleet_entry);
+  EXPECT_THAT(list_films(0), ElementsAre("film"));
+  EXPECT_THAT(list_films(1), ElementsAre("film"));
+}
+
+TEST_F(FleetChangeTest, JoiningHostBringsItsOtherFilmsAndChangesNoneOfTheFleet) {
+  start_with_film(1);
+  const Json fleet_entry = read_etcd_entry(0);
+  add_film_after_data_loss(1);
+  modify_film(1, [](FilmRecord& record) { record.set_keep(false); });
+  add_film(1, "later");
+
+  move_host(fleet_entry);
+
+  for (const int number : {0, 1}) {
+    EXPECT_THAT(list_films(number), ElementsAre("film", "later"));
+    EXPECT_EQ(Json(get_record(number)), fleet_entry.at("record"));
+  }
+  EXPECT_FALSE(std::filesystem::exists(get_data_directory(1) / "catalogue/fleet-change"));
+}
+
+TEST_F(FleetChangeTest, SnapshotDeletesNoLaterFilmOfAHostThatHasLostItsHostsFile) {
+  start_with_film(1);
+  remove_film(0, "film");
+  const Json removal = read_etcd_entry(0);
+  start_host(1);
+  kill_host(0);
+  add_film(1, "film");
+
+  move_host(removal);
+
+  EXPECT_THAT(list_films(0), ElementsAre("film"));
+  EXPECT_THAT(list_films(1), ElementsAre("film"));
+}
+
+struct RandomForeignRemovalTest : SecondOriginTest, testing::WithParamInterface<int> {};
+
+TEST_P(RandomForeignRemovalTest, NoOrderOfRestartsDataLossesAndRestoresDeletesTheFleetsChunk) {
+  std::mt19937 generator(static_cast<unsigned>(GetParam()));
+  start_with_film(1);
+  const SegmentKey chunk{make_source_track(film, 0, get_record(0).source.value_or(SourceChoice()).size)};
+  publish_segment(0, chunk);
+  add_film_after_data_loss(1);
+  remove_film(1, "film");
+  const Json removal = export_film(1);
+  time.advance(5s);
+  hosts.clear();
+  etcd.erase_data();
+
+  for (int round = 0; round < 8; ++round) {
+    const auto number = static_cast<int>(generator() % 3);
+    if (generator() % 3 == 0) {
+      hosts.clear();
+    }
+    if (generator() % 3 == 0) {
+      etcd.erase_data();
+    }
+    kill_host(number);
+    Catalogue& catalogue = start_host(number).catalogue;
+    if (generator() % 2 == 0) {
+      run_task(number, restore_catalogue_entry(catalogue, removal));
+    }
+    time.advance(15s);
+  }
+  hosts.clear();
+  start_hosts(3);
+  time.advance(30s);
+
+  for (int number = 0; number < 3; ++number) {
+    EXPECT_THAT(list_films(number), ElementsAre("film")) << number;
+  }
+  EXPECT_THAT(find_copies(chunk), testing::Not(IsEmpty()));
+  expect_no_further_write(0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomForeignRemovalTest, testing::Range(0, 10));
 
 struct RandomEntryOrderTest : EntryOrderTest, testing::WithParamInterface<int> {};
 
