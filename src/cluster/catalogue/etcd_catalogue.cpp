@@ -52,6 +52,10 @@ EtcdCatalogue::EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirector
 
 Task<> EtcdCatalogue::start() {
   co_await follower_.start(snapshot_.get_cursor());
+  // The fleet's film replaces a local one also if etcd has lost it, so it must arrive before that is published.
+  if (!snapshot_.list_entries([](const CatalogueEntry& entry) { return entry.is_local && entry.record; }).empty()) {
+    co_await peers_.copy_entries();
+  }
   for (const FilmId& film : snapshot_.list_entries(&CatalogueEntry::needs_write_back)) {
     request_check(film);
   }

@@ -22,13 +22,12 @@ PeerCatalogues::PeerCatalogues(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
       on_later_entry_(std::move(on_later_entry)),
       is_shareable_(std::move(is_shareable)),
       transfer_mutex_(loop, 1) {
-  rpc.register_method(
-      read_digests_method, [this](const NoMessage&, const RpcContext&) {
-        if (!is_shareable_()) {
-          throw Error(ErrorCode::catalogue_unavailable, "this host's catalogue may be that of another fleet");
-        }
-        return snapshot_.get_shard_digests();
-      });
+  rpc.register_method(read_digests_method, [this](const NoMessage&, const RpcContext&) {
+    if (!is_shareable_()) {
+      throw Error(ErrorCode::catalogue_unavailable, "this host's catalogue may be that of another fleet");
+    }
+    return snapshot_.get_shard_digests();
+  });
   rpc.register_method(read_shard_method,
                       [this](std::size_t shard_index, const RpcContext&) { return snapshot_.get_shard(shard_index); });
 }

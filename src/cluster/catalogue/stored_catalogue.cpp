@@ -90,28 +90,29 @@ Task<> StoredCatalogue::add_film(FilmRecord record, TorrentDescription torrent) 
 
 /// A known film is written even if nothing is new, because that also repairs a torrent that has been lost or damaged.
 StoredCatalogue::Plan StoredCatalogue::plan_addition(FilmWithTorrent added, OptionalEntry current) {
+  std::map<FilmId, std::int64_t> expected_revisions;
+  if (added.record.addition_version != 0) {
+    std::set<std::string> info_hashes = added.record.info_hashes;
+    info_hashes.insert(get_info_hash(added.record.id));
+    for (const std::string& info_hash : info_hashes) {
+      const FilmId main_film(info_hash);
+      const std::int64_t revision = co_await fetch_revision(main_film);
+      const EntryVersion version = snapshot_.find_entry(main_film).value_or(CatalogueEntry()).pack_removal_version;
+      if (version != 0 && added.record.addition_version < version) {
+        co_return std::nullopt;
+      }
+      expected_revisions[main_film] = revision;
+    }
+  }
   // A film that only etcd has lost keeps its record and its choice of files, so that its viewers play on.
   const OptionalEntry known = current ? current : snapshot_.find_entry(added.record.id);
   if (!known || !known->record) {
     FilmRecord& record = added.record;
     record.removal_version = known ? std::max(known->version, 1L) : 0;
-    std::map<FilmId, std::int64_t> expected_revisions;
     if (record.addition_version == 0) {
       record.addition_version = snapshot_.make_version();
     } else if (known && record.addition_version < record.removal_version) {
       co_return std::nullopt;
-    } else {
-      std::set<std::string> info_hashes = record.info_hashes;
-      info_hashes.insert(get_info_hash(record.id));
-      for (const std::string& info_hash : info_hashes) {
-        const FilmId main_film(info_hash);
-        const std::int64_t revision = co_await fetch_revision(main_film);
-        const EntryVersion version = snapshot_.find_entry(main_film).value_or(CatalogueEntry()).pack_removal_version;
-        if (version != 0 && record.addition_version < version) {
-          co_return std::nullopt;
-        }
-        expected_revisions[main_film] = revision;
-      }
     }
     Replacement replacement = co_await make_replacement(std::move(added));
     replacement.is_new_film = true;

@@ -74,6 +74,17 @@ struct EntryOrderTest : testing::Test, TestFleet {
     return entry;
   }
 
+  /// Rewrites the entry on the disk of a stopped host as release 0.3.0 stores it.
+  void downgrade_stored_entry(int number) {
+    const StateFiles files(get_system_disk(), get_data_directory(number));
+    const std::string name =
+        fmt::format("catalogue/films-{}", compute_checksum(film.value) % CatalogueSnapshot::shard_count);
+    Json shard = files.read_json(name).value_or(Json());
+    shard[0][1] = remove_new_members(shard.at(0).at(1));
+    shard[0][1].erase("accepted_revision");
+    files.write_json(name, shard);
+  }
+
   /// Starts hosts 0 and 1 with a ready film of release 0.3.0.
   void start_with_unversioned_film() {
     start_with_film(1);
@@ -132,6 +143,21 @@ TEST_F(EntryOrderTest, RemovalOfAPackEndsTheAdditionOfEpisodesForEarlierRequests
     run_task(number, catalogue.add_film(episode, make_test_torrent("film")));
     EXPECT_THAT(list_films(number), ElementsAre("film", "film-1"));
   }
+}
+
+TEST_F(EntryOrderTest, RemovedRequestAddsNoTrackerToAnEpisodeThatWasAddedAgain) {
+  start_with_film(1);
+  Catalogue& catalogue = get_host(0).catalogue;
+  const FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version};
+  run_task(0, catalogue.remove_with_pending_episodes(film));
+  add_film(0, "film-1");
+  const Json expected = run_task(0, export_catalogue_page(catalogue, {}));
+  const std::string info_hash = inspect_torrent(run_task(0, catalogue.load_torrent(episode.id))).info_hash;
+
+  run_task(0, catalogue.add_film(
+                  episode, {.magnet = fmt::format("magnet:?xt=urn:btih:{}&tr=http://127.0.0.1:1/removed", info_hash)}));
+
+  EXPECT_EQ(run_task(0, export_catalogue_page(catalogue, {})), expected);
 }
 
 TEST_F(EntryOrderTest, EpisodeIsNotWrittenIfItsPackIsRemovedWhileItsTorrentIsSaved) {
@@ -357,19 +383,27 @@ TEST_F(EntryOrderTest, PeersRemovalDeletesNoFilmOnTheDiskOfAnEarlierRelease) {
   kill_host(1);
   remove_film(0, "film");
   time.advance(5s);
-  const StateFiles files(get_system_disk(), get_data_directory(1));
-  const std::string name =
-      fmt::format("catalogue/films-{}", compute_checksum(film.value) % CatalogueSnapshot::shard_count);
-  Json shard = files.read_json(name).value_or(Json());
-  shard[0][1] = remove_new_members(shard.at(0).at(1));
-  shard[0][1].erase("accepted_revision");
-  files.write_json(name, shard);
+  downgrade_stored_entry(1);
   etcd.set_available(false);
 
   start_host(1);
   time.advance(10s);
 
   EXPECT_THAT(list_films(1), ElementsAre("film"));
+}
+
+TEST_F(EntryOrderTest, DiskOfAnEarlierReleaseGetsLaterChangesFromPeers) {
+  start_with_film(2);
+  kill_host(1);
+  rename_film(0, "New");
+  downgrade_stored_entry(1);
+  etcd.erase_data();
+
+  start_host(1);
+  time.advance(60s);
+
+  // Expected to fail: that disk has neither a version nor a revision, so its entry may be the later one.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(1).title, "New"), "title");
 }
 
 TEST_F(EntryOrderTest, AdditionAtAHostThatLacksTheFilmUndoesNoCommandOrChoiceOfFiles) {
@@ -507,6 +541,23 @@ TEST_F(SecondOriginTest, JoiningSingleHostUndoesNoRemovalOfARunningFleet) {
 
   EXPECT_THAT(list_films(0), IsEmpty());
   EXPECT_THAT(list_films(1), IsEmpty());
+}
+
+TEST_F(SecondOriginTest, JoiningSingleHostReleasesNoFilmThatOnlyTheRunningHostsHave) {
+  start_with_film(1);
+  Catalogue& catalogue = start_single_host(1, get_system_disk()).catalogue;
+  run_task(1, catalogue.restore_film(FilmId("other"), nullptr, {}, get_host(0).catalogue.get_entry_version(film), {}));
+  add_film(1, "film");
+  modify_film(1, [](FilmRecord& record) { record.set_keep(false); });
+  kill_host(1);
+  etcd.erase_data();
+  time.advance(30s);
+
+  start_host(1);
+  time.advance(30s);
+
+  EXPECT_EQ(get_record(0).keep, true);
+  EXPECT_EQ(get_record(1).keep, true);
 }
 
 TEST_F(SecondOriginTest, SecondAdditionContinuesUnderTheFirstOrigin) {
