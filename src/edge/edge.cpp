@@ -24,6 +24,7 @@
 namespace playhead {
 namespace {
 
+constexpr const char* file_path = "/v1/viewings/{viewing_id}/original/{name}";
 constexpr const char* segment_path = "/v1/viewings/{viewing_id}/{rendition}/{segment}";
 
 Task<HttpResponse> return_response(HttpResponse response, const ApiRequest& /*request*/) { co_return response; }
@@ -66,7 +67,7 @@ struct Edge::Parts {
     const std::string viewing = "/v1/viewings/{viewing_id}";
     return {
         {"GET", viewing + "/master.m3u8", anonymous, with_upgrade(&MediaApi::get_master_playlist)},
-        {"GET", viewing + "/original/{name}", anonymous, bind_front(&FileApi::get_file, &file_api)},
+        {"GET", file_path, anonymous, bind_front(&FileApi::get_file, &file_api)},
         {"GET", viewing + "/original.m3u", anonymous, bind_front(&FileApi::get_link_file, &file_api)},
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
@@ -181,9 +182,12 @@ Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token dis
 }
 
 Task<HttpResponse> Edge::resume_response(HttpRequest http, HttpResponse rest, std::stop_token disconnected) {
-  rest.unresumable_token = parts_->plain_links.get_response_token();
-  const Router router(parts_->access,
-                      {{"GET", segment_path, Role::anonymous, std::bind_front(&return_response, std::move(rest))}});
+  Route route{"GET", file_path, Role::anonymous, std::bind_front(&FileApi::resume_file, &parts_->file_api)};
+  if (!http.headers.contains("range")) {
+    rest.unresumable_token = parts_->plain_links.get_response_token();
+    route = {"GET", segment_path, Role::anonymous, std::bind_front(&return_response, std::move(rest))};
+  }
+  const Router router(parts_->access, {route});
   for (ExponentialBackoff backoff(100ms, 1s);; co_await backoff.wait(parts_->host.loop, disconnected)) {
     try {
       co_return co_await router.dispatch_request(http, disconnected);

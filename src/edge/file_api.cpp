@@ -3,7 +3,6 @@
 #include "edge/byte_ranges.hpp"
 #include "edge/film_api.hpp"
 #include "edge/media_api.hpp"
-#include "edge/stock_players.hpp"
 #include "media/release/sidecar_files.hpp"
 #include "swarm/torrent_contents.hpp"
 
@@ -24,33 +23,47 @@ Task<HttpResponse> FileApi::open_viewing(const ApiRequest& request) {
 }
 
 Task<HttpResponse> FileApi::get_file(const ApiRequest& request) {
-  const TimePoint deadline = loop_.now() + hold_timeout_;
-  const std::string& name = request.path_parameters.at("name");
   try {
-    const auto [id, record] = co_await viewing_api_.resolve_viewing(request, true);
-    const std::shared_ptr<const FilmFiles> film = co_await load_files(record, request.disconnected);
-    const auto file = std::ranges::find(film->files, name, &LinkedFile::name);
-    if (file == film->files.end()) {
-      throw Error(ErrorCode::not_found, fmt::format("the film has no file '{:.100}'", name));
-    }
-    // The type is not derived from the torrent's file name, so that no browser runs the content on this origin.
-    auto [response, range] =
-        make_range_response(request.http, "application/octet-stream", file->size,
-                            fmt::format("\"{}{}-{}\"", record->id, record->get_source_tag(), file->size));
-    if (range && !range->empty()) {
-      response.max_bytes_per_second = run_ahead_speed * film->partition->get_bytes_per_second();
-      response.stream = co_await file_links_.open_stream(
-          {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected,
-           std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag())},
-          deadline, identify_player(request.http).follows_redirect_after_seek);
-    }
-    co_return response;
+    co_return co_await make_file_response(request, identify_player(request.http), false);
   } catch (const Error& error) {
     if (!is_end_of_hold(error)) {
       throw;
     }
-    co_return make_retry_redirect(error, encode_url_component(name));
+    co_return make_retry_redirect(error, encode_url_component(request.path_parameters.at("name")));
   }
+}
+
+Task<HttpResponse> FileApi::resume_file(const ApiRequest& request) {
+  return make_file_response(request, {.follows_redirect_after_seek = false, .resumes_file = false}, true);
+}
+
+Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, PlayerTraits player, bool is_resumed) {
+  const TimePoint deadline = loop_.now() + hold_timeout_;
+  const std::string& name = request.path_parameters.at("name");
+  const auto [id, record] = co_await viewing_api_.resolve_viewing(request, true);
+  const std::shared_ptr<const FilmFiles> film = co_await load_files(record, request.disconnected);
+  const auto file = std::ranges::find(film->files, name, &LinkedFile::name);
+  if (file == film->files.end()) {
+    throw Error(ErrorCode::not_found, fmt::format("the film has no file '{:.100}'", name));
+  }
+  // The type is not derived from the torrent's file name, so that no browser runs the content on this origin.
+  auto [response, range] =
+      make_range_response(request.http, "application/octet-stream", file->size,
+                          fmt::format("\"{}{}-{}\"", record->id, record->get_source_tag(), file->size));
+  if (range && !range->empty()) {
+    response.max_bytes_per_second = run_ahead_speed * film->partition->get_bytes_per_second();
+    response.stream = co_await file_links_.open_stream(
+        {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected,
+         std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag()),
+         is_resumed},
+        deadline, player.follows_redirect_after_seek);
+    if (!player.resumes_file) {
+      // A stopping host does not wait for this token, because the response lasts as long as the film.
+      response.unresumable_token = std::make_shared<int>();
+      response.resource_range = range;
+    }
+  }
+  co_return response;
 }
 
 Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "edge/file_link_adapter.hpp"
+#include "edge/stock_players.hpp"
 #include "edge/viewing_api.hpp"
 
 namespace playhead {
@@ -21,6 +22,8 @@ class FileApi {
   /// Calls ViewingApi::open_viewing(), and adds the URLs of the files if the request has "original".
   Task<HttpResponse> open_viewing(const ApiRequest& request);
   Task<HttpResponse> get_file(const ApiRequest& request);
+  /// Continues a response of get_file() that the previous process has stored; see HttpHandlers::resume_response.
+  Task<HttpResponse> resume_file(const ApiRequest& request);
   Task<HttpResponse> get_link_file(const ApiRequest& request);
 
  private:
@@ -40,6 +43,7 @@ class FileApi {
     std::shared_ptr<const FilePartition> partition;
   };
 
+  Task<HttpResponse> make_file_response(const ApiRequest& request, PlayerTraits player, bool is_resumed);
   /// Throws ErrorCode::hold_timeout if the film's index takes too long.
   Task<std::shared_ptr<const FilmFiles>> load_files(std::shared_ptr<const FilmRecord> film, std::stop_token stop);
   /// Returns {"file_url", "size_bytes", "subtitle_urls"}.

@@ -220,7 +220,7 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
   /// Lets an older response steer again once this one has ended.
   Subscription steering_;
   /// The response has sent frames, so it continues into bytes that are not stored without an admission.
-  bool is_playing_ = false;
+  bool is_playing_ = request_.is_resumed;
   /// Up to this position, the player is waiting for whatever it reads.
   double preroll_end_s_ = -1;
 };

@@ -17,6 +17,8 @@ struct FileRequest {
   std::stop_token disconnected;
   /// Throws if the film no longer has the link's source.
   std::function<void()> require_source;
+  /// The previous process has admitted and begun the response.
+  bool is_resumed = false;
 };
 
 /// Sends a film's own file, and infers the viewing's statements from how far its player has read.

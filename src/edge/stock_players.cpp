@@ -24,7 +24,11 @@ PlayerTraits identify_player(const HttpRequest& request) {
   }
   if (const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
       is_mpv || user_agent.starts_with("Lavf/")) {
-    return {.needs_dash = true, .ignores_start_tag = true, .needs_positive_offsets = true, .is_mpv = is_mpv};
+    return {.needs_dash = true,
+            .ignores_start_tag = true,
+            .needs_positive_offsets = true,
+            .is_mpv = is_mpv,
+            .resumes_file = is_mpv};
   }
   const bool is_vlc = user_agent.starts_with("VLC/");
   // A script, such as hls.js, cannot set Accept-Encoding.

@@ -19,6 +19,8 @@ struct PlayerTraits {
   bool follows_redirect_after_seek = true;
   /// VLC ends a track of a playlist for good after a few refused segments.
   bool ends_track_after_refusals = false;
+  /// By default, libavformat ends a file where its response is cut short. mpv enables its option `reconnect`.
+  bool resumes_file = true;
   Duration max_hold = Duration::max();
 };
 

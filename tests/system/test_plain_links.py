@@ -10,7 +10,7 @@ import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from http.client import HTTPConnection, IncompleteRead
+from http.client import IncompleteRead
 from tempfile import TemporaryDirectory
 from urllib.parse import urljoin, urlsplit
 
@@ -19,6 +19,7 @@ import pytest
 
 from harness import make_sample_film, run_command, send_request, wait_until
 from harness.commands import get_output, run_on_host
+from harness.http import open_unread_response
 from harness.releases import seed_release
 from harness.service_manager import SupervisedHost
 
@@ -268,16 +269,6 @@ def dense_film(tmp_path_factory):
     """Its two keyframe intervals exceed the sockets' buffers."""
     path = tmp_path_factory.mktemp("dense") / "dense.mkv"
     return make_source_film(path, 20, "-g 240 -qp 12 -vf noise=alls=30:allf=t")
-
-
-def open_unread_response(url, user_agent, **headers):
-    address = urlsplit(url)
-    connection = HTTPConnection(address.netloc)
-    connection.sock = socket.socket()
-    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
-    connection.sock.connect((address.hostname, address.port))
-    connection.request("GET", address.path, headers={"User-Agent": user_agent} | headers)
-    return connection.getresponse()
 
 
 def start_source_link(environment, path, config):

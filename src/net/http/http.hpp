@@ -8,6 +8,7 @@
 #include "core/bytes.hpp"
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
+#include "core/interval_set.hpp"
 
 namespace playhead {
 
@@ -59,6 +60,9 @@ struct HttpResponse {
   /// and waits for a paused client for up to a day. It writes the header together with the first part of the
   /// body, so that a crash cannot separate them. See also HttpServer::store_unresumable_responses().
   std::shared_ptr<const void> unresumable_token;
+  /// May be set with `unresumable_token`, if `stream` is this range of a resource that the next process can read too.
+  /// A stopping server then requests the handler's stop token, and stores the unsent range instead of its bytes.
+  std::optional<ByteRange> resource_range;
 };
 
 HttpResponse make_json_response(const Json& body, int status = 200);

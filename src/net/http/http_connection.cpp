@@ -59,7 +59,12 @@ Task<HttpResponse> call_resume_handler(const HttpHandlers& handlers, StoredRespo
                                        std::stop_token disconnected) {
   try {
     HttpRequest request{"GET", std::move(stored.request_target)};
-    HttpResponse rest{.body = Bytes(std::move(stored.unsent_bytes))};
+    HttpResponse rest;
+    if (const ByteRange range = stored.unsent_range; range.empty()) {
+      rest.body = Bytes(std::move(stored.unsent_bytes));
+    } else {
+      request.headers["range"] = fmt::format("bytes={}-{}", range.begin, range.end - 1);
+    }
     co_return co_await handlers.resume_response(std::move(request), std::move(rest), std::move(disconnected));
   } catch (const std::exception& exception) {
     log_debug("response_aborted", {{"reason", exception.what()}});
@@ -122,11 +127,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     self->socket_.set_option(asio::ip::tcp::no_delay(true));
     limit_unsent_bytes(self->socket_);
     if (stored) {
-      self->request_target_ = stored->request_target;
-      co_await self->run_on_loop(self->answer_request(
-          call_resume_handler(self->server_->handlers, std::move(*stored), self->disconnected_.get_token()), false,
-          false, true));
-      self->end_stream();
+      co_await self->resume_response(*std::move(stored));
       co_return;
     }
     std::optional<Error> refusal;
@@ -183,6 +184,28 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     });
   }
 
+  Task<> resume_response(StoredResponse stored) {
+    ++server_->active_request_count;
+    const ScopeExit on_exit([this] { --server_->active_request_count; });
+    request_target_ = stored.request_target;
+    is_client_local_ = stored.is_client_local;
+    if (!stored.unsent_range.empty()) {
+      unsent_range_ = stored.unsent_range;
+      prefix_ = std::exchange(stored.unsent_bytes, {});
+    }
+    // The server may stop again before the handler has returned.
+    const auto on_storing = cancel_range_on_storing();
+    co_await run_on_loop(answer_request(
+        call_resume_handler(server_->handlers, std::move(stored), disconnected_.get_token()), false, false, true));
+    end_stream();
+  }
+
+  /// A stream that waits for its next part would otherwise outlast the process.
+  std::stop_callback<std::function<void()>> cancel_range_on_storing() {
+    return std::stop_callback(unsent_range_ ? server_->storing.get_token() : std::stop_token(),
+                              bind_to_executor([disconnected = disconnected_] { disconnected.request_stop(); }));
+  }
+
   Task<> serve_requests() {
     for (bool is_persistent = true; is_persistent;) {
       if (buffer_.size() == 0) {
@@ -194,6 +217,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       RequestParser parser;
       HttpRequest request = co_await read_request(parser);
       request_target_ = request.target;
+      unsent_range_.reset();
       request.set_account = std::bind_front(&ConnectionTable::set_account, &server_->connections, handle_);
       const bool is_head = parser.get().method() == http::verb::head;
       if (is_head) {
@@ -229,6 +253,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool end_stream() {
     if (bytes_to_store_) {
       store_response({FileDescriptor(socket_.release()), request_target_, std::move(*bytes_to_store_)});
+    } else if (unstreamed_size_ != 0 && unsent_range_ && server_->storing.stop_requested() && socket_.is_open()) {
+      store_response({FileDescriptor(socket_.release()), request_target_, prefix_, *unsent_range_, is_client_local_});
     } else if (unstreamed_size_ != 0) {
       make_closer(true)();
     }
@@ -247,14 +273,17 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       response.stream = {std::ssize(response.body),
                          [body = response.body](const BodyStream::Writer& write) { return write(body); }};
     }
-    if (!response.stream) {
+    if (!response.stream || (is_resumed && response.resource_range != unsent_range_)) {
       co_return response;
     }
+    unsent_range_ = is_head ? std::nullopt : response.resource_range;
+    const auto on_storing = cancel_range_on_storing();
     const auto on_abort = close_on_abort(response);
     stream_bytes_per_second_ = is_client_local_ ? 0 : response.max_bytes_per_second;
     try {
-      const std::string header =
-          is_resumed ? "" : (std::ostringstream() << make_message(response, is_persistent).base()).str();
+      const std::string header = is_resumed
+                                     ? std::exchange(prefix_, {})
+                                     : (std::ostringstream() << make_message(response, is_persistent).base()).str();
       const std::int64_t body_size = is_head ? 0 : response.stream->size.value_or(std::ssize(last_chunk));
       unstreamed_size_ = body_size;
       append_prefix(header);
@@ -288,8 +317,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   /// Runs on the loop.
   Task<> stream_with_prefix(Bytes part) {
-    const Bytes prefix(std::exchange(prefix_, {}));
-    const std::int64_t size = std::ssize(prefix) + std::ssize(part);
+    const std::int64_t size = std::ssize(prefix_) + std::ssize(part);
     if (size > unstreamed_size_) {
       throw std::logic_error("the parts of a streamed body exceed its size");
     }
@@ -299,6 +327,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                      from_seconds(static_cast<double>(part.size()) / stream_bytes_per_second_);
       co_await loop.sleep_for(stream_time_ - loop.now(), disconnected_.get_token());
     }
+    const Bytes prefix(std::exchange(prefix_, {}));
     const Future<bool> is_written(loop);
     asio::co_spawn(executor_, write_part(shared_from_this(), prefix, part, size == unstreamed_size_),
                    [&loop, is_written](const std::exception_ptr& failure) {
@@ -338,6 +367,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   /// Writes a part of an unresumable response. Once the server stores responses, the rest goes to `bytes_to_store_`.
+  /// With `unsent_range_`, it throws instead, and returns the rest of `prefix` to `prefix_`.
   Task<> write_or_store(Bytes prefix, Bytes part, bool is_last) {
     if (bytes_to_store_ && server_->stored_byte_count + std::ssize(part) > get_options().max_unsent_response_bytes) {
       throw Error(ErrorCode::over_capacity, "the stored responses exceed http.max_unsent_response_bytes");
@@ -355,6 +385,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       const std::size_t prefix_size = std::min(size, prefix.size());
       prefix = prefix.slice(prefix_size);
       part = part.slice(size - prefix_size);
+      if (unsent_range_) {
+        unsent_range_->begin += static_cast<std::int64_t>(size - prefix_size);
+      }
     }
     if (is_last && !error) {
       // The kernel discards the unsent bytes of a closed socket after minutes, so the response lasts until it has none.
@@ -365,6 +398,10 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       limit_unsent_bytes(socket_);
     }
     if (storing.stop_requested()) {
+      if (unsent_range_) {
+        prefix_ = prefix.view();
+        throw Error(ErrorCode::cancelled, "the next process sends the rest of the range");
+      }
       server_->stored_byte_count += std::ssize(prefix) + std::ssize(part);
       (bytes_to_store_ ? *bytes_to_store_ : bytes_to_store_.emplace()).append(prefix.view()).append(part.view());
     } else if (error) {
@@ -526,6 +563,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::string request_target_;
   /// Set once the current response is left to the next process.
   std::optional<std::string> bytes_to_store_;
+  /// The part of the current response's `resource_range` that the kernel has not taken.
+  std::optional<ByteRange> unsent_range_;
   char peeked_byte_ = 0;
 };
 

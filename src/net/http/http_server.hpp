@@ -33,7 +33,8 @@ struct HttpHandlers {
   /// Takes the socket of a WebSocket upgrade request, or throws.
   std::function<void(const HttpRequest&, FileDescriptor)> accept_upgrade;
   /// Gets the rest of a response that the previous process has stored, and the target of its request. Returns it when
-  /// it may be sent, or throws to reset the connection.
+  /// it may be sent, or throws to reset the connection. If the request has a Range header, no body has been stored,
+  /// and it returns a response with that `resource_range`.
   std::function<Task<HttpResponse>(HttpRequest, HttpResponse, std::stop_token)> resume_response;
 };
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <map>
+#include <sstream>
 
 #include <boost/algorithm/string/split.hpp>
 #include <sys/mman.h>
@@ -82,7 +83,10 @@ std::vector<StoredResponse> take_stored_responses() {
     if (passed.socket.get() >= 0 && passed.file.get() >= 0) {
       const std::string content = read_file(fmt::format("/proc/self/fd/{}", passed.file.get()));
       const std::size_t line_end = content.find('\n');
-      responses.push_back({std::move(passed.socket), content.substr(0, line_end), content.substr(line_end + 1)});
+      StoredResponse response{.socket = std::move(passed.socket), .unsent_bytes = content.substr(line_end + 1)};
+      std::istringstream(content.substr(0, line_end)) >> response.request_target >> response.unsent_range.begin >>
+          response.unsent_range.end >> response.is_client_local;
+      responses.push_back(std::move(response));
     }
   }
   return responses;
@@ -91,7 +95,8 @@ std::vector<StoredResponse> take_stored_responses() {
 void store_response(const StoredResponse& response) {
   static std::atomic<int> response_count = 0;
   const FileDescriptor file(check_system_call(::memfd_create("response", MFD_CLOEXEC), "memfd_create"));
-  write_all(file.get(), response.request_target + '\n');
+  write_all(file.get(), fmt::format("{} {} {} {:d}\n", response.request_target, response.unsent_range.begin,
+                                    response.unsent_range.end, response.is_client_local));
   write_all(file.get(), response.unsent_bytes);
   const std::array descriptors{response.socket.get(), file.get()};
   sd_pid_notify_with_fds(0, 0, fmt::format("FDSTORE=1\nFDNAME={}{}", response_name_prefix, response_count++).c_str(),

@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 
 #include "core/file.hpp"
+#include "core/interval_set.hpp"
 
 namespace playhead {
 
@@ -19,6 +20,10 @@ struct StoredResponse {
   std::string request_target;
   /// The bytes that the kernel has not taken, including any header and chunk framing.
   std::string unsent_bytes;
+  /// The part of HttpResponse::resource_range that follows `unsent_bytes`. It may be empty.
+  ByteRange unsent_range;
+  /// A response to a local client is not paced.
+  bool is_client_local = false;
 };
 
 bool has_descriptor_store();

@@ -1,6 +1,9 @@
 """HTTP requests with a timeout, unaffected by proxy variables in the environment."""
 
+import socket
+from http.client import HTTPConnection, HTTPResponse
 from typing import Any
+from urllib.parse import urlsplit
 
 import requests
 
@@ -17,6 +20,17 @@ def send_request(method: str, url: str, timeout_s: float = REQUEST_TIMEOUT_S, **
     if not options.get("stream") and response.raw.length_remaining:
         raise requests.ConnectionError(f"the body of {url} lacks {response.raw.length_remaining} bytes")
     return response
+
+
+def open_unread_response(url: str, user_agent: str, **headers: str) -> HTTPResponse:
+    """Return a response whose socket has a small receive buffer, so that most of its body stays at the host."""
+    address = urlsplit(url)
+    connection = HTTPConnection(address.netloc)
+    connection.sock = socket.socket()
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    connection.sock.connect((address.hostname, address.port))
+    connection.request("GET", address.path, headers={"User-Agent": user_agent} | headers)
+    return connection.getresponse()
 
 
 def is_healthy(url: str) -> bool:
