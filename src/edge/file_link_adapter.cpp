@@ -112,7 +112,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
                                              request_.disconnected);
     }
     if (bytes.empty()) {
-      if (history.steering_number == number_ && !history.is_admitted && !is_playing_) {
+      if (history.steering_number == number_ && !history.is_admitted && !is_playing_ &&
+          !adapter_.viewings_.has_link_played(request_.id.key)) {
         co_await require_admission(offset);
       }
       history.is_admitted = history.is_admitted || history.steering_number == number_;

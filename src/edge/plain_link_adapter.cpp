@@ -387,7 +387,12 @@ std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop
       .state = state,
       .rendition = *id.claims.plain_rendition,
       .needed_from_s = is_step_back ? std::optional(position_s) : std::nullopt};
-  auto viewing = viewings.merge_statement(id, {statement, loop.now()}, viewings.issue_restate_token());
+  if (state == PlaybackState::playing) {
+    viewings.record_played_link(id.key);
+  }
+  const Playhead playhead{
+      .statement = statement, .stated_at = loop.now(), .was_established = viewings.has_link_played(id.key)};
+  auto viewing = viewings.merge_statement(id, playhead, viewings.issue_restate_token());
   viewing->is_attached = true;
   viewings.forward_statements(*viewing);
   return viewing;

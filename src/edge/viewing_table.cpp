@@ -9,6 +9,7 @@ namespace playhead {
 namespace {
 
 constexpr std::size_t max_closed_key_count = 20'000;
+constexpr std::size_t max_played_link_count = 20'000;
 
 void end_generation(Viewing& viewing) { std::exchange(viewing.generation_ended, {}).request_stop(); }
 
@@ -38,7 +39,8 @@ ViewingTable::ViewingTable(EventLoop& loop, OwnerClient& owners, const EdgeOptio
       options_(options),
       incarnation_(std::move(incarnation)),
       started_at_(loop.now()),
-      closed_keys_(max_closed_key_count) {}
+      closed_keys_(max_closed_key_count),
+      played_link_keys_(max_played_link_count) {}
 
 std::shared_ptr<Viewing> ViewingTable::find_viewing(const ViewerKey& key) const {
   const auto found = viewings_.find(key);
@@ -62,6 +64,19 @@ void ViewingTable::require_open(const ViewerKey& key) const {
 
 std::int64_t ViewingTable::count_attached() const {
   return std::ranges::count_if(viewings_ | std::views::values, &Viewing::is_attached);
+}
+
+void ViewingTable::record_played_link(const ViewerKey& key) {
+  if (!has_link_played(key)) {
+    played_link_keys_.insert(key, {}, 1);
+    ++played_link_count_;
+  }
+}
+
+std::vector<ViewerKey> ViewingTable::list_played_links() const {
+  const auto entries = played_link_keys_.list_entries();
+  const auto keys = std::views::keys(entries);
+  return {keys.begin(), keys.end()};
 }
 
 std::string ViewingTable::issue_restate_token() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "coordination/owner_client.hpp"
 #include "core/lru_cache.hpp"
 #include "core/rate_counter.hpp"
@@ -10,8 +12,6 @@
 #include "planner/playhead.hpp"
 
 namespace playhead {
-
-inline constexpr Generation first_generation{1};
 
 struct ReadHistory;
 struct RequestHistory;
@@ -72,6 +72,13 @@ class ViewingTable {
   const std::map<ViewerKey, std::shared_ptr<Viewing>>& get_viewings() const { return viewings_; }
   std::int64_t count_attached() const;
 
+  /// The links that have played. Unlike a Viewing, this record outlasts a pause.
+  void record_played_link(const ViewerKey& key);
+  bool has_link_played(const ViewerKey& key) const { return played_link_keys_.find(key).has_value(); }
+  std::vector<ViewerKey> list_played_links() const;
+  /// Returns how many links record_played_link() has added in this process.
+  std::int64_t get_played_link_count() const { return played_link_count_; }
+
   /// Tokens may be concatenated, and each host recognizes its own.
   std::string issue_restate_token() const;
 
@@ -105,6 +112,8 @@ class ViewingTable {
   /// Each with whether a host in a minority has closed it.
   mutable LruCache<ViewerKey, bool> closed_keys_;
   std::int64_t close_count_ = 0;
+  mutable LruCache<ViewerKey, std::monostate> played_link_keys_;
+  std::int64_t played_link_count_ = 0;
 };
 
 }  // namespace playhead

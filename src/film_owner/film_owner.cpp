@@ -96,8 +96,9 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
 
 bool FilmOwner::admit_reader(const FileReader& reader) const {
   const std::optional<double> throughput_ratio = download_.get_throughput_ratio();
-  return !throughput_ratio || can_swarm_admit(*throughput_ratio, placement_.list_swarm_loads(),
-                                              {reader.position_s, {.member = reader.member}});
+  return !throughput_ratio || download_.is_fetched(film_.timeline.find_segment(reader.position_s)) ||
+         can_swarm_admit(*throughput_ratio, placement_.list_swarm_loads(),
+                         {reader.position_s, {.member = reader.member}});
 }
 
 PlanVersion FilmOwner::report_segment(const SegmentReport& report) {

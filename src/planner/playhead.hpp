@@ -5,6 +5,7 @@
 
 namespace playhead {
 
+inline constexpr Generation first_generation{1};
 /// A heartbeat that is this close to the clocked position is no change.
 inline constexpr double heartbeat_tolerance_s = 1;
 
@@ -19,7 +20,14 @@ struct Playhead {
   std::int64_t sequence_increase = 0;
 
   std::int64_t get_original_sequence() const { return statement.sequence - sequence_increase; }
-  bool is_established() const { return was_established || statement.state != PlaybackState::waiting; }
+  bool is_established() const {
+    return was_established || (statement.state != PlaybackState::waiting && !is_unused_link());
+  }
+  /// Only a link has `paused` as its opening statement, which holds until a player uses the link.
+  bool is_unused_link() const {
+    return statement.state == PlaybackState::paused && statement.generation == first_generation &&
+           statement.sequence == 0;
+  }
   double get_position_s(TimePoint time) const { return statement.get_position_after(time - stated_at); }
   /// Returns the position whose segment the viewer lacks if it is waiting at `time`.
   double get_awaited_position_s(TimePoint time) const;

@@ -1,0 +1,91 @@
+"""A link is a new viewer until it has played, and stays established across pauses and restarts."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+from harness import get_error_code, get_json, send_request, wait_until
+
+CONFIG = {"owner.prefetch_whole_film": False, "source.fetch_without_viewers": False}
+BYTES_PER_S = 50_000
+
+
+@pytest.fixture
+def swarm(environment, synthetic_film):
+    """It has room for one new viewer."""
+    return environment.start_swarm(synthetic_film.path, throughput_ratio=1.6)
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host(CONFIG)
+
+
+def open_link(host, film_id, **members):
+    return host.call_api("POST", "/v1/viewings", "viewer", json={"film_id": film_id, **members})
+
+
+def request_range(link, byte_range, **options):
+    return send_request("GET", link["file_url"], headers={"Range": f"bytes={byte_range}"}, **options)
+
+
+def request_segment(link, index, **options):
+    return send_request("GET", f"{link['base_urls'][0]}/360p/{index}.m4s", **options)
+
+
+def read_until_stopped(response, stop_event):
+    while not stop_event.is_set():
+        assert response.raw.read(1000)
+
+
+@contextmanager
+def occupy_swarm(host, film_id):
+    link, stop_event = open_link(host, film_id, original=True), threading.Event()
+    with request_range(link, "10000000-", stream=True) as response, ThreadPoolExecutor() as pool:
+        # Meanwhile the owner measures the swarm's throughput.
+        response.raw.read(12 * BYTES_PER_S)
+        reader = pool.submit(read_until_stopped, response, stop_event)
+        try:
+            new_link = open_link(host, film_id, original=True)
+            assert get_error_code(request_range(new_link, "20000000-20000009")) == "over_capacity"
+            yield
+        finally:
+            stop_event.set()
+        reader.result()
+
+
+def restart_host(host):
+    wait_until((host.data_directory / "played-links").exists, "the record of the link")
+    host.restart()
+
+
+def test_new_plain_link_waits_for_capacity(host, film_id):
+    link = open_link(host, film_id, plain=True, rendition="360p")
+    with occupy_swarm(host, film_id):
+        assert request_segment(link, 250, allow_redirects=False).status_code == 307
+        assert get_json(send_request("GET", f"{link['base_urls'][0]}/status"))["reason"] == "over_capacity"
+
+
+def test_plain_link_that_has_played_seeks_after_a_restart(host, film_id):
+    link = open_link(host, film_id, plain=True, rendition="360p")
+    assert all(request_segment(link, index).ok for index in range(2))
+    restart_host(host)
+    with occupy_swarm(host, film_id):
+        assert request_segment(link, 250).ok
+
+
+def test_original_link_that_has_played_seeks_after_a_restart(host, film_id):
+    link = open_link(host, film_id, original=True)
+    assert request_range(link, "3000000-3000009").ok
+    restart_host(host)
+    with occupy_swarm(host, film_id):
+        assert request_range(link, "20000000-20000009").ok
+
+
+def test_new_original_link_gets_fetched_bytes(host, film_id):
+    assert request_range(open_link(host, film_id, original=True), "3000000-3600000").ok
+    host.restart()
+    with occupy_swarm(host, film_id):
+        assert request_range(open_link(host, film_id, original=True), "3400000-3400009").ok
