@@ -111,10 +111,15 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
       bytes = co_await adapter_.read_stored_(film, rest.intersect({offset, offset + stored_read_ahead_size}),
                                              request_.disconnected);
     }
+    const bool needs_admission =
+        !has_begun_ && !history.is_admitted && !adapter_.viewings_.has_link_played(request_.id.key);
+    if (needs_admission && spans_header_and_frames() && !request_.was_kept) {
+      // Its player may read on into the frames, where a refusal could only cut the response short.
+      co_await require_admission(viewing->playhead.get_position_s(loop_.now()));
+    }
     if (bytes.empty()) {
-      if (history.steering_number == number_ && !history.is_admitted && !is_playing_ &&
-          !adapter_.viewings_.has_link_played(request_.id.key)) {
-        co_await require_admission(offset);
+      if (needs_admission && !spans_header_and_frames() && history.steering_number == number_) {
+        co_await require_admission(request_.partition->find_position_s(offset));
       }
       history.is_admitted = history.is_admitted || history.steering_number == number_;
       const LinkedStopSource stop(request_.disconnected, history.superseded.get_token());
@@ -128,8 +133,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     }
     request_.require_source();
     bytes = bytes.slice(0, part_size);
+    has_begun_ = true;
     if (history.steering_number == number_) {
-      is_playing_ = true;
       adapter_.state_position(request_.id, infer_position_s(*viewing, offset), PlaybackState::playing);
       history.read_s = request_.partition->find_position_s(offset + std::ssize(bytes));
       schedule_pause(*viewing);
@@ -162,8 +167,14 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     history.read_s = position_s;
   }
 
-  Task<> require_admission(std::int64_t offset) const {
-    const FileReader reader{request_.id.claims.member, request_.partition->find_position_s(offset)};
+  bool spans_header_and_frames() const {
+    const FilePartition* partition = request_.partition.get();
+    return partition != nullptr && partition->is_header(request_.range.begin) &&
+           !partition->is_header(request_.range.end - 1);
+  }
+
+  Task<> require_admission(double position_s) const {
+    const FileReader reader{request_.id.claims.member, position_s};
     if (!co_await adapter_.owners_.admit_reader(request_.id.claims.film, reader)) {
       throw Error(ErrorCode::over_capacity, "the film's swarm is too slow for a further position");
     }
@@ -220,8 +231,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
   Subscription hold_;
   /// Lets an older response steer again once this one has ended.
   Subscription steering_;
-  /// The response has sent frames, so it continues into bytes that are not stored without an admission.
-  bool is_playing_ = request_.is_resumed;
+  /// The response has sent bytes, so it continues into bytes that are not stored without an admission.
+  bool has_begun_ = request_.is_resumed;
   /// Up to this position, the player is waiting for whatever it reads.
   double preroll_end_s_ = -1;
 };

@@ -95,8 +95,15 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
 }
 
 bool FilmOwner::admit_reader(const FileReader& reader) const {
+  // Indexing has fetched the first seconds of every film.
+  constexpr Duration min_fetched_duration = 10s;
+  const SegmentIndex first = film_.timeline.find_segment(reader.position_s);
+  bool is_fetched = true;
+  for (SegmentIndex index = first; index < film_.timeline.find_end_after(first, min_fetched_duration); ++index) {
+    is_fetched = is_fetched && download_.is_fetched(index);
+  }
   const std::optional<double> throughput_ratio = download_.get_throughput_ratio();
-  return !throughput_ratio || download_.is_fetched(film_.timeline.find_segment(reader.position_s)) ||
+  return !throughput_ratio || is_fetched ||
          can_swarm_admit(*throughput_ratio, placement_.list_swarm_loads(),
                          {reader.position_s, {.member = reader.member}});
 }

@@ -35,6 +35,10 @@ def request_segment(link, index, **options):
     return send_request("GET", f"{link['base_urls'][0]}/360p/{index}.m4s", **options)
 
 
+def get_wait_reason(link):
+    return get_json(send_request("GET", f"{link['base_urls'][0]}/status"))["reason"]
+
+
 def read_until_stopped(response, stop_event):
     while not stop_event.is_set():
         assert response.raw.read(1000)
@@ -65,7 +69,7 @@ def test_new_plain_link_waits_for_capacity(host, film_id):
     link = open_link(host, film_id, plain=True, rendition="360p")
     with occupy_swarm(host, film_id):
         assert request_segment(link, 250, allow_redirects=False).status_code == 307
-        assert get_json(send_request("GET", f"{link['base_urls'][0]}/status"))["reason"] == "over_capacity"
+        assert get_wait_reason(link) == "over_capacity"
 
 
 def test_plain_link_that_has_played_seeks_after_a_restart(host, film_id):
@@ -73,6 +77,8 @@ def test_plain_link_that_has_played_seeks_after_a_restart(host, film_id):
     assert all(request_segment(link, index).ok for index in range(2))
     restart_host(host)
     with occupy_swarm(host, film_id):
+        request_segment(link, 250, allow_redirects=False)
+        assert get_wait_reason(link) != "over_capacity"
         assert request_segment(link, 250).ok
 
 
@@ -85,7 +91,14 @@ def test_original_link_that_has_played_seeks_after_a_restart(host, film_id):
 
 
 def test_new_original_link_gets_fetched_bytes(host, film_id):
-    assert request_range(open_link(host, film_id, original=True), "3000000-3600000").ok
+    assert request_range(open_link(host, film_id, original=True), "3000000-3900000").ok
     host.restart()
     with occupy_swarm(host, film_id):
-        assert request_range(open_link(host, film_id, original=True), "3400000-3400009").ok
+        assert request_range(open_link(host, film_id, original=True), "3200000-3200009").ok
+
+
+def test_new_original_link_is_refused_before_its_response_begins(host, film_id):
+    with occupy_swarm(host, film_id), request_range(
+        open_link(host, film_id, original=True), "0-", stream=True
+    ) as response:
+        assert get_error_code(response) == "over_capacity"
