@@ -6,3 +6,4 @@
 - **Fix:** `os.walk()` skips a directory that has gone.
 - **Test:** None of its own; every system test runs that search.
 - **Cost:** None.
+- **Review:** A second reader (a model) found it as strict as before: it reads the same files.

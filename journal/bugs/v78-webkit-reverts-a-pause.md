@@ -15,3 +15,5 @@
   a pause through them is presumably still reverted. V48's deadlock occurred in 1 of 45 rounds of that loop without the fix and
   in 0 of 120 with it. In a loop of seek, `pause()` and `play()`, it occurred in 0 of 368 without the fix and in 2 of 358 with
   it. These counts are too small to show whether the fix changes its rate.
+- **Review:** A second reader (a model) found that the test's expected failure also covered a hang at the start and a missing `seeking`
+  event. Both now fail it.

@@ -7,3 +7,4 @@
 - **Fix:** One script does both. The assertions are unchanged.
 - **Test:** The same test. The failure was not reproduced.
 - **Cost:** None.
+- **Review:** A second reader (a model) found it as strict as before: a missing element still fails.

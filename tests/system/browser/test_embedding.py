@@ -161,17 +161,22 @@ def test_webkit_continues_at_the_position_and_rate_of_a_wait(host, film_id, open
     assert elapsed_s > 7
 
 
-@pytest.mark.xfail(raises=queue.Empty, strict=False, reason="without compositing, WebKitGTK can deadlock at a seek")
 @pytest.mark.parametrize("should_resume", [False, True])
-def test_webkit_applies_a_pause_during_a_seek(host, film_id, open_page, should_resume):
+def test_webkit_applies_a_pause_during_a_seek(host, film_id, open_page, request, should_resume):
     page = open_page(host, film_id, "webkit")
     page.run_script("await startPlayer({quality: 'source'}); await waitForPlayback(0)")
+    # A page that hangs before its first seek fails the test.
+    reason = "without compositing, WebKitGTK can deadlock at a seek"
+    request.applymarker(pytest.mark.xfail(raises=queue.Empty, strict=False, reason=reason))
     for _ in range(3):
         is_paused, target_s = page.run_script(
             f"""await waitUntil(({{positionS, bufferedEndS}}) => bufferedEndS > positionS + 8);
             const targetS = video.currentTime + 3;
             video.currentTime = targetS;
-            await new Promise((resolve) => video.addEventListener("seeking", resolve, {{once: true}}));
+            await new Promise((resolve, reject) => {{
+                video.addEventListener("seeking", resolve, {{once: true}});
+                setTimeout(reject, 60_000, new Error("no seeking event within 60 s"));
+            }});
             video.pause();
             {"startPlayback()" if should_resume else "await sleepFor(1)"};
             return [video.paused, targetS];""",
