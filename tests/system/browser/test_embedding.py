@@ -3,6 +3,7 @@
 import queue
 from contextlib import closing
 
+import psutil
 import pytest
 
 from harness import find_free_address, run_command, wait_until
@@ -221,6 +222,22 @@ def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page):
             clearInterval(timer);""",
             timeout_s=30,
         )
+
+
+@pytest.mark.xfail(strict=False, reason="a decoder that gets no CPU for 6 s looks like one that has failed")
+def test_firefox_needs_no_restart_after_its_decoder_is_suspended(environment, host, film_id, open_page):
+    page = open_page(host, film_id, "firefox-esr")
+    page.run_script(
+        """await startPlayer({quality: "source"});
+        await waitForPlayback(0);
+        await waitUntil(({bufferedEndS}) => bufferedEndS > 25);"""
+    )
+    children = psutil.Process(environment.processes[-1].pid).children(recursive=True)
+    (decoder,) = (child for child in children if child.name() == "RDD Process")
+    decoder.suspend()
+    page.run_script("player.seek(20); player.selectAudioTrack('audio-1'); await sleepFor(9)")
+    decoder.resume()
+    assert page.run_script("await waitForPlayback(20); return describePlayer()")["loadCount"] == 1
 
 
 def test_webkit_starts_with_selected_subtitles(host, film_id, open_page):
