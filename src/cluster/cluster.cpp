@@ -170,7 +170,7 @@ Task<> Cluster::start() {
   if (timeout == 0s || !registration.is_connected()) {
     co_await wait_at_most(parts_->loop, parts_->copy_catalogue(), catch_up_timeout, "serving_from_snapshots");
   }
-  parts_->etcd_catalogue->start_following_peers();
+  parts_->etcd_catalogue->start_following_peers([this] { return parts_->etcd_revocations->has_recent_confirmation(); });
   parts_->etcd_revocations->start_peer_checks(!parts_->snapshot.get_films().empty(),
                                               std::bind_front(&Parts::copy_catalogue, parts_.get()));
   parts_->segments.get_replicator().start();

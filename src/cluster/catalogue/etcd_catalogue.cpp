@@ -62,9 +62,10 @@ Task<> EtcdCatalogue::start() {
   loop_.supervise("catalogue.check_films", [this] { return check_films(); });
 }
 
-void EtcdCatalogue::start_following_peers() {
-  loop_.supervise("catalogue.follow_peers",
-                  [this] { return peers_.follow_peers([this] { return is_following_etcd(); }); });
+void EtcdCatalogue::start_following_peers(std::function<bool()> is_etcd_reachable) {
+  loop_.supervise("catalogue.follow_peers", [this, is_etcd_reachable = std::move(is_etcd_reachable)] {
+    return peers_.follow_peers([this, is_etcd_reachable] { return is_etcd_reachable() && is_following_etcd(); });
+  });
 }
 
 Task<> EtcdCatalogue::purge_removed_torrents() {
@@ -94,6 +95,7 @@ Task<std::shared_ptr<const FilmRecord>> EtcdCatalogue::fetch_film(FilmId film) {
   }
   // The film may have been added again through a host that still reaches etcd.
   if (!peer_lookup_ || peer_lookup_->is_ready()) {
+    peer_lookup_started_at_ = loop_.now();
     peer_lookup_ = start_task(loop_, peers_.copy_entries());
   }
   try {
@@ -101,6 +103,10 @@ Task<std::shared_ptr<const FilmRecord>> EtcdCatalogue::fetch_film(FilmId film) {
   } catch (const Error& error) {
     // The entries of the peers that have answered are in the snapshot.
     log_debug("peer_lookup_incomplete", {{"reason", error.what()}});
+  }
+  if (!find_film(film) && hosts_.get_hosts().size() > 1 && peers_.get_last_answer_time() < peer_lookup_started_at_) {
+    throw Error(ErrorCode::catalogue_unavailable,
+                fmt::format("cannot look up film {:.100}: neither etcd nor another host answers", film));
   }
   co_return find_film(film);
 }

@@ -20,8 +20,9 @@ class EtcdCatalogue : public StoredCatalogue {
   Task<> start();
   /// Copies the entries that other hosts have in a later version, and returns whether one of them has answered.
   Task<bool> copy_from_peers() { return peers_.copy_entries(); }
-  /// Repeats that in the background whenever etcd may not suffice.
-  void start_following_peers();
+  /// Repeats that in the background whenever etcd may not suffice. `is_etcd_reachable` shows an outage sooner than the
+  /// catalogue's own polls do.
+  void start_following_peers(std::function<bool()> is_etcd_reachable);
   /// Finishes the removals that this host has missed or a crash has interrupted. The snapshot must be current.
   Task<> purge_removed_torrents();
 
@@ -74,6 +75,7 @@ class EtcdCatalogue : public StoredCatalogue {
   ChangeFollower follower_;
   PeerCatalogues peers_;
   std::optional<Future<bool>> peer_lookup_;
+  TimePoint peer_lookup_started_at_;
   /// The snapshot has every change that etcd had at this time.
   TimePoint confirmed_at_ = TimePoint::min();
   std::size_t refresh_count_ = 0;

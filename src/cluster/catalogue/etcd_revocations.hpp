@@ -53,6 +53,8 @@ class EtcdRevocations : public StoredRevocations {
   /// `copy_catalogue`, and becomes current only afterwards. It also runs that after a pause.
   void start_peer_checks(bool has_stored_films, std::function<Task<>()> copy_catalogue);
 
+  /// Returns whether etcd has confirmed the revocations of this host within the last few seconds.
+  bool has_recent_confirmation() const;
   bool is_current() const override;
   Task<> wait_until_current() override;
   Task<bool> add_revocation(Revocation revocation) override;
@@ -60,7 +62,6 @@ class EtcdRevocations : public StoredRevocations {
  private:
   enum class PeerAnswer { none, has_empty_disk, knows_fleet };
 
-  bool has_recent_confirmation() const;
   bool knows_fleet() const;
   /// An answer proves nothing if it was asked for before a pause.
   void mark_caught_up(TimePoint asked_at);

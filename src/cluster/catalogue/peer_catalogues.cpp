@@ -79,6 +79,7 @@ Task<bool> PeerCatalogues::copy_entries_of(HostId peer) {
       receive_entry(film, entry);
     }
   }
+  last_answer_at_ = loop_.now();
   co_return true;
 }
 

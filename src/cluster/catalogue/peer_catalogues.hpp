@@ -18,6 +18,7 @@ class PeerCatalogues {
 
   /// Returns whether a peer has answered.
   Task<bool> copy_entries();
+  TimePoint get_last_answer_time() const { return last_answer_at_; }
   /// Repeats copy_entries() whenever the fleet's hosts have changed, and while `is_following_etcd` returns false. It
   /// never returns.
   Task<> follow_peers(std::function<bool()> is_following_etcd);
@@ -36,6 +37,7 @@ class PeerCatalogues {
   Semaphore transfer_mutex_;
   /// The version of the fleet's hosts for which every selected peer has answered.
   std::optional<std::int64_t> copied_hosts_version_;
+  TimePoint last_answer_at_ = TimePoint::min();
 };
 
 }  // namespace playhead
