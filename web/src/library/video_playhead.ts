@@ -29,6 +29,8 @@ export class VideoPlayhead {
   #isSeekingToEnd = false;
   /** The `currentTime` of the video element without media at the latest seek(). */
   #earlyTimeS = 0;
+  /** The latest `currentTime` that getPositionS() has read, except for the 0 that WebKitGTK can report after an error. */
+  #validTimeS = 0;
 
   constructor(video: HTMLVideoElement, durationS: number, positionS: number, range?: SeekRange) {
     this.#video = video;
@@ -130,8 +132,12 @@ export class VideoPlayhead {
   }
 
   getPositionS(): number {
+    const { currentTime, error } = this.#video;
+    if (currentTime > 0 || !error) {
+      this.#validTimeS = currentTime;
+    }
     const isAtEnd = this.#video.ended || (this.#isSeekingToEnd && this.isOwnSeek());
-    return this.startPositionS ?? (isAtEnd ? this.#durationS : this.clampPosition(this.#video.currentTime));
+    return this.startPositionS ?? (isAtEnd ? this.#durationS : this.clampPosition(this.#validTimeS));
   }
 
   /** Returns the end of the buffered range at `positionS`, or `positionS` if that is not buffered. */
