@@ -12,5 +12,7 @@
   (`HostThatMissedARetirementMakesNobodyLostAfterEtcdLosesItsData`).
 - **Cost:** A new member of the `hosts` file. A data directory that moves to another fleet brings its former peers as lost
   hosts, unless that file is deleted.
-- **Still open:** In one of three random sequences of stops, kills and losses of etcd's data, a restarted host did not report
-  a lost host 3 s after its start, and did about 12 s later. The cause is unknown, and it has no test.
+- **Still open:** A host that was stopped while etcd lost its data reports a host that was lost meanwhile only one lease after its
+  own start. Under a new epoch, a missing registration may be that of a live host that has yet to register again, and the
+  restarted host cannot tell for how long etcd has worked. Dropping such hosts at once would repair around live ones, so the
+  delay stays. `test_host_that_missed_the_loss_of_the_data_of_etcd_reports_a_lost_host_at_its_start` is expected to fail.

@@ -10,8 +10,13 @@
 - **A regression,** which a tester of the fix (a model) found: the first version never asked the swarm, so `/fonts` lacked a font
   that a seeder had by then. A job now asks for 30 s first. Counting that time per call failed, because each
   change of priority repeats the call.
-- **Still open:** that attempt makes a `kept` film join its swarm, so the finder's script still fails its last condition. The
-  alternative is the wrong answer above.
-- **Tests:** `test_film_that_is_kept_without_a_font_*`, of which `joins_no_swarm` is expected to fail. Because of the 30 s,
-  `serves_the_rest` repeats its request for the fonts; the first version answered at once.
-- **Cost:** The fonts wait 30 s for each missing file. Saved fonts or a saved poster do not gain a file that appears later.
+- **Second fix:** That attempt made a `kept` film join its swarm whenever its fonts were made. The record now has
+  `has_abandoned_optional_files` once their download has timed out, and from then on a job omits them at once.
+- **Still open:** If a restart or another film's turn ends the download before its timeout, a job still asks the swarm for 30 s, so
+  the finder's script still fails its last condition. The host's state is then the same as in the regression above, where it
+  must ask. Only reporting `kept` after the timeout would satisfy both, and
+  `StoredFilmIsKeptWithoutItsPosterButNotWithoutItsSubtitles` requires that state within 30 s.
+- **Tests:** `test_film_that_is_kept_without_a_font_*`, of which `joins_no_swarm` is expected to fail. `serves_the_rest` again
+  requires the fonts from one request, and now also no swarm after a restart.
+- **Cost:** One more member of a film's record. A file that appears after the timeout is fetched only after `release` and `keep`,
+  and saved fonts or a saved poster do not gain it.

@@ -9,3 +9,6 @@
 - **Cost:** A damaged piece is fetched again every 64 s. A lone seed that corrects its own bytes is not banned, although it once sent
   different ones. No unverified byte is served in either case.
 - **Follow-up:** A tester (a model) showed that a mirror which never replies counted as another seed. Now only one whose bytes have passed does.
+- **Second follow-up:** A seed that had corrected its bytes was never banned. It now is, once another seed's bytes have passed
+  (`BansASeedThatHasCorrectedItselfOnceAnotherSeedWorks`). While it is alone, a ban would stop the film, so that departure from the
+  documented rule stays, and `test_only_seed_that_corrects_its_wrong_bytes_is_banned` is expected to fail.

@@ -92,6 +92,8 @@ struct FilmRecord {
   bool was_stalled = false;
   /// The indexes of the fonts and posters that the library has had, so their loss makes the film incomplete.
   std::set<int> kept_optional_files;
+  /// The download of the other fonts and posters has timed out, so the swarm is not asked for them again.
+  bool has_abandoned_optional_files = false;
   /// Set by indexing. A film that an earlier release has indexed has its choice only in its torrent.
   std::optional<SourceChoice> source;
   /// The film has never been ready, so indexing may still choose the files that are appended to its source.
@@ -126,6 +128,7 @@ struct FilmRecord {
     if (!should_keep) {
       was_stalled = false;
       kept_optional_files.clear();
+      has_abandoned_optional_files = false;
     }
     keep = should_keep;
     ++keep_command_count;
@@ -141,9 +144,10 @@ struct FilmRecord {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
                                                 is_file_undecided, preparation, prepared_renditions, keep, was_kept,
-                                                was_stalled, kept_optional_files, source, is_source_undecided,
-                                                has_pending_episodes, pending_selections, addition_version,
-                                                removal_version, info_hashes, previous_profile, expected_film_size)
+                                                was_stalled, kept_optional_files, has_abandoned_optional_files, source,
+                                                is_source_undecided, has_pending_episodes, pending_selections,
+                                                addition_version, removal_version, info_hashes, previous_profile,
+                                                expected_film_size)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {

@@ -33,6 +33,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   Task<Json> prepare_film(std::vector<RenditionId> renditions) {
     return preparation_.renew_preparation(std::move(renditions));
   }
+  bool is_read_yielding(std::int64_t offset) { return readers_.is_read_yielding(offset); }
   void cancel_preparation() { preparation_.cancel_preparation(); }
 
   /// Returns whether nothing has asked for the film for several seconds.
@@ -69,7 +70,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
       {[this](SegmentIndex index) { return download_.lacks_source(index); },
        [this] { return download_.get_throughput_ratio(); }, [this] { return readers_.list_swarm_loads(); },
        [this] { return download_.is_source_uncertain(); },
-       [this] { return download_.get_swarm_status().is_unavailable; }}};
+       [this] { return download_.get_swarm_status().is_unavailable; },
+       [this](std::vector<SwarmLoad> loads) { readers_.set_yielding_loads(std::move(loads)); }}};
   FilmDownload download_{film_};
   FileReaders readers_{film_, demand_.get_playheads(), download_.get_source_map()};
   JobDispatcher dispatcher_{film_, saved_, placement_.get_table(), download_};

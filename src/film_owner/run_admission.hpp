@@ -19,6 +19,8 @@ struct SourceState {
   std::function<bool()> is_uncertain;
   /// Returns whether no peer supplies bytes.
   std::function<bool()> is_unavailable;
+  /// Receives those of list_reader_loads() that yield the swarm.
+  std::function<void(std::vector<SwarmLoad>)> set_yielding_readers;
 };
 
 /// Estimates what one film's runs take of the encoders and of the swarm.
@@ -44,6 +46,7 @@ class RunAdmission {
   std::optional<SwarmLoad> estimate_swarm_load(const Run& run, Duration duration) const;
   std::optional<double> get_throughput_ratio() const { return source_.get_throughput_ratio(); }
   std::vector<SwarmLoad> list_reader_loads() const { return source_.list_reader_loads(); }
+  void set_yielding_readers(std::vector<SwarmLoad> loads) const { source_.set_yielding_readers(std::move(loads)); }
   /// Returns whether the source of segment `index` is incomplete, and no peer supplies bytes.
   bool is_source_unavailable(SegmentIndex index) const {
     return source_.is_unavailable() && source_.lacks_source(index);

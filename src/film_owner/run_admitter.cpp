@@ -100,7 +100,7 @@ void RunAdmitter::share_swarm() {
   next_sharing_time_ = film_.loop.now() + sharing_interval;
   std::vector<PlacedRun*> runs;
   std::vector<SwarmLoad> loads;
-  bool was_limited = false;
+  bool was_limited = has_yielding_readers_;
   for (PlacedRun& placed : runs_.get_runs()) {
     was_limited |= std::exchange(placed.yields_swarm, false);
     if (const std::optional<SwarmLoad> load = throughput_ratio ? find_swarm_load(placed) : std::nullopt) {
@@ -109,9 +109,19 @@ void RunAdmitter::share_swarm() {
     }
   }
   const double stream_limit = throughput_ratio.value_or(0) * (was_limited ? limited_swarm_utilization : 1);
-  for (const std::size_t index : select_yielding_swarm_loads(loads, stream_limit)) {
-    runs[index]->yields_swarm = true;
+  if (throughput_ratio) {
+    std::ranges::copy(admission_.list_reader_loads(), std::back_inserter(loads));
   }
+  std::vector<SwarmLoad> yielding_readers;
+  for (const std::size_t index : select_yielding_swarm_loads(loads, stream_limit)) {
+    if (index < runs.size()) {
+      runs[index]->yields_swarm = true;
+    } else {
+      yielding_readers.push_back(loads[index]);
+    }
+  }
+  has_yielding_readers_ = !yielding_readers.empty();
+  admission_.set_yielding_readers(std::move(yielding_readers));
 }
 
 bool RunAdmitter::needs_capacity(const PlacedRun& placed) const {

@@ -52,6 +52,7 @@ class RunAdmitter {
   std::map<RunLocation, TimePoint> recent_locations_;
   std::optional<TimePoint> move_requested_at_;
   TimePoint next_sharing_time_;
+  bool has_yielding_readers_ = false;
   bool is_finding_hosts_ = false;
   /// Whether the last search for hosts has left runs in the hosts' admission queues.
   bool has_queued_runs_ = false;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Duration extraction_timeout = 90s;
 constexpr Duration omission_check_interval = 2s;
-/// How long the swarm is asked for a file that the film was kept without.
+/// How long the swarm is asked for a file that the film was kept without, unless its download has timed out.
 constexpr Duration omitted_file_timeout = 30s;
 /// Beyond this many extractions, a segment is made only on request.
 constexpr std::size_t maximum_extraction_count = 1024;
@@ -137,10 +137,18 @@ SegmentJob::FileLoader JobService::make_file_loader(const FilmId& film) {
 
 Task<Bytes> JobService::load_file(FilmId film, int file_index, Priority priority, TimePoint omission_time,
                                   std::stop_token stop) {
+  const auto is_abandoned = [&] {
+    const auto record = catalogue_.find_film(film);
+    return record && record->has_abandoned_optional_files;
+  };
+  if (is_abandoned() && co_await sources_.is_file_omitted(film, file_index, stop)) {
+    co_return Bytes();
+  }
   const std::stop_source omission;
   const ScopeExit on_exit([&omission] { omission.request_stop(); });
   const Future<Bytes> content = start_task(loop_, read_file(film, file_index, priority, omission.get_token()));
-  while (loop_.now() < omission_time || !co_await sources_.is_file_omitted(film, file_index, stop)) {
+  while ((loop_.now() < omission_time && !is_abandoned()) ||
+         !co_await sources_.is_file_omitted(film, file_index, stop)) {
     try {
       co_return co_await content.get(loop_.now() + omission_check_interval, stop);
     } catch (const Error&) {

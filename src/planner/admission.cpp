@@ -29,8 +29,6 @@ constexpr double swarm_utilization = 0.7;
 constexpr double established_swarm_utilization = 0.8;
 /// So few streams are no reason to refuse a viewer who is watching, however slow the swarm is at the moment.
 constexpr double max_unchecked_stream_count = 3;
-/// Runs this close need the same source bytes before either viewer stalls.
-constexpr double shared_source_distance_s = 40;
 
 bool is_due(TimePoint horizon, const SegmentDemand& demand) {
   return demand.urgency == Urgency::waiting ||

@@ -7,6 +7,9 @@
 
 namespace playhead {
 
+/// Runs this close need the same source bytes before either viewer stalls.
+inline constexpr double shared_source_distance_s = 40;
+
 /// The serial part of encoding limits one run to this many cores.
 inline constexpr double maximum_cores_per_run = 2.4;
 

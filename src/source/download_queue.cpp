@@ -66,6 +66,7 @@ void DownloadQueue::start_waiting_films() {
 
 Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_token stop) {
   bool should_requeue = false;
+  film->is_download_running = true;
   try {
     co_await downloader_.start(film->id);
     should_requeue = co_await watch_progress(*film, stop);
@@ -79,6 +80,7 @@ Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_
     // Members can read the problem, and the exception's message may contain a path.
     keeper_.set_download_problem(*film, "its download failed with an internal error");
   }
+  film->is_download_running = false;
   if (!should_requeue) {
     film->late_files.clear();
   }
@@ -130,6 +132,7 @@ Task<bool> DownloadQueue::watch_progress(LibraryFilm& film, std::stop_token stop
       keeper_.set_download_problem(film, gained_size > 0 && !has_no_peers ? "" : describe_stall(progress.status));
     }
     if (context_.loop.now() >= progress_time + stall_timeout) {
+      keeper_.abandon_late_files(film);
       co_return false;
     }
     const bool is_slow = !progress.is_paused && static_cast<double>(gained_size) < slow_size;

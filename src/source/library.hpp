@@ -29,6 +29,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(SourceState, {{SourceState::fetching, "fetching"},
 
 /// What the reachable hosts hold of one film.
 struct SourceStatus {
+  /// A part of `reason`, also in release 0.3.0.
+  static constexpr std::string_view no_room_reason = "no host has room for";
+
   SourceState state = SourceState::fetching;
   /// The size of the film's file and of the files beside it; 0 until the film is indexed.
   std::int64_t size_bytes = 0;
@@ -44,6 +47,11 @@ struct SourceStatus {
   /// The film is incomplete or has stalled, and what the library has of it has too few copies. It is not serialized.
   bool is_part_degraded = false;
 
+  /// Returns whether the library has no space for the film's missing bytes, whatever the state.
+  bool lacks_space() const {
+    return state == SourceState::not_kept ||
+           (state != SourceState::degraded && reason.find(no_room_reason) != std::string::npos);
+  }
   bool operator==(const SourceStatus&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceStatus, state, size_bytes, stored_bytes, copy_count, reason,

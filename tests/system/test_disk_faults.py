@@ -605,3 +605,39 @@ def test_running_host_rewrites_the_state_files_of_an_emptied_data_directory(envi
             wait_until(lambda: list(host.data_directory.glob(pattern)), f"the file {pattern}")
         for name in {pattern.split("/")[0] for pattern in patterns}:
             (host.data_directory / name).rename(tmp_path / f"{name}-{deletion_index}")
+
+
+@pytest.mark.parametrize("fault", [HANG, "error=EACCES"])
+def test_piece_that_cannot_be_read_is_fetched_again(environment, tmp_path, fault):
+    host = environment.start_host(CONFIG | {"source.keep": False})
+    film = make_synthetic_film(tmp_path / "film.mkv", duration_s=20, size_bytes=FILM_SIZE)
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=400).torrent_path)
+    url = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["file_url"]
+    assert send_request("GET", url).content == film.path.read_bytes()
+    path = host.data_directory / "source" / film_id / "0.piece"
+    wait_until(path.exists, "the piece's file")
+    host.restart()
+
+    def read_file():
+        response = send_request("GET", url, allow_redirects=False)
+        return response.status_code == 200 and response.content
+
+    with inject_fault(host, "pread64", fault, [path]):
+        assert wait_until(read_file, "the file") == film.path.read_bytes()
+    assert host.list_events("source_piece_lost", piece=0)
+
+
+def test_keep_fails_for_a_lost_film_that_no_longer_fits(environment):
+    host = environment.start_host(CONFIG)
+    (film_id,) = keep_films(environment, host, 1)
+    wait_until(lambda: '"was_kept":true' in get_output(run_on_host(host, "catalogue", "export")), "the record")
+    host.stop()
+    shutil.rmtree(host.data_directory / "source-replicas")
+    (host.data_directory / "reservations").unlink(missing_ok=True)
+    host.config["store.quota_bytes"] = FILM_SIZE
+    host.start()
+    wait_for_state(host, film_id, "incomplete")
+
+    result = run_on_host(host, "keep", film_id)
+
+    assert result.returncode == 1 and "no host has room" in result.stderr

@@ -3,12 +3,14 @@
 import os
 import random
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from urllib.parse import urljoin
 
 import pytest
+import requests
 
 from harness import get_error_code, make_synthetic_film, run_command, send_request, wait_until
 from harness.commands import get_output, run_on_host
@@ -182,6 +184,46 @@ def test_slow_swarm_refuses_a_second_position(environment, synthetic_film):
         assert request_range(open_link(host, film_id), "10500000-10500009").ok
         viewing = host.open_viewing(film_id, 500)
         assert get_error_code(viewing.request_segment(250)) == "over_capacity"
+
+
+def test_surplus_links_of_one_member_yield_the_swarm_to_another(environment, tmp_path):
+    film = make_synthetic_film(tmp_path / "film.mkv", duration_s=1200, size_bytes=1200 * BYTES_PER_S)
+    host = environment.start_host(ON_DEMAND | {"encoder.simulated_cost": "skip", "source.keep": False})
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=4).torrent_path)
+    headers = {"Authorization": f"Bearer {host.make_token('viewer', '--member', 'many')}"}
+    body = {"film_id": film_id, "original": True}
+    links = [host.send_request("POST", "/v1/viewings", None, headers=headers, json=body).json() for _ in range(12)]
+    # Links at one position share their bytes, so all are admitted.
+    for link in links:
+        wait_until(lambda: request_range(link, "9000000-9000009"), "the link's admission")
+    has_ended = threading.Event()
+
+    def read_link(index):
+        while not has_ended.is_set():
+            with suppress(requests.RequestException):
+                headers = {"Range": f"bytes={(200 + 80 * index) * BYTES_PER_S}-"}
+                with send_request("GET", links[index]["file_url"], 10, headers=headers, stream=True) as response:
+                    for _ in response.iter_content(BYTES_PER_S // 4):
+                        if has_ended.wait(0.25):
+                            return
+
+    threads = [threading.Thread(target=read_link, args=[index]) for index in range(len(links))]
+    viewing = host.open_viewing(film_id)
+    viewing.fetch_segment(0)
+    viewing.send_statement(state="playing")
+    start_time = time.monotonic()
+    for thread in threads:
+        thread.start()
+    try:
+        for index in range(1, 24):
+            viewing.fetch_segment(index)
+        # These are 48 s of the film. An equal share of the swarm would supply them in 150 s.
+        assert time.monotonic() - start_time < 75
+    finally:
+        has_ended.set()
+        host.kill()
+        for thread in threads:
+            thread.join()
 
 
 def test_held_request_is_redirected_to_itself(environment, swarm):

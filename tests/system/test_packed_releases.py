@@ -12,6 +12,8 @@ import libtorrent
 import pytest
 
 from harness import Film, make_sample_film, run_command, wait_until
+from harness.commands import get_output, run_on_host
+from harness.disk_faults import get_source, wait_for_state
 from harness.releases import seed_release
 from harness.seeders import run_tracker
 
@@ -147,7 +149,25 @@ def test_film_that_is_kept_without_a_font_gets_it_from_a_swarm_that_has_recovere
         assert MISSING_FILE in wait_until(lambda: viewing.request_path("fonts"), "the fonts").content
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the swarm can show that the font is unavailable")
+def test_film_that_is_downloaded_again_gets_a_font_that_its_record_does_not_list(environment, host, tmp_path):
+    with keep_film_without_a_font_and_its_poster(environment, host, tmp_path) as (release, film_id):
+        wait_until(lambda: '"was_kept":true' in get_output(run_on_host(host, "catalogue", "export")), "the record")
+        size_bytes = get_source(host, film_id)["size_bytes"]
+        # This is the state after a restore of an export of release 0.3.0.
+        host.stop()
+        for name in ("source", "source-replicas"):
+            shutil.rmtree(host.data_directory / name, ignore_errors=True)
+        host.start()
+        wait_for_state(host, film_id, "kept")
+        release.seeder.kill()
+        (release.directory / "Fonts/missing.otf").write_bytes(MISSING_FILE)
+        release.seeder.start()
+
+        expected_size = size_bytes + len(MISSING_FILE)
+        wait_until(lambda: get_source(host, film_id)["stored_bytes"] == expected_size, "the font", 110)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restart precedes the timeout of the font's download")
 def test_film_that_is_kept_without_a_font_joins_no_swarm(environment, host, tmp_path):
     with keep_film_without_a_font_and_its_poster(environment, host, tmp_path) as (_, film_id):
         host.stop()
@@ -162,8 +182,15 @@ def test_film_that_is_kept_without_a_font_and_its_poster_serves_the_rest(environ
         pass
     # The download gives up after 2 minutes without bytes.
     wait_until(lambda: host.send_request("GET", f"/v1/films/{film_id}/poster", "viewer"), "the poster", 180)
-    viewing = host.open_viewing(film_id)
-    assert wait_until(lambda: viewing.request_path("fonts"), "the fonts").content == b"\0\0\0\x09OTTO font"
+    assert host.open_viewing(film_id).request_path("fonts").content == b"\0\0\0\x09OTTO font"
+
+    # A later process makes the fonts again, without the swarm.
+    host.stop()
+    shutil.rmtree(next(host.data_directory.glob("segments/*/*/fonts")))
+    join_count = len(host.list_events("swarm_listening"))
+    host.start()
+    assert host.open_viewing(film_id).request_path("fonts").content == b"\0\0\0\x09OTTO font"
+    assert len(host.list_events("swarm_listening")) == join_count
 
 
 def test_film_plays_without_an_audio_file_that_no_peer_has(environment, host, tmp_path):

@@ -3,6 +3,9 @@
 import json
 import re
 import secrets
+import shutil
+
+import pytest
 
 from harness import Host, make_synthetic_film, wait_until
 from harness.commands import get_output, run_on_host
@@ -54,6 +57,24 @@ def test_forgetting_an_unknown_host_fails_and_a_forgotten_one_succeeds(environme
         assert result.returncode == 5 and "no lost host 'nonsense'" in result.stderr
     for _ in range(2):
         get_output(run_on_host(survivor, "status", "--forget", killed.address))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under a new epoch, an absence counts only after a lease")
+def test_host_that_missed_the_loss_of_the_data_of_etcd_reports_a_lost_host_at_its_start(environment):
+    cluster = environment.start_cluster(config={"cluster.lease_s": 3})
+    survivor, killed, restarted = cluster.hosts
+    wait_until(lambda: (restarted.data_directory / "hosts").exists(), "the snapshot of the hosts")
+    wait_until(lambda: killed.address.encode() in (restarted.data_directory / "hosts").read_bytes(), "its update")
+    restarted.stop()
+    cluster.etcd.kill()
+    shutil.rmtree(cluster.etcd.data_directory)
+    killed.kill()
+    cluster.etcd.start()
+    wait_for_problem(survivor, f"host_lost {killed.address}")
+    restarted.config["cluster.lease_s"] = 600
+    restarted.start()
+
+    assert f"host_lost {killed.address}" in run_on_host(restarted, "status").stderr
 
 
 def test_status_fails_while_etcd_is_down_and_a_host_does_not_answer(cluster):

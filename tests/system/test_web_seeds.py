@@ -11,6 +11,7 @@ import libtorrent
 import pytest
 
 from harness import wait_until
+from harness.disk_faults import flip_bit, wait_for_state
 from harness.libtorrent_peer import edit_torrent
 from harness.seeders import write_torrent
 from harness.swarm_servers import answer_announces, redirect_to, run_http_server, serve_files
@@ -247,6 +248,21 @@ def test_one_damaged_piece_of_the_only_source_costs_only_that_piece(
         with path.open("r+b") as file:
             file.write(content)
         wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["source"]["state"] == "kept", "the whole film")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a ban of the only seed would stop the film")
+def test_only_seed_that_corrects_its_wrong_bytes_is_banned(host, release):
+    path = release / "the film?.mkv"
+    torrent_path, content = write_torrent(path, libtorrent.create_torrent.v1_only), path.read_bytes()
+    flip_bit(path, len(content) // 2)
+    with run_http_server(serve_files(release)) as server:
+        film_id = host.post_torrent(edit_torrent(torrent_path, "added", {"url-list": [server.url + "/"]}))
+        wait_until(lambda: "swarm_hash_failures_total" in host.send_request("GET", "/metrics").text, "a hash failure")
+        with path.open("r+b") as file:
+            file.write(content)
+        wait_for_state(host, film_id, "kept")
+
+    assert host.list_events("peer_banned")
 
 
 def test_a_web_seed_that_limits_the_size_of_ranges_supplies_the_film(host, release):

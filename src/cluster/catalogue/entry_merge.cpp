@@ -164,6 +164,7 @@ CatalogueEntry merge_entries(CatalogueEntry received, const CatalogueEntry& know
     record.keep = later.keep;
     record.was_kept = later.was_kept;
     record.kept_optional_files = later.kept_optional_files;
+    record.has_abandoned_optional_files = later.has_abandoned_optional_files;
   }
   // Another profile may have other renditions.
   if (const FilmRecord& later = select_record(&ChangeVersions::preparation); later.profile == record.profile) {

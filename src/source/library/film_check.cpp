@@ -143,12 +143,14 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
   const auto is_whole = [&](std::span<const SourceFile> files) {
     return measure_coverage(film.copies, files, context.make_reachability_filter()).copy_count > 0;
   };
-  if (!record->was_kept && !film.was_whole) {
+  // A restored film was kept, and may have no `kept_optional_files`.
+  if ((!record->was_kept && !film.was_whole) || (film.is_download_running && !record->has_abandoned_optional_files)) {
     film.late_files = files;
     std::erase_if(film.late_files,
                   [&film](const SourceFile& file) { return std::ranges::count(film.files, file) > 0; });
   }
   film.was_whole = is_kept && (film.was_whole || is_whole(film.files));
+  film.has_abandoned_late_files = film.has_abandoned_late_files && film.was_whole;
   // Release 0.2.0 stored a film's file without some of the files beside it.
   const bool has_whole_file = film.was_whole || is_whole({film.files.data(), 1});
   FilmPlacer placer(context, film, std::move(survey), hosts_version);

@@ -15,6 +15,9 @@ struct LibraryFilm {
   std::vector<SourceFile> files;
   /// The optional files that `files` has dropped during the running download, which still fetches them.
   std::vector<SourceFile> late_files;
+  /// The download of `late_files` has timed out since the film became whole.
+  bool has_abandoned_late_files = false;
+  bool is_download_running = false;
   /// `files` is that of an indexed film, and can no longer change.
   bool are_files_final = false;
   /// Why the torrent of an indexed film cannot be used; empty if it can.

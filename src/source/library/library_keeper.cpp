@@ -154,6 +154,13 @@ void LibraryKeeper::set_download_queued(LibraryFilm& film, bool is_queued) const
   }
 }
 
+void LibraryKeeper::abandon_late_files(LibraryFilm& film) {
+  if (!film.late_files.empty()) {
+    film.has_abandoned_late_files = true;
+    request_check(film, true);
+  }
+}
+
 void LibraryKeeper::set_download_problem(LibraryFilm& film, std::string problem) {
   if (std::exchange(film.download_problem, std::move(problem)) != film.download_problem) {
     const bool is_stalled = !film.download_problem.empty();

@@ -46,6 +46,8 @@ class LibraryKeeper final : public Library {
   /// Sends no more chunks to `host`, until the next check.
   void record_failed_target(LibraryFilm& film, const HostId& host);
   void set_download_problem(LibraryFilm& film, std::string problem);
+  /// Records in the catalogue that the swarm has not supplied the film's `late_files`, if it has any.
+  void abandon_late_files(LibraryFilm& film);
   void set_download_queued(LibraryFilm& film, bool is_queued) const;
 
  private:

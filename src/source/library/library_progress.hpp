@@ -11,6 +11,7 @@ struct LibraryProgress {
   bool was_kept = false;
   bool was_stalled = false;
   std::set<int> kept_optional_files;
+  bool has_abandoned_optional_files = false;
 
   /// Returns whether `record` has changed.
   bool add_to_record(FilmRecord& record) const;

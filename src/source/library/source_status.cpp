@@ -108,7 +108,8 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
     return make_status(SourceState::incomplete, magnet_fallback_reason, true);
   }
   if ((record.was_kept || film.was_whole) && coverage.copy_count == 0) {
-    const std::string problem = film.targets.empty() ? "no host has room for them" : describe_download(context, film);
+    const std::string problem =
+        film.targets.empty() ? fmt::format("{} them", SourceStatus::no_room_reason) : describe_download(context, film);
     return make_status(
         SourceState::incomplete,
         fmt::format("no reachable host has {} of its bytes; {}", sum_sizes(film.files) - coverage.stored_bytes,
@@ -128,7 +129,8 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
     return make_status(SourceState::not_kept, "it does not fit: " + cause, true);
   }
   if (film.are_files_final && film.targets.empty() && coverage.stored_bytes > 0) {
-    return make_status(SourceState::fetching, "no host has room for the files beside it", true);
+    return make_status(SourceState::fetching, fmt::format("{} the files beside it", SourceStatus::no_room_reason),
+                       true);
   }
   if (record.state == FilmState::indexing) {
     return make_status(SourceState::fetching, "it is not indexed yet", false);

@@ -71,11 +71,12 @@ void write_piece_file(const fs::path& film_directory, PieceIndex piece, Bytes by
                          attach_checksum(name, std::move(bytes)));
 }
 
-FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::int64_t& total_used_bytes,
-                       fs::path directory, std::function<PieceUse()> get_use)
+FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads,
+                       std::int64_t& total_used_bytes, fs::path directory, std::function<PieceUse()> get_use)
     : loop_(loop),
       quota_(quota),
       cache_(cache),
+      reads_(reads),
       total_used_bytes_(total_used_bytes),
       directory_(std::move(directory)),
       get_use_(std::move(get_use)) {}
@@ -153,6 +154,12 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
   if (!unwritten_.contains(piece)) {
     co_return;
   }
+  const std::string name = get_piece_name(directory_, piece);
+  if (reads_.is_hung(name)) {
+    // The write would read the old file's header. While the read hangs, only the cache can supply the piece.
+    cache_.insert(name, bytes, bytes.size());
+    co_await run_blocking(loop_, [&] { fs::remove(get_path(piece)); });
+  }
   co_await run_blocking(loop_, [&] { write_piece_file(directory_, piece, bytes); });
   const bool was_backlogged = is_backlogged();
   unwritten_.erase(piece);
@@ -171,9 +178,20 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
   if (auto cached = cache_.find(name)) {
     co_return cached;
   }
-  if (const auto file = co_await run_blocking(loop_, [&] { return read_piece_file(get_path(piece), name); })) {
-    cache_.insert(name, file->bytes, file->bytes.size());
-    co_return file->bytes;
+  const auto read_file = [path = get_path(piece), name](ReadRunner::Progress&) { return read_piece_file(path, name); };
+  try {
+    if (const auto file = co_await reads_.run_read(name, read_file)) {
+      cache_.insert(name, file->bytes, file->bytes.size());
+      co_return file->bytes;
+    }
+  } catch (const std::system_error& error) {
+    if (!reads_.is_hung(name) && error.code() != std::errc::permission_denied) {
+      throw;
+    }
+    // The file may be intact, so it stays until the piece has been fetched again.
+    log_warning("source_piece_lost", {{"film", directory_.filename()}, {"piece", piece}, {"message", error.what()}});
+    forget_pieces({piece});
+    co_return std::nullopt;
   }
   if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
     if (!removing_.contains(piece)) {
@@ -344,7 +362,7 @@ std::shared_ptr<FilmPieces> PieceStore::open_film(const FilmId& film) {
   const fs::path directory = directory_ / check_file_name(film.value);
   std::shared_ptr<FilmPieces>& pieces = films_[film];
   if (!pieces) {
-    pieces = std::make_shared<FilmPieces>(loop_, quota_, cache_, used_bytes_, directory,
+    pieces = std::make_shared<FilmPieces>(loop_, quota_, cache_, reads_, used_bytes_, directory,
                                           [this, film] { return query_use_ ? query_use_(film) : PieceUse(); });
   }
   return pieces;

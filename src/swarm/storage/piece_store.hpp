@@ -8,6 +8,7 @@
 #include "core/lru_cache.hpp"
 #include "core/semaphore.hpp"
 #include "store/disk_quota.hpp"
+#include "store/read_runner.hpp"
 #include "swarm/swarm.hpp"
 #include "swarm/torrent_layout.hpp"
 
@@ -32,14 +33,15 @@ struct ProtectedPieces {
 class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
  public:
   /// Keeps the size of its files added to `total_used_bytes`.
-  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, std::int64_t& total_used_bytes,
+  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, std::int64_t& total_used_bytes,
              std::filesystem::path directory, std::function<PieceUse()> get_use);
 
   /// Lists the directory, once. get_pieces() is incomplete until then.
   Task<> load();
   const PieceSet& get_pieces() const { return pieces_; }
   void add_piece(PieceIndex piece, Bytes bytes);
-  /// Returns nullopt, and reports the piece as lost, if its file is missing or damaged.
+  /// Returns nullopt, and reports the piece as lost, if its file is missing, damaged or unreadable, or if its read
+  /// hangs.
   Task<std::optional<Bytes>> read_piece(PieceIndex piece);
 
   /// Returns whether so many pieces await writing that only bytes that someone waits for should be fetched.
@@ -83,6 +85,7 @@ class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
   EventLoop& loop_;
   DiskQuota& quota_;
   PieceCache& cache_;
+  ReadRunner& reads_;
   std::int64_t& total_used_bytes_;
   std::int64_t used_bytes_ = 0;
   std::filesystem::path directory_;
@@ -129,6 +132,7 @@ class PieceStore : public QuotaConsumer {
   std::filesystem::path directory_;
   PieceUseQuery query_use_;
   PieceCache cache_;
+  ReadRunner reads_{loop_};
   std::int64_t used_bytes_ = 0;
   /// The films that have pieces or are in use, and those that were so at the last purge.
   std::map<FilmId, std::shared_ptr<FilmPieces>> films_;

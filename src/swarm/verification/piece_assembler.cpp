@@ -174,9 +174,22 @@ void PieceAssembler::accept_unit(ByteRange unit, std::string_view content) {
   });
   std::ranges::for_each(corrupt_peers, std::bind_front(&PieceAssembler::ban_peer, this));
   resolve_deferred_bans(unit);
+  ban_replaceable_peers();
 }
 
-/// A peer is banned once others have supplied the bytes that it sent wrongly, and not if it has corrected them itself.
+void PieceAssembler::ban_replaceable_peers() {
+  for (const PeerId peer : PeerSet(corrected_peers_)) {
+    PeerSet replacements = trusted_peers_;
+    std::erase_if(replacements, [this](PeerId other) { return is_banned(other); });
+    if (listener_.has_other_seed(peer, replacements)) {
+      corrected_peers_.erase(peer);
+      ban_peer(peer);
+    }
+  }
+}
+
+/// A peer is banned once others have supplied the bytes that it sent wrongly. One that corrects them itself joins
+/// `corrected_peers_`.
 void PieceAssembler::resolve_deferred_bans(ByteRange verified_unit) {
   const PieceIndex piece = layout_.find_piece(verified_unit.begin);
   for (auto& [peer, bans] : deferred_bans_) {
@@ -186,9 +199,12 @@ void PieceAssembler::resolve_deferred_bans(ByteRange verified_unit) {
     }
     const ByteSet failed_units = ban->second.units;
     ban->second.units.erase(verified_unit);
-    if (ban->second.units != failed_units &&
-        std::ranges::count(find_fragments(verified_unit), peer, &Fragment::peer) == 0) {
-      ban_peer(peer);
+    if (ban->second.units != failed_units) {
+      if (std::ranges::count(find_fragments(verified_unit), peer, &Fragment::peer) == 0) {
+        ban_peer(peer);
+      } else {
+        corrected_peers_.insert(peer);
+      }
     }
     if (ban->second.units.empty()) {
       bans.erase(ban);

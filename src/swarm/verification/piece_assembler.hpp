@@ -69,6 +69,7 @@ class PieceAssembler {
   /// Records that `peer` alone has sent the failed `unit`. Returns false if it must be banned at once.
   bool defer_ban(PeerId peer, ByteRange unit, TimePoint now);
   void resolve_deferred_bans(ByteRange verified_unit);
+  void ban_replaceable_peers();
   void ban_peer(PeerId peer);
 
   TorrentLayout layout_;
@@ -84,6 +85,8 @@ class PieceAssembler {
   /// The contributors to units that passed.
   PeerSet trusted_peers_;
   PeerSet banned_peers_;
+  /// The peers that corrected their own wrong bytes while no other seed worked.
+  PeerSet corrected_peers_;
   std::map<PeerId, std::map<PieceIndex, DeferredBan>> deferred_bans_;
 };
 

@@ -87,6 +87,17 @@ TEST(PieceAssembler, BansTheOnlySeedOnlyOnceAnotherPeerSuppliesItsFailedPiece) {
   EXPECT_EQ(assembly.banned_peers, PeerSet{PeerId(1)});
 }
 
+TEST(PieceAssembler, BansASeedThatHasCorrectedItselfOnceAnotherSeedWorks) {
+  Assembly assembly("v1");
+  assembly.seed_count = 1;
+  assembly.deliver_range(PeerId(1), first_piece, true);
+  assembly.deliver_range(PeerId(1), first_piece);
+  EXPECT_TRUE(assembly.banned_peers.empty());
+  assembly.seed_count = 2;
+  assembly.deliver_range(PeerId(2), {piece_size, std::ssize(content)});
+  EXPECT_EQ(assembly.banned_peers, PeerSet{PeerId(1)});
+}
+
 TEST(PieceAssembler, BansTheOnlySeedAtItsThirdFailureIfNoneOfItsBytesHasPassed) {
   Assembly assembly("v1");
   assembly.seed_count = 1;
