@@ -228,13 +228,13 @@ void keep_films(const ApiCommand& command) {
       poll_while(is_unindexed, start_time + keep_indexing_timeout);
       admission_deadline = std::chrono::steady_clock::now() + keep_timeout;
     }
-    poll_while([&] { return !source || source->state == SourceState::not_kept; }, admission_deadline);
+    poll_while([&] { return !source || source->lacks_space(); }, admission_deadline);
     if (is_unindexed()) {
       fmt::print(stderr, "{} is not indexed yet\n", film);
     }
     if (!source || is_unindexed()) {
       unconfirmed_films.push_back(film);
-    } else if (source->state == SourceState::not_kept) {
+    } else if (source->lacks_space()) {
       fmt::print(stderr, "{} is not kept yet: {}\n", film, remove_control_characters(source->reason));
       are_all_taken = false;
     }

@@ -6,7 +6,7 @@ namespace playhead {
 namespace {
 
 Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager& source_manager,
-                        YieldQuery is_yielding, OwnerRequest<FileRead> request, RpcContext context) {
+                        const YieldQuery& is_yielding, OwnerRequest<FileRead> request, RpcContext context) {
   const auto& [file_index, range, requested_urgency, due_in, source_tag] = request.body;
   std::shared_ptr<FilmSource> source = file_index ? nullptr : source_manager.find_source(request.film);
   if (!source) {
@@ -26,9 +26,10 @@ Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager
 
 }  // namespace
 
-void register_file_service(Rpc& rpc, Catalogue& catalogue, FilmSourceManager& source_manager, YieldQuery is_yielding) {
+void register_file_service(Rpc& rpc, Catalogue& catalogue, FilmSourceManager& source_manager,
+                           const YieldQuery& is_yielding) {
   rpc.register_method(read_file_method, std::bind_front(handle_read, std::ref(rpc.get_loop()), std::ref(catalogue),
-                                                        std::ref(source_manager), std::move(is_yielding)));
+                                                        std::ref(source_manager), std::cref(is_yielding)));
 }
 
 }  // namespace playhead

@@ -8,6 +8,8 @@ namespace playhead {
 using YieldQuery = std::function<bool(const FilmId&, std::int64_t)>;
 
 /// Registers `read_file_method`, with which edges read a film's file, or a file beside it, from the film's swarm.
-void register_file_service(Rpc& rpc, Catalogue& catalogue, FilmSourceManager& source_manager, YieldQuery is_yielding);
+/// `is_yielding` must outlive the calls.
+void register_file_service(Rpc& rpc, Catalogue& catalogue, FilmSourceManager& source_manager,
+                           const YieldQuery& is_yielding);
 
 }  // namespace playhead

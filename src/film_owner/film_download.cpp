@@ -123,6 +123,17 @@ bool FilmDownload::lacks_source(SegmentIndex index) const {
   return index.value < std::ssize(map_.ranges) && !map_.ranges[index.value].empty() && !is_fetched(index);
 }
 
+bool FilmDownload::lacks_supplier(SegmentIndex index) const {
+  if (!map_.get_supply_fraction || !lacks_source(index)) {
+    return false;
+  }
+  constexpr double rounding_tolerance = 1e-6;
+  return std::ranges::any_of(map_.verified.find_gaps(map_.ranges[index.value]), [this](ByteRange gap) {
+    return std::min(map_.get_supply_fraction({gap.begin, gap.begin + 1}),
+                    map_.get_supply_fraction({gap.end - 1, gap.end})) < rounding_tolerance;
+  });
+}
+
 bool FilmDownload::is_source_uncertain() const {
   return !map_.ranges.empty() && map_.ranges.front().empty() && !map_.verified.contains(ByteRange{0, map_.file_size});
 }

@@ -30,6 +30,8 @@ class FilmDownload {
   const SwarmStatus& get_swarm_status() const { return status_; }
   /// False also if the segment's source range is unknown.
   bool lacks_source(SegmentIndex index) const;
+  /// Returns whether a missing part of the segment's source begins or ends in a piece that no uploading peer has.
+  bool lacks_supplier(SegmentIndex index) const;
 
   /// See HostPlan::is_source_uncertain.
   bool is_source_uncertain() const;

@@ -65,10 +65,8 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   register_film_method(adopt_runs_method, &FilmOwner::adopt_runs);
   register_film_method(explain_wait_method, &explain_wait);
   host_.rpc.register_method(describe_film_method, std::bind_front(&OwnerService::report_activity, this));
-  register_file_service(host_.rpc, host_.catalogue, host_.source_manager,
-                        [this](const FilmId& film, std::int64_t offset) {
-                          return films_.contains(film) && films_.at(film).owner->is_read_yielding(offset);
-                        });
+  is_read_yielding_ = std::bind_front(&OwnerService::is_read_yielding, this);
+  register_file_service(host_.rpc, host_.catalogue, host_.source_manager, is_read_yielding_);
   update_gauges();
   host_.loop.supervise("owner.reconcile_ownership", [this] { return run_periodic_update(); });
 }

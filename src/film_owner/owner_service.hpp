@@ -45,9 +45,13 @@ class OwnerService {
   /// Ends the ownership of idle films, and hands over those for which another host ranks first.
   void reconcile_ownership();
   void update_gauges() const;
+  bool is_read_yielding(const FilmId& film, std::int64_t offset) {
+    return films_.contains(film) && films_.at(film).owner->is_read_yielding(offset);
+  }
 
   OwnerDependencies host_;
   std::map<FilmId, OwnedFilm> films_;
+  std::function<bool(const FilmId&, std::int64_t)> is_read_yielding_;
   std::int64_t handover_count_ = 0;
   Condition film_added_{host_.loop};
   Subscription catalogue_subscription_;

@@ -21,6 +21,8 @@ struct SourceState {
   std::function<bool()> is_unavailable;
   /// Receives those of list_reader_loads() that yield the swarm.
   std::function<void(std::vector<SwarmLoad>)> set_yielding_readers;
+  /// Returns whether a segment needs bytes that no uploading peer has.
+  std::function<bool(SegmentIndex)> lacks_supplier;
 };
 
 /// Estimates what one film's runs take of the encoders and of the swarm.
@@ -47,6 +49,7 @@ class RunAdmission {
   std::optional<double> get_throughput_ratio() const { return source_.get_throughput_ratio(); }
   std::vector<SwarmLoad> list_reader_loads() const { return source_.list_reader_loads(); }
   void set_yielding_readers(std::vector<SwarmLoad> loads) const { source_.set_yielding_readers(std::move(loads)); }
+  bool lacks_supplier(SegmentIndex index) const { return source_.lacks_supplier(index); }
   /// Returns whether the source of segment `index` is incomplete, and no peer supplies bytes.
   bool is_source_unavailable(SegmentIndex index) const {
     return source_.is_unavailable() && source_.lacks_source(index);

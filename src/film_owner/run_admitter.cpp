@@ -87,7 +87,7 @@ std::optional<SwarmLoad> RunAdmitter::find_swarm_load(const PlacedRun& placed) c
   const auto priority = placed.status.has_capacity()
                             ? runs_.find_cursor_priority(placed, film_.loop.now() + swarm_load_lookahead)
                             : std::nullopt;
-  return priority && priority->urgency != Urgency::speculative
+  return priority && priority->urgency != Urgency::speculative && !admission_.lacks_supplier(runs_.find_cursor(placed))
              ? admission_.estimate_swarm_load(placed.run, swarm_load_lookahead)
              : std::nullopt;
 }

@@ -45,6 +45,8 @@ class FleetSegments : public SegmentService {
   SegmentProtection protection_;
   Subscription copy_subscription_ =
       replica_.subscribe_copies(std::bind_front(&SegmentReplicator::queue_offer, &replicator_));
+  Subscription retention_subscription_ =
+      local_.subscribe_retained_segments(std::bind_front(&SegmentReplicator::queue_offer, &replicator_));
   Subscription recovery_subscription_ =
       local_.get_store().subscribe_recoveries(std::bind_front(&SegmentReplicator::queue_offer, &replicator_));
 };

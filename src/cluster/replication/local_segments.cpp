@@ -31,6 +31,7 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnap
         purge_if_removed(film);
         purge_other_sources(film);
         mark_prepared_tracks(film);
+        report_retained_segments(film);
       })),
       replacement_subscription_(
           catalogue.subscribe_replacements(std::bind_front(&LocalSegments::handle_replacement, this))) {
@@ -113,6 +114,21 @@ void LocalSegments::mark_prepared_tracks(const FilmId& film) {
     }
   }
   store_.set_prepared_tracks(film, tracks);
+}
+
+void LocalSegments::report_retained_segments(const FilmId& film) {
+  const EntryVersion version = get_removal_version(film);
+  const auto record = version == 0 ? nullptr : catalogue_.get_films().at(film);
+  if (!record || record->state != FilmState::ready || hidden_films_.contains(film) ||
+      std::exchange(reported_removals_[film], version) == version) {
+    return;
+  }
+  for (auto key = store_.get_table().find_next({{film}}); key && key->track.film == film;
+       key = store_.get_table().find_next({key->track, key->index + 1})) {
+    if (!is_source_track(key->track) && get_source_tag(key->track.profile) == record->get_source_tag()) {
+      retention_callbacks_.notify(*key);
+    }
+  }
 }
 
 void LocalSegments::purge_if_removed(const FilmId& film) {

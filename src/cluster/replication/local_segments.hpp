@@ -24,12 +24,19 @@ class LocalSegments {
   Task<> save_segment(SegmentKey key, ChecksummedBytes segment, SegmentStore::Origin origin);
   void cache_segment(const SegmentKey& key, const ChecksummedBytes& segment);
 
+  /// Calls `on_segment` for each stored segment of a film that has been added again with the same source. Hosts that
+  /// saw the removal have deleted their copies.
+  Subscription subscribe_retained_segments(std::function<void(const SegmentKey&)> on_segment) {
+    return retention_callbacks_.subscribe(std::move(on_segment));
+  }
+
   /// Completes the removals of films that a crash has interrupted.
   Task<> purge_removed_films();
 
  private:
   Task<OptionalSegment> load_segment(SegmentKey key);
   void mark_prepared_tracks(const FilmId& film);
+  void report_retained_segments(const FilmId& film);
   void purge_if_removed(const FilmId& film);
   /// Removes what was made from the other sources that have had the film's id.
   void purge_other_sources(const FilmId& film);
@@ -47,6 +54,9 @@ class LocalSegments {
   LruCache<SegmentKey, ChecksummedBytes> cache_;
   std::map<SegmentKey, Future<OptionalSegment>> loads_;
   std::multiset<FilmId> hidden_films_;
+  /// The FilmRecord::removal_version for which report_retained_segments() has last reported each film.
+  std::map<FilmId, EntryVersion> reported_removals_;
+  CallbackList<const SegmentKey&> retention_callbacks_;
   Subscription catalogue_subscription_;
   Subscription replacement_subscription_;
 };

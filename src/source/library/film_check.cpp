@@ -107,6 +107,15 @@ std::vector<SourceFile> mark_unused_subtitles(const LibraryFilm& film, const Fil
   return files;
 }
 
+void update_late_files(LibraryFilm& film, const FilmRecord& record, const std::vector<SourceFile>& files) {
+  // A restored film was kept, and may have no `kept_optional_files`.
+  if ((!record.was_kept && !film.was_whole) || (film.is_download_running && !record.has_abandoned_optional_files)) {
+    film.late_files = files;
+    std::erase_if(film.late_files,
+                  [&film](const SourceFile& file) { return std::ranges::count(film.files, file) > 0; });
+  }
+}
+
 }  // namespace
 
 Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoader& load_media_index, LibraryFilm& film,
@@ -143,12 +152,7 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
   const auto is_whole = [&](std::span<const SourceFile> files) {
     return measure_coverage(film.copies, files, context.make_reachability_filter()).copy_count > 0;
   };
-  // A restored film was kept, and may have no `kept_optional_files`.
-  if ((!record->was_kept && !film.was_whole) || (film.is_download_running && !record->has_abandoned_optional_files)) {
-    film.late_files = files;
-    std::erase_if(film.late_files,
-                  [&film](const SourceFile& file) { return std::ranges::count(film.files, file) > 0; });
-  }
+  update_late_files(film, *record, files);
   film.was_whole = is_kept && (film.was_whole || is_whole(film.files));
   film.has_abandoned_late_files = film.has_abandoned_late_files && film.was_whole;
   // Release 0.2.0 stored a film's file without some of the files beside it.

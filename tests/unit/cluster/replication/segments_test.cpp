@@ -4,6 +4,7 @@
 
 #include "cluster/replication/segment_messages.hpp"
 #include "store/segment_store.hpp"
+#include "support/uniform_film.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
@@ -104,6 +105,35 @@ TEST_F(SegmentsTest, ReplicaThatMissesARemovalAndAnAdditionGetsItsSegments) {
   publish_segment(0, key);
   time.advance(1s);
   etcd.set_cut_off(get_host(1).loop, false);
+  time.advance(60s);
+  EXPECT_THAT(find_copies(key), testing::ElementsAre(0, 1));
+}
+
+TEST_F(SegmentsTest, ReplicaThatMissesARemovalOffersTheSegmentsThatItRetains) {
+  start_hosts(2);
+  const FilmId& film = key.track.film;
+  const auto add_ready_film = [&] {
+    add_film(0, film.value);
+    const auto set_ready = [](FilmRecord& record) {
+      record.state = FilmState::ready;
+      record.info = UniformFilm().media.info;
+      record.source = SourceChoice();
+      return true;
+    };
+    run_task(0, get_host(0).catalogue.modify_film(film, set_ready, std::nullopt));
+  };
+  add_ready_film();
+  time.advance(5s);
+  publish_segment(0, key);
+  time.advance(5s);
+  etcd.set_cut_off(get_host(1).loop, true);
+  set_isolated(1, true);
+  remove_film(0, film.value);
+  time.advance(100ms);
+  add_ready_film();
+  ASSERT_THAT(find_copies(key), testing::ElementsAre(1));
+  etcd.set_cut_off(get_host(1).loop, false);
+  set_isolated(1, false);
   time.advance(60s);
   EXPECT_THAT(find_copies(key), testing::ElementsAre(0, 1));
 }
