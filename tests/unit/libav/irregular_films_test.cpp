@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/libav/film_mutations.hpp"
 #include "unit/libav/straight_decode.hpp"
@@ -187,6 +188,14 @@ TEST(CadenceTest, SlidesWithARoundRateKeepTheFilmDuration) {
         workspace.generate_film({rate + ".mp4", "-c:v mpeg4 -q:v 4 -g 4", "-an", rate, "null", 100}));
     EXPECT_NEAR(film.media.info.timeline.get_duration_s(), 100, 0.01) << rate;
   }
+}
+
+TEST(CadenceTest, SlidesWithARoundDurationOfUnderASecondKeepTheFilmDuration) {
+  const FilmWorkspace workspace;
+  const IndexedFilm film(workspace.generate_film({"film.mp4", "-c:v mpeg4 -q:v 4 -g 4", "-an", "25/8", "null", 96}));
+  const double duration_s = film.media.info.timeline.get_duration_s();
+  // Expected to fail: the rate of 3.125 frames per second is rounded to hundredths.
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 96, 0.01), "duration_s");
 }
 
 TEST(CadenceTest, ASlideShowHasSegmentsOfAtMostThreeSeconds) {
