@@ -11,7 +11,7 @@ namespace {
 /// The difference of two Matroska timestamps is wrong by up to 1 ms.
 constexpr double timestamp_precision_s = 0.0015;
 /// libavformat truncates the duration of each of the up to 8 frames in a Matroska lace to milliseconds.
-constexpr double maximum_lace_error_s = 0.007;
+constexpr int maximum_lace_size = 8;
 /// A smaller difference between a timestamp and the count of samples is always ignored.
 constexpr double minimum_gap_s = 0.015;
 /// A larger difference is always a gap or an overlap. In between, it is one only if the next timestamps repeat it.
@@ -37,9 +37,10 @@ double get_frame_time_s(const AVFrame& frame, const AVStream& stream, const Sour
   const double origin_s = track.frame_grid_origin_s.value_or(0);
   double offset_s = static_cast<double>(frame.best_effort_timestamp) * av_q2d(frame.time_base) - origin_s;
   const int frame_size = stream.codecpar->codec_id == AV_CODEC_ID_VORBIS ? vorbis_frame_size_divisor : frame.nb_samples;
-  const double tolerance_s = std::clamp(frame_size / rate / 4, timestamp_precision_s, maximum_lace_error_s);
+  const double lace_error_s = (1 + (maximum_lace_size - 1) * std::fmod(1000.0 * frame_size, rate) / rate) / 1000;
+  const double early_tolerance_s = std::max(std::min(lace_error_s, frame_size / rate / 4), timestamp_precision_s);
   if (const double error_s = std::remainder(offset_s, frame_size / rate);
-      track.frame_grid_origin_s && std::abs(error_s) < tolerance_s) {
+      track.frame_grid_origin_s && error_s > -early_tolerance_s && error_s < timestamp_precision_s) {
     offset_s -= error_s;
   }
   return (std::round(offset_s * rate) + std::round((origin_s - layout.start_s) * rate)) / rate;

@@ -44,6 +44,11 @@ inline std::span<AVStream*> list_streams(const AVFormatContext& format) { return
 
 inline bool is_subtitle_stream(const AVStream* stream) { return stream->codecpar->codec_type == AVMEDIA_TYPE_SUBTITLE; }
 
+inline std::string_view get_language_tag(const AVStream& stream) {
+  const AVDictionaryEntry* entry = av_dict_get(stream.metadata, "language", nullptr, 0);
+  return entry ? entry->value : "";
+}
+
 /// Source time is a container's timestamp in seconds, without discontinuities. Film time 0 is SourceLayout::start_s.
 inline double to_source_time_s(std::int64_t timestamp, const AVStream& stream) {
   return static_cast<double>(timestamp) * av_q2d(stream.time_base);

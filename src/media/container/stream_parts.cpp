@@ -19,7 +19,7 @@ constexpr std::int64_t probe_size = BlockCache::block_size;
 constexpr std::size_t minimum_frame_count = 16;
 /// Indexing reads this size before the end of the file, and before a timestamp jump, in any case.
 constexpr std::int64_t margin_size = 256 << 10;
-constexpr std::int64_t maximum_video_sample_size = 64 << 20;
+constexpr std::int64_t maximum_video_sample_size = 16 << 20;
 constexpr std::int64_t maximum_audio_sample_size = 2 << 20;
 /// Bounds the work on a file whose timestamps are noise.
 constexpr std::size_t maximum_jump_count = 256;
@@ -63,6 +63,9 @@ struct PartStreams {
       } else if (codec.codec_type == AVMEDIA_TYPE_VIDEO && codec.width > 0) {
         videos.emplace(stream->id, codec.codec_id);
       }
+      if (const std::string_view language = get_language_tag(*stream); is_track && !language.empty()) {
+        languages.emplace(codec.codec_type, language);
+      }
       subtitle_count += is_subtitle_stream(stream) && is_track ? 1 : 0;
     }
   }
@@ -76,7 +79,8 @@ struct PartStreams {
   bool is_superset_of(const PartStreams& other) const {
     const std::array differences{pixel_count - other.pixel_count, subtitle_count - other.subtitle_count,
                                  std::ssize(audio_ids) - std::ssize(other.audio_ids)};
-    return (std::ranges::min(differences) >= 0 && std::ranges::max(differences) > 0) ||
+    return (std::ranges::min(differences) >= 0 && std::ranges::max(differences) > 0 &&
+            std::ranges::includes(languages, other.languages)) ||
            (other.audio_ids.empty() && !audio_ids.empty());
   }
 
@@ -85,6 +89,7 @@ struct PartStreams {
   std::set<VideoIdentity> videos;
   std::set<int> audio_ids;
   std::set<int> packet_ids;
+  std::set<std::pair<AVMediaType, std::string>> languages;
   std::int64_t subtitle_count = 0;
   std::int64_t pixel_count = 0;
 };
@@ -117,7 +122,9 @@ class PartSearch {
       ByteRange& range = parts.ranges.back();
       const std::int64_t begin = find_table_offset(*candidate, streams.back().selected_video.first);
       const std::optional<PartStreams> next = begin > range.begin ? probe_streams({begin, end}) : std::nullopt;
-      if (!next) {
+      // A multiplex can begin with a frame of a sparse or stray stream, and its selected video then continues.
+      if (!next || (range.begin == 0 && is_video_change && next->videos.size() > 1 &&
+                    next->videos.contains(first_streams_.selected_video))) {
         continue;
       }
       // The probe of the whole file may have read beyond the first part.
@@ -130,16 +137,46 @@ class PartSearch {
         parts.ranges.push_back({begin, source_.get_size()});
         streams.back() = *previous;
         streams.push_back(*next);
-        if (next->is_superset_of(streams[parts.primary_index])) {
-          parts.primary_index = streams.size() - 1;
-        }
       }
     }
+    parts.primary_index = choose_primary_index(parts.ranges, streams);
+    source_.trim();
     return parts.ranges.back().begin == 0 ? StreamParts() : parts;
   }
 
  private:
   using FrameSample = std::vector<TransportPacket>;
+
+  /// Extrapolates from the sizes of the first frames of `range`.
+  double estimate_frame_count(ByteRange range) {
+    constexpr int sampled_frame_count = 100;
+    source_.trim();
+    ByteRange sample = range.intersect({0, range.begin + maximum_video_sample_size});
+    TransportReader reader(source_, packet_size_, sample);
+    int count = 0;
+    while (const std::optional<TransportPacket> packet = reader.read_packet()) {
+      if (packet->begins_video() && ++count == sampled_frame_count) {
+        sample.end = packet->offset;
+        break;
+      }
+    }
+    return count * static_cast<double>(range.size()) / static_cast<double>(sample.size());
+  }
+
+  /// A later part becomes the primary one if it is far longer, or has more streams and is not much shorter.
+  std::size_t choose_primary_index(std::span<const ByteRange> ranges, std::span<const PartStreams> streams) {
+    constexpr double dominant_ratio = 10;
+    constexpr double minimum_ratio = 0.5;
+    std::size_t primary_index = 0;
+    for (std::size_t index = 1; index < ranges.size(); ++index) {
+      const double ratio =
+          estimate_frame_count(ranges[index]) / std::max(estimate_frame_count(ranges[primary_index]), 1.0);
+      if (ratio > dominant_ratio || (ratio > minimum_ratio && streams[index].is_superset_of(streams[primary_index]))) {
+        primary_index = index;
+      }
+    }
+    return primary_index;
+  }
 
   bool is_current_video(const TransportPacket& frame) const { return current_videos_.contains(identify_video(frame)); }
 
@@ -165,6 +202,7 @@ class PartSearch {
   /// Returns an offset in `range` that has another video, if the range ends with one.
   std::optional<std::int64_t> probe_range_end(ByteRange range) {
     for (std::int64_t size = margin_size; size <= maximum_video_sample_size; size *= 2) {
+      source_.trim();
       TransportReader reader(source_, packet_size_, range.intersect({range.end - size, range.end}));
       std::vector<std::int64_t> offsets;
       bool has_current_video = false;

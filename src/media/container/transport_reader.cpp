@@ -6,6 +6,7 @@ namespace playhead {
 namespace {
 
 constexpr std::int64_t standard_packet_size = 188;
+constexpr char sync_byte = 0x47;
 /// A packet of an .m2ts file begins with a timestamp of this size.
 constexpr std::int64_t timestamp_size = 4;
 
@@ -37,17 +38,18 @@ std::optional<TransportPacket> TransportReader::read_packet() {
     is_synchronized_ =
         has_sync_byte(offset) &&
         (is_synchronized_ || (has_sync_byte(offset + packet_size_) && has_sync_byte(offset + 2 * packet_size_)));
-    range_.begin += is_synchronized_ ? packet_size_ : 1;
     if (is_synchronized_) {
+      range_.begin += packet_size_;
       return parse_packet(offset - (packet_size_ == standard_packet_size + timestamp_size ? timestamp_size : 0),
                           source_.read_range({offset, offset + standard_packet_size}));
     }
+    const std::string_view bytes = source_.read_block_suffix(offset);
+    range_.begin += static_cast<std::int64_t>(std::min(bytes.find(sync_byte, 1), bytes.size()));
   }
   return std::nullopt;
 }
 
 bool TransportReader::has_sync_byte(std::int64_t offset) {
-  constexpr char sync_byte = 0x47;
   return source_.read_block_suffix(offset).starts_with(sync_byte);
 }
 

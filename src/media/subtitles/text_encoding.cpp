@@ -151,13 +151,18 @@ std::string find_double_byte_encoding(std::string_view text, std::string_view la
     const icu::UnicodeString decoded = decode_text(text, encoding);
     double usual_count = 0;
     double total_count = 0;
+    double adjacent_count = 0;
+    char16_t previous_unit = 0;
     for (const char16_t unit : std::u16string_view(decoded.getBuffer(), decoded.length())) {
       usual_count += characters.contains(unit) != 0 ? 1 : 0;
       // A code page without the extension maps its characters to the private use area.
       usual_count -= u_charType(unit) == U_PRIVATE_USE_CHAR ? 1 : 0;
       total_count += unit > 0x7F ? 1 : 0;
+      adjacent_count += std::exchange(previous_unit, unit) > 0x7F && unit > 0x7F ? 1 : 0;
     }
-    if (const double share = usual_count / std::max(total_count, 1.0); share > best_share) {
+    // In Latin text, an apostrophe or an accented letter and the next letter decode as one isolated character.
+    if (const double share = usual_count / std::max(total_count, 1.0);
+        share > best_share && 3 * adjacent_count > total_count) {
       best_share = share;
       best_encoding = encoding;
     }

@@ -8,6 +8,7 @@
 
 #include "core/byte_order.hpp"
 #include "media/container/seekers/audio_splitter.hpp"
+#include "media/container/stream_parts.hpp"
 #include "support/memory_source_reader.hpp"
 #include "unit/libav/film_mutations.hpp"
 #include "unit/libav/straight_decode.hpp"
@@ -58,12 +59,13 @@ TEST_F(DecoderStateTest, TheoraGivesTheSameBytesInEveryRun) {
 }
 
 /// Returns the largest step, in radians, between the phases of adjacent 50 ms blocks in the output for a steady tone
-/// that mkvmerge has stored. A shift of 1 ms is a step of 2.8.
-double measure_largest_phase_step(const FilmWorkspace& workspace, const std::string& audio_options) {
+/// that `remux_command` has stored. A shift of 1 ms is a step of 2.8.
+double measure_largest_phase_step(const FilmWorkspace& workspace, const std::string& audio_options,
+                                  const std::string& remux_command = "mkvmerge -q -o film.mkv film.mp4") {
   workspace.run_command(fmt::format(
       "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24000/1001 -f lavfi -i sine=r=48000 -t 30 -c:v libx264 -g 50 {} "
-      "film.mp4 && mkvmerge -q -o film.mkv film.mp4",
-      audio_options));
+      "film.mp4 && {}",
+      audio_options, remux_command));
   IndexedFilm film(workspace.get_path("film.mkv"));
   const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
   const auto correlate_block = [&](int block) {
@@ -84,6 +86,13 @@ TEST_F(DecoderStateTest, LacedAacKeepsItsPhaseAtEveryJoin) {
   for (const int rate : {44100, 48000, 24000}) {
     EXPECT_LT(measure_largest_phase_step(workspace, fmt::format("-c:a aac -ar {}", rate)), 0.2) << rate;
   }
+}
+
+TEST_F(DecoderStateTest, AudioThatIsOffItsFirstFrameGridKeepsItsPhase) {
+  // The gap precedes the measured blocks, and shifts the frames of 32 ms by 7 ms.
+  EXPECT_LT(measure_largest_phase_step(workspace, R"(-c:a ac3 -bsf:a 'setts=ts=TS+gte(N\,2)*327' -f matroska)",
+                                       "cp film.mp4 film.mkv"),
+            0.2);
 }
 
 TEST_F(DecoderStateTest, TrueHdInMatroskaKeepsItsPhaseAtEveryJoin) {
@@ -286,6 +295,33 @@ TEST_F(StreamPartsTest, TheFilmHasTheLargerPictureAndTheFurtherTracksOfALaterPar
   append_part("libx264 -preset veryfast -s 854x480", "ac3 -map 0 -map 1 -map 1 -mpegts_start_pid 512");
   EXPECT_TRUE(IndexedFilm(workspace.get_path("film")).media.info.find_rendition(RenditionId("480p")));
   expect_all_parts({audio_rendition, RenditionId("audio-1")});
+}
+
+TEST_F(StreamPartsTest, AShortPartAtEitherEndDoesNotDecideTheSizeOrTheTracks) {
+  workspace.generate_film({.file_name = "main.ts", .duration_s = 20});
+  workspace.generate_film({"other.ts", "-c:v mpeg2video -s 854x480", "-c:a ac3 -map 0 -map 1 -map 1", "24", "null", 1});
+  for (const char* parts : {"main.ts other.ts", "other.ts main.ts"}) {
+    workspace.run_command(fmt::format("cat {} > film", parts));
+    const FilmInfo info = IndexedFilm(workspace.get_path("film")).media.info;
+    EXPECT_FALSE(info.find_rendition(RenditionId("480p")) || info.find_rendition(RenditionId("audio-1"))) << parts;
+    EXPECT_NEAR(info.timeline.get_duration_s(), 21, 0.25) << parts;
+  }
+}
+
+TEST_F(StreamPartsTest, AMultiplexThatBeginsWithASparseProgramHasOnePart) {
+  const std::string film = workspace.run_command(
+      "ffmpeg -v error -f lavfi -i color=s=640x360:r=25 -f lavfi -i color=s=320x180:r=25 -f lavfi -i color=r=1 "
+      "-t 14 -map 0 -map 1 -map 2 -c:v libx264 -preset ultrafast -g 50 -program st=0 -program st=1 -program st=2 "
+      "-f mpegts -");
+  MemorySourceReader source(std::string_view(film).substr(film.find("\x47\x41\x02", film.size() / 10)));
+  BlockCache cache(source);
+  EXPECT_TRUE(find_stream_parts(cache, {}).ranges.empty());
+}
+
+TEST_F(StreamPartsTest, ALongRunOfZerosDoesNotFailIndexing) {
+  append_part("libx264", "ac3");
+  workspace.run_command("head -c 75200000 /dev/zero >> film; cat 0.ts >> film");
+  EXPECT_NEAR(IndexedFilm(workspace.get_path("film")).media.info.timeline.get_duration_s(), 6, 0.25);
 }
 
 TEST_F(StreamPartsTest, ALeadingFragmentWithoutAPictureIsSkipped) {

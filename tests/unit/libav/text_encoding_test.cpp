@@ -41,6 +41,14 @@ TEST(TextEncodingTest, ACharacterOfAVendorExtensionKeepsADoubleByteEncoding) {
   }
 }
 
+TEST(TextEncodingTest, ManyApostrophesAreNoDoubleByteCharacters) {
+  std::string text = "“Café…” – £5\n";
+  for (int count = 0; count < 100; ++count) {
+    text += "It’s late, I’m sure they don’t know.\n";
+  }
+  EXPECT_TRUE(convert_to_utf8(encode_text(text.c_str(), "cp1252"), "") == text);
+}
+
 TEST(TextEncodingTest, TheContentOverridesAWrongLanguage) {
   const char* text = "Я не знаю, где он.";
   for (const char* encoding : {"cp1251", "koi8-r", "utf-16"}) {

@@ -8,11 +8,6 @@
 namespace playhead {
 namespace {
 
-std::string_view get_language_tag(const AVStream& stream) {
-  const AVDictionaryEntry* entry = av_dict_get(stream.metadata, "language", nullptr, 0);
-  return entry ? entry->value : "";
-}
-
 /// Returns the streams in the video's program that can continue an audio or subtitle track with `codec`.
 std::vector<const AVStream*> list_compatible_streams(const Demuxer& part, const AVCodecParameters& codec) {
   std::vector<const AVStream*> streams;
