@@ -206,6 +206,10 @@ std::string choose_encoding(std::string_view text, std::string_view language) {
   if (is_latin && !code_page.empty() && fits_language(text, evidence.size(), language, code_page, encoding)) {
     return code_page;
   }
+  // The detector takes the curly quotation marks of English for the letters of other encodings.
+  if (is_latin && code_page.empty() && fits_language(text, evidence.size(), "en", western_encoding, encoding)) {
+    return western_encoding;
+  }
   // The letters of these two have the same codes, but ISO 8859 has only control characters from 0x80 to 0x9F.
   const bool has_control_codes = std::ranges::any_of(evidence, [](unsigned char byte) { return byte < 0xA0; });
   return encoding == "ISO-8859-13" && has_control_codes ? "WINDOWS-1257" : encoding;
