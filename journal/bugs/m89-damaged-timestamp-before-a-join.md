@@ -8,4 +8,5 @@
   lasts until then. After a join, the DTS replaces it if the next frame confirms that DTS.
 - **Test:** `ADamagedTimestampBeforeAJoinDoesNotExtendTheFilm` and `ADamagedTimestampOfAnyFrameAroundAJoinKeepsTheDuration` in
   `tests/unit/libav/long_films_test.cpp`.
-- **Cost:** None. An error of under 10 s in the frame that is shown last, or in the first of the next part, still shifts the join.
+- **Cost:** [M102](m102-silent-still-before-a-join.md).
+  An error of under 10 s in the frame that is shown last, or in the first of the next part, still shifts the join.
