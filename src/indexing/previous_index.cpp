@@ -11,8 +11,10 @@ Task<std::optional<MediaIndex>> fetch_previous_index(EventLoop& loop, SegmentSer
   std::erase(profiles, ProfileId());
   for (const ProfileId& profile : profiles) {
     const SegmentKey key = make_media_index_key(film->id, make_track_profile(profile, film->get_source_tag()));
+    // A fetch that throws does not show that the index is lost.
+    const std::optional<Bytes> stored = co_await segments.fetch(key, {.is_exhaustive = true});
     try {
-      if (const std::optional<Bytes> stored = co_await segments.fetch(key, {.is_exhaustive = true})) {
+      if (stored) {
         co_return co_await run_blocking(loop, [&stored] { return parse_media_index(*stored); });
       }
     } catch (const Error& error) {

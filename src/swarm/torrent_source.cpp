@@ -54,6 +54,12 @@ void TorrentSource::attach_download(ThreadBound<Download> download, OpenFileId f
   membership_ = std::move(membership);
   store_subscription_ = pieces_->subscribe([this](const PieceSet& lost_pieces) {
     download_->post(&Download::forget_pieces, file_, lost_pieces);
+    for (const PendingRead& read : std::views::values(reads_)) {
+      if (pieces_->get_pieces().contains(layout_->find_piece(read.range.begin))) {
+        // After an empty chunk, read() continues from the store.
+        read.result.set_value();
+      }
+    }
     forward_demands();
     notify_status();
   });

@@ -575,6 +575,16 @@ def test_unreadable_poster_gets_a_retryable_error(environment, tmp_path, host_co
             wait_until(lambda: host.send_request("GET", url, "viewer"), "the poster")
 
 
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the media segments of a link are redirected")
+def test_init_segment_of_a_plain_link_gets_no_refusal_in_a_descriptor_shortage(environment):
+    host = environment.start_host(CONFIG | {"cluster.cache_bytes": 0})
+    (film_id,) = keep_films(environment, host, 1)
+    link = get_output(run_on_host(host, "link", film_id, "--rendition", "360p")).strip()
+
+    with inject_fault(host, "openat", "error=EMFILE", host.data_directory.glob("segments/*/*/360p/-1.seg")):
+        assert send_request("GET", urljoin(link, "360p/init.mp4"), allow_redirects=False).status_code != 503
+
+
 def test_plain_link_gets_a_redirect_in_a_descriptor_shortage(environment):
     host = environment.start_host(CONFIG | {"cluster.cache_bytes": 0})
     (film_id,) = keep_films(environment, host, 1)
@@ -608,14 +618,20 @@ def test_running_host_rewrites_the_state_files_of_an_emptied_data_directory(envi
 
 
 @pytest.mark.parametrize("fault", [HANG, "error=EACCES"])
-def test_piece_that_cannot_be_read_is_fetched_again(environment, tmp_path, fault):
+@pytest.mark.parametrize("has_swarm", [True, False])
+def test_piece_that_cannot_be_read_is_fetched_again_or_recovered(environment, tmp_path, fault, has_swarm):
     host = environment.start_host(CONFIG | {"source.keep": False})
     film = make_synthetic_film(tmp_path / "film.mkv", duration_s=20, size_bytes=FILM_SIZE)
-    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=400).torrent_path)
+    swarm = environment.start_swarm(film.path, throughput_ratio=400)
+    film_id = host.add_film(swarm.torrent_path)
     url = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["file_url"]
     assert send_request("GET", url).content == film.path.read_bytes()
     path = host.data_directory / "source" / film_id / "0.piece"
-    wait_until(path.exists, "the piece's file")
+    wait_until(
+        lambda: sum(piece.stat().st_size - 24 for piece in path.parent.glob("*.piece")) >= FILM_SIZE, "all pieces"
+    )
+    if not has_swarm:
+        swarm.kill()
     host.restart()
 
     def read_file():
@@ -623,7 +639,11 @@ def test_piece_that_cannot_be_read_is_fetched_again(environment, tmp_path, fault
         return response.status_code == 200 and response.content
 
     with inject_fault(host, "pread64", fault, [path]):
-        assert wait_until(read_file, "the file") == film.path.read_bytes()
+        if has_swarm:
+            assert wait_until(read_file, "the file") == film.path.read_bytes()
+        else:
+            wait_until(lambda: not read_file() and host.list_events("source_piece_lost"), "the failed read")
+    assert wait_until(read_file, "the file") == film.path.read_bytes()
     assert host.list_events("source_piece_lost", piece=0)
 
 

@@ -61,6 +61,11 @@ std::optional<ChecksummedBytes> read_piece_file(const fs::path& path, const std:
   }
 }
 
+Task<std::optional<ChecksummedBytes>> read_with_timeout(ReadRunner& reads, const fs::path& path,
+                                                        const std::string& name) {
+  return reads.run_read(name, [path, name](ReadRunner::Progress&) { return read_piece_file(path, name); });
+}
+
 }  // namespace
 
 void write_piece_file(const fs::path& film_directory, PieceIndex piece, Bytes bytes) {
@@ -178,9 +183,8 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
   if (auto cached = cache_.find(name)) {
     co_return cached;
   }
-  const auto read_file = [path = get_path(piece), name](ReadRunner::Progress&) { return read_piece_file(path, name); };
   try {
-    if (const auto file = co_await reads_.run_read(name, read_file)) {
+    if (const auto file = co_await read_with_timeout(reads_, get_path(piece), name)) {
       cache_.insert(name, file->bytes, file->bytes.size());
       co_return file->bytes;
     }
@@ -190,7 +194,10 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
     }
     // The file may be intact, so it stays until the piece has been fetched again.
     log_warning("source_piece_lost", {{"film", directory_.filename()}, {"piece", piece}, {"message", error.what()}});
-    forget_pieces({piece});
+    if (pieces_.contains(piece)) {
+      forget_pieces({piece});
+      loop_.spawn(hold_during(recover_piece(piece)));
+    }
     co_return std::nullopt;
   }
   if (pieces_.contains(piece) && !unwritten_.contains(piece)) {
@@ -200,6 +207,22 @@ Task<std::optional<Bytes>> FilmPieces::read_piece(PieceIndex piece) {
     co_await remove_pieces(std::vector{piece});
   }
   co_return std::nullopt;
+}
+
+Task<> FilmPieces::recover_piece(PieceIndex piece) {
+  ExponentialBackoff backoff(1s, 5s);
+  for (co_await backoff.wait(loop_); !pieces_.contains(piece); co_await backoff.wait(loop_)) {
+    try {
+      if (co_await read_with_timeout(reads_, get_path(piece), get_piece_name(directory_, piece))) {
+        pieces_.insert(piece);
+        update_used_bytes();
+        listeners_.notify({});
+      }
+      co_return;
+    } catch (const std::system_error&) {
+      continue;
+    }
+  }
 }
 
 bool FilmPieces::is_backlogged() const { return unwritten_.size() > 1 && get_unwritten_size() > backlog_size; }

@@ -48,7 +48,8 @@ class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
   bool is_backlogged() const;
   /// Returns whether the quota recently took pieces of this film, so that speculation would only replace them.
   bool is_under_eviction() const { return loop_.now() < eviction_end_ && !get_use_().is_awaited_by_library; }
-  /// Calls `callback` with the pieces that were evicted or found damaged, and with none when a backlog ends.
+  /// Calls `callback` with the pieces that were evicted or found damaged, and with none when a backlog ends or a piece
+  /// is readable again.
   Subscription subscribe(std::function<void(const PieceSet&)> callback);
 
   /// Lets `callback` add to the pieces that eviction spares.
@@ -76,6 +77,8 @@ class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
   Task<> hold_during(Task<> task);
   Task<> delete_files();
   Task<> scan_directory();
+  /// Lists `piece` again once its file is readable, unless it has been fetched again or the file is gone.
+  Task<> recover_piece(PieceIndex piece);
   Task<> write_pieces();
   Task<> write_piece(PieceIndex piece, Bytes bytes);
   std::vector<PieceIndex> list_removable_pieces(const std::function<bool(PieceIndex)>& is_selected) const;
