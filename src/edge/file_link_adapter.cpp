@@ -111,15 +111,12 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
       bytes = co_await adapter_.read_stored_(film, rest.intersect({offset, offset + stored_read_ahead_size}),
                                              request_.disconnected);
     }
-    const bool needs_admission =
-        !has_begun_ && !history.is_admitted && !adapter_.viewings_.has_link_played(request_.id.key);
-    if (needs_admission && spans_header_and_frames() && !request_.was_kept) {
-      // Its player may read on into the frames, where a refusal could only cut the response short.
-      co_await require_admission(viewing->playhead.get_position_s(loop_.now()));
-    }
     if (bytes.empty()) {
-      if (needs_admission && !spans_header_and_frames() && history.steering_number == number_) {
-        co_await require_admission(request_.partition->find_position_s(offset));
+      // A refusal would cut a response short once it has begun. A read of the header reveals no position.
+      if (history.steering_number == number_ && !history.is_admitted && !has_begun_ &&
+          !request_.partition->is_header(request_.range.begin) &&
+          !adapter_.viewings_.has_link_played(request_.id.key)) {
+        co_await require_admission(offset);
       }
       history.is_admitted = history.is_admitted || history.steering_number == number_;
       const LinkedStopSource stop(request_.disconnected, history.superseded.get_token());
@@ -167,14 +164,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     history.read_s = position_s;
   }
 
-  bool spans_header_and_frames() const {
-    const FilePartition* partition = request_.partition.get();
-    return partition != nullptr && partition->is_header(request_.range.begin) &&
-           !partition->is_header(request_.range.end - 1);
-  }
-
-  Task<> require_admission(double position_s) const {
-    const FileReader reader{request_.id.claims.member, position_s};
+  Task<> require_admission(std::int64_t offset) const {
+    const FileReader reader{request_.id.claims.member, request_.partition->find_position_s(offset)};
     if (!co_await adapter_.owners_.admit_reader(request_.id.claims.film, reader)) {
       throw Error(ErrorCode::over_capacity, "the film's swarm is too slow for a further position");
     }

@@ -19,8 +19,6 @@ struct FileRequest {
   std::function<void()> require_source;
   /// The previous process has admitted and begun the response.
   bool is_resumed = false;
-  /// See FilmRecord::was_kept.
-  bool was_kept = false;
 };
 
 /// Sends a film's own file, and infers the viewing's statements from how far its player has read.

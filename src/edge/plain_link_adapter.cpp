@@ -320,6 +320,8 @@ Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request
 Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
   const bool is_saved = (co_await delivery_.fetch_saved_segment(request, {}, {})).has_value();
+  // A plain link is established from its first request, because a player skips a segment that waits for admission.
+  viewings_.record_played_link(request.id.key);
   std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
   if (!viewing) {
     viewing = infer_statement(viewings_, loop_, request.id, start_s, PlaybackState::waiting);

@@ -1,4 +1,4 @@
-"""A link is a new viewer until it has played, and stays established across pauses and restarts."""
+"""The admission of links on a full swarm. One that has played stays established across pauses and restarts."""
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -65,6 +65,26 @@ def restart_host(host):
     host.restart()
 
 
+def test_second_plain_link_of_a_sole_viewer_is_admitted(host, film_id):
+    first_link = open_link(host, film_id, plain=True, rendition="360p", position_s=200)
+    # Meanwhile the owner measures the swarm's throughput.
+    assert all(request_segment(first_link, index).ok for index in range(100, 106))
+    second_link = open_link(host, film_id, plain=True, rendition="360p", position_s=500)
+    request_segment(second_link, 250, allow_redirects=False)
+    assert get_wait_reason(second_link) != "over_capacity"
+    assert request_segment(second_link, 250).ok
+
+
+def test_plain_link_whose_viewing_ended_before_its_first_request_is_admitted(host, film_id):
+    link = open_link(host, film_id, plain=True, rendition="360p")
+    host.restart()
+    with occupy_swarm(host, film_id):
+        request_segment(link, 250, allow_redirects=False)
+        assert get_wait_reason(link) != "over_capacity"
+        assert request_segment(link, 250).ok
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a plain link's player would skip the segment that waits")
 def test_new_plain_link_waits_for_capacity(host, film_id):
     link = open_link(host, film_id, plain=True, rendition="360p")
     with occupy_swarm(host, film_id):
@@ -97,8 +117,25 @@ def test_new_original_link_gets_fetched_bytes(host, film_id):
         assert request_range(open_link(host, film_id, original=True), "3200000-3200009").ok
 
 
+def test_new_original_link_reads_the_header_and_joins_another_viewer(host, film_id):
+    link = open_link(host, film_id, original=True)
+    with occupy_swarm(host, film_id):
+        with request_range(link, "0-", stream=True) as response:
+            assert response.status_code == 206
+        assert request_range(link, "10500000-10500009").ok
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request from offset 0 reveals no position")
 def test_new_original_link_is_refused_before_its_response_begins(host, film_id):
     with occupy_swarm(host, film_id), request_range(
         open_link(host, film_id, original=True), "0-", stream=True
     ) as response:
+        assert response.status_code == 503
         assert get_error_code(response) == "over_capacity"
+
+
+def test_response_from_the_start_is_not_cut_short(host, film_id):
+    size_bytes = 12 * BYTES_PER_S
+    with occupy_swarm(host, film_id):
+        response = request_range(open_link(host, film_id, original=True), f"0-{size_bytes - 1}")
+        assert len(response.content) == size_bytes
