@@ -7,6 +7,7 @@
 - **Fix:** The documented step of a move, the deletion of the `hosts` file, tells the cases apart. If etcd's epoch differs too, all
   entries count as those of a single host. Until the host knows the epoch, it gives its peers none.
 - **Option not built:** A fleet id in etcd. An empty host that starts first after a loss would create another, which brings C51 back.
+- **See also** C80 and C81, regressions whose fixes narrow this one.
 - **Test:** `FleetChangeTest`.
 - **Cost:** A marker file. A host that loses its `hosts` file while a snapshot is restored writes back no later change, except a film
   that the snapshot lists as removed. If an operator omits the deletion, the bug remains (C64).

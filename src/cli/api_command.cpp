@@ -18,7 +18,7 @@ CLI::App& ApiCommand::add_to(CLI::App& parent, const std::string& name, const st
   return *command.callback([&command, run] { run(ApiCommand(command)); });
 }
 
-Json ApiCommand::call_api(HttpRequest request) const {
+Json ApiCommand::call_api(HttpRequest request, Duration timeout) const {
   const char* token = std::getenv("PLAYHEAD_TOKEN");
   if (!token) {
     throw Error(ErrorCode::unauthorized, "PLAYHEAD_TOKEN is not set; `playhead token --role admin` prints a token");
@@ -31,7 +31,7 @@ Json ApiCommand::call_api(HttpRequest request) const {
   EventLoop loop(0);
   HttpClient http(loop);
   const ScopeExit on_exit([&loop] { loop.shut_down(); });
-  const HttpResponse response = run_until_complete(loop, http.send(std::move(request), 30s));
+  const HttpResponse response = run_until_complete(loop, http.send(std::move(request), timeout));
   Json body = Json::parse(response.body.empty() ? "{}" : response.body.view(), nullptr, false);
   if (!body.is_object()) {
     throw Error(ErrorCode::host_unreachable,

@@ -9,6 +9,8 @@ namespace playhead {
 /// A subcommand that calls a host's HTTP API, with the token in the environment variable PLAYHEAD_TOKEN.
 class ApiCommand {
  public:
+  static constexpr Duration default_timeout = 30s;
+
   /// Adds the subcommand with the option --server. `run` is called after parsing.
   static CLI::App& add_to(CLI::App& parent, const std::string& name, const std::string& description,
                           void (*run)(const ApiCommand&));
@@ -21,7 +23,7 @@ class ApiCommand {
   bool has_argument(const std::string& name) const { return command_.count(name) > 0; }
 
   /// `request.target` is a path. Returns the JSON body, or throws the Error that the host answered with.
-  Json call_api(HttpRequest request) const;
+  Json call_api(HttpRequest request, Duration timeout = default_timeout) const;
   /// Returns the items of all pages of /v1/`name` that match `query`.
   Json fetch_list(const std::string& name) const;
   /// Returns the matches in order of title. It pages by id, so concurrent changes skip and repeat no film.

@@ -20,6 +20,8 @@ constexpr Duration indexing_poll_interval = 100ms;
 /// How long the owner of a film gets to find space for it.
 constexpr Duration keep_timeout = 5s;
 constexpr Duration keep_indexing_timeout = 20s;
+/// A host adds up to 1,000 pending episodes before it removes only their main film.
+constexpr Duration main_film_removal_timeout = 4min;
 
 std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
 
@@ -123,7 +125,10 @@ void list_films(const ApiCommand& command) {
 /// Sends a request for `film`, and returns the other films of its torrent.
 std::vector<std::string> change_film(const ApiCommand& command, const std::string& method, const std::string& suffix,
                                      const std::string& film) {
-  return command.call_api({method, get_film_path(film) + suffix}).value("sibling_film_ids", std::vector<std::string>());
+  const bool removes_main_film = method == "DELETE" && suffix.empty() && film == get_info_hash(FilmId(film));
+  const Duration timeout = removes_main_film ? main_film_removal_timeout : ApiCommand::default_timeout;
+  return command.call_api({method, get_film_path(film) + suffix}, timeout)
+      .value("sibling_film_ids", std::vector<std::string>());
 }
 
 std::vector<std::string> fetch_sibling_films(const ApiCommand& command, const FilmId& film) {

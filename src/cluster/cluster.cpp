@@ -75,7 +75,8 @@ struct Cluster::Parts {
     if (etcd) {
       membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !snapshot.get_films().empty());
       former_host_poller.emplace(rpc, hosts, *membership);
-      etcd_catalogue.emplace(loop, rpc, *etcd, hosts, snapshot, torrents, files, EtcdMembership::has_snapshot(files));
+      etcd_catalogue.emplace(loop, rpc, *etcd, hosts, snapshot, torrents, files, EtcdMembership::has_snapshot(files),
+                             [this] { return membership->get_registration().is_connected(); });
       etcd_revocations.emplace(loop, rpc, *etcd, hosts, *membership, files);
       if (hosts.get_fleet_size() == 1 && (snapshot.had_damaged_shard() || etcd_revocations->had_damaged_shard())) {
         // As with a damaged `hosts` file, the only host then waits for etcd, also after another restart.

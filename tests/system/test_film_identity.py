@@ -461,6 +461,20 @@ def test_other_episodes_appear_if_the_owner_crashes_after_the_removal_of_the_mai
     wait_until(lambda: get_film_count(host) == LARGE_EPISODE_COUNT - 1, "all other episodes", 60)
 
 
+def test_removal_of_the_main_film_waits_longer_than_the_default_timeout_of_30_s(environment, pack):
+    host = environment.start_host()
+    film_id = add_magnet(host, pack.magnet)
+    host.pause()
+
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(run_checked, host, "remove", film_id)
+        time.sleep(33)
+        host.resume()
+        removal.result()
+
+    assert film_id not in {film["film_id"] for film in host.call_api("GET", "/v1/films")["films"]}
+
+
 def test_pack_that_is_removed_during_its_addition_and_added_again_has_all_episodes(environment, large_pack):
     film_id, owner, host = pause_owner_during_addition(environment, large_pack)
 

@@ -78,7 +78,8 @@ Json encode_shared_entry(const CatalogueEntry& entry) {
           {"is_addition_assumed", entry.is_addition_assumed},
           {"observed_versions", entry.observed_versions},
           {"is_restored", entry.is_restored},
-          {"pack_removal_version", entry.pack_removal_version}};
+          {"pack_removal_version", entry.pack_removal_version},
+          {"key_restore_version", entry.key_restore_version}};
 }
 
 // NOLINTNEXTLINE(misc-no-recursion): a superseded entry has no superseded entries.
@@ -103,6 +104,7 @@ void from_json(const Json& input, CatalogueEntry& entry) {
            .observed_versions = input.value("observed_versions", ObservedVersions()),
            .is_restored = input.value("is_restored", false),
            .pack_removal_version = input.value("pack_removal_version", EntryVersion()),
+           .key_restore_version = input.value("key_restore_version", EntryVersion()),
            .accepted_revision = input.value("accepted_revision", std::int64_t()),
            .is_version_derived = input.value("is_version_derived", false),
            .needs_write_back = input.value("needs_write_back", false),

@@ -45,6 +45,8 @@ struct CatalogueEntry {
   bool is_restored = false;
   /// In the entry of a torrent's main film: requests before this version add no further episode. 0 if there is none.
   EntryVersion pack_removal_version = 0;
+  /// The version at which a copy from a disk or an export created the entry's key in etcd. 0 if an addition did.
+  EntryVersion key_restore_version = 0;
 
   // These four are stored on this host's disk only.
 

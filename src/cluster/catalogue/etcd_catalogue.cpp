@@ -33,25 +33,42 @@ bool is_later_fleet_addition(const CatalogueEntry& known, const CatalogueEntry& 
          known.origin_checksum == removal.origin_checksum && known.record->removal_version >= removal.version;
 }
 
+/// Returns whether `known` descends from a separate addition of the film, or from a copy of `received` in another etcd.
+/// That is false if `received` is an earlier state of `known`, such as a snapshot or a stale host has.
+bool has_separate_history(const CatalogueEntry& known, const CatalogueEntry& received) {
+  if (known.origin_checksum == received.origin_checksum) {
+    return known.key_restore_version > received.key_restore_version;
+  }
+  // An earlier release's write changes the origin within one history.
+  return has_addition_origin(known) && has_addition_origin(received) &&
+         !known.observed_versions.contains(std::to_string(received.origin_checksum));
+}
+
 }  // namespace
 
 EtcdCatalogue::EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
-                             TorrentStore& torrents, StateFiles files, bool has_hosts_file)
+                             TorrentStore& torrents, StateFiles files, bool has_hosts_file,
+                             std::function<bool()> is_registered)
     : StoredCatalogue(loop, snapshot, torrents),
       etcd_(etcd),
       hosts_(hosts),
       files_(std::move(files)),
       is_fleet_change_pending_(
           update_fleet_change_marker(files_, !has_hosts_file && !list_fleet_entries(snapshot).empty())),
+      initial_epoch_(snapshot.get_cursor().epoch),
       relay_(loop, rpc, etcd, film_topic),
       follower_(loop, rpc, hosts, film_topic, std::bind_front(&EtcdCatalogue::apply_batch, this)),
-      peers_(loop, rpc, hosts, snapshot, std::bind_front(&EtcdCatalogue::accept_peer_entry, this),
-             [this] { return !is_fleet_change_pending_; }),
+      peers_(
+          loop, rpc, hosts, snapshot, std::bind_front(&EtcdCatalogue::accept_peer_entry, this),
+          [this, is_registered = std::move(is_registered)] { return !is_fleet_change_pending_ || !is_registered(); }),
       check_needed_(loop),
       hosts_subscription_(hosts.subscribe([this] { check_needed_.notify_all(); })) {}
 
 Task<> EtcdCatalogue::start() {
   co_await follower_.start(snapshot_.get_cursor());
+  if (std::exchange(is_fleet_change_pending_, false)) {
+    loop_.spawn(save_fleet_change());
+  }
   // The fleet's film replaces a local one also if etcd has lost it, so it must arrive before that is published.
   if (!snapshot_.list_entries([](const CatalogueEntry& entry) { return entry.is_local && entry.record; }).empty()) {
     co_await peers_.copy_entries();
@@ -136,6 +153,18 @@ Task<> EtcdCatalogue::remove_with_pending_episodes(FilmId main_film) {
   }
 }
 
+void EtcdCatalogue::record_restore(Replacement& next, const OptionalEntry& durable, bool has_known_entry) {
+  if (next.entry.record) {
+    next.entry.is_restored = !next.is_new_film && (!durable || durable->is_restored ||
+                                                   durable->origin_checksum != next.entry.origin_checksum);
+  }
+  if (durable) {
+    next.entry.key_restore_version = durable->key_restore_version;
+  } else if (has_known_entry || !next.is_new_film) {
+    next.entry.key_restore_version = snapshot_.make_version();
+  }
+}
+
 Task<bool> EtcdCatalogue::modify_entry(FilmId film, Planner plan) {
   while (true) {
     const EtcdEntry stored = co_await refresh_entry(film);
@@ -156,10 +185,7 @@ Task<bool> EtcdCatalogue::modify_entry(FilmId film, Planner plan) {
     if (known) {
       record_observation(next->entry, *known);
     }
-    if (next->entry.record) {
-      next->entry.is_restored = !next->is_new_film && (!durable || durable->is_restored ||
-                                                       durable->origin_checksum != next->entry.origin_checksum);
-    }
+    record_restore(*next, durable, known.has_value());
     // A concurrent removal that deletes these chunks also changes the entry's revision, so the write below fails.
     if (next->torrent) {
       co_await torrents_.save_torrent(film, *next->torrent, stored.revision, next->is_new_film);
@@ -197,24 +223,11 @@ void EtcdCatalogue::apply_batch(const ChangeBatch& batch) {
   if (const std::string& epoch = snapshot_.get_cursor().epoch; !epoch.empty() && epoch != batch.cursor.epoch) {
     torrents_.forget_revisions();
   }
-  if (std::exchange(is_fleet_change_pending_, false)) {
-    resolve_fleet_change(snapshot_.get_cursor().epoch != batch.cursor.epoch);
-  }
   snapshot_.set_cursor(batch.cursor);
   for (const EtcdEntry& entry : batch.entries) {
     apply_entry(entry);
   }
   batch_applied_.notify_all();
-}
-
-void EtcdCatalogue::resolve_fleet_change(bool is_other_etcd) {
-  for (const FilmId& film : is_other_etcd ? list_fleet_entries(snapshot_) : std::vector<FilmId>()) {
-    CatalogueEntry entry = *snapshot_.find_entry(film);
-    entry.is_local = true;
-    entry.needs_write_back = false;
-    snapshot_.replicate_entry(film, std::move(entry));
-  }
-  loop_.spawn(save_fleet_change());
 }
 
 Task<> EtcdCatalogue::save_fleet_change() {
@@ -238,6 +251,13 @@ void EtcdCatalogue::apply_entry(const EtcdEntry& stored) {
     return;
   }
   const OptionalEntry entry = parse_catalogue_entry(stored, known);
+  if (entry && known && is_fleet_change_pending_ && snapshot_.get_cursor().epoch != initial_epoch_ &&
+      has_separate_history(*known, *entry)) {
+    // The host has moved here from another fleet, so this fleet's entry wins, as over that of a single host.
+    known->is_local = true;
+    known->needs_write_back = false;
+    snapshot_.replicate_entry(film, *known);
+  }
   if (entry && known && prefers_known_entry(film, *entry, *known)) {
     record_observation(*known, *entry);
     known->is_local = false;

@@ -14,7 +14,7 @@ namespace playhead {
 class EtcdCatalogue : public StoredCatalogue {
  public:
   EtcdCatalogue(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, CatalogueSnapshot& snapshot,
-                TorrentStore& torrents, StateFiles files, bool has_hosts_file);
+                TorrentStore& torrents, StateFiles files, bool has_hosts_file, std::function<bool()> is_registered);
 
   /// Returns once the snapshot is current. It stays current from then on.
   Task<> start();
@@ -39,9 +39,9 @@ class EtcdCatalogue : public StoredCatalogue {
   bool is_following_etcd() const;
   /// Returns the entry in etcd, after applying it to the snapshot.
   Task<EtcdEntry> refresh_entry(FilmId film);
+  /// Sets `is_restored` and `key_restore_version` in `next`, which replaces `durable` in etcd.
+  void record_restore(Replacement& next, const OptionalEntry& durable, bool has_known_entry);
   void apply_batch(const ChangeBatch& batch);
-  /// If `is_other_etcd`, treats every entry like those of a host that ran alone, so that this fleet's entries win.
-  void resolve_fleet_change(bool is_other_etcd);
   Task<> save_fleet_change();
   void apply_entry(const EtcdEntry& stored);
   void accept_entry(const FilmId& film, CatalogueEntry entry);
@@ -69,8 +69,10 @@ class EtcdCatalogue : public StoredCatalogue {
   Etcd& etcd_;
   HostDirectory& hosts_;
   StateFiles files_;
-  /// The entries may be another fleet's, until the first batch shows etcd's epoch.
+  /// The entries may be another fleet's, until all have been compared with etcd's. Peers get them before that only
+  /// while this host is not registered in etcd.
   bool is_fleet_change_pending_;
+  std::string initial_epoch_;
   ChangeRelay relay_;
   ChangeFollower follower_;
   PeerCatalogues peers_;

@@ -805,8 +805,76 @@ TEST_F(SecondOriginTest, CommandsOfARemovedFilmDoNotApplyIfItsHostReturnsBeforeT
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(get_record(2).title, "Removed"), "title");
 }
 
+// Expected failure: the removal equals one from another fleet of release 0.3.0.
+TEST_F(SecondOriginTest, RestoredRemovalAppliesToAHostThatMissedAWriteOfAnEarlierRelease) {
+  start_with_unversioned_film();
+  kill_host(1);
+  replace_origin();
+  remove_film(0, "film");
+  Json removal = export_film(0);
+  // A host that still ran release 0.3.0 has observed no earlier origin.
+  removal["observed_versions"] = Json::object();
+  time.advance(5s);
+  hosts.clear();
+  etcd.erase_data();
+  run_task(2, restore_catalogue_entry(start_host(2).catalogue, removal));
+
+  start_host(1);
+  time.advance(30s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_films(1), IsEmpty()), "film");
+}
+
+// Expected failure: the removal equals one from another fleet of release 0.3.0.
+TEST_F(SecondOriginTest, PeersRemovalAppliesToAHostThatMissedAWriteOfAnEarlierRelease) {
+  start_with_unversioned_film();
+  kill_host(1);
+  replace_origin();
+  // Like a host that still ran release 0.3.0, host 2 observes no earlier origin.
+  kill_host(0);
+  start_host(2);
+  remove_film(2, "film");
+  time.advance(5s);
+  hosts.clear();
+  etcd.erase_data();
+
+  start_host(2);
+  start_host(1);
+  time.advance(30s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_films(1), IsEmpty()), "film");
+}
+
+// Expected failure: the restored film gets a current version of `addition`, like any film of release 0.3.0.
+TEST_F(SecondOriginTest, ExportOfAnEarlierReleaseDoesNotUndoAStoppedHostsRemoval) {
+  start_with_unversioned_film();
+  Json exported = export_film(0);
+  exported.merge_patch(Json::parse(R"({"entry_version": null, "origin": null, "observed_versions": null})"));
+  remove_film(0, "film");
+  time.advance(5s);
+  hosts.clear();
+  etcd.erase_data();
+  run_task(2, restore_catalogue_entry(start_host(2).catalogue, exported));
+  time.advance(5s);
+
+  start_host(0);
+  time.advance(30s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_films(0), IsEmpty()), "film");
+}
+
 /// Host 1 moves to the fleet of host 0 as documented, without its `hosts` file.
 struct FleetChangeTest : SecondOriginTest {
+  /// Unlike in move_host(), etcd is up, so no peer copies the entries of host 1 before they are compared with etcd's.
+  void restart_without_hosts_file(const Json& etcd_entry) {
+    restore_snapshot(etcd_entry);
+    std::filesystem::remove(get_data_directory(1) / "hosts");
+    start_host(1);
+    time.advance(10s);
+    start_host(0);
+    time.advance(30s);
+  }
+
   void move_host(const Json& fleet_entry) {
     restore_snapshot(fleet_entry);
     start_host(0);
@@ -868,6 +936,81 @@ TEST_F(FleetChangeTest, SnapshotDeletesNoLaterFilmOfAHostThatHasLostItsHostsFile
 
   EXPECT_THAT(list_films(0), ElementsAre("film"));
   EXPECT_THAT(list_films(1), ElementsAre("film"));
+}
+
+TEST_F(FleetChangeTest, HostWithoutItsHostsFileWritesItsCommandsOverASnapshot) {
+  start_with_film(2);
+  const Json snapshot_entry = read_etcd_entry(0);
+  kill_host(0);
+  rename_film(1, "Later");
+
+  restart_without_hosts_file(snapshot_entry);
+
+  EXPECT_EQ(get_record(0).title, "Later");
+  EXPECT_EQ(get_record(1).title, "Later");
+}
+
+TEST_F(FleetChangeTest, HostWithoutItsHostsFileWritesItsRemovalOverAStaleHostsCopy) {
+  start_with_film(2);
+  time.advance(5s);
+  kill_host(0);
+  remove_film(1, "film");
+  time.advance(5s);
+  hosts.clear();
+  etcd.erase_data();
+  start_host(0);
+  rename_film(0, "Stale");
+
+  restart_without_hosts_file(read_etcd_entry(0));
+
+  EXPECT_THAT(list_films(0), IsEmpty());
+  EXPECT_THAT(list_films(1), IsEmpty());
+}
+
+TEST_F(FleetChangeTest, HostWithoutItsHostsFileSharesItsEntriesWhileEtcdIsDown) {
+  start_with_film(2);
+  time.advance(5s);
+  kill_host(0);
+  remove_film(1, "film");
+  add_film(1, "later");
+  time.advance(5s);
+  hosts.clear();
+  etcd.set_available(false);
+  std::filesystem::remove(get_data_directory(1) / "hosts");
+
+  start_host(1);
+  start_host(0);
+  time.advance(20s);
+
+  EXPECT_THAT(list_films(0), ElementsAre("later"));
+}
+
+// Expected failure: the entries equal those of a fleet that was filled from this fleet's export.
+TEST_F(FleetChangeTest, SnapshotFromBeforeADataLossUndoesNoCommandOfAHostWithoutItsHostsFile) {
+  start_with_film(2);
+  const Json snapshot_entry = read_etcd_entry(0);
+  time.advance(5s);
+  hosts.clear();
+  etcd.erase_data();
+  start_host(1);
+  rename_film(1, "Later");
+
+  restart_without_hosts_file(snapshot_entry);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(1).title, "Later"), "title");
+}
+
+// Expected failure: a write of release 0.3.0 also changes the origin within one fleet.
+TEST_F(FleetChangeTest, JoiningHostReleasesNoFilmOfAnEarlierRelease) {
+  start_with_film(1);
+  replace_origin();
+  const Json fleet_entry = read_etcd_entry(0);
+  add_film_after_data_loss(1);
+  modify_film(1, [](FilmRecord& record) { record.set_keep(false); });
+
+  restart_without_hosts_file(fleet_entry);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(0).keep, true), "keep");
 }
 
 struct RandomForeignRemovalTest : SecondOriginTest, testing::WithParamInterface<int> {};
