@@ -10,3 +10,4 @@
   that is not read. The faults and the timing are unchanged.
 - **Test:** The failed run's record, checked again, has three destroyed films and no violation.
 - **Cost:** Such a run exercises no whole read.
+- **Review:** Two testers (models) found the checks for violations equally strict, and this assertion of coverage weaker.

@@ -15,8 +15,10 @@ struct FileRead {
   Duration due_in{};
   /// The SourceChoice::tag that the caller expects.
   std::string source_tag;
+  /// The owner may lower `urgency` in favour of another member.
+  bool may_yield = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileRead, file_index, range, urgency, due_in, source_tag)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileRead, file_index, range, urgency, due_in, source_tag, may_yield)
 
 struct FileReader {
   AccountId member;

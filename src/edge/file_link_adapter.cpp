@@ -28,6 +28,8 @@ constexpr double write_film_duration_s = 4;
 constexpr Duration header_read_duration = 1s;
 /// A read that returns within this time was of bytes that the owner had, so it is no wait.
 constexpr Duration quick_read_duration = 30ms;
+/// How long a read yields the swarm to other members. It is well within `link_progress_timeout`.
+constexpr Duration maximum_yield_duration = 15s;
 /// Well within the expiry of a viewing.
 constexpr Duration heartbeat_interval = 10s;
 
@@ -122,6 +124,7 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
       const LinkedStopSource stop(request_.disconnected, history.superseded.get_token());
       FileRead read = make_read(*viewing, rest.intersect({offset, offset + part_size}));
       read.source_tag = get_source_tag(request_.id.claims.profile);
+      read.may_yield = deadline - loop_.now() > link_progress_timeout - maximum_yield_duration;
       const ScopeExit on_exit([&] { schedule_pause(*viewing); });
       bytes = co_await adapter_.owners_.read_file(film, read, deadline, stop.get_token());
     }

@@ -7,7 +7,7 @@ namespace {
 
 Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager& source_manager,
                         const YieldQuery& is_yielding, OwnerRequest<FileRead> request, RpcContext context) {
-  const auto& [file_index, range, requested_urgency, due_in, source_tag] = request.body;
+  const auto& [file_index, range, requested_urgency, due_in, source_tag, may_yield] = request.body;
   std::shared_ptr<FilmSource> source = file_index ? nullptr : source_manager.find_source(request.film);
   if (!source) {
     co_await fetch_ready_film(catalogue, request.film);
@@ -17,7 +17,7 @@ Task<Bytes> handle_read(EventLoop& loop, Catalogue& catalogue, FilmSourceManager
   }
   catalogue.require_source_tag(request.film, source_tag);
   const Urgency urgency =
-      !file_index && is_yielding(request.film, range.begin) ? Urgency::speculative : requested_urgency;
+      may_yield && !file_index && is_yielding(request.film, range.begin) ? Urgency::speculative : requested_urgency;
   // The pieces of one demand all finish together, so a demand for the whole range would delay its first byte.
   const TimePoint deadline = loop.now() + due_in;
   co_await source->read({{range.begin, range.begin + 1}, urgency, deadline}, false, context.stop);

@@ -16,6 +16,9 @@ constexpr Duration swarm_load_lookahead = 2min;
 constexpr Duration sharing_interval = 1s;
 /// Runs yield the swarm from its whole throughput on, and then until the others need at most this fraction of it.
 constexpr double limited_swarm_utilization = 0.8;
+/// A reader that yields gets almost nothing, because other readers have no buffer limit. So readers count in the
+/// sharing only if all loads exceed the estimated throughput by this factor.
+constexpr double reader_sharing_threshold = 1.25;
 
 }  // namespace
 
@@ -111,6 +114,9 @@ void RunAdmitter::share_swarm() {
   const double stream_limit = throughput_ratio.value_or(0) * (was_limited ? limited_swarm_utilization : 1);
   if (throughput_ratio) {
     std::ranges::copy(admission_.list_reader_loads(), std::back_inserter(loads));
+    if (select_yielding_swarm_loads(loads, *throughput_ratio * reader_sharing_threshold).empty()) {
+      loads.resize(runs.size());
+    }
   }
   std::vector<SwarmLoad> yielding_readers;
   for (const std::size_t index : select_yielding_swarm_loads(loads, stream_limit)) {

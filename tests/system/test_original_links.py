@@ -196,14 +196,15 @@ def test_surplus_links_of_one_member_yield_the_swarm_to_another(environment, tmp
     # Links at one position share their bytes, so all are admitted.
     for link in links:
         wait_until(lambda: request_range(link, "9000000-9000009"), "the link's admission")
-    has_ended = threading.Event()
+    has_ended, served_indexes = threading.Event(), set()
 
     def read_link(index):
         while not has_ended.is_set():
             with suppress(requests.RequestException):
                 headers = {"Range": f"bytes={(200 + 80 * index) * BYTES_PER_S}-"}
-                with send_request("GET", links[index]["file_url"], 10, headers=headers, stream=True) as response:
+                with send_request("GET", links[index]["file_url"], 40, headers=headers, stream=True) as response:
                     for _ in response.iter_content(BYTES_PER_S // 4):
+                        served_indexes.update([index] if response.status_code == 206 else [])
                         if has_ended.wait(0.25):
                             return
 
@@ -219,6 +220,7 @@ def test_surplus_links_of_one_member_yield_the_swarm_to_another(environment, tmp
             viewing.fetch_segment(index)
         # These are 48 s of the film. An equal share of the swarm would supply them in 150 s.
         assert time.monotonic() - start_time < 75
+        wait_until(lambda: len(served_indexes) == len(links), "bytes for every link that yields", 20)
     finally:
         has_ended.set()
         host.kill()

@@ -133,8 +133,8 @@ bool fits_language(std::string_view text, std::size_t evidence_size, std::string
 
 /// Returns the double-byte code page with which `text` has the largest share of usual characters, or an empty string
 /// if that share is too small. The detector rejects such an encoding at the first character of a vendor's extension.
-std::string find_double_byte_encoding(std::string_view text, std::string_view language) {
-  const std::string tag = find_language_tag(language);
+std::string find_double_byte_encoding(std::string_view text, std::string_view language, const std::string& detected) {
+  const std::string tag = find_language_tag(detected == "BIG5" ? "zh" : language);
   std::string best_encoding;
   double best_share = tag.empty() ? 0.85 : 0.6;
   for (const auto& [encoding, locale] : {std::pair<const char*, std::string>("SHIFT_JIS", "ja"),
@@ -142,7 +142,7 @@ std::string find_double_byte_encoding(std::string_view text, std::string_view la
                                          {"GB18030", "zh"},
                                          {"BIG5", "zh_Hant"},
                                          {"BIG5-HKSCS", "zh_Hant"}}) {
-    if (!tag.empty() && tag.substr(0, tag.find('-')) != locale.substr(0, 2)) {
+    if (encoding != detected && !tag.empty() && tag.substr(0, tag.find('-')) != locale.substr(0, 2)) {
       continue;
     }
     icu::UnicodeSet characters = load_locale_letters(locale);
@@ -186,7 +186,7 @@ std::string choose_encoding(std::string_view text, std::string_view language) {
   }
   const bool is_latin = common_latin_encodings.contains(encoding) || other_latin_encodings.contains(encoding);
   if (is_reliable && (is_latin || encoding == "BIG5" || encoding == "GB18030")) {
-    if (std::string found = find_double_byte_encoding(text, encoding == "BIG5" ? "zh" : language); !found.empty()) {
+    if (std::string found = find_double_byte_encoding(text, language, encoding); !found.empty()) {
       return found;
     }
   }

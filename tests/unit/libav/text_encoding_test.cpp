@@ -1,5 +1,6 @@
 #include "media/subtitles/text_encoding.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unicode/unistr.h>
 
@@ -47,6 +48,24 @@ TEST(TextEncodingTest, ManyApostrophesAreNoDoubleByteCharacters) {
     text += "It’s late, I’m sure they don’t know.\n";
   }
   EXPECT_TRUE(convert_to_utf8(encode_text(text.c_str(), "cp1252"), "") == text);
+}
+
+TEST(TextEncodingTest, ChineseOverridesAKoreanTag) {
+  std::string text;
+  for (int count = 0; count < 20; ++count) {
+    text += "这是怎么回事？\n你好，我们今天去哪里？\n这不是我的问题\n请你等一下\n";
+  }
+  EXPECT_TRUE(convert_to_utf8(encode_text(text.c_str(), "gbk"), "kor") == text);
+}
+
+TEST(TextEncodingTest, EnglishWithCurlyQuotesKeepsAPolishName) {
+  std::string text = "Bożena\n";
+  for (int count = 0; count < 100; ++count) {
+    text += "“It’s late,” I’m sure they don’t know.\n";
+  }
+  const bool is_correct = convert_to_utf8(encode_text(text.c_str(), "cp1250"), "") == text;
+  // Expected to fail: the quotation marks choose Windows-1252.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_correct), "is_correct");
 }
 
 TEST(TextEncodingTest, TheContentOverridesAWrongLanguage) {
