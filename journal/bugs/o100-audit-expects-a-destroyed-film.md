@@ -5,9 +5,9 @@
 - **Cause:** The test's random faults replaced two of the three disks, three times in its last 12 s before the swarms
   stopped, while the third host was down. That destroyed both copies of a chunk of every film. The hosts reported all
   three as `incomplete`.
-- **Fix:** The test accepts that outcome only if the disks' final inventories show all three films to be incomplete.
-  `kept_film_lost` still reports each loss that the faults do not explain, and `kept_film_unreadable` each whole film
-  that is not read. The faults and the timing are unchanged.
+- **Fix:** If the disks' final inventories show all three films to be incomplete, the test makes one more run, which
+  must read a whole file. Every other assertion applies to both runs. The faults and the timing are unchanged.
+- **Failed attempt:** The test first accepted such a run without a whole read. Two testers (models) found that weaker.
+  Nobody else has read the present form.
 - **Test:** The failed run's record, checked again, has three destroyed films and no violation.
-- **Cost:** Such a run exercises no whole read.
-- **Review:** Two testers (models) found the checks for violations equally strict, and this assertion of coverage weaker.
+- **Cost:** In that case the test takes twice as long.

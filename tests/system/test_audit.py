@@ -34,18 +34,20 @@ def make_audit_command(*arguments):
     return [sys.executable, "-m", "audit", *map(str, arguments)]
 
 
-def start_audited_host(environment, address, run_options, serve_options):
-    directory = environment.directory / address
+def start_audited_host(environment, run_directory, address, run_options, serve_options):
+    directory = run_directory / address
     options = ["--address", address, "--data-dir", directory / "data", "--output-dir", directory / "output"]
     command = make_audit_command("host", *run_options, *options, "--fault-interval-s", 15, "--")
     command += [get_binary("playhead"), "serve", "--listen", address, *serve_options]
-    return environment.start_process(Process(command, environment.directory / f"{address}.log"))
+    return environment.start_process(Process(command, run_directory / f"{address}.log"))
 
 
-def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path):
-    bin_directory, films = get_binary("playhead").parent, tmp_path / "films"
+def run_audit(environment, secret_file, directory):
+    """Return the coverage of a run, which must have no violation."""
+    directory.mkdir()
+    bin_directory, films = get_binary("playhead").parent, directory / "films"
     run_command(*make_audit_command("films", films, "--bin-dir", bin_directory, "--duration-s", 120, "--height", 480))
-    config_path, etcd_url = tmp_path / "host.toml", f"http://{find_free_address()}"
+    config_path, etcd_url = directory / "host.toml", f"http://{find_free_address()}"
     config_path.write_text(HOST_CONFIG)
     serve_options = ["--config", config_path, "--secret-file", secret_file, "--etcd", etcd_url]
     run_options = ["--start-time", time.time() + SETUP_DURATION_S, "--phases", PHASES]
@@ -53,19 +55,22 @@ def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path)
 
     options = ["--bin-dir", bin_directory, "--etcd", etcd_url, "--swarm-address", SWARM_ADDRESS, "--host", addresses[0]]
     options += ["--films", films / "synthetic.mkv", films / "release.mkv", "--archived-film", films / "archived.mkv"]
-    options += ["--download-duration-s", 5, "--output-dir", tmp_path / "services"]
-    environment.start_process(
-        Process(make_audit_command("services", *run_options, *options), tmp_path / "services.log")
+    options += ["--download-duration-s", 5, "--output-dir", directory / "services"]
+    services = environment.start_process(
+        Process(make_audit_command("services", *run_options, *options), directory / "services.log")
     )
-    supervisors = [start_audited_host(environment, address, run_options, serve_options) for address in addresses]
-    options = ["--viewers", 6, "--crowd-size", 4, "--hosts", *addresses, "--services-dir", tmp_path / "services"]
-    subprocess.check_call(make_audit_command("client", *run_options, *options, "--output-dir", tmp_path / "client"))
+    supervisors = [
+        start_audited_host(environment, directory, address, run_options, serve_options) for address in addresses
+    ]
+    options = ["--viewers", 6, "--crowd-size", 4, "--hosts", *addresses, "--services-dir", directory / "services"]
+    subprocess.check_call(make_audit_command("client", *run_options, *options, "--output-dir", directory / "client"))
     assert [supervisor.stop() for supervisor in supervisors] == [0, 0, 0]
+    services.stop()
 
-    options = ["--bin-dirs", bin_directory, "--film-dir", films, "--reference-cache", tmp_path / "references"]
-    command = make_audit_command("check", tmp_path, *options, "--encoder-options=--encoder simulated")
+    options = ["--bin-dirs", bin_directory, "--film-dir", films, "--reference-cache", directory / "references"]
+    command = make_audit_command("check", directory, *options, "--encoder-options=--encoder simulated")
     report = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
-    (tmp_path / "report.json").write_text(json.dumps(report, indent=2))
+    (directory / "report.json").write_text(json.dumps(report, indent=2))
     assert not report["violations"], json.dumps(report["violations"], indent=2)
     coverage = report["coverage"]
     assert coverage["compared_replies"] > 0
@@ -75,7 +80,14 @@ def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path)
     assert coverage["compared_link_replies"].keys() > {"original"}
     assert coverage["confirmed_revocations"] > 0 and coverage["requests_after_revocation"] > 0
     assert coverage["compared_chunks"] > 0
-    # Two disk replacements just before the swarms stop can destroy every film. Any other loss is a violation.
-    assert coverage["whole_files_read"] > 0 or coverage["destroyed_films"] == FILM_COUNT
     assert coverage["max_workers"] == 3
     assert coverage["faults"].keys() > {"fleet_restart"}
+    return coverage
+
+
+def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path):
+    coverage = run_audit(environment, secret_file, tmp_path / "first")
+    # Two disk replacements just before the swarms stop can destroy every film, which leaves no file to read.
+    if coverage["destroyed_films"] == FILM_COUNT:
+        coverage = run_audit(environment, secret_file, tmp_path / "second")
+    assert coverage["whole_files_read"] > 0
