@@ -97,7 +97,8 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
 bool FilmOwner::admit_reader(const FileReader& reader) const {
   // Indexing has fetched the first seconds of every film.
   constexpr Duration min_fetched_duration = 10s;
-  const SegmentIndex first = film_.timeline.find_segment(reader.position_s);
+  // An earlier reader of the same offset has fetched only the rest of the segment at `position_s`.
+  const SegmentIndex first = film_.timeline.find_segment(reader.position_s) + 1;
   bool is_fetched = true;
   for (SegmentIndex index = first; index < film_.timeline.find_end_after(first, min_fetched_duration); ++index) {
     is_fetched = is_fetched && download_.is_fetched(index);

@@ -117,6 +117,14 @@ def test_new_original_link_gets_fetched_bytes(host, film_id):
         assert request_range(open_link(host, film_id, original=True), "3200000-3200009").ok
 
 
+def test_new_original_link_gets_the_fetched_rest_of_a_segment(host, film_id):
+    host.call_api("DELETE", f"/v1/films/{film_id}/keep", "admin")
+    assert request_range(open_link(host, film_id, original=True), "3480000-4300000").ok
+    host.restart()
+    with occupy_swarm(host, film_id):
+        assert request_range(open_link(host, film_id, original=True), "3480000-3480009").ok
+
+
 def test_new_original_link_reads_the_header_and_joins_another_viewer(host, film_id):
     link = open_link(host, film_id, original=True)
     with occupy_swarm(host, film_id):
