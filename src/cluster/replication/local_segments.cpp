@@ -8,6 +8,12 @@ namespace {
 
 /// The approximate memory of a cache entry beside its bytes.
 constexpr std::size_t cache_entry_overhead = 640;
+/// Long enough for a host that lacks a film's latest entry to receive it from etcd or its peers.
+constexpr Duration other_source_purge_delay = 20s;
+
+bool is_of_other_source(const TrackKey& track, const FilmRecord& record) {
+  return record.source && !is_source_track(track) && get_source_tag(track.profile) != record.source->tag;
+}
 
 bool has_same_files(const SourceChoice& left, const SourceChoice& right) {
   return left.file_index == right.file_index && left.appended_file_indexes == right.appended_file_indexes &&
@@ -68,6 +74,10 @@ Task<> LocalSegments::save_segment(SegmentKey key, ChecksummedBytes segment, Seg
   if (!catalogue_.is_removed(key.track.film)) {
     co_await store_.save_segment(key, std::move(segment), origin);
     purge_if_removed(key.track.film);
+    if (const auto found = catalogue_.get_films().find(key.track.film);
+        found != catalogue_.get_films().end() && is_of_other_source(key.track, *found->second)) {
+      loop_.spawn(purge_other_sources_after_delay(key.track.film));
+    }
   }
   if (catalogue_.is_removed(key.track.film)) {
     throw make_missing_film_error(key.track.film);
@@ -142,10 +152,13 @@ void LocalSegments::purge_other_sources(const FilmId& film) {
   const auto record = catalogue_.find_entry(film)->record;
   const std::optional<SegmentKey> first_key = store_.get_table().find_next({{film}});
   if (record && record->source && first_key && first_key->track.film == film && catalogue_.get_films().contains(film)) {
-    loop_.spawn(remove_tracks(film, [record](const TrackKey& track) {
-      return !is_source_track(track) && get_source_tag(track.profile) != record->source->tag;
-    }));
+    loop_.spawn(remove_tracks(film, [record](const TrackKey& track) { return is_of_other_source(track, *record); }));
   }
+}
+
+Task<> LocalSegments::purge_other_sources_after_delay(FilmId film) {
+  co_await loop_.sleep_for(other_source_purge_delay);
+  purge_other_sources(film);
 }
 
 void LocalSegments::handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next) {

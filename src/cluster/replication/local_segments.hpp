@@ -40,6 +40,7 @@ class LocalSegments {
   void purge_if_removed(const FilmId& film);
   /// Removes what was made from the other sources that have had the film's id.
   void purge_other_sources(const FilmId& film);
+  Task<> purge_other_sources_after_delay(FilmId film);
   /// Removes what the keys do not tell apart: the previous source's chunks, and its segments if they have no tag.
   void handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next);
   Task<> remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches);

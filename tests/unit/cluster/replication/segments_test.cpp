@@ -138,6 +138,22 @@ TEST_F(SegmentsTest, ReplicaThatMissesARemovalOffersTheSegmentsThatItRetains) {
   EXPECT_THAT(find_copies(key), testing::ElementsAre(0, 1));
 }
 
+TEST_F(SegmentsTest, SegmentThatArrivesAfterItsSourceWasReplacedIsRemoved) {
+  start_hosts(2);
+  add_film(0, key.track.film.value);
+  const auto set_source = [](FilmRecord& record) {
+    record.source = SourceChoice{.tag = "0123456789ab"};
+    return true;
+  };
+  run_task(0, get_host(0).catalogue.modify_film(key.track.film, set_source, std::nullopt));
+  time.advance(5s);
+
+  publish_segment(0, key);
+  time.advance(60s);
+
+  EXPECT_THAT(find_copies(key), testing::IsEmpty());
+}
+
 TEST_F(SegmentsTest, EncoderKeepsAndServesItsCopyUntilBothReplicasHaveTheirs) {
   start_hosts(4);
   const std::vector<int> replicas = find_replica_hosts(key);
