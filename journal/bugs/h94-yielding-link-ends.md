@@ -13,3 +13,4 @@
   readers now wait 40 s instead of 10 s, which was less than the time limit. Only the finder's script covers the
   threshold.
 - **Cost:** `may_yield` in the read call. In a shortage of under a quarter, all members share the stalls.
+- **Not verified:** By a tester's reading, a response's first read never yields, so short ranges bypass the sharing.
