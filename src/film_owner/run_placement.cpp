@@ -162,6 +162,11 @@ void RunPlacement::handle_reply(const HostId& host, std::int64_t revision, const
     const bool is_partly_throttled = std::ranges::count(reply.partly_throttled, placed.run.id) > 0;
     placed.is_readmission_refused = std::ranges::count(reply.not_readmitted, placed.run.id) > 0;
     const bool was_confirmed = std::exchange(placed.is_confirmed, !is_declined);
+    if (reply.costs) {
+      placed.status.film_decline_count = 0;
+    } else {
+      placed.status = record_film_decline(std::move(placed.status), film_.loop.now());
+    }
     if (is_declined) {
       placed.status = release_run(std::move(placed.status), true);
       if (was_confirmed) {

@@ -7,6 +7,8 @@ constexpr Duration readmission_interval = 400ms;
 /// The delay before a run whose jobs keep failing gets another host doubles between these.
 constexpr Duration initial_failure_delay = 500ms;
 constexpr int maximum_failure_delay_doublings = 3;
+/// Hosts that keep declining all of a film's runs stay excluded for a time that doubles from 1 s to 16 s.
+constexpr int maximum_exclusion_doublings = 4;
 
 void require_state(bool is_expected, const RunStatus& run, std::string_view transition) {
   if (!is_expected) {
@@ -48,7 +50,9 @@ RunStatus admit_run(RunStatus run, std::optional<HostChoice> choice) {
 
 RunStatus refuse_run(RunStatus run, std::optional<RefusedRun> refusal, TimePoint now) {
   require_state(!run.has_capacity() || (run.is<EncodingRun>() && !refusal), run, "refuse_run");
-  run.excluded_hosts.clear();
+  if (now >= run.excluded_until) {
+    run.excluded_hosts.clear();
+  }
   run.retry_at = now + readmission_interval;
   if (refusal) {
     run.was_refused = true;
@@ -75,6 +79,13 @@ RunStatus release_run(RunStatus run, bool is_excluded) {
   }
   const std::optional<Error> refusal = run.find_refusal();
   run.state = refusal ? RunState(RefusedRun{*refusal}) : PendingRun();
+  return run;
+}
+
+RunStatus record_film_decline(RunStatus run, TimePoint now) {
+  if (++run.film_decline_count > 2) {
+    run.excluded_until = now + 1s * (1 << std::min(run.film_decline_count / 2 - 1, maximum_exclusion_doublings));
+  }
   return run;
 }
 

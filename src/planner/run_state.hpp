@@ -51,6 +51,10 @@ struct RunStatus {
   RunState state;
   /// The hosts that have declined the run or failed on it since its last refusal.
   std::set<HostId> excluded_hosts;
+  /// A refusal before this time does not clear `excluded_hosts`.
+  TimePoint excluded_until = TimePoint::min();
+  /// The number of calls of record_film_decline() since a host last applied the run's assignment.
+  int film_decline_count = 0;
   /// The run is not considered for admission before this time, except in the turn of a later arrival.
   TimePoint retry_at;
   bool was_refused = false;
@@ -83,6 +87,8 @@ RunStatus reconsider_run(RunStatus run);
 
 /// Takes the run off its host. With `is_excluded`, it does not return there before its next refusal.
 RunStatus release_run(RunStatus run, bool is_excluded);
+/// Records that a host has declined all runs of the film, because it lacks the film or does not accept its owner.
+RunStatus record_film_decline(RunStatus run, TimePoint now);
 RunStatus set_run_throttled(RunStatus run, bool is_throttled, bool is_partly_throttled = false);
 RunStatus record_job_success(RunStatus run);
 /// With `can_move`, the run leaves its host. Its viewers are refused if the failure has repeated, or if it is a full

@@ -67,6 +67,31 @@ TEST_F(FleetTest, HostThatLacksTheFilmDeclinesItsRuns) {
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
 }
 
+TEST_F(FleetTest, HostThatLacksTheFilmIsOfferedARunAtGrowingIntervals) {
+  start_hosts(2);
+  const int owner = find_owner();
+  std::map<RunId, int> offer_counts;
+  // A real host would soon copy the film's entry from the owner.
+  cluster.get_host(1 - owner).rpc->register_method(set_runs_method,
+                                                   [&](const RunAssignments& assignments, const RpcContext&) {
+                                                     AssignmentReply reply;
+                                                     for (const auto& run : assignments.plan.runs) {
+                                                       ++offer_counts[run.id];
+                                                       reply.declined.push_back(run.id);
+                                                     }
+                                                     return reply;
+                                                   });
+  // The owner cannot encode all of these.
+  for (int index = 0; index < 5; ++index) {
+    open_viewing(owner, 1000 * index, "1080p");
+  }
+
+  advance_time(60s);
+
+  EXPECT_THAT(offer_counts, testing::Contains(testing::Pair(testing::_, testing::Gt(5))));
+  EXPECT_THAT(offer_counts, Each(testing::Pair(testing::_, Le(13))));
+}
+
 TEST_F(FleetTest, SeekStormStartsOneEncoderPerRenditionEachOnItsOwnHost) {
   start_hosts(6);
   // A constant delay keeps messages in order, so a host's load includes the run that it was just sent.
