@@ -90,9 +90,10 @@ TEST_F(DecoderStateTest, LacedAacKeepsItsPhaseAtEveryJoin) {
 
 TEST_F(DecoderStateTest, AudioThatIsOffItsFirstFrameGridKeepsItsPhase) {
   // The gap precedes the measured blocks, and shifts the frames of 32 ms by 7 ms.
-  EXPECT_LT(measure_largest_phase_step(workspace, R"(-c:a ac3 -bsf:a 'setts=ts=TS+gte(N\,2)*327' -f matroska)",
-                                       "cp film.mp4 film.mkv"),
-            0.2);
+  EXPECT_LT(
+      measure_largest_phase_step(workspace, R"(-c:a ac3 -bsf:a 'setts=ts=TS+gte(N\,2)*DURATION*327/32' -f matroska)",
+                                 "cp film.mp4 film.mkv"),
+      0.2);
 }
 
 TEST_F(DecoderStateTest, TrueHdInMatroskaKeepsItsPhaseAtEveryJoin) {
