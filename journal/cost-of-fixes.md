@@ -1,15 +1,35 @@
 # What the bug fixes cost together
 
-Each file in [bugs/](bugs/) names its own fix's cost. This compares 61b6f20 with d7ece6d, which has most of the fixes.
+Each file in [bugs/](bugs/) names its own fix's cost. This compares 61b6f20 with 9bbb0f8, which has every fix but H95.
 
-## Method
+## Results
+
+Three alternating runs of each commit's own programs, on 32 otherwise idle cores, with seed 7401. `seek-2x` ran on eight cores with
+`encoder.simulated_cost=sleep` and its data on disk. At the same time, `evening-library` ran with five hosts at full cost on the other 24,
+with its data in memory, so its figures exclude `fsync`. In the run marked *, other virtual machines took 40 s of CPU time, against at
+most 4 s in the rest. No run had a violation or an unserved wait. Waits are in seconds, by run.
+
+| | 61b6f20 | 9bbb0f8 |
+|---|---|---|
+| `seek-2x`, 120 cold waits: median | 1.59, 1.58, 1.59 | 1.59*, 1.61, 1.58 |
+| p95 | 2.38, 2.23, 2.33 | 2.19*, 2.34, 2.23 |
+| Maximum | 2.80, 2.75, 3.04 | 2.86*, 2.86, 3.10 |
+| Stall ratio | 0, 0, 0.004% | 0.001%*, 0, 0.012% |
+| The proxy's cores per host | 0.129, 0.138, 0.134 | 0.143*, 0.133, 0.136 |
+| `evening-library`, 10 cold waits: maximum | 1.20, 0.52, 1.21 | 0.52*, 1.22, 0.51 |
+| 217 warm waits: p95 | 0.009, 0.009, 0.009 | 0.010*, 0.010, 0.010 |
+| 75 opens: p95 | 0.25, 0.25, 0.25 | 0.24*, 0.25, 0.25 |
+| The proxy's cores per host | 0.054, 0.050, 0.048 | 0.060*, 0.054, 0.057 |
+
+Cold waits and opens do not differ beyond the variation between runs. Warm waits take about 1 ms longer, and in `evening-library` the
+proxy uses about 14% more CPU time.
+
+## An earlier comparison, with both workloads on one disk
 
 Three alternating runs of each commit's own programs, on 32 cores with nothing else running in the machine, with seed 7301.
 `seek-2x` ran on eight cores with `encoder.simulated_cost=sleep`. At the same time, `evening-library` ran with five hosts
 at full cost on the other 24. In the runs marked *, other virtual machines took CPU time: 465 and 776 s, against at most
 12 s in the rest. No run had a violation. The samples are too few for a p99.
-
-## Results
 
 Waits are in seconds, by run.
 
