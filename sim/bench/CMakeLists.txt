@@ -1,2 +1,2 @@
 playhead_add_library(sim_bench playhead_sim_report playhead_sim_fleet playhead_sim_swarm playhead_sim_viewer
-                     playhead_cluster playhead_swarm)
+                     playhead_fleet playhead_swarm)

@@ -2,7 +2,7 @@
 
 #include "core/segment_key.hpp"
 #include "encoder/cost_model.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 
 namespace playhead::sim {
 namespace {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "cluster/cluster.hpp"
 #include "coordination/coordination_options.hpp"
 #include "edge/edge.hpp"
 #include "encoder/encoder_options.hpp"
+#include "fleet/cluster.hpp"
+#include "library/source_options.hpp"
 #include "net/http/http_server.hpp"
-#include "source/source_options.hpp"
 #include "store/storage.hpp"
 #include "swarm/swarm_options.hpp"
 

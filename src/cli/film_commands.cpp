@@ -9,8 +9,8 @@
 #include "cli/terminal.hpp"
 #include "core/file.hpp"
 #include "core/info_hash.hpp"
+#include "library/library.hpp"
 #include "net/url.hpp"
-#include "source/library.hpp"
 
 namespace playhead {
 namespace {

@@ -6,7 +6,7 @@
 #include "cli/replace_process.hpp"
 #include "cli/secret_file.hpp"
 #include "cli/settings_file.hpp"
-#include "edge/tokens.hpp"
+#include "edge/access/tokens.hpp"
 #include "store/segment_files.hpp"
 
 namespace playhead {

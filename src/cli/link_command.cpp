@@ -1,6 +1,6 @@
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
-#include "edge/stock_players.hpp"
+#include "edge/links/stock_players.hpp"
 #include "net/url.hpp"
 
 namespace playhead {

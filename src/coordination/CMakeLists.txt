@@ -1,1 +1,1 @@
-playhead_add_library(coordination playhead_cluster playhead_planner)
+playhead_add_library(coordination playhead_fleet playhead_planner)

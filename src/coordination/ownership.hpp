@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
 
 namespace playhead {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
-#include "cluster/segment_service.hpp"
+#include "catalogue/catalogue.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
 #include "coordination/owner_client.hpp"
 #include "core/future.hpp"

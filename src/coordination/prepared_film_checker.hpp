@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/segment_service.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

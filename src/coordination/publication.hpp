@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "encoder/backend.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "coordination/owner_client.hpp"
 #include "coordination/playhead_relay.hpp"
 #include "coordination/segment_poller.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "core/segment_key.hpp"
 
 namespace playhead {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/unicode.hpp"
-#include "edge/tokens.hpp"
-#include "edge/viewing_id.hpp"
+#include "edge/access/tokens.hpp"
+#include "edge/viewing/viewing_id.hpp"
 #include "net/http/http.hpp"
 #include "net/url.hpp"
 

@@ -1,18 +1,18 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
+#include "catalogue/revocations.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/revocations.hpp"
-#include "cluster/segment_service.hpp"
 #include "cluster/state_files.hpp"
 #include "coordination/owner_client.hpp"
 #include "core/hash.hpp"
 #include "edge/edge_options.hpp"
 #include "indexing/film_indexes.hpp"
+#include "library/library.hpp"
 #include "net/http/http.hpp"
 #include "net/rpc/rpc.hpp"
 #include "net/secrets.hpp"
-#include "source/library.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/access_control.hpp"
+#include "edge/access/access_control.hpp"
 
 namespace playhead {
 

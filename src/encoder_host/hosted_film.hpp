@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "coordination/protocol.hpp"
 #include "core/future.hpp"
 #include "planner/accepted_run.hpp"

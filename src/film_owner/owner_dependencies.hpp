@@ -1,12 +1,12 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "coordination/coordination_options.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/run_costs.hpp"
 #include "indexing/film_indexes.hpp"
 #include "jobs/job_service.hpp"
 #include "net/rpc/rpc.hpp"
+#include "replication/segment_service.hpp"
 #include "source/film_source_manager.hpp"
 
 namespace playhead {

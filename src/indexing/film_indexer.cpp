@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "cluster/catalogue/catalogue_maintenance.hpp"
+#include "catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/publication.hpp"
 #include "core/exponential_backoff.hpp"

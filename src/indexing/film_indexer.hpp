@@ -2,12 +2,12 @@
 
 #include <set>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/segment_service.hpp"
 #include "indexing/film_library.hpp"
 #include "indexing/index_builder.hpp"
 #include "indexing/indexing_queue.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "core/event_loop.hpp"
 #include "core/segment_key.hpp"
 #include "media/media_index.hpp"

@@ -1,6 +1,6 @@
 #include "indexing/move_indexer.hpp"
 
-#include "cluster/catalogue/catalogue_maintenance.hpp"
+#include "catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/publication.hpp"
 #include "core/log.hpp"

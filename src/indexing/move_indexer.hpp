@@ -1,10 +1,10 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/segment_service.hpp"
 #include "indexing/index_builder.hpp"
 #include "net/rpc/rpc.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

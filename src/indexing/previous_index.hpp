@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
-#include "cluster/segment_service.hpp"
+#include "catalogue/catalogue.hpp"
 #include "media/media_index.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -1,6 +1,6 @@
 #include "indexing/profile_mover.hpp"
 
-#include "cluster/catalogue/catalogue_maintenance.hpp"
+#include "catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/preparation.hpp"
 #include "core/future.hpp"

@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/segment_service.hpp"
 #include "indexing/move_indexer.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "net/rpc/rpc.hpp"
 #include "source/film_source_manager.hpp"
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "encoder/worker_pool.hpp"
 #include "indexing/film_indexes.hpp"
 #include "jobs/segment_job.hpp"
+#include "replication/segment_service.hpp"
 #include "source/source_stream.hpp"
 
 namespace playhead {

@@ -3,7 +3,7 @@
 #include <list>
 #include <set>
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "jobs/job_execution.hpp"
 #include "planner/cost_estimator.hpp"
 

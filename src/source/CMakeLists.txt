@@ -1,1 +1,1 @@
-playhead_add_library(source playhead_coordination playhead_encoder playhead_net playhead_swarm)
+playhead_add_library(source playhead_encoder playhead_library)

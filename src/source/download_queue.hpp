@@ -1,6 +1,6 @@
 #pragma once
 
-#include "source/library/library_keeper.hpp"
+#include "library/library_keeper.hpp"
 #include "swarm/swarm.hpp"
 
 namespace playhead {

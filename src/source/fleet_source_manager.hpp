@@ -2,11 +2,11 @@
 
 #include <list>
 
+#include "library/copy_holder.hpp"
+#include "library/stored_file_reader.hpp"
 #include "source/download_queue.hpp"
 #include "source/film_prefetcher.hpp"
 #include "source/film_source_manager.hpp"
-#include "source/library/copy_holder.hpp"
-#include "source/library/stored_file_reader.hpp"
 #include "source/metainfo_recovery.hpp"
 #include "source/source_choice_recorder.hpp"
 

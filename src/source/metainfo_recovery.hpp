@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/semaphore.hpp"
+#include "library/library_keeper.hpp"
 #include "source/film_source_manager.hpp"
-#include "source/library/library_keeper.hpp"
 
 namespace playhead {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/semaphore.hpp"
-#include "source/library/library_keeper.hpp"
+#include "library/library_keeper.hpp"
 
 namespace playhead {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "source/library/chunk_writer.hpp"
+#include "library/chunk_writer.hpp"
 #include "store/evicting_quota.hpp"
 #include "swarm/swarm.hpp"
 

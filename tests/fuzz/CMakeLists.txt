@@ -19,16 +19,17 @@ playhead_add_fuzzer(swarm_datagram SOURCES swarm/discovery/dht_message.cpp swarm
                     swarm/discovery/tracker_protocol.cpp
                     swarm/transport/endpoint.cpp swarm/transport/ledbat.cpp swarm/transport/utp_packet.cpp
                     swarm/transport/utp_stream.cpp LIBRARIES playhead_swarm playhead_test_support)
-playhead_add_fuzzer(credential SOURCES core/base64.cpp edge/tokens.cpp edge/viewing_id.cpp LIBRARIES playhead_net)
+playhead_add_fuzzer(credential SOURCES core/base64.cpp edge/access/tokens.cpp edge/viewing/viewing_id.cpp
+                    LIBRARIES playhead_net)
 playhead_add_fuzzer(media_index SOURCES media/media_index.cpp LIBRARIES playhead_media)
 playhead_add_fuzzer(rpc_frame SOURCES net/rpc/rpc_frame.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(url SOURCES net/url.cpp LIBRARIES playhead_net)
 playhead_add_fuzzer(worker_message SOURCES encoder/worker_protocol.cpp LIBRARIES playhead_encoder)
-playhead_add_fuzzer(byte_range SOURCES edge/byte_ranges.cpp LIBRARIES playhead_edge)
+playhead_add_fuzzer(byte_range SOURCES edge/links/byte_ranges.cpp LIBRARIES playhead_edge)
 playhead_add_fuzzer(release SOURCES media/release/film_files.cpp media/release/release_file.cpp
                     media/release/release_name.cpp media/release/sidecar_files.cpp LIBRARIES playhead_media)
-playhead_add_fuzzer(state_file SOURCES cluster/catalogue/stored_revocations.cpp store/checksummed_file.cpp
-                    LIBRARIES playhead_cluster playhead_test_support)
+playhead_add_fuzzer(state_file SOURCES catalogue/stored_revocations.cpp store/checksummed_file.cpp
+                    LIBRARIES playhead_fleet playhead_test_support)
 
 # All code that reads a film's bytes, instrumented once for the fuzzers below.
 file(GLOB_RECURSE worker_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/media/container/*.cpp

@@ -1,6 +1,6 @@
 #include "encoder/libav/audio_decoder.hpp"
 #include "fuzzer.hpp"
-#include "media/container/audio_file.hpp"
+#include "media/container/audio/audio_file.hpp"
 #include "support/memory_source_reader.hpp"
 
 /// Indexes `input` as an audio file beside a film, and decodes 0.1 s at three positions. Seed the corpus with files of

@@ -1,4 +1,4 @@
-#include "edge/byte_ranges.hpp"
+#include "edge/links/byte_ranges.hpp"
 #include "fuzzer.hpp"
 
 void playhead::fuzz_input(const std::string& input) {

@@ -1,5 +1,5 @@
-#include "edge/tokens.hpp"
-#include "edge/viewing_id.hpp"
+#include "edge/access/tokens.hpp"
+#include "edge/viewing/viewing_id.hpp"
 #include "fuzzer.hpp"
 
 void playhead::fuzz_input(const std::string& input) {

@@ -2,7 +2,7 @@
 
 #include "encoder/backend.hpp"
 #include "fuzzer.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "support/memory_source_reader.hpp"
 
 /// Indexes `input` as a film, and makes its middle and last segments. Seed the corpus with tiny films of each

@@ -1,4 +1,4 @@
-#include "cluster/catalogue/stored_revocations.hpp"
+#include "catalogue/stored_revocations.hpp"
 #include "core/file.hpp"
 #include "fuzzer.hpp"
 #include "support/temporary_directory.hpp"

@@ -1,7 +1,7 @@
 #include "encoder/backend.hpp"
 #include "fuzzer.hpp"
 #include "input_chunks.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "media/release/sidecar_files.hpp"
 
 namespace playhead {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "indexing/film_indexes.hpp"
+#include "replication/segment_service.hpp"
 #include "source/film_source_manager.hpp"
 
 namespace playhead {

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/segment_service.hpp"
 #include "coordination/coordination_options.hpp"
 #include "coordination/owner_client.hpp"
 #include "indexing/film_indexes.hpp"
 #include "jobs/job_service.hpp"
 #include "net/rpc/rpc.hpp"
+#include "replication/segment_service.hpp"
 #include "source/film_source_manager.hpp"
 
 namespace playhead {

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "cluster/catalogue.hpp"
+#include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "cluster/segment_service.hpp"
 #include "encoder/worker_launcher.hpp"
 #include "indexing/film_indexes.hpp"
 #include "jobs/job_service.hpp"
 #include "net/rpc/rpc.hpp"
+#include "replication/segment_service.hpp"
 #include "source/film_source_manager.hpp"
 
 namespace playhead {

@@ -3,7 +3,7 @@
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/frame_filter.hpp"
 #include "encoder/libav/lpcm_alignment.hpp"
-#include "media/container/audio_codec.hpp"
+#include "media/container/audio/audio_codec.hpp"
 
 namespace playhead {
 namespace {

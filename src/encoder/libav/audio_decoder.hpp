@@ -1,7 +1,7 @@
 #pragma once
 
 #include "encoder/libav/downmix.hpp"
-#include "media/container/audio_packets.hpp"
+#include "media/container/audio/audio_packets.hpp"
 
 namespace playhead {
 

@@ -9,7 +9,7 @@
 #include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/peak_limiter.hpp"
 #include "encoder/libav/settings.hpp"
-#include "media/container/audio_file.hpp"
+#include "media/container/audio/audio_file.hpp"
 
 namespace playhead {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "encoder/libav/audio_decoder.hpp"
 #include "encoder/libav/video_decoder.hpp"
-#include "media/container/header_history.hpp"
+#include "media/container/index/header_history.hpp"
 
 namespace playhead {
 

@@ -1,7 +1,7 @@
 #include "encoder/libav/frame_selector.hpp"
 
 #include "encoder/libav/decoder_headers.hpp"
-#include "media/container/backward_seek.hpp"
+#include "media/container/demux/backward_seek.hpp"
 
 namespace playhead {
 namespace {

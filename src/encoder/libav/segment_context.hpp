@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/container/audio_packets.hpp"
+#include "media/container/audio/audio_packets.hpp"
 #include "media/film_info.hpp"
 
 namespace playhead {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "encoder/libav/damage_detector.hpp"
-#include "media/container/demuxer.hpp"
+#include "media/container/demux/demuxer.hpp"
 #include "media/container/video_bitstream.hpp"
 
 namespace playhead {

@@ -7,8 +7,8 @@
 #include "encoder/libav/decoder_headers.hpp"
 #include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/timestamp_repair.hpp"
-#include "media/container/backward_seek.hpp"
-#include "media/container/source_rendition.hpp"
+#include "media/container/demux/backward_seek.hpp"
+#include "media/container/index/source_rendition.hpp"
 #include "media/container/video_bitstream.hpp"
 #include "media/source_segment.hpp"
 

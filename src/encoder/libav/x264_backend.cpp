@@ -17,7 +17,7 @@ extern "C" {
 #include "encoder/libav/subtitle_encoder.hpp"
 #include "encoder/libav/video_remuxer.hpp"
 #include "encoder/libav/video_transcoder.hpp"
-#include "media/container/timestamp_jumps.hpp"
+#include "media/container/timing/timestamp_jumps.hpp"
 #include "media/ladder.hpp"
 
 namespace playhead {

@@ -6,7 +6,7 @@
 #include "core/log.hpp"
 #include "core/lru_cache.hpp"
 #include "encoder/worker/resource_guard.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 
 namespace playhead {
 namespace {

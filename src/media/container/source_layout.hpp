@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "media/container/block_cache.hpp"
+#include "media/container/demux/block_cache.hpp"
 #include "media/container/stream_headers.hpp"
 #include "media/film_info.hpp"
 

@@ -1,7 +1,7 @@
 #include "media/container/stream_headers.hpp"
 
 #include "core/base64.hpp"
-#include "media/container/audio_codec.hpp"
+#include "media/container/audio/audio_codec.hpp"
 #include "media/container/video_bitstream.hpp"
 
 namespace playhead {

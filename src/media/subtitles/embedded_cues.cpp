@@ -4,8 +4,8 @@
 
 #include "core/byte_order.hpp"
 #include "core/scope_exit.hpp"
-#include "media/container/backward_seek.hpp"
-#include "media/container/subtitle_tracks.hpp"
+#include "media/container/demux/backward_seek.hpp"
+#include "media/container/index/subtitle_tracks.hpp"
 
 namespace playhead {
 namespace {

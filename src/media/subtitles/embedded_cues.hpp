@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/lru_cache.hpp"
-#include "media/container/demuxer.hpp"
+#include "media/container/demux/demuxer.hpp"
 #include "media/container/source_layout.hpp"
 #include "media/subtitles/cue_packets.hpp"
 #include "media/subtitles/matroska_cue_index.hpp"

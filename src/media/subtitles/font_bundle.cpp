@@ -1,7 +1,7 @@
 #include "media/subtitles/font_bundle.hpp"
 
 #include "core/byte_order.hpp"
-#include "media/container/ebml_reader.hpp"
+#include "media/container/demux/ebml_reader.hpp"
 
 namespace playhead {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/container/demuxer.hpp"
+#include "media/container/demux/demuxer.hpp"
 
 namespace playhead {
 

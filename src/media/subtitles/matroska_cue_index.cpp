@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "media/container/ebml_reader.hpp"
+#include "media/container/demux/ebml_reader.hpp"
 
 namespace playhead {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "media/container/block_cache.hpp"
+#include "media/container/demux/block_cache.hpp"
 
 namespace playhead {
 

@@ -5,7 +5,7 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "media/container/vobsub_index.hpp"
+#include "media/container/index/vobsub_index.hpp"
 #include "media/subtitles/text_encoding.hpp"
 
 namespace playhead {

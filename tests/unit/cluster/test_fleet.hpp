@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cluster/cluster.hpp"
+#include "fleet/cluster.hpp"
 #include "store/segment_files.hpp"
 #include "support/fake_etcd.hpp"
 #include "support/temporary_directory.hpp"

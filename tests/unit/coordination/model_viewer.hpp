@@ -1,9 +1,9 @@
 #pragma once
 
-#include "cluster/segment_service.hpp"
 #include "coordination/owner_client.hpp"
 #include "core/error.hpp"
 #include "planner/playhead.hpp"
+#include "replication/segment_service.hpp"
 
 namespace playhead {
 

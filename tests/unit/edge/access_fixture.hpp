@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/tokens.hpp"
+#include "edge/access/tokens.hpp"
 #include "edge_fleet.hpp"
 
 namespace playhead {

@@ -2,7 +2,7 @@
 
 #include "access_fixture.hpp"
 #include "core/hash.hpp"
-#include "edge/viewing_id.hpp"
+#include "edge/viewing/viewing_id.hpp"
 
 namespace playhead {
 namespace {

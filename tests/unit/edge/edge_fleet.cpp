@@ -1,7 +1,7 @@
 #include "edge_fleet.hpp"
 
-#include "edge/tokens.hpp"
-#include "edge/viewing_id.hpp"
+#include "edge/access/tokens.hpp"
+#include "edge/viewing/viewing_id.hpp"
 #include "support/uniform_film.hpp"
 
 namespace playhead {

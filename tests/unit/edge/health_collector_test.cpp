@@ -1,10 +1,10 @@
-#include "edge/health_collector.hpp"
+#include "edge/admin/health_collector.hpp"
 
 #include <gmock/gmock.h>
 
 #include "coordination/preparation_runner.hpp"
 #include "fake_owner.hpp"
-#include "source/library.hpp"
+#include "library/library.hpp"
 #include "support/uniform_film.hpp"
 #include "unit/cluster/test_fleet.hpp"
 

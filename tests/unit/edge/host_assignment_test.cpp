@@ -1,4 +1,4 @@
-#include "edge/viewing_id.hpp"
+#include "edge/viewing/viewing_id.hpp"
 #include "edge_fleet.hpp"
 
 namespace playhead {

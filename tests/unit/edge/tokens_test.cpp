@@ -1,7 +1,7 @@
-#include "edge/tokens.hpp"
+#include "edge/access/tokens.hpp"
 
 #include "core/hash.hpp"
-#include "edge/viewing_id.hpp"
+#include "edge/viewing/viewing_id.hpp"
 #include "support/error_matchers.hpp"
 
 namespace playhead {

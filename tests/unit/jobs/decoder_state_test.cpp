@@ -1,5 +1,5 @@
 #include "job_queue_test.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "support/real_film.hpp"
 
 namespace playhead {

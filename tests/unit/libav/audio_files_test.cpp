@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "media/container/audio_file.hpp"
-#include "media/container/indexer.hpp"
-#include "media/container/matroska_scan.hpp"
+#include "media/container/audio/audio_file.hpp"
+#include "media/container/index/indexer.hpp"
+#include "media/container/index/matroska_scan.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/libav/test_film.hpp"
 

@@ -7,8 +7,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
+#include "media/container/index/stream_parts.hpp"
 #include "media/container/seekers/audio_splitter.hpp"
-#include "media/container/stream_parts.hpp"
 #include "support/memory_source_reader.hpp"
 #include "unit/libav/film_mutations.hpp"
 #include "unit/libav/straight_decode.hpp"

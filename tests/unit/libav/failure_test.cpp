@@ -4,7 +4,7 @@
 
 #include "core/child_process.hpp"
 #include "core/file.hpp"
-#include "media/container/format_input.hpp"
+#include "media/container/demux/format_input.hpp"
 #include "support/error_matchers.hpp"
 #include "support/recording_reader.hpp"
 #include "support/worker_program.hpp"

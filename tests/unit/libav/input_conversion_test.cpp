@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "media/subtitles/text_encoding.hpp"
 #include "unit/libav/test_film.hpp"
 

@@ -4,7 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/libav/test_film.hpp"
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "media/container/block_cache.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/demux/block_cache.hpp"
+#include "media/container/index/indexer.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/libav/test_film.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "media/container/block_cache.hpp"
+#include "media/container/demux/block_cache.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/libav/test_film.hpp"
 

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "core/byte_order.hpp"
-#include "media/container/box_reader.hpp"
+#include "media/container/demux/box_reader.hpp"
 #include "media/source_segment.hpp"
 #include "support/memory_source_reader.hpp"
 #include "unit/libav/film_mutations.hpp"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/byte_order.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "media/playlist.hpp"
 #include "unit/libav/test_film.hpp"
 

@@ -5,7 +5,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base64.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "media/playlist.hpp"
 #include "support/recording_reader.hpp"
 #include "unit/libav/test_film.hpp"

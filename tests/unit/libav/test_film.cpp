@@ -8,7 +8,7 @@
 #include <gtest/gtest.h>
 
 #include "core/child_process.hpp"
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 
 namespace playhead {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "sim/film/synthetic_film.hpp"
 #include "support/recording_reader.hpp"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "media/container/indexer.hpp"
+#include "media/container/index/indexer.hpp"
 #include "support/error_matchers.hpp"
 
 namespace playhead::sim {

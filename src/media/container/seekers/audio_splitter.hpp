@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "media/container/audio_codec.hpp"
+#include "media/container/audio/audio_codec.hpp"
 #include "media/container/seekers/opus_channel_finder.hpp"
 
 namespace playhead {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/container/block_cache.hpp"
+#include "media/container/demux/block_cache.hpp"
 #include "media/container/libav.hpp"
 
 namespace playhead {

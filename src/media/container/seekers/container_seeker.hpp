@@ -1,6 +1,6 @@
 #pragma once
 
-#include "media/container/format_input.hpp"
+#include "media/container/demux/format_input.hpp"
 #include "media/container/source_layout.hpp"
 
 namespace playhead {

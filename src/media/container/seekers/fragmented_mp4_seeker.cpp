@@ -1,5 +1,5 @@
 #include "core/byte_order.hpp"
-#include "media/container/box_reader.hpp"
+#include "media/container/demux/box_reader.hpp"
 #include "media/container/seekers/container_seeker.hpp"
 
 namespace playhead {

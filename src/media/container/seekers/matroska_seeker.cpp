@@ -1,4 +1,4 @@
-#include "media/container/matroska_scan.hpp"
+#include "media/container/index/matroska_scan.hpp"
 #include "media/container/seekers/container_seeker.hpp"
 
 namespace playhead {

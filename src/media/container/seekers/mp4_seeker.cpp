@@ -1,6 +1,6 @@
 #include <set>
 
-#include "media/container/box_reader.hpp"
+#include "media/container/demux/box_reader.hpp"
 #include "media/container/seekers/container_seeker.hpp"
 
 namespace playhead {

@@ -1,9 +1,9 @@
 #include <deque>
 
-#include "media/container/audio_codec.hpp"
-#include "media/container/demuxer.hpp"
+#include "media/container/audio/audio_codec.hpp"
+#include "media/container/demux/demuxer.hpp"
+#include "media/container/index/video_selection.hpp"
 #include "media/container/seekers/timestamp_corrector.hpp"
-#include "media/container/video_selection.hpp"
 
 namespace playhead {
 namespace {

@@ -1,7 +1,7 @@
 #include "media/container/seekers/opus_channel_finder.hpp"
 
 #include "core/byte_order.hpp"
-#include "media/container/audio_codec.hpp"
+#include "media/container/audio/audio_codec.hpp"
 
 namespace playhead {
 namespace {

@@ -1,4 +1,4 @@
-#include "cluster/catalogue/catalogue_maintenance.hpp"
+#include "catalogue/catalogue_maintenance.hpp"
 #include "cluster/state_files.hpp"
 #include "store/file_names.hpp"
 #include "support/error_matchers.hpp"

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "cluster/catalogue/catalogue_entry.hpp"
-#include "cluster/catalogue/catalogue_maintenance.hpp"
-#include "cluster/catalogue/catalogue_snapshot.hpp"
+#include "catalogue/catalogue_entry.hpp"
+#include "catalogue/catalogue_maintenance.hpp"
+#include "catalogue/catalogue_snapshot.hpp"
 #include "core/hash.hpp"
 #include "store/file_names.hpp"
 #include "store/source_chunks.hpp"

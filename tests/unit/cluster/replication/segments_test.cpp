@@ -2,7 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
-#include "cluster/replication/segment_messages.hpp"
+#include "replication/segment_messages.hpp"
 #include "store/segment_store.hpp"
 #include "support/uniform_film.hpp"
 #include "unit/cluster/test_fleet.hpp"

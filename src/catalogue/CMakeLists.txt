@@ -1,0 +1,1 @@
+playhead_add_library(catalogue playhead_cluster playhead_media playhead_swarm)

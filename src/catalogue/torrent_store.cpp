@@ -1,0 +1,332 @@
+#include "catalogue/torrent_store.hpp"
+
+#include "cluster/hedged_search.hpp"
+#include "core/hash.hpp"
+#include "store/file_names.hpp"
+#include "swarm/torrent_editing.hpp"
+
+namespace playhead {
+namespace {
+
+/// From a digest to the encoded torrent, which is empty if the callee lacks it.
+constexpr RpcMethod<std::string, Bytes> read_method{"catalogue.read_torrent"};
+/// Takes the revision of the film's entry and an encoded torrent, and returns once that is durable.
+constexpr RpcMethod<WithPayload<std::int64_t>, NoMessage> save_method{"catalogue.save_torrent"};
+constexpr std::size_t confirmed_copy_count = 2;
+/// How long a save waits for the other likely owners once it has `confirmed_copy_count` copies.
+constexpr Duration further_copy_timeout = 1s;
+/// After the hosts' addresses have changed, the copies are at any ranks.
+constexpr std::size_t searched_host_count = 64;
+/// 10,000 torrents of this size take a third of etcd's default quota.
+constexpr std::size_t maximum_etcd_torrent_size = 64 * 1024;
+constexpr auto directory_name = "torrents";
+constexpr Duration hedge_delay = 50ms;
+constexpr Duration call_timeout = 5s;
+/// Release 0.1.0 stored torrents of any size in etcd, in chunks of this size.
+constexpr std::size_t chunk_size = 512 * 1024;
+
+std::string get_file_name(const std::string& digest) {
+  return fmt::format("{}/{}", directory_name, check_file_name(digest));
+}
+
+std::string get_chunk_key(const std::string& digest, std::size_t offset) {
+  return TorrentStore::get_etcd_range(digest).begin + std::to_string(offset);
+}
+
+std::string get_magnet_key(const std::string& digest) { return TorrentStore::get_etcd_range(digest).begin + "magnet"; }
+
+Etcd::KeyRange get_chunk_range(const std::string& digest) { return {get_chunk_key(digest, 0), get_magnet_key(digest)}; }
+
+/// A torrent may hold a passkey, so it is as private as the secret.
+void restrict_permissions(const std::filesystem::path& path) {
+  namespace fs = std::filesystem;
+  fs::permissions(path, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove);
+}
+
+Bytes encode_torrent(const FilmId& film, const TorrentDescription& torrent) {
+  Json header = {{"film", film}, {"magnet", torrent.magnet}, {"file_index", torrent.file_index}};
+  // The digests of other torrents stay as release 0.2.0 computed them.
+  if (!torrent.appended_file_indexes.empty()) {
+    header["appended_file_indexes"] = torrent.appended_file_indexes;
+  }
+  return Bytes(fmt::format("{}\n{}", dump_json(header), torrent.metainfo.view()));
+}
+
+/// Returns the magnet link that stands in for `torrent` in etcd, or nothing if that would hold a credential too.
+std::string encode_fallback(const FilmId& film, const TorrentDescription& torrent) {
+  const TorrentDescription magnet = convert_to_magnet(torrent);
+  return is_private_torrent(torrent) || may_hold_credentials(magnet) ? ""
+                                                                     : std::string(encode_torrent(film, magnet).view());
+}
+
+}  // namespace
+
+EncodedTorrent::EncodedTorrent(const FilmId& film, const TorrentDescription& torrent)
+    : EncodedTorrent(encode_torrent(film, torrent)) {}
+
+EncodedTorrent::EncodedTorrent(Bytes content)
+    : bytes(std::move(content)), digest(encode_hex(compute_sha256(bytes.view()).substr(0, 16))) {}
+
+TorrentDescription EncodedTorrent::decode() const {
+  const std::size_t header_size = bytes.view().find('\n');
+  const Json header = Json::parse(bytes.view().substr(0, header_size));
+  return {bytes.slice(header_size + 1), header.at("magnet"), header.at("file_index").get<std::optional<int>>(),
+          header.value("appended_file_indexes", std::vector<int>())};
+}
+
+FilmId EncodedTorrent::get_film() const {
+  return Json::parse(bytes.view().substr(0, bytes.view().find('\n'))).at("film").get<FilmId>();
+}
+
+TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files)
+    : loop_(loop), rpc_(rpc), hosts_(hosts), etcd_(etcd), files_(std::move(files)), disk_mutex_(loop, 1) {
+  rpc.register_method(read_method,
+                      [this](std::string digest, const RpcContext&) { return serve_torrent(std::move(digest)); });
+  rpc.register_method(save_method, [this](WithPayload<std::int64_t> request, const RpcContext&) {
+    return accept_torrent(std::move(request));
+  });
+  if (const std::filesystem::path directory = files_.get_path(directory_name); std::filesystem::exists(directory)) {
+    for (const std::string& name : list_file_names(directory)) {
+      try {
+        restrict_permissions(directory / name);
+      } catch (const std::system_error& error) {
+        log_warning("store_operation_failed", {{"message", error.what()}});
+      }
+    }
+    restrict_permissions(directory);
+  }
+}
+
+Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, std::int64_t revision, bool is_new_film) {
+  if (!etcd_) {
+    co_return co_await write_to_disk(std::move(torrent));
+  }
+  const bool is_public = co_await run_blocking(loop_, [&] { return !may_hold_credentials(torrent.decode()); });
+  if (is_public && torrent.bytes.size() <= maximum_etcd_torrent_size) {
+    co_await etcd_->write_key({get_chunk_key(torrent.digest, 0), std::string(torrent.bytes.view())});
+    co_return;
+  }
+  Etcd::Write write{.key = get_magnet_key(torrent.digest), .deleted_range = get_chunk_range(torrent.digest)};
+  write.value = co_await run_blocking(loop_, [&] { return encode_fallback(film, torrent.decode()); });
+  co_await save_on_hosts(film, torrent, revision, is_new_film && write.value.empty());
+  co_await etcd_->write_key(std::move(write));
+}
+
+Task<> TorrentStore::remove_credentials_from_etcd(FilmId film, EncodedTorrent torrent, std::int64_t revision) {
+  if (!co_await run_blocking(loop_, [&] { return may_hold_credentials(torrent.decode()); })) {
+    co_return;
+  }
+  // The chunks sort before the magnet link.
+  const Etcd::Page page = co_await etcd_->read_range(get_etcd_range(torrent.digest), 1);
+  if (page.entries.empty()) {
+    co_return;
+  }
+  const EtcdEntry& stored = page.entries.front();
+  if (stored.key != get_magnet_key(torrent.digest) ||
+      (!stored.value.empty() && may_hold_credentials(EncodedTorrent(Bytes(stored.value)).decode()))) {
+    co_await save_torrent(film, std::move(torrent), revision);
+    log_info("torrent_moved_from_etcd", {{"film", film}});
+  }
+}
+
+Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, std::int64_t revision, bool counts_lost_hosts) {
+  struct Progress {
+    Condition changed;
+    std::size_t pending_count = 0;
+    std::size_t copy_count = 0;
+    std::string failure = "too few hosts are reachable";
+  };
+  const auto save_copy = [](std::shared_ptr<Progress> progress, Task<NoMessage> call) -> Task<> {
+    try {
+      co_await std::move(call);
+      ++progress->copy_count;
+    } catch (const Error& error) {
+      progress->failure = error.what();
+    }
+    --progress->pending_count;
+    progress->changed.notify_all();
+  };
+
+  const auto progress = std::make_shared<Progress>(Condition(loop_));
+  const std::size_t lost_count = counts_lost_hosts ? hosts_.get_fleet_size() - hosts_.get_hosts().size() : 0;
+  if (lost_count > 0) {
+    progress->failure += "; a lost host counts until it is replaced, or forgotten by playhead status --forget";
+  }
+  const std::size_t required_count = std::min<std::size_t>(
+      hosts_.rank_storage_hosts(film.value, confirmed_copy_count).size() + lost_count, confirmed_copy_count);
+  for (const HostId& host : hosts_.rank_hosts(film.value, HostDirectory::likely_owner_count)) {
+    ++progress->pending_count;
+    loop_.spawn(save_copy(
+        progress, rpc_.call(host, save_method, {revision, torrent.bytes}, {call_timeout, {}, TrafficClass::bulk})));
+  }
+  while (progress->copy_count < required_count && progress->pending_count > 0) {
+    co_await progress->changed.wait();
+  }
+  for (const TimePoint deadline = loop_.now() + further_copy_timeout;
+       progress->pending_count > 0 && co_await progress->changed.wait(deadline);) {
+  }
+  if (progress->copy_count < required_count) {
+    throw Error(ErrorCode::catalogue_unavailable,
+                fmt::format("cannot store the torrent on {} hosts: {}", required_count, progress->failure));
+  }
+}
+
+Task<NoMessage> TorrentStore::accept_torrent(WithPayload<std::int64_t> request) {
+  const EncodedTorrent torrent = co_await run_blocking(loop_, [&] { return EncodedTorrent(request.payload); });
+  if (request.body > 0) {
+    saved_revisions_[torrent.digest] = request.body;
+  }
+  saved_digests_[torrent.get_film()].insert(torrent.digest);
+  co_await write_to_disk(torrent);
+  co_return NoMessage();
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::load_torrent(FilmId film, std::string digest) {
+  if (auto torrent = co_await try_read_from_disk(digest)) {
+    co_return torrent;
+  }
+  std::vector<SearchAttempt<EncodedTorrent>> attempts;
+  for (const HostId& host : hosts_.rank_storage_hosts(film.value, searched_host_count)) {
+    if (!hosts_.is_local(host)) {
+      attempts.emplace_back(std::bind_front(&TorrentStore::read_from_host, this, host, digest));
+    }
+  }
+  if (etcd_) {
+    attempts.emplace(std::ranges::next(attempts.begin(), confirmed_copy_count, attempts.end()),
+                     std::bind_front(&TorrentStore::read_from_etcd, this, digest));
+  }
+  const auto torrent = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
+  if (!torrent) {
+    co_return std::nullopt;
+  }
+  try {
+    co_await cache_writes_.abandon_if_hung(write_to_cache(*torrent));
+  } catch (const std::exception& exception) {
+    log_warning("torrent_not_cached", {{"film", film}, {"reason", exception.what()}});
+  }
+  co_return torrent;
+}
+
+Task<std::optional<TorrentDescription>> TorrentStore::load_magnet(std::string digest) {
+  const std::string value = etcd_ ? (co_await etcd_->read_key(get_magnet_key(digest))).value : "";
+  co_return value.empty() ? std::nullopt : std::optional(EncodedTorrent(Bytes(value)).decode());
+}
+
+Task<> TorrentStore::remove_file(std::string digest, std::int64_t revision) {
+  const Subscription lock = co_await disk_mutex_.acquire();
+  // A host may learn of a removal after the same torrent has been added again.
+  if (const auto saved = saved_revisions_.find(digest); saved == saved_revisions_.end() || saved->second < revision) {
+    saved_revisions_.erase(digest);
+    try {
+      co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(digest)); });
+    } catch (const std::system_error&) {
+      if (pending_removals_.insert(digest).second) {
+        loop_.supervise("cluster.remove_torrent", [this, digest] { return repeat_removal(digest); });
+      }
+    }
+  }
+}
+
+Task<> TorrentStore::repeat_removal(std::string digest) {
+  const Subscription lock = co_await disk_mutex_.acquire();
+  if (pending_removals_.contains(digest)) {
+    co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(digest)); });
+    pending_removals_.erase(digest);
+  }
+}
+
+Task<> TorrentStore::remove_saved_files(FilmId film, std::int64_t revision) {
+  const auto saved = saved_digests_.extract(film);
+  if (!saved) {
+    co_return;
+  }
+  for (const std::string& digest : saved.mapped()) {
+    co_await remove_file(digest, revision);
+    if (saved_revisions_.contains(digest)) {
+      saved_digests_[film].insert(digest);
+    }
+  }
+}
+
+void TorrentStore::forget_revisions() { saved_revisions_.clear(); }
+
+Task<> TorrentStore::remove_leftover_files(
+    std::set<std::string> current_digests,
+    std::function<std::optional<std::int64_t>(const FilmId&)> find_removal_revision) {
+  const auto names = co_await run_blocking(loop_, [this] { return list_file_names(files_.get_path(directory_name)); });
+  for (const std::string& digest : names) {
+    if (!current_digests.contains(digest) && !digest.ends_with(temporary_file_extension)) {
+      const auto torrent = co_await try_read_from_disk(digest);
+      if (const auto revision = torrent ? find_removal_revision(torrent->get_film()) : std::nullopt) {
+        co_await remove_file(digest, *revision);
+      }
+    }
+  }
+}
+
+bool TorrentStore::is_likely_owner(const FilmId& film) const { return hosts_.is_likely_owner(film); }
+
+Etcd::KeyRange TorrentStore::get_etcd_range(const std::string& digest) {
+  return Etcd::KeyRange::from_prefix(fmt::format("torrents/{}/", digest));
+}
+
+Task<> TorrentStore::write_to_cache(EncodedTorrent torrent) {
+  const Subscription operation = cache_writes_.watch_operation();
+  co_await write_to_disk(std::move(torrent));
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::read_from_disk(std::string digest) {
+  const std::optional<Bytes> bytes = co_await reads_.run_read(
+      digest, [this, digest](ReadRunner::Progress&) { return files_.read_file_or_throw(get_file_name(digest)); });
+  co_return bytes ? co_await verify_digest(*bytes, digest) : std::nullopt;
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::try_read_from_disk(std::string digest) {
+  try {
+    co_return co_await read_from_disk(std::move(digest));
+  } catch (const std::system_error& error) {
+    log_warning("store_operation_failed", {{"message", error.what()}});
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::read_from_host(HostId host, std::string digest,
+                                                                 std::stop_token stop) {
+  const auto reply = co_await hosts_.try_call(host, read_method, digest, {call_timeout, stop, TrafficClass::bulk});
+  co_return reply ? co_await verify_digest(*reply, digest) : std::nullopt;
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::read_from_etcd(std::string digest, std::stop_token stop) {
+  std::string content;
+  try {
+    for (std::size_t offset = 0; offset == content.size() && !stop.stop_requested(); offset += chunk_size) {
+      content += (co_await etcd_->read_key(get_chunk_key(digest, offset))).value;
+    }
+  } catch (const Error&) {
+    co_return std::nullopt;
+  }
+  co_return co_await verify_digest(Bytes(std::move(content)), digest);
+}
+
+Task<std::optional<EncodedTorrent>> TorrentStore::verify_digest(Bytes bytes, std::string digest) {
+  const EncodedTorrent torrent = co_await run_blocking(loop_, [&] { return EncodedTorrent(bytes); });
+  co_return torrent.digest == digest ? std::optional(torrent) : std::nullopt;
+}
+
+Task<> TorrentStore::write_to_disk(EncodedTorrent torrent) {
+  const Subscription lock = co_await disk_mutex_.acquire();
+  pending_removals_.erase(torrent.digest);
+  co_await run_blocking(loop_, [&] {
+    files_.create_directory(directory_name);
+    restrict_permissions(files_.get_path(directory_name));
+    files_.write_file(get_file_name(torrent.digest), torrent.bytes);
+    restrict_permissions(files_.get_path(get_file_name(torrent.digest)));
+  });
+}
+
+Task<Bytes> TorrentStore::serve_torrent(std::string digest) {
+  const auto torrent = co_await try_read_from_disk(std::move(digest));
+  co_return torrent ? torrent->bytes : Bytes();
+}
+
+}  // namespace playhead

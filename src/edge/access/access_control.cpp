@@ -1,0 +1,285 @@
+#include "edge/access/access_control.hpp"
+
+#include <boost/algorithm/string/trim.hpp>
+
+#include "core/future.hpp"
+#include "core/hash.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration check_interval = 1s;
+constexpr Duration address_lifetime = 10min;
+constexpr std::size_t max_address_count = 100;
+constexpr std::size_t max_address_size = 45;
+constexpr std::size_t max_postdated_token_count = 10'000;
+constexpr std::size_t token_digest_size = 12;
+
+/// A reverse proxy on this machine names the client in the last element of X-Forwarded-For.
+std::string find_client_address(const HttpRequest& request) {
+  const std::string& peer = request.remote_address;
+  const std::string_view forwarded = get_header(request.headers, "x-forwarded-for");
+  const bool is_local =
+      peer == request.local_address || peer.starts_with("127.") || peer.starts_with("::ffff:127.") || peer == "::1";
+  if (forwarded.empty() || !is_local) {
+    return peer;
+  }
+  return boost::trim_copy(std::string(forwarded.substr(forwarded.rfind(',') + 1))).substr(0, max_address_size);
+}
+
+double get_steady_time_s() { return to_seconds(std::chrono::steady_clock::now().time_since_epoch()); }
+
+void attribute_request(const HttpRequest& request, const AccountId& account) {
+  if (request.set_account) {
+    request.set_account(account.value);
+  }
+}
+
+bool is_permitted(const std::function<void()>& require_access) {
+  try {
+    require_access();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+Error make_closure_error(const std::string& message, std::string_view reason) {
+  return {ErrorCode::viewing_closed, message, {{"reason", reason}}};
+}
+
+}  // namespace
+
+AccessControl::AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, FleetClock& clock,
+                             ViewingTable& viewings)
+    : loop_(loop),
+      secrets_(secrets),
+      revocations_(revocations),
+      clock_(clock),
+      viewings_(viewings),
+      initial_clock_offset_s_(get_unix_time_s() - get_steady_time_s()) {
+  loop.supervise("edge.check_access", [this] { return check_periodically(); });
+}
+
+Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler& handler, ApiRequest& request) {
+  if (role == Role::anonymous) {
+    co_return co_await (request.path_parameters.contains("viewing_id") ? handle_viewing_request(handler, request)
+                                                                       : handler(request));
+  }
+  const std::string token = get_bearer_token(request.http);
+  TokenClaims& claims = request.claims = verify_token(secrets_, token);
+  if (claims.role < role) {
+    throw Error(ErrorCode::forbidden, "the route needs an admin token");
+  }
+  attribute_request(request.http, identify_member(claims, token));
+  const AccessCheck require_access = make_token_check(claims, token);
+  request.wait_until_current = std::bind_front(&Revocations::wait_until_current, &revocations_);
+  // An operator can examine a host that has not caught up, with a token that names nobody.
+  if (claims.role == Role::viewer || claims.subject) {
+    co_await revocations_.wait_until_current();
+  }
+  if (claims.role == Role::admin) {
+    require_access();
+    if (request.http.method != "GET" && request.disconnected.stop_requested()) {
+      // Its client may have repeated it at another host, and sent later commands that it would undo.
+      throw Error(ErrorCode::cancelled, "the client disconnected before its command began");
+    }
+    co_return co_await handler(request);
+  }
+  co_return co_await handle_while_permitted(require_access, handler, request);
+}
+
+std::int64_t AccessControl::count_addresses(const ViewerKey& viewer) const {
+  return addresses_.contains(viewer) ? std::ssize(addresses_.at(viewer)) : 0;
+}
+
+AccessControl::AccessCheck AccessControl::make_token_check(TokenClaims& claims, const std::string& token) {
+  const AccountId account = identify_member(claims, token);
+  const std::string key = Revocation::make_viewing_key(
+      claims.expires_at_s, encode_base64url(compute_sha256(token).substr(0, token_digest_size)));
+  const double claimed_at_s = std::max(claims.issued_at_s, claims.postdated_at_s);
+  const Revocation* revocation = revocations_.find_revocation(Revocation::make_member_key(account.value));
+  if (claimed_at_s > get_steady_time_s() + get_clock_offset_s() &&
+      (postdated_tokens_.size() < max_postdated_token_count || revocation != nullptr)) {
+    postdated_tokens_.try_emplace(key, account, claims.expires_at_s, claimed_at_s, get_steady_time_s(),
+                                  revocation != nullptr ? revocation->revoked_at_s : 0);
+  }
+  if (const auto postdated = postdated_tokens_.find(key); postdated != postdated_tokens_.end()) {
+    claims.issued_at_s = std::min(claims.issued_at_s, postdated->second.compute_issue_time_s(get_clock_offset_s()));
+  }
+  return [this, account, key, issued_at_s = claims.issued_at_s] {
+    if (is_member_revoked(account, issued_at_s) || revocations_.find_revocation(key) != nullptr) {
+      throw Error(ErrorCode::unauthorized,
+                  "the member's access has been revoked; only a token whose iat claim is later, and not in the "
+                  "future, is accepted",
+                  {{"reason", "member_revoked"}});
+    }
+  };
+}
+
+double AccessControl::PostdatedToken::compute_issue_time_s(double clock_offset_s) const {
+  const double used_at_s = first_use_time_s + clock_offset_s;
+  if (claimed_at_s > used_at_s + max_clock_skew_s) {
+    return 0;
+  }
+  // The first use followed the earlier revocation, even if that was made by a clock which is ahead.
+  return std::min(claimed_at_s, std::max(used_at_s, std::nextafter(earlier_revoked_at_s, claimed_at_s)));
+}
+
+double AccessControl::get_clock_offset_s() const {
+  return std::max(get_unix_time_s() - get_steady_time_s(), initial_clock_offset_s_);
+}
+
+Task<> AccessControl::revoke_postdated_tokens() {
+  const auto is_revoked = [this](const PostdatedToken& token, double clock_offset_s) {
+    return is_member_revoked(token.account, token.compute_issue_time_s(clock_offset_s));
+  };
+  // If the member's revocation is in the future too, the clock is behind.
+  const auto needs_revocation = [&](const PostdatedToken& token, double clock_offset_s) {
+    const double latest_s = get_steady_time_s() + clock_offset_s + max_clock_skew_s;
+    return is_revoked(token, clock_offset_s) &&
+           !is_member_revoked(token.account, std::min(token.claimed_at_s, latest_s));
+  };
+  if (std::ranges::any_of(postdated_tokens_,
+                          [&](const auto& entry) { return needs_revocation(entry.second, get_clock_offset_s()); })) {
+    const double fleet_time_s = co_await clock_.fetch_time_s();
+    const double clock_offset_s = std::max(fleet_time_s - get_steady_time_s(), get_clock_offset_s());
+    std::erase_if(postdated_tokens_, [&](const auto& entry) {
+      return entry.second.compute_issue_time_s(clock_offset_s) == entry.second.claimed_at_s;
+    });
+    for (const auto& [key, token] : postdated_tokens_) {
+      if (needs_revocation(token, clock_offset_s) && revocations_.find_revocation(key) == nullptr) {
+        // Even after a failure, this host has the revocation and passes it on.
+        start_task(loop_, revocations_.add_revocation({key}));
+      }
+    }
+  }
+  std::erase_if(
+      postdated_tokens_, [this, now_s = get_unix_time_s(), offset_s = get_clock_offset_s()](const auto& entry) {
+        const auto& [key, token] = entry;
+        return revocations_.find_revocation(key) != nullptr || static_cast<double>(token.expires_at_s) < now_s ||
+               (token.compute_issue_time_s(offset_s) > 0 && token.claimed_at_s + max_clock_skew_s < now_s);
+      });
+}
+
+Task<HttpResponse> AccessControl::handle_viewing_request(const Handler& handler, ApiRequest& request) {
+  const std::string& text = request.path_parameters.at("viewing_id");
+  const auto viewing = viewings_.find_viewing(compute_viewer_key(text));
+  const ViewingId& id = request.viewing.emplace(viewing ? viewing->id : verify_viewing_id(secrets_, text));
+  attribute_request(request.http, id.claims.member);
+  // Closing is idempotent, and needs no access.
+  if (request.http.method == "DELETE") {
+    co_return co_await handler(request);
+  }
+  co_await revocations_.wait_until_current();
+  record_address(id, request.http);
+  co_return co_await handle_while_permitted([this, id] { require_viewing_access(id); }, handler, request);
+}
+
+Task<HttpResponse> AccessControl::handle_while_permitted(AccessCheck require_access, const Handler& handler,
+                                                         ApiRequest& request) {
+  require_access();
+  // The link to the connection's token must outlive a streamed body, which may keep `request.disconnected`.
+  const std::stop_source stop;
+  const auto stop_request = [stop] { stop.request_stop(); };
+  const auto on_disconnect = std::make_shared<std::stop_callback<std::function<void()>>>(
+      std::exchange(request.disconnected, stop.get_token()), stop_request);
+  const auto held_stop = std::make_shared<const std::stop_source>(stop);
+  active_requests_.push_back({require_access, held_stop});
+  HttpResponse response;
+  try {
+    response = co_await handler(request);
+  } catch (const Error&) {
+    require_access();
+    throw;
+  }
+  co_await revocations_.wait_until_current();
+  require_access();
+  // Not `stop`, which a client requests by closing only its sending side.
+  response.abort_source = std::make_shared<const std::stop_source>();
+  active_requests_.push_back({require_access, response.abort_source});
+  if (response.stream) {
+    response.stream->write_parts = [write_parts = std::move(response.stream->write_parts), require_access,
+                                    on_disconnect, held_stop](const BodyStream::Writer& write) {
+      return write_parts([write, require_access](Bytes part) {
+        require_access();
+        return write(std::move(part));
+      });
+    };
+  }
+  co_return response;
+}
+
+bool AccessControl::is_member_revoked(const AccountId& account, double token_issued_at_s) const {
+  const Revocation* revocation = revocations_.find_revocation(Revocation::make_member_key(account.value));
+  return revocation != nullptr && token_issued_at_s <= revocation->revoked_at_s;
+}
+
+void AccessControl::require_unrevoked(const ViewingId& id) {
+  if (is_member_revoked(id.claims.member, id.claims.token_issued_at_s)) {
+    throw make_closure_error("the member's access has been revoked", "member_revoked");
+  }
+  if (revocations_.find_revocation(verify_signature(id)) != nullptr) {
+    throw make_closure_error("the viewing or link has been revoked", "link_revoked");
+  }
+}
+
+void AccessControl::require_viewing_access(const ViewingId& id) {
+  require_unrevoked(id);
+  if (get_unix_time_s() > static_cast<double>(id.claims.expires_at_s)) {
+    throw make_closure_error("the viewing or link has reached the end of its lifetime; open a new one", "expired");
+  }
+}
+
+const std::string& AccessControl::verify_signature(const ViewingId& id) {
+  if (verifying_secrets_ != secrets_.values) {
+    verifying_secrets_ = secrets_.values;
+    verified_viewings_.clear();
+  }
+  if (const auto verified = verified_viewings_.find(id.key); verified != verified_viewings_.end()) {
+    return verified->second;
+  }
+  if (!is_viewing_id_signed(secrets_, id.text)) {
+    throw make_closure_error("the secret that signed the viewing or link has been retired; open a new one",
+                             "secret_retired");
+  }
+  return verified_viewings_[id.key] = make_revocation_key(id.claims);
+}
+
+void AccessControl::record_address(const ViewingId& id, const HttpRequest& request) {
+  std::map<std::string, TimePoint>& addresses = addresses_[id.key];
+  const std::string address = find_client_address(request);
+  if ((addresses.size() < max_address_count || addresses.contains(address)) &&
+      addresses.insert_or_assign(address, loop_.now()).second && std::ssize(addresses) == shared_link_address_count) {
+    log_warning("link_shared", {{"viewer", id.key}, {"member", id.claims.member_name}, {"film", id.claims.film}});
+  }
+}
+
+Task<> AccessControl::check_periodically() {
+  while (true) {
+    co_await loop_.sleep_for(check_interval);
+    std::erase_if(active_requests_, [](const ActiveRequest& request) { return request.stop.expired(); });
+    for (const ActiveRequest& request : active_requests_) {
+      if (const auto stop = request.stop.lock(); stop && !is_permitted(request.require_access)) {
+        stop->request_stop();
+      }
+    }
+    for (const auto& [key, viewing] : viewings_.get_viewings()) {
+      // A close is for good, and the clock may be wrong. Beyond its lifetime, a viewing gets no statement and expires.
+      if (!viewing->is_closed && !is_permitted([&] { require_unrevoked(viewing->id); })) {
+        viewings_.close_viewing(viewing->id);
+      }
+    }
+    const auto has_ended = [this](const auto& entry) { return !viewings_.find_viewing(entry.first); };
+    std::erase_if(verified_viewings_, has_ended);
+    for (auto& [key, addresses] : addresses_) {
+      std::erase_if(addresses, [this](const auto& entry) { return entry.second + address_lifetime < loop_.now(); });
+    }
+    // A link's viewing expires during a pause, and its next request opens it again.
+    std::erase_if(addresses_, [](const auto& entry) { return entry.second.empty(); });
+    co_await revoke_postdated_tokens();
+  }
+}
+
+}  // namespace playhead

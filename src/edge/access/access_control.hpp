@@ -1,0 +1,90 @@
+#pragma once
+
+#include "catalogue/revocations.hpp"
+#include "edge/access/fleet_clock.hpp"
+#include "edge/api_request.hpp"
+#include "edge/viewing/viewing_table.hpp"
+
+namespace playhead {
+
+/// Checks the credential of each request when it arrives, while it is held, and while its reply is sent. It also
+/// closes the viewings whose access has ended, and counts the client addresses of the others.
+class AccessControl {
+ public:
+  using Handler = std::function<Task<HttpResponse>(const ApiRequest&)>;
+
+  AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, FleetClock& clock,
+                ViewingTable& viewings);
+
+  /// Sets the request's `claims` if `role` needs a token, or its `viewing` if the path has a viewing id, and calls
+  /// `handler`. Throws ErrorCode::unauthorized, forbidden, not_found or viewing_closed.
+  Task<HttpResponse> authorize_and_handle(Role role, const Handler& handler, ApiRequest& request);
+
+  /// Throws ErrorCode::no_quorum if this host refuses every viewer, because it may lack revocations.
+  Task<> wait_until_ready() { return revocations_.wait_until_current(); }
+
+  /// Returns the number of client addresses that have used the viewing on this host in the last minutes.
+  std::int64_t count_addresses(const ViewerKey& viewer) const;
+
+ private:
+  /// Throws if the credential of a request is no longer valid.
+  using AccessCheck = std::function<void()>;
+
+  /// A request that is being handled, or whose reply is being sent, for as long as `stop` exists.
+  struct ActiveRequest {
+    AccessCheck require_access;
+    std::weak_ptr<const std::stop_source> stop;
+  };
+
+  struct PostdatedToken {
+    AccountId account;
+    std::int64_t expires_at_s = 0;
+    /// Its `iat` claim.
+    double claimed_at_s = 0;
+    /// The steady clock at its first use on this host, and its member's Revocation::revoked_at_s then, or 0.
+    double first_use_time_s = 0;
+    double earlier_revoked_at_s = 0;
+
+    /// Returns the latest time at which the token can have been issued, or 0 if its `iat` counts as absent.
+    /// `clock_offset_s` is the Unix time minus the steady clock.
+    double compute_issue_time_s(double clock_offset_s) const;
+  };
+
+  /// Corrects the issue time of a token that is known to be postdated, because its viewings inherit that.
+  AccessCheck make_token_check(TokenClaims& claims, const std::string& token);
+  /// A token whose `iat` is in the future would become later than its member's revocation, so it gets its own.
+  /// That is permanent, so the fleet's clocks decide.
+  Task<> revoke_postdated_tokens();
+  /// Returns the Unix time minus the steady clock, ignoring a step back of the system clock.
+  double get_clock_offset_s() const;
+  Task<HttpResponse> handle_viewing_request(const Handler& handler, ApiRequest& request);
+  Task<HttpResponse> handle_while_permitted(AccessCheck require_access, const Handler& handler, ApiRequest& request);
+  bool is_member_revoked(const AccountId& account, double token_issued_at_s) const;
+  void require_unrevoked(const ViewingId& id);
+  void require_viewing_access(const ViewingId& id);
+  /// Returns the Revocation::key of `id`. Throws ErrorCode::viewing_closed unless a current secret has signed `id`.
+  const std::string& verify_signature(const ViewingId& id);
+  void record_address(const ViewingId& id, const HttpRequest& request);
+  Task<> check_periodically();
+
+  EventLoop& loop_;
+  const Secrets& secrets_;
+  Revocations& revocations_;
+  FleetClock& clock_;
+  ViewingTable& viewings_;
+  /// The Unix time minus the steady clock at the start, which reveals a later step of the system clock.
+  double initial_clock_offset_s_;
+  std::vector<ActiveRequest> active_requests_;
+  /// By Revocation::key, the unexpired tokens that this host has seen with an `iat` in the future.
+  std::map<std::string, PostdatedToken> postdated_tokens_;
+  /// The viewings whose ids are signed by one of `verifying_secrets_`, with their Revocation::key.
+  std::map<ViewerKey, std::string> verified_viewings_;
+  std::vector<std::string> verifying_secrets_;
+  /// By viewing, the time of each address's latest request.
+  std::map<ViewerKey, std::map<std::string, TimePoint>> addresses_;
+};
+
+/// A link with this many addresses is reported as shared. One household on IPv4, IPv6 and a phone stays below it.
+inline constexpr std::int64_t shared_link_address_count = 4;
+
+}  // namespace playhead

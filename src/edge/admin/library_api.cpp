@@ -1,0 +1,234 @@
+#include "edge/admin/library_api.hpp"
+
+#include <ranges>
+
+#include "coordination/ownership.hpp"
+#include "core/future.hpp"
+#include "core/log.hpp"
+#include "core/unicode.hpp"
+#include "indexing/film_library.hpp"
+#include "indexing/indexing_status.hpp"
+#include "indexing/move_indexer.hpp"
+#include "jobs/job_protocol.hpp"
+#include "media/language.hpp"
+#include "media/track_labels.hpp"
+#include "swarm/torrent_validation.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::int64_t default_page_size = 100;
+constexpr std::int64_t max_page_size = 1000;
+constexpr std::int64_t max_title_character_count = 200;
+
+Json describe_film_record(const FilmRecord& film) {
+  Json description = {{"film_id", film.id}, {"state", film.state}, {"title", film.title}, {"profile", film.profile}};
+  if (film.preparation) {
+    description["preparation"] = {{"renditions", film.preparation->renditions}, {"failure", film.preparation->failure}};
+  }
+  if (film.state == FilmState::failed) {
+    description["failure"] = film.failure;
+  }
+  if (film.state == FilmState::ready) {
+    description.update({{"duration_s", film.info.timeline.get_duration_s()},
+                        {"segment_duration_s", film.info.timeline.get_nominal_duration_s()},
+                        {"segment_count", film.info.timeline.get_segment_count()},
+                        {"renditions", Json::array()},
+                        {"tracks", Json::array()},
+                        {"chapters", film.info.chapters}});
+    description["poster_url"] = fmt::format("/v1/films/{}/poster", film.id);
+    const std::map<RenditionId, std::string> labels = make_track_labels(film.info);
+    for (const Rendition& rendition : film.info.renditions) {
+      Json entry = rendition;
+      if (rendition.kind != RenditionKind::video) {
+        entry.update({{"label", labels.at(rendition.id)}, {"language_tag", find_language_tag(rendition.language)}});
+      }
+      description[rendition.kind == RenditionKind::video ? "renditions" : "tracks"].push_back(std::move(entry));
+    }
+  }
+  return description;
+}
+
+Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::shared_ptr<const FilmRecord>> films) {
+  const auto ids = std::views::transform(films, &FilmRecord::id);
+  const auto fetching_sources =
+      start_task(context.loop, context.library.fetch_statuses(role == Role::admin ? std::vector(ids.begin(), ids.end())
+                                                                                  : std::vector<FilmId>()));
+  const auto statuses = co_await fetch_indexing_statuses(context.rpc, context.membership, films);
+  const std::map<FilmId, SourceStatus> sources = co_await fetching_sources.get();
+  Json descriptions = Json::array();
+  for (const auto& film : films) {
+    descriptions.push_back(describe_film_record(*film));
+    if (role == Role::admin) {
+      descriptions.back().update({{"source", sources.contains(film->id) ? Json(sources.at(film->id)) : Json()},
+                                  {"prepared_renditions", film->prepared_renditions}});
+    }
+    if (statuses.contains(film->id)) {
+      descriptions.back()["indexing"] = statuses.at(film->id);
+      if (role != Role::admin) {
+        // It names trackers and private addresses.
+        descriptions.back()["indexing"]["detail"] = "";
+      }
+    }
+  }
+  co_return descriptions;
+}
+
+TorrentDescription parse_torrent_description(const EdgeOptions& options, const ApiRequest& request) {
+  const std::string& content = request.http.body;
+  if (std::ssize(content) > options.max_torrent_bytes) {
+    throw Error(ErrorCode::payload_too_large, fmt::format("the torrent has {} bytes; edge.max_torrent_bytes is {}",
+                                                          content.size(), options.max_torrent_bytes));
+  }
+  TorrentDescription torrent{.file_index = request.find_query_integer("file_index", std::numeric_limits<int>::max())};
+  const std::string_view content_type = get_header(request.http.headers, "content-type");
+  // A bencoded dictionary starts with 'd', which no JSON text does.
+  if (content_type.starts_with("application/x-bittorrent") || content.starts_with('d')) {
+    torrent.metainfo = Bytes(content);
+  } else {
+    torrent.magnet = RequestBody(content).get_string("magnet");
+  }
+  return torrent;
+}
+
+std::optional<FilmState> parse_state_filter(const ApiRequest& request) {
+  if (request.get_query("state").empty()) {
+    return std::nullopt;
+  }
+  const Json name = request.get_query("state");
+  if (Json(name.get<FilmState>()) != name) {
+    throw Error(ErrorCode::bad_request, "the query parameter state must be indexing, ready or failed");
+  }
+  return name.get<FilmState>();
+}
+
+std::string_view fold_title(FilmApiContext& context, const std::string& title) {
+  // Removed and renamed films leave their titles behind.
+  if (context.folded_titles.size() > 2 * context.catalogue.get_films().size()) {
+    context.folded_titles.clear();
+  }
+  const auto [entry, is_new] = context.folded_titles.try_emplace(title);
+  if (is_new) {
+    entry->second = fold_searched_text(title);
+  }
+  return entry->second;
+}
+
+FilmLibrary make_library(const FilmApiContext& context) {
+  return {context.loop, context.catalogue, context.segments, context.local_profile};
+}
+
+/// `owner` makes a lost poster again only if the film is kept, or it is in the film's swarm anyway.
+Task<> request_poster(FilmApiContext& context, std::shared_ptr<const FilmRecord> film, HostId owner, SegmentKey key) {
+  const ProfileId profile = get_encoder_profile(key.track.profile);
+  try {
+    if (profile != film->profile &&
+        !co_await context.segments.fetch(make_media_index_key(film->id, key.track.profile), {})) {
+      const MoveIndexRequest request{*film};
+      if (!co_await poll_move_target(context.rpc, context.membership, request, profile, context.options.hold_timeout,
+                                     {})) {
+        co_return;
+      }
+    }
+    co_await request_backfill(context.rpc, owner, {key});
+  } catch (const Error& error) {
+    log_debug("poster_not_made", {{"film", film->id}, {"reason", error.what()}});
+  }
+}
+
+/// Sets `failure` after a miss, unless each replica host has answered that it lacks the poster.
+Task<std::optional<Bytes>> fetch_poster(SegmentService& segments, SegmentKey key, std::optional<Error>& failure) {
+  try {
+    co_return co_await segments.fetch(std::move(key), {.is_exhaustive = true, .requires_certain_miss = true});
+  } catch (const Error& error) {
+    failure = error;
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace
+
+Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) {
+  FilmLibrary library = make_library(context);
+  const TorrentDescription torrent = parse_torrent_description(context.options, request);
+  co_await run_blocking(context.loop, [&torrent] { validate_new_metainfo(torrent.metainfo); });
+  const FilmId film = co_await library.add_torrent(torrent);
+  const std::vector<TorrentVideo> videos = co_await library.list_videos(film);
+  co_return make_json_response({{"film_id", film}, {"videos", videos}, {"added_film_ids", library.get_added_films()}});
+}
+
+Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
+  co_await request.wait_until_current();
+  PageSelector page(request, default_page_size, max_page_size);
+  const std::optional<FilmState> state = parse_state_filter(request);
+  std::vector<std::shared_ptr<const FilmRecord>> films;
+  const auto select_film = [&](const std::shared_ptr<const FilmRecord>& film) {
+    if ((!request.claims.film || request.claims.film == film->id) && state.value_or(film->state) == film->state &&
+        page.select_folded_item(page.has_query() ? fold_title(context, film->title) : "")) {
+      films.push_back(film);
+    }
+  };
+  if (request.target.query.contains("after")) {
+    const Catalogue::Films& all_films = context.catalogue.get_films();
+    page.ignore_offset();
+    std::ranges::for_each(all_films.upper_bound(FilmId(request.get_query("after"))), all_films.end(), select_film,
+                          &Catalogue::Films::value_type::second);
+  } else {
+    std::ranges::for_each(context.catalogue.get_films_by_title(), select_film);
+  }
+  Json descriptions = co_await describe_films(context, request.claims.role, std::move(films));
+  co_return make_json_response({{"films", std::move(descriptions)}, {"total_count", page.get_match_count()}});
+}
+
+Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) {
+  const std::vector films{co_await fetch_requested_film(context, request)};
+  co_return make_json_response((co_await describe_films(context, request.claims.role, films)).front());
+}
+
+Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request) {
+  const std::string title = make_label(RequestBody(request.http.body).get_string("title"), SIZE_MAX);
+  const auto is_first_byte = [](char byte) { return (static_cast<unsigned char>(byte) & 0xC0U) != 0x80; };
+  if (const auto count = std::ranges::count_if(title, is_first_byte); count == 0 || count > max_title_character_count) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("title has {} characters; it must have 1 to {}", count, max_title_character_count));
+  }
+  const auto set_title = [&title](FilmRecord& record) { return record.set_custom_title(title); };
+  const auto film = co_await fetch_requested_film(context, request);
+  co_await context.catalogue.modify_film(film->id, set_title, std::nullopt);
+  co_return co_await get_film(context, request);
+}
+
+Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await fetch_requested_film(context, request);
+  FilmLibrary library = make_library(context);
+  const std::vector<TorrentVideo> videos = co_await library.list_videos(film->id);
+  co_return make_json_response({{"videos", videos}});
+}
+
+Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request) {
+  const auto film = co_await fetch_requested_film(context, request);
+  SegmentKey key = make_poster_key(film->id, film->get_track_profile());
+  std::optional<Error> failure;
+  std::optional<Bytes> poster = co_await fetch_poster(context.segments, key, failure);
+  if (!poster && film->state == FilmState::ready) {
+    // If no host has the film's profile, the owner makes a poster under its own. The film does not move for that.
+    const HostId owner = find_film_owner(context.membership, *film);
+    const ProfileId profile = context.membership.get_hosts().at(owner).profile;
+    key = make_poster_key(film->id, make_track_profile(profile, film->get_source_tag()));
+    if (profile != film->profile) {
+      poster = co_await fetch_poster(context.segments, key, failure);
+    }
+    if (!poster && (profile == film->profile || film->was_kept)) {
+      context.loop.spawn(request_poster(context, film, owner, key));
+    }
+  }
+  if (poster) {
+    co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", "private, max-age=86400"}}, *poster};
+  }
+  if (failure && film->state == FilmState::ready) {
+    throw Error(*failure);
+  }
+  throw Error(ErrorCode::not_found, fmt::format("film {} has no poster", film->id));
+}
+
+}  // namespace playhead

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "edge/admin/film_api.hpp"
+
+namespace playhead {
+
+// The handlers of /v1/films that build and browse the library.
+Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request);
+
+}  // namespace playhead

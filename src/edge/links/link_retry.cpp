@@ -1,0 +1,78 @@
+#include "edge/links/link_retry.hpp"
+
+#include "edge/links/stock_players.hpp"
+#include "edge/viewing/media_api.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration retry_interval = 200ms;
+
+std::string_view get_path(std::string_view target) { return target.substr(0, target.find('?')); }
+
+bool is_file_request(const HttpRequest& request) {
+  return get_path(request.target).find("/original/") != std::string_view::npos;
+}
+
+bool is_link_request(const HttpRequest& request) {
+  const std::string_view path = get_path(request.target);
+  // Only a plain link requests a segment without a generation.
+  const bool is_plain_segment =
+      (path.ends_with(".m4s") || path.ends_with(".vtt")) && request.target.find("generation=") == std::string::npos;
+  return request.method == "GET" && (is_plain_segment || is_file_request(request));
+}
+
+/// Returns after `delay` once this host has the revocations, but at the latest at `deadline` or on `stop`.
+Task<> wait_before_retry(EventLoop& loop, AccessControl& access, Duration delay, TimePoint deadline,
+                         std::stop_token stop) {
+  while (loop.now() < deadline && !stop.stop_requested()) {
+    try {
+      co_await loop.sleep_for(std::min(delay, deadline - loop.now()), stop);
+      co_await start_task(loop, access.wait_until_ready()).get(deadline, stop);
+      co_return;
+    } catch (const Error&) {
+      // wait_until_ready() has a shorter timeout than a hold.
+      continue;
+    }
+  }
+}
+
+}  // namespace
+
+std::optional<HttpResponse> redirect_link_request(const HttpRequest& request, const Error& error) {
+  // The refusal of a further viewer is for that viewer to see.
+  if (!is_link_request(request) || !is_retryable(error.get_code()) || error.get_code() == ErrorCode::over_capacity) {
+    return std::nullopt;
+  }
+  return make_retry_redirect(error, request.target.substr(get_path(request.target).rfind('/') + 1));
+}
+
+Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, AccessControl& access,
+                                        Duration hold_timeout, HttpRequest request, std::stop_token disconnected) {
+  if (!is_link_request(request)) {
+    co_return co_await router.dispatch_request(std::move(request), std::move(disconnected));
+  }
+  const PlayerTraits player = identify_player(request);
+  const bool follows_redirect = player.follows_redirect_after_seek || !is_file_request(request);
+  const TimePoint deadline =
+      loop.now() + (follows_redirect ? std::min(hold_timeout, player.max_hold) : link_progress_timeout);
+  std::optional<HttpResponse> redirect;
+  do {
+    bool lacks_revocations = false;
+    try {
+      co_return co_await router.dispatch_request(request, disconnected);
+    } catch (const std::runtime_error& exception) {
+      const Error error = Error::from_exception(exception);
+      redirect = redirect_link_request(request, error);
+      if (!redirect) {
+        throw;
+      }
+      lacks_revocations = error.get_code() == ErrorCode::no_quorum;
+    }
+    const Duration delay = follows_redirect && !lacks_revocations ? hold_timeout : retry_interval;
+    co_await wait_before_retry(loop, access, delay, deadline, disconnected);
+  } while (!follows_redirect && loop.now() < deadline && !disconnected.stop_requested());
+  co_return *std::move(redirect);
+}
+
+}  // namespace playhead

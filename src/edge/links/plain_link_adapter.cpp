@@ -1,0 +1,403 @@
+#include "edge/links/plain_link_adapter.hpp"
+
+#include "core/exponential_backoff.hpp"
+#include "edge/api_request.hpp"
+#include "edge/links/gradual_writer.hpp"
+#include "media/mp4_fragment.hpp"
+#include "media/silent_segment.hpp"
+#include "media/source_segment.hpp"
+
+namespace playhead {
+
+struct RequestHistory {
+  Condition request_ended;
+  std::map<RenditionId, SegmentIndex> last_indexes;
+  /// The requests in progress for segments that were not saved.
+  std::int64_t pending_count = 0;
+
+  /// Returns whether `key` repeats or follows the previous request of its rendition.
+  bool record_request(const SegmentKey& key) {
+    const auto [last, is_first] = last_indexes.try_emplace(key.track.rendition);
+    const std::int64_t step = key.index - std::exchange(last->second, key.index);
+    return !is_first && (step == 0 || step == 1);
+  }
+
+  Subscription track_pending_request() {
+    ++pending_count;
+    return Subscription([this] {
+      --pending_count;
+      request_ended.notify_all();
+    });
+  }
+};
+
+namespace {
+
+/// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
+/// there.
+constexpr Duration subtitle_grace_period = 400ms;
+constexpr Duration stream_poll_interval = 20ms;
+
+bool is_within_buffer(double position_s, double segment_start_s) {
+  return position_s <= segment_start_s && segment_start_s <= position_s + max_link_buffer_s;
+}
+
+Bytes format_segment(const SegmentRequest& request, const Bytes& stored, SourceFormat format) {
+  Bytes segment = format.needs_positive_offsets ? select_positive_offsets(stored) : stored;
+  if (!format.hidden.contains(request.key.index)) {
+    return segment;
+  }
+  const FilmInfo& info = request.film->info;
+  segment = hide_frames(segment, info.timeline, format.hidden.end);
+  if (request.key.index != format.hidden.begin) {
+    return segment;
+  }
+  const std::string& codecs = info.find_rendition(request.key.track.rendition)->codecs;
+  return Bytes(make_hidden_preroll_prefix(info.timeline, codecs, format.hidden.end).append(segment.view()));
+}
+
+Task<Bytes> fetch_if_saved(SegmentService& segments, SegmentKey key) {
+  try {
+    co_return (co_await segments.fetch(key, {})).value_or(Bytes());
+  } catch (const Error&) {
+    // A playlist must not fail with a segment's replica hosts.
+    co_return Bytes();
+  }
+}
+
+/// See PlainLinkAdapter::find_decoding_start().
+Task<SegmentIndex> find_playable_point(const Timeline& timeline, SegmentIndex start, SegmentIndex point,
+                                       std::function<Task<Bytes>(SegmentIndex)> read_segment) {
+  const double earliest_s = timeline.get_segment_start_s(point) - max_link_preroll_s;
+  while (start > SegmentIndex(0)) {
+    const SegmentIndex previous = timeline.find_preceding_seek_point(start - 1);
+    if (timeline.get_segment_start_s(previous) < earliest_s || !is_marked_unplayable(co_await read_segment(start))) {
+      break;
+    }
+    start = previous;
+  }
+  co_return start;
+}
+
+}  // namespace
+
+Task<Bytes> PlainLinkAdapter::deliver_segment(SegmentRequest request, SourceFormat format) {
+  const SegmentRange range{request.key.index, request.key.index + 1};
+  const Subscription progress = track_progress(request, range, format);
+  const Bytes content = co_await deliver_part(request, range, format);
+  if (request.key.track.rendition == source_rendition) {
+    record_response(request, range);
+    co_await begin_part(request, range.end, format);
+  }
+  co_return content;
+}
+
+Task<MeasuredRange> PlainLinkAdapter::measure_range(SegmentRequest request, SegmentRange range, SourceFormat format) {
+  const Subscription progress = track_progress(request, range, format);
+  request.key.index = range.begin;
+  MeasuredRange measured{request, format};
+  for (; request.key.index < range.end; ++request.key.index) {
+    const Bytes part = co_await deliver_part(request, range, format);
+    measured.total_size += measured.segment_sizes.emplace_back(std::ssize(part));
+  }
+  record_response(request, range);
+  co_return measured;
+}
+
+BodyStream PlainLinkAdapter::open_range(MeasuredRange range, ByteRange bytes) {
+  return {bytes.size(), std::bind_front(&PlainLinkAdapter::write_range, this, std::move(range), bytes)};
+}
+
+Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentRange range, SourceFormat format) {
+  const Subscription progress = track_progress(request, range, format);
+  request.key.index = range.begin;
+  Bytes first = co_await deliver_part(request, range, format);
+  if (!is_streaming_allowed_) {
+    const MeasuredRange measured = co_await measure_range(request, range, format);
+    co_return open_range(measured, {0, measured.total_size});
+  }
+  record_response(request, range);
+  co_return BodyStream{std::nullopt, std::bind_front(&PlainLinkAdapter::write_parts, this, std::move(request), range,
+                                                     format, std::move(first))};
+}
+
+SegmentIndex PlainLinkAdapter::record_audio_request(const SegmentRequest& request) {
+  const Timeline& timeline = request.film->info.timeline;
+  const SegmentIndex index = request.key.index;
+  SegmentIndex picture_start = index;
+  update_history(request.id, [&](SourceHistory& history) {
+    history.audio_index = index;
+    SegmentIndex& previous = history.last_audio_indexes.try_emplace(request.key.track.rendition, index).first->second;
+    if (const std::int64_t step = index - std::exchange(previous, index); step != 0 && step != 1) {
+      history.sought_audio_index = index;
+      picture_start = history.range.contains(index) ? timeline.find_preceding_seek_point(index) : index;
+    }
+  });
+  return picture_start;
+}
+
+Task<Preroll> PlainLinkAdapter::find_preroll(SegmentRequest request, SegmentIndex point, bool needs_positive_offsets) {
+  const Timeline& timeline = request.film->info.timeline;
+  if (const SegmentRange unsent = progress_.find_interrupted(request.id);
+      needs_positive_offsets && !unsent.empty() && unsent.end == point) {
+    if (const SegmentIndex start = timeline.find_preceding_seek_point(unsent.begin);
+        timeline.get_segment_start_s(start) >= timeline.get_segment_start_s(point) - max_link_preroll_s) {
+      co_return Preroll{co_await find_decoding_start(request, start, point), unsent.begin};
+    }
+  }
+  const std::optional<SourceHistory> last = source_histories_.find(request.id.key);
+  // VLC requests the audio first, which reveals a seek to the next interval.
+  const bool has_sought = last && !needs_positive_offsets && last->sought_audio_index >= point;
+  if (!last || (last->range.end == point && !has_sought)) {
+    // A player that plays on must not show frames again, and only libavformat can be made to hide them.
+    const bool plays_on = last && last->is_complete && last->audio_index.value_or(point) + 1 >= point;
+    if (plays_on || !needs_positive_offsets) {
+      co_return Preroll{point, point};
+    }
+    co_return Preroll{co_await find_decoding_start(request, point, point), point};
+  }
+  // A player that resumes a response must get the same bytes. libavformat only seeks back.
+  if (!needs_positive_offsets && !last->range.empty() &&
+      timeline.find_preceding_seek_point(last->range.end - 1) == point) {
+    co_return Preroll{last->range.begin, last->range.begin};
+  }
+  const SegmentIndex start = co_await find_decoding_start(request, point, point);
+  co_return Preroll{start, start};
+}
+
+Task<SegmentIndex> PlainLinkAdapter::find_decoding_start(SegmentRequest request, SegmentIndex start,
+                                                         SegmentIndex point) {
+  co_return co_await find_playable_point(request.film->info.timeline, start, point, [&](SegmentIndex index) {
+    request.key.index = index;
+    return deliver_part(request, {point, point + 1}, {});
+  });
+}
+
+Task<std::optional<double>> PlainLinkAdapter::find_earlier_start_s(std::shared_ptr<const FilmRecord> film,
+                                                                   double position_s) {
+  const Timeline& timeline = film->info.timeline;
+  const SegmentIndex point = timeline.find_preceding_seek_point(timeline.find_segment(position_s));
+  const SegmentIndex start = co_await find_playable_point(timeline, point, point, [&](SegmentIndex index) {
+    return fetch_if_saved(segments_, {film->make_track(source_rendition), index});
+  });
+  co_return start < point ? std::optional(timeline.get_segment_start_s(start)) : std::nullopt;
+}
+
+Task<> PlainLinkAdapter::finish_streams(Duration timeout) {
+  is_streaming_allowed_ = false;
+  return wait_until([this] { return stream_count_ == 0; }, timeout);
+}
+
+Task<HttpResponse> PlainLinkAdapter::begin_response(SegmentRequest request, HttpResponse response) {
+  if (is_video_held_ && request.key.track.rendition == request.id.claims.plain_rendition) {
+    co_await loop_.sleep_for(request.deadline - loop_.now(), request.disconnected);
+    throw Error(ErrorCode::hold_timeout, "the host is stopping");
+  }
+  response.unresumable_token = response_token_;
+  co_return response;
+}
+
+Task<> PlainLinkAdapter::finish_responses(Duration timeout) {
+  is_video_held_ = true;
+  return wait_until([this] { return response_token_.use_count() == 1; }, timeout);
+}
+
+Task<> PlainLinkAdapter::wait_until(std::function<bool()> condition, Duration timeout) {
+  const TimePoint deadline = loop_.now() + timeout;
+  // The first sleep lets the bodies that have just been returned begin.
+  do {
+    co_await loop_.sleep_for(stream_poll_interval);
+  } while (!condition() && loop_.now() < deadline);
+}
+
+void PlainLinkAdapter::record_response(const SegmentRequest& request, SegmentRange range) {
+  if (request.key.track.rendition == source_rendition) {
+    const SourceHistory last = source_histories_.find(request.id.key).value_or(SourceHistory());
+    const auto audio_index = last.range.empty() ? std::optional(SegmentIndex(0)) : std::nullopt;
+    source_histories_.insert(request.id.key, {range, false, audio_index, last.last_audio_indexes}, 1);
+  }
+}
+
+void PlainLinkAdapter::update_history(const ViewingId& id, const std::function<void(SourceHistory&)>& update) {
+  if (std::optional<SourceHistory> history = source_histories_.find(id.key)) {
+    update(*history);
+    source_histories_.insert(id.key, *history, 1);
+  }
+}
+
+Subscription PlainLinkAdapter::track_progress(const SegmentRequest& request, SegmentRange range, SourceFormat format) {
+  if (!format.needs_positive_offsets) {
+    return {};
+  }
+  progress_.set_unsent(request.id, {std::max(range.begin, format.hidden.end), range.end});
+  return Subscription([this, id = request.id, range] {
+    // Until this host stops, a response ends early only because its player seeks, quits or is redirected.
+    if (!is_video_held_) {
+      progress_.end_response(id, range.end);
+    }
+  });
+}
+
+Task<> PlainLinkAdapter::begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format) {
+  if (request.key.index + 1 == end) {
+    update_history(request.id, [=](SourceHistory& history) { history.is_complete |= history.range.end == end; });
+  }
+  if (format.needs_positive_offsets && !format.hidden.contains(request.key.index)) {
+    progress_.set_unsent(request.id, {request.key.index + 1, end});
+    co_await progress_.wait_until_saved();
+  }
+}
+
+Task<> PlainLinkAdapter::write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write) {
+  SegmentRequest& request = range.request;
+  const SegmentIndex end = request.key.index + std::ssize(range.segment_sizes);
+  const Subscription progress = track_progress(request, {request.key.index, end}, range.format);
+  std::int64_t offset = 0;
+  for (const std::int64_t size : range.segment_sizes) {
+    if (const ByteRange selected = bytes.intersect({offset, offset + size}); !selected.empty()) {
+      std::optional<Bytes> stored = co_await segments_.fetch(request.key, {});
+      if (!stored) {
+        request.deadline = loop_.now() + link_progress_timeout;
+        stored = co_await deliver_part(request, {request.key.index, request.key.index + 1},
+                                       {.fills_damaged_audio = range.format.fills_damaged_audio});
+      }
+      co_await begin_part(request, end, range.format);
+      co_await write(format_segment(request, *stored, range.format).slice(selected.begin - offset, selected.size()));
+    }
+    offset += size;
+    ++request.key.index;
+  }
+}
+
+Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range, SourceFormat format, Bytes part,
+                                     BodyStream::Writer write) {
+  ++stream_count_;
+  const ScopeExit end_of_stream([this] { --stream_count_; });
+  const double bytes_per_second =
+      static_cast<double>(request.film->info.find_rendition(request.key.track.rendition)->bits_per_second) / 8;
+  const Subscription progress = track_progress(request, range, format);
+  co_await begin_part(request, range.end, format);
+  while (++request.key.index < range.end) {
+    request.deadline = loop_.now() + link_progress_timeout;
+    const auto next = start_task(loop_, deliver_part(request, range, format));
+    // libavformat ends the film if a crash cuts a body short before its first sample.
+    co_await write_until_ready(write, part, bytes_per_second, next, loop_, find_sample_data_offset(part.view()));
+    part = co_await next.get();
+    co_await begin_part(request, range.end, format);
+  }
+  co_await write(part);
+}
+
+/// Returns the requested segment of `range`.
+Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format) {
+  try {
+    co_return format_segment(request, co_await retry_until_deadline(request), format);
+  } catch (const Error& error) {
+    if (format.fills_damaged_audio && error.get_code() == ErrorCode::source_damaged) {
+      co_return make_silent_segment(request.film->info.timeline, request.key.index);
+    }
+    // Release 0.2.0 refuses a segment of `source` that has no frame. The others still decode.
+    if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
+      throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, redact_host_failure(error).what()) : error;
+    }
+  }
+  co_return Bytes();
+}
+
+Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request) {
+  for (ExponentialBackoff backoff(100ms, 400ms);;) {
+    try {
+      co_return co_await steer_and_deliver(request);
+    } catch (const Error& error) {
+      if (!is_retryable(error.get_code()) || loop_.now() >= request.deadline) {
+        throw;
+      }
+    }
+    co_await backoff.wait(loop_, request.disconnected);
+  }
+}
+
+Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
+  const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
+  const bool is_saved = (co_await delivery_.fetch_saved_segment(request, {}, {})).has_value();
+  // A plain link is established from its first request, because a player skips a segment that waits for admission.
+  viewings_.record_played_link(request.id.key);
+  std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
+  if (!viewing) {
+    viewing = infer_statement(viewings_, loop_, request.id, start_s, PlaybackState::waiting);
+  }
+  if (!viewing->request_history) {
+    viewing->request_history = std::make_shared<RequestHistory>(Condition(loop_));
+  }
+  RequestHistory& history = *viewing->request_history;
+  const bool is_sequential = history.record_request(request.key);
+  const auto get_position_s = [&] { return viewing->playhead.get_position_s(loop_.now()); };
+
+  while (!is_saved && history.pending_count > 0 && !is_within_buffer(get_position_s(), start_s)) {
+    const Subscription hold = delivery_.reserve_hold(viewing);
+    if (!co_await history.request_ended.wait(request.deadline, request.disconnected)) {
+      throw Error(ErrorCode::hold_timeout, "the link is in use at another position");
+    }
+  }
+  if (history.pending_count > 0) {
+    infer_statement(viewings_, loop_, request.id, get_position_s(), viewing->playhead.statement.state);
+  } else if (!is_saved || request.key.track.rendition == request.id.claims.plain_rendition) {
+    const double position_s =
+        is_sequential ? std::clamp(get_position_s(), start_s - max_link_buffer_s, start_s) : start_s;
+    infer_statement(viewings_, loop_, request.id, position_s,
+                    is_saved || position_s < start_s ? PlaybackState::playing : PlaybackState::waiting);
+  }
+
+  const Subscription pending = is_saved ? Subscription() : history.track_pending_request();
+  if (!is_saved && request.film->info.find_rendition(request.key.track.rendition)->kind == RenditionKind::subtitles) {
+    co_return co_await deliver_subtitles(request, *viewing);
+  }
+  co_return co_await delivery_.deliver_segment(request);
+}
+
+Task<Bytes> PlainLinkAdapter::deliver_subtitles(SegmentRequest request, const Viewing& viewing) {
+  SegmentRequest picture = request;
+  picture.key.track.rendition = *request.id.claims.plain_rendition;
+  co_await delivery_.deliver_segment(picture);
+  const double lead_s =
+      request.film->info.timeline.get_segment_start_s(request.key.index) - viewing.playhead.get_position_s(loop_.now());
+  request.deadline =
+      std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
+  try {
+    co_return co_await delivery_.deliver_segment(request);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::hold_timeout || request.deadline == picture.deadline) {
+      throw;
+    }
+  }
+  co_return Bytes();
+}
+
+std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop, const ViewingId& id,
+                                         double position_s, PlaybackState state) {
+  viewings.require_open(id.key);
+  // After a restart of this host, the film's owner may still hold an earlier statement, which the Unix time exceeds.
+  // An owner of release 0.3.0 relies on that. See FilmDemand for a clock that has been set back.
+  const auto previous = viewings.find_viewing(id.key);
+  // A link has no generations, so such a seek would otherwise count as a heartbeat, and demand no earlier segment.
+  const double step_back_s = previous ? previous->playhead.get_position_s(loop.now()) - position_s : 0;
+  const bool is_step_back = state == PlaybackState::waiting && step_back_s > 0 && step_back_s <= heartbeat_tolerance_s;
+  const Statement statement{
+      .generation = first_generation,
+      .sequence = previous ? previous->playhead.statement.sequence + 1 : std::lround(get_unix_time_s() * 1e6),
+      .position_s = position_s,
+      .state = state,
+      .rendition = *id.claims.plain_rendition,
+      .needed_from_s = is_step_back ? std::optional(position_s) : std::nullopt};
+  if (state == PlaybackState::playing) {
+    viewings.record_played_link(id.key);
+  }
+  const Playhead playhead{
+      .statement = statement, .stated_at = loop.now(), .was_established = viewings.has_link_played(id.key)};
+  auto viewing = viewings.merge_statement(id, playhead, viewings.issue_restate_token());
+  viewing->is_attached = true;
+  viewings.forward_statements(*viewing);
+  return viewing;
+}
+
+}  // namespace playhead

@@ -1,0 +1,137 @@
+#pragma once
+
+#include "core/lru_cache.hpp"
+#include "edge/links/interval_progress.hpp"
+#include "edge/viewing/segment_delivery.hpp"
+#include "net/http/http.hpp"
+
+namespace playhead {
+
+/// A stock player that reads further ahead than this drags the playhead along, so it is not limited to real time.
+inline constexpr double max_link_buffer_s = 20;
+
+/// The most film time by which a response may begin before the keyframe interval that a player has sought.
+inline constexpr double max_link_preroll_s = 30;
+
+/// A response that has begun is aborted after this time without a byte. Players give up no later.
+inline constexpr Duration link_progress_timeout = 60s;
+
+/// Makes a statement on behalf of a link's player, and returns the viewing.
+std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop, const ViewingId& id,
+                                         double position_s, PlaybackState state);
+
+/// How a response presents the segments of `source`; see media/source_segment.hpp.
+struct SourceFormat {
+  /// This also marks the player as libavformat, which requests its tracks in step and skips an incomplete response.
+  bool needs_positive_offsets = false;
+  /// The first segments of the response, which are decoded but not shown.
+  SegmentRange hidden;
+  /// Set for several audio segments in one response, where no redirect can replace a single damaged one with silence.
+  bool fills_damaged_audio = false;
+};
+
+/// What must precede the keyframe interval that a player has requested.
+struct Preroll {
+  SegmentIndex decoding_start;
+  /// Unless it is `decoding_start`, the segments before it are hidden.
+  SegmentIndex first_shown;
+};
+
+/// Consecutive segments that have been saved. `request` names the first.
+struct MeasuredRange {
+  SegmentRequest request;
+  SourceFormat format;
+  std::vector<std::int64_t> segment_sizes;
+  std::int64_t total_size = 0;
+};
+
+/// The one position source of a viewing whose player makes no statements: it infers them from segment requests.
+///
+/// The viewing has one video rendition, so there is no other to probe. Its playhead never leaves a segment for which a
+/// request is still held, so concurrent requests cannot make an encoder restart without producing anything.
+class PlainLinkAdapter {
+ public:
+  PlainLinkAdapter(EventLoop& loop, SegmentService& segments, ViewingTable& viewings, SegmentDelivery& delivery,
+                   IntervalProgress& progress)
+      : loop_(loop), segments_(segments), viewings_(viewings), delivery_(delivery), progress_(progress) {}
+
+  /// Returns the requested segment. It retries on the player's behalf, so the only retryable refusal is
+  /// ErrorCode::hold_timeout. Returns no bytes for a subtitle segment that is so late that a player which waits for it
+  /// would delay the picture.
+  Task<Bytes> deliver_segment(SegmentRequest request, SourceFormat format);
+  /// Waits like deliver_segment() for each segment in `range` of the request's track, but keeps only their sizes.
+  /// Leaves out any damaged segment but the first.
+  Task<MeasuredRange> measure_range(SegmentRequest request, SegmentRange range, SourceFormat format);
+  /// Returns `bytes` of the concatenated segments. The body holds one segment at a time.
+  BodyStream open_range(MeasuredRange range, ByteRange bytes);
+  /// Streams `range`, and returns once the first segment is there, so that the player
+  /// decodes while the others are made. The body is aborted if one of them fails or takes `link_progress_timeout`.
+  Task<BodyStream> stream_range(SegmentRequest request, SegmentRange range, SourceFormat format);
+  /// Returns the seek point at which the picture of `source` continues if the request follows a seek there, and
+  /// otherwise the requested index.
+  SegmentIndex record_audio_request(const SegmentRequest& request);
+  /// Returns a pre-roll that begins before `point` of `source` if that turns out to be no random access point and the
+  /// player may have sought, or if this host's previous process has cut the preceding response short.
+  Task<Preroll> find_preroll(SegmentRequest request, SegmentIndex point, bool needs_positive_offsets);
+  /// Returns where decoding must start if saved segments of `source` show that the seek point for `position_s` is no
+  /// random access point. It steers nothing.
+  Task<std::optional<double>> find_earlier_start_s(std::shared_ptr<const FilmRecord> film, double position_s);
+  /// Notes that a player has opened the link anew, with playlists that begin at the film's start.
+  void record_opening(const ViewingId& id) { source_histories_.insert(id.key, {}, 1); }
+  /// Returns when the bodies of stream_range() have been written, or after `timeout`. A player cannot resume one, so
+  /// from now on stream_range() returns only once it has all segments.
+  Task<> finish_streams(Duration timeout);
+  /// Returns `response`, which has the segments of `request`, marked as one that its player cannot resume. Once
+  /// finish_responses() has been called, it holds video until the deadline, and throws ErrorCode::hold_timeout.
+  Task<HttpResponse> begin_response(SegmentRequest request, HttpResponse response);
+  /// Returns when the bodies of begin_response() have been written, or after `timeout`. Other tracks are still served,
+  /// because a player stops reading its video while it waits for one.
+  Task<> finish_responses(Duration timeout);
+  /// finish_responses() waits for each copy of the result.
+  std::shared_ptr<const void> get_response_token() const { return response_token_; }
+
+ private:
+  /// The latest response of `source`. Unlike a Viewing, it outlasts a pause.
+  struct SourceHistory {
+    SegmentRange range;
+    bool is_complete = false;
+    /// The latest audio segment that has been requested since then. It begins as 0 for the first response, which a
+    /// player may only probe.
+    std::optional<SegmentIndex> audio_index;
+    /// The latest request of each audio track, also before that response.
+    std::map<RenditionId, SegmentIndex> last_audio_indexes;
+    /// The latest audio segment that has been requested out of sequence since the response.
+    std::optional<SegmentIndex> sought_audio_index;
+  };
+
+  /// Returns the latest playable seek point up to `start`, or the earliest that a pre-roll for `point` may have.
+  Task<SegmentIndex> find_decoding_start(SegmentRequest request, SegmentIndex start, SegmentIndex point);
+  Task<> wait_until(std::function<bool()> condition, Duration timeout);
+  Task<> write_parts(SegmentRequest request, SegmentRange range, SourceFormat format, Bytes part,
+                     BodyStream::Writer write);
+  Task<> write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write);
+  void record_response(const SegmentRequest& request, SegmentRange range);
+  void update_history(const ViewingId& id, const std::function<void(SourceHistory&)>& update);
+  /// Until the result is destroyed, an end of this process leaves `range` to the next one.
+  Subscription track_progress(const SegmentRequest& request, SegmentRange range, SourceFormat format);
+  /// Call this before any byte of the requested segment is written. `end` is that of the response.
+  Task<> begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format);
+  Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
+  Task<Bytes> retry_until_deadline(const SegmentRequest& request);
+  Task<Bytes> steer_and_deliver(const SegmentRequest& request);
+  Task<Bytes> deliver_subtitles(SegmentRequest request, const Viewing& viewing);
+
+  EventLoop& loop_;
+  SegmentService& segments_;
+  ViewingTable& viewings_;
+  SegmentDelivery& delivery_;
+  IntervalProgress& progress_;
+  LruCache<ViewerKey, SourceHistory> source_histories_{20'000};
+  /// Each response in progress has a reference.
+  std::shared_ptr<const void> response_token_ = std::make_shared<int>();
+  bool is_video_held_ = false;
+  bool is_streaming_allowed_ = true;
+  std::int64_t stream_count_ = 0;
+};
+
+}  // namespace playhead

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "edge/links/plain_link_adapter.hpp"
+#include "edge/viewing/viewing_api.hpp"
+#include "indexing/film_indexes.hpp"
+
+namespace playhead {
+
+/// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
+HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name);
+/// Returns whether a hold has timed out, or has been ended by a stopping host.
+inline bool is_end_of_hold(const Error& error) {
+  return error.get_code() == ErrorCode::hold_timeout || error.get_code() == ErrorCode::cancelled;
+}
+
+/// Serves a viewing's playlists and segments. No reply may be cached or carries a validator, so neither a cache nor a
+/// conditional request bypasses the generation check.
+class MediaApi {
+ public:
+  MediaApi(EventLoop& loop, FilmIndexes& indexes, Duration hold_timeout, ViewingApi& viewing_api,
+           SegmentDelivery& delivery, PlainLinkAdapter& plain_links)
+      : loop_(loop),
+        indexes_(indexes),
+        hold_timeout_(hold_timeout),
+        viewing_api_(viewing_api),
+        delivery_(delivery),
+        plain_links_(plain_links) {}
+
+  Task<HttpResponse> get_master_playlist(const ApiRequest& request);
+  Task<HttpResponse> get_link_file(const ApiRequest& request);
+  Task<HttpResponse> get_media_playlist(const ApiRequest& request);
+  Task<HttpResponse> get_init_segment(const ApiRequest& request);
+  Task<HttpResponse> get_segment(const ApiRequest& request);
+  /// A WebVTT file without cues, to which a plain link redirects the request for a late subtitle segment.
+  Task<HttpResponse> get_subtitle_gap(const ApiRequest& request);
+  /// What replaces a damaged segment of a plain link: silence for audio, and otherwise no samples.
+  Task<HttpResponse> get_media_gap(const ApiRequest& request);
+  Task<HttpResponse> explain_wait(const ApiRequest& request);
+
+ private:
+  Task<HttpResponse> get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind);
+  /// Returns `film` with its timeline complete.
+  Task<std::shared_ptr<const FilmRecord>> load_timeline(const ApiRequest& request,
+                                                        std::shared_ptr<const FilmRecord> film) {
+    return indexes_.load_timeline(std::move(film), loop_.now() + hold_timeout_, request.disconnected);
+  }
+
+  EventLoop& loop_;
+  FilmIndexes& indexes_;
+  Duration hold_timeout_;
+  ViewingApi& viewing_api_;
+  SegmentDelivery& delivery_;
+  PlainLinkAdapter& plain_links_;
+};
+
+}  // namespace playhead

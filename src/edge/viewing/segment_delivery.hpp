@@ -1,0 +1,69 @@
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+#include "edge/viewing/generation_register.hpp"
+#include "indexing/film_indexes.hpp"
+#include "replication/segment_service.hpp"
+
+namespace playhead {
+
+/// A viewer who is not waiting gets segments at this multiple of the bit rate of the film's largest rendition. That
+/// fills a buffer within seconds, and lets a player that measures it choose any rendition.
+inline constexpr double run_ahead_speed = 8;
+
+struct SegmentRequest {
+  ViewingId id;
+  std::shared_ptr<const FilmRecord> film;
+  SegmentKey key;
+  Generation generation;
+  /// The end of the hold.
+  TimePoint deadline;
+  std::stop_token disconnected;
+};
+
+/// Answers requests for segments, which wait for bytes and never steer.
+///
+/// Bytes are returned only if a majority of the viewing's hosts has confirmed the request's generation, after the
+/// request arrived and after a wait of over 50 ms or for an encoder.
+class SegmentDelivery {
+ public:
+  SegmentDelivery(EventLoop& loop, SegmentService& segments, FilmIndexes& indexes, OwnerClient& owners,
+                  const EdgeOptions& options, ViewingTable& viewings, GenerationRegister& generations)
+      : loop_(loop),
+        segments_(segments),
+        indexes_(indexes),
+        owners_(owners),
+        options_(options),
+        viewings_(viewings),
+        generations_(generations) {}
+
+  Task<Bytes> deliver_segment(const SegmentRequest& request);
+  /// Like SegmentService::fetch(), but throws ErrorCode::hold_timeout at `request.deadline`.
+  Task<std::optional<Bytes>> fetch_saved_segment(const SegmentRequest& request, FetchOptions options,
+                                                 std::stop_token stop);
+  /// Returns the rate at which to send the segments of `request`'s viewing, or 0 for no limit while its viewer waits.
+  /// Call it before deliver_segment(), which ends the wait.
+  double get_send_rate(const SegmentRequest& request) const;
+  /// Returns the owner's explanation for the video segment at the playhead.
+  Task<Json> explain_wait(ViewingId id, Timeline timeline);
+  /// Counts a held request while the result lives. Throws ErrorCode::limit_exceeded.
+  Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
+
+ private:
+  bool is_run_ahead(const SegmentRequest& request) const;
+  Task<Bytes> obtain_segment(const SegmentRequest& request);
+  Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
+  void record_refusal(const SegmentRequest& request, bool is_refused) const;
+  void refuse_if_superseded(const SegmentRequest& request) const;
+  Task<> prefetch_segments(SegmentKey after, std::int64_t segment_count) const;
+
+  EventLoop& loop_;
+  SegmentService& segments_;
+  FilmIndexes& indexes_;
+  OwnerClient& owners_;
+  const EdgeOptions& options_;
+  ViewingTable& viewings_;
+  GenerationRegister& generations_;
+};
+
+}  // namespace playhead

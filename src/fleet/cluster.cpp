@@ -1,0 +1,250 @@
+#include "fleet/cluster.hpp"
+
+#include "catalogue/etcd_catalogue.hpp"
+#include "catalogue/etcd_revocations.hpp"
+#include "cluster/membership/etcd_membership.hpp"
+#include "cluster/membership/former_host_poller.hpp"
+#include "core/hash.hpp"
+#include "net/url.hpp"
+#include "replication/fleet_segments.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration handover_timeout = 5s;
+constexpr Duration flush_timeout = 10s;
+constexpr Duration catch_up_timeout = 30s;
+
+/// After `timeout`, logs `timeout_event` and lets `task` continue in the background.
+Task<> wait_at_most(EventLoop& loop, Task<> task, Duration timeout, std::string_view timeout_event) {
+  try {
+    co_await start_task(loop, std::move(task)).get(loop.now() + timeout);
+  } catch (const Error& error) {
+    log_warning(timeout_event, {{"reason", error.what()}});
+  }
+}
+
+Task<> repeat_periodically(EventLoop& loop, Duration interval, std::function<Task<>()> make_task) {
+  while (true) {
+    co_await loop.sleep_for(interval);
+    co_await make_task();
+  }
+}
+
+}  // namespace
+
+void declare_settings(ClusterOptions& options, Settings& settings) {
+  EtcdOptions& etcd = options.etcd;
+  const Settings own_settings{
+      {.key = "cluster.etcd",
+       .target = &etcd.endpoints,
+       .description = "The client URLs of the fleet's etcd, http or https. Without any, the host runs alone.",
+       .check_text = [](const std::string& text) { parse_url(text); }},
+      {"cluster.etcd_ca_file", &etcd.tls.ca_file,
+       "The PEM file of the authority that signed etcd's certificates. If empty, the system's are trusted."},
+      {"cluster.etcd_certificate_file", &etcd.tls.certificate_file,
+       "The PEM file of this host's client certificate, if etcd requires one."},
+      {"cluster.etcd_key_file", &etcd.tls.key_file, "The PEM file of the client certificate's private key."},
+      {"cluster.etcd_user", &etcd.user, "The user name, if etcd has authentication enabled."},
+      {"cluster.etcd_password_file", &etcd.password_file, "The file that holds the password of etcd_user."},
+      {"cluster.etcd_key_prefix", &etcd.key_prefix, "The prefix of the fleet's keys in etcd."},
+      {"cluster.lease_s", &options.lease_time_to_live,
+       "A host that has not reached etcd for this long leaves the fleet, and its segments get new replica hosts.", 3,
+       3600},
+      {"cluster.cache_bytes", &options.cache_bytes, "The memory for recently served segments."},
+      {"cluster.repair_bytes_per_second", &options.repair_bytes_per_second,
+       "The rate at which a host sends segments, and at which it sends copies of kept films, to hosts that lack "
+       "them.",
+       100'000},
+  };
+  std::ranges::copy(own_settings, std::back_inserter(settings));
+}
+
+struct Cluster::Parts {
+  Parts(EventLoop& event_loop, Rpc& rpc, Storage& host_storage, const HostInfo& local_host, const StateFiles& files,
+        const ClusterOptions& options, std::unique_ptr<Etcd> etcd_client)
+      : loop(event_loop),
+        storage(host_storage),
+        etcd(std::move(etcd_client)),
+        etcd_addresses(loop, options.etcd),
+        hosts(loop, rpc, local_host),
+        snapshot(loop, files, etcd != nullptr),
+        torrents(loop, rpc, hosts, etcd.get(), files),
+        local_segments(loop, storage.get_segment_store(), snapshot, options.cache_bytes),
+        segments(loop, rpc, hosts, local_segments, options.repair_bytes_per_second) {
+    if (etcd) {
+      membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !snapshot.get_films().empty());
+      former_host_poller.emplace(rpc, hosts, *membership);
+      etcd_catalogue.emplace(loop, rpc, *etcd, hosts, snapshot, torrents, files, EtcdMembership::has_snapshot(files),
+                             [this] { return membership->get_registration().is_connected(); });
+      etcd_revocations.emplace(loop, rpc, *etcd, hosts, *membership, files);
+      if (hosts.get_fleet_size() == 1 && (snapshot.had_damaged_shard() || etcd_revocations->had_damaged_shard())) {
+        // As with a damaged `hosts` file, the only host then waits for etcd, also after another restart.
+        membership->forget_fleet_size();
+      }
+    } else {
+      disk_catalogue.emplace(loop, snapshot, torrents);
+      disk_revocations.emplace(loop, files, false);
+    }
+    get_catalogue().set_source_query(std::bind_front(&Parts::has_source, this));
+  }
+
+  StoredCatalogue& get_catalogue() { return etcd ? static_cast<StoredCatalogue&>(*etcd_catalogue) : *disk_catalogue; }
+
+  Task<bool> has_source(FilmId film) const {
+    co_return !(co_await storage.get_segment_store().list_source_chunks(std::move(film))).empty();
+  }
+
+  Task<> copy_catalogue() { co_await etcd_catalogue->copy_from_peers(); }
+
+  Task<> follow_catalogue() {
+    co_await etcd_catalogue->start();
+    // etcd may have lost entries, or have been restored from a snapshot.
+    co_await copy_catalogue();
+    // Not earlier: a stale snapshot may list a film as removed that has been added again.
+    loop.spawn(local_segments.purge_removed_films());
+    loop.spawn(etcd_catalogue->purge_removed_torrents());
+  }
+
+  Task<> follow_fleet() {
+    const auto hosts_read = start_task(loop, membership->follow_hosts());
+    // A full etcd registers no host but can be read, which suffices for a host whose disk knows the fleet.
+    const bool knows_fleet = hosts.get_hosts().size() > 1 || !membership->get_former_hosts().empty();
+    if (knows_fleet && !membership->get_registration().is_connected()) {
+      co_await follow_catalogue();
+      co_await etcd_revocations->follow_etcd();
+      co_await hosts_read.get();
+      co_return;
+    }
+    co_await hosts_read.get();
+    const auto revocations_read = start_task(loop, etcd_revocations->follow_etcd());
+    co_await follow_catalogue();
+    co_await revocations_read.get();
+  }
+
+  EventLoop& loop;
+  Storage& storage;
+  std::unique_ptr<Etcd> etcd;
+  EtcdAddresses etcd_addresses;
+  HostDirectory hosts;
+  CatalogueSnapshot snapshot;
+  TorrentStore torrents;
+  LocalSegments local_segments;
+  FleetSegments segments;
+  std::optional<EtcdMembership> membership;
+  std::optional<FormerHostPoller> former_host_poller;
+  std::optional<EtcdCatalogue> etcd_catalogue;
+  std::optional<DiskCatalogue> disk_catalogue;
+  std::optional<EtcdRevocations> etcd_revocations;
+  std::optional<StoredRevocations> disk_revocations;
+  /// A new registration makes the other replica hosts offer their segments again.
+  Subscription space_subscription = storage.subscribe_regained_space([this] {
+    if (membership) {
+      loop.spawn(membership->get_registration().write_state());
+    }
+  });
+};
+
+Cluster::Cluster(EventLoop& loop, Rpc& rpc, Storage& storage, const HostInfo& local_host,
+                 const std::filesystem::path& data_directory, const ClusterOptions& options, std::unique_ptr<Etcd> etcd)
+    : parts_(std::make_unique<Parts>(
+          loop, rpc, storage, local_host, StateFiles(storage.get_disk(), data_directory), options,
+          etcd ? std::move(etcd) : make_etcd_client(loop, options.etcd, compute_checksum(local_host.id.value)))) {}
+
+Cluster::~Cluster() = default;
+
+Task<> Cluster::start() {
+  if (!parts_->etcd) {
+    parts_->loop.spawn(parts_->local_segments.purge_removed_films());
+    parts_->loop.spawn(parts_->disk_catalogue->purge_removed_torrents());
+    co_return;
+  }
+  HostRegistration& registration = parts_->membership->get_registration();
+  co_await registration.start();
+  if (registration.is_connected()) {
+    co_await parts_->etcd_addresses.read_members(*parts_->etcd);
+  }
+  parts_->loop.supervise("cluster.follow_etcd_members",
+                         [this] { return parts_->etcd_addresses.follow_members(*parts_->etcd); });
+  const Duration timeout = registration.is_connected() ? catch_up_timeout : 0s;
+  co_await wait_at_most(parts_->loop, parts_->follow_fleet(), timeout, "serving_from_snapshots");
+  if (timeout == 0s || !registration.is_connected()) {
+    co_await wait_at_most(parts_->loop, parts_->copy_catalogue(), catch_up_timeout, "serving_from_snapshots");
+  }
+  parts_->etcd_catalogue->start_following_peers([this] { return parts_->etcd_revocations->has_recent_confirmation(); });
+  parts_->etcd_revocations->start_peer_checks(!parts_->snapshot.get_films().empty(),
+                                              std::bind_front(&Parts::copy_catalogue, parts_.get()));
+  parts_->segments.get_replicator().start();
+}
+
+void Cluster::start_scrub(Duration interval) {
+  EventLoop& loop = parts_->loop;
+  StoredRevocations& revocations = parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations;
+  loop.supervise("cluster.scrub_catalogue", [this, &loop, interval] {
+    return repeat_periodically(loop, interval, [this] { return parts_->snapshot.scrub_shards(); });
+  });
+  loop.supervise("cluster.scrub_revocations", [&revocations, &loop, interval] {
+    return repeat_periodically(loop, interval, [&revocations] { return revocations.scrub_shards(); });
+  });
+  if (parts_->etcd) {
+    loop.supervise("cluster.scrub_membership", [this, &loop, interval] {
+      return repeat_periodically(loop, interval, [this] { return parts_->membership->scrub_files(); });
+    });
+  } else {
+    loop.spawn(parts_->snapshot.restore_reserve());
+    loop.supervise("cluster.restore_reserve", [this, &loop, interval] {
+      return repeat_periodically(loop, interval, [this] { return parts_->snapshot.restore_reserve(); });
+    });
+  }
+}
+
+void Cluster::set_unhealthy(bool is_unhealthy) {
+  parts_->hosts.set_unhealthy(is_unhealthy);
+  if (parts_->etcd) {
+    parts_->loop.spawn(parts_->membership->get_registration().write_state());
+  }
+}
+
+Task<> Cluster::begin_drain() {
+  parts_->hosts.mark_draining();
+  if (parts_->etcd) {
+    co_await parts_->membership->get_registration().write_state();
+    co_await parts_->loop.sleep_for(2 * get_batch_interval(parts_->hosts));
+  }
+}
+
+Task<> Cluster::leave() {
+  if (!parts_->etcd) {
+    co_return;
+  }
+  co_await wait_at_most(parts_->loop, parts_->segments.get_replicator().hand_over_segments(), handover_timeout,
+                        "segment_handover_incomplete");
+  co_await parts_->membership->get_registration().revoke();
+  co_await wait_at_most(parts_->loop, parts_->snapshot.flush(), flush_timeout, "catalogue_snapshot_failed");
+}
+
+Membership& Cluster::get_membership() { return parts_->hosts; }
+
+HostDirectory& Cluster::get_host_directory() { return parts_->hosts; }
+
+EtcdAddresses& Cluster::get_etcd_addresses() { return parts_->etcd_addresses; }
+
+Catalogue& Cluster::get_catalogue() { return parts_->get_catalogue(); }
+
+Revocations& Cluster::get_revocations() { return parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations; }
+
+SegmentService& Cluster::get_segments() { return parts_->segments; }
+
+Json Cluster::describe_host() const {
+  Json description = {{"etcd", "none"},
+                      {"store", parts_->storage.describe_store()},
+                      {"repair_backlog", parts_->segments.get_replica().get_backlog_shard_count()}};
+  if (parts_->etcd) {
+    const HostRegistration& registration = parts_->membership->get_registration();
+    description.update({{"etcd", registration.is_connected() ? "connected" : "unavailable"},
+                        {"etcd_failure", registration.get_failure()}});
+  }
+  return description;
+}
+
+}  // namespace playhead

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+#include "catalogue/revocations.hpp"
+#include "cluster/etcd/etcd_addresses.hpp"
+#include "cluster/membership.hpp"
+#include "net/rpc/rpc.hpp"
+#include "replication/segment_service.hpp"
+#include "store/storage.hpp"
+
+namespace playhead {
+
+class HostDirectory;
+
+struct ClusterOptions {
+  EtcdOptions etcd;
+  Duration lease_time_to_live = 9s;
+  std::int64_t cache_bytes = 48'000'000;
+  std::int64_t repair_bytes_per_second = 20'000'000;
+};
+
+void declare_settings(ClusterOptions& options, Settings& settings);
+
+/// One host's part in the fleet: membership, the catalogue, the revocations and the saved segments. Without etcd
+/// endpoints the fleet is this host alone. The getters are valid from construction.
+class Cluster {
+ public:
+  /// Loads the snapshots in `data_directory`. `etcd`, if given, replaces the client for `options.etcd`.
+  Cluster(EventLoop& loop, Rpc& rpc, Storage& storage, const HostInfo& local_host,
+          const std::filesystem::path& data_directory, const ClusterOptions& options,
+          std::unique_ptr<Etcd> etcd = nullptr);
+  ~Cluster();
+
+  /// Registers the host, which must already accept calls. Returns once the snapshots are current or etcd has proved
+  /// unavailable; in that case the host runs on its snapshots and registers later.
+  Task<> start();
+  /// Verifies the files of the catalogue and of the revocations once per `interval`, and rewrites the damaged ones.
+  void start_scrub(Duration interval);
+  /// Announces a change of HostInfo::is_sick, in the background.
+  void set_unhealthy(bool is_unhealthy);
+  /// Announces that the host is draining.
+  Task<> begin_drain();
+  /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.
+  Task<> leave();
+
+  Membership& get_membership();
+  HostDirectory& get_host_directory();
+  EtcdAddresses& get_etcd_addresses();
+  Catalogue& get_catalogue();
+  Revocations& get_revocations();
+  SegmentService& get_segments();
+  /// Returns {"etcd": "none", "connected" or "unavailable", "etcd_failure", "store": Storage::describe_store(),
+  /// "repair_backlog"}.
+  Json describe_host() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,98 @@
+#include "library/chunk_reader.hpp"
+
+#include "cluster/hedged_search.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t cached_chunk_count = 24;
+constexpr std::int64_t read_ahead_chunk_count = 4;
+constexpr Duration read_timeout = 10s;
+constexpr Duration hedge_delay = 300ms;
+
+Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, ByteRange range, std::stop_token stop) {
+  const OptionalSegment chunk = co_await read.get(no_deadline, std::move(stop));
+  const ByteRange part = range.intersect(chunk_range);
+  co_return chunk&& std::ssize(chunk->bytes) == chunk_range.size()
+      ? chunk->bytes.slice(part.begin - chunk_range.begin, part.size())
+      : Bytes();
+}
+
+}  // namespace
+
+ChunkReader::ChunkReader(const LibraryContext& context, SegmentStore& store)
+    : context_(context), store_(store), cache_(cached_chunk_count) {}
+
+Task<Bytes> ChunkReader::read_range(const FilmId& film, const SourceFile& file, const HostCopies& copies,
+                                    ByteRange range, std::stop_token stop) {
+  const TrackKey track = file.make_track(film);
+  const SegmentRange chunks = find_source_chunks(range);
+  const Future<OptionalSegment> read = start_read({track, chunks.begin}, list_holders(file, copies, chunks.begin));
+  for (SegmentIndex next = chunks.begin + 1; next < std::min(chunks.end, chunks.begin + 1 + read_ahead_chunk_count);
+       ++next) {
+    if (std::vector<HostId> holders = list_holders(file, copies, next); !holders.empty()) {
+      start_read({track, next}, std::move(holders));
+    }
+  }
+  return wait_for_slice(read, file.get_range(chunks.begin), range, std::move(stop));
+}
+
+std::vector<HostId> ChunkReader::list_holders(const SourceFile& file, const HostCopies& copies,
+                                              SegmentIndex chunk) const {
+  std::vector<HostId> holders;
+  for (const auto& [host, copy] : copies) {
+    if (copy.contains(file, chunk) && context_.hosts.is_reachable(host)) {
+      holders.push_back(host);
+    }
+  }
+  auto first = std::ranges::find(holders, context_.rpc.get_local_host());
+  if (first == holders.end() && !holders.empty()) {
+    // The chunks of a film that many hosts read are spread over its holders.
+    first = holders.begin() + chunk.value % std::ssize(holders);
+  }
+  std::ranges::rotate(holders, first);
+  return holders;
+}
+
+Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vector<HostId> holders) {
+  std::optional<Future<OptionalSegment>> read = cache_.find(key);
+  if (!read) {
+    read = start_task(context_.loop, read_into_cache(key, std::move(holders)));
+    cache_.insert(key, *read, 1);
+  }
+  return *read;
+}
+
+Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<HostId> holders) {
+  OptionalSegment chunk = co_await read_from_any(key, holders);
+  if (!chunk) {
+    cache_.erase(key);
+  }
+  co_return chunk;
+}
+
+Task<OptionalSegment> ChunkReader::read_from_any(const SegmentKey& key, const std::vector<HostId>& holders) {
+  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  attempts.reserve(holders.size());
+  for (const HostId& host : holders) {
+    attempts.emplace_back(std::bind_front(&ChunkReader::read_from_host, this, key, host, TrafficClass::bulk));
+  }
+  return search_with_hedging(context_.loop, std::move(attempts), hedge_delay);
+}
+
+Task<OptionalSegment> ChunkReader::read_from_host(SegmentKey key, HostId host, TrafficClass traffic,
+                                                  std::stop_token stop) {
+  if (context_.hosts.is_local(host)) {
+    try {
+      co_return co_await store_.read_segment(key);
+    } catch (const std::system_error&) {
+      // The store has logged it.
+      co_return std::nullopt;
+    }
+  }
+  const RpcCallOptions options{read_timeout, std::move(stop), traffic};
+  const auto reply = co_await context_.hosts.try_call(host, copy_method, {key, true}, options);
+  co_return reply ? co_await receive_segment(context_.loop, key, *reply) : std::nullopt;
+}
+
+}  // namespace playhead

@@ -1,0 +1,141 @@
+#include "library/copy_survey.hpp"
+
+#include <ranges>
+
+#include "library/library_protocol.hpp"
+
+namespace playhead {
+namespace {
+
+/// A film does not fit if too few of this many hosts have room for it.
+constexpr std::size_t candidate_count = 16;
+
+class Surveyor {
+ public:
+  Surveyor(const LibraryContext& context, LibraryFilm& film) : context_(context), film_(film) {}
+
+  /// Asks those of `hosts` that have not been asked, concurrently.
+  Task<> ask_hosts(std::vector<HostId> hosts) {
+    std::vector<Future<>> calls;
+    for (const HostId& host : hosts) {
+      if (asked_hosts_.insert(host).second) {
+        calls.push_back(start_task(context_.loop, ask_host(host)));
+      }
+    }
+    for (const Future<>& call : calls) {
+      co_await call.get();
+    }
+  }
+
+  CopySurvey summarize() const {
+    CopySurvey survey{.is_complete = is_complete_};
+    std::vector<HostId> hosts;
+    for (const auto& [host, copy] : film_.copies) {
+      survey.has_legacy_host = survey.has_legacy_host || copy.is_legacy;
+      survey.has_loading_host = survey.has_loading_host || copy.is_loading;
+      const auto info = context_.hosts.get_hosts().find(host);
+      if (!copy.is_legacy && !copy.is_disk_failing && info != context_.hosts.get_hosts().end() &&
+          !info->second.is_draining) {
+        hosts.push_back(host);
+      }
+    }
+    survey.ranking = RendezvousHash(hosts).rank_hosts(film_.id.value, hosts.size());
+    return survey;
+  }
+
+ private:
+  Task<> ask_host(HostId host) {
+    HostDirectory& hosts = context_.hosts;
+    if (!hosts.get_hosts().contains(host)) {
+      film_.copies.erase(host);
+      co_return;
+    }
+    const FilmSize request{film_.id, sum_sizes(film_.files)};
+    std::optional<HostCopy> copy = co_await hosts.try_call(host, describe_copy_method, request, {library_call_timeout});
+    is_complete_ = is_complete_ && copy;
+    if (!copy) {
+      copy = co_await ask_legacy_host(host);
+    }
+    if (!copy) {
+      if (film_.copies.erase(host) > 0) {
+        // The next survey asks it again.
+        film_.reporting_hosts.insert(host);
+      }
+      co_return;
+    }
+    if (const auto recent = film_.recent_chunks.find(host); recent != film_.recent_chunks.end()) {
+      for (const auto& [name, chunks] : recent->second.chunks) {
+        std::ranges::for_each(chunks, [&](SegmentRange range) { copy->chunks[name].insert(range); });
+      }
+    }
+    if (std::exchange(film_.copies[host], *copy).chunks != copy->chunks) {
+      film_.change_callbacks.notify();
+    }
+  }
+
+  /// A host of release 0.2.0 lists source chunks as it does segments.
+  Task<std::optional<HostCopy>> ask_legacy_host(HostId host) {
+    const SourceFile file = film_.files.front();
+    const ListRequest query{file.make_track(film_.id), file.get_chunks()};
+    const auto chunks = co_await context_.hosts.try_call(host, list_method, query, {library_call_timeout});
+    if (!chunks) {
+      co_return std::nullopt;
+    }
+    HostCopy copy{.is_cached = true, .is_legacy = true};
+    if (!chunks->empty()) {
+      copy.chunks[file.get_name()] = *chunks;
+    }
+    co_return copy;
+  }
+
+  const LibraryContext& context_;
+  LibraryFilm& film_;
+  std::set<HostId> asked_hosts_;
+  bool is_complete_ = true;
+};
+
+/// Returns the hosts on which release 0.2.0 has placed the chunks of the film's file.
+std::vector<HostId> list_shard_hosts(const HostDirectory& directory, const LibraryFilm& film) {
+  std::vector<HostId> hosts;
+  const SourceFile& file = film.files.front();
+  for (const SegmentShard& shard : list_shards(file.make_track(film.id), file.get_chunks())) {
+    std::ranges::copy(directory.find_replica_hosts(shard), std::back_inserter(hosts));
+  }
+  return hosts;
+}
+
+}  // namespace
+
+Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept,
+                               std::size_t host_count) {
+  const std::size_t copy_count = get_copy_count(host_count);
+  std::vector<HostId> hosts = context.hosts.rank_hosts(film.id.value, copy_count);
+  std::ranges::copy(std::views::keys(film.copies), std::back_inserter(hosts));
+  std::ranges::copy(std::exchange(film.reporting_hosts, {}), std::back_inserter(hosts));
+  film.recent_chunks.clear();
+  Surveyor surveyor(context, film);
+  co_await surveyor.ask_hosts(std::move(hosts));
+
+  const auto is_whole = [&] {
+    return measure_coverage(film.copies, film.files, context.make_reachability_filter()).copy_count > 0;
+  };
+  const CopySurvey first = surveyor.summarize();
+  const std::vector<HostId> targets = plan_placement(film.copies, film.files, first.ranking, host_count).targets;
+  const auto is_poor_choice = [&film](const HostId& host) {
+    const HostCopy& copy = film.copies.at(host);
+    return !copy.uses_library() && (copy.is_room_claimed || is_nearly_full(copy, film.files));
+  };
+  if (targets.size() < copy_count || std::ranges::any_of(targets, is_poor_choice) || (was_kept && !is_whole())) {
+    co_await surveyor.ask_hosts(context.hosts.rank_hosts(film.id.value, candidate_count));
+  }
+  const bool is_reserved = std::ranges::any_of(std::views::values(film.copies), &HostCopy::is_reserved);
+  if (film.are_files_final && !film.has_searched_shards && !was_kept && !is_reserved && !is_whole()) {
+    co_await surveyor.ask_hosts(list_shard_hosts(context.hosts, film));
+    film.has_searched_shards = surveyor.summarize().is_complete;
+  }
+  CopySurvey survey = surveyor.summarize();
+  survey.host_count = host_count;
+  co_return survey;
+}
+
+}  // namespace playhead

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "library/library_context.hpp"
+#include "library/library_film.hpp"
+
+namespace playhead {
+
+/// The outcome of asking hosts what they hold of a film.
+struct CopySurvey {
+  /// The hosts that have answered and may take a copy, in the film's rendezvous order.
+  std::vector<HostId> ranking;
+  /// The size of the fleet, which decides the number of copies.
+  std::size_t host_count = 0;
+  /// Every host that was asked has answered, and has a library.
+  bool is_complete = true;
+  bool has_legacy_host = false;
+  bool has_loading_host = false;
+};
+
+/// Replaces `film.copies` with the answers of the hosts that are known to hold something and of the first hosts in the
+/// film's order. It asks further hosts if those have too little room, or lack a part of a film that `was_kept`. Each
+/// answer that changes the film's chunks is announced at once, so a reader waits only for the first.
+Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept, std::size_t host_count);
+
+}  // namespace playhead

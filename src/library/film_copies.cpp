@@ -1,0 +1,216 @@
+#include "library/film_copies.hpp"
+
+#include <ranges>
+
+#include "media/release/sidecar_files.hpp"
+#include "replication/segment_messages.hpp"
+#include "swarm/torrent_contents.hpp"
+
+namespace playhead {
+namespace {
+
+/// Copies are surplus only if a fleet with this many more hosts would not keep them, so that a restart at the size at
+/// which get_copy_count() steps deletes nothing.
+constexpr std::size_t host_count_margin = 2;
+constexpr std::int64_t ample_room_film_count = 3;
+
+/// Why a host could be a film's target, the best reason first.
+enum class Suitability { whole, in_progress, ample_room, scarce_room, none };
+
+Suitability rate_host(const HostCopy& copy, std::span<const SourceFile> files) {
+  if (copy.is_whole(files)) {
+    return Suitability::whole;
+  }
+  if (!copy.has_room) {
+    return Suitability::none;
+  }
+  const Coverage coverage =
+      measure_coverage({{{}, {.chunks = copy.chunks}}}, files, [](const HostId&) { return true; });
+  if (copy.is_reserved || 2 * coverage.stored_bytes > sum_sizes(files)) {
+    return Suitability::in_progress;
+  }
+  return is_nearly_full(copy, files) ? Suitability::scarce_room : Suitability::ample_room;
+}
+
+Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,
+                         std::size_t copy_count) {
+  struct Candidate {
+    HostId host;
+    Suitability suitability;
+    /// A host's space is useless to the degraded films that it holds, so other films should take it first.
+    std::int64_t dispensable_bytes;
+    std::size_t rank;
+  };
+  std::vector<Candidate> candidates;
+  for (const HostId& host : ranking) {
+    const HostCopy& copy = copies.at(host);
+    if (const Suitability suitability = rate_host(copy, files); suitability != Suitability::none) {
+      const bool is_scarce = suitability == Suitability::scarce_room;
+      candidates.push_back({host, suitability, is_scarce ? copy.remaining_bytes.value_or(0) + copy.degraded_bytes : 0,
+                            candidates.size()});
+    }
+  }
+  if (std::cmp_less(std::ranges::count(candidates, Suitability::whole, &Candidate::suitability), copy_count)) {
+    std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+      return std::tuple(candidate.suitability, -candidate.dispensable_bytes, candidate.rank);
+    });
+  } else {
+    std::erase_if(candidates,
+                  [](const Candidate& candidate) { return candidate.suitability == Suitability::scarce_room; });
+  }
+  Placement placement;
+  for (const Candidate& target : candidates | std::views::take(copy_count)) {
+    placement.targets.push_back(target.host);
+    placement.is_contested = target.suitability == Suitability::scarce_room && candidates.size() > copy_count;
+  }
+  return placement;
+}
+
+std::optional<SourceFile> find_source_file(const TorrentDescription& torrent, const TorrentContents& contents) {
+  if (!contents.source_file) {
+    return std::nullopt;
+  }
+  return SourceFile{torrent.file_index, contents.source_size};
+}
+
+}  // namespace
+
+std::optional<SourceFile> find_source_file(const TorrentDescription& torrent) {
+  return find_source_file(torrent, inspect_torrent(torrent));
+}
+
+std::vector<SourceFile> list_film_files(const TorrentDescription& torrent) {
+  const TorrentContents contents = inspect_torrent(torrent);
+  std::vector<SourceFile> files;
+  if (const auto film_file = find_source_file(torrent, contents)) {
+    files.push_back(*film_file);
+    for (const Sidecar& sidecar : find_sidecars(contents.files, *contents.source_file)) {
+      for (const std::optional<int> index : {std::optional(sidecar.file_index), sidecar.data_file_index}) {
+        if (index) {
+          files.push_back({index, std::ranges::find(contents.files, *index, &ReleaseFile::index)->size,
+                           sidecar.kind != SidecarKind::subtitles, sidecar.file_index});
+        }
+      }
+    }
+  }
+  return files;
+}
+
+std::int64_t sum_sizes(std::span<const SourceFile> files) {
+  std::int64_t size = 0;
+  std::ranges::for_each(files, [&size](const SourceFile& file) { size += file.size; });
+  return size;
+}
+
+std::vector<SegmentKey> list_chunk_keys(const FilmId& film, const std::map<RenditionId, SegmentSet>& chunks) {
+  std::vector<SegmentKey> keys;
+  for (const auto& [name, indexes] : chunks) {
+    const TrackKey track{film, ProfileId(std::string(source_chunk_profile)), name};
+    std::ranges::copy(ShardSegments{track, indexes}.list_keys(), std::back_inserter(keys));
+  }
+  return keys;
+}
+
+bool is_nearly_full(const HostCopy& copy, std::span<const SourceFile> files) {
+  return copy.remaining_bytes && *copy.remaining_bytes < ample_room_film_count * sum_sizes(files);
+}
+
+bool HostCopy::contains(const SourceFile& file, SegmentIndex chunk) const {
+  const auto found = chunks.find(file.get_name());
+  return found != chunks.end() && found->second.contains(chunk);
+}
+
+bool HostCopy::is_whole(std::span<const SourceFile> files) const {
+  return !is_cached && std::ranges::all_of(files, [this](const SourceFile& file) {
+    const auto found = chunks.find(file.get_name());
+    return found != chunks.end() && found->second.contains(file.get_chunks());
+  });
+}
+
+SegmentSet list_readable_chunks(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable) {
+  SegmentSet readable;
+  const RenditionId name = file.get_name();
+  for (const auto& [host, copy] : copies) {
+    if (const auto found = copy.chunks.find(name); found != copy.chunks.end() && is_reachable(host)) {
+      for (const SegmentRange range : found->second) {
+        readable.insert(range.intersect(file.get_chunks()));
+      }
+    }
+  }
+  return readable;
+}
+
+Coverage measure_coverage(const HostCopies& copies, std::span<const SourceFile> files, const HostFilter& is_reachable) {
+  Coverage coverage{.copy_count = files.empty() ? 0 : copies.size()};
+  for (const SourceFile& file : files) {
+    // The change of the number of copies at each chunk at which it changes.
+    std::map<SegmentIndex, std::int64_t> steps{{file.get_chunks().begin, 0}, {file.get_chunks().end, 0}};
+    const RenditionId name = file.get_name();
+    for (const auto& [host, copy] : copies) {
+      if (!copy.is_cached && copy.chunks.contains(name) && is_reachable(host)) {
+        for (const SegmentRange range : copy.chunks.at(name)) {
+          ++steps[range.begin];
+          --steps[range.end];
+        }
+      }
+    }
+    std::int64_t count = 0;
+    for (auto step = steps.begin(); step->first < file.get_chunks().end; ++step) {
+      count += step->second;
+      coverage.copy_count = std::min(coverage.copy_count, static_cast<std::size_t>(count));
+      if (count > 0) {
+        coverage.partial_copy_count = std::min(coverage.partial_copy_count, static_cast<std::size_t>(count));
+        coverage.stored_bytes += get_source_chunk_range({step->first, std::next(step)->first}, file.size).size();
+      }
+    }
+  }
+  return coverage;
+}
+
+std::vector<SourceFile> drop_missing_optional_files(const HostCopies& copies, const std::vector<SourceFile>& files,
+                                                    const std::set<int>& kept_indexes, const HostFilter& is_reachable) {
+  std::vector<SourceFile> whole_files;
+  for (const SourceFile& file : files) {
+    if (measure_coverage(copies, {&file, 1}, is_reachable).copy_count > 0) {
+      whole_files.push_back(file);
+    } else if (!file.is_optional || kept_indexes.contains(file.index.value_or(-1))) {
+      return files;
+    }
+  }
+  return whole_files;
+}
+
+Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,
+                         std::size_t host_count) {
+  const std::size_t copy_count = get_copy_count(host_count);
+  std::size_t peak_host_count = host_count;
+  for (const HostCopy& copy : std::views::values(copies)) {
+    peak_host_count = std::max(peak_host_count, copy.peak_host_count);
+  }
+  // While hosts may yet return, a copy that the larger fleet needs is repaired instead of deleted.
+  const auto is_holder = [&](const HostId& host) {
+    return copies.at(host).uses_library() && !copies.at(host).chunks.empty();
+  };
+  const auto holder_count = static_cast<std::size_t>(std::ranges::count_if(ranking, is_holder));
+  Placement placement =
+      choose_targets(copies, files, ranking, std::clamp(holder_count, copy_count, get_copy_count(peak_host_count)));
+  std::size_t whole_count = 0;
+  for (const HostId& host : ranking) {
+    const HostCopy& copy = copies.at(host);
+    const bool is_whole = copy.is_whole(files);
+    if (std::ranges::count(placement.targets, host) == 0 &&
+        (is_whole ? whole_count >= get_copy_count(peak_host_count + host_count_margin)
+                  : copy.is_reserved || !copy.chunks.empty())) {
+      placement.surplus.push_back(host);
+    }
+    whole_count += is_whole ? 1 : 0;
+  }
+  const auto is_whole = [&](const HostId& host) { return copies.at(host).is_whole(files); };
+  if (placement.targets.size() < copy_count || !std::ranges::all_of(placement.targets, is_whole)) {
+    // Until the targets are whole, only a reservation without chunks is of no use.
+    std::erase_if(placement.surplus, [&copies](const HostId& host) { return !copies.at(host).chunks.empty(); });
+  }
+  return placement;
+}
+
+}  // namespace playhead

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+#include "cluster/membership/host_directory.hpp"
+#include "coordination/ownership.hpp"
+#include "library/source_options.hpp"
+#include "media/media_index.hpp"
+
+namespace playhead {
+
+using MediaIndexLoader = std::function<Task<std::shared_ptr<const MediaIndex>>(FilmId, ProfileId)>;
+
+/// What the parts of the library on one host share.
+struct LibraryContext {
+  EventLoop& loop;
+  Rpc& rpc;
+  HostDirectory& hosts;
+  Catalogue& catalogue;
+  SourceOptions options;
+
+  bool is_owned(const FilmRecord& film) const { return hosts.is_local(find_film_owner(hosts, film)); }
+  std::function<bool(const HostId&)> make_reachability_filter() const {
+    return [&directory = hosts](const HostId& host) { return directory.is_reachable(host); };
+  }
+  /// Changes of membership are batched for this long, because each makes every host talk to a few dozen others.
+  Duration get_batch_delay() const { return 200ms + 2ms * std::ssize(hosts.get_hosts()); }
+};
+
+}  // namespace playhead

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "core/exponential_backoff.hpp"
+#include "library/film_copies.hpp"
+#include "library/library.hpp"
+
+namespace playhead {
+
+/// This host's view of one film in the library. The film's owner has one, and so has each host that has it open.
+struct LibraryFilm {
+  FilmId id;
+  /// The result of list_film_files().
+  std::vector<SourceFile> torrent_files;
+  /// Those that make the film whole: all, unless the swarm has died before it supplied an optional one.
+  std::vector<SourceFile> files;
+  /// The optional files that `files` has dropped during the running download, which still fetches them.
+  std::vector<SourceFile> late_files;
+  /// The download of `late_files` has timed out since the film became whole.
+  bool has_abandoned_late_files = false;
+  bool is_download_running = false;
+  /// `files` is that of an indexed film, and can no longer change.
+  bool are_files_final = false;
+  /// Why the torrent of an indexed film cannot be used; empty if it can.
+  std::string torrent_failure;
+  /// The latest account of each host that holds something of the film, and of each of `targets`.
+  HostCopies copies;
+  /// False until the hosts have been asked once.
+  bool is_surveyed = false;
+  /// The hosts that have space for the film, to which its chunks are sent. Empty unless this host owns the film.
+  std::vector<HostId> targets;
+  /// Why the film's download makes no progress; empty if it does, or has not begun.
+  std::string download_problem;
+  /// Since when there has been a `download_problem`.
+  TimePoint stall_time = no_deadline;
+  bool has_had_download_turn = false;
+  bool is_download_queued = false;
+  /// Set while this host owns the film, from its first check on.
+  std::optional<SourceStatus> status;
+  /// Called after `copies`, `is_surveyed` or `targets` has changed.
+  CallbackList<> change_callbacks;
+
+  /// The chunks whose read has failed since the last check. A timeout proves no loss, so they still count as copies.
+  std::map<RenditionId, SegmentSet> unreadable_chunks;
+
+  std::vector<SourceFile> list_download_files() const {
+    std::vector<SourceFile> download_files = files;
+    download_files.insert(download_files.end(), late_files.begin(), late_files.end());
+    return download_files;
+  }
+  /// Such a film leaves the space of its missing bytes to other films, unless it has been whole.
+  bool has_stalled_for_long(TimePoint now) const { return stall_time < now - 1h; }
+  /// Returns the chunks of `file` that are worth reading from a host which `is_reachable`.
+  SegmentSet list_readable(const SourceFile& file, const HostFilter& is_reachable) const {
+    SegmentSet chunks = list_readable_chunks(copies, file, is_reachable);
+    if (const auto unreadable = unreadable_chunks.find(file.get_name()); unreadable != unreadable_chunks.end()) {
+      std::ranges::for_each(unreadable->second, [&chunks](SegmentRange range) { chunks.erase(range); });
+    }
+    return chunks;
+  }
+  bool is_readable(const SourceFile& file, const HostFilter& is_reachable) const {
+    return list_readable(file, is_reachable).contains(file.get_chunks());
+  }
+
+  // The rest belongs to LibraryKeeper and its checks.
+
+  int open_count = 0;
+  /// When the film's record last changed.
+  TimePoint change_time = TimePoint::min();
+  /// The hosts that have reported a copy since the last survey began.
+  std::set<HostId> reporting_hosts;
+  /// The chunks that were stored since then, which a reply to the survey may predate.
+  HostCopies recent_chunks;
+  /// Since when too few hosts have had room for the film.
+  std::optional<TimePoint> refusal_time;
+  /// The hosts that have this owner's claim for the film, and since when there have been any. See RoomClaims.
+  std::set<HostId> claimed_hosts;
+  TimePoint claim_time = no_deadline;
+  /// The latest check has left room to the repair of other films.
+  bool is_deferred = false;
+  /// Since when each check has found a surplus copy.
+  TimePoint surplus_time = no_deadline;
+  /// Stands in for FilmRecord::was_kept until the catalogue has it.
+  bool was_whole = false;
+  /// The result of list_track_file_indexes() for the index in `track_profile`. It is read only if subtitles are
+  /// missing.
+  std::optional<std::set<int>> track_file_indexes;
+  ProfileId track_profile;
+  /// When the torrent was last loaded successfully.
+  TimePoint torrent_load_time;
+  bool is_storing_progress = false;
+  bool has_searched_shards = false;
+  bool is_check_due = false;
+  bool is_checking = false;
+  ExponentialBackoff retry_backoff{1s, 10min};
+  Subscription retry_timer;
+};
+
+using LibraryFilms = std::map<FilmId, std::shared_ptr<LibraryFilm>>;
+
+}  // namespace playhead

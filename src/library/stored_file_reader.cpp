@@ -1,0 +1,59 @@
+#include "library/stored_file_reader.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t cached_location_count = 256;
+/// A location is used for as long as it leads to the bytes. After a miss, the owner is asked at most this often.
+constexpr Duration refresh_interval = 2s;
+
+}  // namespace
+
+StoredFileReader::StoredFileReader(const LibraryContext& context, ChunkReader& reader)
+    : context_(context),
+      reader_(reader),
+      locations_(cached_location_count),
+      catalogue_subscription_(context.catalogue.subscribe([this](const FilmId& film) {
+        if (!context_.catalogue.find_film(film)) {
+          locations_.erase(film);
+        }
+      })) {}
+
+Task<Bytes> StoredFileReader::read_range(FilmId film, ByteRange range, std::stop_token stop) {
+  std::shared_ptr<const FilmLocation> previous;
+  for (const Duration maximum_age : {Duration::max(), refresh_interval}) {
+    const auto location = co_await locate_film(film, maximum_age).get(no_deadline, stop);
+    const ByteRange part = range.intersect({0, location->file ? location->file->size : 0});
+    if (std::exchange(previous, location) != location && !part.empty() && range.begin >= 0) {
+      if (Bytes bytes = co_await reader_.read_range(film, *location->file, location->copies, part, stop);
+          !bytes.empty()) {
+        co_return bytes;
+      }
+    }
+  }
+  co_return Bytes();
+}
+
+Future<std::shared_ptr<const FilmLocation>> StoredFileReader::locate_film(const FilmId& film, Duration maximum_age) {
+  std::optional<CachedLocation> cached = locations_.find(film);
+  if (!cached || context_.loop.now() - cached->time > maximum_age) {
+    cached = {start_task(context_.loop, ask_owner(film)), context_.loop.now()};
+    locations_.insert(film, *cached, 1);
+  }
+  return cached->location;
+}
+
+Task<std::shared_ptr<const FilmLocation>> StoredFileReader::ask_owner(FilmId film) {
+  std::optional<FilmLocation> location;
+  if (const auto record = context_.catalogue.find_film(film)) {
+    const HostId owner = find_film_owner(context_.hosts, *record);
+    location = co_await context_.hosts.try_call(owner, locate_film_method, film, {library_call_timeout});
+    // The owner's catalogue may be ahead of or behind this host's.
+    if (location && record->source && location->file != SourceFile{record->source->file_index, record->source->size}) {
+      location.reset();
+    }
+  }
+  co_return std::make_shared<const FilmLocation>(location.value_or(FilmLocation()));
+}
+
+}  // namespace playhead

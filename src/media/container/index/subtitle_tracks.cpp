@@ -1,0 +1,105 @@
+#include "media/container/index/subtitle_tracks.hpp"
+
+#include <set>
+
+#include "media/container/demux/ebml_reader.hpp"
+#include "media/container/index/tracks.hpp"
+#include "media/container/index/vobsub_index.hpp"
+#include "media/media_limits.hpp"
+#include "media/track_labels.hpp"
+
+namespace playhead {
+namespace {
+
+using Tracks = std::vector<std::pair<Rendition, SourceTrack>>;
+
+Tracks list_embedded_tracks(const Demuxer& demuxer) {
+  Tracks tracks;
+  for (const AVStream* stream : demuxer.get_streams()) {
+    const AVCodecID codec = identify_subtitle_codec(demuxer, *stream);
+    // The index of an AVI file does not give the times of subtitle packets.
+    if (stream->codecpar->codec_type != AVMEDIA_TYPE_SUBTITLE || avcodec_find_decoder(codec) == nullptr ||
+        demuxer.get_container() == Container::avi) {
+      continue;
+    }
+    if (const int properties = avcodec_descriptor_get(codec)->props;
+        (properties & (AV_CODEC_PROP_TEXT_SUB | AV_CODEC_PROP_BITMAP_SUB)) != 0) {
+      Rendition track = describe_stream(*stream);
+      track.is_default = (stream->disposition & AV_DISPOSITION_DEFAULT) != 0;
+      track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
+      track.is_styled = codec == AV_CODEC_ID_ASS;
+      tracks.emplace_back(track, SourceTrack{stream->index});
+    }
+  }
+  return tracks;
+}
+
+void append_sidecar_tracks(Tracks& tracks, const Sidecar& sidecar, SourceReader& source) {
+  SourceTrack location{.file_index = sidecar.file_index, .data_file_index = sidecar.data_file_index};
+  if (!sidecar.data_file_index) {
+    tracks.emplace_back(sidecar.track, location);
+    return;
+  }
+  for (const VobSubTrack& track : parse_vobsub_index(source.load_file(sidecar.file_index).view())) {
+    tracks.emplace_back(sidecar.track, location).first.language = track.language;
+    ++location.stream_index;
+  }
+}
+
+}  // namespace
+
+AVCodecID identify_subtitle_codec(const Demuxer& demuxer, const AVStream& stream) {
+  if (stream.codecpar->codec_id != AV_CODEC_ID_NONE || !is_subtitle_stream(&stream) ||
+      demuxer.get_container() != Container::matroska) {
+    return stream.codecpar->codec_id;
+  }
+  const std::vector<std::string> entries = read_subtitle_track_entries(demuxer.get_source());
+  const std::span streams = demuxer.get_streams();
+  if (std::ssize(entries) != std::ranges::count_if(streams, is_subtitle_stream)) {
+    return AV_CODEC_ID_NONE;
+  }
+  const EbmlReader entry(entries[std::ranges::count_if(streams.first(stream.index), is_subtitle_stream)]);
+  return entry.find_element(EbmlId::codec_id).content.starts_with("S_TEXT/WEBVTT") ? AV_CODEC_ID_WEBVTT
+                                                                                   : AV_CODEC_ID_NONE;
+}
+
+Tracks list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source) {
+  Tracks tracks = list_embedded_tracks(demuxer);
+  // VobSub comes last, so that the ids of the other tracks do not depend on an .idx file, which may be unavailable.
+  std::set<std::optional<int>> omitted_file_indexes;
+  // The numbers of the tracks after an omitted .idx file are unknown.
+  std::size_t numbered_count = maximum_tracks_per_kind;
+  for (const bool is_vobsub : {false, true}) {
+    for (const Sidecar& sidecar : source.list_sidecars()) {
+      if (sidecar.kind != SidecarKind::subtitles || sidecar.data_file_index.has_value() != is_vobsub) {
+        continue;
+      }
+      if (sidecar.is_omitted) {
+        omitted_file_indexes.insert(sidecar.file_index);
+      }
+      if (sidecar.is_omitted && is_vobsub) {
+        numbered_count = std::min(numbered_count, tracks.size());
+      } else {
+        append_sidecar_tracks(tracks, sidecar, source);
+      }
+    }
+  }
+  // An id names the same track whichever files are omitted, because the keys of segments do not depend on those.
+  for (std::size_t number = 0; auto& [track, location] : tracks) {
+    track.id = RenditionId(number < numbered_count ? fmt::format("subtitles-{}", number)
+                                                   : fmt::format("subtitles-{}-{}", location.file_index.value_or(0),
+                                                                 location.stream_index));
+    ++number;
+  }
+  std::erase_if(tracks, [&](const auto& track) { return omitted_file_indexes.contains(track.second.file_index); });
+  tracks.resize(std::min(tracks.size(), maximum_tracks_per_kind));
+  bool has_default = false;
+  for (auto& [track, location] : tracks) {
+    track.kind = RenditionKind::subtitles;
+    track.is_default = track.is_default && !std::exchange(has_default, true);
+    infer_flags_from_name(track);
+  }
+  return tracks;
+}
+
+}  // namespace playhead

@@ -1,0 +1,117 @@
+#include "media/container/index/tracks.hpp"
+
+extern "C" {
+#include <libavutil/dovi_meta.h>
+}
+
+#include "media/container/index/matroska_scan.hpp"
+#include "media/ladder.hpp"
+#include "media/media_limits.hpp"
+
+namespace playhead {
+namespace {
+
+std::string get_label(const AVDictionary* metadata, const char* key) {
+  const AVDictionaryEntry* entry = av_dict_get(metadata, key, nullptr, 0);
+  return remove_invalid_utf8(std::string_view(entry ? entry->value : "").substr(0, maximum_label_size));
+}
+
+std::string get_codec_name(const Demuxer& demuxer, const AVCodecParameters& codec) {
+  if (codec.codec_id == AV_CODEC_ID_NONE && codec.codec_tag != 0) {
+    std::array<char, AV_FOURCC_MAX_STRING_SIZE> tag{};
+    return av_fourcc_make_string(tag.data(), codec.codec_tag);
+  }
+  if (codec.codec_id == AV_CODEC_ID_NONE && demuxer.get_container() == Container::matroska) {
+    return find_matroska_codec_id(demuxer.get_source(), codec.codec_type == AVMEDIA_TYPE_VIDEO ? "V_" : "A_");
+  }
+  return avcodec_get_name(codec.codec_id);
+}
+
+void check_frame_size(const AVCodecParameters& codec, std::int64_t display_width) {
+  const auto [smallest, largest] = std::minmax<std::int64_t>({display_width, codec.width, codec.height});
+  if (smallest < 2 || largest > maximum_frame_dimension) {
+    throw Error(ErrorCode::unsupported_media, fmt::format("the frame size {}x{} is outside 2 to {} pixels",
+                                                          display_width, codec.height, maximum_frame_dimension));
+  }
+}
+
+/// Returns the container's sample aspect ratio, or else that of the first frame. The numerator is 0 if neither has one.
+AVRational probe_pixel_aspect(Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  const AVRational stated =
+      stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : stream.codecpar->sample_aspect_ratio;
+  if (stated.num > 0 || !demuxer.has_framed_packets()) {
+    return stated;
+  }
+  const CodecContext decoder = open_probing_decoder(stream);
+  demuxer.seek_to_start();
+  const Packet packet = demuxer.read_video_packet();
+  if (!decoder || !packet) {
+    return stated;
+  }
+  // A damaged frame still sets the decoder's format.
+  avcodec_send_packet(decoder.get(), packet.get());
+  return decoder->sample_aspect_ratio;
+}
+
+}  // namespace
+
+void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec) {
+  throw Error(ErrorCode::unsupported_media,
+              fmt::format("there is no decoder for the {} codec '{}'", av_get_media_type_string(codec.codec_type),
+                          get_codec_name(demuxer, codec)));
+}
+
+std::string get_title(const Demuxer& demuxer) { return get_label(demuxer.get_format().metadata, "title"); }
+
+Rendition describe_stream(const AVStream& stream) {
+  const std::string language = get_label(stream.metadata, "language");
+  const auto has_flag = [&stream](int flags) { return (stream.disposition & flags) != 0; };
+  return {.language = language == "und" ? "" : language,
+          .name = get_label(stream.metadata, "title"),
+          .is_forced = has_flag(AV_DISPOSITION_FORCED),
+          .is_hearing_impaired = has_flag(AV_DISPOSITION_HEARING_IMPAIRED | AV_DISPOSITION_CAPTIONS),
+          .is_visual_impaired = has_flag(AV_DISPOSITION_VISUAL_IMPAIRED | AV_DISPOSITION_DESCRIPTIONS),
+          .is_commentary = has_flag(AV_DISPOSITION_COMMENT)};
+}
+
+void check_video_stream(const Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  const AVCodecParameters& codec = *stream.codecpar;
+  if (!avcodec_find_decoder(codec.codec_id)) {
+    throw_unsupported_codec(demuxer, codec);
+  }
+  const auto* dolby_vision =
+      reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(find_side_data(stream, AV_PKT_DATA_DOVI_CONF));
+  if (dolby_vision && dolby_vision->dv_profile == 5) {
+    throw Error(ErrorCode::unsupported_media, "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer");
+  }
+  check_frame_size(codec, codec.width);
+}
+
+std::vector<Rendition> list_video_renditions(Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  const AVCodecParameters& codec = *stream.codecpar;
+  const AVRational pixel_aspect = probe_pixel_aspect(demuxer);
+  const std::int64_t display_width =
+      pixel_aspect.num > 0 ? av_rescale(codec.width, pixel_aspect.num, pixel_aspect.den) : codec.width;
+  check_frame_size(codec, display_width);
+  const auto width = static_cast<int>(display_width);
+  return get_orientation(stream).is_transposed ? build_video_ladder(codec.height, width)
+                                               : build_video_ladder(width, codec.height);
+}
+
+std::vector<Chapter> list_chapters(const Demuxer& demuxer, const SourceLayout& layout, const Timeline& timeline) {
+  const AVFormatContext& format = demuxer.get_format();
+  std::vector<Chapter> chapters;
+  for (const AVChapter* chapter : std::span(format.chapters, format.nb_chapters)) {
+    const double start_s = static_cast<double>(chapter->start) * av_q2d(chapter->time_base) - layout.start_s;
+    if (start_s < timeline.get_duration_s() && chapters.size() < maximum_chapter_count) {
+      chapters.push_back({std::max(start_s, 0.0), get_label(chapter->metadata, "title")});
+    }
+  }
+  std::ranges::sort(chapters, {}, &Chapter::start_s);
+  return chapters;
+}
+
+}  // namespace playhead

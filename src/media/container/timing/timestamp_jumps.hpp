@@ -1,0 +1,23 @@
+#pragma once
+
+#include "media/container/index/packet_sample.hpp"
+
+namespace playhead {
+
+/// Finds the points at which the video timestamps of an MPEG transport or program stream go back by more than 0.5 s,
+/// or forward by more than 10 s, as they do between joined recordings. `demuxer` must not correct any jump yet.
+///
+/// It probes a few offsets, and then bisects each interval whose duration is negative or does not fit the bit rate of
+/// a neighbor, and a few that fit the median bit rate worst. A jump that is smaller than the effect of the varying bit
+/// rate on those durations goes unnoticed, unless it is between two of `parts`.
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const StreamParts& parts, const PacketSample& tail,
+                                                double frame_duration_s);
+
+/// Throws ErrorCode::source_damaged if `window` lies within a forward jump that find_timestamp_jumps() has missed. It
+/// reads from the video of `seek_time_s` to the window's first packet.
+void require_no_missed_jump(Demuxer& demuxer, const SourceLayout& layout, double seek_time_s, TimeWindow window);
+
+/// Whether the timestamps jump between two consecutive records of a video stream.
+bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next);
+
+}  // namespace playhead

@@ -1,0 +1,1 @@
+playhead_add_library(replication playhead_catalogue)

@@ -1,0 +1,113 @@
+#include "replication/fleet_segments.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration list_timeout = 2s;
+/// Release 0.3.0 lacks it.
+constexpr RpcMethod<SegmentKey, bool> was_evicted_method{"segments.was_evicted"};
+
+}  // namespace
+
+FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
+                             std::int64_t repair_bytes_per_second)
+    : loop_(loop),
+      hosts_(hosts),
+      local_(local),
+      replica_(loop, rpc, hosts, local, repair_bytes_per_second),
+      replicator_(loop, hosts, local),
+      fetcher_(loop, rpc, hosts, local, replica_),
+      protection_(loop, rpc, hosts, local.get_store()) {
+  rpc.register_method(list_method, [this](const ListRequest& query, const RpcContext&) {
+    return query.is_stored_only ? local_.get_store().list_segments(query.track, query.range)
+                                : replica_.list_known_segments(query.track, query.range);
+  });
+  rpc.register_method(was_evicted_method, [this](const SegmentKey& key, const RpcContext&) {
+    return local_.get_store().get_table().was_evicted(key);
+  });
+}
+
+Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
+  const ChecksummedBytes segment = co_await run_blocking(loop_, [&] { return attach_checksum(key, bytes); });
+  co_await local_.save_segment(key, segment, SegmentStore::Origin::encoded);
+  // No viewer may want what indexing makes, and an import would fill the memory cache with it.
+  if (key.index != init_segment_index) {
+    local_.cache_segment(key, segment);
+  }
+  replicator_.replicate_segment(key);
+}
+
+Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, FetchOptions options) {
+  try {
+    const OptionalSegment segment = co_await fetcher_.fetch_segment(std::move(key), std::move(options));
+    co_return segment ? std::optional(segment->bytes) : std::nullopt;
+  } catch (const std::system_error& error) {
+    // The store throws it in a shortage of descriptors or memory, and callers retry only after an Error.
+    throw Error::from_exception(error);
+  }
+}
+
+Task<> FleetSegments::prefetch(SegmentKey key) {
+  if (!local_.get_store().get_table().contains(key)) {
+    co_await fetcher_.fetch_segment(std::move(key), {.is_background = true});
+  }
+}
+
+Task<SegmentListing> FleetSegments::query_replicas(TrackKey track, SegmentRange range, Duration timeout) {
+  // The local list comes first: a copy that moves from here to its replicas meanwhile is then in one of the lists.
+  const auto listing = std::make_shared<Listing>(ListRequest{track, range}, Condition(loop_),
+                                                 co_await replica_.list_known_segments(track, range));
+  std::set<std::vector<HostId>> replica_sets;
+  for (const SegmentShard& shard : list_shards(track, range)) {
+    for (const HostId& replica : *replica_sets.insert(hosts_.find_replica_hosts(shard)).first) {
+      if (hosts_.is_local(replica)) {
+        listing->answered_replicas.insert(replica);
+      } else if (listing->pending_replicas.insert(replica).second) {
+        loop_.spawn(query_replica(replica, listing));
+      }
+    }
+  }
+  const auto awaits_first_answer = [&listing](const std::vector<HostId>& replicas) {
+    return std::ranges::any_of(replicas,
+                               [&](const HostId& replica) { return listing->pending_replicas.contains(replica); }) &&
+           std::ranges::none_of(replicas,
+                                [&](const HostId& replica) { return listing->answered_replicas.contains(replica); });
+  };
+  const TimePoint deadline = loop_.now() + timeout;
+  while (!listing->pending_replicas.empty() && co_await listing->progress.wait(deadline)) {
+  }
+  while (std::ranges::any_of(replica_sets, awaits_first_answer)) {
+    co_await listing->progress.wait();
+  }
+  SegmentListing result{listing->segments};
+  for (const std::vector<HostId>& replicas : replica_sets) {
+    result.silent_replicas.insert(replicas.begin(), replicas.end());
+  }
+  std::erase_if(result.silent_replicas,
+                [&](const HostId& replica) { return listing->answered_replicas.contains(replica); });
+  co_return result;
+}
+
+Task<bool> FleetSegments::was_evicted(SegmentKey key, HostId provider) {
+  std::vector<HostId> hosts = hosts_.find_replica_hosts(SegmentShard(key));
+  hosts.push_back(std::move(provider));
+  for (const HostId& host : hosts) {
+    if ((co_await hosts_.try_call(host, was_evicted_method, key, {list_timeout})).value_or(false)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+Task<> FleetSegments::query_replica(HostId replica, std::shared_ptr<Listing> listing) {
+  if (const auto reply = co_await hosts_.try_call(replica, list_method, listing->query, {list_timeout})) {
+    for (const SegmentRange& range : *reply) {
+      listing->segments.insert(range);
+    }
+    listing->answered_replicas.insert(replica);
+  }
+  listing->pending_replicas.erase(replica);
+  listing->progress.notify_all();
+}
+
+}  // namespace playhead

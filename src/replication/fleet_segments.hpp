@@ -1,0 +1,54 @@
+#pragma once
+
+#include "replication/segment_fetcher.hpp"
+#include "replication/segment_protection.hpp"
+#include "replication/segment_replicator.hpp"
+#include "replication/segment_service.hpp"
+
+namespace playhead {
+
+class FleetSegments : public SegmentService {
+ public:
+  FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
+                std::int64_t repair_bytes_per_second);
+
+  Task<> publish(SegmentKey key, Bytes bytes) override;
+  Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) override;
+  Task<> prefetch(SegmentKey key) override;
+  Task<SegmentListing> query_replicas(TrackKey track, SegmentRange range, Duration timeout) override;
+  Task<bool> was_evicted(SegmentKey key, HostId provider) override;
+  Subscription protect_range(TrackKey track, SegmentRange range) override {
+    return protection_.protect_range({std::move(track), range});
+  }
+
+  const SegmentReplica& get_replica() const { return replica_; }
+  SegmentReplicator& get_replicator() { return replicator_; }
+
+ private:
+  /// One call of query_replicas().
+  struct Listing {
+    ListRequest query;
+    Condition progress;
+    SegmentSet segments;
+    std::set<HostId> pending_replicas;
+    std::set<HostId> answered_replicas;
+  };
+
+  Task<> query_replica(HostId replica, std::shared_ptr<Listing> listing);
+
+  EventLoop& loop_;
+  HostDirectory& hosts_;
+  LocalSegments& local_;
+  SegmentReplica replica_;
+  SegmentReplicator replicator_;
+  SegmentFetcher fetcher_;
+  SegmentProtection protection_;
+  Subscription copy_subscription_ =
+      replica_.subscribe_copies(std::bind_front(&SegmentReplicator::queue_offer, &replicator_));
+  Subscription retention_subscription_ =
+      local_.subscribe_retained_segments(std::bind_front(&SegmentReplicator::queue_offer, &replicator_));
+  Subscription recovery_subscription_ =
+      local_.get_store().subscribe_recoveries(std::bind_front(&SegmentReplicator::queue_offer, &replicator_));
+};
+
+}  // namespace playhead

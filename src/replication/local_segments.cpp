@@ -1,0 +1,219 @@
+#include "replication/local_segments.hpp"
+
+#include "core/scope_exit.hpp"
+#include "store/source_chunks.hpp"
+
+namespace playhead {
+namespace {
+
+/// The approximate memory of a cache entry beside its bytes.
+constexpr std::size_t cache_entry_overhead = 640;
+/// Long enough for a host that lacks a film's latest entry to receive it from etcd or its peers.
+constexpr Duration other_source_purge_delay = 20s;
+
+bool is_of_other_source(const TrackKey& track, const FilmRecord& record) {
+  return record.source && !is_source_track(track) && get_source_tag(track.profile) != record.source->tag;
+}
+
+bool has_same_files(const SourceChoice& left, const SourceChoice& right) {
+  return left.file_index == right.file_index && left.appended_file_indexes == right.appended_file_indexes &&
+         left.size == right.size;
+}
+
+std::optional<TrackKey> find_chunk_track(const FilmRecord& record) {
+  return record.source ? std::optional(make_source_track(record.id, record.source->file_index, record.source->size))
+                       : std::nullopt;
+}
+
+}  // namespace
+
+LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnapshot& catalogue,
+                             std::size_t cache_bytes)
+    : loop_(loop),
+      store_(store),
+      catalogue_(catalogue),
+      cache_(cache_bytes),
+      catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
+        purge_if_removed(film);
+        purge_other_sources(film);
+        mark_prepared_tracks(film);
+        report_retained_segments(film);
+      })),
+      replacement_subscription_(
+          catalogue.subscribe_replacements(std::bind_front(&LocalSegments::handle_replacement, this))) {
+  // After a crash, a file that is durable before its film's entry would be deleted as one of the replaced film.
+  store.set_write_barrier(std::bind_front(&CatalogueSnapshot::save_replacement, &catalogue));
+  for (const auto& [film, record] : catalogue.get_films()) {
+    mark_prepared_tracks(film);
+  }
+}
+
+EntryVersion LocalSegments::get_removal_version(const FilmId& film) const {
+  const auto found = catalogue_.get_films().find(film);
+  return found == catalogue_.get_films().end() ? 0 : found->second->removal_version;
+}
+
+Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
+  if (hidden_films_.contains(key.track.film) && !is_source_track(key.track)) {
+    co_return std::nullopt;
+  }
+  if (auto segment = cache_.find(key)) {
+    store_.mark_used(key);
+    co_return segment;
+  }
+  if (store_.is_loaded() && !store_.get_table().contains(key)) {
+    co_return std::nullopt;
+  }
+  if (!loads_.contains(key)) {
+    loads_.emplace(key, start_task(loop_, load_segment(key)));
+  }
+  co_return co_await loads_.at(key).get();
+}
+
+Task<> LocalSegments::save_segment(SegmentKey key, ChecksummedBytes segment, SegmentStore::Origin origin) {
+  if (!catalogue_.is_removed(key.track.film)) {
+    co_await store_.save_segment(key, std::move(segment), origin);
+    purge_if_removed(key.track.film);
+    if (const auto found = catalogue_.get_films().find(key.track.film);
+        found != catalogue_.get_films().end() && is_of_other_source(key.track, *found->second)) {
+      loop_.spawn(purge_other_sources_after_delay(key.track.film));
+    }
+  }
+  if (catalogue_.is_removed(key.track.film)) {
+    throw make_missing_film_error(key.track.film);
+  }
+}
+
+void LocalSegments::cache_segment(const SegmentKey& key, const ChecksummedBytes& segment) {
+  if (!catalogue_.is_removed(key.track.film)) {
+    cache_.insert(key, segment, segment.bytes.size() + cache_entry_overhead);
+  }
+}
+
+Task<> LocalSegments::purge_removed_films() {
+  co_await store_.wait_until_loaded();
+  for (const FilmId& film : catalogue_.list_removed_films()) {
+    if (const auto key = store_.get_table().find_next({{film}}); key && key->track.film == film) {
+      purge_if_removed(film);
+    }
+  }
+  for (const auto& [film, record] : catalogue_.get_films()) {
+    purge_other_sources(film);
+  }
+}
+
+Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
+  const ScopeExit on_exit([&] { loads_.erase(key); });
+  auto segment = co_await store_.read_segment(key);
+  // The readers of a media index keep it in parsed form.
+  if (segment && key != make_media_index_key(key.track.film, key.track.profile)) {
+    cache_segment(key, *segment);
+  }
+  co_return segment;
+}
+
+void LocalSegments::mark_prepared_tracks(const FilmId& film) {
+  std::vector<TrackKey> tracks;
+  const auto found = catalogue_.get_films().find(film);
+  if (found != catalogue_.get_films().end() && !found->second->prepared_renditions.empty()) {
+    const FilmRecord& record = *found->second;
+    for (const Rendition& rendition : record.info.renditions) {
+      if (rendition.kind != RenditionKind::video || record.prepared_renditions.contains(rendition.id)) {
+        tracks.push_back(record.make_track(rendition.id));
+      }
+    }
+  }
+  store_.set_prepared_tracks(film, tracks);
+}
+
+void LocalSegments::report_retained_segments(const FilmId& film) {
+  const EntryVersion version = get_removal_version(film);
+  const auto record = version == 0 ? nullptr : catalogue_.get_films().at(film);
+  if (!record || record->state != FilmState::ready || hidden_films_.contains(film) ||
+      std::exchange(reported_removals_[film], version) == version) {
+    return;
+  }
+  for (auto key = store_.get_table().find_next({{film}}); key && key->track.film == film;
+       key = store_.get_table().find_next({key->track, key->index + 1})) {
+    if (!is_source_track(key->track) && get_source_tag(key->track.profile) == record->get_source_tag()) {
+      retention_callbacks_.notify(*key);
+    }
+  }
+}
+
+void LocalSegments::purge_if_removed(const FilmId& film) {
+  if (catalogue_.is_removed(film)) {
+    cache_.erase_if([&film](const SegmentKey& key) { return key.track.film == film; });
+    loop_.spawn(store_.remove_film(film));
+  }
+}
+
+void LocalSegments::purge_other_sources(const FilmId& film) {
+  const auto record = catalogue_.find_entry(film)->record;
+  const std::optional<SegmentKey> first_key = store_.get_table().find_next({{film}});
+  if (record && record->source && first_key && first_key->track.film == film && catalogue_.get_films().contains(film)) {
+    loop_.spawn(remove_tracks(film, [record](const TrackKey& track) { return is_of_other_source(track, *record); }));
+  }
+}
+
+Task<> LocalSegments::purge_other_sources_after_delay(FilmId film) {
+  co_await loop_.sleep_for(other_source_purge_delay);
+  purge_other_sources(film);
+}
+
+void LocalSegments::handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next) {
+  const FilmRecord& record = *previous.record;
+  const bool is_default_source =
+      record.source && !record.source->file_index && record.source->appended_file_indexes.empty();
+  // A new film gets no tag only if it chooses the default source too.
+  if (!record.is_new() && record.get_source_tag().empty() && !(is_default_source && next.record->is_new())) {
+    hidden_films_.insert(record.id);
+    loop_.spawn(remove_untagged_segments(record.id));
+  }
+  const std::optional<TrackKey> chunks = find_chunk_track(record);
+  const std::optional<TrackKey> next_chunks = find_chunk_track(*next.record);
+  if (!chunks) {
+    // A `removal_version` of 1 may stand for the repair of a lost torrent, which can use the chunks again.
+    if (!record.is_new() && is_removed_since(previous, next) && next.record->removal_version > 1 &&
+        (next_chunks || next.record->is_new())) {
+      loop_.spawn(remove_unnamed_source(record.id, next_chunks));
+    }
+  } else if ((is_removed_since(previous, next) || chunks == next_chunks) &&
+             !(next_chunks && has_same_files(*record.source, *next.record->source))) {
+    loop_.spawn(remove_tracks(record.id, [chunks](const TrackKey& track) { return track == chunks; }));
+  }
+}
+
+Task<> LocalSegments::remove_unnamed_source(FilmId film, std::optional<TrackKey> next_chunks) {
+  co_await store_.wait_until_loaded();
+  const std::optional<SegmentKey> first_chunk =
+      next_chunks ? store_.get_table().find_next({*next_chunks}) : std::nullopt;
+  if (!first_chunk || first_chunk->track != next_chunks) {
+    co_await remove_tracks(
+        film, [next_chunks](const TrackKey& track) { return is_source_track(track) && track != next_chunks; });
+  }
+}
+
+Task<> LocalSegments::remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches) {
+  co_await store_.wait_until_loaded();
+  for (auto key = store_.get_table().find_next({{film}}); key && key->track.film == film;
+       key = store_.get_table().find_next(*key)) {
+    if (matches(key->track)) {
+      co_await store_.remove_surplus_copy(*key, [] { return true; });
+      cache_.erase(*key);
+      ++key->index;
+    } else {
+      key->index = SegmentIndex(std::numeric_limits<std::int64_t>::max());
+    }
+  }
+}
+
+Task<> LocalSegments::remove_untagged_segments(FilmId film) {
+  const auto is_of_film = [&film](const SegmentKey& key) { return key.track.film == film; };
+  co_await remove_tracks(
+      film, [](const TrackKey& track) { return !is_source_track(track) && get_source_tag(track.profile).empty(); });
+  cache_.erase_if(is_of_film);
+  hidden_films_.erase(hidden_films_.find(film));
+}
+
+}  // namespace playhead
