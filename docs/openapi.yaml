@@ -837,7 +837,11 @@ components:
         segment_count: {type: integer}
         poster_url: {type: string, description: A path on any host.}
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: The highest first.}
-        tracks: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: Audio and subtitles.}
+        tracks: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: Stereo audio and subtitles.}
+        alternate_audio:
+          type: array
+          items: {$ref: "#/components/schemas/Rendition"}
+          description: For some audio tracks, a copy or a 5.1 transcode. A player that decodes it may request it instead.
         chapters:
           type: array
           items: {type: object, properties: {start_s: {type: number}, title: {type: string}}}
@@ -861,6 +865,13 @@ components:
         is_commentary: {type: boolean}
         is_bitmap: {type: boolean, description: The cues of these subtitles are images.}
         is_full_range: {type: boolean, description: "The samples of this video span 0 to 255, which Firefox shows wrongly."}
+        video_range: {enum: [SDR, PQ, HLG]}
+        supplemental_codecs: {type: string, description: "As in HLS, for Dolby Vision 8 and HDR10+; otherwise empty."}
+        has_recovery_points: {type: boolean, description: "H.264 with open GOPs, in which Chromium cannot seek."}
+        channel_count: {type: integer, description: Of audio.}
+        audio_object_count: {type: integer, description: Above 0 for E-AC-3 with Dolby Atmos.}
+        stereo_rendition: {type: string, description: "In `alternate_audio`, the id of the same track in `tracks`."}
+        is_copied_audio: {type: boolean, description: "These are the film's own audio frames."}
         is_styled: {type: boolean, description: The segments of these subtitles also carry their ASS events.}
         label: {type: string, description: For a menu of audio or subtitle tracks; distinct within a kind.}
         language_tag: {type: string, description: An audio or subtitle track's language in BCP 47; empty if unknown.}

@@ -20,7 +20,7 @@ FilmInfo validate_outputs(WorkerResult& result) {
     info = parse_media_index(index->second).info;
   }
   std::vector expected{media_index_rendition};
-  for (const Rendition& rendition : info.renditions) {
+  for (const Rendition& rendition : info.list_all_renditions()) {
     if (rendition.kind != RenditionKind::subtitles) {
       expected.push_back(rendition.id);
     }

@@ -18,6 +18,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RenditionKind, {{RenditionKind::video, "video"},
                                              {RenditionKind::audio, "audio"},
                                              {RenditionKind::subtitles, "subtitles"}})
 
+/// The transfer function of a video rendition.
+enum class VideoRange { sdr, pq, hlg };
+// NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
+NLOHMANN_JSON_SERIALIZE_ENUM(VideoRange, {{VideoRange::sdr, "SDR"}, {VideoRange::pq, "PQ"}, {VideoRange::hlg, "HLG"}})
+
 /// One output track. Video and audio are fMP4 with an init segment; subtitles are WebVTT without one.
 struct Rendition {
   RenditionId id;
@@ -42,15 +47,35 @@ struct Rendition {
   std::int64_t peak_bits_per_second = 0;
   /// The samples of this video span 0 to 255, and not the usual 16 to 235.
   bool is_full_range = false;
+  VideoRange video_range = VideoRange::sdr;
+  /// The value of HLS's SUPPLEMENTAL-CODECS, such as "dvh1.08.06/db1p"; empty if this video has no such enhancement.
+  std::string supplemental_codecs;
+  /// Seek points of this H.264 video are recovery points of open GOPs, at which Chromium cannot start.
+  bool has_recovery_points = false;
+  /// It has no meaning for video and subtitles.
+  int channel_count = 2;
+  /// The number of Dolby Atmos objects in this E-AC-3 audio; 0 without joint object coding.
+  int audio_object_count = 0;
+  /// For an element of FilmInfo::alternate_audio, the stereo rendition of the same track; otherwise empty.
+  RenditionId stereo_rendition;
+  /// The samples of this audio are the film's own. Use is_copy(), which also covers `source_rendition`.
+  bool is_copied_audio = false;
+
+  /// Whether making a segment needs neither a decoder nor an encoder.
+  bool is_copy() const { return is_copied_audio || id == source_rendition; }
+  bool is_alternate_audio() const { return !stereo_rendition.value.empty(); }
 
   /// Whether playback can begin without this track. A video segment is saved with the default audio, but never waits
   /// for an optional track.
-  bool is_optional() const { return kind == RenditionKind::subtitles || (kind == RenditionKind::audio && !is_default); }
+  bool is_optional() const {
+    return kind == RenditionKind::subtitles || (kind == RenditionKind::audio && (!is_default || is_alternate_audio()));
+  }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rendition, id, kind, bits_per_second, codecs, width, height, language,
                                                 name, is_default, is_forced, is_hearing_impaired, is_visual_impaired,
                                                 is_commentary, is_bitmap, is_styled, peak_bits_per_second,
-                                                is_full_range)
+                                                is_full_range, video_range, supplemental_codecs, has_recovery_points,
+                                                channel_count, audio_object_count, stereo_rendition, is_copied_audio)
 
 struct Chapter {
   double start_s = 0;
@@ -68,10 +93,29 @@ struct FilmInfo {
   std::string title;
   /// The size of the source's picture; 0 if it is unknown.
   std::int64_t source_pixel_count = 0;
+  /// At most one for each audio track of `renditions`: a copy of it, or a 5.1 transcode. It has the track's language
+  /// and flags. No video job makes it, so it is made only for a player that requests it.
+  std::vector<Rendition> alternate_audio;
+  /// Why the video cannot be transcoded; empty if it can. A film that has `source_rendition` then lists no ladder.
+  std::string transcode_refusal;
 
   const Rendition* find_rendition(const RenditionId& id) const {
-    const auto found = std::ranges::find(renditions, id, &Rendition::id);
-    return found == renditions.end() ? nullptr : &*found;
+    for (const std::vector<Rendition>* list : {&renditions, &alternate_audio}) {
+      if (const auto found = std::ranges::find(*list, id, &Rendition::id); found != list->end()) {
+        return &*found;
+      }
+    }
+    return nullptr;
+  }
+  const Rendition* find_alternate_audio(const RenditionId& stereo_id) const {
+    const auto found = std::ranges::find(alternate_audio, stereo_id, &Rendition::stereo_rendition);
+    return found == alternate_audio.end() ? nullptr : &*found;
+  }
+  /// Returns `renditions` and then `alternate_audio`.
+  std::vector<Rendition> list_all_renditions() const {
+    std::vector<Rendition> all = renditions;
+    all.insert(all.end(), alternate_audio.begin(), alternate_audio.end());
+    return all;
   }
   const Rendition& get_rendition(const RenditionId& id) const {
     const Rendition* rendition = find_rendition(id);
@@ -85,6 +129,7 @@ struct FilmInfo {
     return rendition != nullptr && rendition->is_optional();
   }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title, source_pixel_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title, source_pixel_count,
+                                                alternate_audio, transcode_refusal)
 
 }  // namespace playhead

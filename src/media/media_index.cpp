@@ -19,6 +19,7 @@ namespace {
 /// Version 1 has no "cuts", so its timeline is uniform.
 constexpr int format_version = 2;
 constexpr std::size_t maximum_token_size = 32;
+constexpr int maximum_channel_count = 64;
 
 void require_valid(bool is_valid, std::string_view field) {
   if (!is_valid) {
@@ -62,14 +63,32 @@ bool is_valid_codec_string(std::string_view codecs) {
   return codecs.size() <= maximum_token_size && codecs.find_first_not_of(characters) == std::string_view::npos;
 }
 
+/// A codec string, and after a slash a compatibility brand.
+bool is_valid_supplemental_codecs(std::string_view codecs) {
+  const std::size_t slash = codecs.find('/');
+  return is_valid_codec_string(codecs.substr(0, slash)) &&
+         (slash == std::string_view::npos || is_valid_codec_string(codecs.substr(slash + 1)));
+}
+
 /// Ids and codec strings appear unescaped in paths and playlists.
-void validate_renditions(const std::vector<Rendition>& renditions) {
-  require_between(renditions.size(), 1, 3 * maximum_tracks_per_kind, "rendition count");
-  require_valid(renditions.front().kind == RenditionKind::video, "first rendition");
+void validate_renditions(const FilmInfo& info) {
+  require_between(info.renditions.size(), 1, 3 * maximum_tracks_per_kind, "rendition count");
+  require_between(info.alternate_audio.size(), 0, maximum_tracks_per_kind, "count of alternate audio");
+  require_valid(info.renditions.front().kind == RenditionKind::video, "first rendition");
+  require_valid(std::ranges::none_of(info.renditions, &Rendition::is_alternate_audio), "stereo rendition");
+  for (const Rendition& alternate : info.alternate_audio) {
+    const auto stereo = std::ranges::find(info.renditions, alternate.stereo_rendition, &Rendition::id);
+    require_valid(stereo != info.renditions.end() && stereo->kind == RenditionKind::audio &&
+                      alternate.kind == RenditionKind::audio && info.find_alternate_audio(stereo->id) == &alternate,
+                  "stereo rendition");
+  }
   std::set<RenditionId> ids;
-  for (const Rendition& rendition : renditions) {
+  for (const Rendition& rendition : info.list_all_renditions()) {
     require_valid(is_valid_id(rendition.id.value) && ids.insert(rendition.id).second, "rendition id");
     require_valid(is_valid_codec_string(rendition.codecs), "codec string");
+    require_valid(is_valid_supplemental_codecs(rendition.supplemental_codecs), "supplemental codec string");
+    require_between(rendition.channel_count, 1, maximum_channel_count, "channel count");
+    require_between(rendition.audio_object_count, 0, maximum_channel_count, "audio object count");
     require_between(rendition.bits_per_second, 0, 100'000'000, "bit rate");
     require_between(rendition.peak_bits_per_second, 0, maximum_peak_bit_rate, "peak bit rate");
     require_between(rendition.width, 0, maximum_frame_dimension, "width");
@@ -97,7 +116,8 @@ void validate_index(const MediaIndex& index) {
 void validate_film_info(const FilmInfo& info) {
   validate_timeline(info.timeline);
   require_between(info.timeline.cut_count, 0, info.timeline.frame_count, "cut count");
-  validate_renditions(info.renditions);
+  validate_renditions(info);
+  require_between(info.transcode_refusal.size(), 0, maximum_label_size, "transcode refusal");
   require_between(info.title.size(), 0, maximum_label_size, "title");
   require_between(info.chapters.size(), 0, maximum_chapter_count, "chapter count");
   for (const Chapter& chapter : info.chapters) {

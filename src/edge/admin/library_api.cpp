@@ -35,6 +35,7 @@ Json describe_film_record(const FilmRecord& film) {
                         {"segment_count", film.info.timeline.get_segment_count()},
                         {"renditions", Json::array()},
                         {"tracks", Json::array()},
+                        {"alternate_audio", film.info.alternate_audio},
                         {"chapters", film.info.chapters}});
     description["poster_url"] = fmt::format("/v1/films/{}/poster", film.id);
     const std::map<RenditionId, std::string> labels = make_track_labels(film.info);

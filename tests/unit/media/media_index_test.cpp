@@ -37,11 +37,37 @@ TEST(MediaIndexTest, RejectsInvalidFields) {
                                                    {"/info/renditions/1/id", "480p"},
                                                    {"/info/renditions/1/codecs", std::string(33, 'a')},
                                                    {"/info/renditions/0/codecs", "avc1\"\n"},
+                                                   {"/info/renditions/0/supplemental_codecs", "dvh1/db\"1p"},
+                                                   {"/info/renditions/0/channel_count", 0},
                                                    {"/info/chapters/0/start_s", 3}};
   for (const auto& [path, value] : values_by_path) {
     FramedJson stored = FramedJson::parse(serialize_media_index(make_index()));
     stored.header.at(Json::json_pointer(path)) = value;
     EXPECT_THAT([&] { parse_media_index(stored.serialize()); }, throws_error(ErrorCode::unsupported_media)) << path;
+  }
+}
+
+TEST(MediaIndexTest, AlternateAudioNeedsAStereoRenditionOfItsOwn) {
+  MediaIndex index = make_index();
+  const RenditionId stereo_id("audio-0");
+  index.info.renditions.push_back({.id = stereo_id, .kind = RenditionKind::audio, .is_default = true});
+  const Rendition alternate{.id = RenditionId("audio-0-source"),
+                            .kind = RenditionKind::audio,
+                            .is_default = true,
+                            .channel_count = 6,
+                            .stereo_rendition = stereo_id};
+  index.info.alternate_audio = {alternate};
+  const FilmInfo info = parse_media_index(serialize_media_index(index)).info;
+  EXPECT_EQ(info.find_alternate_audio(stereo_id), info.find_rendition(alternate.id));
+  EXPECT_EQ(info.get_rendition(alternate.id).channel_count, 6);
+  EXPECT_TRUE(info.is_optional_track(alternate.id));
+
+  for (const char* invalid_id : {"", "480p", "audio-0", "audio-1"}) {
+    index.info.alternate_audio = {alternate, alternate};
+    index.info.alternate_audio[1].id = RenditionId("audio-1-source");
+    index.info.alternate_audio[1].stereo_rendition = RenditionId(invalid_id);
+    EXPECT_THAT([&] { parse_media_index(serialize_media_index(index)); }, throws_error(ErrorCode::unsupported_media))
+        << invalid_id;
   }
 }
 
@@ -60,8 +86,13 @@ TEST(MediaIndexTest, RejectsInvalidCuts) {
 TEST(MediaIndexTest, VersionTwoOpensWithoutItsOptionalMembers) {
   FramedJson stored = FramedJson::parse(serialize_media_index(make_index()));
   ASSERT_EQ(stored.header.erase("appended_audio_size"), 1);
-  ASSERT_EQ(stored.header["info"]["renditions"][0].erase("is_styled"), 1);
-  ASSERT_EQ(stored.header["info"]["renditions"][0].erase("is_full_range"), 1);
+  for (const char* member : {"alternate_audio", "transcode_refusal"}) {
+    ASSERT_EQ(stored.header["info"].erase(member), 1);
+  }
+  for (const char* member : {"is_styled", "is_full_range", "video_range", "supplemental_codecs", "channel_count",
+                             "audio_object_count", "stereo_rendition", "is_copied_audio"}) {
+    ASSERT_EQ(stored.header["info"]["renditions"][0].erase(member), 1);
+  }
   EXPECT_EQ(parse_media_index(stored.serialize()).get_film_size(), 1000);
 }
 
