@@ -1,15 +1,10 @@
 #include "catalogue/catalogue_entry.hpp"
 
+#include "catalogue/entry_commands.hpp"
 #include "core/hash.hpp"
-#include "media/media_index.hpp"
-#include "store/file_names.hpp"
 
 namespace playhead {
 namespace {
-
-bool is_failure(const Json& value) {
-  return value.is_object() && value.value("error", Json()).is_string() && value.value("message", Json()).is_string();
-}
 
 std::shared_ptr<const FilmRecord> parse_record(const Json& input) {
   auto record = std::make_shared<FilmRecord>(input.get<FilmRecord>());
@@ -109,17 +104,6 @@ void from_json(const Json& input, CatalogueEntry& entry) {
            .is_version_derived = input.value("is_version_derived", false),
            .needs_write_back = input.value("needs_write_back", false),
            .superseded = input.value("superseded", std::vector<CatalogueEntry>())};
-}
-
-void validate_record(const FilmRecord& record) {
-  if (record.state == FilmState::ready) {
-    check_file_name(record.get_track_profile().value);
-    validate_film_info(record.info);
-  }
-  if ((record.state == FilmState::failed && !is_failure(record.failure)) ||
-      (record.preparation && !record.preparation->failure.is_null() && !is_failure(record.preparation->failure))) {
-    throw Error(ErrorCode::bad_request, "failure is no object with the strings error and message");
-  }
 }
 
 std::optional<CatalogueEntry> parse_catalogue_entry(const EtcdEntry& stored,

@@ -75,9 +75,6 @@ void from_json(const Json& input, CatalogueEntry& entry);
 /// Returns the form in etcd and between hosts.
 Json encode_shared_entry(const CatalogueEntry& entry);
 
-/// Throws an Error that names the invalid member.
-void validate_record(const FilmRecord& record);
-
 /// Returns nullopt for a missing or malformed value. An earlier release writes no version and drops the members that it
 /// does not know; both are then derived from `known`, this host's entry.
 std::optional<CatalogueEntry> parse_catalogue_entry(const EtcdEntry& stored,

@@ -3,7 +3,7 @@
 #include <ranges>
 #include <set>
 
-#include "catalogue/catalogue_entry.hpp"
+#include "catalogue/entry_commands.hpp"
 #include "core/base64.hpp"
 #include "core/info_hash.hpp"
 #include "core/log.hpp"

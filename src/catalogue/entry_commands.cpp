@@ -1,0 +1,216 @@
+#include "catalogue/entry_commands.hpp"
+
+#include <ranges>
+
+#include "core/hash.hpp"
+#include "media/media_index.hpp"
+#include "store/file_names.hpp"
+
+namespace playhead {
+namespace {
+
+using MemberNames = std::vector<std::string_view>;
+
+/// The members of FilmRecord that each register of Addition::groups holds. Concurrent writes to different groups both
+/// take effect. The groups apply in the order of their names, so an operator's title overrides the derived one.
+const std::map<std::string, MemberNames> record_groups{
+    {"default_title", {"title"}},
+    {"library", {"was_kept", "was_stalled", "kept_optional_files", "has_abandoned_optional_files"}},
+    {"operator_title", {"title", "has_custom_title"}},
+    {"preparation", {"preparation", "prepared_renditions"}},
+    {"torrent", {"has_pending_episodes", "pending_selections", "info_hashes"}},
+};
+const MemberNames index_members{"state",   "profile",           "info",
+                                "failure", "is_file_undecided", "is_source_undecided",
+                                "source",  "previous_profile",  "expected_film_size"};
+
+/// Leaves out the members that have their default value.
+Json select_members(const Json& record, const MemberNames& names) {
+  static const Json defaults = FilmRecord();
+  Json members = Json::object();
+  for (const std::string_view name : names) {
+    if (record.at(name) != defaults.at(name)) {
+      members[name] = record.at(name);
+    }
+  }
+  return members;
+}
+
+bool is_failure(const Json& value) {
+  return value.is_object() && value.value("error", Json()).is_string() && value.value("message", Json()).is_string();
+}
+
+/// Returns the key of the earliest choice of files, or the empty key if there is none.
+std::string select_source_key(const Addition& addition) {
+  const auto get_rank = [](const auto& entry) { return std::pair(entry.first.empty(), entry.second.chosen_at); };
+  return addition.indexes.empty() ? "" : std::ranges::min_element(addition.indexes, {}, get_rank)->first;
+}
+
+std::string make_source_key(const SourceChoice& source) {
+  const Json files = {source.file_index, source.appended_file_indexes, source.size, source.tag};
+  return fmt::format("{:016x}", compute_checksum(dump_json(files)));
+}
+
+/// Writes the groups in which `next` differs from `previous`.
+void write_changes(Addition& addition, const FilmRecord& previous, const FilmRecord& next, Timestamp timestamp) {
+  const Json previous_members = previous;
+  const Json next_members = next;
+  for (const auto& [group, names] : record_groups) {
+    const bool is_operator_title = group == "operator_title";
+    const bool is_other_title = next.has_custom_title ? group == "default_title" : is_operator_title;
+    Json members = select_members(next_members, names);
+    if (!is_other_title &&
+        (members != select_members(previous_members, names) || (is_operator_title && next.title_command_count > 0))) {
+      addition.groups[group] = {timestamp, std::move(members)};
+    }
+  }
+  Json members = select_members(next_members, index_members);
+  if (addition.indexes.empty() || members != select_members(previous_members, index_members)) {
+    std::string key = select_source_key(addition);
+    if (key.empty() && next.source) {
+      key = make_source_key(*next.source);
+    }
+    addition.indexes.try_emplace(key, timestamp).first->second.members = {timestamp, std::move(members)};
+  }
+}
+
+}  // namespace
+
+void validate_record(const FilmRecord& record) {
+  if (record.state == FilmState::ready) {
+    check_file_name(record.get_track_profile().value);
+    validate_film_info(record.info);
+  }
+  if ((record.state == FilmState::failed && !is_failure(record.failure)) ||
+      (record.preparation && !record.preparation->failure.is_null() && !is_failure(record.preparation->failure))) {
+    throw Error(ErrorCode::bad_request, "failure is no object with the strings error and message");
+  }
+}
+
+FilmRecord derive_record(const FilmId& film, const Addition& addition) {
+  Json members = Json::object();
+  if (!addition.indexes.empty()) {
+    members.update(addition.indexes.at(select_source_key(addition)).members.value);
+  }
+  for (const Register<Json>& group : std::views::values(addition.groups)) {
+    members.update(group.value);
+  }
+  auto record = members.get<FilmRecord>();
+  record.id = film;
+  record.addition_version = addition.added_at;
+  record.keep = false;
+  for (const Pin& pin : std::views::values(addition.pins)) {
+    if (pin.release.status == PinStatus::live && record.keep != true) {
+      record.keep = pin.is_explicit ? std::optional(true) : std::nullopt;
+    }
+  }
+  if (record.keep == false) {
+    // The owner may have recorded progress concurrently with the release.
+    record.set_keep(false);
+    record.keep_command_count = 0;
+  }
+  return record;
+}
+
+std::shared_ptr<const FilmRecord> derive_record(const FilmId& film, const FilmEntry& entry) {
+  const Addition* current = entry.find_current_addition();
+  if (current == nullptr) {
+    return nullptr;
+  }
+  auto record = std::make_shared<FilmRecord>(derive_record(film, *current));
+  for (const Addition& addition : std::views::values(entry.additions)) {
+    record->removal_version = std::max(record->removal_version, addition.removed_at);
+  }
+  try {
+    validate_record(*record);
+  } catch (const Error& error) {
+    record->state = FilmState::failed;
+    record->info = {};
+    record->preparation.reset();
+    record->failure = Error(ErrorCode::unsupported_media,
+                            fmt::format("the film's record is invalid: {}; add its torrent again", error.what()))
+                          .to_json();
+  }
+  return record;
+}
+
+Addition make_addition(const FilmRecord& record, Timestamp timestamp) {
+  Addition addition{.added_at = timestamp};
+  write_changes(addition, {}, record, timestamp);
+  return addition;
+}
+
+void set_torrent(Addition& addition, const std::string& digest, const std::vector<std::string>& included_digests,
+                 Timestamp timestamp) {
+  for (const std::string& included_digest : included_digests) {
+    addition.torrents[included_digest] = {timestamp, false};
+  }
+  addition.torrents[digest] = {timestamp, true};
+}
+
+Addition& apply_addition(FilmEntry& entry, const FilmRecord& record, const CommandId& command) {
+  Addition* addition = entry.find_current_addition();
+  if (addition == nullptr) {
+    addition = &(entry.additions[command.token] = make_addition(record, command.timestamp));
+    addition->pins[command.token] = {{record.keep == false ? PinStatus::withdrawn : PinStatus::live},
+                                     record.keep.has_value()};
+  }
+  addition->import_count = 0;
+  addition->requests.try_emplace(command.token);
+  return *addition;
+}
+
+void apply_modification(FilmEntry& entry, const FilmRecord& next, const CommandId& command) {
+  const std::shared_ptr<const FilmRecord> previous = derive_record(next.id, entry);
+  Addition& current = *entry.find_current_addition();
+  write_changes(current, *previous, next, command.timestamp);
+  if (!next.keep || (next.keep == previous->keep && next.keep_command_count == 0)) {
+    return;
+  }
+  if (*next.keep) {
+    current.pins[command.token].is_explicit = true;
+    return;
+  }
+  for (Addition& addition : std::views::values(entry.additions)) {
+    for (Pin& pin : std::views::values(addition.pins)) {
+      pin.release.join({PinStatus::withdrawn});
+    }
+  }
+}
+
+void apply_removal(FilmEntry& entry, PinStatus status, const CommandId& command) {
+  if (Addition* current = entry.find_current_addition()) {
+    current->import_count = 0;
+  }
+  for (Addition& addition : std::views::values(entry.additions)) {
+    if (addition.get_status() >= status) {
+      continue;
+    }
+    addition.removed_at = command.timestamp;
+    for (Mark& request : std::views::values(addition.requests)) {
+      request.join({status});
+    }
+    for (SourceIndex& index : std::views::values(addition.indexes)) {
+      index.members.written_at = command.timestamp;
+      for (const std::string_view name : {"state", "info", "failure"}) {
+        index.members.value.erase(name);
+      }
+    }
+  }
+}
+
+void apply_undeletion(FilmEntry& entry, const CommandId& command) {
+  const Addition* restorable = entry.find_restorable_addition();
+  for (Addition& addition : std::views::values(entry.additions)) {
+    if (&addition == restorable) {
+      addition.import_count = 0;
+      addition.requests.try_emplace(command.token);
+      // The default of `source.keep` must not undo what the trash has preserved.
+      addition.pins[command.token].is_explicit =
+          std::ranges::any_of(std::views::values(addition.pins),
+                              [](const Pin& pin) { return pin.is_explicit || pin.release.status != PinStatus::live; });
+    }
+  }
+}
+
+}  // namespace playhead

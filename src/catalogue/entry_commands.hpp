@@ -1,0 +1,41 @@
+#pragma once
+
+#include "catalogue/film_entry.hpp"
+
+// The projection of a FilmEntry to a FilmRecord, and the commands that change an entry. Nothing here does I/O.
+namespace playhead {
+
+/// What makes one command unique.
+struct CommandId {
+  /// Random. It names the addition, request or pin that the command creates.
+  std::string token;
+  /// Later than FilmEntry::get_latest_timestamp().
+  Timestamp timestamp = 0;
+};
+
+/// Throws an Error that names the invalid member.
+void validate_record(const FilmRecord& record);
+
+/// Returns the film that viewers see, or null if there is none. A record that fails validate_record() is returned in
+/// state `failed`, so that no code acts on its values.
+std::shared_ptr<const FilmRecord> derive_record(const FilmId& film, const FilmEntry& entry);
+/// The same for any addition, also a removed one.
+FilmRecord derive_record(const FilmId& film, const Addition& addition);
+
+/// Returns an addition with the members of `record`, and no request, pin or torrent.
+Addition make_addition(const FilmRecord& record, Timestamp timestamp);
+/// Makes `digest` the addition's torrent, in place of those of `included_digests`.
+void set_torrent(Addition& addition, const std::string& digest, const std::vector<std::string>& included_digests,
+                 Timestamp timestamp);
+
+/// Adds a request to the current addition, or else creates an addition of `record`. Returns that addition.
+Addition& apply_addition(FilmEntry& entry, const FilmRecord& record, const CommandId& command);
+/// Stores what `next` changes in the current record. FilmRecord::set_keep() creates a pin, or releases all.
+void apply_modification(FilmEntry& entry, const FilmRecord& next, const CommandId& command);
+/// Withdraws every request that `entry` has. `status` is `withdrawn` or `purged`. The entry keeps the choice of files
+/// and drops FilmRecord::info, because the film's index is deleted with its segments.
+void apply_removal(FilmEntry& entry, PinStatus status, const CommandId& command);
+/// Gives FilmEntry::find_restorable_addition(), which must exist, a new request and a new pin.
+void apply_undeletion(FilmEntry& entry, const CommandId& command);
+
+}  // namespace playhead

@@ -1,0 +1,202 @@
+#include "catalogue/film_entry.hpp"
+
+#include <ranges>
+#include <utility>
+
+#include "core/hash.hpp"
+
+namespace playhead {
+namespace {
+
+std::string compute_id(const Json& content) { return encode_hex(compute_sha256(dump_json(content)).substr(0, 8)); }
+
+std::string import_addition_id(const std::string& id, const std::string& previous_fleet_id,
+                               const std::string& fleet_id) {
+  return previous_fleet_id == fleet_id ? id : compute_id({previous_fleet_id, fleet_id, id});
+}
+
+/// Returns the addition's id and the key in Addition::pins.
+std::pair<std::string, std::string> split_pin_id(const PinId& pin) {
+  const std::size_t separator = pin.value.find('/');
+  return {pin.value.substr(0, separator), pin.value.substr(separator + 1)};
+}
+
+PinStatus get_status_of_pin(const FilmEntry& entry, const PinId& pin) {
+  const auto [addition_id, key] = split_pin_id(pin);
+  const auto addition = entry.additions.find(addition_id);
+  if (addition == entry.additions.end() || !addition->second.pins.contains(key)) {
+    return PinStatus::suspended;
+  }
+  const PinStatus release = addition->second.pins.at(key).release.status;
+  // A release without pins has given the chunks of a released film to its cache.
+  return std::max(release == PinStatus::suspended ? PinStatus::withdrawn_elsewhere : release,
+                  addition->second.get_status());
+}
+
+}  // namespace
+
+// NOLINTBEGIN(misc-use-internal-linkage): argument-dependent lookup must find them.
+void to_json(Json& output, const Mark& mark) { output = {mark.status, mark.converted_version}; }
+void from_json(const Json& input, Mark& mark) {
+  mark = {static_cast<PinStatus>(input.at(0).get<int>()), input.at(1)};
+  if (mark.status < PinStatus::live || mark.status > PinStatus::purged) {
+    throw Json::out_of_range::create(406, "the status of a request or pin must be 0 to 4", &input);
+  }
+}
+// NOLINTEND(misc-use-internal-linkage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pin, release, is_explicit)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceIndex, chosen_at, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Addition, added_at, removed_at, import_count, are_episodes_removed, requests, pins,
+                                   torrents, indexes, groups)
+
+void to_json(Json& output, const FilmEntry& entry) {
+  output = {{"fleet_id", entry.fleet_id}, {"additions", entry.additions}};
+}
+
+void from_json(const Json& input, FilmEntry& entry) {
+  input.at("fleet_id").get_to(entry.fleet_id);
+  input.at("additions").get_to(entry.additions);
+}
+
+void Mark::join(const Mark& other) {
+  // A command outranks every converted state. Of two converted states with one version, the live one wins.
+  const auto get_rank = [](const Mark& mark) {
+    return std::tuple(std::max(mark.status, PinStatus::suspended), mark.converted_version,
+                      mark.status == PinStatus::live);
+  };
+  *this = std::ranges::max(*this, other, {}, get_rank);
+}
+
+void Pin::join(const Pin& other) {
+  release.join(other.release);
+  is_explicit = is_explicit || other.is_explicit;
+}
+
+void SourceIndex::join(const SourceIndex& other) {
+  chosen_at = std::min(chosen_at, other.chosen_at);
+  members.join(other.members);
+}
+
+PinStatus Addition::get_status() const {
+  return requests.empty() ? PinStatus::suspended
+                          : std::ranges::min(requests | std::views::values | std::views::transform(&Mark::status));
+}
+
+std::vector<std::string> Addition::list_current_torrents() const {
+  std::vector<std::string> digests;
+  for (const auto& [digest, is_current] : torrents) {
+    if (is_current.value) {
+      digests.push_back(digest);
+    }
+  }
+  return digests;
+}
+
+void Addition::join(const Addition& other) {
+  added_at = std::max(added_at, other.added_at);
+  removed_at = std::max(removed_at, other.removed_at);
+  import_count = std::min(import_count, other.import_count);
+  are_episodes_removed = are_episodes_removed || other.are_episodes_removed;
+  join_maps(requests, other.requests);
+  join_maps(pins, other.pins);
+  join_maps(torrents, other.torrents);
+  join_maps(indexes, other.indexes);
+  join_maps(groups, other.groups);
+}
+
+const Addition* FilmEntry::find_current_addition() const {
+  const Addition* current = nullptr;
+  bool has_native_addition = false;
+  for (const Addition& addition : std::views::values(additions)) {
+    has_native_addition = has_native_addition || addition.import_count == 0;
+    if (addition.is_live() && (current == nullptr || std::tie(addition.import_count, addition.added_at) <
+                                                         std::tie(current->import_count, current->added_at))) {
+      current = &addition;
+    }
+  }
+  return current != nullptr && current->import_count > 0 && has_native_addition ? nullptr : current;
+}
+
+Addition* FilmEntry::find_current_addition() {
+  return const_cast<Addition*>(std::as_const(*this).find_current_addition());  // NOLINT(*-const-cast)
+}
+
+const Addition* FilmEntry::find_restorable_addition() const {
+  const Addition* latest = nullptr;
+  const auto get_rank = [](const Addition& addition) {
+    return std::tuple(addition.removed_at, -addition.import_count, -addition.added_at);
+  };
+  for (const Addition& addition : std::views::values(additions)) {
+    if (addition.get_status() != PinStatus::purged && !addition.indexes.empty() &&
+        (latest == nullptr || get_rank(addition) > get_rank(*latest))) {
+      latest = &addition;
+    }
+  }
+  return latest;
+}
+
+Timestamp FilmEntry::get_latest_timestamp() const {
+  Timestamp latest = 0;
+  for (const Addition& addition : std::views::values(additions)) {
+    latest = std::max({latest, addition.added_at, addition.removed_at});
+    for (const auto& is_current : std::views::values(addition.torrents)) {
+      latest = std::max(latest, is_current.written_at);
+    }
+    for (const SourceIndex& index : std::views::values(addition.indexes)) {
+      latest = std::max(latest, index.members.written_at);
+    }
+    for (const auto& group : std::views::values(addition.groups)) {
+      latest = std::max(latest, group.written_at);
+    }
+  }
+  return latest;
+}
+
+FilmEntry join_entries(FilmEntry left, const FilmEntry& right) {
+  if (left.fleet_id != right.fleet_id) {
+    throw std::logic_error(fmt::format("cannot join entries of the fleets {} and {}", left.fleet_id, right.fleet_id));
+  }
+  join_maps(left.additions, right.additions);
+  return left;
+}
+
+FilmEntry import_entry(FilmEntry entry, const std::string& fleet_id) {
+  if (entry.fleet_id == fleet_id) {
+    return entry;
+  }
+  const auto demote = [](Mark& mark) { mark.status = std::min(mark.status, PinStatus::withdrawn_elsewhere); };
+  FilmEntry imported{fleet_id};
+  for (auto& [id, addition] : entry.additions) {
+    ++addition.import_count;
+    std::ranges::for_each(std::views::values(addition.requests), demote);
+    std::ranges::for_each(std::views::values(addition.pins), demote, &Pin::release);
+    imported.additions[import_addition_id(id, entry.fleet_id, fleet_id)] = std::move(addition);
+  }
+  return imported;
+}
+
+PinId import_pin_id(const PinId& pin, const std::string& previous_fleet_id, const std::string& fleet_id) {
+  const auto [addition_id, key] = split_pin_id(pin);
+  return PinId(fmt::format("{}/{}", import_addition_id(addition_id, previous_fleet_id, fleet_id), key));
+}
+
+std::set<PinId> list_live_pins(const FilmEntry& entry) {
+  std::set<PinId> pins;
+  const Addition* current = entry.find_current_addition();
+  for (const auto& [id, addition] : entry.additions) {
+    for (const auto& [key, pin] : addition.pins) {
+      if (&addition == current && pin.release.status == PinStatus::live) {
+        pins.emplace(fmt::format("{}/{}", id, key));
+      }
+    }
+  }
+  return pins;
+}
+
+PinStatus get_pin_status(const FilmEntry& entry, const std::set<PinId>& pins) {
+  return pins.empty()
+             ? PinStatus::suspended
+             : std::ranges::min(pins | std::views::transform(std::bind_front(get_status_of_pin, std::cref(entry))));
+}
+
+}  // namespace playhead
