@@ -46,10 +46,9 @@ Json ApiCommand::call_api(HttpRequest request, Duration timeout) const {
 Json ApiCommand::fetch_films(const std::string& query) const {
   Json films = Json::array();
   for (std::string after;; after = films.back().at("film_id")) {
-    // A host of release 0.3.0 ignores `after`, and a later one `offset`.
     const Json page =
-        call_api({.target = fmt::format("/v1/films?query={}&after={}&offset={}", encode_url_component(query),
-                                        encode_url_component(after), films.size())})
+        call_api({.target = fmt::format("/v1/films?query={}&after={}", encode_url_component(query),
+                                        encode_url_component(after))})
             .at("films");
     if (page.empty()) {
       break;

@@ -132,8 +132,8 @@ Task<> PlayheadForwarder::send_batch(FilmId film) {
   if (std::exchange(forwarded.session, acknowledgement.session) != acknowledgement.session && !is_renewal) {
     forwarded.renew_at = now;
   }
-  forwarded.token = acknowledgement.token.value_or(OwnerToken());
-  if (acknowledgement.token && !batch.token->is_fresh(forwarded.token)) {
+  forwarded.token = acknowledgement.token;
+  if (!batch.token.is_fresh(forwarded.token)) {
     forwarded.renew_at = now;
     std::ranges::copy(batch.closed, std::back_inserter(forwarded.pending.closed));
     co_return;

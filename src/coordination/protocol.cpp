@@ -41,17 +41,14 @@ PlayheadBatches RpcCodec<PlayheadBatches>::decode(const RpcMessage& message, Tim
   for (const Json& fields : message.body) {
     PlayheadBatch& batch = batches.emplace_back();
     unpack_array(fields.at(0), tie_batch(batch));
-    if (fields.size() > 2) {
-      fields[2].get_to(batch.token);
-    }
+    fields.at(2).get_to(batch.token);
     for (const Json& entry : fields.at(1)) {
       Playhead& playhead = batch.playheads[entry.at(0).get<ViewerKey>()];
       playhead.stated_at = now - entry.at(1).get<Duration>();
       unpack_array(entry.at(2), tie_statement(playhead.statement));
       entry.at(3).get_to(playhead.member);
-      // Release 0.2.0 does not send these.
-      playhead.was_established = entry.size() > 4 && entry[4].get<bool>();
-      playhead.sequence_increase = entry.size() > 5 ? entry[5].get<std::int64_t>() : 0;
+      entry.at(4).get_to(playhead.was_established);
+      entry.at(5).get_to(playhead.sequence_increase);
     }
   }
   return batches;
@@ -73,13 +70,8 @@ RpcMessage RpcCodec<RunAssignments>::encode(const RunAssignments& assignments, T
 RunAssignments RpcCodec<RunAssignments>::decode(const RpcMessage& message, TimePoint now) {
   RunAssignments assignments;
   unpack_array(message.body.at(0), tie_assignments(assignments));
-  // Release 0.3.0 does not send these.
-  if (message.body.size() > 2) {
-    unpack_array(message.body[2], tie_source_state(assignments.plan));
-  }
-  if (message.body.size() > 3) {
-    message.body[3].get_to(assignments.plan.trial_indexes);
-  }
+  unpack_array(message.body.at(2), tie_source_state(assignments.plan));
+  message.body.at(3).get_to(assignments.plan.trial_indexes);
   for (const Json& fields : message.body.at(1)) {
     Run& run = assignments.plan.runs.emplace_back();
     unpack_array(fields.at(0), tie_run(run));

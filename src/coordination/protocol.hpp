@@ -65,8 +65,8 @@ struct PlayheadBatch {
   std::map<ViewerKey, Playhead> playheads;
   std::vector<ViewerKey> released;
   std::vector<ViewerKey> closed;
-  /// That of the last acknowledgement, or an empty one. Release 0.3.0 sends none.
-  std::optional<OwnerToken> token;
+  /// That of the last acknowledgement, or an empty one.
+  OwnerToken token;
 };
 using PlayheadBatches = std::vector<PlayheadBatch>;
 
@@ -82,8 +82,8 @@ struct PlayheadAcknowledgement {
   /// Changes when the owner has lost its state, so that the edge must send every playhead again.
   std::string session;
   StatementRouting routing;
-  /// The batch was ignored unless its own token is fresh. Release 0.3.0 sends none, and ignores no batch.
-  std::optional<OwnerToken> token;
+  /// The batch was ignored unless its own token is fresh.
+  OwnerToken token;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PlayheadAcknowledgement, owner, session, routing, token)
 
@@ -149,7 +149,7 @@ struct AssignmentReply {
   /// The accepted runs that get only spare capacity for all of their viewers.
   std::vector<RunId> throttled;
   std::optional<EncodingCosts> costs;
-  /// Those that get only spare capacity for some of their viewers. A host of 0.3.0 lists them in `throttled`.
+  /// Those that get only spare capacity for some of their viewers.
   std::vector<RunId> partly_throttled;
   /// Those of `throttled` that had been idle, and that the host did not admit when they became due again.
   std::vector<RunId> not_readmitted;
@@ -207,7 +207,7 @@ inline constexpr OwnerMethod<std::vector<RenditionId>, Json> prepare_film_method
 inline constexpr OwnerMethod<SegmentReport, PlanVersion> report_segment_method{"owner.report_segment"};
 inline constexpr OwnerMethod<RunHandover, NoMessage> adopt_runs_method{"owner.adopt_runs"};
 inline constexpr RpcMethod<NoMessage, HostLoad> get_load_method{"encoder.get_load"};
-/// Replaces a film's runs in HostLoad::queue. Release 0.2.0 lacks it.
+/// Replaces a film's runs in HostLoad::queue.
 inline constexpr RpcMethod<std::pair<FilmId, std::vector<QueuedRun>>, NoMessage> queue_runs_method{
     "encoder.queue_runs"};
 inline constexpr RpcMethod<RunAssignments, AssignmentReply> set_runs_method{"encoder.set_runs"};

@@ -105,8 +105,8 @@ std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition
 }
 
 bool FilmDemand::NewestPlayhead::is_withdrawn_by(const PlayheadBatch& batch, const Statement& statement) const {
-  return batch.edge == edge && playhead.statement.is_newer_than(statement) && batch.token &&
-         TimePoint(std::chrono::milliseconds(batch.token->time_ms)) > received_at;
+  return batch.edge == edge && playhead.statement.is_newer_than(statement) &&
+         TimePoint(std::chrono::milliseconds(batch.token.time_ms)) > received_at;
 }
 
 void FilmDemand::renew_playhead(const PlayheadBatch& batch, const ViewerKey& viewer, Playhead playhead) {

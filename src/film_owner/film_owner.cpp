@@ -50,7 +50,7 @@ PlayheadAcknowledgement FilmOwner::update_playheads(const PlayheadBatches& batch
   const OwnerToken token{film_.session,
                          std::chrono::floor<std::chrono::milliseconds>(film_.loop.now().time_since_epoch()).count()};
   for (const PlayheadBatch& batch : batches) {
-    if (!batch.token || batch.token->is_fresh(token)) {
+    if (batch.token.is_fresh(token)) {
       demand_.apply_batch(batch);
     }
   }

@@ -27,8 +27,7 @@ struct RemuxRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RemuxRequest, key, companions, urgency, due_in, member)
 
-/// Makes a segment that needs no encoder for the film's owner, and returns once it is saved. Release 0.2.0 lacks it,
-/// and 0.3.0 makes only `source_rendition`.
+/// Makes a segment that needs no encoder for the film's owner, and returns once it is saved.
 inline constexpr RpcMethod<RemuxRequest, OmittedTracks> remux_segment_method{"jobs.remux_segment"};
 
 /// Calls `backfill_segments_method` unless `keys` is empty. A failure is only logged, because a later request for such

@@ -13,7 +13,7 @@ struct RegisterValue {
   std::string restate_token;
   /// In the request of a write, the host that serves the viewer.
   std::optional<HostId> attached_host;
-  /// Whether a host in a minority has closed the viewing. Release 0.3.0 sends neither this nor the next member.
+  /// Whether a host in a minority has closed the viewing.
   bool is_closed_by_minority = false;
   /// See Playhead::was_established.
   bool was_established = false;

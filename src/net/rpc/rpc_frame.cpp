@@ -29,7 +29,7 @@ RpcFrame parse_frame(const Bytes& serialized) {
             fields.at(1),
             fields.at(2),
             {std::move(fields.at(3)), content.slice(size)},
-            fields.size() > 4 && fields.at(4).get<bool>()};
+            fields.at(4)};
   } catch (const std::exception& exception) {
     throw Error(ErrorCode::protocol_mismatch, fmt::format("malformed RPC frame: {}", exception.what()));
   }

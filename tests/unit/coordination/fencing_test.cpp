@@ -132,7 +132,7 @@ TEST_F(FencingTest, DelayedBatchCreatesNoRunAtARestartedOwnerOrAfterItsViewingIs
         cluster
             .run_task(0, cluster.get_host(0).rpc->call(cluster.get_host_id(0), update_playheads_method,
                                                        {FilmId("film"), {batch}}))
-            .token.value();
+            .token;
     advance_time(1s);
     return next;
   };
