@@ -2,8 +2,8 @@
 PRESET ?= release
 BUILD_DIRECTORY := build$(if $(filter release,$(PRESET)),,-$(PRESET))
 CORE_COUNT := $(shell nproc)
-# A system test runs several hosts, so each gets about three cores.
-SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
+# A system test runs several hosts, which mostly wait, so each test gets about two cores.
+SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
 PYTHON := /usr/bin/python3
 
 .PHONY: build demo test unit-test system-test real-swarm lint format package bundle clean
