@@ -7,3 +7,7 @@ add_executable(scheduler-model scheduler_model.cpp ${model_directory}/model_peer
 set_target_properties(scheduler-model PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 target_include_directories(scheduler-model PRIVATE ${model_directory})
 target_link_libraries(scheduler-model PRIVATE playhead_sim_swarm playhead_swarm_scheduling)
+
+add_executable(rpc-benchmark rpc_benchmark.cpp)
+set_target_properties(rpc-benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(rpc-benchmark PRIVATE playhead_net)

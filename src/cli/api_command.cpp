@@ -46,10 +46,9 @@ Json ApiCommand::call_api(HttpRequest request, Duration timeout) const {
 Json ApiCommand::fetch_films(const std::string& query) const {
   Json films = Json::array();
   for (std::string after;; after = films.back().at("film_id")) {
-    const Json page =
-        call_api({.target = fmt::format("/v1/films?query={}&after={}", encode_url_component(query),
-                                        encode_url_component(after))})
-            .at("films");
+    const Json page = call_api({.target = fmt::format("/v1/films?query={}&after={}", encode_url_component(query),
+                                                      encode_url_component(after))})
+                          .at("films");
     if (page.empty()) {
       break;
     }

@@ -6,21 +6,20 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
-#include <boost/beast/websocket/stream.hpp>
 
 #include "core/future.hpp"
 #include "core/metrics.hpp"
+#include "net/rpc/plaintext_transport.hpp"
+#include "net/rpc/tls_transport.hpp"
 #include "net/socket_io.hpp"
 
 namespace playhead {
 namespace {
 
-namespace websocket = beast::websocket;
-
 constexpr Duration handshake_timeout = 3s;
-/// Hosts share a private network, where a round trip takes a few milliseconds.
+constexpr auto tls_protocol_name = "playhead-tls";
+/// The kernel adds the measured round trip to it.
 constexpr Duration min_retransmission_timeout = 20ms;
-constexpr std::size_t max_frame_size = 80 * 1024 * 1024;
 constexpr std::size_t max_queued_size = 64 * 1024 * 1024;
 
 }  // namespace
@@ -29,12 +28,7 @@ constexpr std::size_t max_queued_size = 64 * 1024 * 1024;
 class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
  public:
   Stream(EventLoop& loop, Callbacks callbacks)
-      : loop_(loop), websocket_(loop.get_io_context()), callbacks_(std::move(callbacks)) {
-    websocket_.binary(true);
-    websocket_.auto_fragment(false);
-    websocket_.read_message_max(max_frame_size);
-    websocket_.secure_prng(false);
-  }
+      : loop_(loop), socket_(loop.get_io_context()), callbacks_(std::move(callbacks)) {}
 
   void start(Task<> handshake) {
     handshake_timer_ = loop_.schedule(loop_.now() + handshake_timeout, [this] {
@@ -46,21 +40,21 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   void close() {
     callbacks_.reset();
     handshake_timer_ = {};
-    close_socket(websocket_.next_layer());
+    close_socket(socket_);
     queue_drained_.notify_all();
   }
 
   static Task<> wait_until_sent(std::shared_ptr<Stream> self, TimePoint deadline) {
-    if (self->callbacks_ && self->is_established_) {
+    if (self->callbacks_ && self->transport_) {
       // Otherwise the kernel would take the next payloads at once, however slowly they leave.
-      limit_unsent_bytes(self->websocket_.next_layer());
+      limit_unsent_bytes(self->socket_);
     }
     if (self->callbacks_ && !self->queue_.empty() && !self->is_stalled_) {
       self->is_stalled_ = !co_await self->queue_drained_.wait(deadline) && !self->queue_.empty();
     }
   }
 
-  bool is_established() const { return is_established_; }
+  bool is_established() const { return transport_ != nullptr; }
 
   bool send(RpcFrame frame) {
     static auto& message_counter = get_counter("playhead_rpc_messages_total", "Messages sent to other hosts.");
@@ -73,7 +67,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     queued_size_ += queued.get_size();
     message_counter.Increment();
     byte_counter.Increment(static_cast<double>(queued.get_size()));
-    if (is_established_ && queue_.size() == 1) {
+    if (transport_ && queue_.size() == 1) {
       start_sending();
     }
     return true;
@@ -81,46 +75,53 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
 
   Task<> connect(HostId host, const RpcHandshake& handshake) {
     check_open();
-    HttpRequest challenge_request{.target = std::string(rpc_path), .headers = handshake.make_request_headers("")};
-    challenge_request.headers["host"] = host.value;
-    Socket& socket = websocket_.next_layer();
-    co_await connect_socket(socket, parse_host_port(host.value));
+    HttpRequest offer{.target = std::string(rpc_path), .headers = handshake.make_tls_offer()};
+    const std::string key = handshake.derive_tls_key(host);
+    // The HTTP server hands over the socket of a request that lists WebSocket.
+    offer.headers.insert({{"host", host.value},
+                          {"connection", "upgrade"},
+                          {"upgrade", fmt::format("{}, websocket", tls_protocol_name)}});
+    co_await connect_socket(socket_, parse_host_port(host.value));
     check_open();
-    limit_retransmission_delay(socket, min_retransmission_timeout);
-    co_await beast::http::async_write(socket, make_beast_request(challenge_request), asio::use_awaitable);
+    limit_retransmission_delay(socket_, min_retransmission_timeout);
+    co_await beast::http::async_write(socket_, make_beast_request(offer), asio::use_awaitable);
     beast::flat_buffer buffer;
-    websocket::response_type reply;
-    co_await beast::http::async_read(socket, buffer, reply, asio::use_awaitable);
+    beast::http::response<beast::http::string_body> reply;
+    co_await beast::http::async_read(socket_, buffer, reply, asio::use_awaitable);
     check_open();
+    if (reply.result() == beast::http::status::switching_protocols) {
+      RpcHandshake::check_callee(host, copy_headers(reply));
+      transport_ = co_await start_tls(socket_, TlsRole::client, key);
+      co_return;
+    }
     const Json refusal = Json::parse(reply.body());
     if (!refusal.contains("challenge")) {
       throw Error::from_json(refusal);
     }
-
-    const HttpHeaders headers = handshake.make_request_headers(refusal.at("challenge"));
-    websocket_.set_option(websocket::stream_base::decorator(
-        [headers](websocket::request_type& request) { set_headers(request, headers); }));
-    try {
-      co_await websocket_.async_handshake(reply, host.value, challenge_request.target, asio::use_awaitable);
-    } catch (const boost::system::system_error& error) {
-      throw error.code() == websocket::error::upgrade_declined ? Error::from_json(Json::parse(reply.body()))
-                                                               : Error::from_exception(error);
-    }
+    const HttpHeaders headers = handshake.answer_challenge(refusal.at("challenge"), true);
+    PlaintextConnection connection = co_await connect_in_plaintext(socket_, host, headers);
     check_open();
-    handshake.check_reply(headers, copy_headers(reply));
-    RpcHandshake::check_callee(host, copy_headers(reply));
+    handshake.check_reply(headers, connection.reply_headers);
+    RpcHandshake::check_callee(host, connection.reply_headers);
+    transport_ = std::move(connection.transport);
   }
 
-  Task<> accept(FileDescriptor socket, HttpRequest request, HttpHeaders reply_headers) {
+  Task<> accept(FileDescriptor socket, HttpRequest request, RpcHandshake::Acceptance acceptance) {
     // The protocol argument only selects the family of options that are never set here, so it suits IPv6 too.
-    websocket_.next_layer().assign(asio::ip::tcp::v4(), socket.release());
-    limit_retransmission_delay(websocket_.next_layer(), min_retransmission_timeout);
+    socket_.assign(asio::ip::tcp::v4(), socket.release());
+    limit_retransmission_delay(socket_, min_retransmission_timeout);
     // The HTTP server has set a limit, which costs a wake-up for each part of a payload.
-    limit_unsent_bytes(websocket_.next_layer(), 0);
+    limit_unsent_bytes(socket_, 0);
     check_open();
-    websocket_.set_option(websocket::stream_base::decorator(
-        [reply_headers](websocket::response_type& reply) { set_headers(reply, reply_headers); }));
-    co_await websocket_.async_accept(make_beast_request(std::move(request)), asio::use_awaitable);
+    if (acceptance.tls_key.empty()) {
+      transport_ = co_await accept_in_plaintext(socket_, std::move(request), std::move(acceptance.reply_headers));
+      co_return;
+    }
+    beast::http::response<beast::http::string_body> reply(beast::http::status::switching_protocols, 11);
+    acceptance.reply_headers.insert({{"connection", "upgrade"}, {"upgrade", tls_protocol_name}});
+    set_headers(reply, acceptance.reply_headers);
+    co_await beast::http::async_write(socket_, reply, asio::use_awaitable);
+    transport_ = co_await start_tls(socket_, TlsRole::server, std::move(acceptance.tls_key));
   }
 
  private:
@@ -156,16 +157,14 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   Task<> receive_frames(Task<> handshake) {
     co_await std::move(handshake);
     handshake_timer_ = {};
-    is_established_ = true;
     if (!queue_.empty()) {
       start_sending();
     }
     while (true) {
-      const auto buffer = std::make_shared<beast::flat_buffer>();
-      co_await websocket_.async_read(*buffer, asio::use_awaitable);
+      const Bytes frame = co_await transport_->receive_frame();
       check_open();
       const auto on_frame = callbacks_->on_frame;
-      on_frame(parse_frame(Bytes(buffer, {static_cast<const char*>(buffer->data().data()), buffer->size()})));
+      on_frame(parse_frame(frame));
     }
   }
 
@@ -174,9 +173,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   Task<> send_queued_frames() {
     for (; !queue_.empty(); queue_.pop_front()) {
       const QueuedFrame& frame = queue_.front();
-      const std::array<asio::const_buffer, 2> buffers{asio::buffer(frame.header),
-                                                      asio::buffer(frame.payload.data(), frame.payload.size())};
-      co_await websocket_.async_write(buffers, asio::use_awaitable);
+      co_await transport_->send_frame(frame.header, frame.payload.view());
       queued_size_ -= frame.get_size();
     }
     is_stalled_ = false;
@@ -184,10 +181,11 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   EventLoop& loop_;
-  websocket::stream<Socket, false> websocket_;
+  Socket socket_;
+  /// Null until the handshake has completed.
+  std::unique_ptr<FrameTransport> transport_;
   std::optional<Callbacks> callbacks_;
   Subscription handshake_timer_;
-  bool is_established_ = false;
   std::deque<QueuedFrame> queue_;
   std::size_t queued_size_ = 0;
   Condition queue_drained_{loop_};
@@ -200,9 +198,9 @@ RpcChannel::RpcChannel(EventLoop& loop, const HostId& host, const RpcHandshake& 
 }
 
 RpcChannel::RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest& request,
-                       const HttpHeaders& reply_headers, Callbacks callbacks)
+                       const RpcHandshake::Acceptance& acceptance, Callbacks callbacks)
     : stream_(std::make_shared<Stream>(loop, std::move(callbacks))) {
-  stream_->start(stream_->accept(std::move(socket), request, reply_headers));
+  stream_->start(stream_->accept(std::move(socket), request, acceptance));
 }
 
 RpcChannel::~RpcChannel() { stream_->close(); }

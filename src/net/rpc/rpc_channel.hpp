@@ -6,7 +6,7 @@
 
 namespace playhead {
 
-/// An authenticated WebSocket connection that carries frames. Destroying it closes the connection without a callback.
+/// An authenticated connection that carries frames. Destroying it closes the connection without a callback.
 class RpcChannel {
  public:
   /// Either callback may destroy the channel.
@@ -17,9 +17,9 @@ class RpcChannel {
 
   /// Connects to `host`. Frames are queued until the handshake has completed.
   RpcChannel(EventLoop& loop, const HostId& host, const RpcHandshake& handshake, Callbacks callbacks);
-  /// Completes the upgrade `request` that arrived on `socket` with `reply_headers`.
-  RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest& request, const HttpHeaders& reply_headers,
-             Callbacks callbacks);
+  /// Completes the upgrade `request` that arrived on `socket`.
+  RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest& request,
+             const RpcHandshake::Acceptance& acceptance, Callbacks callbacks);
   RpcChannel(const RpcChannel&) = delete;
   RpcChannel& operator=(const RpcChannel&) = delete;
   ~RpcChannel();

@@ -4,7 +4,7 @@
 
 namespace playhead {
 
-/// One WebSocket message between hosts: a 32-bit big-endian size, that many bytes of MessagePack, then the payload.
+/// One message between hosts: a 32-bit big-endian size, that many bytes of MessagePack, then the payload.
 struct RpcFrame {
   enum class Type { request, cancel, reply, error };
 

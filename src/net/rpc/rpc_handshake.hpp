@@ -9,31 +9,44 @@ namespace playhead {
 inline constexpr std::string_view rpc_path = "/internal/rpc";
 inline constexpr std::string_view rpc_protocol_version = "4";
 
-/// Authenticates both ends of a host-to-host connection with the cluster secret.
+/// Authenticates both ends of a host-to-host connection with the cluster secret. No wall clock is involved.
 ///
-/// The caller's first request is refused with a challenge. Its second carries a token that signs the challenge, and the
-/// reply signs that token. A challenge expires on the monotonic clock of the host that issued it, so wall clocks may
-/// differ or jump.
+/// The caller's request offers an upgrade to TLS, with a token that tells which secret it signs with. The pre-shared
+/// key derives from that secret and both hosts' names, so the TLS handshake proves all three.
+///
+/// The previous release has no TLS, and refuses the offer with a challenge. The caller's second request signs that, and
+/// the reply signs the request. The signed text says whether the caller has offered TLS, so nobody can make two hosts
+/// that have TLS connect without it.
 class RpcHandshake {
  public:
+  struct Acceptance {
+    HttpHeaders reply_headers;
+    /// Empty if the caller has no TLS.
+    std::string tls_key;
+  };
+
   RpcHandshake(const EventLoop& loop, HostId local_host, const Secrets& secrets);
 
-  /// The headers of the first request if `challenge` is empty, and otherwise of the second.
-  HttpHeaders make_request_headers(const std::string& challenge) const;
-  /// Throws ErrorCode::unauthorized unless `reply` proves that the callee knows the secret.
+  HttpHeaders make_tls_offer() const;
+  /// Returns the key for the connection to `callee` that make_tls_offer() begins.
+  std::string derive_tls_key(const HostId& callee) const;
+  HttpHeaders answer_challenge(const std::string& challenge, bool has_offered_tls) const;
+  /// Throws ErrorCode::unauthorized unless `reply` to answer_challenge() proves that the callee knows the secret.
   void check_reply(const HttpHeaders& request, const HttpHeaders& reply) const;
   /// Throws ErrorCode::host_unreachable if another host has replied. One that has changed its advertised address may
   /// still answer at the old one, and would otherwise count as two hosts.
   static void check_callee(const HostId& expected, const HttpHeaders& reply);
 
-  /// Returns the reply's headers. Throws ErrorCode::protocol_mismatch, or ErrorCode::unauthorized with a "challenge".
-  HttpHeaders accept_request(const HttpHeaders& request) const;
+  /// Throws ErrorCode::protocol_mismatch or ErrorCode::unauthorized, which has a "challenge" unless TLS was offered.
+  Acceptance accept_request(const HttpHeaders& request) const;
   /// Returns whether a current secret signed `request`, however long ago.
   bool has_valid_signature(const HttpHeaders& request) const;
 
   static HostId get_caller(const HttpHeaders& request);
 
  private:
+  /// Returns the secret with which `request` offers TLS, or none.
+  Secrets find_offered_secret(const HttpHeaders& request) const;
   std::string make_challenge(TimePoint time) const;
 
   const EventLoop& loop_;

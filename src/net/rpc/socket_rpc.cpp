@@ -186,7 +186,7 @@ SocketRpc::~SocketRpc() = default;
 HttpResponse SocketRpc::refuse_plain_request(const HttpRequest& request) const {
   try {
     handshake_.accept_request(request.headers);
-    throw Error(ErrorCode::bad_request, fmt::format("{} requires a WebSocket upgrade", rpc_path));
+    throw Error(ErrorCode::bad_request, fmt::format("{} requires an upgrade of the connection", rpc_path));
   } catch (const Error& error) {
     return make_error_response(error);
   }

@@ -3,6 +3,7 @@
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "net/http/http_server.hpp"
+#include "net/rpc/rpc_channel.hpp"
 #include "support/error_matchers.hpp"
 #include "support/virtual_time.hpp"
 
@@ -107,9 +108,52 @@ TEST_F(SocketRpcTest, CallerLosesAccessWhenItsSecretIsRemoved) {
   EXPECT_EQ(call("test.echo").body, "caller:1");
 }
 
-TEST_F(SocketRpcTest, CallerRejectsACalleeThatSignsWithAnUnknownSecret) {
-  callee_secrets.values = {"unknown", "old"};
-  EXPECT_THAT([&] { call("test.echo"); }, testing::ThrowsMessage<Error>(testing::HasSubstr("reply is not signed")));
+TEST_F(SocketRpcTest, CallerNeedsOnlyOneOfTheSecretsOfTheCallee) {
+  callee_secrets.values = {"new", "old"};
+  EXPECT_EQ(call("test.echo").body, "caller:1");
+}
+
+/// Its host accepts every upgrade as `acceptance` says, whatever the request proves.
+class ImpostorTest : public SocketRpcTest {
+ protected:
+  ImpostorTest() {
+    impostor.start({.accept_upgrade = [this](const HttpRequest& request, FileDescriptor socket) {
+      if (acceptance.tls_key.empty() && !request.headers.contains("playhead-challenge")) {
+        throw Error(ErrorCode::unauthorized, "the host token is missing", {{"challenge", "1"}});
+      }
+      channel.emplace(loop, std::move(socket), request, acceptance,
+                      RpcChannel::Callbacks{[this](const RpcFrame& frame) {
+                                              ++frame_count;
+                                              channel->send({RpcFrame::Type::reply, frame.call_id});
+                                            },
+                                            [](const Error&) {}});
+    }});
+  }
+
+  ~ImpostorTest() override { impostor.stop(); }
+
+  void call_impostor() { run_until_complete(loop, caller.call_untyped(impostor_id, "test.echo", {}, {1min})); }
+
+  HttpServer impostor{loop, {"127.0.0.1", 0}, {}};
+  HostId impostor_id{impostor.get_address().to_string()};
+  RpcHandshake::Acceptance acceptance{{{"playhead-host", impostor_id.value}}};
+  std::optional<RpcChannel> channel;
+  int frame_count = 0;
+};
+
+TEST_F(ImpostorTest, CallerSendsNothingToACalleeWithAnotherTlsKey) {
+  const Secrets unknown_secrets{{"unknown"}};
+  acceptance.tls_key = RpcHandshake(loop, caller.get_local_host(), unknown_secrets).derive_tls_key(impostor_id);
+  EXPECT_THAT([&] { call_impostor(); }, throws_error(ErrorCode::host_unreachable));
+  EXPECT_EQ(frame_count, 0);
+  acceptance.tls_key = RpcHandshake(loop, caller.get_local_host(), caller_secrets).derive_tls_key(impostor_id);
+  call_impostor();
+  EXPECT_EQ(frame_count, 1);
+}
+
+TEST_F(ImpostorTest, CallerSendsNothingInPlaintextToACalleeThatDoesNotSignItsReply) {
+  EXPECT_THAT([&] { call_impostor(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("reply is not signed")));
+  EXPECT_EQ(frame_count, 0);
 }
 
 TEST_F(SocketRpcTest, HostDoesNotAnswerForAnotherAddressThatReachesIt) {
@@ -122,11 +166,11 @@ TEST_F(SocketRpcTest, HostDoesNotAnswerForAnotherAddressThatReachesIt) {
 
 class RpcHandshakeTest : public testing::Test {
  protected:
-  HttpHeaders make_signed_request() const {
+  HttpHeaders make_signed_request(bool has_offered_tls = false) const {
     try {
-      return handshake.accept_request(handshake.make_request_headers(""));
+      return handshake.accept_request({}).reply_headers;
     } catch (const Error& error) {
-      return handshake.make_request_headers(error.get_details().at("challenge"));
+      return handshake.answer_challenge(error.get_details().at("challenge"), has_offered_tls);
     }
   }
 
@@ -141,6 +185,26 @@ TEST_F(RpcHandshakeTest, TokenExpires) {
   EXPECT_NO_THROW(handshake.accept_request(request));
   time.advance(5s);
   EXPECT_THAT([&] { handshake.accept_request(request); }, throws_error(ErrorCode::unauthorized));
+}
+
+TEST_F(RpcHandshakeTest, RefusesPlaintextFromACallerThatHasOfferedTls) {
+  HttpHeaders request = make_signed_request(true);
+  EXPECT_THAT([&] { handshake.accept_request(request); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("offer of TLS was removed")));
+  request["playhead-nonce"].erase(0, 4);
+  EXPECT_THAT([&] { handshake.accept_request(request); }, throws_error(ErrorCode::unauthorized));
+}
+
+TEST_F(RpcHandshakeTest, TlsKeyIsBoundToBothNames) {
+  const RpcHandshake caller(time.add_loop(), HostId("host:2"), secrets);
+  const RpcHandshake other_caller(time.add_loop(), HostId("host:3"), secrets);
+  HttpHeaders offer = caller.make_tls_offer();
+  const std::string key = handshake.accept_request(offer).tls_key;
+  EXPECT_EQ(key, caller.derive_tls_key(HostId("host:1")));
+  EXPECT_NE(key, caller.derive_tls_key(HostId("host:3")));
+  EXPECT_NE(key, other_caller.derive_tls_key(HostId("host:1")));
+  offer["playhead-host"] = "host:3";
+  EXPECT_THAT([&] { handshake.accept_request(offer); }, throws_error(ErrorCode::unauthorized));
 }
 
 TEST_F(RpcHandshakeTest, NamesAProtocolMismatch) {
