@@ -40,15 +40,14 @@ class FakeEtcd::Client : public Etcd {
     co_return page;
   }
 
-  Task<RangeSummary> summarize_range(KeyRange range, std::int64_t revision) override {
+  Task<RangeSummary> summarize_directory(std::string directory) override {
+    const KeyRange range = KeyRange::from_prefix(directory + '/');
     co_await transmit_message();
     RangeSummary summary{.revision = server_.revision_};
     for (auto stored = server_.entries_.lower_bound(range.begin);
          stored != server_.entries_.end() && contains_key(range, stored->first); ++stored) {
       ++summary.key_count;
-      if (stored->second.entry.revision > std::max(revision, summary.last_write_revision)) {
-        summary.last_write_revision = stored->second.entry.revision;
-      }
+      summary.last_write_revision = std::max(summary.last_write_revision, stored->second.entry.revision);
     }
     co_await transmit_message();
     co_return summary;
@@ -158,6 +157,11 @@ std::function<void()> FakeEtcd::save_snapshot() {
       restart_lease(lease);
     }
   };
+}
+
+void FakeEtcd::bump_revision(std::int64_t amount) {
+  revision_ += amount;
+  compact_history();
 }
 
 void FakeEtcd::delete_prefix(const std::string& prefix) {

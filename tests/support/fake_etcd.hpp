@@ -20,6 +20,8 @@ class FakeEtcd {
   void erase_data();
   /// Like `etcdctl snapshot save`. The result restores the keys, the revision and the leases.
   std::function<void()> save_snapshot();
+  /// Like the options `--bump-revision` and `--mark-compacted` of a restore.
+  void bump_revision(std::int64_t amount);
   /// Like `etcdctl del --prefix`.
   void delete_prefix(const std::string& prefix);
   /// A full etcd refuses only writes.

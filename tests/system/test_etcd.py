@@ -11,6 +11,7 @@ import pytest
 
 from harness import Cluster, Etcd, Host, run_command, wait_until
 from harness.commands import get_output, run_on_host
+from harness.etcd_proxy import enable_etcd_authentication
 
 RENDITION = "360p"
 
@@ -184,15 +185,7 @@ class SecureEtcd(Etcd):
         return subprocess.run([*self.etcdctl, "member", "list"], capture_output=True).returncode == 0
 
     def enable_authentication(self):
-        for command in [
-            "user add root:root-password",
-            "user add playhead:host-password",
-            "role add playhead",
-            "role grant-permission playhead --prefix readwrite /playhead/",
-            "user grant-role playhead playhead",
-            "auth enable",
-        ]:
-            run_command(*self.etcdctl, *command.split())
+        enable_etcd_authentication(self.etcdctl)
         self.etcdctl += ["--user", "root:root-password"]
 
 
@@ -220,6 +213,21 @@ def test_fleet_uses_tls_and_authenticates_again_after_etcd_restarts(environment,
     secure_cluster.etcd.kill()
     secure_cluster.etcd.start()
     wait_for_film(hosts[1], add_magnet(hosts[0], 2))
+
+
+def test_host_replaces_a_token_whose_raft_index_a_restored_etcd_has_not_reached(environment, secure_cluster):
+    etcd = secure_cluster.etcd
+    shutil.copytree(etcd.data_directory, environment.directory / "backup")
+    # Each command logs in, which advances the Raft index.
+    for number in range(30):
+        run_command(*etcd.etcdctl, "put", f"key{number}", "value")
+    host = environment.start_host(secure_cluster.config)
+    etcd.kill()
+    shutil.rmtree(etcd.data_directory)
+    shutil.move(environment.directory / "backup", etcd.data_directory)
+    etcd.start()
+    wait_until(lambda: len(host.list_events("etcd_connected")) > 1, "the host to connect again")
+    wait_for_film(host, add_magnet(host, 1))
 
 
 def test_command_succeeds_after_a_new_user_has_invalidated_the_hosts_jwt(environment, secure_cluster):

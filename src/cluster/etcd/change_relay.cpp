@@ -15,7 +15,7 @@ constexpr std::size_t page_entry_count = 250;
 constexpr std::size_t load_page_size = 500'000;
 /// How much later than a read a working watch may deliver a change.
 constexpr Duration delivery_timeout = 500ms;
-/// The summary of a large topic is expensive for etcd, so the next probe waits for this multiple of its duration.
+/// etcd counts the keys of a topic for its summary, so the next probe waits for this multiple of its duration.
 constexpr int summary_delay_factor = 10;
 constexpr Duration max_probe_interval = 3s;
 
@@ -36,26 +36,38 @@ Task<EncodedChangeBatch> ChangeRelay::answer_poll(ChangeCursor cursor, std::stop
   }
   const TimePoint received_at = loop_.now();
   const TimePoint deadline = received_at + topic_.poll_duration;
-  const auto has_news = [&] { return is_watching_ && (needs_reset(cursor) || cursor.revision < cursor_.revision); };
+  const auto has_news = [&] { return is_watching_ && (needs_reset(cursor, received_at) || cursor.revision < cursor_.revision); };
   while (is_following_ && !has_news() && co_await changed_.wait(deadline, stop)) {
   }
   if (!is_watching_) {
     throw Error(ErrorCode::catalogue_unavailable, is_following_ ? "the relay is still loading" : last_failure_);
   }
-  EncodedChangeBatch batch = collect_changes(cursor);
+  EncodedChangeBatch batch = collect_changes(cursor, needs_reset(cursor, received_at));
   if (confirmed_at_ && !batch.body.has_more) {
     batch.body.confirmation_offset_s = to_seconds(*confirmed_at_ - received_at);
   }
   co_return batch;
 }
 
-bool ChangeRelay::needs_reset(const ChangeCursor& cursor) const {
-  return cursor.epoch != cursor_.epoch || (topic_.has_deletions && cursor.revision < load_revision_);
+bool ChangeRelay::needs_reset(const ChangeCursor& cursor, TimePoint received_at) const {
+  if (cursor.epoch != cursor_.epoch) {
+    return true;
+  }
+  if (topic_.has_deletions) {
+    return cursor.revision < load_revision_;
+  }
+  // The follower may have come from a relay that is ahead of this one.
+  const bool should_have_write = cursor.last_key_revision <= cursor_.revision || confirmed_at_ > received_at;
+  return !cursor.last_key.empty() && should_have_write && !has_write(cursor.last_key, cursor.last_key_revision);
 }
 
-EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor) const {
-  ChangeBatch batch{.is_reset = needs_reset(cursor)};
-  batch.cursor = {cursor_.epoch, batch.is_reset ? 0 : cursor.revision};
+bool ChangeRelay::has_write(const std::string& key, std::int64_t revision) const {
+  const auto entry = entries_by_key_.find(key);
+  return entry == entries_by_key_.end() ? pending_keys_.contains(key) : entry->second->first >= revision;
+}
+
+EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor, bool is_reset) const {
+  ChangeBatch batch{.cursor = is_reset ? ChangeCursor{cursor_.epoch} : cursor, .is_reset = is_reset};
   std::string payload;
   for (const auto& [revision, entry] :
        std::ranges::subrange(entries_by_revision_.upper_bound(batch.cursor.revision), entries_by_revision_.end())) {
@@ -65,7 +77,8 @@ EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor) cons
       return {batch, Bytes(std::move(payload))};
     }
     payload += entry;
-    batch.cursor.revision = revision;
+    batch.cursor.revision = batch.cursor.last_key_revision = revision;
+    batch.cursor.last_key.assign(entry, 0, entry.find('\0'));
   }
   batch.cursor.revision = std::max(batch.cursor.revision, cursor_.revision);
   return {batch, Bytes(std::move(payload))};
@@ -75,8 +88,11 @@ EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor) cons
 Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
   try {
     while (true) {
-      if (std::string epoch = co_await establish_epoch(); epoch != cursor_.epoch) {
+      if (std::string epoch = co_await establish_epoch(); epoch != cursor_.epoch || is_compacted_) {
         co_await load_entries(std::move(epoch));
+      }
+      if (cursor_.epoch == reverted_epoch_) {
+        continue;
       }
       is_watching_ = true;
       changed_.notify_all();
@@ -106,8 +122,7 @@ Task<> ChangeRelay::watch_and_verify(std::stop_token stop) {
   try {
     co_await etcd_.watch_range(topic_.get_range(), cursor_.revision, std::bind_front(&ChangeRelay::apply_changes, this),
                                watch_stop.get_token());
-    // etcd has compacted the changes after the cursor, so the entries are loaded again.
-    cursor_ = {};
+    is_compacted_ = true;
     co_return;
   } catch (const Error&) {
     if (stop.stop_requested() || !watch_stop.stop_requested()) {
@@ -129,7 +144,7 @@ Task<> ChangeRelay::verify_periodically(std::stop_token stop) {
     }
     if (epoch.revision > std::max(verified_revision, cursor_.revision)) {
       const TimePoint requested_at = loop_.now();
-      const Etcd::RangeSummary summary = co_await etcd_.summarize_range(topic_.get_range(), verified_revision);
+      const Etcd::RangeSummary summary = co_await etcd_.summarize_directory(std::string(topic_.name));
       delay = std::clamp(summary_delay_factor * (loop_.now() - requested_at), delay, max_probe_interval);
       if (!co_await wait_for_changes(summary, stop)) {
         log_warning("etcd_watch_stalled", {{"topic", topic_.name}});
@@ -139,6 +154,7 @@ Task<> ChangeRelay::verify_periodically(std::stop_token stop) {
     }
     if (!stop.stop_requested()) {
       confirmed_at_ = started_at;
+      changed_.notify_all();
     }
   }
 }
@@ -159,7 +175,7 @@ Task<std::string> ChangeRelay::establish_epoch() {
   while (true) {
     const Etcd::Page page = co_await etcd_.read_range({epoch_key}, 1);
     const EtcdEntry current = page.entries.empty() ? EtcdEntry() : page.entries.front();
-    const bool is_rolled_back = current.value == cursor_.epoch && page.revision < cursor_.revision;
+    const bool is_rolled_back = current.value == reverted_epoch_ || (current.value == cursor_.epoch && page.revision < cursor_.revision);
     if (!current.value.empty() && !is_rolled_back) {
       co_return current.value;
     }
@@ -170,8 +186,11 @@ Task<std::string> ChangeRelay::establish_epoch() {
 
 Task<> ChangeRelay::load_entries(std::string epoch) {
   const TimePoint started_at = loop_.now();
-  const auto keys = std::views::keys(entries_by_key_);
-  const std::vector<std::string> previous_keys(keys.begin(), keys.end());
+  const bool is_same_epoch = epoch == cursor_.epoch;
+  std::map<std::string, std::int64_t> previous_revisions;
+  for (const auto& [key, entry] : entries_by_key_) {
+    previous_revisions[key] = entry->first;
+  }
   clear_entries();
   std::optional<std::int64_t> first_revision;
   std::size_t limit = page_entry_count;
@@ -185,15 +204,23 @@ Task<> ChangeRelay::load_entries(std::string epoch) {
       page_size += entry.key.size() + entry.value.size();
     }
     limit = std::max(page_entry_count, page.entries.size() * load_page_size / page_size);
-    // The watch delivers what has changed since the first page.
-    std::erase_if(page.entries, [&](const EtcdEntry& entry) { return entry.revision > first_revision; });
+    for (const EtcdEntry& entry : page.entries) {
+      if (entry.revision > first_revision) {
+        pending_keys_.insert(entry.key);
+      }
+    }
+    std::erase_if(page.entries, [this](const EtcdEntry& entry) { return pending_keys_.contains(entry.key); });
     apply_changes(page.entries);
   }
   load_revision_ = *first_revision;
   cursor_ = {std::move(epoch), load_revision_};
   confirmed_at_ = started_at;
-  for (const std::string& key : previous_keys) {
-    if (on_deletion_ && !entries_by_key_.contains(key)) {
+  for (const auto& [key, revision] : previous_revisions) {
+    // A restore with --bump-revision looks like a compaction, except that it undoes writes.
+    if (is_same_epoch && !topic_.has_deletions && !has_write(key, revision)) {
+      reverted_epoch_ = cursor_.epoch;
+    }
+    if (on_deletion_ && !has_write(key, 0)) {
       on_deletion_({key});
     }
   }
@@ -201,6 +228,7 @@ Task<> ChangeRelay::load_entries(std::string epoch) {
 
 void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
   for (const EtcdEntry& entry : changes) {
+    pending_keys_.erase(entry.key);
     if (const auto previous = entries_by_key_.find(entry.key); previous != entries_by_key_.end()) {
       entries_by_revision_.erase(previous->second);
       entries_by_key_.erase(previous);
@@ -222,8 +250,10 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
 
 void ChangeRelay::clear_entries() {
   cursor_ = {};
+  is_compacted_ = false;
   confirmed_at_.reset();
   deleted_keys_.clear();
+  pending_keys_.clear();
   entries_by_key_.clear();
   entries_by_revision_.clear();
 }

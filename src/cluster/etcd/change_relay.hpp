@@ -21,8 +21,9 @@ class ChangeRelay {
 
  private:
   Task<EncodedChangeBatch> answer_poll(ChangeCursor cursor, std::stop_token stop);
-  bool needs_reset(const ChangeCursor& cursor) const;
-  EncodedChangeBatch collect_changes(const ChangeCursor& cursor) const;
+  bool needs_reset(const ChangeCursor& cursor, TimePoint received_at) const;
+  bool has_write(const std::string& key, std::int64_t revision) const;
+  EncodedChangeBatch collect_changes(const ChangeCursor& cursor, bool is_reset) const;
 
   Task<> follow_etcd(std::stop_token stop);
   /// Returns when the watch must be replaced.
@@ -41,6 +42,10 @@ class ChangeRelay {
   Topic topic_;
   DeletionHandler on_deletion_;
   ChangeCursor cursor_;
+  /// etcd has compacted changes after `cursor_`, so the entries must be loaded again.
+  bool is_compacted_ = false;
+  /// An epoch in which etcd has lost writes, and which must be replaced.
+  std::string reverted_epoch_;
   /// The entries include every change that etcd had at this time.
   std::optional<TimePoint> confirmed_at_;
   /// Deletions up to this revision are unknown.
@@ -50,6 +55,8 @@ class ChangeRelay {
   std::map<std::string, decltype(entries_by_revision_)::iterator> entries_by_key_;
   /// The keys of `entries_by_key_` whose entry is a deletion.
   std::set<std::string> deleted_keys_;
+  /// Keys that have changed between the pages of the load, and that the watch has yet to deliver.
+  std::set<std::string> pending_keys_;
   bool is_following_ = false;
   bool is_watching_ = false;
   std::string last_failure_;

@@ -68,7 +68,7 @@ class Etcd {
 
   struct RangeSummary {
     std::size_t key_count = 0;
-    /// The highest revision of a key in the range, or 0 if none is later than the revision that was asked for.
+    /// The revision of the latest write_key() in the range, or 0.
     std::int64_t last_write_revision = 0;
     /// The revision of the whole store.
     std::int64_t revision = 0;
@@ -100,8 +100,8 @@ class Etcd {
 
   /// Returns the first `limit` entries of `range` in key order.
   virtual Task<Page> read_range(KeyRange range, std::size_t limit) = 0;
-  /// Describes `range` and its writes after `revision`. etcd visits every key of the range for it.
-  virtual Task<RangeSummary> summarize_range(KeyRange range, std::int64_t revision) = 0;
+  /// Describes the keys "<directory>/...", without a read of their values. `directory` contains no slash.
+  virtual Task<RangeSummary> summarize_directory(std::string directory) = 0;
   /// Returns the new revision, or nullopt if an expected revision did not match.
   virtual Task<std::optional<std::int64_t>> write_key(Write write) = 0;
   /// Reports each change after `revision`. Returns only if etcd has compacted some of those changes. A watch

@@ -1,15 +1,14 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "cluster/etcd/etcd.hpp"
+#include "cluster/etcd/etcd_authenticator.hpp"
+#include "cluster/etcd/etcd_gateway.hpp"
 #include "core/base64.hpp"
-#include "core/file.hpp"
-#include "core/semaphore.hpp"
 #include "net/url.hpp"
 
 namespace playhead {
 namespace {
 
-constexpr Duration request_timeout = 2500ms;
 /// The version of the layout of keys and values.
 constexpr std::string_view format_version_prefix = "v1/";
 
@@ -24,39 +23,17 @@ Json get_stream_result(const Json& line) {
   return line.at("result");
 }
 
-/// etcd answers, but refuses writes and new leases until its NOSPACE alarm is disarmed.
-class EtcdFullError : public Error {
- public:
-  EtcdFullError()
-      : Error(ErrorCode::catalogue_unavailable,
-              "etcd's database has reached its --quota-backend-bytes; raise that or compact and defragment etcd, then "
-              "run `etcdctl alarm disarm`") {}
-};
-
-void check_status(const HttpResponse& response) {
-  if (response.status != 200 && response.body.view().find("database space exceeded") != std::string_view::npos) {
-    throw EtcdFullError();
-  }
-  if (response.status != 200) {
-    // etcd refuses a JWT with status 400 once any user or role has changed.
-    const bool is_token_refused =
-        response.status == 401 || response.body.view().find("revision of auth store is old") != std::string_view::npos;
-    throw Error(is_token_refused ? ErrorCode::unauthorized : ErrorCode::catalogue_unavailable,
-                fmt::format("status {}: {:.300}", response.status, response.body.view()));
-  }
-}
+/// Returns the key that each write below `directory` also writes, so that its revision is that of the latest one.
+std::string get_marker_key(std::string_view directory) { return fmt::format("last-write/{}", directory); }
 
 /// Uses one endpoint until a request to it fails, and then moves all requests and watches to the next.
 class EtcdClient : public Etcd {
  public:
   EtcdClient(EventLoop& loop, const EtcdOptions& options, std::uint64_t seed)
-      : options_(options), http_(loop, options.tls), authentication_mutex_(loop, 1) {
+      : options_(options), http_(loop, options.tls), authenticator_(loop, http_, options_) {
     options_.key_prefix += format_version_prefix;
     for (std::string& endpoint : options_.endpoints) {
       boost::trim_right_if(endpoint, boost::is_any_of("/"));
-    }
-    if (!options.user.empty()) {
-      password_ = boost::trim_right_copy_if(read_file(options.password_file), boost::is_any_of("\r\n"));
     }
     open_session(seed);
   }
@@ -70,23 +47,26 @@ class EtcdClient : public Etcd {
     co_return page;
   }
 
-  Task<RangeSummary> summarize_range(KeyRange range, std::int64_t revision) override {
-    const Json filter = {{"keys_only", true}, {"min_mod_revision", std::to_string(revision + 1)}};
-    const Json reply = co_await call("kv/range", encode_range(range, filter));
-    // The count includes the keys that the filter leaves out.
-    RangeSummary summary{.key_count = static_cast<std::size_t>(get_integer(reply, "count")),
-                         .revision = get_integer(reply.at("header"), "revision")};
-    for (const Json& entry : reply.value("kvs", Json::array())) {
-      summary.last_write_revision = std::max(summary.last_write_revision, get_integer(entry, "mod_revision"));
-    }
-    co_return summary;
+  Task<RangeSummary> summarize_directory(std::string directory) override {
+    // etcd applies a filter by revision only after it has loaded every value. A count needs just its index in memory.
+    Json transaction;
+    transaction["success"][0]["request_range"] =
+        encode_range(KeyRange::from_prefix(directory + '/'), {{"count_only", true}});
+    transaction["success"][1]["request_range"] = encode_range({get_marker_key(directory)}, {});
+    const Json reply = co_await call("kv/txn", transaction);
+    const Json& keys = reply.at("responses").at(0).at("response_range");
+    const Json& marker = reply.at("responses").at(1).at("response_range");
+    co_return RangeSummary{
+        .key_count = static_cast<std::size_t>(get_integer(keys, "count")),
+        .last_write_revision = marker.contains("kvs") ? get_integer(marker.at("kvs").at(0), "mod_revision") : 0,
+        .revision = get_integer(reply.at("header"), "revision")};
   }
 
   Task<std::vector<std::string>> list_member_urls() override {
     std::vector<std::string> urls;
     try {
       // Not call(), because a refusal of this request alone must not end the watches.
-      const Json reply = co_await send_request(co_await make_request(session_, "cluster/member/list", Json::object()));
+      const Json reply = co_await call_endpoint(session_->endpoint_index, "cluster/member/list", Json::object());
       for (const Json& member : reply.at("members")) {
         for (const char* name : {"clientURLs", "peerURLs"}) {
           std::ranges::copy(member.value(name, std::vector<std::string>()), std::back_inserter(urls));
@@ -100,9 +80,7 @@ class EtcdClient : public Etcd {
 
   Task<std::string> fetch_write_alarm() override {
     try {
-      // Unlike a request for the list of alarms, this needs no round of consensus.
-      const Json reply = co_await send_request(co_await make_request(session_, "maintenance/status", Json::object()));
-      if (dump_json(reply.value("errors", Json())).find("NOSPACE") != std::string::npos) {
+      if ((co_await fetch_alarms()).find("NOSPACE") != std::string::npos) {
         co_return EtcdFullError().what();
       }
     } catch (const std::exception& exception) {
@@ -117,7 +95,11 @@ class EtcdClient : public Etcd {
     Json transaction;
     transaction["success"][0]["request_put"] = put;
     if (write.deleted_range) {
-      transaction["success"][1]["request_delete_range"] = encode_range(*write.deleted_range, {});
+      transaction["success"].push_back({{"request_delete_range", encode_range(*write.deleted_range, {})}});
+    }
+    if (const std::size_t length = write.key.find('/'); length != std::string::npos) {
+      transaction["success"].push_back(
+          {{"request_put", encode_range({get_marker_key(write.key.substr(0, length))}, {})}});
     }
     for (const auto& [key, revision] : write.list_expected_revisions()) {
       transaction["compare"].push_back(
@@ -139,8 +121,9 @@ class EtcdClient : public Etcd {
     std::string cause = "the watch ended";
     try {
       const auto on_data = [&](std::string_view data) { read_watch_data(watch, data); };
-      check_status(co_await http_.stream(co_await make_request(session, "watch", body), on_data, request_timeout,
-                                         watch.stop.get_token()));
+      const std::string token = co_await authenticator_.get_token(session->endpoint_index);
+      const HttpRequest request = make_etcd_request(options_.endpoints[session->endpoint_index], "watch", body, token);
+      check_etcd_response(co_await http_.stream(request, on_data, etcd_request_timeout, watch.stop.get_token()));
     } catch (const std::exception& exception) {
       if (stop.stop_requested()) {
         throw;
@@ -167,7 +150,6 @@ class EtcdClient : public Etcd {
  private:
   struct Session {
     std::size_t endpoint_index = 0;
-    std::string token;
     std::stop_source stop;
   };
 
@@ -194,41 +176,57 @@ class EtcdClient : public Etcd {
     for (std::size_t attempt_count = 1;; ++attempt_count) {
       const std::shared_ptr session = session_;
       try {
-        co_return co_await send_request(co_await make_request(session, path, body));
+        co_return co_await call_endpoint(session->endpoint_index, path, body);
       } catch (const EtcdFullError&) {
         throw;
       } catch (const std::exception& exception) {
         const Error error = fail_session(*session, exception.what());
-        // An expired token earns one more attempt, in which the new session authenticates.
-        const bool is_token_refused = Error::from_exception(exception).get_code() == ErrorCode::unauthorized;
-        if (attempt_count >= options_.endpoints.size() + (is_token_refused ? 1 : 0)) {
+        if (attempt_count >= options_.endpoints.size()) {
           throw Error(error);
         }
       }
     }
   }
 
-  Task<HttpRequest> make_request(std::shared_ptr<Session> session, std::string path, Json body) {
-    const std::string base_url = options_.endpoints[session->endpoint_index] + "/v3/";
-    // With this header, a member that is cut off from the leader refuses requests and ends its watches.
-    HttpHeaders headers{{"Grpc-Metadata-Hasleader", "true"}};
-    if (!options_.user.empty()) {
-      const Subscription lock = co_await authentication_mutex_.acquire();
-      if (session->token.empty()) {
-        const std::string credentials = dump_json({{"name", options_.user}, {"password", password_}});
-        session->token = (co_await send_request({"POST", base_url + "auth/authenticate", headers, credentials},
-                                                session->stop.get_token()))
-                             .at("token");
+  /// Repeats the request once with a new token if etcd refuses the present one.
+  Task<Json> call_endpoint(std::size_t endpoint_index, std::string path, Json body) {
+    for (bool is_retry = false;; is_retry = true) {
+      const std::string token = co_await authenticator_.get_token(endpoint_index);
+      try {
+        const HttpResponse response = co_await http_.send(
+            make_etcd_request(options_.endpoints[endpoint_index], path, body, token), etcd_request_timeout);
+        check_etcd_response(response);
+        co_return Json::parse(response.body.view());
+      } catch (const Error& error) {
+        if (error.get_code() == ErrorCode::timeout) {
+          authenticator_.start_token_check(endpoint_index);
+        }
+        if (error.get_code() != ErrorCode::unauthorized || is_retry) {
+          throw;
+        }
+        authenticator_.discard_token(token);
       }
-      headers["Authorization"] = session->token;
     }
-    co_return HttpRequest{"POST", base_url + path, headers, dump_json(body)};
   }
 
-  Task<Json> send_request(HttpRequest request, std::stop_token stop = {}) {
-    const HttpResponse response = co_await http_.send(std::move(request), request_timeout, std::move(stop));
-    check_status(response);
-    co_return Json::parse(response.body.view());
+  /// Returns a text that names the active alarms. Unlike a request for their list, this needs no round of consensus.
+  Task<std::string> fetch_alarms() {
+    const std::size_t endpoint_index = session_->endpoint_index;
+    try {
+      if (!is_status_forbidden_) {
+        const Json status = co_await call_endpoint(endpoint_index, "maintenance/status", Json::object());
+        co_return dump_json(status.value("errors", Json()));
+      }
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::forbidden) {
+        throw;
+      }
+      is_status_forbidden_ = true;
+    }
+    // Some releases of 3.5 and 3.6 give their status to the root role only. Their /health names the alarm; 3.4's does
+    // not.
+    const HttpRequest request{.target = options_.endpoints[endpoint_index] + "/health?serializable=true"};
+    co_return std::string((co_await http_.send(request, etcd_request_timeout)).body.view());
   }
 
   void read_watch_data(Watch& watch, std::string_view data) const {
@@ -274,9 +272,9 @@ class EtcdClient : public Etcd {
   }
 
   EtcdOptions options_;
-  std::string password_;
   HttpClient http_;
-  Semaphore authentication_mutex_;
+  EtcdAuthenticator authenticator_;
+  bool is_status_forbidden_ = false;
   std::shared_ptr<Session> session_;
 };
 

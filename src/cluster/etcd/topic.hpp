@@ -10,10 +10,13 @@ struct ChangeCursor {
   /// Identifies etcd's history. An etcd that has lost its data gets a new epoch.
   std::string epoch;
   std::int64_t revision = 0;
+  /// The latest write that the follower has received. An etcd that lacks it has been restored from a snapshot.
+  std::string last_key;
+  std::int64_t last_key_revision = 0;
 
   bool operator==(const ChangeCursor&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChangeCursor, epoch, revision)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeCursor, epoch, revision, last_key, last_key_revision)
 
 struct ChangeBatch {
   /// The latest state of each key that has changed.
@@ -23,7 +26,7 @@ struct ChangeBatch {
   bool is_reset = false;
   bool has_more = false;
   /// The seconds from the poll's arrival to the start of the latest read by which the relay verified that it lacks no
-  /// change. It may be negative. Relays of release 0.3.0 omit it.
+  /// change. It may be negative.
   std::optional<double> confirmation_offset_s;
   /// Set by the follower: with this batch, it has every change that etcd had at this time.
   TimePoint confirmed_at = TimePoint::min();
@@ -39,6 +42,7 @@ ChangeBatch decode_change_batch(EncodedChangeBatch encoded);
 
 /// The keys "<name>/..." in etcd, which every host follows.
 struct Topic {
+  /// Contains no slash.
   std::string_view name;
   /// If false, the deletion of a key means nothing to followers, and they can resume from any revision.
   bool has_deletions;

@@ -29,7 +29,8 @@ ChangeFollower::ChangeFollower(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
 
 Task<> ChangeFollower::start(ChangeCursor cursor) {
   // One revision back, so that a relay with no news answers at once.
-  cursor_ = {std::move(cursor.epoch), cursor.revision - 1};
+  cursor_ = std::move(cursor);
+  --cursor_.revision;
   loop_.supervise(fmt::format("cluster.follow_{}", topic_.name), [this] { return poll_relays(); });
   co_await started_.get();
 }
