@@ -49,12 +49,12 @@ PeerSession::PeerSession(PeerContext& peer, Tcp::socket socket)
       socket_(std::make_shared<PeerSocket>(peer.loop, std::move(socket), peer.profile.get_latency())),
       candidate_{.on_choke_changed = [this](bool is_choked) { set_choking(is_choked); },
                  .get_sent_size = [this] { return socket_->get_sent_size(); }} {
-  ++peer_.swarm.counters.connection_count;
+  peer_.swarm.add_connections(1);
   socket_->start(*this);
 }
 
 PeerSession::~PeerSession() {
-  --peer_.swarm.counters.connection_count;
+  peer_.swarm.add_connections(-1);
   // A departure sends nothing.
   candidate_.on_choke_changed = [](bool) {};
   peer_.choker.set_interested(candidate_, false);

@@ -1,5 +1,7 @@
 #include "sim/swarm/simulated_swarm.hpp"
 
+#include "sim/swarm/download_floor.hpp"
+
 namespace playhead::sim {
 namespace {
 
@@ -61,8 +63,26 @@ void SimulatedSwarm::stop_listening() {
   peers_.clear();
 }
 
+SwarmCounters SimulatedSwarm::get_counters() const {
+  const std::shared_lock lock(state_.mutex);
+  return state_.counters;
+}
+
+double SimulatedSwarm::compute_download_floor_s(ByteRange range) const {
+  const std::shared_lock lock(state_.mutex);
+  return sim::compute_download_floor_s(state_, is_online_ ? profiles_ : std::vector<PeerProfile>(), range);
+}
+
+void SimulatedSwarm::mark_delivered(ByteRange range) {
+  const std::unique_lock lock(state_.mutex);
+  state_.delivered.insert(range);
+}
+
 void SimulatedSwarm::set_throughput_ratio(double throughput_ratio) {
-  state_.bytes_per_second = throughput_ratio * static_cast<double>(state_.torrent->get_size()) / duration_s_;
+  {
+    const std::unique_lock lock(state_.mutex);
+    state_.bytes_per_second = throughput_ratio * static_cast<double>(state_.torrent->get_size()) / duration_s_;
+  }
   for (const ListeningPeer& entry : peers_) {
     entry.peer->on_rate_changed();
   }
@@ -75,7 +95,10 @@ void SimulatedSwarm::replace_fastest_peers(double fraction) {
 }
 
 void SimulatedSwarm::set_online(bool is_online) {
-  is_online_ = is_online;
+  {
+    const std::unique_lock lock(state_.mutex);
+    is_online_ = is_online;
+  }
   if (!is_online) {
     stop_listening();
   }
@@ -88,7 +111,10 @@ SimulatedSwarm::ListeningPeer SimulatedSwarm::start_peer(std::size_t index) {
 }
 
 void SimulatedSwarm::replace_peer(std::size_t index) {
-  draw_peer_identity(profiles_[index], spec_, generator_);
+  {
+    const std::unique_lock lock(state_.mutex);
+    draw_peer_identity(profiles_[index], spec_, generator_);
+  }
   if (index >= peers_.size()) {
     return;
   }

@@ -30,7 +30,7 @@ class SimulatedSwarm {
   /// Closes every connection and listener, until the next announce.
   void stop_listening();
 
-  void mark_delivered(ByteRange range) { state_.delivered.insert(range); }
+  void mark_delivered(ByteRange range);
   void set_throughput_ratio(double throughput_ratio);
   void replace_fastest_peers(double fraction);
   void set_online(bool is_online);
@@ -39,7 +39,10 @@ class SimulatedSwarm {
   const SwarmState& get_state() const { return state_; }
   std::size_t get_listener_count() const { return peers_.size(); }
   TimePoint get_last_announce_time() const { return last_announce_time_; }
-  std::vector<PeerProfile> list_online_peers() const { return is_online_ ? profiles_ : std::vector<PeerProfile>(); }
+
+  // Any thread may call these two.
+  SwarmCounters get_counters() const;
+  double compute_download_floor_s(ByteRange range) const;
 
  private:
   struct ListeningPeer {

@@ -1,8 +1,9 @@
 #include "sim/swarm/swarm_network.hpp"
 
+#include <mutex>
+#include <shared_mutex>
 #include <thread>
 
-#include "sim/swarm/download_floor.hpp"
 #include "sim/swarm/tracker.hpp"
 #include "sim/threads/call_on_loop.hpp"
 
@@ -27,13 +28,17 @@ class SwarmNetwork::Shard {
   }
 
   const std::string& get_tracker_url() const { return tracker_.get_url(); }
+  SimulatedSwarm& get_swarm(SwarmIndex index) {
+    const std::shared_lock lock(swarms_mutex_);
+    return *swarms_.at(index);
+  }
 
   // The remaining methods must be called through call().
-  SimulatedSwarm& get_swarm(SwarmIndex index) { return *swarms_.at(index); }
   void add_swarm(SwarmIndex index, std::shared_ptr<const Torrent> torrent, double duration_s, const SwarmSpec& spec,
                  std::uint64_t seed) {
     auto swarm = std::make_unique<SimulatedSwarm>(loop_, options_, std::move(torrent), duration_s, spec, seed);
     tracker_.add_swarm(*swarm);
+    const std::unique_lock lock(swarms_mutex_);
     swarms_.emplace(index, std::move(swarm));
   }
 
@@ -49,6 +54,7 @@ class SwarmNetwork::Shard {
  private:
   SwarmNetworkOptions options_;
   EventLoop loop_{0};
+  std::shared_mutex swarms_mutex_;
   std::map<SwarmIndex, std::unique_ptr<SimulatedSwarm>> swarms_;
   Tracker tracker_;
   std::thread thread_{[this] { loop_.run(); }};
@@ -98,7 +104,7 @@ void SwarmNetwork::set_online(SwarmIndex index, bool is_online) {
 }
 
 SwarmCounters SwarmNetwork::get_counters(SwarmIndex index) const {
-  return call_swarm(index, [](const SimulatedSwarm& swarm) { return swarm.get_state().counters; });
+  return get_shard(index).get_swarm(index).get_counters();
 }
 
 SwarmCounters SwarmNetwork::get_total_counters() const {
@@ -110,9 +116,7 @@ SwarmCounters SwarmNetwork::get_total_counters() const {
 }
 
 double SwarmNetwork::compute_download_floor_s(SwarmIndex index, ByteRange range) const {
-  return call_swarm(index, [&](const SimulatedSwarm& swarm) {
-    return sim::compute_download_floor_s(swarm.get_state(), swarm.list_online_peers(), range);
-  });
+  return get_shard(index).get_swarm(index).compute_download_floor_s(range);
 }
 
 }  // namespace playhead::sim

@@ -39,7 +39,8 @@ using SwarmIndex = std::size_t;
 
 /// Trackers and simulated peers for any number of torrents, on real sockets and on threads of their own.
 ///
-/// All methods are thread-safe; each blocks for one round trip to those threads. A swarm that was never announced to
+/// All methods are thread-safe; each blocks for one round trip to those threads, except get_counters() and
+/// compute_download_floor_s(), which each waiting viewer calls ten times a second. A swarm that was never announced to
 /// holds no descriptor and no timer.
 class SwarmNetwork {
  public:

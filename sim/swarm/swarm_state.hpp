@@ -1,5 +1,8 @@
 #pragma once
 
+#include <mutex>
+#include <shared_mutex>
+
 #include "sim/swarm/swarm_network.hpp"
 
 namespace playhead::sim {
@@ -16,6 +19,8 @@ struct SwarmState {
   SwarmCounters counters;
   /// The bytes that any peer has sent intact.
   ByteSet delivered;
+  /// The swarm's thread holds it for each write to this state or to the peers' profiles, and other threads for a read.
+  mutable std::shared_mutex mutex;
 
   std::int64_t count_undelivered_bytes(ByteRange range) const {
     std::int64_t byte_count = 0;
@@ -25,7 +30,13 @@ struct SwarmState {
     return byte_count;
   }
 
+  void add_connections(std::int64_t count) {
+    const std::unique_lock lock(mutex);
+    counters.connection_count += count;
+  }
+
   void record_upload(ByteRange range, bool is_corrupt) {
+    const std::unique_lock lock(mutex);
     counters.sent_bytes += range.size();
     counters.wasted_bytes += range.size() - (is_corrupt ? 0 : count_undelivered_bytes(range));
     if (!is_corrupt) {
