@@ -36,7 +36,9 @@ Task<EncodedChangeBatch> ChangeRelay::answer_poll(ChangeCursor cursor, std::stop
   }
   const TimePoint received_at = loop_.now();
   const TimePoint deadline = received_at + topic_.poll_duration;
-  const auto has_news = [&] { return is_watching_ && (needs_reset(cursor, received_at) || cursor.revision < cursor_.revision); };
+  const auto has_news = [&] {
+    return is_watching_ && (needs_reset(cursor, received_at) || cursor.revision < cursor_.revision);
+  };
   while (is_following_ && !has_news() && co_await changed_.wait(deadline, stop)) {
   }
   if (!is_watching_) {
@@ -175,7 +177,8 @@ Task<std::string> ChangeRelay::establish_epoch() {
   while (true) {
     const Etcd::Page page = co_await etcd_.read_range({epoch_key}, 1);
     const EtcdEntry current = page.entries.empty() ? EtcdEntry() : page.entries.front();
-    const bool is_rolled_back = current.value == reverted_epoch_ || (current.value == cursor_.epoch && page.revision < cursor_.revision);
+    const bool is_rolled_back =
+        current.value == reverted_epoch_ || (current.value == cursor_.epoch && page.revision < cursor_.revision);
     if (!current.value.empty() && !is_rolled_back) {
       co_return current.value;
     }

@@ -36,8 +36,8 @@ class ChangeRelayTest : public testing::Test {
   void follow_changes() {
     for (int poll_count = 0; poll_count < 2; ++poll_count) {
       try {
-        const ChangeBatch batch = decode_change_batch(time_.run_task(
-            relay_->loop, relay_->rpc->call(HostId("relay:1"), test_topic.poll_method, cursor_, {20s})));
+        const ChangeBatch batch = decode_change_batch(
+            time_.run_task(relay_->loop, relay_->rpc->call(HostId("relay:1"), test_topic.poll_method, cursor_, {20s})));
         if (batch.is_reset) {
           ++reset_count_;
           values_.clear();
