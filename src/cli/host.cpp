@@ -87,7 +87,10 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
           .public_url = public_url,
           .profile = query_encoder_profile(config.encoder),
           .supports_source_tags = true,
-          .interface_addresses = list_interface_addresses(bound_address)};
+          .interface_addresses = list_interface_addresses(bound_address),
+          .site = config.cluster.site,
+          .rack = config.cluster.rack,
+          .quota_bytes = config.store.quota_bytes};
 }
 
 /// Ends the process unless `stop` is requested within `shutdown_timeout`. A thread in a hung write cannot be joined.

@@ -5,35 +5,11 @@
 #include <stop_token>
 #include <vector>
 
+#include "cluster/host_info.hpp"
 #include "core/error.hpp"
-#include "core/json.hpp"
 #include "core/subscription.hpp"
 
 namespace playhead {
-
-struct HostInfo {
-  HostId id;
-  /// Where viewers reach the host, without a trailing slash.
-  std::string public_url;
-  /// The profile that the host's encoders make.
-  ProfileId profile;
-  /// The host still answers, but takes no new viewings, films, runs or segments.
-  bool is_draining = false;
-  /// The host's workers or disk fail, so it takes no films or runs that another host can take. The name is that of
-  /// the member in etcd.
-  bool is_sick = false;
-  /// False for a host of release 0.3.0 or before, which ignores SourceChoice::tag.
-  bool supports_source_tags = false;
-  /// The "address:port" of the API on each network interface, if it listens on all of them.
-  std::vector<std::string> interface_addresses;
-  /// The host's disk has no record of an earlier run at this address, so the host may replace a lost one. False for a
-  /// host of release 0.3.0, which does not tell.
-  bool is_new = false;
-
-  bool operator==(const HostInfo&) const = default;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick,
-                                                supports_source_tags, interface_addresses, is_new)
 
 /// This host's view of the fleet. Views may differ between hosts, so no answer's correctness may depend on them.
 class Membership {
@@ -42,9 +18,21 @@ class Membership {
 
   /// The registered hosts, always including this one.
   virtual const std::map<HostId, HostInfo>& get_hosts() const = 0;
+  virtual const HostInfo& get_local_host() const = 0;
   /// Returns the first `count` hosts in the rendezvous order of `key`, leaving out unreachable hosts, and draining
-  /// hosts unless no other is left. The result is never empty.
+  /// hosts unless no other is left. The result is never empty. The order is for work, so it ignores labels and quotas.
   virtual std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const = 0;
+  /// Returns the first `count` hosts in that order that `is_eligible` accepts, which may be none.
+  virtual std::vector<HostId> rank_eligible_hosts(std::string_view key, std::size_t count,
+                                                  const HostPredicate& is_eligible) const = 0;
+  /// Reorders `hosts`, which are in order of preference, so that each prefix spans as many sites and then racks as
+  /// possible. The first host stays first, and an unlabelled fleet changes nothing.
+  virtual std::vector<HostId> spread_hosts(std::string_view key, std::vector<HostId> hosts) const = 0;
+  /// Reorders `hosts` by how soon they should answer: this host, those of its site, those of other sites, slow hosts,
+  /// and unreachable ones. Equals keep their order.
+  virtual std::vector<HostId> sort_by_proximity(std::vector<HostId> hosts) const = 0;
+  /// The sites that have lost most of their hosts at once, and whose data is therefore not copied again yet.
+  virtual const std::set<std::string>& get_silent_sites() const = 0;
 
   /// The hosts that this process has seen leave the fleet without draining, until they return or are forgotten.
   virtual const std::set<HostId>& get_lost_hosts() const = 0;

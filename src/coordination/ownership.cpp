@@ -9,23 +9,20 @@ namespace {
 /// Ranks only the hosts of `profile`, if it is given.
 std::vector<HostId> rank_healthy_hosts(const Membership& membership, const ProfileId* profile, std::string_view key,
                                        std::size_t count) {
-  const auto is_unhealthy = [&](const HostId& host) { return membership.get_hosts().at(host).is_sick; };
-  const auto has_other_profile = [&](const HostId& host) {
-    return profile && membership.get_hosts().at(host).profile != *profile;
-  };
-  std::vector<HostId> hosts = membership.rank_hosts(key, count);
-  if (std::ranges::any_of(hosts, has_other_profile) || std::ranges::any_of(hosts, is_unhealthy)) {
-    hosts = membership.rank_hosts(key, membership.get_hosts().size());
-    std::erase_if(hosts, has_other_profile);
-    if (!std::ranges::all_of(hosts, is_unhealthy)) {
-      std::erase_if(hosts, is_unhealthy);
+  const auto has_profile = [profile](const HostInfo& host) { return !profile || host.profile == *profile; };
+  // A slow host is better than one that fails.
+  for (const auto is_healthy : {+[](const HostInfo& host) { return !host.is_impaired(); },
+                                +[](const HostInfo& host) { return !host.is_sick; }}) {
+    std::vector<HostId> hosts = membership.rank_eligible_hosts(
+        key, count, [&](const HostInfo& host) { return has_profile(host) && is_healthy(host); });
+    if (!hosts.empty()) {
+      return hosts;
     }
-    hosts.resize(std::min(hosts.size(), count));
   }
-  return hosts;
+  return membership.rank_eligible_hosts(key, count, has_profile);
 }
 
-bool is_draining_or_unhealthy(const HostInfo& host) { return host.is_draining || host.is_sick; }
+bool is_draining_or_unhealthy(const HostInfo& host) { return host.is_draining || host.is_impaired(); }
 
 }  // namespace
 
@@ -48,8 +45,7 @@ std::optional<ProfileId> find_successor_profile(const Membership& membership, co
 
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count) {
-  return has_profile_host(membership, profile) ? rank_healthy_hosts(membership, &profile, key, count)
-                                               : std::vector<HostId>();
+  return rank_healthy_hosts(membership, &profile, key, count);
 }
 
 HostId find_film_owner(const Membership& membership, const FilmRecord& film) {

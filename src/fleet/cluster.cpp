@@ -48,6 +48,17 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
       {"cluster.etcd_user", &etcd.user, "The user name, if etcd has authentication enabled."},
       {"cluster.etcd_password_file", &etcd.password_file, "The file that holds the password of etcd_user."},
       {"cluster.etcd_key_prefix", &etcd.key_prefix, "The prefix of the fleet's keys in etcd."},
+      {.key = "cluster.site",
+       .target = &options.site,
+       .description = "The name of this host's data centre or zone. Copies are spread over the sites.",
+       .check_text = &check_domain_label},
+      {.key = "cluster.rack",
+       .target = &options.rack,
+       .description = "The name of this host's rack, or of whatever else fails together within its site.",
+       .check_text = &check_domain_label},
+      {"cluster.site_repair_delay_s", &options.site_repair_delay,
+       "When most hosts of a site are lost at once, the other sites wait this long before they replace its copies.", 0,
+       1e8},
       {"cluster.lease_s", &options.lease_time_to_live,
        "A host that has not reached etcd for this long leaves the fleet, and its segments get new replica hosts.", 3,
        3600},
@@ -56,6 +67,8 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
        "The rate at which a host sends segments, and at which it sends copies of kept films, to hosts that lack "
        "them.",
        100'000},
+      {"cluster.repair_min_segment_bytes", &options.repair_min_segment_bytes,
+       "A smaller segment counts as this size against that rate, because each costs its receiver two fsyncs."},
   };
   std::ranges::copy(own_settings, std::back_inserter(settings));
 }
@@ -67,11 +80,12 @@ struct Cluster::Parts {
         storage(host_storage),
         etcd(std::move(etcd_client)),
         etcd_addresses(loop, options.etcd),
-        hosts(loop, rpc, local_host),
+        hosts(loop, rpc, local_host, options.site_repair_delay),
         snapshot(loop, files, etcd != nullptr),
         torrents(loop, rpc, hosts, etcd.get(), files),
         local_segments(loop, storage.get_segment_store(), snapshot, options.cache_bytes),
-        segments(loop, rpc, hosts, local_segments, options.repair_bytes_per_second) {
+        segments(loop, rpc, hosts, local_segments,
+                 {options.repair_bytes_per_second, options.repair_min_segment_bytes}) {
     if (etcd) {
       membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !snapshot.get_films().empty());
       former_host_poller.emplace(rpc, hosts, *membership);
@@ -200,6 +214,13 @@ void Cluster::start_scrub(Duration interval) {
 
 void Cluster::set_unhealthy(bool is_unhealthy) {
   parts_->hosts.set_unhealthy(is_unhealthy);
+  if (parts_->etcd) {
+    parts_->loop.spawn(parts_->membership->get_registration().write_state());
+  }
+}
+
+void Cluster::set_slow_resource(std::string resource) {
+  parts_->hosts.set_slow_resource(std::move(resource));
   if (parts_->etcd) {
     parts_->loop.spawn(parts_->membership->get_registration().write_state());
   }

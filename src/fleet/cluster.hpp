@@ -14,9 +14,13 @@ class HostDirectory;
 
 struct ClusterOptions {
   EtcdOptions etcd;
+  std::string site;
+  std::string rack;
+  Duration site_repair_delay = 24h;
   Duration lease_time_to_live = 9s;
   std::int64_t cache_bytes = 48'000'000;
   std::int64_t repair_bytes_per_second = 20'000'000;
+  std::int64_t repair_min_segment_bytes = 524'288;
 };
 
 void declare_settings(ClusterOptions& options, Settings& settings);
@@ -38,6 +42,8 @@ class Cluster {
   void start_scrub(Duration interval);
   /// Announces a change of HostInfo::is_sick, in the background.
   void set_unhealthy(bool is_unhealthy);
+  /// Announces a change of HostInfo::slow_resource, in the background.
+  void set_slow_resource(std::string resource);
   /// Announces that the host is draining.
   Task<> begin_drain();
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.

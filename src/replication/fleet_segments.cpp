@@ -10,11 +10,11 @@ constexpr RpcMethod<SegmentKey, bool> was_evicted_method{"segments.was_evicted"}
 }  // namespace
 
 FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
-                             std::int64_t repair_bytes_per_second)
+                             RepairRate repair_rate)
     : loop_(loop),
       hosts_(hosts),
       local_(local),
-      replica_(loop, rpc, hosts, local, repair_bytes_per_second),
+      replica_(loop, rpc, hosts, local, repair_rate),
       replicator_(loop, hosts, local),
       fetcher_(loop, rpc, hosts, local, replica_),
       protection_(loop, rpc, hosts, local.get_store()) {

@@ -9,8 +9,7 @@ namespace playhead {
 
 class FleetSegments : public SegmentService {
  public:
-  FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
-                std::int64_t repair_bytes_per_second);
+  FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, RepairRate repair_rate);
 
   Task<> publish(SegmentKey key, Bytes bytes) override;
   Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) override;

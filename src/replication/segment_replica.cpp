@@ -18,17 +18,15 @@ constexpr std::size_t initial_urgent_copy_count = 4;
 constexpr Duration slow_copy_duration = 2s;
 constexpr Duration initial_retry_delay = 100ms;
 constexpr Duration maximum_retry_delay = 1s;
-/// Small segments count as this size against the repair rate, because each costs its receiver two fsyncs.
-constexpr std::size_t min_paced_size = 512 * 1024;
 
 }  // namespace
 
 SegmentReplica::SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
-                               std::int64_t repair_bytes_per_second)
+                               RepairRate repair_rate)
     : loop_(loop),
       hosts_(hosts),
       local_(local),
-      repair_bytes_per_second_(static_cast<double>(repair_bytes_per_second)),
+      repair_rate_(repair_rate),
       backlog_grown_(loop),
       sender_mutex_(loop, 1) {
   rpc.register_method(offer_method, std::bind_front(&SegmentReplica::answer_offer, this));
@@ -236,8 +234,8 @@ Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, st
   // Reading the store keeps repair out of the cache.
   const OptionalSegment segment = stop.stop_requested() ? std::nullopt : co_await local_.get_store().read_segment(key);
   if (segment && !is_urgent) {
-    const auto size = static_cast<double>(std::max(segment->bytes.size(), min_paced_size));
-    co_await loop_.sleep_for(from_seconds(size / repair_bytes_per_second_), stop);
+    const auto size = static_cast<double>(std::max(std::ssize(segment->bytes), repair_rate_.min_segment_bytes));
+    co_await loop_.sleep_for(from_seconds(size / static_cast<double>(repair_rate_.bytes_per_second)), stop);
   }
   co_return segment ? send_segment(key, *segment) : SegmentReply();
 }

@@ -5,13 +5,18 @@
 
 namespace playhead {
 
+struct RepairRate {
+  std::int64_t bytes_per_second = 0;
+  /// A smaller segment counts as this size.
+  std::int64_t min_segment_bytes = 0;
+};
+
 /// The receiving side of replication. It accepts offers for the shards of which this host is a replica host, and copies
 /// what it lacks from the providers, the hosts that offered it. Until it has a segment it knows the providers, so the
 /// segment is found while replica hosts change.
 class SegmentReplica {
  public:
-  SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local,
-                 std::int64_t repair_bytes_per_second);
+  SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, RepairRate repair_rate);
 
   /// Returns the reachable hosts that have offered `key`, unless this host has copied it.
   std::vector<HostId> find_providers(const SegmentKey& key) const;
@@ -55,7 +60,7 @@ class SegmentReplica {
   EventLoop& loop_;
   HostDirectory& hosts_;
   LocalSegments& local_;
-  double repair_bytes_per_second_;
+  RepairRate repair_rate_;
   std::map<SegmentShard, std::map<HostId, Offer>> backlog_;
   std::multiset<SegmentKey> running_copies_;
   Condition backlog_grown_;

@@ -1,5 +1,7 @@
 #include "cluster/membership/host_directory.hpp"
 
+#include <ranges>
+
 #include "core/error.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
@@ -13,31 +15,58 @@ Duration get_slow_call_threshold(std::int64_t host_count) { return 1s + host_cou
 
 }  // namespace
 
-HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host)
+HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host, Duration site_repair_delay)
     : loop_(loop),
       rpc_(rpc),
       hosts_{{local_host.id, local_host}},
       incarnations_{{local_host.id, 0}},
+      outages_(site_repair_delay),
       detector_(
           loop, rpc, [this](const HostId& host) { return hosts_.contains(host); },
           [this] { return incarnations_.at(rpc_.get_local_host()) != 0; },
-          [this] { return rank_storage_hosts(rpc_.get_local_host().value, FailureDetector::witness_count); },
+          [this] { return rank_registered_hosts(rpc_.get_local_host().value, FailureDetector::witness_count); },
           [this] { callbacks_.notify(); }) {
   publish_version();
 }
 
-std::vector<HostId> HostDirectory::rank_hosts(std::string_view key, std::size_t count) const {
+bool HostDirectory::is_usable(const HostInfo& host) const {
   // A host that the others do not rank must not rank itself, or its films would have two owners. It takes no film,
   // so a host whose outdated list still has it must not rank it either.
-  const auto is_eligible = [this](const HostId& host) {
-    return !is_suspected(host) && !detector_.is_unregistered(host);
-  };
-  for (const RendezvousHash* hosts : {&active_hosts_, &draining_hosts_}) {
-    if (std::vector<HostId> ranking = hosts->rank_hosts(key, count, is_eligible); !ranking.empty()) {
+  return !is_held(host.id) && !is_suspected(host.id) && !detector_.is_unregistered(host.id);
+}
+
+std::vector<HostId> HostDirectory::rank_hosts(std::string_view key, std::size_t count) const {
+  return rank_eligible_hosts(key, count, [](const HostInfo&) { return true; });
+}
+
+std::vector<HostId> HostDirectory::rank_eligible_hosts(std::string_view key, std::size_t count,
+                                                       const HostPredicate& is_eligible) const {
+  for (const HostPlacement* hosts : {&active_hosts_, &draining_hosts_}) {
+    std::vector<HostId> ranking =
+        hosts->rank_hosts(key, count, [&](const HostInfo& host) { return is_eligible(host) && is_usable(host); });
+    if (!ranking.empty() || !hosts->rank_hosts(key, 1, std::bind_front(&HostDirectory::is_usable, this)).empty()) {
       return ranking;
     }
   }
-  return {rpc_.get_local_host()};
+  return is_eligible(get_local_host()) ? std::vector{rpc_.get_local_host()} : std::vector<HostId>();
+}
+
+std::vector<HostId> HostDirectory::rank_registered_hosts(std::string_view key, std::size_t count) const {
+  std::vector<HostId> ranking =
+      active_hosts_.rank_hosts(key, count, [this](const HostInfo& host) { return !is_held(host.id); });
+  return ranking.empty() ? draining_hosts_.rank_hosts(key, count) : std::move(ranking);
+}
+
+std::vector<HostId> HostDirectory::sort_by_proximity(std::vector<HostId> hosts) const {
+  std::multimap<std::tuple<bool, bool, bool, bool>, HostId> hosts_by_distance;
+  for (HostId& host : hosts) {
+    const HostInfo* info = is_reachable(host) ? &hosts_.at(host) : nullptr;
+    const std::tuple distance(info == nullptr, info != nullptr && !info->slow_resource.empty(), !is_local(host),
+                              info != nullptr && info->site != get_local_host().site);
+    hosts_by_distance.emplace(distance, std::move(host));
+  }
+  std::ranges::move(std::views::values(hosts_by_distance), hosts.begin());
+  return hosts;
 }
 
 void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
@@ -61,6 +90,7 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
       // A host that is known only from the snapshot on disk may have drained while this one was down.
       if (hosts_.contains(host) && !hosts_.at(host).is_draining && incarnations_.at(host) != 0) {
         lost_hosts_.insert(host);
+        outages_.hold_host({hosts_.at(host), loop_.now() + SiteOutages::classification_delay});
         log_warning("host_lost", {{"host", host}});
         loss_callbacks_.notify(host);
       }
@@ -103,6 +133,10 @@ void HostDirectory::forget_lost_host(const HostId& host) {
   lost_hosts_.erase(host);
   last_forget_time_ = loop_.now();
   update_fleet_size(0);
+  if (get_held_hosts().contains(host)) {
+    outages_.release_host(host);
+    publish_version();
+  }
   publish_lost_host_count();
   loss_callbacks_.notify(host);
 }
@@ -169,26 +203,49 @@ void HostDirectory::set_unhealthy(bool is_unhealthy) {
   publish_version();
 }
 
+void HostDirectory::set_slow_resource(std::string resource) {
+  hosts_.at(rpc_.get_local_host()).slow_resource = std::move(resource);
+  publish_version();
+}
+
+void HostDirectory::hold_hosts(const std::vector<SiteOutages::HeldHost>& hosts) {
+  std::ranges::for_each(hosts, std::bind_front(&SiteOutages::hold_host, &outages_));
+  publish_version();
+}
+
 std::vector<HostId> HostDirectory::rank_storage_hosts(std::string_view key, std::size_t count) const {
-  std::vector<HostId> ranking = active_hosts_.rank_hosts(key, count);
-  return ranking.empty() ? draining_hosts_.rank_hosts(key, count) : std::move(ranking);
+  std::vector<HostId> ranking =
+      active_hosts_.rank_storage_hosts(key, count, [this](const HostInfo& host) { return !is_held(host.id); });
+  return ranking.empty() ? draining_hosts_.rank_storage_hosts(key, count) : std::move(ranking);
+}
+
+std::vector<HostId> HostDirectory::rank_reachable_storage_hosts(std::string_view key, std::size_t count) const {
+  std::vector<HostId> ranking =
+      active_hosts_.rank_storage_hosts(key, count, std::bind_front(&HostDirectory::is_usable, this));
+  return ranking.empty() ? rank_hosts(key, count) : std::move(ranking);
+}
+
+std::size_t HostDirectory::count_held_copies(std::string_view key, std::size_t copy_count) const {
+  return get_held_hosts().empty() ? 0
+                                  : std::ranges::count_if(active_hosts_.rank_storage_hosts(key, copy_count),
+                                                          std::bind_front(&HostDirectory::is_held, this));
 }
 
 bool HostDirectory::is_likely_owner(const FilmId& film) const {
-  return std::ranges::count(rank_storage_hosts(film.value, likely_owner_count), rpc_.get_local_host()) > 0;
+  return std::ranges::count(rank_registered_hosts(film.value, likely_owner_count), rpc_.get_local_host()) > 0;
 }
 
 std::vector<HostId> HostDirectory::find_replica_hosts(const SegmentShard& shard) const {
   const std::string key = shard.get_rendezvous_key();
-  const auto is_healthy = [this](const HostId& host) { return !hosts_.at(host).is_sick; };
-  std::vector<HostId> first_hosts = rank_storage_hosts(key, replica_count);
-  if (std::ranges::all_of(first_hosts, is_healthy)) {
-    return first_hosts;
-  }
-  std::vector<HostId> replicas = active_hosts_.rank_hosts(key, replica_count, is_healthy);
-  for (const HostId& host : first_hosts) {
-    if (replicas.size() < replica_count && std::ranges::count(replicas, host) == 0) {
-      replicas.push_back(host);
+  std::vector<HostId> replicas =
+      active_hosts_.rank_storage_hosts(key, replica_count, [](const HostInfo& host) { return !host.is_sick; });
+  const std::size_t held_count = std::erase_if(replicas, std::bind_front(&HostDirectory::is_held, this));
+  const std::size_t expected_count = replicas.empty() ? replica_count : replica_count - held_count;
+  if (replicas.size() < expected_count) {
+    for (const HostId& host : rank_storage_hosts(key, replica_count)) {
+      if (replicas.size() < expected_count && std::ranges::count(replicas, host) == 0) {
+        replicas.push_back(host);
+      }
     }
   }
   return replicas;
@@ -213,13 +270,20 @@ Subscription HostDirectory::monitor_slow_call(const HostId& host, const std::sto
 }
 
 void HostDirectory::publish_version() {
-  std::vector<HostId> active_hosts;
-  std::vector<HostId> draining_hosts;
+  outages_.update_sites(hosts_, loop_.now());
+  release_timer_ = get_held_hosts().empty()
+                       ? Subscription()
+                       : loop_.schedule(outages_.get_next_release_time(), [this] { publish_version(); });
+  std::vector<HostInfo> active_hosts;
+  std::vector<HostInfo> draining_hosts;
   for (const auto& [id, info] : hosts_) {
-    (info.is_draining ? draining_hosts : active_hosts).push_back(id);
+    (info.is_draining ? draining_hosts : active_hosts).push_back(info);
   }
-  active_hosts_ = RendezvousHash(std::move(active_hosts));
-  draining_hosts_ = RendezvousHash(std::move(draining_hosts));
+  for (const auto& [id, host] : get_held_hosts()) {
+    active_hosts.push_back(host.info);
+  }
+  active_hosts_ = HostPlacement(std::move(active_hosts));
+  draining_hosts_ = HostPlacement(std::move(draining_hosts));
   ++version_;
   get_gauge("playhead_cluster_hosts", "Registered hosts in this host's view.").Set(static_cast<double>(hosts_.size()));
   publish_lost_host_count();

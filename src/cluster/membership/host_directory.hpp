@@ -2,7 +2,9 @@
 
 #include "cluster/membership.hpp"
 #include "cluster/membership/failure_detector.hpp"
+#include "cluster/membership/host_placement.hpp"
 #include "cluster/membership/rendezvous.hpp"
+#include "cluster/membership/site_outages.hpp"
 #include "core/log.hpp"
 
 namespace playhead {
@@ -20,10 +22,17 @@ class HostDirectory : public Membership {
   static constexpr std::size_t likely_owner_count = 5;
   static constexpr Duration peak_lifetime = 24h;
 
-  HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host);
+  HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host, Duration site_repair_delay = {});
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts_; }
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const override;
+  std::vector<HostId> rank_eligible_hosts(std::string_view key, std::size_t count,
+                                          const HostPredicate& is_eligible) const override;
+  std::vector<HostId> spread_hosts(std::string_view key, std::vector<HostId> hosts) const override {
+    return active_hosts_.spread_hosts(key, std::move(hosts));
+  }
+  std::vector<HostId> sort_by_proximity(std::vector<HostId> hosts) const override;
+  const std::set<std::string>& get_silent_sites() const override { return outages_.get_silent_sites(); }
   const std::set<HostId>& get_lost_hosts() const override { return lost_hosts_; }
   void forget_lost_host(const HostId& host) override;
   bool may_be_former_host(const HostId& host) const override {
@@ -43,8 +52,12 @@ class HostDirectory : public Membership {
   /// Sets HostInfo::is_new. Call it before the host registers.
   void mark_new() { hosts_.at(rpc_.get_local_host()).is_new = true; }
   void set_unhealthy(bool is_unhealthy);
+  void set_slow_resource(std::string resource);
+  /// Restores the hosts that an earlier process was holding.
+  void hold_hosts(const std::vector<SiteOutages::HeldHost>& hosts);
+  const std::map<HostId, SiteOutages::HeldHost>& get_held_hosts() const { return outages_.get_held_hosts(); }
 
-  const HostInfo& get_local_host() const { return hosts_.at(rpc_.get_local_host()); }
+  const HostInfo& get_local_host() const override { return hosts_.at(rpc_.get_local_host()); }
   bool is_local(const HostId& host) const { return host == rpc_.get_local_host(); }
   bool is_suspected(const HostId& host) const { return detector_.is_suspected(host); }
   std::int64_t get_incarnation(const HostId& host) const { return incarnations_.at(host); }
@@ -77,10 +90,21 @@ class HostDirectory : public Membership {
   /// Returns the remaining lifetime of each recorded size that exceeds get_fleet_size().
   std::map<std::size_t, Duration> list_peak_fleet_sizes() const;
 
-  /// Like rank_hosts(), but with unreachable hosts: stored data does not move for a suspicion.
+  /// Returns the first `count` registered hosts in the storage order of `key`, which HostPlacement spreads over the
+  /// failure domains. It includes unreachable hosts: stored data does not move for a suspicion.
   std::vector<HostId> rank_storage_hosts(std::string_view key, std::size_t count) const;
+  /// Like rank_storage_hosts(), among the hosts that rank_hosts() may return. The result is never empty.
+  std::vector<HostId> rank_reachable_storage_hosts(std::string_view key, std::size_t count) const;
+  /// Returns `hosts` in the weighted rendezvous order of `key`. spread_hosts() turns that into the storage order.
+  std::vector<HostId> sort_storage_hosts(std::string_view key, std::vector<HostId> hosts) const {
+    return active_hosts_.sort_hosts(key, std::move(hosts));
+  }
+  /// Returns how many of the `copy_count` copies of `key` belong on hosts that SiteOutages holds.
+  std::size_t count_held_copies(std::string_view key, std::size_t copy_count) const;
+  bool are_labels_applied() const { return active_hosts_.are_labels_applied(); }
   bool is_likely_owner(const FilmId& film) const;
-  /// Passes over the hosts that fail their self-check, while there are others.
+  /// Passes over the hosts that fail their self-check, while there are others. It leaves out a held replica host
+  /// without replacing it, unless both are held.
   std::vector<HostId> find_replica_hosts(const SegmentShard& shard) const;
   std::vector<HostId> find_remote_replica_hosts(const SegmentShard& shard) const;
   bool is_replica_host(const SegmentShard& shard) const;
@@ -107,6 +131,10 @@ class HostDirectory : public Membership {
   }
 
  private:
+  /// Like rank_hosts(), but with unreachable hosts.
+  std::vector<HostId> rank_registered_hosts(std::string_view key, std::size_t count) const;
+  bool is_held(const HostId& host) const { return get_held_hosts().contains(host); }
+  bool is_usable(const HostInfo& host) const;
   void record_return(const HostId& host);
   /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
   Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);
@@ -126,8 +154,11 @@ class HostDirectory : public Membership {
   std::set<HostId> absent_hosts_;
   std::map<std::size_t, TimePoint, std::greater<>> peak_expiry_times_;
   TimePoint last_forget_time_ = TimePoint::min();
-  RendezvousHash active_hosts_;
-  RendezvousHash draining_hosts_;
+  SiteOutages outages_;
+  Subscription release_timer_;
+  /// Includes the held hosts.
+  HostPlacement active_hosts_;
+  HostPlacement draining_hosts_;
   std::int64_t version_ = 0;
   CallbackList<> callbacks_;
   FailureDetector detector_;

@@ -3,15 +3,8 @@
 #include "core/hash.hpp"
 
 namespace playhead {
-namespace {
 
-/// Mixes two hashes with the multipliers of SplitMix64.
-std::uint64_t compute_score(std::uint64_t key_hash, std::uint64_t host_hash) {
-  const std::uint64_t product = (key_hash ^ host_hash) * 0xbf58476d1ce4e5b9U;
-  return (product ^ (product >> 32U)) * 0x94d049bb133111ebU;
-}
-
-}  // namespace
+std::uint64_t hash_rendezvous_key(std::string_view key) { return compute_checksum(key, 1); }
 
 RendezvousHash::RendezvousHash(std::vector<HostId> hosts) : hosts_(std::move(hosts)) {
   for (const HostId& host : hosts_) {
@@ -20,13 +13,13 @@ RendezvousHash::RendezvousHash(std::vector<HostId> hosts) : hosts_(std::move(hos
 }
 
 std::vector<HostId> RendezvousHash::rank_hosts(std::string_view key, std::size_t count,
-                                               const std::function<bool(const HostId&)>& is_eligible) const {
-  const std::uint64_t key_hash = compute_checksum(key, 1);
+                                               const std::function<bool(std::size_t)>& is_eligible) const {
+  const std::uint64_t key_hash = hash_rendezvous_key(key);
   std::multimap<std::uint64_t, const HostId*, std::greater<>> best;
   std::uint64_t threshold = 0;
   for (std::size_t index = 0; index < host_hashes_.size(); ++index) {
-    const std::uint64_t score = compute_score(key_hash, host_hashes_[index]);
-    if (score < threshold || (is_eligible && !is_eligible(hosts_[index]))) {
+    const std::uint64_t score = compute_rendezvous_score(key_hash, host_hashes_[index]);
+    if (score < threshold || (is_eligible && !is_eligible(index))) {
       continue;
     }
     best.emplace(score, &hosts_[index]);

@@ -7,15 +7,24 @@
 
 namespace playhead {
 
+std::uint64_t hash_rendezvous_key(std::string_view key);
+
+/// Mixes a key's hash and the checksum of a host's id with the multipliers of SplitMix64. The highest score ranks
+/// first.
+inline std::uint64_t compute_rendezvous_score(std::uint64_t key_hash, std::uint64_t host_hash) {
+  const std::uint64_t product = (key_hash ^ host_hash) * 0xbf58476d1ce4e5b9U;
+  return (product ^ (product >> 32U)) * 0x94d049bb133111ebU;
+}
+
 /// Orders a set of hosts for each key. The relative order of two hosts depends on nothing but their ids and the key.
 class RendezvousHash {
  public:
   explicit RendezvousHash(std::vector<HostId> hosts = {});
 
-  /// Returns the first `count` hosts for `key` that `is_eligible`, if given, accepts. A host that ranks too low costs
-  /// two multiplications and no call of `is_eligible`.
+  /// Returns the first `count` hosts for `key` whose index `is_eligible`, if given, accepts. A host that ranks too low
+  /// costs two multiplications and no call of `is_eligible`.
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count,
-                                 const std::function<bool(const HostId&)>& is_eligible = {}) const;
+                                 const std::function<bool(std::size_t)>& is_eligible = {}) const;
 
  private:
   std::vector<HostId> hosts_;

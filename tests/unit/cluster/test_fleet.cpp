@@ -50,11 +50,13 @@ TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
       rpc(std::make_unique<ReplyCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
                                              fleet.payload_counts[number], fleet.reply_counts[number])),
       storage(loop, fleet.create_data_directory(number), fleet.store_options, disk),
-      cluster(
-          loop, *rpc, storage,
-          {.id = rpc->get_local_host(), .profile = fleet.profile, .supports_source_tags = fleet.supports_source_tags},
-          fleet.get_data_directory(number), fleet.cluster_options,
-          uses_etcd ? fleet.configured_etcd->connect_client(loop) : nullptr) {}
+      cluster(loop, *rpc, storage,
+              {.id = rpc->get_local_host(),
+               .profile = fleet.profile,
+               .supports_source_tags = fleet.supports_source_tags,
+               .site = fleet.get_site(number)},
+              fleet.get_data_directory(number), fleet.cluster_options,
+              uses_etcd ? fleet.configured_etcd->connect_client(loop) : nullptr) {}
 
 std::filesystem::path TestFleet::create_data_directory(int number) const {
   std::filesystem::create_directories(get_data_directory(number));

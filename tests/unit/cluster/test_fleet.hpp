@@ -36,6 +36,7 @@ class TestFleet {
 
   HostId get_host_id(int number) const { return HostId(fmt::format("host-{}:{}", number, port)); }
   std::filesystem::path get_data_directory(int number) const { return directory_.get_path() / std::to_string(number); }
+  std::string get_site(int number) const { return site_count == 0 ? "" : fmt::format("site-{}", number % site_count); }
   Host& get_host(int number) { return hosts.at(number); }
 
   Host& start_host(int number);
@@ -77,9 +78,11 @@ class TestFleet {
   VirtualTime time;
   VirtualNetwork network;
   FakeEtcd etcd{time.add_loop()};
-  /// These six apply to the hosts that start later.
+  /// These apply to the hosts that start later.
   FakeEtcd* configured_etcd = &etcd;
   int port = 8080;
+  /// 0 for hosts without labels.
+  int site_count = 0;
   ProfileId profile{"profile"};
   bool supports_source_tags = true;
   StoreOptions store_options{.block_size = 1};

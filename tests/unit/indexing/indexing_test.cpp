@@ -26,6 +26,14 @@ struct TwoHosts final : Membership {
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts; }
   std::vector<HostId> rank_hosts(std::string_view /*key*/, std::size_t /*count*/) const override { return {owner}; }
+  std::vector<HostId> rank_eligible_hosts(std::string_view /*key*/, std::size_t /*count*/,
+                                          const HostPredicate& is_eligible) const override {
+    return is_eligible(hosts.at(owner)) ? std::vector{owner} : std::vector<HostId>();
+  }
+  const HostInfo& get_local_host() const override { return hosts.at(local_host); }
+  std::vector<HostId> spread_hosts(std::string_view /*key*/, std::vector<HostId> ids) const override { return ids; }
+  std::vector<HostId> sort_by_proximity(std::vector<HostId> ids) const override { return ids; }
+  const std::set<std::string>& get_silent_sites() const override { throw std::logic_error("unexpected call"); }
   const std::set<HostId>& get_lost_hosts() const override { throw std::logic_error("unexpected call"); }
   void forget_lost_host(const HostId& /*host*/) override {}
   bool is_reachable(const HostId& /*host*/) const override { return true; }

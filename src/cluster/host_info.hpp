@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "core/ids.hpp"
+#include "core/json.hpp"
+
+namespace playhead {
+
+/// A host's registration.
+struct HostInfo {
+  HostId id;
+  /// Where viewers reach the host, without a trailing slash.
+  std::string public_url;
+  /// The profile that the host's encoders make.
+  ProfileId profile;
+  /// The host still answers, but takes no new viewings, films, runs or segments.
+  bool is_draining = false;
+  /// The host's workers or disk fail, so it takes no films or runs that another host can take. The name is that of
+  /// the member in etcd.
+  bool is_sick = false;
+  /// False for a host of release 0.3.0 or before, which ignores SourceChoice::tag.
+  bool supports_source_tags = false;
+  /// The "address:port" of the API on each network interface, if it listens on all of them.
+  std::vector<std::string> interface_addresses;
+  /// The host's disk has no record of an earlier run at this address, so the host may replace a lost one. False for a
+  /// host of release 0.3.0, which does not tell.
+  bool is_new = false;
+  /// The failure domains. Either may be empty, and racks of different sites differ whatever their names.
+  std::string site;
+  std::string rack;
+  /// `store.quota_bytes`, which weights the host's share of the stored data in a labelled fleet. 0 if unknown.
+  std::int64_t quota_bytes = 0;
+  /// "disk", "cpu" or "network" while that resource is much slower than on other hosts; otherwise empty.
+  std::string slow_resource;
+
+  bool is_labelled() const { return !site.empty() || !rack.empty(); }
+  /// Whether films, runs and viewers go to other hosts while there are any.
+  bool is_impaired() const { return is_sick || !slow_resource.empty(); }
+
+  bool operator==(const HostInfo&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick,
+                                                supports_source_tags, interface_addresses, is_new, site, rack,
+                                                quota_bytes, slow_resource)
+
+/// An empty predicate accepts every host.
+using HostPredicate = std::function<bool(const HostInfo&)>;
+
+}  // namespace playhead

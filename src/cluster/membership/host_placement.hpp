@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/host_info.hpp"
+#include "cluster/membership/rendezvous.hpp"
+
+namespace playhead {
+
+/// Throws ErrorCode::bad_request unless `label` is a valid name of a site or a rack, or empty.
+void check_domain_label(const std::string& label);
+
+/// Orders a fixed set of hosts for each key, in time linear in their number (journal/failure-domains.md).
+///
+/// The storage order takes the next host from the site that has the fewest so far, there from the rack that has the
+/// fewest, and there by a rendezvous hash that is weighted by the hosts' quotas. So a longer ranking extends a shorter
+/// one, and new labels move only the copies that share a failure domain.
+///
+/// Labels and weights apply once at most a tenth of the hosts, or one, lack a label. Until then the storage order is
+/// the plain rendezvous order. A domain with under a tenth of the hosts of its largest sibling is a domain of its own
+/// for a proportional share of the keys, and part of that sibling for the others, which bounds its hosts' load.
+class HostPlacement {
+ public:
+  explicit HostPlacement(std::vector<HostInfo> hosts = {});
+
+  /// Returns the first `count` eligible hosts in the plain rendezvous order of `key`.
+  std::vector<HostId> rank_hosts(std::string_view key, std::size_t count, const HostPredicate& is_eligible = {}) const;
+  /// Returns the first `count` hosts in the storage order that the eligible hosts have for `key`.
+  std::vector<HostId> rank_storage_hosts(std::string_view key, std::size_t count,
+                                         const HostPredicate& is_eligible = {}) const;
+  /// Returns `hosts` in the weighted rendezvous order of `key`, regardless of their domains.
+  std::vector<HostId> sort_hosts(std::string_view key, std::vector<HostId> hosts) const;
+  /// Reorders `hosts`, which are in order of preference, so that each prefix spans as many sites and then racks as
+  /// possible. The first host stays first.
+  std::vector<HostId> spread_hosts(std::string_view key, std::vector<HostId> hosts) const;
+
+  bool are_labels_applied() const { return !groups_.empty(); }
+
+ private:
+  /// A site or a rack.
+  struct Domain {
+    std::uint64_t hash = 0;
+    std::size_t host_count = 0;
+    std::size_t largest_sibling = 0;
+    /// Of a site.
+    std::size_t largest_rack = 0;
+    /// The share of the keys for which it is distinct from `largest_sibling`.
+    double distinct_share = 1;
+  };
+  /// The hosts of one rack that have the same weight.
+  struct Group {
+    std::size_t site = 0;
+    std::size_t rack = 0;
+    double weight = 1;
+    std::vector<std::size_t> host_indexes;
+    std::vector<std::uint64_t> host_hashes;
+  };
+  class DomainCounter;
+
+  void build_groups();
+  /// Returns the group of `host`. One that is not in the set counts as a member of the first group.
+  const Group& find_group(const HostId& host) const;
+
+  std::vector<HostInfo> hosts_;
+  RendezvousHash rendezvous_;
+  std::vector<Domain> domains_;
+  std::vector<Group> groups_;
+  std::map<HostId, std::size_t> group_indexes_;
+};
+
+}  // namespace playhead

@@ -1,0 +1,51 @@
+#include "cluster/membership/site_outages.hpp"
+
+#include <ranges>
+
+#include "core/event_loop.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+
+void SiteOutages::hold_host(HeldHost host) {
+  if (!host.info.site.empty()) {
+    const HostId id = host.info.id;
+    held_hosts_.insert_or_assign(id, std::move(host));
+  }
+}
+
+void SiteOutages::update_sites(const std::map<HostId, HostInfo>& registered_hosts, TimePoint now) {
+  std::erase_if(held_hosts_, [&](const auto& entry) {
+    return registered_hosts.contains(entry.first) || entry.second.release_time <= now;
+  });
+  std::map<std::string, std::int64_t> held_counts;
+  for (const HeldHost& host : std::views::values(held_hosts_)) {
+    ++held_counts[host.info.site];
+  }
+  std::set<std::string> silent_sites;
+  for (const auto& [site, held_count] : held_counts) {
+    if (held_count >= std::max(std::ranges::count(std::views::values(registered_hosts), site, &HostInfo::site), 2L)) {
+      silent_sites.insert(site);
+    }
+  }
+  for (HeldHost& host : std::views::values(held_hosts_)) {
+    if (!silent_sites.contains(host.info.site)) {
+      host.release_time = std::min(host.release_time, now + return_timeout);
+    } else if (!std::exchange(host.is_in_outage, true)) {
+      host.release_time = std::max(host.release_time, now + repair_delay_);
+    }
+  }
+  if (std::exchange(silent_sites_, silent_sites) != silent_sites) {
+    log_warning("silent_sites_changed", {{"sites", silent_sites}});
+  }
+}
+
+TimePoint SiteOutages::get_next_release_time() const {
+  TimePoint time = no_deadline;
+  for (const HeldHost& host : std::views::values(held_hosts_)) {
+    time = std::min(time, host.release_time);
+  }
+  return time;
+}
+
+}  // namespace playhead

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/host_info.hpp"
+#include "core/time.hpp"
+
+namespace playhead {
+
+/// Decides which lost hosts are held: they keep their share of the stored data, so that nothing is copied in their
+/// stead. Every lost host of a site is held until it is clear whether the site has failed. If it has, its hosts are
+/// held until they return or `repair_delay` has passed.
+class SiteOutages {
+ public:
+  struct HeldHost {
+    HostInfo info;
+    TimePoint release_time;
+    /// Whether the host's site has been silent since the host was lost.
+    bool is_in_outage = false;
+  };
+
+  /// The leases of a site's hosts expire within a third of a lease of each other.
+  static constexpr Duration classification_delay = 10s;
+  /// For the hosts that are still absent when most of their site has returned.
+  static constexpr Duration return_timeout = 10min;
+
+  explicit SiteOutages(Duration repair_delay) : repair_delay_(repair_delay) {}
+
+  /// Ignores a host without a site.
+  void hold_host(HeldHost host);
+  void release_host(const HostId& host) { held_hosts_.erase(host); }
+  /// Classifies the sites, and releases the hosts that have registered or are due.
+  void update_sites(const std::map<HostId, HostInfo>& registered_hosts, TimePoint now);
+
+  const std::map<HostId, HeldHost>& get_held_hosts() const { return held_hosts_; }
+  /// The sites of which at least two hosts, and at least half, are held.
+  const std::set<std::string>& get_silent_sites() const { return silent_sites_; }
+  /// Returns `no_deadline` if no host is held.
+  TimePoint get_next_release_time() const;
+
+ private:
+  Duration repair_delay_;
+  std::map<HostId, HeldHost> held_hosts_;
+  std::set<std::string> silent_sites_;
+};
+
+}  // namespace playhead
