@@ -1,5 +1,6 @@
 #include "encoder/libav/audio_decoder.hpp"
 
+#include "encoder/libav/audio_timing.hpp"
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/frame_filter.hpp"
 #include "encoder/libav/lpcm_alignment.hpp"
@@ -8,18 +9,8 @@
 namespace playhead {
 namespace {
 
-/// The difference of two Matroska timestamps is wrong by up to 1 ms.
-constexpr double timestamp_precision_s = 0.0015;
-/// libavformat truncates the duration of each of the up to 8 frames in a Matroska lace to milliseconds.
-constexpr int maximum_lace_size = 8;
-/// A smaller difference between a timestamp and the count of samples is always ignored.
-constexpr double minimum_gap_s = 0.015;
-/// A larger difference is always a gap or an overlap. In between, it is one only if the next timestamps repeat it.
-constexpr double maximum_jitter_s = 0.1;
-constexpr std::size_t confirming_timestamp_count = 3;
 /// The headroom of the integer resampler's input, in which the channels of 22.2 add up.
 constexpr float downmix_headroom = 16;
-constexpr int vorbis_frame_size_divisor = 64;
 
 /// Resamples in integers, because the floating-point routines differ between processors.
 std::string describe_filters(const AVFrame& frame) {
@@ -27,23 +18,6 @@ std::string describe_filters(const AVFrame& frame) {
       "abuffer=sample_rate={}:sample_fmt=flt:channel_layout=stereo,aresample={}:osf=flt:tsf=s32p:async=1:"
       "min_hard_comp={},abuffersink",
       frame.sample_rate, audio_sample_rate, minimum_gap_s);
-}
-
-/// Returns the film time of the first sample of `frame`. If a rounded timestamp is about a whole number of frames from
-/// the track's grid origin, rounding to that number recovers the precision that it lacks.
-double get_frame_time_s(const AVFrame& frame, const AVStream& stream, const SourceLayout& layout,
-                        const SourceTrack& track) {
-  const double rate = frame.sample_rate;
-  const double origin_s = track.frame_grid_origin_s.value_or(0);
-  double offset_s = static_cast<double>(frame.best_effort_timestamp) * av_q2d(frame.time_base) - origin_s;
-  const int frame_size = stream.codecpar->codec_id == AV_CODEC_ID_VORBIS ? vorbis_frame_size_divisor : frame.nb_samples;
-  const double lace_error_s = (1 + (maximum_lace_size - 1) * std::fmod(1000.0 * frame_size, rate) / rate) / 1000;
-  const double early_tolerance_s = std::max(std::min(lace_error_s, frame_size / rate / 4), timestamp_precision_s);
-  if (const double error_s = std::remainder(offset_s, frame_size / rate);
-      track.frame_grid_origin_s && error_s > -early_tolerance_s && error_s < timestamp_precision_s) {
-    offset_s -= error_s;
-  }
-  return (std::round(offset_s * rate) + std::round((origin_s - layout.start_s) * rate)) / rate;
 }
 
 std::span<const Packet> select_packets(std::span<const Packet> packets, TimeWindow window) {
@@ -76,11 +50,16 @@ int get_adts_sample_rate(const AVPacket& packet) {
   return rates[packet.data[2] >> 2 & 15];
 }
 
-std::vector<Frame> decode_packets(const AVStream& stream, StreamHeaders headers, std::span<const Packet> packets) {
+/// Whether `packet`, an element of `packets`, is known to begin a Matroska lace, whose packets share one position.
+bool has_stored_timestamp(const Packet& packet, std::span<const Packet> packets) {
+  return &packet != packets.data() && (packet->pos < 0 || packet->pos != (*std::prev(&packet))->pos);
+}
+
+std::vector<AudioFrame> decode_packets(const AVStream& stream, StreamHeaders headers, std::span<const Packet> packets) {
   CodecContext decoder;
   std::optional<std::string> decoder_extradata;
   std::optional<AudioCodec> decoder_codec;
-  std::vector<Frame> frames;
+  std::vector<AudioFrame> frames;
   for (const Packet& packet : packets) {
     headers.update_from_packet(*stream.codecpar, *packet);
     const std::string_view new_extradata = get_new_extradata(headers, *packet);
@@ -113,33 +92,12 @@ std::vector<Frame> decode_packets(const AVStream& stream, StreamHeaders headers,
       if (frame->sample_rate <= 0) {
         continue;
       }
-      frames.push_back(downmix_to_stereo(*frame, 1 / downmix_headroom));
-      frames.back()->time_base = packet->time_base;
-      frames.back()->best_effort_timestamp = frame->best_effort_timestamp;
+      frames.push_back({downmix_to_stereo(*frame, 1 / downmix_headroom), has_stored_timestamp(packet, packets)});
+      frames.back().frame->time_base = packet->time_base;
+      frames.back().frame->best_effort_timestamp = frame->best_effort_timestamp;
     }
   }
   return frames;
-}
-
-struct TimedFrame {
-  Frame frame;
-  /// The duration of all earlier frames.
-  double counted_time_s = 0;
-  /// The film time by the frame's timestamp, minus `counted_time_s`.
-  std::optional<double> shift_s;
-};
-
-/// Whether the first of `frames` follows a gap or an overlap, given the shift of the frames before it.
-bool is_discontinuous(std::span<const TimedFrame> frames, double previous_shift_s) {
-  const double shift_s = frames.front().shift_s.value_or(previous_shift_s);
-  if (const double step_s = std::abs(shift_s - previous_shift_s); step_s < minimum_gap_s || step_s > maximum_jitter_s) {
-    return step_s > maximum_jitter_s;
-  }
-  std::size_t count = 0;
-  return std::ranges::all_of(frames.subspan(1), [&](const TimedFrame& next) {
-    return !next.shift_s || count++ >= confirming_timestamp_count ||
-           std::abs(*next.shift_s - shift_s) < 2 * timestamp_precision_s;
-  });
 }
 
 }  // namespace
@@ -183,7 +141,8 @@ CodecContext open_audio_decoder(const AVStream& stream, const StreamHeaders& hea
 }
 
 DecodedAudio decode_audio(const AVStream& stream, const SourceLayout& layout, const SourceTrack& track,
-                          StreamHeaders headers, std::span<const Packet> packets, SampleRange samples) {
+                          StreamHeaders headers, std::span<const Packet> packets, SampleRange samples,
+                          std::optional<double> time_scale) {
   DecodedAudio output{std::vector<StereoSample>(samples.size())};
   FrameFilter resampler([&](Frame frame) {
     if (const SampleRange overlap = samples.intersect({frame->pts, frame->pts + frame->nb_samples}); !overlap.empty()) {
@@ -194,37 +153,18 @@ DecodedAudio decode_audio(const AVStream& stream, const SourceLayout& layout, co
           [](StereoSample sample) { return StereoSample{sample[0] * downmix_headroom, sample[1] * downmix_headroom}; });
     }
   });
-  std::vector<TimedFrame> frames;
-  double counted_time_s = 0;
   const std::span selected = select_packets(packets, get_audio_window(stream, layout, samples, packets));
   for (const Packet& packet : std::span(packets.data(), selected.data())) {
     headers.update_from_packet(*stream.codecpar, *packet);
   }
-  for (Frame& frame : decode_packets(stream, std::move(headers), selected)) {
-    const auto shift_s = frame->best_effort_timestamp == AV_NOPTS_VALUE
-                             ? std::nullopt
-                             : std::optional(get_frame_time_s(*frame, stream, layout, track) - counted_time_s);
-    const double duration_s = 1.0 * frame->nb_samples / frame->sample_rate;
-    frames.push_back({std::move(frame), counted_time_s, shift_s});
-    counted_time_s += duration_s;
-  }
-  // The frames before the first timestamp are counted back from it.
-  const auto first_timed =
-      std::ranges::find_if(frames, [](const TimedFrame& timed) { return timed.shift_s.has_value(); });
-  if (first_timed != frames.end()) {
-    frames.front().shift_s = first_timed->shift_s;
-  }
-  std::optional<double> shift_s;
-  for (std::span remaining = frames; !remaining.empty(); remaining = remaining.subspan(1)) {
-    const TimedFrame& timed = remaining.front();
-    if (!shift_s || is_discontinuous(remaining, *shift_s)) {
+  std::vector<AudioFrame> frames = decode_packets(stream, std::move(headers), selected);
+  output.time_scale = time_scale ? *time_scale : measure_time_scale(frames, track);
+  assign_sample_times(frames, stream, layout, track, output.time_scale);
+  for (const AudioFrame& audio : frames) {
+    if (audio.is_discontinuous) {
       resampler.flush();
-      shift_s = timed.shift_s;
     }
-    if (shift_s) {
-      timed.frame->pts = std::llround((timed.counted_time_s + *shift_s) * timed.frame->sample_rate);
-      resampler.filter_frame(*timed.frame, describe_filters(*timed.frame));
-    }
+    resampler.filter_frame(*audio.frame, describe_filters(*audio.frame));
   }
   resampler.flush();
   return output;

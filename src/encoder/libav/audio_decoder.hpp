@@ -20,12 +20,15 @@ struct DecodedAudio {
   std::vector<StereoSample> samples;
   /// Whether any of them comes from a packet.
   bool has_sound = false;
+  /// The factor by which they have been stretched; see measure_time_scale().
+  double time_scale = 1;
 };
 
 /// Returns `samples` of `track`, which may exceed full scale, with silence where `packets` are missing or damaged. A
 /// new decoder starts at the last packet before their window, so the result does not depend on how many earlier packets
-/// are given. `headers` are those at the first of `packets`.
+/// are given. `headers` are those at the first of `packets`. Without `time_scale`, it measures one.
 DecodedAudio decode_audio(const AVStream& stream, const SourceLayout& layout, const SourceTrack& track,
-                          StreamHeaders headers, std::span<const Packet> packets, SampleRange samples);
+                          StreamHeaders headers, std::span<const Packet> packets, SampleRange samples,
+                          std::optional<double> time_scale = {});
 
 }  // namespace playhead

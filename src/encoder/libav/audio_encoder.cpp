@@ -75,12 +75,14 @@ std::vector<StereoSample> read_samples(const SegmentContext& segment, const Sour
     packets = read_audio_packets(segment.demuxer, layout, track, segment.get_seek_time_s(), extended);
   }
   const StreamHeaders headers = find_audio_headers(segment.demuxer, layout, track, packets);
-  auto [output, has_sound] = decode_audio(stream, layout, track, headers, packets, add_join_margins(samples));
+  auto [output, has_sound, time_scale] =
+      decode_audio(stream, layout, track, headers, packets, add_join_margins(samples));
   if (file_reader && !has_sound) {
     file_reader->require_silence(layout.get_segment_window(segment.timeline, segment.index));
   }
   const std::vector<StereoSample> join =
-      decode_audio(stream, layout, track, headers, packets, add_join_margins({samples.end, samples.end})).samples;
+      decode_audio(stream, layout, track, headers, packets, add_join_margins({samples.end, samples.end}), time_scale)
+          .samples;
   const std::span tail = std::span(output).last(join.size());
   for (std::size_t index = 0; index < join.size(); ++index) {
     const float weight = std::min(static_cast<float>(index) / crossfade_sample_count, 1.0F);

@@ -48,7 +48,7 @@ std::map<std::int64_t, std::vector<MatroskaCue>> read_cues_by_track(BlockCache& 
 std::vector<std::vector<MatroskaCue>> read_matroska_cue_index(BlockCache& source) {
   auto cues_by_track = read_cues_by_track(source, read_matroska_layout(source, true));
   std::vector<std::vector<MatroskaCue>> tracks;
-  for (const std::string& entry : read_subtitle_track_entries(source)) {
+  for (const std::string& entry : read_track_entries(source, MatroskaTrackType::subtitles)) {
     std::vector<MatroskaCue>& cues = cues_by_track[EbmlReader(entry).find_integer(EbmlId::track_number)];
     const bool has_offsets = std::ranges::count(cues, -1, &MatroskaCue::relative_offset) == 0;
     tracks.push_back(has_offsets ? std::move(cues) : std::vector<MatroskaCue>());

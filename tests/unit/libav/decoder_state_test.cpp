@@ -61,7 +61,8 @@ TEST_F(DecoderStateTest, TheoraGivesTheSameBytesInEveryRun) {
 /// Returns the largest step, in radians, between the phases of adjacent 50 ms blocks in the output for a steady tone
 /// that `remux_command` has stored. A shift of 1 ms is a step of 2.8.
 double measure_largest_phase_step(const FilmWorkspace& workspace, const std::string& audio_options,
-                                  const std::string& remux_command = "mkvmerge -q -o film.mkv film.mp4") {
+                                  const std::string& remux_command = "mkvmerge -q -o film.mkv film.mp4",
+                                  double frequency_hz = 440) {
   workspace.run_command(fmt::format(
       "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24000/1001 -f lavfi -i sine=r=48000 -t 30 -c:v libx264 -g 50 {} "
       "film.mp4 && {}",
@@ -71,7 +72,8 @@ double measure_largest_phase_step(const FilmWorkspace& workspace, const std::str
   const auto correlate_block = [&](int block) {
     std::complex<double> sum;
     for (int index = 2400 * block; index < 2400 * (block + 1); ++index) {
-      sum += static_cast<double>(samples.at(index)) * std::polar(1.0, 2 * std::numbers::pi * 440 * index / 48000);
+      sum +=
+          static_cast<double>(samples.at(index)) * std::polar(1.0, 2 * std::numbers::pi * frequency_hz * index / 48000);
     }
     return sum;
   };
@@ -96,10 +98,24 @@ TEST_F(DecoderStateTest, AudioThatIsOffItsFirstFrameGridKeepsItsPhase) {
       0.2);
 }
 
-TEST_F(DecoderStateTest, TrueHdInMatroskaKeepsItsPhaseAtEveryJoin) {
-  const double phase_step = measure_largest_phase_step(workspace, "-c:a truehd -strict -2 -f matroska");
-  // Expected to fail: frames of 0.83 ms are shorter than the unit of their timestamps.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(phase_step, 0.2), "phase_step");
+TEST_F(DecoderStateTest, FramesShorterThanTwoTimestampUnitsKeepTheirPhaseAtEveryJoin) {
+  for (const std::string codec : {"truehd -strict -2", "libvorbis", "libvorbis -ar 44100"}) {
+    for (const char* command : {"cp film.mp4 film.mkv", "mkvmerge -q -o film.mkv --sync 1:17 film.mp4"}) {
+      EXPECT_LT(measure_largest_phase_step(workspace, "-f matroska -c:a " + codec, command), 0.2) << codec << command;
+    }
+  }
+}
+
+TEST_F(DecoderStateTest, StretchedAudioIsResampledWithoutAGapOrAPhaseStep) {
+  for (const auto& [codec, numerator, denominator] :
+       {std::tuple("ac3", 25025, 24000), {"aac", 25, 24}, {"ac3", 1001, 1000}, {"eac3", 1000, 1001}}) {
+    const std::string command =
+        fmt::format("mkvmerge -q -o film.mkv --sync 1:0,{}/{} film.mp4", numerator, denominator);
+    EXPECT_LT(measure_largest_phase_step(workspace, fmt::format("-c:a {} -f matroska", codec), command,
+                                         440.0 * denominator / numerator),
+              0.2)
+        << command;
+  }
 }
 
 TEST_F(DecoderStateTest, AChangeOfTheMpegAudioLayerDoesNotMakeOutputDependOnHistory) {

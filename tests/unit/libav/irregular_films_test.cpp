@@ -192,10 +192,14 @@ TEST(CadenceTest, SlidesWithARoundRateKeepTheFilmDuration) {
 
 TEST(CadenceTest, SlidesWithARoundDurationOfUnderASecondKeepTheFilmDuration) {
   const FilmWorkspace workspace;
-  const IndexedFilm film(workspace.generate_film({"film.mp4", "-c:v mpeg4 -q:v 4 -g 4", "-an", "25/8", "null", 96}));
-  const double duration_s = film.media.info.timeline.get_duration_s();
-  // Expected to fail: the rate of 3.125 frames per second is rounded to hundredths.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 96, 0.01), "duration_s");
+  for (const auto& [rate, expected_s] :
+       {std::pair("25/8", 96.0), {"10/3", 96.0}, {"1000/375", 96.0}, {"15000/1001", 96.096}}) {
+    for (const char* file_name : {"film.mp4", "film.mkv"}) {
+      const IndexedFilm film(
+          workspace.generate_film({file_name, "-c:v mpeg4 -q:v 4 -g 4", "-an", rate, "null", expected_s}));
+      EXPECT_NEAR(film.media.info.timeline.get_duration_s(), expected_s, 0.01) << rate << ' ' << file_name;
+    }
+  }
 }
 
 TEST(CadenceTest, ASlideShowHasSegmentsOfAtMostThreeSeconds) {

@@ -202,8 +202,7 @@ TEST(JoinedRecordingsTest, ALongSilentStillPictureBeforeAJoinKeepsItsDuration) {
       R"(ffmpeg -v error -f lavfi -i 'testsrc2=r=25:d=2,setpts=PTS+eq(N\,49)*16/TB' -vsync passthrough )"
       "-c:v libx264 part.ts && cat part.ts part.ts > film");
   const double duration_s = IndexedFilm(workspace.get_path("film")).media.info.timeline.get_duration_s();
-  // Expected to fail: without sound, a PTS that is over 10 s after its DTS counts as damaged.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(duration_s, 36, 0.5), "duration_s");
+  EXPECT_NEAR(duration_s, 36, 0.5);
 }
 
 TEST(JoinedRecordingsTest, ManyPartsWithAnIdleTrackFitIntoTheIndex) {
@@ -212,10 +211,12 @@ TEST(JoinedRecordingsTest, ManyPartsWithAnIdleTrackFitIntoTheIndex) {
   workspace.run_command(
       "for pid in 256 512; do ffmpeg -v error -i film.mkv -c copy -bsf:a noise=drop=1 -muxrate 16M "
       "-mpegts_start_pid $pid $pid.ts; done; for count in $(seq 8); do cat 256.ts 512.ts; done > film");
-  FileSourceReader source(workspace.get_path("film"));
-  const std::size_t state_size = build_media_index(source).container_state.size();
-  // Expected to fail: the index stores all that libavformat reads of each part in search of that track.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(state_size, 64UL << 20), "state_size");
+  IndexedFilm film(workspace.get_path("film"));
+  EXPECT_LT(film.media.container_state.size(), 48UL << 20);
+  const Timeline& timeline = film.media.info.timeline;
+  const RenditionBytes segment = film.encode_segment(*film.open_encoder(), 20);
+  EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0),
+            timeline.get_first_frame(SegmentIndex(20)) % 72);
 }
 
 /// A recording of two parts, of which the first lasts 68 s. Padding hides the jump between them from the probes.

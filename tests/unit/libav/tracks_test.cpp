@@ -33,6 +33,24 @@ TEST(TracksTest, ListsAudioTracksAndChapters) {
   EXPECT_LT(find_peak(workspace.decode_samples(film.join_segments(segments, second.id)), 0, 3.9), 0.001);
 }
 
+TEST(TracksTest, AMatroskaTrackHasItsBcp47Language) {
+  const FilmWorkspace workspace;
+  workspace.generate_film({.file_name = "a.mkv", .duration_s = 2});
+  write_file(workspace.get_path("cues.srt"), "1\n00:00:01,000 --> 00:00:02,000\nText\n");
+  workspace.run_command(
+      "ffmpeg -v error -i a.mkv -vn b.ac3 && "
+      "mkvmerge -q -o film.mkv --language 1:es-419 a.mkv --language 0:zh-Hant cues.srt --language 0:yue cues.srt "
+      "--language 0:pt-BR b.ac3 --language 0:fr cues.srt --language 0:und cues.srt");
+  const IndexedFilm film(workspace.get_path("film.mkv"));
+  std::vector<std::string> languages;
+  for (const Rendition& track : film.media.info.renditions) {
+    if (track.kind != RenditionKind::video) {
+      languages.push_back(track.language);
+    }
+  }
+  EXPECT_THAT(languages, testing::ElementsAre("es-419", "pt-BR", "zh-Hant", "yue", "fre", ""));
+}
+
 TEST(TracksTest, TheDefaultAudioIsTheMainTrack) {
   const FilmWorkspace workspace;
   for (const char* first_track : {"-disposition:a:0 default+comment", "-disposition:a:0 default+visual_impaired",

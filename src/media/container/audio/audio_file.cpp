@@ -250,8 +250,9 @@ SourceTrack index_stream(FormatInput& input, const Sidecar& sidecar, const AVPac
   return track;
 }
 
-Rendition describe_track(const AVStream& stream, const Rendition& by_file_name) {
-  Rendition track = describe_stream(stream);
+Rendition describe_track(const FormatInput& input, int stream_index, const Rendition& by_file_name) {
+  const AVFormatContext& format = *input.get_format();
+  Rendition track = describe_stream(input.get_source(), format, *list_streams(format)[stream_index]);
   track.language = track.language.empty() ? by_file_name.language : track.language;
   track.name = track.name.empty() ? by_file_name.name : track.name;
   return track;
@@ -268,8 +269,7 @@ std::vector<std::pair<Rendition, SourceTrack>> list_audio_file_tracks(SourceRead
     FormatInput input(file);
     open_file(input);
     for (const auto& [index, packet] : read_first_packets(input)) {
-      tracks.emplace_back(describe_track(*list_streams(*input.get_format())[index], sidecar.track),
-                          index_stream(input, sidecar, *packet, layout));
+      tracks.emplace_back(describe_track(input, index, sidecar.track), index_stream(input, sidecar, *packet, layout));
     }
   } catch (const Error& error) {
     if (error.get_origin() != FailureOrigin::source) {

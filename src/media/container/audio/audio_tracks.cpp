@@ -58,11 +58,12 @@ std::vector<std::pair<Rendition, SourceTrack>> list_audio_tracks(Demuxer& demuxe
   std::vector<std::pair<Rendition, SourceTrack>> tracks;
   for (const int index : list_audio_streams(demuxer)) {
     const AVStream& stream = demuxer.get_stream(index);
-    tracks.emplace_back(describe_output(describe_stream(stream), tracks.size()),
-                        SourceTrack{.stream_index = index,
-                                    .frame_grid_origin_s =
-                                        find_frame_grid_origin_s(demuxer, stream, head.has_stream(index) ? head : tail),
-                                    .extent = measure_audio_extent(demuxer, stream, head, tail)});
+    tracks.emplace_back(
+        describe_output(describe_stream(demuxer.get_source(), demuxer.get_format(), stream), tracks.size()),
+        SourceTrack{
+            .stream_index = index,
+            .frame_grid_origin_s = find_frame_grid_origin_s(demuxer, stream, head.has_stream(index) ? head : tail),
+            .extent = measure_audio_extent(demuxer, stream, head, tail)});
   }
   const auto best = std::ranges::max_element(tracks, {}, [&](const auto& entry) {
     const auto& [rendition, track] = entry;

@@ -102,17 +102,16 @@ MatroskaLayout read_matroska_layout(BlockCache& source, bool follows_seek_heads)
   return layout;
 }
 
-std::vector<std::string> read_subtitle_track_entries(BlockCache& source) {
-  constexpr std::int64_t subtitle_track_type = 0x11;
+std::vector<std::string> read_track_entries(BlockCache& source, MatroskaTrackType type) {
   const std::string content = read_matroska_layout(source, true).read_content(source, EbmlId::tracks);
-  std::vector<std::string> subtitle_entries;
+  std::vector<std::string> selected_entries;
   for (EbmlReader entries(content); !entries.empty();) {
     if (const std::string_view entry = entries.read_element().content;
-        EbmlReader(entry).find_integer(EbmlId::track_type) == subtitle_track_type) {
-      subtitle_entries.emplace_back(entry);
+        EbmlReader(entry).find_integer(EbmlId::track_type) == static_cast<std::int64_t>(type)) {
+      selected_entries.emplace_back(entry);
     }
   }
-  return subtitle_entries;
+  return selected_entries;
 }
 
 }  // namespace playhead

@@ -18,6 +18,7 @@ enum class EbmlId : std::uint64_t {
   track_number = 0xD7,
   track_type = 0x83,
   codec_id = 0x86,
+  language_bcp47 = 0x22B59D,
   attachments = 0x1941A469,
   file_data = 0x465C,
   cluster = 0x1F43B675,
@@ -89,7 +90,10 @@ struct MatroskaLayout {
 /// only bytes that libavformat reads to open the file.
 MatroskaLayout read_matroska_layout(BlockCache& source, bool follows_seek_heads);
 
-/// Returns the content of each subtitle track's TrackEntry, in the order of the tracks.
-std::vector<std::string> read_subtitle_track_entries(BlockCache& source);
+/// The values of TrackType.
+enum class MatroskaTrackType : std::uint8_t { audio = 0x02, subtitles = 0x11 };
+
+/// Returns the content of the TrackEntry of each track of `type`, in the order of the tracks.
+std::vector<std::string> read_track_entries(BlockCache& source, MatroskaTrackType type);
 
 }  // namespace playhead

@@ -3,6 +3,7 @@
 #include <unordered_set>
 
 #include "core/byte_order.hpp"
+#include "media/container/demux/container_kind.hpp"
 #include "media/container/demux/ebml_reader.hpp"
 #include "media/media_limits.hpp"
 
@@ -89,6 +90,21 @@ ByteRange find_last_blocks(BlockCache& source, ByteRange tail) {
     }
   }
   return {};
+}
+
+std::string read_track_entry(BlockCache& source, const AVFormatContext& format, const AVStream& stream) {
+  if (identify_container(format.iformat) != Container::matroska) {
+    return "";
+  }
+  const std::vector<std::string> entries =
+      read_track_entries(source, is_subtitle_stream(&stream) ? MatroskaTrackType::subtitles : MatroskaTrackType::audio);
+  const auto has_type = [&](const AVStream* other) {
+    return other->codecpar->codec_type == stream.codecpar->codec_type;
+  };
+  const std::span streams = list_streams(format);
+  return std::ssize(entries) == std::ranges::count_if(streams, has_type)
+             ? entries[std::ranges::count_if(streams.first(stream.index), has_type)]
+             : "";
 }
 
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix) {

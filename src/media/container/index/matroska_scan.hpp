@@ -20,6 +20,10 @@ ByteRange find_last_cluster(BlockCache& source, ByteRange clusters);
 /// Returns the whole blocks at the end of `tail`, which must end where a cluster does.
 ByteRange find_last_blocks(BlockCache& source, ByteRange tail);
 
+/// Returns the content of the TrackEntry of the audio or subtitle `stream` of `format`. It is empty if `source` is not
+/// Matroska, or if libavformat has omitted a track of that type.
+std::string read_track_entry(BlockCache& source, const AVFormatContext& format, const AVStream& stream);
+
 /// Returns the first codec id in the header that begins with `prefix`, or an empty string.
 std::string find_matroska_codec_id(BlockCache& source, std::string_view prefix);
 

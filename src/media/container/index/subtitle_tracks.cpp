@@ -3,6 +3,7 @@
 #include <set>
 
 #include "media/container/demux/ebml_reader.hpp"
+#include "media/container/index/matroska_scan.hpp"
 #include "media/container/index/tracks.hpp"
 #include "media/container/index/vobsub_index.hpp"
 #include "media/media_limits.hpp"
@@ -24,7 +25,7 @@ Tracks list_embedded_tracks(const Demuxer& demuxer) {
     }
     if (const int properties = avcodec_descriptor_get(codec)->props;
         (properties & (AV_CODEC_PROP_TEXT_SUB | AV_CODEC_PROP_BITMAP_SUB)) != 0) {
-      Rendition track = describe_stream(*stream);
+      Rendition track = describe_stream(demuxer.get_source(), demuxer.get_format(), *stream);
       track.is_default = (stream->disposition & AV_DISPOSITION_DEFAULT) != 0;
       track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
       track.is_styled = codec == AV_CODEC_ID_ASS;
@@ -53,12 +54,8 @@ AVCodecID identify_subtitle_codec(const Demuxer& demuxer, const AVStream& stream
       demuxer.get_container() != Container::matroska) {
     return stream.codecpar->codec_id;
   }
-  const std::vector<std::string> entries = read_subtitle_track_entries(demuxer.get_source());
-  const std::span streams = demuxer.get_streams();
-  if (std::ssize(entries) != std::ranges::count_if(streams, is_subtitle_stream)) {
-    return AV_CODEC_ID_NONE;
-  }
-  const EbmlReader entry(entries[std::ranges::count_if(streams.first(stream.index), is_subtitle_stream)]);
+  const std::string content = read_track_entry(demuxer.get_source(), demuxer.get_format(), stream);
+  const EbmlReader entry(content);
   return entry.find_element(EbmlId::codec_id).content.starts_with("S_TEXT/WEBVTT") ? AV_CODEC_ID_WEBVTT
                                                                                    : AV_CODEC_ID_NONE;
 }

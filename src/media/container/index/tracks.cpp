@@ -4,8 +4,10 @@ extern "C" {
 #include <libavutil/dovi_meta.h>
 }
 
+#include "media/container/demux/ebml_reader.hpp"
 #include "media/container/index/matroska_scan.hpp"
 #include "media/ladder.hpp"
+#include "media/language.hpp"
 #include "media/media_limits.hpp"
 
 namespace playhead {
@@ -64,8 +66,15 @@ void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& co
 
 std::string get_title(const Demuxer& demuxer) { return get_label(demuxer.get_format().metadata, "title"); }
 
-Rendition describe_stream(const AVStream& stream) {
-  const std::string language = get_label(stream.metadata, "language");
+Rendition describe_stream(BlockCache& source, const AVFormatContext& format, const AVStream& stream) {
+  std::string language = get_label(stream.metadata, "language");
+  // libavformat ignores Matroska's LanguageBCP47, which overrides Language. A string may be padded with zeros.
+  const std::string entry = read_track_entry(source, format, stream);
+  const std::string_view element = EbmlReader(entry).find_element(EbmlId::language_bcp47).content;
+  if (const std::string tag = find_language_tag(element.substr(0, element.find('\0')));
+      !tag.empty() && tag != find_language_tag(language)) {
+    language = tag;
+  }
   const auto has_flag = [&stream](int flags) { return (stream.disposition & flags) != 0; };
   return {.language = language == "und" ? "" : language,
           .name = get_label(stream.metadata, "title"),

@@ -19,7 +19,7 @@ std::vector<Rendition> list_video_renditions(Demuxer& demuxer);
 std::string get_title(const Demuxer& demuxer);
 
 /// Returns the language, the name and the flags of an audio or subtitle stream, except `is_default`.
-Rendition describe_stream(const AVStream& stream);
+Rendition describe_stream(BlockCache& source, const AVFormatContext& format, const AVStream& stream);
 
 /// Returns the chapters that begin before the film ends, in film time.
 std::vector<Chapter> list_chapters(const Demuxer& demuxer, const SourceLayout& layout, const Timeline& timeline);

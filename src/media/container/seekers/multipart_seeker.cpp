@@ -45,19 +45,18 @@ const AVStream* find_successor(const Demuxer& primary_part, const AVStream& stre
   return candidates.empty() ? nullptr : std::ranges::max(candidates, {}, rank_candidate);
 }
 
+/// The index stores the bytes that opening these first parts reads, which an idle track extends to several megabytes.
+/// A later part is opened when it is reached.
+constexpr std::size_t indexed_part_count = 4;
+
 /// Reads each part of a transport stream with a Demuxer of its own, and gives the packets the primary part's streams.
 class MultipartSeeker final : public ContainerSeeker {
  public:
   explicit MultipartSeeker(const OpenContainer& container) : ContainerSeeker(container) {
-    for (const ByteRange& range : container.layout.parts.ranges) {
-      parts_.emplace_back(std::make_unique<Demuxer>(get_source(), empty_layout_, range));
-    }
-    for (Part& part : parts_) {
-      for (const AVStream* stream : get_primary_part().get_streams()) {
-        if (const AVStream* successor = find_successor(get_primary_part(), *stream, *part.demuxer)) {
-          part.output_indexes.emplace(successor->index, stream->index);
-        }
-      }
+    parts_.resize(container.layout.parts.ranges.size());
+    open_part(container.layout.parts.primary_index);
+    for (std::size_t index = 0; index < std::min(parts_.size(), indexed_part_count); ++index) {
+      open_part(index);
     }
     start_ = parts_.front().demuxer->get_start();
     has_presentation_times_ = parts_.front().demuxer->has_presentation_times();
@@ -69,13 +68,12 @@ class MultipartSeeker final : public ContainerSeeker {
     part_index_ = std::ranges::upper_bound(ranges, offset, {}, &ByteRange::begin) - ranges.begin() - 1;
     packets_.clear();
     corrector_ = TimestampCorrector(offset);
-    return parts_[part_index_].demuxer->seek_to_offset(offset);
+    return open_part(part_index_).seek_to_offset(offset);
   }
 
  private:
   struct Part {
-    explicit Part(std::unique_ptr<Demuxer> opened) : demuxer(std::move(opened)) {}
-
+    /// Null until open_part().
     std::unique_ptr<Demuxer> demuxer;
     /// From the index of each stream to those of the primary part's streams that it continues.
     std::multimap<int, int> output_indexes;
@@ -83,13 +81,28 @@ class MultipartSeeker final : public ContainerSeeker {
 
   const Demuxer& get_primary_part() const { return *parts_[container_.layout.parts.primary_index].demuxer; }
 
+  /// The primary part must be the first to be opened.
+  Demuxer& open_part(std::size_t index) {
+    Part& part = parts_[index];
+    if (!part.demuxer) {
+      part.demuxer = std::make_unique<Demuxer>(get_source(), empty_layout_, container_.layout.parts.ranges[index]);
+      for (const AVStream* stream : get_primary_part().get_streams()) {
+        if (const AVStream* successor = find_successor(get_primary_part(), *stream, *part.demuxer)) {
+          part.output_indexes.emplace(successor->index, stream->index);
+        }
+      }
+    }
+    return *part.demuxer;
+  }
+
   Packet read_stored_packet() override {
     while (packets_.empty()) {
-      if (const Packet packet = parts_[part_index_].demuxer->read_packet()) {
+      if (const Packet packet = open_part(part_index_).read_packet()) {
         queue_packet(*packet);
       } else if (part_index_ + 1 < parts_.size()) {
         const std::int64_t offset = container_.layout.parts.ranges[part_index_].end;
-        parts_[++part_index_].demuxer->seek_to_offset(offset);
+        open_part(part_index_ + 1).seek_to_offset(offset);
+        ++part_index_;
       } else {
         return nullptr;
       }

@@ -80,13 +80,28 @@ bool has_conflicting_times(const PacketRecord& record, double frame_duration_s) 
          maximum_gap_s + maximum_reordered_frame_count * frame_duration_s;
 }
 
+/// Whether the late presentation time of `record` can end a still picture. Damage to a byte changes a timestamp by a
+/// multiple of 2^15 ticks if by seconds, so its lower bits still put the frame a few intervals after its decoding time.
+bool can_end_still_picture(const PacketRecord& record, double frame_duration_s) {
+  constexpr double tick_s = 1.0 / 90'000;
+  constexpr double maximum_still_duration_s = 600;
+  const double delay_s = record.time_s - record.decoding_time_s;
+  for (std::size_t count = 0; count <= maximum_reordered_frame_count; ++count) {
+    if (std::abs(std::remainder(delay_s - static_cast<double>(count) * frame_duration_s, (1 << 15) * tick_s)) <
+        2 * tick_s) {
+      return false;
+    }
+  }
+  return delay_s > 0 && delay_s < maximum_still_duration_s;
+}
+
 /// Returns the end time of `video`, which are the records of `sample` before a jump. It ignores damaged timestamps.
 double measure_end_before_jump_s(const PacketSample& sample, std::span<const PacketRecord> video,
                                  double frame_duration_s) {
   std::vector<PacketRecord> intact;
   std::ranges::copy_if(video, std::back_inserter(intact), [&](const PacketRecord& frame) {
-    // A late frame ends a still picture if the sound lasts until its time.
-    return !has_conflicting_times(frame, frame_duration_s) ||
+    // A late frame also ends a still picture if the sound lasts until its time.
+    return !has_conflicting_times(frame, frame_duration_s) || can_end_still_picture(frame, frame_duration_s) ||
            std::ranges::any_of(sample.records, [&](const PacketRecord& record) {
              return record.stream_index != frame.stream_index &&
                     std::abs(record.time_s - frame.time_s) < maximum_gap_s / 4;

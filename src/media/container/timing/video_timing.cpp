@@ -60,6 +60,19 @@ bool is_near_rate(AVRational first, AVRational second) {
   return std::abs(av_q2d(first) / av_q2d(second) - 1) < rate_tolerance;
 }
 
+/// Returns the simple rate, round frame duration or NTSC rate that `rate` equals within a precise measurement's error.
+std::optional<AVRational> find_exact_rate(double rate) {
+  constexpr double maximum_error = 1e-5;
+  const auto round_term = [](double value) { return static_cast<int>(std::clamp(std::round(value), 1.0, 1e5)); };
+  for (const AVRational candidate : {av_d2q(rate, 100), AVRational{1000, round_term(1000 / rate)},
+                                     AVRational{1000 * round_term(rate * 1.001), 1001}}) {
+    if (std::abs(av_q2d(candidate) / rate - 1) < maximum_error) {
+      return av_mul_q(candidate, {1, 1});
+    }
+  }
+  return std::nullopt;
+}
+
 AVRational snap_frame_rate(double rate) {
   const auto get_error = [rate](AVRational candidate) { return std::abs(av_q2d(candidate) / rate - 1); };
   const AVRational nearest = std::ranges::min(standard_rates, {}, get_error);
@@ -69,7 +82,8 @@ AVRational snap_frame_rate(double rate) {
     rounded_rate = std::ranges::min(rounded_rate, 100 / std::min(std::round(100 / rate), 10'000.0), {},
                                     [rate](double candidate) { return std::abs(candidate - rate); });
   }
-  return get_error(nearest) < rate_tolerance ? nearest : av_d2q(rounded_rate, 1'000'000);
+  return get_error(nearest) < rate_tolerance ? nearest
+                                             : find_exact_rate(rate).value_or(av_d2q(rounded_rate, 1'000'000));
 }
 
 /// Averages the intervals near the median. That cancels timestamp rounding and 3:2 pulldown, and ignores gaps.
