@@ -29,6 +29,8 @@ class OwnerClient {
   /// not exist soon: `over_capacity` (with "available_renditions"), `swarm_unavailable`, `disk_full`,
   /// `profile_mismatch` or `source_damaged`.
   virtual Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
+  /// The same without fetching the bytes.
+  virtual Task<> wait_until_saved(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
 
   /// Returns a verified prefix of the range. Throws ErrorCode::timeout at `deadline` or after a few seconds.
   virtual Task<Bytes> read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) = 0;

@@ -20,6 +20,9 @@ class RpcOwnerClient final : public OwnerClient {
   }
   void close_playhead(const FilmId& film, const ViewerKey& viewer) override { forwarder_.close_playhead(film, viewer); }
   Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override;
+  Task<> wait_until_saved(SegmentKey key, TimePoint deadline, std::stop_token stop) override {
+    co_await poller_.wait_until_saved(std::move(key), deadline, std::move(stop));
+  }
   Task<Bytes> read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) override;
   Task<bool> admit_reader(FilmId film, const FileReader& reader) override;
   Task<std::optional<SegmentIndex>> find_seek_point(FilmId film, SeekQuery query) override;

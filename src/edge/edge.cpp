@@ -123,15 +123,18 @@ struct Edge::Parts {
   FleetClock clock{host.rpc, host.membership};
   AccessControl access{host.loop, host.secrets, host.revocations, clock, viewings};
   GenerationRegister generations{rpc, host.membership, viewings};
-  SegmentDelivery delivery{host.loop, host.segments, host.indexes, host.owners, host.options, viewings, generations};
+  LinkHomes link_homes{rpc, host.membership, viewings};
+  SegmentDelivery delivery{host.loop,    host.segments, host.indexes, host.owners,
+                           host.options, viewings,      generations,  link_homes};
   IntervalProgress interval_progress{host.loop};
   PlainLinkAdapter plain_links{host.loop, host.segments, viewings, delivery, interval_progress};
   SeekPointFinder seek_points{host.indexes, host.owners};
   ViewingApi viewing_api{rpc,          host.membership, host.catalogue,      host.revocations,
                          host.secrets, host.options,    host.generate_bytes, viewings,
-                         generations,  host.indexes,    seek_points};
+                         generations,  host.indexes,    seek_points,         link_homes};
   MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
-  FileLinkAdapter file_links{host.loop, host.owners, host.read_stored, viewings, delivery};
+  FileLinkAdapter file_links{host.loop, host.owners, host.read_stored,
+                             viewings,  link_homes,  host.options.max_held_requests};
   FileApi file_api{host.loop, host.catalogue, host.indexes, host.options.hold_timeout, viewing_api, file_links};
   LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
                              host.indexes, host.secrets,    viewing_api};

@@ -1,6 +1,7 @@
 """The admission of links on a full swarm. One that has played stays established across pauses and restarts."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -133,17 +134,22 @@ def test_new_original_link_reads_the_header_and_joins_another_viewer(host, film_
         assert request_range(link, "10500000-10500009").ok
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request from offset 0 reveals no position")
-def test_new_original_link_is_refused_before_its_response_begins(host, film_id):
-    with occupy_swarm(host, film_id), request_range(
-        open_link(host, film_id, original=True), "0-", stream=True
-    ) as response:
-        assert response.status_code == 503
-        assert get_error_code(response) == "over_capacity"
+def list_stated_viewers(host):
+    """Return the keys of the viewings that have demanded the swarm's throughput."""
+    return {event["viewer"] for event in host.list_events("playhead_changed") if event["state"] != "paused"}
 
 
-def test_response_from_the_start_is_not_cut_short(host, film_id):
-    size_bytes = 12 * BYTES_PER_S
-    with occupy_swarm(host, film_id):
-        response = request_range(open_link(host, film_id, original=True), f"0-{size_bytes - 1}")
-        assert len(response.content) == size_bytes
+def test_response_from_the_start_waits_for_capacity_and_is_not_cut_short(host, film_id):
+    size_bytes = 16 * BYTES_PER_S
+    with ThreadPoolExecutor() as pool:
+        with occupy_swarm(host, film_id):
+            link = open_link(host, film_id, original=True)
+            response = request_range(link, f"0-{size_bytes - 1}", stream=True)
+            assert response.status_code == 206
+            content = pool.submit(lambda: response.content)
+            # A response from the file's start would steer after 1 s.
+            time.sleep(6)
+            assert not content.done()
+            assert link["viewer_key"] not in list_stated_viewers(host)
+        assert len(content.result()) == size_bytes
+    assert link["viewer_key"] in list_stated_viewers(host)

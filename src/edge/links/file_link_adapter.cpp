@@ -7,7 +7,10 @@
 
 namespace playhead {
 
-struct ReadHistory {
+struct FileLinkAdapter::ReadHistory {
+  /// The latest position that this host has reported.
+  Playhead playhead{.statement = {.state = PlaybackState::paused}};
+  std::int64_t response_count = 0;
   /// The number of the response that steers, or 0. `superseded` is requested, and then replaced, when that changes.
   std::int64_t steering_number = 0;
   std::stop_source superseded;
@@ -28,7 +31,7 @@ constexpr double write_film_duration_s = 4;
 constexpr Duration header_read_duration = 1s;
 /// A read that returns within this time was of bytes that the owner had, so it is no wait.
 constexpr Duration quick_read_duration = 30ms;
-/// How long a read yields the swarm to other members. It is well within `link_progress_timeout`.
+/// How long a read yields the swarm to other members. It is well within the time after which players give up.
 constexpr Duration maximum_yield_duration = 15s;
 /// Well within the expiry of a viewing.
 constexpr Duration heartbeat_interval = 10s;
@@ -42,14 +45,23 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
         loop_(adapter.loop_),
         request_(std::move(request)),
         number_(++adapter.response_count_),
-        hold_(adapter.delivery_.reserve_hold(find_or_create_viewing())) {}
+        history_(adapter.find_or_create_history(request_.id.key)) {
+    if (history_->response_count >= adapter.max_response_count_) {
+      throw Error(
+          ErrorCode::limit_exceeded,
+          fmt::format("the viewing already has {} held requests (edge.max_held_requests)", history_->response_count));
+    }
+    ++history_->response_count;
+    response_counter_ = Subscription([history = history_] { --history->response_count; });
+  }
 
   /// Returns the next bytes from `offset`. It retries on the player's behalf until `deadline`.
   static Task<Bytes> read_part(std::shared_ptr<Response> self, std::int64_t offset, TimePoint deadline) {
+    const TimePoint yield_end = self->loop_.now() + (deadline == no_deadline ? maximum_yield_duration : Duration());
     for (ExponentialBackoff backoff = make_coordination_backoff();;) {
       bool is_failure = false;
       try {
-        co_return co_await self->steer_and_read(offset, deadline);
+        co_return co_await self->steer_and_read(offset, deadline, self->loop_.now() < yield_end);
       } catch (const Error& error) {
         if (!is_retryable(error.get_code()) || error.get_code() == ErrorCode::over_capacity) {
           throw;
@@ -69,7 +81,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     const FileRequest& request = self->request_;
     const BodyStream::Writer write = std::bind_front(&Response::write_while_open, self, std::move(write_to_client));
     for (std::int64_t offset = request.range.begin; (offset += std::ssize(part)) < request.range.end;) {
-      const auto next = start_task(self->loop_, read_part(self, offset, self->loop_.now() + link_progress_timeout));
+      // FFmpeg would take an aborted response for the film's end, so only the player ends the wait.
+      const auto next = start_task(self->loop_, read_part(self, offset, no_deadline));
       co_await write_until_ready(write, part, request.partition ? request.partition->get_bytes_per_second() : 0, next,
                                  self->loop_);
       part = co_await next.get();
@@ -84,49 +97,34 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
         request_.partition ? write_film_duration_s * request_.partition->get_bytes_per_second() : part_size;
     const auto size = static_cast<std::size_t>(paced_size) + 1;
     for (std::size_t offset = 0; offset < part.size(); offset += size) {
-      find_or_create_viewing();
+      adapter_.viewings_.require_open(request_.id.key);
       co_await write(part.slice(offset, size));
     }
   }
 
-  /// A viewing expires while its player is paused.
-  std::shared_ptr<Viewing> find_or_create_viewing() const {
-    adapter_.viewings_.require_open(request_.id.key);
-    std::shared_ptr<Viewing> viewing = adapter_.viewings_.find_viewing(request_.id.key);
-    if (!viewing) {
-      viewing = infer_statement(adapter_.viewings_, loop_, request_.id, 0, PlaybackState::paused);
-    }
-    if (!viewing->read_history) {
-      viewing->read_history = std::make_shared<ReadHistory>();
-    }
-    return viewing;
-  }
-
-  Task<Bytes> steer_and_read(std::int64_t offset, TimePoint deadline) {
+  Task<Bytes> steer_and_read(std::int64_t offset, TimePoint deadline, bool may_yield) {
     const FilmId& film = request_.id.claims.film;
     const ByteRange rest{offset, request_.range.end};
-    const std::shared_ptr<Viewing> viewing = find_or_create_viewing();
-    ReadHistory& history = *viewing->read_history;
-    try_to_steer(*viewing, offset);
+    adapter_.viewings_.require_open(request_.id.key);
+    try_to_steer(offset);
     Bytes bytes;
     if (!request_.file_index) {
       bytes = co_await adapter_.read_stored_(film, rest.intersect({offset, offset + stored_read_ahead_size}),
                                              request_.disconnected);
     }
     if (bytes.empty()) {
-      // A refusal would cut a response short once it has begun. A read of the header reveals no position.
-      if (history.steering_number == number_ && !history.is_admitted && !has_begun_ &&
-          !request_.partition->is_header(request_.range.begin) &&
-          !adapter_.viewings_.has_link_played(request_.id.key)) {
-        co_await require_admission(offset);
+      const bool needs_admission = is_steering() && !history_->is_admitted;
+      if (needs_admission) {
+        co_await request_admission(offset);
       }
-      history.is_admitted = history.is_admitted || history.steering_number == number_;
-      const LinkedStopSource stop(request_.disconnected, history.superseded.get_token());
-      FileRead read = make_read(*viewing, rest.intersect({offset, offset + part_size}));
+      const LinkedStopSource stop(request_.disconnected, history_->superseded.get_token());
+      FileRead read = make_read(rest.intersect({offset, offset + part_size}));
       read.source_tag = get_source_tag(request_.id.claims.profile);
-      read.may_yield = deadline - loop_.now() > link_progress_timeout - maximum_yield_duration;
-      const ScopeExit on_exit([&] { schedule_pause(*viewing); });
+      read.may_yield = may_yield;
+      const ScopeExit on_exit([this] { schedule_pause(); });
       bytes = co_await adapter_.owners_.read_file(film, read, deadline, stop.get_token());
+    } else if (is_steering()) {
+      history_->is_admitted = true;
     }
     if (bytes.empty()) {
       throw Error(ErrorCode::source_damaged, fmt::format("the file ends before offset {}", offset));
@@ -134,17 +132,19 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     request_.require_source();
     bytes = bytes.slice(0, part_size);
     has_begun_ = true;
-    if (history.steering_number == number_) {
-      adapter_.state_position(request_.id, infer_position_s(*viewing, offset), PlaybackState::playing);
-      history.read_s = request_.partition->find_position_s(offset + std::ssize(bytes));
-      schedule_pause(*viewing);
+    if (is_steering() && history_->is_admitted) {
+      state_position(infer_position_s(offset), PlaybackState::playing);
+      history_->read_s = request_.partition->find_position_s(offset + std::ssize(bytes));
+      schedule_pause();
     }
     co_return bytes;
   }
 
+  bool is_steering() const { return history_->steering_number == number_; }
+
   /// Makes this response the one that steers, if it is the newest and reads the film's frames.
-  void try_to_steer(const Viewing& viewing, std::int64_t offset) {
-    ReadHistory& history = *viewing.read_history;
+  void try_to_steer(std::int64_t offset) {
+    ReadHistory& history = *history_;
     const FilePartition* partition = request_.partition.get();
     if (partition == nullptr || history.steering_number >= number_ || partition->is_trailer(request_.range.begin) ||
         (partition->is_header(request_.range.begin) && loop_.now() < start_time_ + header_read_duration)) {
@@ -153,11 +153,11 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     steering_ = {};
     history.steering_number = number_;
     std::exchange(history.superseded, {}).request_stop();
-    steering_ = Subscription([history = viewing.read_history, number = number_] {
+    steering_ = Subscription([history = history_, number = number_] {
       history->steering_number = history->steering_number == number ? 0 : history->steering_number;
     });
     const double position_s = partition->find_position_s(offset);
-    const bool is_sequential = viewing.playhead.get_position_s(loop_.now()) <= position_s &&
+    const bool is_sequential = history.playhead.get_position_s(loop_.now()) <= position_s &&
                                position_s <= history.read_s + heartbeat_tolerance_s;
     if (!is_sequential) {
       // A player that seeks to an exact time decodes up to a whole keyframe interval before it shows a picture.
@@ -167,28 +167,35 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     history.read_s = position_s;
   }
 
-  Task<> require_admission(std::int64_t offset) const {
+  /// Throws ErrorCode::over_capacity if the swarm is full, unless the response can continue without an admission.
+  Task<> request_admission(std::int64_t offset) const {
     const FileReader reader{request_.id.claims.member, request_.partition->find_position_s(offset)};
-    if (!co_await adapter_.owners_.admit_reader(request_.id.claims.film, reader)) {
+    if (co_await adapter_.steering_.has_played(request_.id) ||
+        co_await adapter_.owners_.admit_reader(request_.id.claims.film, reader)) {
+      history_->is_admitted = true;
+    } else if (!has_begun_ && !request_.partition->is_header(request_.range.begin)) {
+      // A refusal would cut a response short once it has begun. A read of the header reveals no position.
       throw Error(ErrorCode::over_capacity, "the film's swarm is too slow for a further position");
     }
   }
 
   /// Returns a read with the priority of the playhead, and schedules the statement that it implies.
-  FileRead make_read(const Viewing& viewing, ByteRange range) const {
-    ReadHistory& history = *viewing.read_history;
+  FileRead make_read(ByteRange range) const {
+    const Playhead& playhead = history_->playhead;
     FileRead read{request_.file_index, range, Urgency::waiting, start_time_ - loop_.now()};
-    if (history.steering_number == number_) {
-      const double position_s = infer_position_s(viewing, range.begin);
+    if (is_steering() && !history_->is_admitted) {
+      // It gets only the throughput that the admitted viewers leave.
+      read.urgency = Urgency::speculative;
+    } else if (is_steering()) {
+      const double position_s = infer_position_s(range.begin);
       const double lead_s = request_.partition->find_position_s(range.begin) - position_s;
       if (lead_s > 0) {
         read.urgency = Urgency::playback;
       }
-      const bool is_waiting = viewing.playhead.statement.state == PlaybackState::waiting;
-      read.due_in = lead_s > 0 || !is_waiting ? from_seconds(lead_s) : viewing.playhead.stated_at - loop_.now();
-      schedule_statement(history, quick_read_duration, position_s,
-                         lead_s > 0 ? PlaybackState::playing : PlaybackState::waiting);
-    } else if (history.steering_number > number_ || request_.file_index) {
+      const bool is_waiting = playhead.statement.state == PlaybackState::waiting;
+      read.due_in = lead_s > 0 || !is_waiting ? from_seconds(lead_s) : playhead.stated_at - loop_.now();
+      schedule_statement(quick_read_duration, position_s, lead_s > 0 ? PlaybackState::playing : PlaybackState::waiting);
+    } else if (history_->steering_number > number_ || request_.file_index) {
       read.urgency = Urgency::playback;
       read.due_in = from_seconds(max_link_buffer_s);
     }
@@ -196,25 +203,29 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
   }
 
   /// Returns where a player is that reads at `offset`.
-  double infer_position_s(const Viewing& viewing, std::int64_t offset) const {
+  double infer_position_s(std::int64_t offset) const {
     const double read_s = request_.partition->find_position_s(offset);
     return read_s <= preroll_end_s_
                ? read_s
-               : std::clamp(viewing.playhead.get_position_s(loop_.now()), read_s - max_link_buffer_s, read_s);
+               : std::clamp(history_->playhead.get_position_s(loop_.now()), read_s - max_link_buffer_s, read_s);
   }
 
   /// Without a further read, the player has stopped by the time that its clock reaches the bytes that it has read.
-  void schedule_pause(const Viewing& viewing) const {
-    if (ReadHistory& history = *viewing.read_history; history.steering_number == number_) {
-      const double lead_s = std::max(history.read_s - viewing.playhead.get_position_s(loop_.now()), 0.0);
-      schedule_statement(history, from_seconds(lead_s + heartbeat_tolerance_s), history.read_s, PlaybackState::paused);
+  void schedule_pause() const {
+    if (is_steering() && history_->is_admitted) {
+      const double lead_s = std::max(history_->read_s - history_->playhead.get_position_s(loop_.now()), 0.0);
+      schedule_statement(from_seconds(lead_s + heartbeat_tolerance_s), history_->read_s, PlaybackState::paused);
     }
   }
 
-  void schedule_statement(ReadHistory& history, Duration delay, double position_s, PlaybackState state) const {
-    history.statement_timer =
-        loop_.schedule(loop_.now() + delay,
-                       std::bind_front(&FileLinkAdapter::state_position, &adapter_, request_.id, position_s, state));
+  void state_position(double position_s, PlaybackState state) const {
+    adapter_.state_position(request_.id, *history_, start_time_, position_s, state);
+  }
+
+  void schedule_statement(Duration delay, double position_s, PlaybackState state) const {
+    history_->statement_timer =
+        loop_.schedule(loop_.now() + delay, std::bind_front(&FileLinkAdapter::state_position, &adapter_, request_.id,
+                                                            std::ref(*history_), start_time_, position_s, state));
   }
 
   FileLinkAdapter& adapter_;
@@ -222,23 +233,34 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
   FileRequest request_;
   std::int64_t number_;
   TimePoint start_time_ = loop_.now();
-  Subscription hold_;
+  std::shared_ptr<ReadHistory> history_;
+  Subscription response_counter_;
   /// Lets an older response steer again once this one has ended.
   Subscription steering_;
-  /// The response has sent bytes, so it continues into bytes that are not stored without an admission.
+  /// The response has sent bytes, so it is not refused.
   bool has_begun_ = request_.is_resumed;
   /// Up to this position, the player is waiting for whatever it reads.
   double preroll_end_s_ = -1;
 };
 
+std::shared_ptr<FileLinkAdapter::ReadHistory> FileLinkAdapter::find_or_create_history(const ViewerKey& key) {
+  std::shared_ptr<ReadHistory> history = histories_.find(key).value_or(nullptr);
+  if (!history) {
+    history = std::make_shared<ReadHistory>();
+    histories_.insert(key, history, 1);
+  }
+  return history;
+}
+
 /// It leaves out a statement that the clocked playhead implies, except as a heartbeat.
-void FileLinkAdapter::state_position(const ViewingId& id, double position_s, PlaybackState state) {
-  const std::shared_ptr<Viewing> viewing = viewings_.find_viewing(id.key);
-  if (viewing && !viewing->is_closed &&
-      (state != viewing->playhead.statement.state ||
-       std::abs(position_s - viewing->playhead.get_position_s(loop_.now())) > heartbeat_tolerance_s ||
-       loop_.now() > viewing->playhead.stated_at + heartbeat_interval)) {
-    infer_statement(viewings_, loop_, id, position_s, state);
+void FileLinkAdapter::state_position(const ViewingId& id, ReadHistory& history, TimePoint requested_at,
+                                     double position_s, PlaybackState state) {
+  Playhead& playhead = history.playhead;
+  if (state != playhead.statement.state ||
+      std::abs(position_s - playhead.get_position_s(loop_.now())) > heartbeat_tolerance_s ||
+      loop_.now() > playhead.stated_at + heartbeat_interval) {
+    playhead = {.statement = {.position_s = position_s, .state = state}, .stated_at = loop_.now()};
+    steering_.report_position(id, {loop_.now() - requested_at, position_s, state});
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "edge/viewing/segment_delivery.hpp"
+#include "edge/links/read_steering.hpp"
 #include "net/http/http.hpp"
 #include "planner/original_file.hpp"
 
@@ -25,15 +25,21 @@ struct FileRequest {
 ///
 /// The link's newest response steers, unless it reads the container's header or index. The playhead follows the clock,
 /// at most `max_link_buffer_s` behind the bytes that have been read, and pauses when it reaches them. A response holds
-/// at most two parts of 1 MiB. See journal/original-file.md.
+/// at most two parts of 1 MiB. One that begins at the header of a link which the swarm cannot admit gets only spare
+/// throughput. See journal/original-file.md.
 class FileLinkAdapter {
  public:
   /// See FilmSourceManager::read_stored().
   using StoredReader = std::function<Task<Bytes>(FilmId, ByteRange, std::stop_token)>;
 
   FileLinkAdapter(EventLoop& loop, OwnerClient& owners, StoredReader read_stored, ViewingTable& viewings,
-                  SegmentDelivery& delivery)
-      : loop_(loop), owners_(owners), read_stored_(std::move(read_stored)), viewings_(viewings), delivery_(delivery) {}
+                  LinkHomes& homes, std::int64_t max_response_count)
+      : loop_(loop),
+        owners_(owners),
+        read_stored_(std::move(read_stored)),
+        viewings_(viewings),
+        steering_(loop, homes, viewings),
+        max_response_count_(max_response_count) {}
 
   /// Returns the body once its first bytes are there. Throws ErrorCode::hold_timeout at `deadline`,
   /// ErrorCode::over_capacity if the swarm cannot supply a further viewer, and ErrorCode::limit_exceeded if the link
@@ -42,14 +48,21 @@ class FileLinkAdapter {
 
  private:
   class Response;
+  struct ReadHistory;
 
-  void state_position(const ViewingId& id, double position_s, PlaybackState state);
+  std::shared_ptr<ReadHistory> find_or_create_history(const ViewerKey& key);
+  /// `requested_at` is when the response that reveals the position was requested.
+  void state_position(const ViewingId& id, ReadHistory& history, TimePoint requested_at, double position_s,
+                      PlaybackState state);
 
   EventLoop& loop_;
   OwnerClient& owners_;
   StoredReader read_stored_;
   ViewingTable& viewings_;
-  SegmentDelivery& delivery_;
+  ReadSteering steering_;
+  /// The limit for each link.
+  std::int64_t max_response_count_;
+  LruCache<ViewerKey, std::shared_ptr<ReadHistory>> histories_{20'000};
   std::int64_t response_count_ = 0;
 };
 

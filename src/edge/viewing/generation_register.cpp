@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/exponential_backoff.hpp"
+#include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
 
@@ -17,6 +18,10 @@ struct ExchangeRequest {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExchangeRequest, id, value)
 
 constexpr RpcMethod<ExchangeRequest, RegisterValue> exchange_method{"edge.exchange_statement"};
+
+/// Returns when the viewing's generation is no longer the given one, or after `watch_duration`.
+constexpr RpcMethod<std::pair<ViewerKey, Generation>, NoMessage> watch_method{"edge.wait_for_generation_end"};
+constexpr Duration watch_duration = 1s;
 
 /// How long a read that no viewer waits for gives one peer, before it asks all.
 constexpr Duration confirmation_timeout = 100ms;
@@ -60,15 +65,18 @@ GenerationRegister::GenerationRegister(Rpc& rpc, Membership& membership, Viewing
   rpc.register_method(confirm_method, [this](const Version& version, const RpcContext& /*call*/) {
     return find_version(std::get<ViewerKey>(version)) == version;
   });
+  rpc.register_method(watch_method, std::bind_front(&GenerationRegister::wait_for_generation_end, this));
   loop_.supervise("edge.refresh_silent_viewings", [this] { return refresh_silent_viewings(); });
 }
 
 Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string restate_token, bool was_established) {
   try {
-    co_await exchange_values(id, {.statement = std::move(statement),
-                                  .restate_token = std::move(restate_token),
-                                  .attached_host = id.claims.hosts.front(),
-                                  .was_established = was_established});
+    co_await exchange_values(id,
+                             {.statement = std::move(statement),
+                              .restate_token = std::move(restate_token),
+                              .attached_host = id.claims.hosts.front(),
+                              .was_established = was_established},
+                             true);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::limit_exceeded) {
       loop_.spawn(repeat_close(id));
@@ -79,13 +87,20 @@ Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string r
 
 Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, std::string restate_token) {
   std::string next_token = co_await exchange_values(
-      id, {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), rpc_.get_local_host()});
+      id, {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), select_attached_host(id)});
   viewings_.require_open(id.key);
   co_return next_token;
 }
 
 Task<std::shared_ptr<Viewing>> GenerationRegister::read(ViewingId id) {
   const auto viewing = viewings_.find_viewing(id.key);
+  if (id.claims.is_link()) {
+    viewings_.require_open(id.key);
+    if (!viewing) {
+      throw Error(ErrorCode::restate_required, "the link is not in use");
+    }
+    co_return viewing;
+  }
   const bool is_buffering =
       viewing && viewing->playhead.statement.state == PlaybackState::playing && !viewing->unserved_since;
   // Asking all peers gives the quickest majority. Asking one halves the messages, of which most are these reads.
@@ -96,7 +111,64 @@ Task<std::shared_ptr<Viewing>> GenerationRegister::read(ViewingId id) {
   co_return viewings_.find_viewing(id.key);
 }
 
+Subscription GenerationRegister::watch_generation(const std::shared_ptr<Viewing>& viewing) {
+  if (viewing->id.claims.is_link() || is_member(viewing->id)) {
+    return {};
+  }
+  const std::stop_source released;
+  loop_.spawn(read_when_generation_ends(viewing, released.get_token()));
+  return Subscription([released] { released.request_stop(); });
+}
+
+Task<> GenerationRegister::read_when_generation_ends(std::shared_ptr<Viewing> viewing, std::stop_token stop) {
+  const std::pair known(viewing->id.key, viewing->playhead.statement.generation);
+  for (ExponentialBackoff backoff(50ms, 400ms); !stop.stop_requested(); co_await backoff.wait(loop_)) {
+    try {
+      co_await rpc_.call(select_attached_host(viewing->id), watch_method, known,
+                         {watch_duration + parallel_call_timeout, stop});
+      backoff.reset();
+    } catch (const Error& error) {
+      log_debug("generation_not_watched", {{"viewer", known.first}, {"cause", error.to_json()}});
+    }
+    if (!stop.stop_requested()) {
+      co_await refresh_viewing(viewing);
+    }
+  }
+}
+
+Task<NoMessage> GenerationRegister::wait_for_generation_end(std::pair<ViewerKey, Generation> known,
+                                                            RpcContext call) const {
+  const auto viewing = viewings_.find_viewing(known.first);
+  if (viewing && !viewing->is_closed && viewing->playhead.statement.generation <= known.second) {
+    const LinkedStopSource stop(call.stop, viewing->generation_ended.get_token());
+    try {
+      co_await loop_.sleep_for(watch_duration, stop.get_token());
+    } catch (const Error&) {
+      co_return NoMessage();
+    }
+  }
+  co_return NoMessage();
+}
+
+bool GenerationRegister::is_member(const ViewingId& id) const {
+  return std::ranges::count(id.claims.hosts, rpc_.get_local_host()) > 0;
+}
+
+HostId GenerationRegister::select_attached_host(const ViewingId& id) const {
+  return std::ranges::min(id.claims.hosts, {}, [this](const HostId& host) {
+    const bool is_reachable = membership_.is_reachable(host);
+    return std::tuple(!is_reachable, is_reachable && membership_.get_hosts().at(host).is_draining,
+                      host != rpc_.get_local_host());
+  });
+}
+
 Task<> GenerationRegister::close(ViewingId id) {
+  if (id.claims.is_link()) {
+    // The link's revocation closes it on the other hosts.
+    viewings_.close_viewing(id);
+    viewings_.forward_close(id);
+    co_return;
+  }
   try {
     co_await exchange_values(id, {.is_closed = true});
   } catch (const Error&) {
@@ -195,7 +267,7 @@ Task<bool> GenerationRegister::confirm_version(const ViewingId& id) {
   const HostId& local_host = rpc_.get_local_host();
   const auto peer = std::ranges::find_if(
       hosts, [&](const HostId& host) { return host != local_host && membership_.is_reachable(host); });
-  if (!version || peer == hosts.end() || hosts.size() > 3 || std::ranges::count(hosts, local_host) == 0) {
+  if (!version || peer == hosts.end() || hosts.size() > 3 || !is_member(id)) {
     co_return false;
   }
   const TimePoint deadline = loop_.now() + confirmation_timeout;
@@ -209,7 +281,7 @@ Task<bool> GenerationRegister::confirm_version(const ViewingId& id) {
 }
 
 /// Returns the restate tokens of the hosts that replied without a replica.
-Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, RegisterValue proposal) {
+Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, RegisterValue proposal, bool is_opening) {
   std::vector<HostId> peers = id.claims.hosts;
   const bool is_member = std::erase(peers, rpc_.get_local_host()) > 0;
   const auto needed_count = std::ssize(id.claims.hosts) / 2 + (is_member ? 0 : 1);
@@ -231,11 +303,18 @@ Task<std::string> GenerationRegister::exchange_values(const ViewingId& id, Regis
   co_await calls.wait_until([&] { return is_lost_here() ? std::ssize(replies) >= needed_count : has_majority(); });
 
   std::string restate_token = is_lost_here() ? viewings_.issue_restate_token() : "";
-  for (const RegisterValue& reply : replies) {
+  for (RegisterValue reply : replies) {
     restate_token += reply.restate_token;
+    if (!is_member && !is_opening) {
+      // A copy has no vote, so it needs no statement that echoes a token.
+      reply.restate_token = viewings_.issue_restate_token();
+    }
     merge_value(id, reply);
   }
   if (const auto viewing = viewings_.find_viewing(id.key)) {
+    if (!is_member && viewing->playhead.statement.state != PlaybackState::waiting) {
+      viewing->unserved_since.reset();
+    }
     restate_token += viewing->last_exchange ? join_late_tokens(*viewing->last_exchange, calls) : "";
     viewing->last_exchange.emplace(calls);
   }

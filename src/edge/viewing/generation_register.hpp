@@ -9,6 +9,9 @@ namespace playhead {
 /// Each operation exchanges values with a majority of those hosts. Majorities intersect, so after read() this host's
 /// replica is at least as new as every statement whose write() had returned, on any host, when the read began.
 ///
+/// Any other host can run the operations too. It keeps a copy of the value, which never counts towards a majority. A
+/// link has no register: its Viewing is on its home.
+///
 /// Each operation throws ErrorCode::no_quorum, or ErrorCode::restate_required with "restate_token". All but close()
 /// throw ErrorCode::viewing_closed.
 class GenerationRegister {
@@ -22,6 +25,8 @@ class GenerationRegister {
   /// hosts that have lost the viewing, or an empty string.
   Task<std::string> write(ViewingId id, Statement statement, std::string restate_token);
   Task<std::shared_ptr<Viewing>> read(ViewingId id);
+  /// While the result lives, a host that has only a copy of `viewing` learns of a new generation, as a replica does.
+  Subscription watch_generation(const std::shared_ptr<Viewing>& viewing);
   /// If it throws, the close still takes effect as soon as this host reaches the owner or the other replicas.
   Task<> close(ViewingId id);
 
@@ -31,6 +36,11 @@ class GenerationRegister {
 
   static constexpr RpcMethod<Version, bool> confirm_method{"edge.confirm_statement"};
 
+  bool is_member(const ViewingId& id) const;
+  /// Returns the host that counts the viewer as its own, and passes its statements on to the film's owner.
+  HostId select_attached_host(const ViewingId& id) const;
+  Task<> read_when_generation_ends(std::shared_ptr<Viewing> viewing, std::stop_token stop);
+  Task<NoMessage> wait_for_generation_end(std::pair<ViewerKey, Generation> known, RpcContext call) const;
   Task<> refresh_silent_viewings();
   Task<> refresh_viewing(std::shared_ptr<Viewing> viewing);
   Task<> repeat_close(ViewingId id);
@@ -39,7 +49,8 @@ class GenerationRegister {
   std::optional<Version> find_version(const ViewerKey& key) const;
   /// Returns whether one other host, which completes a majority, has the same statement as this host.
   Task<bool> confirm_version(const ViewingId& id);
-  Task<std::string> exchange_values(const ViewingId& id, RegisterValue proposal);
+  /// With `is_opening`, this host keeps no copy, because it need not serve the viewing.
+  Task<std::string> exchange_values(const ViewingId& id, RegisterValue proposal, bool is_opening = false);
   RegisterValue answer_exchange(const ViewingId& id, const RegisterValue& proposal);
 
   EventLoop& loop_;

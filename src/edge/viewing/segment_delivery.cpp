@@ -73,6 +73,16 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
                                                    request.key.index, request.key.track.rendition));
 }
 
+Task<Bytes> SegmentDelivery::fetch_awaited_segment(const SegmentRequest& request) {
+  try {
+    co_return co_await owners_.wait_for_segment(request.key, request.deadline, request.disconnected);
+  } catch (const Error& error) {
+    throw error.get_code() == ErrorCode::timeout
+        ? Error(ErrorCode::hold_timeout, fmt::format("segment {} has not arrived from its host", request.key.index))
+        : error;
+  }
+}
+
 Task<std::optional<Bytes>> SegmentDelivery::fetch_saved_segment(const SegmentRequest& request, FetchOptions options,
                                                                 std::stop_token stop) {
   const auto fetched = start_task(loop_, segments_.fetch(request.key, std::move(options)));
@@ -102,10 +112,15 @@ double SegmentDelivery::get_send_rate(const SegmentRequest& request) const {
 }
 
 Task<Json> SegmentDelivery::explain_wait(ViewingId id, Timeline timeline) {
-  const Playhead playhead = (co_await generations_.read(id))->playhead;
-  const double position_s = playhead.get_awaited_position_s(loop_.now());
-  const TrackKey track{id.claims.film, id.claims.profile, playhead.statement.rendition};
-  co_return co_await owners_.explain_wait({track, timeline.find_segment(position_s)});
+  const auto [rendition, position_s] =
+      co_await (id.claims.is_link() ? find_link_position_.call(id, {}, loop_.now()) : find_position(id));
+  co_return co_await owners_.explain_wait(
+      {{id.claims.film, id.claims.profile, rendition}, timeline.find_segment(position_s)});
+}
+
+Task<SegmentDelivery::AwaitedPosition> SegmentDelivery::find_position(ViewingId id) {
+  const Playhead playhead = (co_await generations_.read(std::move(id)))->playhead;
+  co_return AwaitedPosition(playhead.statement.rendition, playhead.get_awaited_position_s(loop_.now()));
 }
 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
@@ -122,6 +137,7 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   const LinkedStopSource stop(request.disconnected, viewing->generation_ended.get_token());
   if (!is_stated) {
     const Subscription hold = reserve_hold(viewing);
+    const Subscription watch = generations_.watch_generation(viewing);
     co_await loop_.sleep_for(request.deadline - loop_.now(), stop.get_token());
     throw Error(ErrorCode::hold_timeout, fmt::format("no statement of generation {} has arrived", request.generation));
   }
@@ -141,7 +157,13 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
     const Subscription hold = reserve_hold(viewing);
     // The host that received the statement may have failed since.
     viewings_.forward_statements(*viewing);
-    bytes = co_await owners_.wait_for_segment(request.key, request.deadline, stop.get_token());
+    const Subscription watch = generations_.watch_generation(viewing);
+    if (request.needs_bytes) {
+      bytes = co_await owners_.wait_for_segment(request.key, request.deadline, stop.get_token());
+    } else {
+      co_await owners_.wait_until_saved(request.key, request.deadline, stop.get_token());
+      bytes.emplace();
+    }
   }
   if (is_cold || loop_.now() > started_at + quick_fetch_duration) {
     co_await confirm_generation(request);

@@ -2,6 +2,7 @@
 
 #include "catalogue/catalogue.hpp"
 #include "edge/viewing/generation_register.hpp"
+#include "edge/viewing/link_homes.hpp"
 #include "indexing/film_indexes.hpp"
 #include "replication/segment_service.hpp"
 
@@ -19,6 +20,9 @@ struct SegmentRequest {
   /// The end of the hold.
   TimePoint deadline;
   std::stop_token disconnected;
+  /// False on a link's home for a request that another host serves. SegmentDelivery::deliver_segment() then returns no
+  /// bytes after a wait.
+  bool needs_bytes = true;
 };
 
 /// Answers requests for segments, which wait for bytes and never steer.
@@ -28,16 +32,21 @@ struct SegmentRequest {
 class SegmentDelivery {
  public:
   SegmentDelivery(EventLoop& loop, SegmentService& segments, FilmIndexes& indexes, OwnerClient& owners,
-                  const EdgeOptions& options, ViewingTable& viewings, GenerationRegister& generations)
+                  const EdgeOptions& options, ViewingTable& viewings, GenerationRegister& generations, LinkHomes& homes)
       : loop_(loop),
         segments_(segments),
         indexes_(indexes),
         owners_(owners),
         options_(options),
         viewings_(viewings),
-        generations_(generations) {}
+        generations_(generations),
+        find_link_position_(homes, "link.find_position", [this](HomeCall call, NoMessage /*request*/) {
+          return find_position(std::move(call.id));
+        }) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
+  /// Returns a segment for which the link's home has waited.
+  Task<Bytes> fetch_awaited_segment(const SegmentRequest& request);
   /// Like SegmentService::fetch(), but throws ErrorCode::hold_timeout at `request.deadline`.
   Task<std::optional<Bytes>> fetch_saved_segment(const SegmentRequest& request, FetchOptions options,
                                                  std::stop_token stop);
@@ -50,6 +59,10 @@ class SegmentDelivery {
   Subscription reserve_hold(const std::shared_ptr<Viewing>& viewing) const;
 
  private:
+  /// A viewing's rendition, and the position whose segment it lacks if it is waiting.
+  using AwaitedPosition = std::pair<RenditionId, double>;
+
+  Task<AwaitedPosition> find_position(ViewingId id);
   bool is_run_ahead(const SegmentRequest& request) const;
   Task<Bytes> obtain_segment(const SegmentRequest& request);
   Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
@@ -64,6 +77,7 @@ class SegmentDelivery {
   const EdgeOptions& options_;
   ViewingTable& viewings_;
   GenerationRegister& generations_;
+  HomeMethod<NoMessage, AwaitedPosition> find_link_position_;
 };
 
 }  // namespace playhead

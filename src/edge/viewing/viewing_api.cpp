@@ -79,7 +79,7 @@ void log_statement(const ViewingId& id, const Statement& statement) {
 ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Revocations& revocations,
                        const Secrets& secrets, const EdgeOptions& options, ByteGenerator generate_bytes,
                        ViewingTable& viewings, GenerationRegister& generations, FilmIndexes& indexes,
-                       SeekPointFinder& seek_points)
+                       SeekPointFinder& seek_points, LinkHomes& homes)
     : loop_(rpc.get_loop()),
       rpc_(rpc),
       membership_(membership),
@@ -91,6 +91,7 @@ ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, c
       generations_(generations),
       indexes_(indexes),
       seek_points_(seek_points),
+      homes_(homes),
       assigner_(rpc, membership, revocations, viewings, options.target_viewing_count,
                 compute_checksum(generate_bytes_(8))) {}
 
@@ -254,14 +255,6 @@ Task<> ViewingApi::wait_for_viewers_to_move() const {
   }
 }
 
-ViewingId ViewingApi::authenticate_viewing(const ApiRequest& request) const {
-  ViewingId id = request.viewing.value();
-  if (std::ranges::count(id.claims.hosts, rpc_.get_local_host()) == 0) {
-    throw Error(ErrorCode::not_found, "the viewing belongs to other hosts; use one of its base_urls");
-  }
-  return id;
-}
-
 /// A minority of the fleet reaches few saved segments and cannot encode the rest for all its viewers, so their players
 /// are made to open new viewings. It serves plain links, which cannot move, and those that come back until it lacks the
 /// capacity. See journal/partitions.md.
@@ -286,9 +279,10 @@ void ViewingApi::refuse_if_in_minority(const ViewingId& id) const {
 }
 
 bool ViewingApi::should_move(const ViewingId& id) const {
-  return get_local_host_info(membership_, rpc_).is_draining &&
-         std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
-           return membership_.is_reachable(host) && !membership_.get_hosts().at(host).is_draining;
+  const HostInfo& local = get_local_host_info(membership_, rpc_);
+  const auto& hosts = membership_.get_hosts();
+  return local.is_draining && !id.claims.is_link() && std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
+           return membership_.is_reachable(host) && !hosts.at(host).is_draining;
          });
 }
 
@@ -306,9 +300,24 @@ std::string ViewingApi::make_link_url(const ViewingId& id, std::string_view name
                      start_ms > 0 ? fmt::format("?start_ms={}", start_ms) : "");
 }
 
+std::vector<std::string> ViewingApi::list_backup_urls(const ViewingId& id) const {
+  constexpr std::size_t backup_count = 2;
+  constexpr std::size_t candidate_count = 16;
+  const HostInfo& local = get_local_host_info(membership_, rpc_);
+  std::set<std::string> public_urls{local.public_url};
+  std::vector<std::string> urls;
+  for (const HostId& host : membership_.rank_hosts(id.key.value, candidate_count)) {
+    const std::string& public_url = membership_.get_hosts().at(host).public_url;
+    if (urls.size() < backup_count && public_urls.insert(public_url).second) {
+      urls.push_back(fmt::format("{}/v1/viewings/{}", public_url, id.text));
+    }
+  }
+  return urls;
+}
+
 std::vector<std::string> ViewingApi::list_base_urls(const ViewingId& id) const {
   std::vector<std::string> urls;
-  for (const HostId& host : id.claims.hosts) {
+  for (const HostId& host : id.claims.is_link() ? std::vector{homes_.find_home(id)} : id.claims.hosts) {
     if (const auto& hosts = membership_.get_hosts(); hosts.contains(host)) {
       urls.push_back(fmt::format("{}/v1/viewings/{}", hosts.at(host).public_url, id.text));
     }

@@ -4,6 +4,7 @@
 #include "edge/api_request.hpp"
 #include "edge/viewing/generation_register.hpp"
 #include "edge/viewing/host_assignment.hpp"
+#include "edge/viewing/link_homes.hpp"
 #include "edge/viewing/seek_point_finder.hpp"
 
 namespace playhead {
@@ -21,9 +22,9 @@ class ViewingApi {
 
   ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, const Revocations& revocations,
              const Secrets& secrets, const EdgeOptions& options, ByteGenerator generate_bytes, ViewingTable& viewings,
-             GenerationRegister& generations, FilmIndexes& indexes, SeekPointFinder& seek_points);
+             GenerationRegister& generations, FilmIndexes& indexes, SeekPointFinder& seek_points, LinkHomes& homes);
 
-  ViewingId authenticate_viewing(const ApiRequest& request) const;
+  static ViewingId authenticate_viewing(const ApiRequest& request) { return request.viewing.value(); }
   /// Authenticates the path's viewing id. Throws ErrorCode::viewing_closed if it is closed, or its film has moved to
   /// another profile, whose segments a player must not mix with those that it has.
   /// Throws ErrorCode::not_found unless `is_for_original` says whether it is a link to the film's own file.
@@ -40,6 +41,9 @@ class ViewingApi {
   Task<> wait_for_viewers_to_move() const;
   /// Returns the URL of the file `name` of a plain link that starts at `start_ms`.
   std::string make_link_url(const ViewingId& id, std::string_view name, std::int64_t start_ms) const;
+  /// Returns the link's base URLs at up to two further hosts, to which its player can fail over from this host. Hosts
+  /// that share this host's public URL are left out.
+  std::vector<std::string> list_backup_urls(const ViewingId& id) const;
 
  private:
   void refuse_if_in_minority(const ViewingId& id) const;
@@ -58,6 +62,7 @@ class ViewingApi {
   GenerationRegister& generations_;
   FilmIndexes& indexes_;
   SeekPointFinder& seek_points_;
+  LinkHomes& homes_;
   HostAssigner assigner_;
 };
 

@@ -109,6 +109,10 @@ std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, cons
   if (playhead.statement.generation > viewing->playhead.statement.generation) {
     end_generation(*viewing);
     viewing->unserved_since = playhead.stated_at;
+  } else if (viewing->playhead.statement.state == PlaybackState::waiting &&
+             playhead.statement.state == PlaybackState::playing) {
+    // Another host may have served the segment.
+    viewing->unserved_since.reset();
   }
   viewing->playhead = {playhead.statement, playhead.stated_at, id.claims.member,
                        playhead.was_established || viewing->playhead.is_established()};

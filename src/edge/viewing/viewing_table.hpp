@@ -13,10 +13,10 @@
 
 namespace playhead {
 
-struct ReadHistory;
 struct RequestHistory;
 
-/// This host's replica of a viewing's register, and the state of the requests that it serves for the viewing.
+/// This host's replica of a viewing's register, or its copy if it is not one of the viewing's hosts, and the state of
+/// the requests that it serves for the viewing.
 struct Viewing {
   ViewingId id;
   /// When this host got its replica.
@@ -41,8 +41,6 @@ struct Viewing {
   RateCounter statement_counter;
   /// The state of PlainLinkAdapter.
   std::shared_ptr<RequestHistory> request_history;
-  /// The state of FileLinkAdapter.
-  std::shared_ptr<ReadHistory> read_history;
   Subscription expiry_timer;
 };
 

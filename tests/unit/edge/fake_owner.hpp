@@ -17,6 +17,8 @@ struct OwnerState {
   std::set<ViewerKey> released_viewers;
   std::set<ViewerKey> closed_viewers;
   std::set<std::int64_t> produced_indexes;
+  /// How many produced segments the edges have fetched.
+  std::int64_t fetch_count = 0;
   std::optional<Error> refusal;
   Duration refusal_delay{};
   std::optional<SegmentIndex> cheapest_seek_point;
@@ -43,6 +45,11 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
   }
 
   Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) override {
+    co_await wait_until_saved(key, deadline, std::move(stop));
+    ++state_.fetch_count;
+    co_return make_test_bytes(key);
+  }
+  Task<> wait_until_saved(SegmentKey key, TimePoint deadline, std::stop_token stop) override {
     while (!state_.produced_indexes.contains(key.index.value)) {
       if (state_.refusal || loop_.now() >= deadline) {
         co_await loop_.sleep_for(state_.refusal_delay);
@@ -50,7 +57,6 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
       }
       co_await loop_.sleep_for(5ms, stop);
     }
-    co_return make_test_bytes(key);
   }
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override {
     return wait_for_segment({track, init_segment_index}, no_deadline, stop);

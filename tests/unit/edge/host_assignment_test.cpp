@@ -73,7 +73,7 @@ TEST_F(HostAssignmentTest, FleetOfTwoUsesOneHost) {
   TestViewing viewing = open_viewing();
   ASSERT_EQ(viewing.hosts.size(), 1);
   EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
-  EXPECT_EQ(send_statement(viewing, 1 - viewing.hosts[0]), "not_found");
+  EXPECT_EQ(send_statement(viewing, 1 - viewing.hosts[0]), "ok");
 }
 
 TEST_F(HostAssignmentTest, SilentHostIsNamedLast) {

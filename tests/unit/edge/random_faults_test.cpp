@@ -19,7 +19,7 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
   int draw_below(std::size_t limit) { return static_cast<int>(random() % limit); }
 
   void send_to_random_host(const HttpRequest& request, Generation generation) {
-    pending.emplace_back(start_request(draw_below(3), request), request.method == "PUT", generation,
+    pending.emplace_back(start_request(draw_below(host_count), request), request.method == "PUT", generation,
                          acknowledged_generation);
   }
 
@@ -40,14 +40,15 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
   }
 
   void inject_fault() {
-    const int host = draw_below(3);
+    const int host = draw_below(host_count);
     const int choice = draw_below(200);
     if (choice < 2) {
       restart_host(host);
     } else if (choice < 14) {
       set_paused(host, draw_below(10) == 0);
     } else if (choice < 40) {
-      cluster.network.set_link_blocked(cluster.get_host_id(host), cluster.get_host_id((host + 1 + draw_below(2)) % 3),
+      cluster.network.set_link_blocked(cluster.get_host_id(host),
+                                       cluster.get_host_id((host + 1 + draw_below(host_count - 1)) % host_count),
                                        draw_below(5) == 0);
     } else if (choice == 40) {
       cluster.time.advance(options.viewing_expiry);
@@ -77,6 +78,8 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
     }
   }
 
+  /// With five, two are not the viewing's hosts.
+  const int host_count = GetParam() <= 20 ? 3 : 5;
   std::mt19937_64 random;
   TestViewing viewing;
   std::vector<std::pair<HttpRequest, Generation>> statements;
@@ -86,12 +89,12 @@ class RegisterFaultTest : public testing::TestWithParam<int>, public EdgeFleet {
   int served_count = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RegisterFaultTest, testing::Range(1, 21));
+INSTANTIATE_TEST_SUITE_P(Seeds, RegisterFaultTest, testing::Range(1, 31));
 
 TEST_P(RegisterFaultTest, NoStaleRequestGetsBytesAndTheViewingRecovers) {
   options.viewing_expiry = 3s;
   options.max_statements_per_second = 10'000;
-  start_hosts(3);
+  start_hosts(host_count);
   viewing = open_viewing();
   cluster.network.set_conditions({100us, 60ms, 0.05, 0.1});
   for (int step = 0; step < 3000; ++step) {
@@ -104,7 +107,7 @@ TEST_P(RegisterFaultTest, NoStaleRequestGetsBytesAndTheViewingRecovers) {
   EXPECT_GT(served_count, 30);
 
   cluster.network.set_conditions({});
-  for (const int host : viewing.hosts) {
+  for (int host = 0; host < host_count; ++host) {
     set_paused(host, false);
     cluster.set_isolated(host, false);
   }
