@@ -51,6 +51,11 @@ def is_transcode(rendition: str) -> bool:
     return rendition[0].isdigit()
 
 
+def remove_source_id(profile: str) -> str:
+    """A chunk's profile ends in its source id, unless an earlier release has stored it. Each film has one source."""
+    return CHUNK_PROFILE if profile.startswith(f"{CHUNK_PROFILE}+") else profile
+
+
 def is_chunk(key: SegmentKey) -> bool:
     return key.rendition.startswith("file-")
 

@@ -138,7 +138,7 @@ def store_films(environment: Environment, cluster: Cluster, kept_count: int) -> 
         )
     for film in films:
         chunk_count = -(-film.path.stat().st_size // 2**20)
-        pattern = f"host-*/source-replicas/{film.film_id}/source/*/*.seg"
+        pattern = f"host-*/source-replicas/{film.film_id}/source*/*/*.seg"
         wait_until(lambda: len(list(environment.directory.glob(pattern))) >= 2 * chunk_count, "two copies", 180)
     for swarm in swarms:
         swarm.kill()

@@ -18,6 +18,7 @@ LAYERS = [
     {"fleet"},
     {"coordination"},
     {"library"},
+    {"migration"},
     {"source"},
     {"indexing"},
     {"jobs"},

@@ -5,10 +5,10 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from audit.checker.history import History
-from audit.records import Json, SegmentKey, StoredFile, get_segment_key
+from audit.records import CHUNK_PROFILE, Json, SegmentKey, StoredFile, get_segment_key, is_chunk
 
 SAVES = ("segment_saved", "source_chunk_saved")
-REMOVALS = ("segment_removed", "source_chunk_removed")
+REMOVALS = ("segment_removed", "source_chunk_removed", "source_purged")
 
 
 class Copy(NamedTuple):
@@ -51,6 +51,8 @@ class CopyTable:
             removed: list[tuple[SegmentKey, str | None]] = []
             if record["type"] in SAVES:
                 self._copies[get_segment_key(record)].add(Copy(record["host"], record.get("profile")))
+            elif record["type"] == "source_purged":
+                removed = self._apply_purge(record)
             elif record["type"] in REMOVALS:
                 key, profile = get_segment_key(record), record.get("profile")
                 self._copies[key] -= {
@@ -62,6 +64,15 @@ class CopyTable:
             elif record["type"] == "inventory":
                 removed = self._apply_inventory(record)
             yield record, [Removal(key, profile, self.count_copies(key, profile)) for key, profile in removed]
+
+    def _apply_purge(self, purge: Json) -> list[tuple[SegmentKey, str | None]]:
+        removed: list[tuple[SegmentKey, str | None]] = []
+        for key, copies in self._copies.items():
+            purged_copies = {copy for copy in copies if copy.host == purge["host"]}
+            if key.film == purge["film"] and is_chunk(key) and purged_copies:
+                copies -= purged_copies
+                removed.append((key, CHUNK_PROFILE))
+        return removed
 
     def _apply_inventory(self, inventory: Json) -> list[tuple[SegmentKey, str | None]]:
         host, profiles = inventory["host"], defaultdict(list)

@@ -70,8 +70,10 @@ class DurabilityCheck:
             elif record["type"] == "inventory":
                 yield from self._check_inventory(record, removals)
             elif record["type"] in REMOVALS and not self._history.is_earlier_release(record["host"], record["time"]):
-                if check := self._judge_removal(record, removals[0]):
-                    yield Violation(check, record | {"remaining_count": removals[0].remaining_count})
+                for removal in removals:
+                    evidence = record | {"rendition": removal.key.rendition, "index": removal.key[2]}
+                    if check := self._judge_removal(evidence, removal):
+                        yield Violation(check, evidence | {"remaining_count": removal.remaining_count})
             elif record["type"] in SAVES and (file := (record["host"], get_segment_key(record))) in self._damages:
                 time, profile = self._damages[file]
                 if record["time"] > time + SAVE_LOG_DELAY_S and is_same_profile(profile, record.get("profile")):
@@ -95,7 +97,7 @@ class DurabilityCheck:
                 self._add_damage(inventory, file)
 
     def _judge_removal(self, record: Json, removal: Removal) -> str | None:
-        """Return the name of the check that the logged removal fails. The audit releases no film."""
+        """Return the name of the check that the logged removal fails. No film of the audit leaves the trash."""
         key = removal.key
         if record["reason"] == "checksum" and (record["host"], key) in self._damages:
             self._destroyed_at[key] = record["time"]

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from audit.records import FORMAT_VERSION, HOST_LOG_FILE_NAME, RECORDS_FILE_NAME, Json, read_records
+from audit.records import FORMAT_VERSION, HOST_LOG_FILE_NAME, RECORDS_FILE_NAME, Json, read_records, remove_source_id
 from audit.schedule import Phase
 
 # The machines' clocks agree within this at the start of a run.
@@ -79,6 +79,8 @@ def read_log_events(log_path: Path, samples: list[Json]) -> Iterator[Json]:
         except ValueError:
             yield {"type": "malformed_log_line", "time": sample_time, "line": line.decode(errors="replace")}
             continue
+        if "profile" in event:
+            event["profile"] = remove_source_id(event["profile"])
         times: list[float] = [
             event["time"] - sample["clock_error_s"] for sample in samples[max(0, index - 1) : index + 1]
         ]

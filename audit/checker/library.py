@@ -67,7 +67,7 @@ class SourceCopyCounts:
                 tracks |= {file.film: file.rendition for file in files if is_chunk(file.get_key())}
             elif record["type"].startswith("source_chunk_"):
                 tracks[record["film"]] = record["rendition"]
-            else:
+            elif record["type"] != "source_purged":
                 continue
             for film, track in tracks.items():
                 copy_count = min(map(table.count_copies, list_chunk_keys(film, track)))

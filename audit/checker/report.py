@@ -112,7 +112,7 @@ def measure_coverage(history: History, causes: Causes) -> Json:
         "oldest_source_state_s": round(max((age_s for _, age_s in list_report_ages_s(history)), default=0), 1),
         "removals": Counter(
             f"{event['type']}: {event['reason']}"
-            for event in history.list_records("segment_removed", "source_chunk_removed")
+            for event in history.list_records("segment_removed", "source_chunk_removed", "source_purged")
         ),
         "waits_beside_refused_greedy_member": len(list_contended_waits(history)),
         "compared_replies_by_profile": Counter(request["profile"] for request in list_served_requests(history)),

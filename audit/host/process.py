@@ -9,17 +9,19 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 from audit.host.worker_recorder import WorkerRecorder
-from audit.records import HOST_LOG_FILE_NAME, Recorder, StoredFile, compute_digest
+from audit.records import HOST_LOG_FILE_NAME, Recorder, StoredFile, compute_digest, remove_source_id
 
 # See docs/stored-formats.md.
 FILE_HEADER_SIZE = 24
 SEGMENT_FILE_PATTERN = "segments/*/*/*/*.seg"
-CHUNK_FILE_PATTERN = "source-replicas/*/source/*/*.seg"
+CHUNK_FILE_PATTERN = "source-replicas/*/source*/*/*.seg"
 
 
 def describe_stored_file(path: Path, content: bytes) -> StoredFile:
     film, profile, rendition = path.parts[-4:-1]
-    return StoredFile(film, rendition, int(path.stem), profile, compute_digest(content[FILE_HEADER_SIZE:]))
+    return StoredFile(
+        film, rendition, int(path.stem), remove_source_id(profile), compute_digest(content[FILE_HEADER_SIZE:])
+    )
 
 
 class HostProcess:

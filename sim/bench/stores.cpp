@@ -64,7 +64,7 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
 }
 
 ByteSet Presaver::presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const {
-  const TrackKey track = make_source_track(film, std::nullopt, torrent.get_size());
+  const TrackKey track = make_source_track({film}, std::nullopt, torrent.get_size());
   ByteSet saved;
   for (const ByteRange range : ranges) {
     const SegmentRange chunks = find_source_chunks(range);

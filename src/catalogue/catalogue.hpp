@@ -13,6 +13,8 @@
 
 namespace playhead {
 
+struct FilmEntry;
+
 enum class FilmState { indexing, ready, failed };
 // NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
 NLOHMANN_JSON_SERIALIZE_ENUM(FilmState, {{FilmState::indexing, "indexing"},
@@ -182,6 +184,10 @@ class Catalogue {
       throw Error(ErrorCode::not_owner, fmt::format("film {} has another source in this host's catalogue", film));
     }
   }
+  /// Returns null if the snapshot has no entry of the film, not even of its removal.
+  virtual std::shared_ptr<const FilmEntry> find_entry(const FilmId& /*film*/) const { return nullptr; }
+  /// Joins `entry`, which a holder's manifest has, into the catalogue. One of another fleet is imported.
+  virtual void merge_entry(const FilmId& /*film*/, const FilmEntry& /*entry*/) {}
   /// Like find_film(), but also finds a film that another host has only just added.
   virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
   virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;

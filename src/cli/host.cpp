@@ -19,6 +19,7 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
+#include "migration/source_chunks.hpp"
 #include "net/rpc/socket_rpc.hpp"
 #include "source/fleet_source_manager.hpp"
 #include "store/segment_store.hpp"
@@ -116,6 +117,11 @@ class Host {
 
   /// Returns whether the host has stopped in order to restart.
   bool run() {
+    for (const auto& [film, record] : catalogue_.get_films()) {
+      if (record->source && !record->source->appended_file_indexes.empty()) {
+        identify_source_chunks(storage_.get_disk(), directory_, film, *record->source);
+      }
+    }
     protect_fleet_addresses();
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::allows_upload, &edge_),
@@ -260,11 +266,13 @@ class Host {
   FleetSourceManager source_manager_{{{loop_, rpc_, cluster_.get_host_directory(), catalogue_, config_.source},
                                       *swarm_,
                                       storage_.get_segment_store(),
+                                      storage_.get_source_store(),
                                       storage_.get_quota(),
                                       storage_.get_library_space(),
                                       std::bind_front(&Host::load_media_index, this),
                                       config_.cluster.repair_bytes_per_second,
-                                      StateFiles(storage_.get_disk(), directory_)}};
+                                      StateFiles(storage_.get_disk(), directory_),
+                                      config_.store.trash_retention}};
   Library& library_ = source_manager_.get_library();
   Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
   Subscription etcd_changes_ = cluster_.get_etcd_addresses().subscribe([this] { protect_fleet_addresses(); });
@@ -274,7 +282,8 @@ class Host {
                       std::bind_front(&Storage::check_disk, &storage_)},
                      [this] { handle_health_change(); }};
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
-  Subscription disk_failures_ = storage_.get_segment_store().subscribe_failures([this] { health_.report_failure(); });
+  Subscription disk_failures_ =
+      storage_.get_segment_store().get_disk_monitor().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_jobs(), config_.coordination);

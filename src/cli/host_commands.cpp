@@ -7,7 +7,7 @@
 #include "cli/secret_file.hpp"
 #include "cli/settings_file.hpp"
 #include "edge/access/tokens.hpp"
-#include "store/segment_files.hpp"
+#include "store/source_files.hpp"
 
 namespace playhead {
 namespace {
@@ -151,7 +151,8 @@ void add_verify_command(CLI::App& app) {
     // A missing or unreadable directory is an error, not an empty store.
     open_file(directory, O_RDONLY | O_DIRECTORY);
     const SegmentFiles files(directory);
-    const StoreVerification result = files.verify_segments();
+    StoreVerification result = files.verify_segments();
+    SourceFiles(directory).verify_copies(result);
     std::string report;
     for (const SegmentKey& key : result.damaged) {
       report += fmt::format("damaged: {}\n", files.get_path(key).string());

@@ -7,6 +7,7 @@
 #include "core/hash.hpp"
 #include "net/url.hpp"
 #include "replication/fleet_segments.hpp"
+#include "store/source_store.hpp"
 
 namespace playhead {
 namespace {
@@ -106,7 +107,8 @@ struct Cluster::Parts {
   StoredCatalogue& get_catalogue() { return etcd ? static_cast<StoredCatalogue&>(*etcd_catalogue) : *disk_catalogue; }
 
   Task<bool> has_source(FilmId film) const {
-    co_return !(co_await storage.get_segment_store().list_source_chunks(std::move(film))).empty();
+    co_await storage.get_source_store().load_film(film);
+    co_return !storage.get_source_store().get_copies(film).empty();
   }
 
   Task<> copy_catalogue() { co_await etcd_catalogue->copy_from_peers(); }

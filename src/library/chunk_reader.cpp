@@ -20,32 +20,32 @@ Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, 
 
 }  // namespace
 
-ChunkReader::ChunkReader(const LibraryContext& context, SegmentStore& store)
+ChunkReader::ChunkReader(const LibraryContext& context, SourceStore& store)
     : context_(context), store_(store), cache_(cached_chunk_count) {}
 
 Task<Bytes> ChunkReader::read_range(const FilmId& film, const SourceFile& file, const HostCopies& copies,
                                     ByteRange range, std::stop_token stop) {
-  const TrackKey track = file.make_track(film);
+  const TrackKey track = file.make_track({film, file.concatenation});
   const SegmentRange chunks = find_source_chunks(range);
   const Future<OptionalSegment> read = start_read({track, chunks.begin}, list_holders(file, copies, chunks.begin));
   for (SegmentIndex next = chunks.begin + 1; next < std::min(chunks.end, chunks.begin + 1 + read_ahead_chunk_count);
        ++next) {
-    if (std::vector<HostId> holders = list_holders(file, copies, next); !holders.empty()) {
+    if (std::vector<Holder> holders = list_holders(file, copies, next); !holders.empty()) {
       start_read({track, next}, std::move(holders));
     }
   }
   return wait_for_slice(read, file.get_range(chunks.begin), range, std::move(stop));
 }
 
-std::vector<HostId> ChunkReader::list_holders(const SourceFile& file, const HostCopies& copies,
-                                              SegmentIndex chunk) const {
-  std::vector<HostId> holders;
+std::vector<ChunkReader::Holder> ChunkReader::list_holders(const SourceFile& file, const HostCopies& copies,
+                                                           SegmentIndex chunk) const {
+  std::vector<Holder> holders;
   for (const auto& [host, copy] : copies) {
     if (copy.contains(file, chunk) && context_.hosts.is_reachable(host)) {
-      holders.push_back(host);
+      holders.push_back({host, copy.source});
     }
   }
-  auto first = std::ranges::find(holders, context_.rpc.get_local_host());
+  auto first = std::ranges::find(holders, context_.rpc.get_local_host(), &Holder::host);
   if (first == holders.end() && !holders.empty()) {
     // The chunks of a film that many hosts read are spread over its holders.
     first = holders.begin() + chunk.value % std::ssize(holders);
@@ -54,7 +54,7 @@ std::vector<HostId> ChunkReader::list_holders(const SourceFile& file, const Host
   return holders;
 }
 
-Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vector<HostId> holders) {
+Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vector<Holder> holders) {
   std::optional<Future<OptionalSegment>> read = cache_.find(key);
   if (!read) {
     read = start_task(context_.loop, read_into_cache(key, std::move(holders)));
@@ -63,7 +63,7 @@ Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vect
   return *read;
 }
 
-Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<HostId> holders) {
+Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<Holder> holders) {
   OptionalSegment chunk = co_await read_from_any(key, holders);
   if (!chunk) {
     cache_.erase(key);
@@ -71,27 +71,30 @@ Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<H
   co_return chunk;
 }
 
-Task<OptionalSegment> ChunkReader::read_from_any(const SegmentKey& key, const std::vector<HostId>& holders) {
+Task<OptionalSegment> ChunkReader::read_from_any(const SegmentKey& key, const std::vector<Holder>& holders) {
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
   attempts.reserve(holders.size());
-  for (const HostId& host : holders) {
-    attempts.emplace_back(std::bind_front(&ChunkReader::read_from_host, this, key, host, TrafficClass::bulk));
+  for (const Holder& holder : holders) {
+    attempts.emplace_back(std::bind_front(&ChunkReader::read_from_host, this, key, holder, TrafficClass::bulk));
   }
   return search_with_hedging(context_.loop, std::move(attempts), hedge_delay);
 }
 
-Task<OptionalSegment> ChunkReader::read_from_host(SegmentKey key, HostId host, TrafficClass traffic,
+Task<OptionalSegment> ChunkReader::read_from_host(SegmentKey key, Holder holder, TrafficClass traffic,
                                                   std::stop_token stop) {
-  if (context_.hosts.is_local(host)) {
+  key.track.profile = CopyKey{key.track.film, holder.source.value_or(SourceId())}.get_profile();
+  // CopyHolder finds the copy that a key without a source means.
+  if (context_.hosts.is_local(holder.host) && key.track.profile != source_chunk_profile) {
     try {
-      co_return co_await store_.read_segment(key);
+      co_return co_await store_.read_chunk(key);
     } catch (const std::system_error&) {
       // The store has logged it.
       co_return std::nullopt;
     }
   }
   const RpcCallOptions options{read_timeout, std::move(stop), traffic};
-  const auto reply = co_await context_.hosts.try_call(host, copy_method, {key, true}, options);
+  const auto reply = co_await (holder.source ? context_.hosts.try_call(holder.host, read_chunk_method, key, options)
+                                             : context_.hosts.try_call(holder.host, copy_method, {key, true}, options));
   co_return reply ? co_await receive_segment(context_.loop, key, *reply) : std::nullopt;
 }
 

@@ -3,34 +3,40 @@
 #include "core/lru_cache.hpp"
 #include "library/library_context.hpp"
 #include "library/library_protocol.hpp"
-#include "store/segment_store.hpp"
+#include "store/source_store.hpp"
 
 namespace playhead {
 
 /// Reads source chunks from this disk, or else in one call from a host that has them.
 class ChunkReader {
  public:
-  ChunkReader(const LibraryContext& context, SegmentStore& store);
+  struct Holder {
+    HostId host;
+    /// See HostCopy::source.
+    std::optional<SourceId> source;
+  };
+
+  ChunkReader(const LibraryContext& context, SourceStore& store);
 
   /// Returns the part of `range` that lies in its first chunk, and reads ahead in the rest. The result is empty if no
   /// host of `copies` supplies that chunk. `copies` is not used after the first suspension.
   Task<Bytes> read_range(const FilmId& film, const SourceFile& file, const HostCopies& copies, ByteRange range,
                          std::stop_token stop);
   /// Reads one chunk without caching it, as background traffic.
-  Task<OptionalSegment> read_chunk(SegmentKey key, HostId holder) {
+  Task<OptionalSegment> read_chunk(SegmentKey key, Holder holder) {
     return read_from_host(std::move(key), std::move(holder), TrafficClass::background, {});
   }
   /// Returns the reachable hosts that have `chunk`, this one first.
-  std::vector<HostId> list_holders(const SourceFile& file, const HostCopies& copies, SegmentIndex chunk) const;
+  std::vector<Holder> list_holders(const SourceFile& file, const HostCopies& copies, SegmentIndex chunk) const;
 
  private:
-  Future<OptionalSegment> start_read(const SegmentKey& key, std::vector<HostId> holders);
-  Task<OptionalSegment> read_into_cache(SegmentKey key, std::vector<HostId> holders);
-  Task<OptionalSegment> read_from_any(const SegmentKey& key, const std::vector<HostId>& holders);
-  Task<OptionalSegment> read_from_host(SegmentKey key, HostId host, TrafficClass traffic, std::stop_token stop);
+  Future<OptionalSegment> start_read(const SegmentKey& key, std::vector<Holder> holders);
+  Task<OptionalSegment> read_into_cache(SegmentKey key, std::vector<Holder> holders);
+  Task<OptionalSegment> read_from_any(const SegmentKey& key, const std::vector<Holder>& holders);
+  Task<OptionalSegment> read_from_host(SegmentKey key, Holder holder, TrafficClass traffic, std::stop_token stop);
 
   const LibraryContext& context_;
-  SegmentStore& store_;
+  SourceStore& store_;
   /// Concurrent reads of a chunk share one transfer.
   LruCache<SegmentKey, Future<OptionalSegment>> cache_;
 };

@@ -39,7 +39,7 @@ Task<> ChunkWriter::write_chunk(std::shared_ptr<LibraryFilm> film, SourceFile fi
   const TimePoint time = std::max(next_download_time_, context_.loop.now());
   next_download_time_ = time + compute_transfer_time(std::ssize(bytes), context_.options.bytes_per_second);
   co_await context_.loop.sleep_for(time - context_.loop.now());
-  const SegmentKey key{file.make_track(film->id), chunk};
+  const SegmentKey key{file.make_track({film->id}), chunk};
   const ChecksummedBytes content = co_await run_blocking(context_.loop, [&] { return attach_checksum(key, bytes); });
   co_await send_to_targets(*film, file, chunk, content);
 }
@@ -84,7 +84,7 @@ Task<> ChunkWriter::repair_films() {
 
 Task<> ChunkWriter::repair_chunk(std::shared_ptr<LibraryFilm> film, MissingChunk missing) {
   const auto& [file, chunk] = missing;
-  const SegmentKey key{file.make_track(film->id), chunk};
+  const SegmentKey key{file.make_track({film->id}), chunk};
   const OptionalSegment content = co_await read_for_repair(key, reader_.list_holders(file, film->copies, chunk));
   if (!content) {
     keeper_.record_unreadable_chunk(*film, key);
@@ -106,12 +106,12 @@ Duration ChunkWriter::schedule_transfer(std::int64_t chunk_count) {
   return time - context_.loop.now();
 }
 
-Task<OptionalSegment> ChunkWriter::read_for_repair(SegmentKey key, std::vector<HostId> holders) {
-  for (const HostId& holder : holders) {
-    if (!context_.hosts.is_local(holder)) {
-      const auto delay = co_await context_.hosts.try_call(holder, schedule_transfer_method, {}, {library_call_timeout});
-      // A holder of release 0.3.0 has no schedule.
-      co_await context_.loop.sleep_for(delay ? *delay : schedule_transfer(1));
+Task<OptionalSegment> ChunkWriter::read_for_repair(SegmentKey key, std::vector<ChunkReader::Holder> holders) {
+  for (const ChunkReader::Holder& holder : holders) {
+    if (!context_.hosts.is_local(holder.host)) {
+      const auto delay =
+          co_await context_.hosts.try_call(holder.host, schedule_transfer_method, {}, {library_call_timeout});
+      co_await context_.loop.sleep_for(delay.value_or(Duration()));
     }
     if (OptionalSegment content = co_await reader_.read_chunk(key, holder)) {
       co_return content;
@@ -121,8 +121,8 @@ Task<OptionalSegment> ChunkWriter::read_for_repair(SegmentKey key, std::vector<H
 }
 
 Task<> ChunkWriter::send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk, ChecksummedBytes content) {
-  const SegmentKey key{file.make_track(film.id), chunk};
-  const WithPayload<ChunkHeader> request{{key, content.checksum}, content.bytes};
+  const SegmentKey key{file.make_track({film.id}), chunk};
+  const WithPayload<ChunkHeader> request{{key, content.checksum, film.source.value_or(SourceId())}, content.bytes};
   std::map<HostId, Future<std::optional<NoMessage>>> replies;
   for (const HostId& host : film.targets) {
     if (!film.copies[host].contains(file, chunk)) {

@@ -30,7 +30,7 @@ class ChunkWriter {
   /// Counts `chunk_count` chunks against this host's rate of repair, and returns the delay before they may be sent.
   Duration schedule_transfer(std::int64_t chunk_count);
   /// Reads a chunk from the first of `holders` that supplies it, within that host's rate of repair.
-  Task<OptionalSegment> read_for_repair(SegmentKey key, std::vector<HostId> holders);
+  Task<OptionalSegment> read_for_repair(SegmentKey key, std::vector<ChunkReader::Holder> holders);
   Task<> send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk, ChecksummedBytes content);
 
   const LibraryContext& context_;

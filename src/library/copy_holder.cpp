@@ -1,23 +1,29 @@
 #include "library/copy_holder.hpp"
 
+#include <ranges>
+
 namespace playhead {
 namespace {
 
 /// A pass over 100 GB takes 14 hours.
 constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 constexpr Duration write_failure_memory = 20s;
-/// The least time that the scrub spends on a torrent.
-constexpr Duration delay_per_torrent = 10ms;
-constexpr Duration index_timeout = 10s;
+/// After this, a description goes without the pins that a slow disk has yet to sync.
+constexpr Duration manifest_timeout = 500ms;
 
 }  // namespace
 
-CopyHolder::CopyHolder(const LibraryContext& context, SegmentStore& store, LibrarySpace& space, StateFiles files)
+CopyHolder::CopyHolder(const LibraryContext& context, SourceStore& store, LibrarySpace& space, StateFiles files,
+                       Duration trash_retention)
     : context_(context),
       store_(store),
       space_(space),
       reservation_file_(context, space, std::move(files)),
-      metadata_requested_(context.loop),
+      manifests_(context, store, trash_retention,
+                 [this](const FilmId& film) {
+                   request_report(film);
+                   change_callbacks_.notify(film);
+                 }),
       report_requested_(context.loop) {
   const auto register_handler = [this](auto method, auto handler) {
     context_.rpc.register_method(
@@ -30,117 +36,134 @@ CopyHolder::CopyHolder(const LibraryContext& context, SegmentStore& store, Libra
   register_handler(verify_copy_method, &CopyHolder::verify_copy);
   register_handler(delete_copy_method, &CopyHolder::delete_copy);
   register_handler(store_chunk_method, &CopyHolder::store_chunk);
-  context.rpc.register_method(claim_room_method, [this](const FilmSize& claim, const RpcContext& call) {
+  register_handler(read_chunk_method, &CopyHolder::read_chunk);
+  context.rpc.register_method(claim_room_method, [this](const CopyQuery& claim, const RpcContext& call) {
     if (!failed_films_.contains(claim.film) || claim.size_bytes == 0) {
       claims_.set_claim(claim.film, call.caller, claim.size_bytes,
-                        space_.compute_missing_bytes(claim.film, claim.size_bytes));
+                        space_.compute_missing_bytes(select_copy(claim.film, claim.source), claim.size_bytes));
     }
     return NoMessage();
   });
   subscriptions_.push_back(context.catalogue.subscribe(std::bind_front(&CopyHolder::handle_film_change, this)));
   subscriptions_.push_back(context.hosts.subscribe([this] { request_report(std::nullopt); }));
-  subscriptions_.push_back(store.subscribe(std::bind_front(&CopyHolder::handle_file_change, this)));
-  subscriptions_.push_back(store.subscribe_recoveries(std::bind_front(&CopyHolder::handle_file_change, this)));
-  subscriptions_.push_back(store.subscribe_disk_state([this] { handle_disk_state_change(); }));
+  subscriptions_.push_back(store.subscribe([this](const CopyKey& copy) { request_report(copy.film); }));
+  subscriptions_.push_back(store.get_disk_monitor().subscribe_state([this] { handle_disk_state_change(); }));
 }
 
 void CopyHolder::start() {
+  const Duration interval = context_.options.check_interval;
   claims_.await_claims();
-  context_.loop.supervise("library.restore", [this] { return restore_library(); });
-  context_.loop.supervise("library.scrub_torrents", [this] { return scrub_torrents(); });
-  context_.loop.supervise("store.rescan_files",
-                          [this] { return store_.rescan_periodically(context_.options.check_interval / 2); });
+  manifests_.start();
+  context_.loop.supervise("library.restore", [this] { return restore_reservations(); });
   context_.loop.supervise("library.report_copies", [this] { return report_copies(); });
-  context_.loop.supervise("library.store_metadata", [this] { return store_requested_metadata(); });
-  context_.loop.supervise("store.scrub_files", [this] {
-    return store_.scrub_files(scrub_bytes_per_second, context_.options.check_interval);
-  });
+  context_.loop.supervise("store.rescan_copies", [this, interval] { return store_.rescan_periodically(interval / 2); });
+  context_.loop.supervise("store.scrub_chunks",
+                          [this, interval] { return store_.scrub_chunks(scrub_bytes_per_second, interval); });
 }
 
-Task<HostCopy> CopyHolder::describe_copy(FilmSize request) {
-  const FilmId& film = request.film;
+CopyKey CopyHolder::select_copy(const FilmId& film, const SourceId& source) const {
+  if (!source.value.empty()) {
+    return {film, source};
+  }
+  if (const auto record = context_.catalogue.find_film(film); record && record->source) {
+    return {film, find_source_id(*record).value_or(source)};
+  }
+  const auto copies = store_.get_copies(film);
+  const auto largest = std::ranges::max_element(copies, {}, [](const auto& entry) { return entry.second.size_bytes; });
+  return largest == copies.end() ? CopyKey{film} : largest->first;
+}
+
+Task<CopyKey> CopyHolder::resolve_copy(FilmId film, SourceId source) {
+  co_await store_.load_film(film);
+  const CopyKey copy = select_copy(film, source);
+  const auto proves_source = [&](const RenditionId& name) {
+    return make_single_file_source_id(film, name) == copy.source;
+  };
+  if (const SourceStore::Copy* const unidentified = store_.find_copy({film});
+      unidentified != nullptr && store_.find_copy(copy) == nullptr &&
+      std::ranges::any_of(std::views::keys(unidentified->chunks), proves_source)) {
+    co_await manifests_.identify_copy(copy);
+    if (store_.find_copy(copy) == nullptr) {
+      // A disk that refuses the rename can still be read.
+      co_return CopyKey{film};
+    }
+  }
+  co_return copy;
+}
+
+Task<HostCopy> CopyHolder::describe_copy(CopyQuery query) {
   const bool is_loaded = store_.is_loaded();
-  const bool is_writable = store_.get_disk_state() == DiskState::writable;
+  const DiskState disk_state = store_.get_disk_monitor().get_state();
+  const bool is_writable = disk_state == DiskState::writable;
   if (is_loaded && is_writable) {
     co_await space_.refresh();
   }
-  HostCopy copy{.chunks = co_await store_.list_source_chunks(film)};
+  const CopyKey key = co_await resolve_copy(query.film, query.source);
+  if (store_.find_copy(key) != nullptr && (query.entry || !manifests_.is_synced(key))) {
+    const auto synced = start_task(context_.loop, manifests_.sync_manifest(key, std::move(query.entry)));
+    try {
+      co_await synced.get(context_.loop.now() + manifest_timeout);
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the copy is reported when its pins are on disk.
+    }
+  }
   // An owner waits for a loading host, which a failing disk must not make it do.
-  if (deleting_films_.contains(film)) {
-    co_return HostCopy{.is_loading = is_writable};
+  if (store_.is_purging(key)) {
+    co_return HostCopy{.is_loading = is_writable, .source = key.source};
+  }
+  HostCopy copy{.source = key.source};
+  if (const SourceStore::Copy* const stored = store_.find_copy(key)) {
+    copy.chunks = stored->chunks;
+    copy.is_cached = stored->retention != Retention::pinned;
+    copy.pins = manifests_.get_synced_pins(key);
   }
   copy.is_loading = !is_loaded && is_writable;
-  copy.is_cached = store_.get_table().is_source_cached(film);
-  copy.is_reserved = space_.is_reserved(film);
+  copy.is_reserved = space_.is_reserved(key);
   copy.has_room =
-      is_loaded && is_writable && !failed_films_.contains(film) && space_.has_room(film, request.size_bytes);
-  copy.is_disk_failing = store_.get_disk_state() == DiskState::failed;
-  const std::int64_t remaining_bytes = space_.get_free_bytes() - space_.compute_missing_bytes(film, request.size_bytes);
-  copy.remaining_bytes = remaining_bytes;
-  copy.is_room_claimed = !reservation_file_.is_restored() || std::max<std::int64_t>(remaining_bytes, 0) <
-                                                                 claims_.sum_claimed_bytes(space_.get_free_bytes());
+      is_loaded && is_writable && !failed_films_.contains(key.film) && space_.has_room(key, query.size_bytes);
+  copy.is_disk_failing = disk_state == DiskState::failed;
+  const std::int64_t missing_bytes = space_.compute_missing_bytes(key, query.size_bytes);
+  const std::int64_t available_bytes = space_.get_available_bytes();
+  copy.remaining_bytes = space_.get_free_bytes() - missing_bytes;
+  copy.is_room_claimed =
+      !reservation_file_.is_restored() ||
+      std::max<std::int64_t>(available_bytes - missing_bytes, 0) < claims_.sum_claimed_bytes(available_bytes);
   copy.degraded_bytes = claims_.sum_held_bytes();
   copy.peak_host_count = context_.hosts.get_peak_fleet_size();
   co_return copy;
 }
 
-Task<HostCopy> CopyHolder::reserve_copy(FilmSize request) {
-  const FilmId& film = request.film;
+Task<HostCopy> CopyHolder::reserve_copy(CopyQuery query) {
   co_await space_.refresh();
-  const auto record = co_await context_.catalogue.fetch_film(film);
-  const bool was_cached = store_.get_table().is_source_cached(film);
-  if (record && !deleting_films_.contains(film) && space_.reserve(film, request.size_bytes)) {
+  const auto record = co_await context_.catalogue.fetch_film(query.film);
+  const CopyKey copy = co_await resolve_copy(query.film, query.source);
+  if (record && !store_.is_purging(copy) && space_.reserve(copy, query.size_bytes)) {
     claims_.prolong_wait();
+    // The manifest precedes the first chunk.
+    if (co_await manifests_.sync_manifest(copy, std::exchange(query.entry, std::nullopt)) &&
+        co_await manifests_.set_demoted(copy, false)) {
+      change_callbacks_.notify(copy.film);
+    } else {
+      space_.cancel_reservation(copy.film);
+      record_write_failure(copy.film);
+    }
     reservation_file_.request_save();
-    request_metadata(film);
-    if (was_cached && !co_await save_release_marker(film)) {
-      space_.release(film);
-    }
   }
-  co_return co_await describe_copy(request);
+  co_return co_await describe_copy(query);
 }
 
-Task<> CopyHolder::restore_library() {
+Task<> CopyHolder::restore_reservations() {
   co_await space_.refresh();
-  std::vector<FilmId> films;
-  for (const FilmId& film : space_.list_films()) {
-    const auto record = context_.catalogue.find_film(film);
-    if (record && record->was_kept && store_.get_table().is_source_cached(film) &&
-        space_.has_room(film, store_.get_table().get_source_bytes(film))) {
-      store_.set_source_cached(film, false);
-      films.push_back(film);
-    } else if (record) {
-      protect_requested_film(*record);
-    }
+  // A reservation may rely on the space of the trash.
+  for (const CopyKey& copy : std::views::keys(SourceStore::Copies(store_.get_copies()))) {
+    co_await manifests_.sync_manifest(copy);
   }
-  eviction_suspension_ = {};
   reservation_file_.restore_reservations();
-  for (const FilmId& film : films) {
-    co_await save_release_marker(film);
-  }
-}
-
-void CopyHolder::protect_requested_film(const FilmRecord& record) {
-  const SegmentTable& table = store_.get_table();
-  if (record.keep == true && table.is_source_cached(record.id) &&
-      space_.has_room(record.id, table.get_source_bytes(record.id))) {
-    store_.protect_cached_source(record.id);
-  }
-}
-
-Task<bool> CopyHolder::save_release_marker(FilmId film) {
-  try {
-    co_await store_.save_release_marker(film);
-    co_return true;
-  } catch (const std::system_error& error) {
-    log_warning("store_operation_failed", {{"film", film}, {"message", error.what()}});
-  }
-  co_return false;
 }
 
 Task<HostCopy> CopyHolder::verify_copy(VerifyCopyRequest request) {
-  const bool is_verified = co_await verifier_.verify_copy(request.film, request.maximum_age);
-  HostCopy copy = co_await describe_copy({request.film});
+  const CopyKey key = co_await resolve_copy(request.film, request.source);
+  const bool is_verified = co_await verifier_.verify_copy(key, request.maximum_age);
+  HostCopy copy = co_await describe_copy({.film = key.film, .source = key.source});
   copy.is_verified = is_verified && !copy.is_disk_failing;
   co_return copy;
 }
@@ -152,131 +175,89 @@ Task<HostCopy> CopyHolder::cancel_reservation(FilmId film) {
 }
 
 Task<HostCopy> CopyHolder::release_copy(FilmId film) {
-  co_await space_.refresh();
+  const CopyKey copy = co_await resolve_copy(film, {});
   // The caller's catalogue may be stale.
   if (const auto record = context_.catalogue.find_film(film); record && !record->was_kept) {
-    space_.release(film);
+    space_.cancel_reservation(film);
     reservation_file_.request_save();
-    co_await save_release_marker(film);
+    // The copy of a film that an operator has released is in the trash.
+    if (record->keep != false && store_.find_copy(copy) != nullptr) {
+      co_await manifests_.set_demoted(copy, true);
+    }
   }
   co_return co_await describe_copy({film});
 }
 
 Task<HostCopy> CopyHolder::delete_copy(DeleteCopyRequest request) {
-  const FilmId& film = request.film;
-  if (co_await store_.list_source_chunks(film) == request.expected_chunks && deleting_films_.insert(film).second) {
-    const ScopeExit on_exit([&] { deleting_films_.erase(film); });
-    space_.cancel_reservation(film);
+  const CopyKey copy = co_await resolve_copy(request.film, request.source);
+  const SourceStore::Copy* const stored = store_.find_copy(copy);
+  if ((stored != nullptr ? stored->chunks : CopyChunks()) == request.expected_chunks) {
+    space_.cancel_reservation(copy.film);
     reservation_file_.request_save();
-    for (const SegmentKey& key : list_chunk_keys(film, request.expected_chunks)) {
-      co_await store_.remove_surplus_copy(key, [] { return true; });
+    // A copy that seems empty may have chunks that cannot be read at the moment.
+    if (!request.expected_chunks.empty()) {
+      co_await manifests_.purge_surplus(copy, request.expected_chunks, request.transferred_pins);
     }
   }
-  co_return co_await describe_copy({film});
+  co_return co_await describe_copy({.film = copy.film, .source = copy.source});
 }
 
 Task<NoMessage> CopyHolder::store_chunk(WithPayload<ChunkHeader> request) {
-  const SegmentKey& key = request.body.key;
-  const FilmId& film = key.track.film;
+  SegmentKey key = request.body.key;
+  const CopyKey copy = select_copy(key.track.film, request.body.source);
   const OptionalSegment chunk =
       co_await receive_segment(context_.loop, key, {{request.body.checksum}, request.payload});
-  if (!chunk || !is_source_track(key.track) || !space_.is_reserved(film)) {
-    throw Error(ErrorCode::conflict, fmt::format("a chunk of film {} is damaged or has no reservation", film));
+  if (!chunk || !is_source_track(key.track) || !space_.is_reserved(copy)) {
+    throw Error(ErrorCode::conflict, fmt::format("a chunk of film {} is damaged or has no reservation", copy.film));
   }
+  key.track.profile = copy.get_profile();
   try {
-    co_await store_.save_segment(key, *chunk, SegmentStore::Origin::copy);
+    co_await reclaim_trash(copy);
+    co_await store_.save_chunk(key, *chunk);
   } catch (const std::exception&) {
-    failed_films_[film] = context_.loop.schedule(context_.loop.now() + write_failure_memory, [this, film] {
-      failed_films_.erase(film);
-      request_report(film);
-    });
+    record_write_failure(copy.film);
     throw;
   }
-  space_.update_reservation(film);
-  if (!context_.catalogue.find_film(film)) {
-    // The film has been removed meanwhile.
-    co_await store_.remove_surplus_copy(key, [] { return true; });
-    throw make_missing_film_error(film);
+  if (!manifests_.is_synced(copy)) {
+    // The copy has been purged since its reservation.
+    co_await manifests_.sync_manifest(copy);
   }
   co_return NoMessage();
 }
 
-Task<> CopyHolder::scrub_torrents() {
-  const Catalogue::Films& records = context_.catalogue.get_films();
-  while (true) {
-    co_await context_.loop.sleep_for(context_.options.check_interval / 2);
-    for (auto next = records.begin(); next != records.end();) {
-      const FilmId film = next->first;
-      double size = 0;
-      try {
-        if (store_.get_table().get_source_bytes(film) > 0 || context_.hosts.is_likely_owner(film)) {
-          size = static_cast<double>((co_await context_.catalogue.load_torrent(film)).metainfo.size());
-        }
-      } catch (const std::runtime_error& error) {
-        log_warning("library_metadata_not_stored", {{"film", film}, {"reason", error.what()}});
-      }
-      co_await context_.loop.sleep_for(delay_per_torrent + from_seconds(size / scrub_bytes_per_second));
-      next = records.upper_bound(film);
-    }
-  }
+void CopyHolder::record_write_failure(const FilmId& film) {
+  failed_films_[film] = context_.loop.schedule(context_.loop.now() + write_failure_memory, [this, film] {
+    request_report(film);
+    failed_films_.erase(FilmId(film));
+  });
 }
 
-void CopyHolder::request_metadata(const FilmId& film) {
-  films_without_metadata_.insert(film);
-  metadata_requested_.notify_all();
-}
-
-Task<> CopyHolder::store_requested_metadata() {
-  while (true) {
-    while (films_without_metadata_.empty()) {
-      co_await metadata_requested_.wait();
-    }
-    co_await store_metadata(films_without_metadata_.extract(films_without_metadata_.begin()).value());
-    co_await context_.loop.sleep_for({});
-  }
-}
-
-Task<> CopyHolder::store_metadata(FilmId film) {
-  const auto record = context_.catalogue.find_film(film);
-  if (!record || store_.get_table().is_source_cached(film)) {
+Task<> CopyHolder::reclaim_trash(CopyKey copy) {
+  if (!space_.take_trash_claim(copy)) {
     co_return;
   }
-  try {
-    // The catalogue keeps on this disk each torrent that this host has loaded.
-    co_await context_.catalogue.load_torrent(film);
-    const SegmentKey key = make_media_index_key(film, record->get_track_profile());
-    std::vector<HostId> providers = context_.hosts.find_remote_replica_hosts(SegmentShard(key));
-    providers.push_back(find_film_owner(context_.hosts, *record));
-    for (auto host = providers.begin(); host != providers.end() && !store_.get_table().contains(key); ++host) {
-      const auto reply = co_await context_.hosts.try_call(*host, copy_method, {key, true},
-                                                          {index_timeout, {}, TrafficClass::background});
-      const OptionalSegment index = co_await receive_segment(context_.loop, key, reply.value_or(SegmentReply()));
-      if (index && context_.catalogue.find_film(film)) {
-        co_await store_.save_segment(key, *index, SegmentStore::Origin::copy);
-      }
-    }
-  } catch (const std::exception& exception) {
-    log_warning("library_metadata_not_stored", {{"film", film}, {"reason", exception.what()}});
+  const Subscription lock = co_await reclaim_mutex_.acquire();
+  if (space_.get_available_bytes() < 0) {
+    space_.cancel_reservation(copy.film);
+    reservation_file_.request_save();
+    throw Error(ErrorCode::disk_full, fmt::format("the trash no longer has the space that film {} needs", copy.film));
   }
+  while (space_.get_free_bytes() < 0 && co_await manifests_.reclaim_oldest()) {
+  }
+}
+
+Task<SegmentReply> CopyHolder::read_chunk(SegmentKey key) {
+  key.track.profile = (co_await resolve_copy(key.track.film, get_copy_key(key.track).source)).get_profile();
+  const OptionalSegment chunk = co_await store_.read_chunk(key);
+  co_return chunk ? send_segment(key, *chunk) : SegmentReply();
 }
 
 void CopyHolder::handle_film_change(const FilmId& film) {
-  if (const auto record = context_.catalogue.find_film(film); !record) {
+  if (!context_.catalogue.find_film(film)) {
     space_.cancel_reservation(film);
-  } else if (store_.get_table().get_source_bytes(film) > 0) {
-    protect_requested_film(*record);
+  } else if (!store_.get_copies(film).empty()) {
     // The film may have been released, or have moved to the owners of another profile.
     request_report(film);
-    request_metadata(film);
-  }
-}
-
-void CopyHolder::handle_file_change(const SegmentKey& key) {
-  if (is_source_track(key.track)) {
-    space_.update_reservation(key.track.film);
-    request_report(key.track.film);
-  } else if (store_.get_table().is_library_index(key)) {
-    request_metadata(key.track.film);
   }
 }
 

@@ -3,69 +3,68 @@
 #include "library/copy_verifier.hpp"
 #include "library/library_context.hpp"
 #include "library/library_protocol.hpp"
+#include "library/manifest_keeper.hpp"
 #include "library/reservation_file.hpp"
 #include "library/room_claims.hpp"
 #include "store/library_space.hpp"
 
 namespace playhead {
 
-/// The copies of kept films on this host's disk. It does what their owners ask, scrubs the disk, and reports each film
-/// that it holds to its owner: after a start, a change of membership or damage, and periodically.
-///
-/// Every chunk on the disk belongs to the library until an owner releases it, so a restart can lose none.
+/// The copies of kept films on this host's disk. It does what their owners ask, as far as ManifestKeeper allows, scrubs
+/// the disk, and reports each film that it holds to its owner: after a start, a change of membership or damage, and
+/// periodically.
 class CopyHolder {
  public:
-  CopyHolder(const LibraryContext& context, SegmentStore& store, LibrarySpace& space, StateFiles files);
+  CopyHolder(const LibraryContext& context, SourceStore& store, LibrarySpace& space, StateFiles files,
+             Duration trash_retention);
 
   /// Call it once the catalogue and the membership are current.
   void start();
+  /// Calls `on_change` after a film has got a reservation, or its copy's pins or retention have changed.
+  Subscription subscribe(std::function<void(const FilmId&)> on_change) {
+    return change_callbacks_.subscribe(std::move(on_change));
+  }
 
  private:
-  Task<HostCopy> describe_copy(FilmSize request);
-  Task<HostCopy> reserve_copy(FilmSize request);
+  Task<HostCopy> describe_copy(CopyQuery query);
+  Task<HostCopy> reserve_copy(CopyQuery query);
   Task<HostCopy> cancel_reservation(FilmId film);
   Task<HostCopy> release_copy(FilmId film);
   Task<HostCopy> verify_copy(VerifyCopyRequest request);
   Task<HostCopy> delete_copy(DeleteCopyRequest request);
   Task<NoMessage> store_chunk(WithPayload<ChunkHeader> request);
-  /// Takes back into the library the kept films that are marked as released, because release 0.3.0 leaves the marker in
-  /// place. It then renews the previous process's reservations.
-  Task<> restore_library();
-  /// Spares a released copy of a film that an operator has asked to keep, while the owner has yet to take it back.
-  void protect_requested_film(const FilmRecord& record);
-  /// Returns whether the disk has recorded if the film is released.
-  Task<bool> save_release_marker(FilmId film);
-  /// Verifies the torrents that this host should have, and copies a damaged or missing one again.
-  Task<> scrub_torrents();
-  void request_metadata(const FilmId& film);
-  Task<> store_requested_metadata();
-  /// Brings the film's torrent and media index onto this disk.
-  Task<> store_metadata(FilmId film);
+  Task<SegmentReply> read_chunk(SegmentKey key);
+
+  /// Returns the copy that a request means. Without a `source`, that is the one of this host's record, or else the
+  /// largest, from which a film that has been added again is indexed.
+  CopyKey select_copy(const FilmId& film, const SourceId& source) const;
+  /// Like select_copy(). It first identifies the film's unidentified copy, if the names of its files prove its source.
+  Task<CopyKey> resolve_copy(FilmId film, SourceId source);
+  /// Purges trash for the reservation of `copy`. Throws ErrorCode::disk_full if too little of it is left.
+  Task<> reclaim_trash(CopyKey copy);
+  Task<> restore_reservations();
+  void record_write_failure(const FilmId& film);
 
   void handle_film_change(const FilmId& film);
-  void handle_file_change(const SegmentKey& key);
   void handle_disk_state_change();
   void request_report(std::optional<FilmId> film);
   Task<> report_copies();
   Task<> report_to_owner(HostId owner, CopyReport films);
 
   const LibraryContext& context_;
-  SegmentStore& store_;
+  SourceStore& store_;
   LibrarySpace& space_;
   ReservationFile reservation_file_;
-  /// Held until restore_library() has run, because this host may have missed a `keep` while it was down.
-  Subscription eviction_suspension_ = store_.suspend_source_eviction();
+  ManifestKeeper manifests_;
   RoomClaims claims_{context_};
   CopyVerifier verifier_{context_.loop, store_, [this](const FilmId& film) { request_report(film); }};
+  Semaphore reclaim_mutex_{context_.loop, 1};
   /// The films of which a chunk could not be written, each with the timer that lets its owner try this host again.
   std::map<FilmId, Subscription> failed_films_;
-  /// The films whose copy is being deleted.
-  std::set<FilmId> deleting_films_;
-  std::set<FilmId> films_without_metadata_;
-  Condition metadata_requested_;
   CopyReport unreported_films_;
   bool needs_full_report_ = true;
   Condition report_requested_;
+  CallbackList<const FilmId&> change_callbacks_;
   std::vector<Subscription> subscriptions_;
 };
 

@@ -31,11 +31,9 @@ class Surveyor {
     CopySurvey survey{.is_complete = is_complete_};
     std::vector<HostId> hosts;
     for (const auto& [host, copy] : film_.copies) {
-      survey.has_legacy_host = survey.has_legacy_host || copy.is_legacy;
       survey.has_loading_host = survey.has_loading_host || copy.is_loading;
       const auto info = context_.hosts.get_hosts().find(host);
-      if (!copy.is_legacy && !copy.is_disk_failing && info != context_.hosts.get_hosts().end() &&
-          !info->second.is_draining) {
+      if (!copy.is_disk_failing && info != context_.hosts.get_hosts().end() && !info->second.is_draining) {
         hosts.push_back(host);
       }
     }
@@ -50,12 +48,14 @@ class Surveyor {
       film_.copies.erase(host);
       co_return;
     }
-    const FilmSize request{film_.id, sum_sizes(film_.files)};
-    std::optional<HostCopy> copy = co_await hosts.try_call(host, describe_copy_method, request, {library_call_timeout});
-    is_complete_ = is_complete_ && copy;
-    if (!copy) {
-      copy = co_await ask_legacy_host(host);
+    CopyQuery query = film_.make_query();
+    std::optional<HostCopy> copy = co_await hosts.try_call(host, describe_copy_method, query, {library_call_timeout});
+    if (copy && film_.source && (copy->is_reserved || !copy->chunks.empty()) &&
+        !copy->has_pins(context_.list_required_pins(film_.id))) {
+      query = film_.make_query(context_.catalogue.find_entry(film_.id));
+      copy = (co_await hosts.try_call(host, describe_copy_method, query, {library_call_timeout})).value_or(*copy);
     }
+    is_complete_ = is_complete_ && copy;
     if (!copy) {
       if (film_.copies.erase(host) > 0) {
         // The next survey asks it again.
@@ -73,36 +73,11 @@ class Surveyor {
     }
   }
 
-  /// A host of release 0.2.0 lists source chunks as it does segments.
-  Task<std::optional<HostCopy>> ask_legacy_host(HostId host) {
-    const SourceFile file = film_.files.front();
-    const ListRequest query{file.make_track(film_.id), file.get_chunks()};
-    const auto chunks = co_await context_.hosts.try_call(host, list_method, query, {library_call_timeout});
-    if (!chunks) {
-      co_return std::nullopt;
-    }
-    HostCopy copy{.is_cached = true, .is_legacy = true};
-    if (!chunks->empty()) {
-      copy.chunks[file.get_name()] = *chunks;
-    }
-    co_return copy;
-  }
-
   const LibraryContext& context_;
   LibraryFilm& film_;
   std::set<HostId> asked_hosts_;
   bool is_complete_ = true;
 };
-
-/// Returns the hosts on which release 0.2.0 has placed the chunks of the film's file.
-std::vector<HostId> list_shard_hosts(const HostDirectory& directory, const LibraryFilm& film) {
-  std::vector<HostId> hosts;
-  const SourceFile& file = film.files.front();
-  for (const SegmentShard& shard : list_shards(file.make_track(film.id), file.get_chunks())) {
-    std::ranges::copy(directory.find_replica_hosts(shard), std::back_inserter(hosts));
-  }
-  return hosts;
-}
 
 }  // namespace
 
@@ -127,11 +102,6 @@ Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film,
   };
   if (targets.size() < copy_count || std::ranges::any_of(targets, is_poor_choice) || (was_kept && !is_whole())) {
     co_await surveyor.ask_hosts(context.hosts.rank_hosts(film.id.value, candidate_count));
-  }
-  const bool is_reserved = std::ranges::any_of(std::views::values(film.copies), &HostCopy::is_reserved);
-  if (film.are_files_final && !film.has_searched_shards && !was_kept && !is_reserved && !is_whole()) {
-    co_await surveyor.ask_hosts(list_shard_hosts(context.hosts, film));
-    film.has_searched_shards = surveyor.summarize().is_complete;
   }
   CopySurvey survey = surveyor.summarize();
   survey.host_count = host_count;

@@ -11,9 +11,8 @@ struct CopySurvey {
   std::vector<HostId> ranking;
   /// The size of the fleet, which decides the number of copies.
   std::size_t host_count = 0;
-  /// Every host that was asked has answered, and has a library.
+  /// Every host that was asked has answered.
   bool is_complete = true;
-  bool has_legacy_host = false;
   bool has_loading_host = false;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "store/segment_store.hpp"
+#include "store/source_store.hpp"
 
 namespace playhead {
 
@@ -8,22 +8,22 @@ namespace playhead {
 class CopyVerifier {
  public:
   /// `on_end` is called after each successful verification.
-  CopyVerifier(EventLoop& loop, SegmentStore& store, std::function<void(const FilmId&)> on_end)
+  CopyVerifier(EventLoop& loop, SourceStore& store, std::function<void(const FilmId&)> on_end)
       : loop_(loop), store_(store), on_end_(std::move(on_end)) {}
 
-  /// Returns whether each listed chunk of `film` has passed its checksum within `maximum_age`. Otherwise it starts a
+  /// Returns whether each listed chunk of `copy` has passed its checksum within `maximum_age`. Otherwise it starts a
   /// verification, and waits for that only briefly.
-  Task<bool> verify_copy(FilmId film, Duration maximum_age);
+  Task<bool> verify_copy(CopyKey copy, Duration maximum_age);
 
  private:
-  Task<> read_chunks(FilmId film);
+  Task<> read_chunks(CopyKey copy);
 
   EventLoop& loop_;
-  SegmentStore& store_;
+  SourceStore& store_;
   std::function<void(const FilmId&)> on_end_;
-  /// When the latest successful verification of each film began.
-  std::map<FilmId, TimePoint> verification_times_;
-  std::set<FilmId> pending_films_;
+  /// When the latest successful verification of each copy began.
+  std::map<CopyKey, TimePoint> verification_times_;
+  std::set<CopyKey> pending_copies_;
   Semaphore mutex_{loop_, 1};
   Condition verification_ended_{loop_};
 };

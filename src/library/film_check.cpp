@@ -30,7 +30,7 @@ Task<> mark_failed(Catalogue& catalogue, std::shared_ptr<const FilmRecord> recor
 
 Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_ptr<const FilmRecord> record) {
   const bool is_indexed = record->state == FilmState::ready || record->was_kept;
-  if (!film.are_files_final && (is_indexed || film.open_count > 0)) {
+  if (!film.source && (is_indexed || film.open_count > 0)) {
     TorrentDescription torrent;
     try {
       torrent = co_await context.catalogue.load_torrent(film.id);
@@ -46,9 +46,15 @@ Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_
       }
       co_return;
     }
-    film.torrent_files = co_await run_blocking(context.loop, [&torrent] { return list_film_files(torrent); });
+    if (record->source) {
+      torrent.file_index = record->source->file_index;
+      torrent.appended_file_indexes = record->source->appended_file_indexes;
+    }
+    film.torrent_files = co_await run_blocking(context.loop, [&] { return list_film_files(film.id, torrent); });
     film.files = film.torrent_files;
-    film.are_files_final = is_indexed && !film.files.empty();
+    if (is_indexed && !film.files.empty()) {
+      film.source = make_source_id(film.id, torrent.file_index, torrent.appended_file_indexes);
+    }
     film.torrent_load_time = context.loop.now();
   }
 }
@@ -109,7 +115,8 @@ std::vector<SourceFile> mark_unused_subtitles(const LibraryFilm& film, const Fil
 
 void update_late_files(LibraryFilm& film, const FilmRecord& record, const std::vector<SourceFile>& files) {
   // A restored film was kept, and may have no `kept_optional_files`.
-  if ((!record.was_kept && !film.was_whole) || (film.is_download_running && !record.has_abandoned_optional_files)) {
+  if ((!record.was_kept && !film.was_whole()) ||
+      (film.download_state == DownloadState::running && !record.has_abandoned_optional_files)) {
     film.late_files = files;
     std::erase_if(film.late_files,
                   [&film](const SourceFile& file) { return std::ranges::count(film.files, file) > 0; });
@@ -125,11 +132,11 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
   const std::int64_t hosts_version = context.hosts.get_version();
   if (record && needs_survey) {
     co_await load_files(context, film, record);
-    if (film.are_files_final && context.is_owned(*record)) {
+    if (film.source && context.is_owned(*record)) {
       co_await verify_torrent(context, film);
     }
     if (!film.files.empty()) {
-      survey = co_await survey_copies(context, film, record->was_kept || film.was_whole, host_count);
+      survey = co_await survey_copies(context, film, record->was_kept || film.was_whole(), host_count);
       co_await load_track_files(context, load_media_index, film, record);
     }
   }
@@ -139,13 +146,13 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
     set_status(film, std::nullopt);
     co_return true;
   }
-  if (!film.are_files_final) {
+  if (!film.source) {
     set_status(film, derive_status(context, film, *record, host_count));
     co_return record->state != FilmState::ready;
   }
   const bool is_kept = should_keep(context, *record);
   const std::vector<SourceFile> files = mark_unused_subtitles(film, *record);
-  film.files = record->was_kept || film.was_whole || !film.download_problem.empty()
+  film.files = record->was_kept || film.was_whole() || !film.download_problem.empty()
                    ? drop_missing_optional_files(film.copies, files, record->kept_optional_files,
                                                  context.make_reachability_filter())
                    : files;
@@ -153,10 +160,15 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
     return measure_coverage(film.copies, files, context.make_reachability_filter()).copy_count > 0;
   };
   update_late_files(film, *record, files);
-  film.was_whole = is_kept && (film.was_whole || is_whole(film.files));
-  film.has_abandoned_late_files = film.has_abandoned_late_files && film.was_whole;
+  const auto update_completion = [&] {
+    film.completion = std::max(film.completion, is_whole(film.files) ? Completion::whole : Completion::never_whole);
+  };
+  update_completion();
+  if (!is_kept) {
+    film.completion = Completion::never_whole;
+  }
   // Release 0.2.0 stored a film's file without some of the files beside it.
-  const bool has_whole_file = film.was_whole || is_whole({film.files.data(), 1});
+  const bool has_whole_file = film.was_whole() || is_whole({film.files.data(), 1});
   FilmPlacer placer(context, film, std::move(survey), hosts_version);
   bool is_settled = false;
   if (!is_kept) {
@@ -165,8 +177,8 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
     is_settled = co_await placer.cancel_reservations();
   } else {
     is_settled = co_await placer.place_copies(record->was_kept || has_whole_file);
-    // A reservation takes a released film's chunks back from the cache.
-    film.was_whole = film.was_whole || is_whole(film.files);
+    // A reservation takes a refused film's chunks back from the cache.
+    update_completion();
   }
   set_status(film, derive_status(context, film, *record, host_count));
   co_return is_settled&& film.torrent_failure.empty();

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "media/release/sidecar_files.hpp"
-#include "replication/segment_messages.hpp"
 #include "swarm/torrent_contents.hpp"
 
 namespace playhead {
@@ -24,8 +23,8 @@ Suitability rate_host(const HostCopy& copy, std::span<const SourceFile> files) {
   if (!copy.has_room) {
     return Suitability::none;
   }
-  const Coverage coverage =
-      measure_coverage({{{}, {.chunks = copy.chunks}}}, files, [](const HostId&) { return true; });
+  const Coverage coverage = measure_coverage({{{}, {.chunks = copy.chunks, .source = copy.source}}}, files,
+                                             [](const HostId&) { return true; });
   if (copy.is_reserved || 2 * coverage.stored_bytes > sum_sizes(files)) {
     return Suitability::in_progress;
   }
@@ -46,8 +45,8 @@ Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> f
     const HostCopy& copy = copies.at(host);
     if (const Suitability suitability = rate_host(copy, files); suitability != Suitability::none) {
       const bool is_scarce = suitability == Suitability::scarce_room;
-      candidates.push_back({host, suitability, is_scarce ? copy.remaining_bytes.value_or(0) + copy.degraded_bytes : 0,
-                            candidates.size()});
+      candidates.push_back(
+          {host, suitability, is_scarce ? copy.remaining_bytes + copy.degraded_bytes : 0, candidates.size()});
     }
   }
   if (std::cmp_less(std::ranges::count(candidates, Suitability::whole, &Candidate::suitability), copy_count)) {
@@ -66,23 +65,28 @@ Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> f
   return placement;
 }
 
-std::optional<SourceFile> find_source_file(const TorrentDescription& torrent, const TorrentContents& contents) {
+std::optional<SourceFile> find_source_file(const FilmId& film, const TorrentDescription& torrent,
+                                           const TorrentContents& contents) {
   if (!contents.source_file) {
     return std::nullopt;
   }
-  return SourceFile{torrent.file_index, contents.source_size};
+  SourceFile file{torrent.file_index, contents.source_size};
+  if (!torrent.appended_file_indexes.empty()) {
+    file.concatenation = make_source_id(film, torrent.file_index, torrent.appended_file_indexes);
+  }
+  return file;
 }
 
 }  // namespace
 
-std::optional<SourceFile> find_source_file(const TorrentDescription& torrent) {
-  return find_source_file(torrent, inspect_torrent(torrent));
+std::optional<SourceFile> find_source_file(const FilmId& film, const TorrentDescription& torrent) {
+  return find_source_file(film, torrent, inspect_torrent(torrent));
 }
 
-std::vector<SourceFile> list_film_files(const TorrentDescription& torrent) {
+std::vector<SourceFile> list_film_files(const FilmId& film, const TorrentDescription& torrent) {
   const TorrentContents contents = inspect_torrent(torrent);
   std::vector<SourceFile> files;
-  if (const auto film_file = find_source_file(torrent, contents)) {
+  if (const auto film_file = find_source_file(film, torrent, contents)) {
     files.push_back(*film_file);
     for (const Sidecar& sidecar : find_sidecars(contents.files, *contents.source_file)) {
       for (const std::optional<int> index : {std::optional(sidecar.file_index), sidecar.data_file_index}) {
@@ -102,37 +106,40 @@ std::int64_t sum_sizes(std::span<const SourceFile> files) {
   return size;
 }
 
-std::vector<SegmentKey> list_chunk_keys(const FilmId& film, const std::map<RenditionId, SegmentSet>& chunks) {
-  std::vector<SegmentKey> keys;
-  for (const auto& [name, indexes] : chunks) {
-    const TrackKey track{film, ProfileId(std::string(source_chunk_profile)), name};
-    std::ranges::copy(ShardSegments{track, indexes}.list_keys(), std::back_inserter(keys));
+std::optional<SourceId> find_source_id(const FilmRecord& record) {
+  if (!record.source) {
+    return std::nullopt;
   }
-  return keys;
+  return make_source_id(record.id, record.source->file_index, record.source->appended_file_indexes);
 }
 
 bool is_nearly_full(const HostCopy& copy, std::span<const SourceFile> files) {
-  return copy.remaining_bytes && *copy.remaining_bytes < ample_room_film_count * sum_sizes(files);
+  return copy.remaining_bytes < ample_room_film_count * sum_sizes(files);
+}
+
+const SegmentSet* HostCopy::find_chunks(const SourceFile& file) const {
+  const auto found = chunks.find(file.get_name());
+  const bool has_other_bytes = source && !file.concatenation.value.empty() && source != file.concatenation;
+  return found == chunks.end() || has_other_bytes ? nullptr : &found->second;
 }
 
 bool HostCopy::contains(const SourceFile& file, SegmentIndex chunk) const {
-  const auto found = chunks.find(file.get_name());
-  return found != chunks.end() && found->second.contains(chunk);
+  const SegmentSet* const found = find_chunks(file);
+  return found != nullptr && found->contains(chunk);
 }
 
 bool HostCopy::is_whole(std::span<const SourceFile> files) const {
   return !is_cached && std::ranges::all_of(files, [this](const SourceFile& file) {
-    const auto found = chunks.find(file.get_name());
-    return found != chunks.end() && found->second.contains(file.get_chunks());
+    const SegmentSet* const found = find_chunks(file);
+    return found != nullptr && found->contains(file.get_chunks());
   });
 }
 
 SegmentSet list_readable_chunks(const HostCopies& copies, const SourceFile& file, const HostFilter& is_reachable) {
   SegmentSet readable;
-  const RenditionId name = file.get_name();
   for (const auto& [host, copy] : copies) {
-    if (const auto found = copy.chunks.find(name); found != copy.chunks.end() && is_reachable(host)) {
-      for (const SegmentRange range : found->second) {
+    if (const SegmentSet* const chunks = copy.find_chunks(file); chunks != nullptr && is_reachable(host)) {
+      for (const SegmentRange range : *chunks) {
         readable.insert(range.intersect(file.get_chunks()));
       }
     }
@@ -145,10 +152,10 @@ Coverage measure_coverage(const HostCopies& copies, std::span<const SourceFile> 
   for (const SourceFile& file : files) {
     // The change of the number of copies at each chunk at which it changes.
     std::map<SegmentIndex, std::int64_t> steps{{file.get_chunks().begin, 0}, {file.get_chunks().end, 0}};
-    const RenditionId name = file.get_name();
     for (const auto& [host, copy] : copies) {
-      if (!copy.is_cached && copy.chunks.contains(name) && is_reachable(host)) {
-        for (const SegmentRange range : copy.chunks.at(name)) {
+      if (const SegmentSet* const chunks = copy.find_chunks(file);
+          chunks != nullptr && !copy.is_cached && is_reachable(host)) {
+        for (const SegmentRange range : *chunks) {
           ++steps[range.begin];
           --steps[range.end];
         }

@@ -4,6 +4,7 @@
 #include <set>
 #include <span>
 
+#include "catalogue/film_entry.hpp"
 #include "store/source_chunks.hpp"
 #include "swarm/torrent_description.hpp"
 
@@ -19,58 +20,67 @@ struct SourceFile {
   bool is_optional = false;
   /// The Sidecar::file_index of the sidecar to which this file belongs.
   int sidecar_index = -1;
+  /// Set if further files are appended to this one. Otherwise `index` alone identifies its bytes.
+  SourceId concatenation;
 
-  TrackKey make_track(const FilmId& film) const { return make_source_track(film, index, size); }
+  TrackKey make_track(const CopyKey& copy) const { return make_source_track(copy, index, size); }
   RenditionId get_name() const { return make_track({}).rendition; }
   SegmentRange get_chunks() const { return find_source_chunks({0, size}); }
   ByteRange get_range(SegmentIndex chunk) const { return get_source_chunk_range({chunk, chunk + 1}, size); }
-  bool operator==(const SourceFile& other) const { return index == other.index && size == other.size; }
+  bool operator==(const SourceFile& other) const {
+    return index == other.index && size == other.size && concatenation == other.concatenation;
+  }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceFile, index, size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceFile, index, size, concatenation)
 
 /// Returns the film's file and then the files beside it that it needs; nothing for a magnet link without metadata.
 /// It parses the torrent, so it may take milliseconds.
-std::vector<SourceFile> list_film_files(const TorrentDescription& torrent);
+std::vector<SourceFile> list_film_files(const FilmId& film, const TorrentDescription& torrent);
 /// Returns the file `torrent.file_index`, or nullopt for a magnet link without metadata. It parses the torrent too.
-std::optional<SourceFile> find_source_file(const TorrentDescription& torrent);
+std::optional<SourceFile> find_source_file(const FilmId& film, const TorrentDescription& torrent);
 std::int64_t sum_sizes(std::span<const SourceFile> files);
-/// `chunks` is as in HostCopy.
-std::vector<SegmentKey> list_chunk_keys(const FilmId& film, const std::map<RenditionId, SegmentSet>& chunks);
+/// Returns nullopt until indexing has recorded the film's files.
+std::optional<SourceId> find_source_id(const FilmRecord& record);
 
 /// One host's account of one film.
 struct HostCopy {
   /// By SourceFile::get_name().
-  std::map<RenditionId, SegmentSet> chunks;
-  /// The chunks may be evicted, so they can be read but count as no copy.
+  CopyChunks chunks;
+  /// The chunks are in the trash or may be evicted, so they can be read but count as no copy.
   bool is_cached = false;
   bool is_reserved = false;
-  /// The host's library can hold the whole film.
+  /// The host's library can hold the whole film, if necessary in place of its trash.
   bool has_room = false;
   /// The host has just started, and does not know yet whether it has room.
   bool is_loading = false;
-  /// The host runs release 0.2.0, which has no library.
-  bool is_legacy = false;
   /// The host's disk fails or hangs. Its chunks are worth reading, but count as no copy.
   bool is_disk_failing = false;
   /// Only in a reply to `verify_copy_method`: each of `chunks` has been read and is intact.
   bool is_verified = false;
   /// The repair of other films may need the room.
   bool is_room_claimed = false;
-  /// What the host's library would have left with the whole film. Absent from a host of release 0.3.0.
-  std::optional<std::int64_t> remaining_bytes;
+  /// What the host's library would have left with the whole film and its trash.
+  std::int64_t remaining_bytes = INT64_MAX;
   /// The size of the films on this host that need space for a copy elsewhere.
   std::int64_t degraded_bytes = 0;
   /// See HostDirectory::get_peak_fleet_size().
   std::size_t peak_host_count = 0;
+  /// The source of `chunks`. Absent from a host of the previous release, which has neither source ids nor pins.
+  std::optional<SourceId> source;
+  /// The pins that the copy's manifest has on disk.
+  std::set<PinId> pins;
 
+  /// Returns null unless the host has chunks with the bytes of `file`.
+  const SegmentSet* find_chunks(const SourceFile& file) const;
   bool contains(const SourceFile& file, SegmentIndex chunk) const;
+  bool has_pins(const std::set<PinId>& required) const { return !source || std::ranges::includes(pins, required); }
   /// Returns whether the host's library has all of `files`.
   bool is_whole(std::span<const SourceFile> files) const;
   bool uses_library() const { return is_reserved || (!chunks.empty() && !is_cached); }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostCopy, chunks, is_cached, is_reserved, has_room, is_loading,
                                                 is_disk_failing, is_verified, is_room_claimed, remaining_bytes,
-                                                degraded_bytes, peak_host_count)
+                                                degraded_bytes, peak_host_count, source, pins)
 
 using HostCopies = std::map<HostId, HostCopy>;
 using HostFilter = std::function<bool(const HostId&)>;

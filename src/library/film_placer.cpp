@@ -16,6 +16,18 @@ constexpr Duration partial_film_retention = 1h;
 constexpr Duration contested_repair_delay = 12s;
 constexpr Duration restart_timeout = 10min;
 
+/// Returns nullopt if one of `copies` is on a host of the previous release.
+std::optional<std::set<PinId>> find_common_pins(const std::vector<HostCopy>& copies) {
+  std::set<PinId> pins = copies.empty() ? std::set<PinId>() : copies.front().pins;
+  for (const HostCopy& copy : copies) {
+    if (!copy.source) {
+      return std::nullopt;
+    }
+    std::erase_if(pins, [&copy](const PinId& pin) { return !copy.pins.contains(pin); });
+  }
+  return pins;
+}
+
 }  // namespace
 
 template <typename Request>
@@ -38,7 +50,7 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   const bool needs_repair = was_kept && std::cmp_less(std::ranges::count_if(survey_.ranking, is_whole), copy_count);
   const Placement placement = plan_copies(needs_repair);
   const bool is_admitted = was_kept || std::ranges::any_of(std::views::values(film_.copies), &HostCopy::is_reserved);
-  if (!is_admitted && film_.is_deferred) {
+  if (!is_admitted && film_.is_deferred()) {
     co_return false;
   }
   // A host that has stopped since the film's last change may only be restarting, which must not make the film fit.
@@ -49,8 +61,8 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   }
   // All owners reserve in the same order, so that one of the films that compete for the same hosts gets them all.
   for (const HostId& host : std::set(placement.targets.begin(), placement.targets.end())) {
-    if (!has_space(host) && !film_.is_deferred) {
-      co_await change_copy(host, reserve_copy_method, {film_.id, sum_sizes(film_.files)});
+    if (!has_space(host) && !film_.is_deferred()) {
+      co_await change_copy(host, reserve_copy_method, film_.make_query(context_.catalogue.find_entry(film_.id)));
     }
     if (!has_space(host) && !is_admitted) {
       break;
@@ -61,7 +73,7 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   if (targets != placement.targets && !is_admitted) {
     // Another film has taken the room meanwhile, or the host has failed.
     for (const HostId& host : placement.targets) {
-      // refuse_film() would spare the released chunks that the reservation has taken back from the cache.
+      // refuse_film() would spare the chunks that the reservation has taken back from the cache.
       if (surveyed_copies_.at(host).is_cached) {
         co_await change_copy(host, release_copy_method, film_.id);
       }
@@ -77,9 +89,12 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
 }
 
 Placement FilmPlacer::plan_copies(bool needs_repair) {
+  const auto set_deferred = [this](bool is_deferred) {
+    film_.placement_state = is_deferred ? PlacementState::deferred : PlacementState::attempted;
+  };
   Placement placement = plan_placement(film_.copies, film_.files, survey_.ranking, survey_.host_count);
   if (needs_repair) {
-    film_.is_deferred = placement.is_contested && film_.claim_time > survey_time_ - contested_repair_delay;
+    set_deferred(placement.is_contested && film_.claim_time > survey_time_ - contested_repair_delay);
     return placement;
   }
   HostCopies copies = film_.copies;
@@ -87,8 +102,8 @@ Placement FilmPlacer::plan_copies(bool needs_repair) {
     copy.has_room = copy.has_room && (copy.is_reserved || !copy.is_room_claimed);
   }
   Placement unclaimed = plan_placement(copies, film_.files, survey_.ranking, survey_.host_count);
-  film_.is_deferred = unclaimed.targets != placement.targets;
-  if (film_.is_deferred) {
+  set_deferred(unclaimed.targets != placement.targets);
+  if (film_.is_deferred()) {
     unclaimed.surplus.clear();
   }
   return unclaimed;
@@ -103,7 +118,7 @@ Task<> FilmPlacer::claim_room(std::set<HostId> hosts) {
   std::set<HostId> callees = std::exchange(film_.claimed_hosts, hosts);
   callees.insert(hosts.begin(), hosts.end());
   for (const HostId& host : callees) {
-    const FilmSize claim{film_.id, hosts.contains(host) ? sum_sizes(film_.files) : 0};
+    const CopyQuery claim = hosts.contains(host) ? film_.make_query() : CopyQuery{film_.id};
     co_await context_.hosts.try_call(host, claim_room_method, claim, {library_call_timeout});
   }
 }
@@ -142,9 +157,10 @@ Task<bool> FilmPlacer::verify_remaining_copies(std::vector<HostId> surplus) {
   bool are_verified = true;
   for (const HostId& host : survey_.ranking) {
     if (surveyed_copies_.at(host).is_whole(film_.files) && std::ranges::count(surplus, host) == 0) {
-      const VerifyCopyRequest request{film_.id, context_.loop.now() - film_.surplus_time};
+      const VerifyCopyRequest request{film_.id, context_.loop.now() - film_.surplus_time, film_.make_query().source};
       are_verified = co_await change_copy(host, verify_copy_method, request) && film_.copies[host].is_verified &&
                      film_.copies[host].is_whole(film_.files) && are_verified;
+      remaining_copies_.push_back(film_.copies[host]);
     }
   }
   co_return are_verified;
@@ -158,11 +174,12 @@ Task<bool> FilmPlacer::delete_surplus(std::vector<HostId> hosts) {
     std::erase_if(hosts, has_chunks);
   }
   for (const HostId& host : hosts) {
-    // A host of release 0.2.0 may yet become the owner, and looks for chunks only where it has put them.
     const bool is_survey_current =
         context_.hosts.get_version() == hosts_version_ && context_.loop.now() < survey_time_ + change_timeout;
-    if (survey_.has_legacy_host || !is_survey_current ||
-        !co_await change_copy(host, delete_copy_method, {film_.id, surveyed_copies_.at(host).chunks})) {
+    const DeleteCopyRequest request{film_.id, surveyed_copies_.at(host).chunks, film_.make_query().source,
+                                    find_common_pins(remaining_copies_)};
+    if (!is_survey_current || !co_await change_copy(host, delete_copy_method, request) ||
+        !film_.copies[host].chunks.empty()) {
       co_return false;
     }
   }

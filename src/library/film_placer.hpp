@@ -16,8 +16,8 @@ class FilmPlacer {
   /// Reserves space for the missing copies and deletes the surplus ones. A film that is new to the library gets space
   /// for all of its copies or for none; one that `was_kept` gets what there is, and claims the rest.
   Task<bool> place_copies(bool was_kept);
-  /// Ends the film's reservations and moves its chunks to the cache. `spares_chunks` leaves alone the hosts that
-  /// have some.
+  /// Ends the film's reservations and moves the chunks of a film that has never been whole to the cache.
+  /// `spares_chunks` leaves alone the hosts that have some.
   Task<bool> release_copies(bool spares_chunks = false);
   /// Ends the film's reservations. Its chunks stay in the library and it keeps its `targets`, so its download goes on.
   Task<bool> cancel_reservations();
@@ -42,6 +42,8 @@ class FilmPlacer {
   std::int64_t hosts_version_;
   /// The view may change while this object acts.
   HostCopies surveyed_copies_ = film_.copies;
+  /// The replies to verify_remaining_copies().
+  std::vector<HostCopy> remaining_copies_;
   /// A check that finds no surplus leaves the film's member reset.
   TimePoint surplus_time_ = std::exchange(film_.surplus_time, no_deadline);
   TimePoint survey_time_ = context_.loop.now();

@@ -29,7 +29,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(SourceState, {{SourceState::fetching, "fetching"},
 
 /// What the reachable hosts hold of one film.
 struct SourceStatus {
-  /// A part of `reason`, also in release 0.3.0.
+  /// A part of `reason`.
   static constexpr std::string_view no_room_reason = "no host has room for";
 
   SourceState state = SourceState::fetching;
@@ -79,6 +79,8 @@ class Library {
 
   /// Asks each owner of `films` once, concurrently. Leaves out the films whose owner does not answer within 3 s.
   virtual Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) = 0;
+  /// Returns the reachable hosts with a whole copy of a film that this host owns; none unless the film is kept.
+  virtual std::vector<HostId> list_whole_holders(const FilmId& /*film*/) const { return {}; }
   /// Summarizes the films that this host owns, from memory.
   virtual LibrarySummary summarize_owned_films() const = 0;
 };

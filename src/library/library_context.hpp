@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalogue/catalogue.hpp"
+#include "catalogue/film_entry.hpp"
 #include "cluster/membership/host_directory.hpp"
 #include "coordination/ownership.hpp"
 #include "library/source_options.hpp"
@@ -19,6 +19,11 @@ struct LibraryContext {
   SourceOptions options;
 
   bool is_owned(const FilmRecord& film) const { return hosts.is_local(find_film_owner(hosts, film)); }
+  /// Returns the pins that a holder of the film's current source must have.
+  std::set<PinId> list_required_pins(const FilmId& film) const {
+    const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);
+    return entry ? list_live_pins(*entry) : std::set<PinId>();
+  }
   std::function<bool(const HostId&)> make_reachability_filter() const {
     return [&directory = hosts](const HostId& host) { return directory.is_reachable(host); };
   }

@@ -54,14 +54,14 @@ Task<std::map<FilmId, SourceStatus>> LibraryKeeper::get_statuses(std::vector<Fil
   for (const FilmId& film : films) {
     const std::shared_ptr<LibraryFilm> view = get_film(film);
     // The answer should reflect a keep, release or add that has just returned.
-    if (views.emplace_back(view->status ? view : open_film(film))->is_check_due) {
+    if (views.emplace_back(view->status ? view : open_film(film))->is_check_due()) {
       request_check(*views.back(), true);
     }
   }
   const TimePoint deadline = loop_.now() + library_call_timeout;
   std::map<FilmId, SourceStatus> statuses;
   for (const std::shared_ptr<LibraryFilm>& film : views) {
-    while ((film->is_checking || film->is_check_due) && co_await check_ended_.wait(deadline)) {
+    while ((film->is_checking() || film->is_check_due()) && co_await check_ended_.wait(deadline)) {
     }
     update_status(*film);
     if (film->status) {
@@ -69,6 +69,18 @@ Task<std::map<FilmId, SourceStatus>> LibraryKeeper::get_statuses(std::vector<Fil
     }
   }
   co_return statuses;
+}
+
+std::vector<HostId> LibraryKeeper::list_whole_holders(const FilmId& film) const {
+  std::vector<HostId> holders;
+  if (const auto view = films_.find(film); view != films_.end() && view->second->status && view->second->was_whole()) {
+    for (const auto& [host, copy] : view->second->copies) {
+      if (copy.is_whole(view->second->files) && context_.hosts.is_reachable(host)) {
+        holders.push_back(host);
+      }
+    }
+  }
+  return holders;
 }
 
 LibrarySummary LibraryKeeper::summarize_owned_films() const {
@@ -87,7 +99,7 @@ LibrarySummary LibraryKeeper::summarize_owned_films() const {
 Task<FilmLocation> LibraryKeeper::locate_film(FilmId film) {
   const std::shared_ptr<LibraryFilm> view = open_film(film);
   const TimePoint deadline = loop_.now() + library_call_timeout;
-  while (!view->is_surveyed && co_await check_ended_.wait(deadline)) {
+  while (!view->is_surveyed() && co_await check_ended_.wait(deadline)) {
   }
   co_return FilmLocation{view->files.empty() ? std::nullopt : std::optional(view->files.front()), view->copies};
 }
@@ -96,7 +108,7 @@ std::shared_ptr<LibraryFilm> LibraryKeeper::open_film(const FilmId& film) {
   const std::shared_ptr<LibraryFilm> view = get_film(film);
   // A check lists the files of a film that is being indexed only while the film is open.
   if ((!view->status || view->files.empty()) && view->open_count == 0) {
-    view->is_check_due = true;
+    view->mark_check_due();
     loop_.spawn(check_film(view));
   }
   ++view->open_count;
@@ -123,7 +135,7 @@ void LibraryKeeper::forget_film(const FilmId& film) {
 
 void LibraryKeeper::record_stored_chunk(LibraryFilm& film, const HostId& host, const SegmentKey& key) {
   film.copies[host].chunks[key.track.rendition].insert(key.index);
-  if (film.is_checking) {
+  if (film.is_checking()) {
     film.recent_chunks[host].chunks[key.track.rendition].insert(key.index);
   }
   film.retry_backoff.reset();
@@ -148,15 +160,15 @@ void LibraryKeeper::record_failed_target(LibraryFilm& film, const HostId& host) 
   schedule_retry(film);
 }
 
-void LibraryKeeper::set_download_queued(LibraryFilm& film, bool is_queued) const {
-  if (std::exchange(film.is_download_queued, is_queued) != is_queued) {
+void LibraryKeeper::set_download_state(LibraryFilm& film, DownloadState state) const {
+  if (std::exchange(film.download_state, state) != state) {
     update_status(film);
   }
 }
 
 void LibraryKeeper::abandon_late_files(LibraryFilm& film) {
-  if (!film.late_files.empty()) {
-    film.has_abandoned_late_files = true;
+  if (!film.late_files.empty() && film.was_whole()) {
+    film.completion = Completion::whole_without_late_files;
     request_check(film, true);
   }
 }
@@ -180,9 +192,11 @@ void LibraryKeeper::handle_film_change(const FilmId& film) {
     // Another film may fit into the space.
     request_sweep();
   }
-  if (!record) {
+  const std::optional<SourceId> previous_source = films_.contains(film) ? films_.at(film)->source : std::nullopt;
+  if (!record || (previous_source && record->source && previous_source != find_source_id(*record))) {
     forget_film(film);
-  } else if (films_.contains(film) || context_.is_owned(*record)) {
+  }
+  if (record && (films_.contains(film) || context_.is_owned(*record))) {
     get_film(film)->change_time = loop_.now();
     request_check(*get_film(film), true);
   }
@@ -221,10 +235,10 @@ bool LibraryKeeper::awaits_pieces(const FilmId& film) const {
 void LibraryKeeper::request_check(LibraryFilm& film, bool is_urgent) {
   if (is_urgent) {
     check_queue_.push_front(film.id);
-  } else if (!film.is_check_due) {
+  } else if (!film.is_check_due()) {
     check_queue_.push_back(film.id);
   }
-  film.is_check_due = true;
+  film.mark_check_due();
   check_requested_.notify_all();
 }
 
@@ -249,7 +263,7 @@ Task<> LibraryKeeper::run_requested_checks() {
     }
     const auto found = films_.find(check_queue_.front());
     check_queue_.pop_front();
-    if (found != films_.end() && found->second->is_check_due) {
+    if (found != films_.end() && found->second->is_check_due()) {
       co_await check_film(found->second);
       co_await loop_.sleep_for(delay_per_check);
     }
@@ -262,7 +276,7 @@ Task<> LibraryKeeper::sweep_catalogue() {
     is_sweep_due_ = false;
     // The views of other owners' films that nobody has open, and that no check is about to adopt.
     std::erase_if(films_, [](const auto& entry) {
-      return !entry.second->status && !entry.second->is_check_due && entry.second.use_count() == 1;
+      return !entry.second->status && !entry.second->is_check_due() && entry.second.use_count() == 1;
     });
     std::int64_t film_count = 0;
     for (auto next = records.begin(); next != records.end();) {
@@ -284,30 +298,30 @@ Task<> LibraryKeeper::sweep_catalogue() {
 }
 
 Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
-  if (std::exchange(film->is_checking, true)) {
+  if (film->is_checking()) {
     co_return;
   }
-  film->is_check_due = false;
-  const bool was_deferred = std::exchange(film->is_deferred, false);
+  film->check_state = CheckState::running;
+  const bool was_deferred = std::exchange(film->placement_state, PlacementState::attempted) == PlacementState::deferred;
   const auto record = context_.catalogue.find_film(film->id);
   const bool needs_survey = film->open_count > 0 || (record && context_.is_owned(*record));
   bool is_settled = false;
   try {
     is_settled = co_await survey_and_place(context_, load_media_index_, *film, needs_survey, count_hosts());
     if (const auto current = context_.catalogue.find_film(film->id);
-        current && film->status && !film->is_storing_progress) {
+        current && film->status && !storing_films_.contains(film->id)) {
       const LibraryProgress progress = measure_progress(context_, *film);
       if (FilmRecord updated = *current; progress.add_to_record(updated)) {
-        film->is_storing_progress = true;
+        storing_films_.insert(film->id);
         loop_.spawn(store_progress(film, progress));
       }
     }
   } catch (const std::exception& exception) {
     log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
   }
-  film->is_checking = false;
+  const bool is_due_again = std::exchange(film->check_state, CheckState::idle) == CheckState::running_and_due;
   film->unreadable_chunks.clear();
-  film->is_surveyed = needs_survey;
+  film->survey_state = needs_survey ? SurveyState::answered : SurveyState::pending;
   film->recent_chunks.clear();
   std::erase_if(film->copies,
                 [](const auto& entry) { return entry.second.chunks.empty() && !entry.second.is_reserved; });
@@ -315,14 +329,14 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
     // The film has been removed meanwhile.
     set_status(*film, std::nullopt);
     film->targets.clear();
-  } else if (std::exchange(film->is_check_due, false)) {
+  } else if (is_due_again) {
     request_check(*film, true);
-  } else if (film->is_deferred && (!was_deferred || !film->claimed_hosts.empty())) {
+  } else if (film->is_deferred() && (!was_deferred || !film->claimed_hosts.empty())) {
     // A repair defers for seconds, but a new film for as long as the claims of other films last.
     film->retry_backoff.reset();
     film->retry_timer = {};
     schedule_retry(*film);
-  } else if (!is_settled || film->is_deferred) {
+  } else if (!is_settled || film->is_deferred()) {
     schedule_retry(*film);
   } else if (film->status && film->status->state == SourceState::kept) {
     film->retry_backoff.reset();
@@ -340,7 +354,7 @@ Task<> LibraryKeeper::store_progress(std::shared_ptr<LibraryFilm> film, LibraryP
     log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
     schedule_retry(*film);
   }
-  film->is_storing_progress = false;
+  storing_films_.erase(film->id);
 }
 
 void LibraryKeeper::update_status(LibraryFilm& film) const {

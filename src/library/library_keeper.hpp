@@ -25,6 +25,7 @@ class LibraryKeeper final : public Library {
   Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) override {
     return fetch_owners_statuses(context_, std::move(films));
   }
+  std::vector<HostId> list_whole_holders(const FilmId& film) const override;
   LibrarySummary summarize_owned_films() const override;
 
   /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.
@@ -48,7 +49,7 @@ class LibraryKeeper final : public Library {
   void set_download_problem(LibraryFilm& film, std::string problem);
   /// Records in the catalogue that the swarm has not supplied the film's `late_files`, if it has any.
   void abandon_late_files(LibraryFilm& film);
-  void set_download_queued(LibraryFilm& film, bool is_queued) const;
+  void set_download_state(LibraryFilm& film, DownloadState state) const;
 
  private:
   std::shared_ptr<LibraryFilm> get_film(const FilmId& film);
@@ -72,8 +73,10 @@ class LibraryKeeper final : public Library {
   EventLoop& loop_;
   MediaIndexLoader load_media_index_;
   LibraryFilms films_;
-  /// It may name a film twice; LibraryFilm::is_check_due decides.
+  /// It may name a film twice; LibraryFilm::check_state decides.
   std::deque<FilmId> check_queue_;
+  /// The films for which store_progress() is running.
+  std::set<FilmId> storing_films_;
   Condition check_requested_{loop_};
   Condition check_ended_{loop_};
   bool is_sweep_due_ = false;

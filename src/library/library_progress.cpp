@@ -22,11 +22,11 @@ LibraryProgress measure_progress(const LibraryContext& context, const LibraryFil
   const auto measure_files = [&](std::span<const SourceFile> files) {
     return measure_coverage(film.copies, files, context.make_reachability_filter());
   };
-  LibraryProgress progress{.was_kept = film.was_whole,
+  LibraryProgress progress{.was_kept = film.was_whole(),
                            .was_stalled = !film.download_problem.empty() && measure_files(film.files).stored_bytes > 0,
-                           .has_abandoned_optional_files = film.has_abandoned_late_files};
+                           .has_abandoned_optional_files = film.completion == Completion::whole_without_late_files};
   for (const SourceFile& file : film.files) {
-    if (film.was_whole && file.is_optional && file.index && measure_files({&file, 1}).copy_count > 0) {
+    if (film.was_whole() && file.is_optional && file.index && measure_files({&file, 1}).copy_count > 0) {
       progress.kept_optional_files.insert(*file.index);
     }
   }

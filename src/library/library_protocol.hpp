@@ -4,34 +4,46 @@
 #include "library/library.hpp"
 #include "replication/segment_messages.hpp"
 
-// The calls between a film's owner and the hosts that hold its copies. Chunks are read with `copy_method`.
+// The calls between a film's owner and the hosts that hold its copies. Chunks are read with `read_chunk_method`.
+// The previous release names no source, which leaves the choice to the holder.
 namespace playhead {
 
-struct FilmSize {
+struct CopyQuery {
   FilmId film;
   std::int64_t size_bytes = 0;
+  /// Empty until the film's files are final.
+  SourceId source;
+  /// The caller's entry, if the callee has lacked one of its pins.
+  std::optional<FilmEntry> entry;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmSize, film, size_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyQuery, film, size_bytes, source, entry)
 
 struct DeleteCopyRequest {
   FilmId film;
   /// The callee deletes nothing unless it has exactly these chunks.
-  std::map<RenditionId, SegmentSet> expected_chunks;
+  CopyChunks expected_chunks;
+  SourceId source;
+  /// The pins that all remaining holders have. The callee deletes nothing if it has another. Absent if one of them, or
+  /// the caller, runs the previous release.
+  std::optional<std::set<PinId>> transferred_pins;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DeleteCopyRequest, film, expected_chunks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DeleteCopyRequest, film, expected_chunks, source, transferred_pins)
 
 struct VerifyCopyRequest {
   FilmId film;
   /// An older verification does not count.
   Duration maximum_age{};
+  SourceId source;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VerifyCopyRequest, film, maximum_age)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VerifyCopyRequest, film, maximum_age, source)
 
 struct ChunkHeader {
+  /// It names no source.
   SegmentKey key;
   std::uint64_t checksum = 0;
+  SourceId source;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ChunkHeader, key, checksum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChunkHeader, key, checksum, source)
 
 /// The films of which the caller holds chunks or a reservation, and for each whether its copy or record has changed.
 using CopyReport = std::map<FilmId, bool>;
@@ -44,15 +56,15 @@ struct FilmLocation {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmLocation, file, copies)
 
 // From an owner to a holder. Those that change a copy reply with its new state.
-inline constexpr RpcMethod<FilmSize, HostCopy> describe_copy_method{"library.describe_copy"};
-inline constexpr RpcMethod<FilmSize, HostCopy> reserve_copy_method{"library.reserve_copy"};
+inline constexpr RpcMethod<CopyQuery, HostCopy> describe_copy_method{"library.describe_copy"};
+inline constexpr RpcMethod<CopyQuery, HostCopy> reserve_copy_method{"library.reserve_copy"};
 inline constexpr RpcMethod<FilmId, HostCopy> cancel_reservation_method{"library.cancel_reservation"};
 inline constexpr RpcMethod<FilmId, HostCopy> release_copy_method{"library.release_copy"};
 inline constexpr RpcMethod<DeleteCopyRequest, HostCopy> delete_copy_method{"library.delete_copy"};
 /// See CopyVerifier. The callee reports the film when a verification has succeeded.
 inline constexpr RpcMethod<VerifyCopyRequest, HostCopy> verify_copy_method{"library.verify_copy"};
 /// See RoomClaims.
-inline constexpr RpcMethod<FilmSize, NoMessage> claim_room_method{"library.claim_room"};
+inline constexpr RpcMethod<CopyQuery, NoMessage> claim_room_method{"library.claim_room"};
 /// Counts one chunk against the callee's rate of repair, and replies how long the caller must wait to read it.
 inline constexpr RpcMethod<NoMessage, Duration> schedule_transfer_method{"library.schedule_transfer"};
 /// Replies once the chunk is durable. The film must have a reservation on the callee.

@@ -2,6 +2,7 @@
 
 #include "core/future.hpp"
 #include "core/log.hpp"
+#include "library/film_copies.hpp"
 
 namespace playhead {
 namespace {
@@ -24,7 +25,7 @@ void ReservationFile::restore_reservations() {
     // RoomClaims decides among the repairs of kept films.
     if (const auto record = context_.catalogue.find_film(film);
         record && !record->was_kept && record->keep.value_or(context_.options.keep)) {
-      space_.reserve(film, size_bytes);
+      space_.reserve({film, find_source_id(*record).value_or(SourceId())}, size_bytes);
     }
   }
 }

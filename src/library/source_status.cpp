@@ -17,7 +17,7 @@ std::string describe_download(const LibraryContext& context, const LibraryFilm& 
   if (!context.options.prefetch_whole_film) {
     return "owner.prefetch_whole_film is off, so only what viewers need is fetched";
   }
-  if (film.is_download_queued && film.download_problem.empty()) {
+  if (film.download_state == DownloadState::queued && film.download_problem.empty()) {
     return "its download waits for those of other films";
   }
   return context.options.fetch_without_viewers ? film.download_problem
@@ -63,8 +63,10 @@ void add_to_gauges(const SourceStatus& status, int count) {
 }
 
 Coverage measure_reliable_coverage(const LibraryContext& context, const LibraryFilm& film) {
+  const std::set<PinId> pins = context.list_required_pins(film.id);
   return measure_coverage(film.copies, film.files, [&](const HostId& host) {
     return context.hosts.is_reachable(host) && !film.copies.at(host).is_disk_failing &&
+           film.copies.at(host).has_pins(pins) &&
            (context.hosts.is_local(host) || !context.hosts.get_hosts().at(host).is_draining);
   });
 }
@@ -86,7 +88,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
   // A film that is whole only with the chunks of failing disks still plays.
   const std::size_t copy_count = std::max(reliable_count, std::min<std::size_t>(coverage.copy_count, 1));
   const auto make_status = [&](SourceState state, std::string reason, bool is_at_risk) {
-    const std::int64_t size_bytes = film.are_files_final ? sum_sizes(film.files) : 0;
+    const std::int64_t size_bytes = film.source ? sum_sizes(film.files) : 0;
     return SourceStatus{state,
                         size_bytes,
                         std::min(coverage.stored_bytes, size_bytes),
@@ -107,7 +109,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
   if (record.was_kept && film.files.empty()) {
     return make_status(SourceState::incomplete, magnet_fallback_reason, true);
   }
-  if ((record.was_kept || film.was_whole) && coverage.copy_count == 0) {
+  if ((record.was_kept || film.was_whole()) && coverage.copy_count == 0) {
     const std::string problem =
         film.targets.empty() ? fmt::format("{} them", SourceStatus::no_room_reason) : describe_download(context, film);
     return make_status(
@@ -128,7 +130,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
                                                         sum_sizes(film.files)));
     return make_status(SourceState::not_kept, "it does not fit: " + cause, true);
   }
-  if (film.are_files_final && film.targets.empty() && coverage.stored_bytes > 0) {
+  if (film.source && film.targets.empty() && coverage.stored_bytes > 0) {
     return make_status(SourceState::fetching, fmt::format("{} the files beside it", SourceStatus::no_room_reason),
                        true);
   }

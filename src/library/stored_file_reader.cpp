@@ -7,6 +7,12 @@ constexpr std::size_t cached_location_count = 256;
 /// A location is used for as long as it leads to the bytes. After a miss, the owner is asked at most this often.
 constexpr Duration refresh_interval = 2s;
 
+/// An owner of the previous release omits SourceFile::concatenation.
+bool is_source_of(const SourceFile& file, const FilmRecord& record) {
+  return record.source && file.index == record.source->file_index && file.size == record.source->size &&
+         (file.concatenation.value.empty() || file.concatenation == find_source_id(record));
+}
+
 }  // namespace
 
 StoredFileReader::StoredFileReader(const LibraryContext& context, ChunkReader& reader)
@@ -49,7 +55,7 @@ Task<std::shared_ptr<const FilmLocation>> StoredFileReader::ask_owner(FilmId fil
     const HostId owner = find_film_owner(context_.hosts, *record);
     location = co_await context_.hosts.try_call(owner, locate_film_method, film, {library_call_timeout});
     // The owner's catalogue may be ahead of or behind this host's.
-    if (location && record->source && location->file != SourceFile{record->source->file_index, record->source->size}) {
+    if (location && record->source && !(location->file && is_source_of(*location->file, *record))) {
       location.reset();
     }
   }

@@ -1,7 +1,6 @@
 #include "replication/local_segments.hpp"
 
 #include "core/scope_exit.hpp"
-#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
@@ -12,17 +11,7 @@ constexpr std::size_t cache_entry_overhead = 640;
 constexpr Duration other_source_purge_delay = 20s;
 
 bool is_of_other_source(const TrackKey& track, const FilmRecord& record) {
-  return record.source && !is_source_track(track) && get_source_tag(track.profile) != record.source->tag;
-}
-
-bool has_same_files(const SourceChoice& left, const SourceChoice& right) {
-  return left.file_index == right.file_index && left.appended_file_indexes == right.appended_file_indexes &&
-         left.size == right.size;
-}
-
-std::optional<TrackKey> find_chunk_track(const FilmRecord& record) {
-  return record.source ? std::optional(make_source_track(record.id, record.source->file_index, record.source->size))
-                       : std::nullopt;
+  return record.source && get_source_tag(track.profile) != record.source->tag;
 }
 
 }  // namespace
@@ -54,7 +43,7 @@ EntryVersion LocalSegments::get_removal_version(const FilmId& film) const {
 }
 
 Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
-  if (hidden_films_.contains(key.track.film) && !is_source_track(key.track)) {
+  if (hidden_films_.contains(key.track.film)) {
     co_return std::nullopt;
   }
   if (auto segment = cache_.find(key)) {
@@ -135,7 +124,7 @@ void LocalSegments::report_retained_segments(const FilmId& film) {
   }
   for (auto key = store_.get_table().find_next({{film}}); key && key->track.film == film;
        key = store_.get_table().find_next({key->track, key->index + 1})) {
-    if (!is_source_track(key->track) && get_source_tag(key->track.profile) == record->get_source_tag()) {
+    if (get_source_tag(key->track.profile) == record->get_source_tag()) {
       retention_callbacks_.notify(*key);
     }
   }
@@ -170,28 +159,6 @@ void LocalSegments::handle_replacement(const CatalogueEntry& previous, const Cat
     hidden_films_.insert(record.id);
     loop_.spawn(remove_untagged_segments(record.id));
   }
-  const std::optional<TrackKey> chunks = find_chunk_track(record);
-  const std::optional<TrackKey> next_chunks = find_chunk_track(*next.record);
-  if (!chunks) {
-    // A `removal_version` of 1 may stand for the repair of a lost torrent, which can use the chunks again.
-    if (!record.is_new() && is_removed_since(previous, next) && next.record->removal_version > 1 &&
-        (next_chunks || next.record->is_new())) {
-      loop_.spawn(remove_unnamed_source(record.id, next_chunks));
-    }
-  } else if ((is_removed_since(previous, next) || chunks == next_chunks) &&
-             !(next_chunks && has_same_files(*record.source, *next.record->source))) {
-    loop_.spawn(remove_tracks(record.id, [chunks](const TrackKey& track) { return track == chunks; }));
-  }
-}
-
-Task<> LocalSegments::remove_unnamed_source(FilmId film, std::optional<TrackKey> next_chunks) {
-  co_await store_.wait_until_loaded();
-  const std::optional<SegmentKey> first_chunk =
-      next_chunks ? store_.get_table().find_next({*next_chunks}) : std::nullopt;
-  if (!first_chunk || first_chunk->track != next_chunks) {
-    co_await remove_tracks(
-        film, [next_chunks](const TrackKey& track) { return is_source_track(track) && track != next_chunks; });
-  }
 }
 
 Task<> LocalSegments::remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches) {
@@ -210,8 +177,7 @@ Task<> LocalSegments::remove_tracks(FilmId film, std::function<bool(const TrackK
 
 Task<> LocalSegments::remove_untagged_segments(FilmId film) {
   const auto is_of_film = [&film](const SegmentKey& key) { return key.track.film == film; };
-  co_await remove_tracks(
-      film, [](const TrackKey& track) { return !is_source_track(track) && get_source_tag(track.profile).empty(); });
+  co_await remove_tracks(film, [](const TrackKey& track) { return get_source_tag(track.profile).empty(); });
   cache_.erase_if(is_of_film);
   hidden_films_.erase(hidden_films_.find(film));
 }

@@ -41,13 +41,11 @@ class LocalSegments {
   /// Removes what was made from the other sources that have had the film's id.
   void purge_other_sources(const FilmId& film);
   Task<> purge_other_sources_after_delay(FilmId film);
-  /// Removes what the keys do not tell apart: the previous source's chunks, and its segments if they have no tag.
+  /// Removes what the keys do not tell apart: the previous source's segments, if they have no tag.
   void handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next);
   Task<> remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches);
   /// Also hides the film's segments until the removal is complete.
   Task<> remove_untagged_segments(FilmId film);
-  /// Removes the chunks of a film whose record does not name its files, unless they are those of `next_chunks`.
-  Task<> remove_unnamed_source(FilmId film, std::optional<TrackKey> next_chunks);
 
   EventLoop& loop_;
   SegmentStore& store_;

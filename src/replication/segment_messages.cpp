@@ -1,8 +1,8 @@
 #include "replication/segment_messages.hpp"
 
+#include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "store/segment_store.hpp"
 #include "store/source_chunks.hpp"
 
 namespace playhead {
@@ -10,6 +10,10 @@ namespace {
 
 /// This many bytes take about 0.2 ms, and a change of thread costs as much.
 constexpr std::size_t max_inline_checksum_size = 4 * 1024 * 1024;
+
+std::string get_event_name(const SegmentKey& key, std::string_view action) {
+  return fmt::format("{}_{}", is_source_track(key.track) ? "source_chunk" : "segment", action);
+}
 
 /// Looks its counters up once, not for each transfer.
 class TransferCounters {

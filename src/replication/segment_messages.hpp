@@ -59,8 +59,10 @@ struct CopyRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyRequest, key, is_urgent)
 
-/// Reads a segment or source chunk from the callee's own disk.
+/// Reads a segment from the callee's own disk.
 inline constexpr RpcMethod<CopyRequest, SegmentReply> copy_method{"segments.read_copy"};
+/// The same for a source chunk.
+inline constexpr RpcMethod<SegmentKey, SegmentReply> read_chunk_method{"library.read_chunk"};
 
 struct ListRequest {
   TrackKey track;

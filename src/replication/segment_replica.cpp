@@ -142,10 +142,8 @@ Task<bool> SegmentReplica::copy_urgently(SegmentKey key, RpcContext context) {
 }
 
 bool SegmentReplica::accepts_copies(const SegmentShard& shard) const {
-  // A host of release 0.2.0 offers source chunks too. It keeps those that are declined, for the library to gather.
   // A film that counts as removed here may have been added again, so its provider must repeat the offer.
-  return !is_source_track(shard.track) && !local_.is_removed(shard.track.film) &&
-         !hosts_.get_local_host().is_draining && hosts_.is_replica_host(shard);
+  return !local_.is_removed(shard.track.film) && !hosts_.get_local_host().is_draining && hosts_.is_replica_host(shard);
 }
 
 void SegmentReplica::add_to_backlog(const HostId& provider, const SegmentKey& key) {
@@ -230,6 +228,12 @@ Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is
 }
 
 Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, std::stop_token stop) {
+  if (is_source_track(key.track)) {
+    // The previous release reads chunks with this method.
+    const auto reply =
+        co_await hosts_.try_call(hosts_.get_local_host().id, read_chunk_method, key, {copy_timeout, stop});
+    co_return reply.value_or(SegmentReply());
+  }
   const Subscription lock = is_urgent ? Subscription() : co_await sender_mutex_.acquire();
   // Reading the store keeps repair out of the cache.
   const OptionalSegment segment = stop.stop_requested() ? std::nullopt : co_await local_.get_store().read_segment(key);

@@ -2,7 +2,6 @@
 
 #include "core/exponential_backoff.hpp"
 #include "core/hash.hpp"
-#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
@@ -47,7 +46,7 @@ void SegmentReplicator::replicate_segment(const SegmentKey& key) {
 }
 
 void SegmentReplicator::queue_offer(const SegmentKey& key) {
-  if (!is_source_track(key.track) && hosts_.get_hosts().size() > 1) {
+  if (hosts_.get_hosts().size() > 1) {
     queued_keys_.insert(key);
     offer_queued_.notify_all();
   }
@@ -137,7 +136,7 @@ Task<SegmentReplicator::Offers> SegmentReplicator::collect_offers(
   std::int64_t shard_count = 0;
   for (auto key = table.find_next({}); key;) {
     const SegmentShard shard(*key);
-    if (!is_source_track(shard.track) && is_selected(shard)) {
+    if (is_selected(shard)) {
       offers.emplace(shard, Offer{{shard.track, table.list_segments(shard.track, shard.get_range())}});
     }
     if (++shard_count % shards_per_iteration == 0) {
@@ -217,7 +216,7 @@ Task<bool> SegmentReplicator::remove_surplus_replicas(SegmentShard shard, Offer 
   const auto is_view_unchanged = [this, hosts_version] { return hosts_.get_version() == hosts_version; };
   bool is_finished = true;
   for (const SegmentKey& key : offer.content.list_keys()) {
-    if (store_.get_table().is_library_index(key)) {
+    if (store_.is_library_index(key)) {
       continue;
     }
     if (offer.count_copies(key.index) == replica_count) {

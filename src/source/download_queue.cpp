@@ -38,17 +38,17 @@ bool DownloadQueue::needs_download(const LibraryFilm& film) const {
 void DownloadQueue::handle_check(const std::shared_ptr<LibraryFilm>& film) {
   if (!needs_download(*film)) {
     keeper_.set_download_problem(*film, "");
-    film->has_had_download_turn = false;
+    films_with_turn_.erase(film->id);
     film->late_files.clear();
     yielded_without_bytes_.erase(film->id);
     if (const auto running = running_.find(film->id); running != running_.end()) {
       running->second.request_stop();
     }
-  } else if (!running_.contains(film->id) && waiting_set_.insert(film.get()).second) {
+  } else if (!running_.contains(film->id) && film->download_state != DownloadState::queued) {
     // A film that has just been added, or has just lost bytes, goes before those that have had their turn.
-    waiting_.insert(film->has_had_download_turn ? waiting_.end() : waiting_.begin(), film);
+    waiting_.insert(films_with_turn_.contains(film->id) ? waiting_.end() : waiting_.begin(), film);
+    keeper_.set_download_state(*film, DownloadState::queued);
     start_waiting_films();
-    keeper_.set_download_queued(*film, waiting_set_.contains(film.get()));
   }
 }
 
@@ -56,8 +56,7 @@ void DownloadQueue::start_waiting_films() {
   while (!waiting_.empty() && running_.size() < maximum_running_count) {
     const std::shared_ptr<LibraryFilm> film = waiting_.front();
     waiting_.pop_front();
-    waiting_set_.erase(film.get());
-    keeper_.set_download_queued(*film, false);
+    keeper_.set_download_state(*film, DownloadState::idle);
     if (needs_download(*film) && !running_.contains(film->id)) {
       context_.loop.spawn(run_download(film, running_[film->id].get_token()));
     }
@@ -66,7 +65,7 @@ void DownloadQueue::start_waiting_films() {
 
 Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_token stop) {
   bool should_requeue = false;
-  film->is_download_running = true;
+  film->download_state = DownloadState::running;
   try {
     co_await downloader_.start(film->id);
     should_requeue = co_await watch_progress(*film, stop);
@@ -80,16 +79,18 @@ Task<> DownloadQueue::run_download(std::shared_ptr<LibraryFilm> film, std::stop_
     // Members can read the problem, and the exception's message may contain a path.
     keeper_.set_download_problem(*film, "its download failed with an internal error");
   }
-  film->is_download_running = false;
+  film->download_state = DownloadState::idle;
   if (!should_requeue) {
     film->late_files.clear();
   }
-  film->has_had_download_turn = needs_download(*film);
+  if (needs_download(*film)) {
+    films_with_turn_.insert(film->id);
+  }
   running_.erase(film->id);
   downloader_.stop(film->id);
-  if (should_requeue && needs_download(*film) && waiting_set_.insert(film.get()).second) {
+  if (should_requeue && needs_download(*film) && film->download_state != DownloadState::queued) {
     waiting_.push_back(film);
-    keeper_.set_download_queued(*film, true);
+    keeper_.set_download_state(*film, DownloadState::queued);
   }
   start_waiting_films();
 }
@@ -98,7 +99,7 @@ bool DownloadQueue::should_yield(const FilmId& film, bool has_gained_bytes, Time
   if (waiting_.empty()) {
     return false;
   }
-  const bool is_new_film_waiting = !waiting_.front()->has_had_download_turn;
+  const bool is_new_film_waiting = !films_with_turn_.contains(waiting_.front()->id);
   const bool is_turn_over =
       has_gained_bytes ? context_.loop.now() >= start_time + long_turn : !yielded_without_bytes_.contains(film);
   return is_new_film_waiting || is_turn_over;

@@ -42,7 +42,8 @@ class DownloadQueue {
   LibraryKeeper& keeper_;
   Downloader downloader_;
   std::deque<std::shared_ptr<LibraryFilm>> waiting_;
-  std::set<const LibraryFilm*> waiting_set_;
+  /// The films that have had a turn since they last began to lack bytes.
+  std::set<FilmId> films_with_turn_;
   std::map<FilmId, std::stop_source> running_;
   /// Films that have received no bytes since they yielded. Gaining upload slots can take longer than `time_slice`, so
   /// until `stall_timeout` they yield only to films that have had no turn.

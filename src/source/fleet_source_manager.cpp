@@ -24,9 +24,11 @@ bool is_same_file(const TorrentDescription& left, const TorrentDescription& righ
 
 FleetSourceManager::FleetSourceManager(const Dependencies& dependencies)
     : library_context_(dependencies.library),
-      holder_(library_context_, dependencies.store, dependencies.library_space, dependencies.state_files),
+      holder_(library_context_, dependencies.source_store, dependencies.library_space, dependencies.state_files,
+              dependencies.trash_retention),
+      metadata_holder_(library_context_, dependencies.segment_store, dependencies.source_store, holder_),
       keeper_(library_context_, dependencies.load_media_index),
-      reader_(library_context_, dependencies.store),
+      reader_(library_context_, dependencies.source_store),
       writer_(library_context_, keeper_, reader_, dependencies.repair_bytes_per_second),
       context_{library_context_, dependencies.swarm,           dependencies.quota, keeper_, reader_,
                writer_,          dependencies.load_media_index},
@@ -41,6 +43,7 @@ FleetSourceManager::FleetSourceManager(const Dependencies& dependencies)
 
 void FleetSourceManager::start() {
   holder_.start();
+  metadata_holder_.start();
   keeper_.start();
   // A crash may have interrupted the removal.
   for (const FilmId& film : context_.catalogue.list_removed_films()) {
@@ -81,7 +84,7 @@ Task<bool> FleetSourceManager::is_file_omitted(FilmId film, int file_index, std:
   const std::shared_ptr<LibraryFilm> stored = keeper_.open_film(film);
   const Condition changed(context_.loop);
   const Subscription subscription = stored->change_callbacks.subscribe([&changed] { changed.notify_all(); });
-  while (!stored->is_surveyed) {
+  while (!stored->is_surveyed()) {
     co_await changed.wait(no_deadline, stop);
   }
   const auto file = std::ranges::find(stored->torrent_files, std::optional(file_index), &SourceFile::index);

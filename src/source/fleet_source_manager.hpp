@@ -3,6 +3,7 @@
 #include <list>
 
 #include "library/copy_holder.hpp"
+#include "library/metadata_holder.hpp"
 #include "library/stored_file_reader.hpp"
 #include "source/download_queue.hpp"
 #include "source/film_prefetcher.hpp"
@@ -22,12 +23,14 @@ class FleetSourceManager final : public FilmSourceManager {
   struct Dependencies {
     LibraryContext library;
     Swarm& swarm;
-    SegmentStore& store;
+    SegmentStore& segment_store;
+    SourceStore& source_store;
     EvictingQuota& quota;
     LibrarySpace& library_space;
     MediaIndexLoader load_media_index;
     std::int64_t repair_bytes_per_second = 0;
     StateFiles state_files;
+    Duration trash_retention{};
   };
 
   explicit FleetSourceManager(const Dependencies& dependencies);
@@ -87,6 +90,7 @@ class FleetSourceManager final : public FilmSourceManager {
 
   LibraryContext library_context_;
   CopyHolder holder_;
+  MetadataHolder metadata_holder_;
   LibraryKeeper keeper_;
   ChunkReader reader_;
   ChunkWriter writer_;

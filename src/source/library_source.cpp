@@ -35,7 +35,8 @@ void LibrarySource::set_torrent(TorrentDescription torrent) {
 
 Task<> LibrarySource::parse_torrent() {
   try {
-    file_ = co_await run_blocking(context_.loop, [torrent = torrent_] { return find_source_file(torrent); });
+    file_ = co_await run_blocking(context_.loop,
+                                  [film = film_->id, torrent = torrent_] { return find_source_file(film, torrent); });
     update_library_view();
   } catch (const std::exception& exception) {
     fail(Error::from_exception(exception));
@@ -67,7 +68,7 @@ void LibrarySource::update_library_view() {
 
 void LibrarySource::update_swarm_membership() {
   const auto record = context_.catalogue.find_film(film_->id);
-  const bool is_view_pending = !torrent_.metainfo.empty() && (!file_ || !film_->is_surveyed);
+  const bool is_view_pending = !torrent_.metainfo.empty() && (!file_ || !film_->is_surveyed());
   // A film that may not be in the library joins its swarm without waiting to find out.
   const bool needs_swarm = !failure_ && !(file_ && stored_.contains({0, file_->size})) &&
                            (swarm_source_ || !is_view_pending || !record || !record->was_kept);
@@ -129,7 +130,7 @@ void LibrarySource::forward_demands() {
 }
 
 void LibrarySource::share_stored_bytes(bool has_changed) {
-  if (swarm_source_ && file_ && (has_changed || film_->is_surveyed)) {
+  if (swarm_source_ && file_ && (has_changed || film_->is_surveyed())) {
     // The function refers to nothing of this object, which the swarm's source may outlive.
     swarm_source_->set_library_bytes(stored_,
                                      [&reader = context_.reader, film = film_, file = *file_](ByteRange range) {
@@ -188,7 +189,8 @@ Task<SourceChunk> LibrarySource::read(ByteDemand demand, bool allow_unverified, 
           !bytes.empty()) {
         co_return SourceChunk{std::move(bytes)};
       }
-      context_.keeper.record_unreadable_chunk(*film_, {file_->make_track(film_->id), find_source_chunks(range).begin});
+      context_.keeper.record_unreadable_chunk(*film_,
+                                              {file_->make_track({film_->id}), find_source_chunks(range).begin});
     } else if (auto chunk = co_await call_swarm<SourceChunk>(
                    demand.urgency, read_from_swarm, [&] { return stored_.contains(offset); }, stop)) {
       co_return *std::move(chunk);

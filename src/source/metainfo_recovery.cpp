@@ -21,7 +21,7 @@ MetainfoRecovery::MetainfoRecovery(const LibraryContext& context, LibraryKeeper&
 void MetainfoRecovery::handle_check(const std::shared_ptr<LibraryFilm>& film) {
   const auto record = context_.catalogue.find_film(film->id);
   if (record && record->state == FilmState::ready && film->status &&
-      (!film->are_files_final || !film->torrent_failure.empty()) && should_keep(context_, *record) &&
+      (!film->source || !film->torrent_failure.empty()) && should_keep(context_, *record) &&
       (context_.options.fetch_without_viewers || sources_.find_source(film->id)) &&
       pending_films_.insert(film->id).second) {
     context_.loop.spawn(recover_metainfo(film->id));

@@ -1,7 +1,5 @@
 #include "source/source_choice_recorder.hpp"
 
-#include <ranges>
-
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
 #include "swarm/torrent_contents.hpp"
@@ -15,9 +13,7 @@ SourceChoiceRecorder::SourceChoiceRecorder(const LibraryContext& context, Librar
 
 void SourceChoiceRecorder::handle_check(const std::shared_ptr<LibraryFilm>& film) {
   const auto record = context_.catalogue.find_film(film->id);
-  // A host of an earlier release can give the id other files without changing `addition_version`.
-  if (record && record->state == FilmState::ready && !record->source && film->status && film->are_files_final &&
-      std::ranges::all_of(std::views::values(context_.hosts.get_hosts()), &HostInfo::supports_source_tags) &&
+  if (record && record->state == FilmState::ready && !record->source && film->status && film->source &&
       pending_films_.insert(film->id).second) {
     context_.loop.spawn(record_choice(film->id));
   }

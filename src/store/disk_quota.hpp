@@ -15,9 +15,9 @@ constexpr std::int64_t round_up_to_blocks(std::int64_t size, std::int64_t block_
 
 /// The kinds of stored data that eviction tells apart. All but `library_chunks` make up the cache.
 enum class Content {
-  /// The source of kept films, which is never evicted.
+  /// The source of kept films and the trash, which are never evicted.
   library_chunks,
-  /// The source of films that the library has released.
+  /// The source of films that have never been whole, and that the library has given up.
   cached_chunks,
   /// The segments of the rendition `source`.
   remuxed_segments,
@@ -28,8 +28,6 @@ enum class Content {
   source_pieces,
   /// The pieces that lie ahead of a film's viewers, or that the library awaits. Their size counts in `source_pieces`.
   pieces_ahead,
-  /// Likewise for `cached_chunks`.
-  chunks_ahead,
 };
 
 /// A store whose files count against the host's disk quota.

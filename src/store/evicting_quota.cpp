@@ -34,7 +34,6 @@ constexpr auto eviction_rules = std::to_array<EvictionRule>({
     {Content::remuxed_segments, 0},
     {Content::encoded_segments, 0},
     {Content::pieces_ahead, 0},
-    {Content::chunks_ahead, 0},
 });
 
 }  // namespace

@@ -28,4 +28,13 @@ std::vector<std::string> list_file_names(const std::filesystem::path& directory)
   return names;
 }
 
+std::vector<std::string> try_list_file_names(const std::filesystem::path& directory, std::vector<std::string>& errors) {
+  try {
+    return list_file_names(directory);
+  } catch (const std::system_error& error) {
+    errors.push_back(fmt::format("{}: {}", directory.string(), error.code().message()));
+  }
+  return {};
+}
+
 }  // namespace playhead

@@ -9,55 +9,58 @@ Task<> LibrarySpace::refresh() {
   co_await quota_.refresh_limit();
 }
 
-std::int64_t LibrarySpace::get_stored_bytes(const FilmId& film) const {
-  const SegmentTable& table = store_.get_table();
-  return table.is_source_cached(film) ? 0 : table.get_source_bytes(film);
+const LibrarySpace::Reservation* LibrarySpace::find_reservation(const CopyKey& copy) const {
+  const auto found = reservations_.find(copy.film);
+  return found != reservations_.end() && found->second.source == copy.source ? &found->second : nullptr;
 }
 
-std::int64_t LibrarySpace::compute_missing_bytes(const FilmId& film, std::int64_t size_bytes) const {
-  const std::int64_t reserved_bytes = is_reserved(film) ? reservations_.at(film).unwritten_bytes : 0;
-  return std::max<std::int64_t>(size_bytes - get_stored_bytes(film) - reserved_bytes, 0);
+std::int64_t LibrarySpace::get_stored_bytes(const CopyKey& copy) const {
+  const SourceStore::Copy* const stored = store_.find_copy(copy);
+  return stored != nullptr && stored->retention <= Retention::trash ? stored->size_bytes : 0;
 }
 
-bool LibrarySpace::has_room(const FilmId& film, std::int64_t size_bytes) const {
-  const std::int64_t stored_bytes = get_stored_bytes(film);
-  return compute_missing_bytes(film, size_bytes) <= get_free_bytes() || size_bytes - stored_bytes <= stored_bytes / 4;
+std::int64_t LibrarySpace::compute_unwritten_bytes(const FilmId& film, const Reservation& reservation) const {
+  return std::max<std::int64_t>(reservation.size_bytes - get_stored_bytes({film, reservation.source}), 0);
 }
 
-bool LibrarySpace::reserve(const FilmId& film, std::int64_t size_bytes) {
-  if (!has_room(film, size_bytes)) {
+std::int64_t LibrarySpace::compute_missing_bytes(const CopyKey& copy, std::int64_t size_bytes) const {
+  const Reservation* const reservation = find_reservation(copy);
+  const std::int64_t held_bytes =
+      std::max(get_stored_bytes(copy), reservation != nullptr ? reservation->size_bytes : 0);
+  return std::max<std::int64_t>(size_bytes - held_bytes, 0);
+}
+
+bool LibrarySpace::is_small_repair(const CopyKey& copy, std::int64_t size_bytes) const {
+  const std::int64_t stored_bytes = get_stored_bytes(copy);
+  return size_bytes - stored_bytes <= stored_bytes / 4;
+}
+
+bool LibrarySpace::has_room(const CopyKey& copy, std::int64_t size_bytes) const {
+  return compute_missing_bytes(copy, size_bytes) <= get_available_bytes() || is_small_repair(copy, size_bytes);
+}
+
+bool LibrarySpace::reserve(const CopyKey& copy, std::int64_t size_bytes) {
+  if (!has_room(copy, size_bytes)) {
     return false;
   }
-  store_.set_source_cached(film, false);
-  reservations_[film].size_bytes = size_bytes;
-  update_reservation(film);
+  reservations_[copy.film] = {
+      copy.source, size_bytes,
+      compute_missing_bytes(copy, size_bytes) > get_free_bytes() && !is_small_repair(copy, size_bytes)};
   return true;
 }
 
-void LibrarySpace::release(const FilmId& film) {
-  cancel_reservation(film);
-  store_.set_source_cached(film, store_.get_table().get_source_bytes(film) > 0);
-}
-
-void LibrarySpace::cancel_reservation(const FilmId& film) {
-  if (const auto reservation = reservations_.extract(film)) {
-    unwritten_bytes_ -= reservation.mapped().unwritten_bytes;
+std::int64_t LibrarySpace::get_reserved_bytes() const {
+  std::int64_t size = quota_.get_used_bytes(Content::library_chunks);
+  for (const auto& [film, reservation] : reservations_) {
+    size += compute_unwritten_bytes(film, reservation);
   }
-}
-
-void LibrarySpace::update_reservation(const FilmId& film) {
-  if (is_reserved(film)) {
-    Reservation& reservation = reservations_.at(film);
-    const std::int64_t unwritten_bytes =
-        std::max<std::int64_t>(reservation.size_bytes - store_.get_table().get_source_bytes(film), 0);
-    unwritten_bytes_ += unwritten_bytes - std::exchange(reservation.unwritten_bytes, unwritten_bytes);
-  }
+  return size;
 }
 
 std::map<FilmId, std::int64_t> LibrarySpace::list_pending_reservations() const {
   std::map<FilmId, std::int64_t> sizes;
   for (const auto& [film, reservation] : reservations_) {
-    if (reservation.unwritten_bytes > 0) {
+    if (compute_unwritten_bytes(film, reservation) > 0) {
       sizes.emplace_hint(sizes.end(), film, reservation.size_bytes);
     }
   }
@@ -65,7 +68,12 @@ std::map<FilmId, std::int64_t> LibrarySpace::list_pending_reservations() const {
 }
 
 std::set<FilmId> LibrarySpace::list_films() const {
-  std::set<FilmId> films = store_.get_table().list_source_films();
+  std::set<FilmId> films;
+  for (const auto& [copy, stored] : store_.get_copies()) {
+    if (stored.size_bytes > 0) {
+      films.insert(films.end(), copy.film);
+    }
+  }
   std::ranges::copy(std::views::keys(reservations_), std::inserter(films, films.end()));
   return films;
 }

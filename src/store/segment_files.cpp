@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "core/error.hpp"
+#include "core/log.hpp"
 #include "store/file_names.hpp"
 #include "store/source_chunks.hpp"
 
@@ -16,8 +17,6 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr auto segment_root_name = "segments";
-constexpr auto source_root_name = "source-replicas";
-constexpr auto release_marker_name = "released";
 
 std::string get_relative_path(const TrackKey& track) {
   return fmt::format("{}/{}/{}", check_file_name(track.film.value), check_file_name(track.profile.value),
@@ -26,23 +25,15 @@ std::string get_relative_path(const TrackKey& track) {
 
 std::string format_file_name(SegmentIndex index) { return fmt::format("{}.seg", index); }
 
-std::optional<SegmentIndex> parse_file_name(std::string_view name) {
-  SegmentIndex index;
-  std::from_chars(name.begin(), name.end(), index.value);
-  return name == format_file_name(index) ? std::optional(index) : std::nullopt;
-}
-
 std::string get_relative_path(const SegmentKey& key) {
   return get_relative_path(key.track) + "/" + format_file_name(key.index);
 }
 
-std::vector<std::string> try_list_names(const fs::path& directory, SegmentFiles::ListingErrors& errors) {
-  try {
-    return list_file_names(directory);
-  } catch (const std::system_error& error) {
-    errors.push_back(fmt::format("{}: {}", directory.string(), error.code().message()));
+std::string get_checksum_name(SegmentKey key) {
+  if (is_source_track(key.track)) {
+    key.track.profile = source_chunk_profile;
   }
-  return {};
+  return get_relative_path(key);
 }
 
 SegmentFiles::FileStatus query_file_status(const fs::path& path) {
@@ -56,8 +47,8 @@ SegmentFiles::FileStatus query_file_status(const fs::path& path) {
 void add_track(const TrackKey& track, const fs::path& directory, SegmentFiles::FilmListing& listing,
                const std::function<void()>& on_progress) {
   listing.tracks.push_back(track);
-  for (const std::string& name : try_list_names(directory, listing.errors)) {
-    if (const auto index = parse_file_name(name)) {
+  for (const std::string& name : try_list_file_names(directory, listing.errors)) {
+    if (const auto index = parse_segment_file_name(name)) {
       listing.files[{track, *index}] = query_file_status(directory / name);
     } else if (name.ends_with(temporary_file_extension)) {
       listing.temporary_files.push_back(directory / name);
@@ -85,7 +76,30 @@ void check_directory(const fs::path& directory, int depth) {
 }  // namespace
 
 ChecksummedBytes attach_checksum(const SegmentKey& key, Bytes bytes) {
-  return attach_checksum(get_relative_path(key), std::move(bytes));
+  return attach_checksum(get_checksum_name(key), std::move(bytes));
+}
+
+std::optional<SegmentIndex> parse_segment_file_name(std::string_view name) {
+  SegmentIndex index;
+  std::from_chars(name.begin(), name.end(), index.value);
+  return name == format_file_name(index) ? std::optional(index) : std::nullopt;
+}
+
+Json describe_segment(const SegmentKey& key, Json fields) {
+  fields.update({{"film", key.track.film},
+                 {"profile", key.track.profile},
+                 {"rendition", key.track.rendition},
+                 {"index", key.index}});
+  return fields;
+}
+
+std::system_error hide_path(const std::system_error& error, const SegmentKey& key) {
+  log_warning("store_operation_failed", describe_segment(key, {{"message", error.what()}}));
+  return {error.code(), "the host's disk has failed"};
+}
+
+void log_unknown_version(const UnknownVersionError& error) {
+  log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
 }
 
 void SegmentFiles::write_segment(const SegmentKey& key, const ChecksummedBytes& segment, bool is_track_durable) const {
@@ -94,57 +108,35 @@ void SegmentFiles::write_segment(const SegmentKey& key, const ChecksummedBytes& 
 }
 
 std::optional<ChecksummedBytes> SegmentFiles::read_segment(const SegmentKey& key) const {
-  return read_checksummed_file(get_path(key), get_relative_path(key));
+  return read_checksummed_file(get_path(key), get_checksum_name(key));
 }
 
 std::optional<ChecksummedBytes> SegmentFiles::read_existing_segment(const SegmentKey& key) const {
-  return read_checksummed_file(*disk_, get_path(key), get_relative_path(key));
+  return read_checksummed_file(*disk_, get_path(key), get_checksum_name(key));
 }
 
 void SegmentFiles::remove_segment(const SegmentKey& key) const { disk_->remove(get_path(key)); }
 
 void SegmentFiles::remove_film(const FilmId& film) const {
-  for (const fs::path& root : list_roots()) {
-    disk_->remove(root / check_file_name(film.value));
-  }
+  disk_->remove(data_directory_ / segment_root_name / check_file_name(film.value));
 }
 
 void SegmentFiles::sync_directories(const SegmentKey& key) const {
   sync_ancestors(*disk_, data_directory_, get_path(key));
 }
 
-void SegmentFiles::set_released(const FilmId& film, bool is_released) const {
-  const fs::path directory = data_directory_ / source_root_name / check_file_name(film.value);
-  if (!fs::exists(directory)) {
-    return;
-  }
-  if (is_released) {
-    disk_->write_file(directory / release_marker_name, {""});
-  } else {
-    disk_->remove(directory / release_marker_name);
-  }
-  disk_->sync(directory);
-}
-
-std::vector<FilmId> SegmentFiles::list_films(ListingErrors& errors, bool is_source_only) const {
-  std::set<std::string> names;
-  for (const fs::path& root : list_roots(is_source_only)) {
-    std::ranges::copy(try_list_names(root, errors), std::inserter(names, names.end()));
-  }
+std::vector<FilmId> SegmentFiles::list_films(ListingErrors& errors) const {
+  const std::vector<std::string> names = try_list_file_names(data_directory_ / segment_root_name, errors);
   return {names.begin(), names.end()};
 }
 
-SegmentFiles::FilmListing SegmentFiles::list_film(const FilmId& film, bool is_source_only,
-                                                  const std::function<void()>& on_progress) const {
+SegmentFiles::FilmListing SegmentFiles::list_film(const FilmId& film, const std::function<void()>& on_progress) const {
   FilmListing listing;
-  for (const fs::path& root : list_roots(is_source_only)) {
-    const fs::path directory = root / check_file_name(film.value);
-    for (const std::string& profile : try_list_names(directory, listing.errors)) {
-      listing.is_released = listing.is_released || profile == release_marker_name;
-      for (const std::string& rendition : try_list_names(directory / profile, listing.errors)) {
-        add_track({film, ProfileId(profile), RenditionId(rendition)}, directory / profile / rendition, listing,
-                  on_progress);
-      }
+  const fs::path directory = data_directory_ / segment_root_name / check_file_name(film.value);
+  for (const std::string& profile : try_list_file_names(directory, listing.errors)) {
+    for (const std::string& rendition : try_list_file_names(directory / profile, listing.errors)) {
+      add_track({film, ProfileId(profile), RenditionId(rendition)}, directory / profile / rendition, listing,
+                on_progress);
     }
   }
   return listing;
@@ -166,7 +158,7 @@ void SegmentFiles::check_directories(const std::set<FilmId>& films) const {
   for (const char* name : {segment_root_name, source_root_name, "source", "torrents"}) {
     check_directory(data_directory_ / name, 0);
   }
-  for (const fs::path& root : list_roots()) {
+  for (const fs::path& root : {data_directory_ / segment_root_name, data_directory_ / source_root_name}) {
     std::ranges::for_each(films, [&root](const FilmId& film) { check_directory(root / film.value, 2); });
   }
 }
@@ -177,22 +169,29 @@ StoreVerification SegmentFiles::verify_segments() const {
     const FilmListing listing = list_film(film);
     std::ranges::copy(listing.errors, std::back_inserter(result.unreadable));
     for (const auto& [key, file] : listing.files) {
-      ++result.segment_count;
-      result.size_bytes += file.size.value_or(0);
-      if (detect_damage(get_path(key), get_relative_path(key), result)) {
-        result.damaged.push_back(key);
-      }
+      verify_segment(key, result);
     }
   }
   for (const fs::path directory : {"torrents", "catalogue"}) {
-    for (const std::string& name : try_list_names(data_directory_ / directory, result.unreadable)) {
-      const fs::path path = data_directory_ / directory / name;
-      if (!name.ends_with(temporary_file_extension) && detect_damage(path, directory / name, result)) {
-        result.damaged_metadata.push_back(path);
-      }
+    for (const std::string& name : try_list_file_names(data_directory_ / directory, result.unreadable)) {
+      verify_metadata(data_directory_ / directory / name, directory / name, result);
     }
   }
   return result;
+}
+
+void SegmentFiles::verify_segment(const SegmentKey& key, StoreVerification& result) const {
+  ++result.segment_count;
+  result.size_bytes += query_file_status(get_path(key)).size.value_or(0);
+  if (detect_damage(get_path(key), get_checksum_name(key), result)) {
+    result.damaged.push_back(key);
+  }
+}
+
+void SegmentFiles::verify_metadata(const fs::path& path, const std::string& name, StoreVerification& result) const {
+  if (!name.ends_with(temporary_file_extension) && detect_damage(path, name, result)) {
+    result.damaged_metadata.push_back(path);
+  }
 }
 
 bool SegmentFiles::detect_damage(const fs::path& path, const std::string& name, StoreVerification& result) const {
@@ -211,14 +210,6 @@ bool SegmentFiles::detect_damage(const fs::path& path, const std::string& name, 
 }
 
 fs::path SegmentFiles::get_path(const SegmentKey& key) const { return get_root(key.track) / get_relative_path(key); }
-
-std::vector<fs::path> SegmentFiles::list_roots(bool is_source_only) const {
-  std::vector roots{data_directory_ / source_root_name};
-  if (!is_source_only) {
-    roots.push_back(data_directory_ / segment_root_name);
-  }
-  return roots;
-}
 
 fs::path SegmentFiles::get_root(const TrackKey& track) const {
   return data_directory_ / (is_source_track(track) ? source_root_name : segment_root_name);

@@ -10,8 +10,18 @@
 
 namespace playhead {
 
-/// Returns `bytes` with the checksum that binds them to `key`, on disk and between hosts.
+inline constexpr auto source_root_name = "source-replicas";
+
+/// Returns `bytes` with the checksum that binds them to `key`, on disk and between hosts. That of a source chunk leaves
+/// out the source id, so that an unidentified copy gets its id by one rename.
 ChecksummedBytes attach_checksum(const SegmentKey& key, Bytes bytes);
+std::optional<SegmentIndex> parse_segment_file_name(std::string_view name);
+
+/// Returns the log fields "film", "rendition" and "index" of `key`, and `fields`.
+Json describe_segment(const SegmentKey& key, Json fields = Json::object());
+/// Logs `error`, and returns one without its path, because a viewer may be told the message.
+std::system_error hide_path(const std::system_error& error, const SegmentKey& key);
+void log_unknown_version(const UnknownVersionError& error);
 
 struct StoreVerification {
   std::int64_t segment_count = 0;
@@ -21,7 +31,7 @@ struct StoreVerification {
   std::vector<std::string> unknown_version;
   /// One message for each file or directory that cannot be read.
   std::vector<std::string> unreadable;
-  /// The paths of the damaged torrents and catalogue files.
+  /// The paths of the damaged manifests, torrents and catalogue files.
   std::vector<std::string> damaged_metadata;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreVerification, segment_count, size_bytes, damaged, unknown_version, unreadable,
@@ -43,7 +53,6 @@ class SegmentFiles {
     std::vector<TrackKey> tracks;
     std::map<SegmentKey, FileStatus> files;
     std::vector<std::filesystem::path> temporary_files;
-    bool is_released = false;
     ListingErrors errors;
   };
 
@@ -60,28 +69,27 @@ class SegmentFiles {
   void remove_segment(const SegmentKey& key) const;
   void remove_film(const FilmId& film) const;
   void sync_directories(const SegmentKey& key) const;
-  /// Durably creates or removes the marker of a film whose source chunks belong to the cache.
-  void set_released(const FilmId& film, bool is_released) const;
 
-  std::vector<FilmId> list_films(ListingErrors& errors, bool is_source_only = false) const;
+  // These two and remove_film() leave out source chunks; see SourceFiles.
+  std::vector<FilmId> list_films(ListingErrors& errors) const;
   /// Calls `on_progress`, if it is set, after each file.
-  FilmListing list_film(const FilmId& film, bool is_source_only = false,
-                        const std::function<void()>& on_progress = {}) const;
+  FilmListing list_film(const FilmId& film, const std::function<void()>& on_progress = {}) const;
   /// Removes, where possible, what interrupted writes have left and the empty directories. No write to the film may be
   /// in progress.
   void clean_film(const FilmListing& listing) const;
   /// Throws std::system_error unless the store's top directories, and all those of `films`, can be listed and written.
   void check_directories(const std::set<FilmId>& films) const;
 
-  /// Reads every segment, source chunk, torrent and catalogue file. It changes nothing, so a host may be running on the
-  /// directory.
+  /// Reads every segment, torrent and catalogue file. It changes nothing, so a host may be running on the directory.
   StoreVerification verify_segments() const;
+  /// Both add one file to `result`. `name` is the one in its checksum.
+  void verify_segment(const SegmentKey& key, StoreVerification& result) const;
+  void verify_metadata(const std::filesystem::path& path, const std::string& name, StoreVerification& result) const;
 
   std::filesystem::path get_path(const SegmentKey& key) const;
 
  private:
   std::filesystem::path get_root(const TrackKey& track) const;
-  std::vector<std::filesystem::path> list_roots(bool is_source_only = false) const;
   /// Returns whether the file is damaged, and adds any other problem to `result`.
   bool detect_damage(const std::filesystem::path& path, const std::string& name, StoreVerification& result) const;
 

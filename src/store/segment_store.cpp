@@ -3,48 +3,21 @@
 #include "core/failure_policy.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
-#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr std::size_t maximum_durable_track_count = 1000;
-constexpr Duration read_protection_time = 10min;
 /// An eviction gives up on a kind of content after this many refused removals.
 constexpr int maximum_removal_failure_count = 8;
 
-/// Logs `error`, and returns one without its path, because a viewer may be told the message.
-std::system_error hide_path(const std::system_error& error, const SegmentKey& key) {
-  log_warning("store_operation_failed", describe_segment(key, {{"message", error.what()}}));
-  return {error.code(), "the host's disk has failed"};
-}
-
 void log_removal(const SegmentKey& key, const std::string& reason) {
-  log_info(get_event_name(key, "removed"), describe_segment(key, {{"reason", reason}}));
-  if (is_source_track(key.track)) {
-    return;
-  }
+  log_info("segment_removed", describe_segment(key, {{"reason", reason}}));
   get_counter("playhead_store_removed_segments_total", "Segments removed from this host's disk.", {{"reason", reason}})
       .Increment();
 }
 
-void log_unknown_version(const UnknownVersionError& error) {
-  log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
-}
-
 }  // namespace
-
-Json describe_segment(const SegmentKey& key, Json fields) {
-  fields.update({{"film", key.track.film},
-                 {"profile", key.track.profile},
-                 {"rendition", key.track.rendition},
-                 {"index", key.index}});
-  return fields;
-}
-
-std::string get_event_name(const SegmentKey& key, std::string_view action) {
-  return fmt::format("{}_{}", is_source_track(key.track) ? "source_chunk" : "segment", action);
-}
 
 SegmentStore::SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota, std::int64_t block_size)
     : loop_(loop),
@@ -52,7 +25,6 @@ SegmentStore::SegmentStore(EventLoop& loop, SegmentFiles files, DiskQuota& quota
       quota_(quota),
       table_(block_size),
       loaded_(loop),
-      unlocked_(loop),
       encoded_writers_(loop, 2),
       copy_writers_(loop, 1) {
   update_gauges();
@@ -80,7 +52,7 @@ Task<> SegmentStore::lock_and_save(SegmentKey key, ChecksummedBytes segment, Ori
       // The write would read the old file's header, and then hold up all other writes.
       std::rethrow_exception(HangDetector::make_hang_error());
     }
-    reservation = co_await quota_.reserve(table_.compute_used_bytes(key.track, get_file_size(segment)));
+    reservation = co_await quota_.reserve(table_.compute_used_bytes(get_file_size(segment)));
     if (write_barrier_) {
       const Subscription operation = operations_.watch_operation();
       co_await write_barrier_(key.track.film);
@@ -88,7 +60,7 @@ Task<> SegmentStore::lock_and_save(SegmentKey key, ChecksummedBytes segment, Ori
     co_await write_segment(key, segment);
   } catch (const std::exception&) {
     unsynced_tracks_.insert(key.track);
-    failure_callbacks_.notify();
+    monitor_.report_failure();
     throw;
   }
   if (durable_tracks_.size() >= maximum_durable_track_count) {
@@ -97,8 +69,7 @@ Task<> SegmentStore::lock_and_save(SegmentKey key, ChecksummedBytes segment, Ori
   durable_tracks_.insert(key.track);
   unsynced_tracks_.erase(key.track);
   list_segment(key, get_file_size(segment));
-  log_debug(get_event_name(key, "saved"),
-            describe_segment(key, {{"origin", origin == Origin::encoded ? "encoded" : "copy"}}));
+  log_debug("segment_saved", describe_segment(key, {{"origin", origin == Origin::encoded ? "encoded" : "copy"}}));
 }
 
 Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key) {
@@ -106,7 +77,6 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key)
     co_return std::nullopt;
   }
   table_.mark_used(key);
-  protect_chunks_ahead(key);
   try {
     if (auto segment = co_await read_file(key)) {
       co_return segment;
@@ -128,34 +98,12 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::lock_and_verify(SegmentKey k
   co_return co_await verify_segment(key);
 }
 
-void SegmentStore::protect_chunks_ahead(const SegmentKey& key) {
-  if (is_source_track(key.track) && table_.is_source_cached(key.track.film)) {
-    read_protections_[key] = {
-        table_.protect_range(key.track, {key.index, SegmentIndex(INT64_MAX)}),
-        loop_.schedule(loop_.now() + read_protection_time, [this, key] { read_protections_.erase(SegmentKey(key)); })};
-  }
-}
-
-void SegmentStore::protect_cached_source(const FilmId& film) {
-  for (const auto& [name, chunks] : table_.list_source_chunks(film)) {
-    protect_chunks_ahead({{film, ProfileId(std::string(source_chunk_profile)), name}, SegmentIndex(0)});
-  }
-}
-
-Subscription SegmentStore::suspend_source_eviction() {
-  is_source_eviction_suspended_ = true;
-  return Subscription([this] {
-    is_source_eviction_suspended_ = false;
-    unlocked_.notify_all();
-  });
-}
-
 Task<> SegmentStore::write_segment(SegmentKey key, ChecksummedBytes segment) {
   try {
     const bool is_track_durable = durable_tracks_.contains(key.track);
     co_await operations_.run_watched([&] { files_.write_segment(key, segment, is_track_durable); });
   } catch (const std::system_error& error) {
-    unchecked_films_.insert(key.track.film);
+    monitor_.get_unchecked_films().insert(key.track.film);
     throw hide_path(error, key);
   }
 }
@@ -165,45 +113,13 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_file(const SegmentKey& 
                          [this, key](ReadRunner::Progress&) { return files_.read_existing_segment(key); });
 }
 
-Task<std::map<RenditionId, SegmentSet>> SegmentStore::list_source_chunks(FilmId film) {
-  co_await load_film(film);
-  co_return table_.list_source_chunks(film);
-}
-
-void SegmentStore::set_source_cached(const FilmId& film, bool is_cached) {
-  table_.set_source_cached(film, is_cached);
-  update_gauges();
-}
-
-Task<> SegmentStore::save_release_marker(FilmId film) {
-  return operations_.abandon_if_hung(write_release_marker(std::move(film)));
-}
-
-Task<> SegmentStore::write_release_marker(FilmId film) {
-  const Subscription permit = co_await copy_writers_.acquire();
-  const bool is_released = table_.is_source_cached(film);
-  co_await operations_.run_watched([&] { files_.set_released(film, is_released); });
-}
-
 Task<> SegmentStore::check_directories() {
-  const std::set<FilmId> films = unchecked_films_;
+  const std::set<FilmId> films = monitor_.get_unchecked_films();
   if (reads_.has_hung_read()) {
     std::rethrow_exception(HangDetector::make_hang_error());
   }
   co_await reads_.run_read("directories", [this, films](ReadRunner::Progress&) { files_.check_directories(films); });
-  std::erase_if(unchecked_films_, [&films](const FilmId& film) { return films.contains(film); });
-}
-
-void SegmentStore::report_directory_failure(const FilmId& film) {
-  unchecked_films_.insert(film);
-  failure_callbacks_.notify();
-}
-
-void SegmentStore::set_disk_state(DiskState state) {
-  if (std::exchange(disk_state_, state) != state) {
-    request_sampling();
-    disk_state_callbacks_.notify();
-  }
+  std::erase_if(monitor_.get_unchecked_films(), [&films](const FilmId& film) { return films.contains(film); });
 }
 
 Task<SegmentSet> SegmentStore::list_segments(TrackKey track, SegmentRange range) {
@@ -220,12 +136,11 @@ Task<> SegmentStore::remove_surplus_copy(SegmentKey key, std::function<bool()> i
 
 Task<> SegmentStore::remove_film(FilmId film) {
   co_await load_film(film);
-  const Subscription lock = co_await lock_film(film);
+  const Subscription lock = co_await locks_.lock_film(film);
   std::vector<SegmentKey> keys;
   for (auto key = table_.find_next({{film}}); key && key->track.film == film; key = table_.find_next(*key)) {
     table_.remove_segment(keys.emplace_back(*key));
   }
-  table_.set_source_cached(film, false);
   std::erase_if(durable_tracks_, [&film](const TrackKey& track) { return track.film == film; });
   update_gauges();
   removed_films_.insert(film);
@@ -252,13 +167,6 @@ Task<> SegmentStore::remove_film_files(FilmId film) {
 
 Task<std::int64_t> SegmentStore::evict(Content content, std::int64_t size) {
   co_await wait_until_loaded();
-  if (content == Content::chunks_ahead) {
-    read_protections_.clear();
-    content = Content::cached_chunks;
-  }
-  while (content == Content::cached_chunks && is_source_eviction_suspended_ && table_.get_count(content) > 0) {
-    co_await unlocked_.wait();
-  }
   std::int64_t freed_bytes = 0;
   int failure_count = 0;
   for (auto attempt_count = table_.get_count(content); freed_bytes < size && attempt_count > 0; --attempt_count) {
@@ -267,11 +175,11 @@ Task<std::int64_t> SegmentStore::evict(Content content, std::int64_t size) {
       break;
     }
     // The holder of a key's lock may be waiting for this eviction. Without a holder, lock_key() does not suspend.
-    if (!locked_keys_.contains(*key) && !locked_films_.contains(key->track.film)) {
+    if (!locks_.is_locked(*key)) {
       const Subscription lock = co_await lock_key(*key);
       const std::int64_t file_size = *table_.get_size(*key);
       if (co_await remove_segment(*key, "evicted")) {
-        freed_bytes += table_.compute_used_bytes(key->track, file_size);
+        freed_bytes += table_.compute_used_bytes(file_size);
       } else {
         ++failure_count;
       }
@@ -280,13 +188,13 @@ Task<std::int64_t> SegmentStore::evict(Content content, std::int64_t size) {
   co_return freed_bytes;
 }
 
-Task<std::vector<FilmId>> SegmentStore::list_stored_films(bool is_source_only) {
+Task<std::vector<FilmId>> SegmentStore::list_stored_films() {
   SegmentFiles::ListingErrors errors;
   std::vector<FilmId> films;
   try {
-    std::tie(films, errors) = co_await reads_.run_read("films", [this, is_source_only](ReadRunner::Progress&) {
+    std::tie(films, errors) = co_await reads_.run_read("films", [this](ReadRunner::Progress&) {
       SegmentFiles::ListingErrors listing_errors;
-      std::vector<FilmId> listed_films = files_.list_films(listing_errors, is_source_only);
+      std::vector<FilmId> listed_films = files_.list_films(listing_errors);
       return std::pair(listed_films, listing_errors);
     });
   } catch (const std::system_error& error) {
@@ -295,18 +203,17 @@ Task<std::vector<FilmId>> SegmentStore::list_stored_films(bool is_source_only) {
   if (!errors.empty()) {
     log_error("store_unreadable", {{"message", errors.front()}});
     needs_full_rescan_ = true;
-    failure_callbacks_.notify();
+    monitor_.report_failure();
   }
   co_return films;
 }
 
-Task<SegmentFiles::FilmListing> SegmentStore::list_film(FilmId film, bool is_source_only) {
+Task<SegmentFiles::FilmListing> SegmentStore::list_film(FilmId film) {
   SegmentFiles::FilmListing listing;
   try {
-    listing =
-        co_await reads_.run_read("film " + film.value, [this, film, is_source_only](ReadRunner::Progress& progress) {
-          return files_.list_film(film, is_source_only, [&progress] { ++progress; });
-        });
+    listing = co_await reads_.run_read("film " + film.value, [this, film](ReadRunner::Progress& progress) {
+      return files_.list_film(film, [&progress] { ++progress; });
+    });
   } catch (const std::system_error& error) {
     listing.errors.emplace_back(error.what());
   }
@@ -314,14 +221,14 @@ Task<SegmentFiles::FilmListing> SegmentStore::list_film(FilmId film, bool is_sou
     if (suspect_films_.insert(film).second) {
       log_error("store_unreadable", {{"film", film}, {"message", listing.errors.front()}});
     }
-    report_directory_failure(film);
+    monitor_.report_failure(film);
   }
   co_return listing;
 }
 
 Task<> SegmentStore::load_table() {
   const TimePoint start_time = loop_.now();
-  for (const FilmId& film : co_await list_stored_films(false)) {
+  for (const FilmId& film : co_await list_stored_films()) {
     co_await load_film(film);
   }
   loaded_.set_value();
@@ -330,18 +237,12 @@ Task<> SegmentStore::load_table() {
 }
 
 Task<> SegmentStore::load_film(FilmId film) {
-  while (!is_loaded(film) && locked_films_.contains(film)) {
-    co_await unlocked_.wait();
-  }
+  const Subscription lock = is_loaded(film) ? Subscription() : co_await locks_.lock_film(film);
   if (is_loaded(film)) {
     co_return;
   }
-  const Subscription lock = co_await lock_film(film);
-  const SegmentFiles::FilmListing listing = co_await list_film(film, false);
+  const SegmentFiles::FilmListing listing = co_await list_film(film);
   co_await operations_.run_watched([&] { files_.clean_film(listing); });
-  if (listing.is_released) {
-    table_.set_source_cached(film, true);
-  }
   for (const auto& [key, file] : listing.files) {
     if (file.size) {
       table_.add_segment(key, *file.size, file.modification_time_ns);
@@ -354,26 +255,9 @@ Task<> SegmentStore::load_film(FilmId film) {
   update_gauges();
 }
 
-Task<Subscription> SegmentStore::lock_film(FilmId film) {
-  const auto is_of_film = [&film](const SegmentKey& key) { return key.track.film == film; };
-  while (locked_films_.contains(film) || std::ranges::any_of(locked_keys_, is_of_film)) {
-    co_await unlocked_.wait();
-  }
-  co_return Subscription([this, entry = locked_films_.insert(film).first] {
-    locked_films_.erase(entry);
-    unlocked_.notify_all();
-  });
-}
-
 Task<Subscription> SegmentStore::lock_key(SegmentKey key) {
   co_await load_film(key.track.film);
-  while (locked_films_.contains(key.track.film) || locked_keys_.contains(key)) {
-    co_await unlocked_.wait();
-  }
-  co_return Subscription([this, entry = locked_keys_.insert(key).first] {
-    locked_keys_.erase(entry);
-    unlocked_.notify_all();
-  });
+  co_return co_await locks_.lock_key(std::move(key));
 }
 
 Task<std::optional<ChecksummedBytes>> SegmentStore::verify_segment(SegmentKey key) {
@@ -396,18 +280,18 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::verify_segment(SegmentKey ke
     // The error may pass, and this may be the only copy. A repair replaces the file.
     unlist_segment(key);
     suspect_films_.insert(key.track.film);
-    request_sampling();
+    rescan_requested_.notify_all();
     if (error.code() == std::errc::no_such_file_or_directory) {
       durable_tracks_.erase(key.track);
       log_removal(key, "checksum");
     } else {
-      log_warning(get_event_name(key, "unreadable"), describe_segment(key, {{"message", error.what()}}));
-      report_directory_failure(key.track.film);
+      log_warning("segment_unreadable", describe_segment(key, {{"message", error.what()}}));
+      monitor_.report_failure(key.track.film);
     }
   }
   damage_callbacks_.notify(key);
   // What has deleted one file has probably deleted its neighbours.
-  loop_.spawn(rescan_film(key.track.film, false));
+  loop_.spawn(rescan_film(key.track.film));
   co_return std::nullopt;
 }
 
@@ -432,7 +316,7 @@ Task<bool> SegmentStore::remove_file(SegmentKey key, std::string reason) {
     log_unknown_version(error);
   } catch (const std::system_error& error) {
     report_failure("segment_not_removed", error, describe_segment(key));
-    report_directory_failure(key.track.film);
+    monitor_.report_failure(key.track.film);
     co_return false;
   }
   co_return true;
@@ -453,8 +337,6 @@ void SegmentStore::update_gauges() const {
       .Set(static_cast<double>(table_.get_segment_count()));
   get_gauge("playhead_store_segment_bytes", "The size of the segments on this host's disk.")
       .Set(static_cast<double>(table_.get_segment_bytes()));
-  get_gauge("playhead_store_source_chunk_bytes", "The size of the replicas of source on this host's disk.")
-      .Set(static_cast<double>(get_used_bytes(Content::library_chunks) + get_used_bytes(Content::cached_chunks)));
 }
 
 }  // namespace playhead

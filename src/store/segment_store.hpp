@@ -3,29 +3,15 @@
 #include <set>
 
 #include "core/semaphore.hpp"
+#include "store/disk_monitor.hpp"
 #include "store/disk_quota.hpp"
-#include "store/hang_detector.hpp"
-#include "store/read_runner.hpp"
+#include "store/key_locks.hpp"
 #include "store/segment_files.hpp"
 #include "store/segment_table.hpp"
 
 namespace playhead {
 
-/// Returns the log fields "film", "rendition" and "index" of `key`, and `fields`.
-Json describe_segment(const SegmentKey& key, Json fields = Json::object());
-
-/// Returns "segment_<action>" or "source_chunk_<action>".
-std::string get_event_name(const SegmentKey& key, std::string_view action);
-
-enum class DiskState {
-  writable,
-  /// The disk is full, or has only just begun to fail.
-  unwritable,
-  /// The disk has been returning errors or hanging for so long that its files count as no copy.
-  failed,
-};
-
-/// The segments and source chunks on this host's disk. A segment is listed only once it is durable, and returned only
+/// The segments on this host's disk. A segment is listed only once it is durable, and returned only
 /// after its checksum has been verified on the very bytes that are returned. Each removal is logged.
 ///
 /// Only a file that has been read whole and fails its checksum is deleted as damaged. One that is missing or unreadable
@@ -55,38 +41,29 @@ class SegmentStore : private QuotaConsumer {
   Task<> remove_surplus_copy(SegmentKey key, std::function<bool()> is_surplus);
   /// If the disk refuses, rescans repeat the removal until it succeeds or a file of the film is saved again.
   Task<> remove_film(FilmId film);
-  /// Returns the source chunks of `film`, by the `rendition` of their track.
-  Task<std::map<RenditionId, SegmentSet>> list_source_chunks(FilmId film);
-  /// Verifies every file, at `bytes_per_second`, and treats one that is damaged or missing as read_segment() does. A
-  /// pass begins at most once per `minimum_pass_interval`. It never returns.
+  /// See run_scrub(). It treats a file that is damaged or missing as read_segment() does.
   Task<> scrub_files(std::int64_t bytes_per_second, Duration minimum_pass_interval);
   /// Verifies one file likewise. Returns its size if it is intact, and otherwise 0.
   Task<std::int64_t> scrub_file(SegmentKey key);
-  /// Compares the table with the directories of the source chunks, and with all directories of the films that have had
-  /// a failure. It reads each file on which the two disagree.
+  /// Compares the table with the directories of the films that have had a failure, and at times with those of all. It
+  /// reads each file on which the two disagree.
   Task<> rescan_files();
   /// Calls rescan_files() every `interval`, and sooner after a failure. It never returns.
   Task<> rescan_periodically(Duration interval);
 
   /// Throws std::system_error while a directory that the store needs cannot be listed or written, or a read hangs.
   Task<> check_directories();
-  HangDetector& get_hang_detector() { return operations_; }
-  DiskState get_disk_state() const { return disk_state_; }
-  void set_disk_state(DiskState state);
-  Subscription subscribe_disk_state(std::function<void()> on_change) {
-    return disk_state_callbacks_.subscribe(std::move(on_change));
+  DiskMonitor& get_disk_monitor() { return monitor_; }
+
+  /// `has_copy` returns whether this host's library may have a copy of a film.
+  void set_library_query(std::function<bool(const FilmId&)> has_copy) { has_library_copy_ = std::move(has_copy); }
+  /// Returns whether `key` is the media index of a film that this host's library has.
+  bool is_library_index(const SegmentKey& key) const {
+    return key == make_media_index_key(key.track.film, key.track.profile) && has_library_copy_ &&
+           has_library_copy_(key.track.film);
   }
 
-  /// Makes the latest set_source_cached() for `film` durable. Throws std::system_error.
-  Task<> save_release_marker(FilmId film);
-
-  /// Makes each eviction of a released film's chunks wait until the result is destroyed.
-  Subscription suspend_source_eviction();
-  /// For some minutes, evicts the cached chunks of `film` only after all other content.
-  void protect_cached_source(const FilmId& film);
-
   /// See SegmentTable.
-  void set_source_cached(const FilmId& film, bool is_cached);
   void set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks) {
     table_.set_prepared_tracks(film, tracks);
   }
@@ -104,47 +81,31 @@ class SegmentStore : private QuotaConsumer {
     return recovery_callbacks_.subscribe(std::move(on_recovery));
   }
 
-  /// Calls `on_failure` after a disk operation has failed, and while one hangs.
-  Subscription subscribe_failures(std::function<void()> on_failure) {
-    return failure_callbacks_.subscribe(std::move(on_failure));
-  }
-
   /// The table is incomplete until wait_until_loaded() returns.
   const SegmentTable& get_table() const { return table_; }
   Task<> wait_until_loaded() { co_await loaded_.get(); }
   bool is_loaded() const { return loaded_.is_ready(); }
 
  private:
-  std::int64_t get_used_bytes(Content content) const override {
-    return content == Content::chunks_ahead ? 0 : table_.get_used_bytes(content);
-  }
+  std::int64_t get_used_bytes(Content content) const override { return table_.get_used_bytes(content); }
   Task<std::int64_t> evict(Content content, std::int64_t size) override;
-  /// Spares the cached chunks from `key` on for a while, because a viewer is going to need them.
-  void protect_chunks_ahead(const SegmentKey& key);
-  /// Makes the next rescan begin at once, with sample_source_chunks().
-  void request_sampling();
-  /// Reads the chunks of each source file up to the first intact one, which finds a dead disk without a whole scrub.
-  Task<> sample_source_chunks();
-  Task<> rescan_film(FilmId film, bool is_source_only);
+  Task<> rescan_film(FilmId film);
   /// Deletes the files of a film of `removed_films_`. The caller holds the film's lock.
   Task<> remove_film_files(FilmId film);
   /// Lists an unlisted file if it is intact. Returns false if that should be tried again.
   Task<bool> recover_file(SegmentKey key);
-  Task<std::vector<FilmId>> list_stored_films(bool is_source_only);
-  Task<SegmentFiles::FilmListing> list_film(FilmId film, bool is_source_only);
-  void report_directory_failure(const FilmId& film);
+  Task<std::vector<FilmId>> list_stored_films();
+  Task<SegmentFiles::FilmListing> list_film(FilmId film);
   bool is_loaded(const FilmId& film) const { return loaded_.is_ready() || loaded_films_.contains(film); }
   Task<> load_table();
   Task<> load_film(FilmId film);
 
-  /// A film's lock excludes the locks of all its keys. Reads of intact segments take neither.
-  Task<Subscription> lock_film(FilmId film);
+  /// Reads of intact segments take no lock.
   Task<Subscription> lock_key(SegmentKey key);
 
   // These wait for as long as the disk hangs.
   Task<> lock_and_save(SegmentKey key, ChecksummedBytes segment, Origin origin);
   Task<std::optional<ChecksummedBytes>> lock_and_verify(SegmentKey key);
-  Task<> write_release_marker(FilmId film);
 
   // The caller holds the key's lock.
   Task<std::optional<ChecksummedBytes>> verify_segment(SegmentKey key);
@@ -167,8 +128,7 @@ class SegmentStore : private QuotaConsumer {
   std::set<FilmId> loaded_films_;
   /// Recently written tracks, whose directories this process has made durable.
   std::set<TrackKey> durable_tracks_;
-  std::set<FilmId> locked_films_;
-  std::set<SegmentKey> locked_keys_;
+  KeyLocks locks_{loop_};
   /// The tracks whose latest write has failed, possibly between its rename and the sync of its directory.
   std::set<TrackKey> unsynced_tracks_;
   std::set<FilmId> rescanning_films_;
@@ -176,34 +136,22 @@ class SegmentStore : private QuotaConsumer {
   std::set<FilmId> removed_films_;
   /// The films that may have files which the table lacks.
   std::set<FilmId> suspect_films_;
-  /// The films whose directories check_directories() has yet to find usable.
-  std::set<FilmId> unchecked_films_;
   bool needs_full_rescan_ = false;
-  bool needs_sampling_ = false;
-  bool is_source_eviction_suspended_ = false;
   Condition rescan_requested_{loop_};
-  DiskState disk_state_ = DiskState::writable;
-  /// Watches the operations that change the disk. Reads go on while those hang, and the reverse.
-  HangDetector operations_{loop_};
-  ReadRunner reads_{loop_};
-  /// By the chunk that was read, its protection and the timer that ends it.
-  std::map<SegmentKey, std::pair<Subscription, Subscription>> read_protections_;
-  Condition unlocked_;
+  DiskMonitor monitor_{loop_};
+  HangDetector& operations_ = monitor_.get_operations();
+  ReadRunner& reads_ = monitor_.get_reads();
   /// Writes occupy few of the loop's blocking threads, so reads never queue behind fsyncs, nor new segments behind
   /// copies.
   Semaphore encoded_writers_;
   Semaphore copy_writers_;
 
   std::function<Task<>(FilmId)> write_barrier_;
+  std::function<bool(const FilmId&)> has_library_copy_;
   CallbackList<const SegmentKey&> damage_callbacks_;
   CallbackList<const SegmentKey&> recovery_callbacks_;
-  CallbackList<> failure_callbacks_;
-  CallbackList<> disk_state_callbacks_;
-  Subscription hang_subscription_ = operations_.subscribe([this] { failure_callbacks_.notify(); });
   Subscription quota_registration_ = quota_.add_consumer(
-      {Content::library_chunks, Content::cached_chunks, Content::remuxed_segments, Content::encoded_segments,
-       Content::prepared_segments, Content::film_objects, Content::chunks_ahead},
-      *this);
+      {Content::remuxed_segments, Content::encoded_segments, Content::prepared_segments, Content::film_objects}, *this);
 };
 
 }  // namespace playhead

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "core/timeline.hpp"
-#include "store/source_chunks.hpp"
 
 namespace playhead {
 namespace {
@@ -13,17 +12,11 @@ constexpr std::array segment_contents{Content::remuxed_segments, Content::encode
 
 }  // namespace
 
-std::int64_t SegmentTable::compute_used_bytes(const TrackKey& track, std::int64_t size) const {
-  return is_source_track(track) ? size : round_up_to_blocks(size, block_size_);
-}
-
 void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::int64_t use_time_ns) {
   auto& [track_key, track] = *tracks_.try_emplace(key.track, classify_track(key.track)).first;
   Pool& pool = get_pool(track, key.index);
   track.segments.emplace(key.index, pool.use_order.emplace(use_time_ns, Entry{&track_key, key.index, size}));
-  const std::int64_t used_bytes = compute_used_bytes(key.track, size);
-  track.used_bytes += used_bytes;
-  pool.used_bytes += used_bytes;
+  pool.used_bytes += compute_used_bytes(size);
   if (const auto evicted = evicted_segments_.find(key.track)) {
     (*evicted)->erase(key.index);
   }
@@ -32,10 +25,7 @@ void SegmentTable::add_segment(const SegmentKey& key, std::int64_t size, std::in
 void SegmentTable::remove_segment(const SegmentKey& key) {
   Track& track = tracks_.at(key.track);
   Pool& pool = get_pool(track, key.index);
-  const std::int64_t size =
-      compute_used_bytes(key.track, pool.use_order.extract(track.segments.at(key.index)).mapped().size);
-  track.used_bytes -= size;
-  pool.used_bytes -= size;
+  pool.used_bytes -= compute_used_bytes(pool.use_order.extract(track.segments.at(key.index)).mapped().size);
   track.segments.erase(key.index);
   if (track.segments.empty()) {
     tracks_.erase(key.track);
@@ -51,15 +41,6 @@ void SegmentTable::mark_used(const SegmentKey& key) {
   }
 }
 
-void SegmentTable::set_source_cached(const FilmId& film, bool is_cached) {
-  if (is_cached) {
-    cached_films_.insert(film);
-  } else {
-    cached_films_.erase(film);
-  }
-  reclassify_film(film);
-}
-
 void SegmentTable::set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks) {
   for (auto entry = prepared_tracks_.lower_bound({film}); entry != prepared_tracks_.end() && entry->film == film;) {
     entry = prepared_tracks_.erase(entry);
@@ -69,9 +50,6 @@ void SegmentTable::set_prepared_tracks(const FilmId& film, const std::vector<Tra
 }
 
 Content SegmentTable::classify_track(const TrackKey& track) const {
-  if (is_source_track(track)) {
-    return is_source_cached(track.film) ? Content::cached_chunks : Content::library_chunks;
-  }
   if (prepared_tracks_.contains(track)) {
     return Content::prepared_segments;
   }
@@ -85,7 +63,7 @@ void SegmentTable::reclassify_film(const FilmId& film) {
     if (Pool& pool = get_pool(track.content); &pool != &previous_pool) {
       for (auto& [index, segment] : track.segments) {
         if (index != init_segment_index) {
-          const std::int64_t used_bytes = compute_used_bytes(entry->first, segment->second.size);
+          const std::int64_t used_bytes = compute_used_bytes(segment->second.size);
           previous_pool.used_bytes -= used_bytes;
           pool.used_bytes += used_bytes;
           segment = pool.use_order.insert(previous_pool.use_order.extract(segment));
@@ -138,46 +116,6 @@ SegmentSet SegmentTable::list_segments(const TrackKey& track, SegmentRange range
   return result;
 }
 
-std::ranges::subrange<SegmentTable::Tracks::const_iterator> SegmentTable::get_source_tracks(const FilmId& film) const {
-  const auto first = tracks_.lower_bound({film, ProfileId(std::string(source_chunk_profile))});
-  return {first, std::find_if(first, tracks_.end(), [&film](const auto& entry) {
-            return entry.first.film != film || !is_source_track(entry.first);
-          })};
-}
-
-std::map<RenditionId, SegmentSet> SegmentTable::list_source_chunks(const FilmId& film) const {
-  std::map<RenditionId, SegmentSet> files;
-  for (const auto& [key, track] : get_source_tracks(film)) {
-    SegmentSet& chunks = files[key.rendition];
-    std::ranges::for_each(std::views::keys(track.segments), [&chunks](SegmentIndex index) { chunks.insert(index); });
-  }
-  return files;
-}
-
-std::int64_t SegmentTable::get_source_bytes(const FilmId& film) const {
-  std::int64_t size = 0;
-  for (const auto& [key, track] : get_source_tracks(film)) {
-    size += track.used_bytes;
-  }
-  return size;
-}
-
-std::set<FilmId> SegmentTable::list_source_films() const {
-  std::set<FilmId> films;
-  for (const TrackKey& track : std::views::keys(tracks_)) {
-    if (is_source_track(track)) {
-      films.insert(track.film);
-    }
-  }
-  return films;
-}
-
-bool SegmentTable::is_library_index(const SegmentKey& key) const {
-  const FilmId& film = key.track.film;
-  return key == make_media_index_key(film, key.track.profile) && !is_source_cached(film) &&
-         !get_source_tracks(film).empty();
-}
-
 std::size_t SegmentTable::get_segment_count() const {
   std::size_t count = 0;
   std::ranges::for_each(segment_contents, [&](Content content) { count += get_count(content); });
@@ -206,7 +144,7 @@ bool SegmentTable::is_protected(const SegmentKey& key) const {
     // The film's segments do not play without its objects, which its profile may no longer be there to make again.
     const FilmId& film = key.track.film;
     for (auto track = tracks_.lower_bound({film}); track != tracks_.end() && track->first.film == film; ++track) {
-      if (!is_source_track(track->first) && track->second.segments.rbegin()->first != init_segment_index) {
+      if (track->second.segments.rbegin()->first != init_segment_index) {
         return true;
       }
     }

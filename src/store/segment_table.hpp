@@ -11,14 +11,14 @@
 
 namespace playhead {
 
-/// The segments and source chunks of a store, in memory, with their sizes and the order of eviction of each Content.
+/// The segments of a store, in memory, with their sizes and the order of eviction of each Content.
 class SegmentTable {
  public:
   explicit SegmentTable(std::int64_t block_size) : block_size_(block_size) {}
 
   /// Returns the space that a file of `size` bytes counts as: whole blocks, because a segment may be much smaller than
-  /// one. A source chunk counts as its size, which is what the library reserves.
-  std::int64_t compute_used_bytes(const TrackKey& track, std::int64_t size) const;
+  /// one.
+  std::int64_t compute_used_bytes(std::int64_t size) const { return round_up_to_blocks(size, block_size_); }
   /// Adds a segment as the most recently used.
   void add_segment(const SegmentKey& key, std::int64_t size) { add_segment(key, size, next_use_time_++); }
   /// Adds a segment of an earlier process, which counts as used before any of this process.
@@ -26,9 +26,6 @@ class SegmentTable {
   void remove_segment(const SegmentKey& key);
   void mark_used(const SegmentKey& key);
 
-  /// A film's source chunks belong to the library until this moves them to the cache.
-  void set_source_cached(const FilmId& film, bool is_cached);
-  bool is_source_cached(const FilmId& film) const { return cached_films_.contains(film); }
   /// Replaces the tracks of `film` whose segments are Content::prepared_segments.
   void set_prepared_tracks(const FilmId& film, const std::vector<TrackKey>& tracks);
 
@@ -43,20 +40,11 @@ class SegmentTable {
   bool contains(const SegmentKey& key) const { return get_size(key).has_value(); }
   std::optional<std::int64_t> get_size(const SegmentKey& key) const;
   SegmentSet list_segments(const TrackKey& track, SegmentRange range) const;
-  /// Returns the source chunks of `film`, by the `rendition` of their track.
-  std::map<RenditionId, SegmentSet> list_source_chunks(const FilmId& film) const;
-  /// Returns the size of the files of the source chunks of `film`.
-  std::int64_t get_source_bytes(const FilmId& film) const;
-  /// Returns the films that have source chunks.
-  std::set<FilmId> list_source_films() const;
-  /// Returns whether `key` is the media index of a film that has chunks in the library.
-  bool is_library_index(const SegmentKey& key) const;
   /// Returns the lowest key at or after `start`.
   std::optional<SegmentKey> find_next(const SegmentKey& start) const;
 
   std::size_t get_count(Content content) const { return get_pool(content).use_order.size(); }
   std::int64_t get_used_bytes(Content content) const { return get_pool(content).used_bytes; }
-  /// Both leave out source chunks.
   std::size_t get_segment_count() const;
   std::int64_t get_segment_bytes() const;
 
@@ -76,7 +64,6 @@ class SegmentTable {
   struct Track {
     Content content = Content::encoded_segments;
     std::map<SegmentIndex, UseOrder::iterator> segments;
-    std::int64_t used_bytes = 0;
   };
   using Tracks = std::map<TrackKey, Track>;
 
@@ -87,13 +74,11 @@ class SegmentTable {
   }
   Content classify_track(const TrackKey& track) const;
   void reclassify_film(const FilmId& film);
-  std::ranges::subrange<Tracks::const_iterator> get_source_tracks(const FilmId& film) const;
   bool is_protected(const SegmentKey& key) const;
 
   std::array<Pool, static_cast<std::size_t>(Content::film_objects) + 1> pools_;
   std::int64_t block_size_;
   Tracks tracks_;
-  std::set<FilmId> cached_films_;
   std::set<TrackKey> prepared_tracks_;
   static constexpr std::size_t maximum_evicted_track_count = 1024;
   mutable LruCache<TrackKey, std::shared_ptr<SegmentSet>> evicted_segments_{maximum_evicted_track_count};

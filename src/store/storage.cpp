@@ -23,6 +23,10 @@ void declare_settings(StoreOptions& options, Settings& settings) {
   settings.push_back({"store.library_fraction", &options.library_fraction,
                       "The part of the quota that kept films may take. The rest, and what they leave, is the cache.", 0,
                       0.95});
+  settings.push_back({"store.trash_retention_s", &options.trash_retention,
+                      "How long a host keeps the source of a removed or released film, counted while it runs. Until "
+                      "then `playhead undelete` or `playhead keep` brings the film back without its swarm.",
+                      0});
 }
 
 Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, const StoreOptions& options, Disk& disk)
@@ -33,7 +37,14 @@ Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, c
                                              [this] { return disk_->get_available_bytes(data_directory_); })),
       segment_store_(
           std::make_unique<SegmentStore>(loop, SegmentFiles(data_directory, disk), *quota_, options.block_size)),
-      library_space_(std::make_unique<LibrarySpace>(*segment_store_, *quota_, options.library_fraction)) {
+      source_store_(std::make_unique<SourceStore>(loop, SourceFiles(data_directory, disk), *quota_,
+                                                  segment_store_->get_disk_monitor())),
+      library_space_(std::make_unique<LibrarySpace>(*source_store_, *quota_, options.library_fraction)) {
+  segment_store_->set_library_query([this](const FilmId& film) {
+    return !source_store_->is_loaded() || std::ranges::any_of(source_store_->get_copies(film), [](const auto& entry) {
+      return entry.second.retention == Retention::pinned && entry.second.size_bytes > 0;
+    });
+  });
   set_state("ok");
   loop.supervise("store.measure_space", [this] { return measure_periodically(); });
 }
@@ -41,7 +52,7 @@ Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, c
 Storage::~Storage() = default;
 
 Task<> Storage::check_disk() {
-  HangDetector& hang_detector = segment_store_->get_hang_detector();
+  HangDetector& hang_detector = segment_store_->get_disk_monitor().get_operations();
   bool is_writable = false;
   std::exception_ptr failure;
   try {
@@ -55,9 +66,9 @@ Task<> Storage::check_disk() {
   }
   failure_start_time_ = is_writable || state_ == "full" ? no_deadline : std::min(failure_start_time_, loop_.now());
   if (failure_start_time_ <= loop_.now() - failure_grace_period) {
-    segment_store_->set_disk_state(DiskState::failed);
+    segment_store_->get_disk_monitor().set_state(DiskState::failed);
   } else {
-    segment_store_->set_disk_state(is_writable ? DiskState::writable : DiskState::unwritable);
+    segment_store_->get_disk_monitor().set_state(is_writable ? DiskState::writable : DiskState::unwritable);
   }
   if (failure) {
     std::rethrow_exception(failure);
@@ -73,7 +84,7 @@ Task<> Storage::check_writes() {
 
 Task<> Storage::probe_disk(std::size_t size) {
   const Subscription lock = co_await probe_mutex_.acquire();
-  co_await segment_store_->get_hang_detector().run_watched([this, size] {
+  co_await segment_store_->get_disk_monitor().get_operations().run_watched([this, size] {
     const std::filesystem::path path = data_directory_ / check_file_name;
     const Bytes content(std::string(size, 'x'));
     write_checksummed_file(*disk_, data_directory_, path, attach_checksum(check_file_name, content));
@@ -105,6 +116,8 @@ Json Storage::describe_store() const {
           {"library_bytes", library_bytes},
           {"library_reserved_bytes", library_space_->get_reserved_bytes()},
           {"library_limit_bytes", library_space_->get_limit_bytes()},
+          {"trash_bytes", source_store_->get_used_bytes(Retention::trash) +
+                              source_store_->get_used_bytes(Retention::reclaimable_trash)},
           {"cache_bytes", quota_->get_used_bytes() - library_bytes},
           {"quota_bytes", quota_->get_limit_bytes()},
           {"free_bytes", std::max<std::int64_t>(quota_->get_free_bytes(), 0)},
@@ -120,6 +133,7 @@ void Storage::set_state(const std::string& state) {
 
 Task<> Storage::measure_periodically() {
   co_await segment_store_->wait_until_loaded();
+  co_await source_store_->wait_until_loaded();
   while (true) {
     co_await quota_->refresh_limit();
     get_gauge("playhead_store_quota_bytes",

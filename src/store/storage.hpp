@@ -9,17 +9,19 @@ namespace playhead {
 
 class LibrarySpace;
 class SegmentStore;
+class SourceStore;
 
 struct StoreOptions {
   std::int64_t quota_bytes = 100'000'000'000;
   double library_fraction = 0.7;
+  Duration trash_retention = std::chrono::days(7);
   std::int64_t block_size = disk_block_size;
 };
 
 void declare_settings(StoreOptions& options, Settings& settings);
 
-/// A host's segment store and the disk quota that it shares with source pieces. It is usable at once; the store's
-/// index loads in the background.
+/// A host's two stores and the disk quota that they share with source pieces. It is usable at once; the stores'
+/// indexes load in the background.
 class Storage {
  public:
   Storage(EventLoop& loop, const std::filesystem::path& data_directory, const StoreOptions& options,
@@ -30,6 +32,7 @@ class Storage {
   EvictingQuota& get_quota() { return *quota_; }
   LibrarySpace& get_library_space() { return *library_space_; }
   SegmentStore& get_segment_store() { return *segment_store_; }
+  SourceStore& get_source_store() { return *source_store_; }
 
   /// Writes, syncs, reads and removes a file of a segment's size, checks the store's directories, and updates the
   /// state. Throws ErrorCode::disk_full or std::system_error, also if the disk hangs. Calls must not overlap.
@@ -42,7 +45,8 @@ class Storage {
   }
 
   /// Returns {"segment_count", "used_bytes", "source_chunk_bytes", "library_bytes", "library_reserved_bytes",
-  /// "library_limit_bytes", "cache_bytes", "quota_bytes", "free_bytes", "state": "ok", "full" or "failing"}.
+  /// "library_limit_bytes", "trash_bytes", "cache_bytes", "quota_bytes", "free_bytes", "state": "ok", "full" or
+  /// "failing"}.
   Json describe_store() const;
 
  private:
@@ -61,6 +65,7 @@ class Storage {
   CallbackList<> space_callbacks_;
   std::unique_ptr<EvictingQuota> quota_;
   std::unique_ptr<SegmentStore> segment_store_;
+  std::unique_ptr<SourceStore> source_store_;
   std::unique_ptr<LibrarySpace> library_space_;
 };
 

@@ -614,7 +614,7 @@ def test_kept_film_gains_no_subtitle_file_that_an_earlier_release_did_not_match(
     for pattern in [
         "catalogue",
         "source",
-        *(f"source-replicas/*/source/file-{index}-*" for index in unmatched_indexes),
+        *(f"source-replicas/*/source*/file-{index}-*" for index in unmatched_indexes),
     ]:
         for path in list(host.data_directory.glob(pattern)):
             shutil.rmtree(path)
@@ -641,7 +641,7 @@ def test_kept_film_gains_no_subtitle_file_that_an_earlier_release_did_not_match(
 
     host.stop()
     shutil.rmtree(
-        next(host.data_directory.glob(f"source-replicas/*/source/file-{release.file_indexes['Film.en.srt']}-*"))
+        next(host.data_directory.glob(f"source-replicas/*/source*/file-{release.file_indexes['Film.en.srt']}-*"))
     )
     host.start()
     wait_for_state(host, film_id, "incomplete")

@@ -71,8 +71,10 @@ def test_film_plays_after_its_swarm_and_any_host_have_gone(environment, fast_swa
     next(host for host in cluster.list_running_hosts() if list_chunk_files([host])).kill()
     assert_plays_anywhere(cluster.list_running_hosts()[0], film_id, synthetic_film, 40)
 
-    get_output(run_on_host(cluster.list_running_hosts()[0], "remove", film_id))
-    wait_until(lambda: not list_chunk_files(cluster.list_running_hosts()), "the chunks to be removed")
+    host = cluster.list_running_hosts()[0]
+    get_output(run_on_host(host, "remove", film_id))
+    assert host.add_film(fast_swarm.torrent_path) == film_id
+    assert_plays_anywhere(host, film_id, synthetic_film, 20)
 
 
 def test_single_host_keeps_one_copy_and_fetches_a_damaged_chunk_again_unasked(environment, fast_swarm):

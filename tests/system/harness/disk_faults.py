@@ -30,7 +30,7 @@ def flip_bit(path: Path, offset: int, mask: int = 1) -> None:
 
 
 def list_chunk_files(hosts: Iterable[Host], film_id: str = "*") -> list[Path]:
-    return [path for host in hosts for path in host.data_directory.glob(f"source-replicas/{film_id}/source/*/*.seg")]
+    return [path for host in hosts for path in host.data_directory.glob(f"source-replicas/{film_id}/source*/*/*.seg")]
 
 
 def get_source(host: Host, film_id: str) -> Json:

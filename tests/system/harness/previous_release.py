@@ -102,7 +102,7 @@ def add_unwatched_film(environment: Environment, hosts: list[Host], path: Path) 
     film_id = hosts[0].add_film(environment.start_swarm(path, **SWARM_OPTIONS).torrent_path)
 
     def count_copies() -> int:
-        return sum(any(host.data_directory.glob(f"source-replicas/{film_id}/source/*/0.seg")) for host in hosts)
+        return sum(any(host.data_directory.glob(f"source-replicas/{film_id}/source*/*/0.seg")) for host in hosts)
 
     wait_until(lambda: count_copies() >= min(len(hosts), 2), "the copies of the film's only chunk")
     return film_id

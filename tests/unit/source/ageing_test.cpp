@@ -126,8 +126,9 @@ class AgeingFleet : public LibraryFleet {
   SourceStatus measure_disks(const FilmId& film) {
     SourceStatus status{.copy_count = maximum_host_count};
     for (const SegmentKey& key : list_chunk_keys(film)) {
-      const std::int64_t copy_count = std::ranges::count_if(
-          find_copies(key), [&](int number) { return !get_host(number).store.get_table().is_source_cached(film); });
+      const std::int64_t copy_count = std::ranges::count_if(find_copies(key), [&](int number) {
+        return get_host(number).sources.find_copy(get_copy_key(film))->retention == Retention::pinned;
+      });
       status.size_bytes += std::ssize(get_chunk(key));
       status.stored_bytes += copy_count > 0 ? std::ssize(get_chunk(key)) : 0;
       status.copy_count = std::min(status.copy_count, copy_count);

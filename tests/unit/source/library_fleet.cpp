@@ -3,6 +3,8 @@
 #include <fstream>
 #include <ranges>
 
+#include "support/uniform_film.hpp"
+
 namespace playhead {
 namespace {
 
@@ -30,14 +32,30 @@ Task<bool> read_and_compare(std::shared_ptr<FilmSource> source, Bytes expected, 
 
 }  // namespace
 
-void SharedCatalogue::put_film(const FilmRecord& record) {
-  films_[record.id] = std::make_shared<const FilmRecord>(record);
-  callbacks_.notify(record.id);
+void SharedCatalogue::change_entry(const FilmId& film, const std::function<void(FilmEntry&, const CommandId&)>& apply) {
+  FilmEntry entry = entries_.contains(film) ? *entries_.at(film) : FilmEntry{"fleet"};
+  ++last_timestamp_;
+  apply(entry, {std::to_string(last_timestamp_), last_timestamp_});
+  films_.erase(film);
+  if (const auto record = derive_record(film, entry)) {
+    films_[film] = record;
+  }
+  entries_[film] = std::make_shared<const FilmEntry>(std::move(entry));
+  callbacks_.notify(film);
 }
 
-void SharedCatalogue::erase_film(const FilmId& film) {
-  films_.erase(film);
-  callbacks_.notify(film);
+void SharedCatalogue::put_film(const FilmRecord& record) {
+  change_entry(record.id, [&](FilmEntry& entry, const CommandId& command) {
+    if (films_.contains(record.id)) {
+      apply_modification(entry, record, command);
+    } else {
+      apply_addition(entry, record, command);
+    }
+  });
+}
+
+void SharedCatalogue::erase_film(const FilmId& film, PinStatus status) {
+  change_entry(film, [status](FilmEntry& entry, const CommandId& command) { apply_removal(entry, status, command); });
 }
 
 Task<> SharedCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
@@ -64,6 +82,7 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
               return std::max<std::int64_t>(file_system_bytes - quota.get_used_bytes(), 0);
             }),
       store(loop, SegmentFiles(fleet.get_data_directory(number), disk), quota),
+      sources(loop, SourceFiles(fleet.get_data_directory(number), disk), quota, store.get_disk_monitor()),
       swarm(loop, fleet.torrents),
       removal_subscription(fleet.catalogue.subscribe([this, &fleet](const FilmId& film) {
         if (!fleet.catalogue.find_film(film)) {
@@ -73,19 +92,17 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
       manager({{loop, *rpc, hosts, fleet.catalogue, fleet.options},
                swarm,
                store,
+               sources,
                quota,
                space,
                [&fleet](const FilmId& film, const ProfileId&) { return fleet.load_media_index(film); },
                fleet.repair_bytes_per_second,
-               StateFiles(state_disk, fleet.get_data_directory(number))}) {
-  rpc->register_method(copy_method, [this](CopyRequest request, const RpcContext&) {
-    if (are_reads_failing) {
-      throw Error(ErrorCode::timeout, "the read has timed out");
-    }
-    return [](SegmentStore& source, SegmentKey key) -> Task<SegmentReply> {
-      const OptionalSegment chunk = co_await source.read_segment(key);
-      co_return chunk ? send_segment(key, *chunk) : SegmentReply();
-    }(store, std::move(request.key));
+               StateFiles(state_disk, fleet.get_data_directory(number)),
+               fleet.trash_retention}) {}
+
+void LibraryFleet::Host::fail_reads() const {
+  rpc->register_method(read_chunk_method, [](const SegmentKey&, const RpcContext&) -> SegmentReply {
+    throw Error(ErrorCode::timeout, "the read has timed out");
   });
 }
 
@@ -168,13 +185,16 @@ FilmId LibraryFleet::make_torrent(std::int64_t size, const std::vector<std::int6
 }
 
 FilmId LibraryFleet::add_film(const FilmId& film) {
-  catalogue.put_film({film, "Title", FilmState::ready, profile});
+  FilmRecord record{film, "Title", FilmState::ready, profile};
+  record.info = UniformFilm(1).media.info;
+  record.source = {.size = std::ssize(torrents.at(film).files.front())};
+  catalogue.put_film(record);
   return film;
 }
 
-void LibraryFleet::remove_film(const FilmId& film) {
+void LibraryFleet::remove_film(const FilmId& film, PinStatus status) {
   removed_films.insert(film);
-  catalogue.erase_film(film);
+  catalogue.erase_film(film, status);
 }
 
 void LibraryFleet::set_keep(const FilmId& film, bool should_keep) {
@@ -260,7 +280,7 @@ std::vector<SegmentKey> LibraryFleet::list_chunk_keys(const FilmId& film) const 
   for (int index = 0; const Bytes& content : torrents.at(film).files) {
     const SourceFile file{index > 0 ? std::optional(index) : std::nullopt, std::ssize(content)};
     for (SegmentIndex chunk; chunk < file.get_chunks().end; ++chunk) {
-      keys.emplace_back(file.make_track(film), chunk);
+      keys.emplace_back(file.make_track(get_copy_key(film)), chunk);
     }
     ++index;
   }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "catalogue/entry_commands.hpp"
 #include "model_swarm.hpp"
 #include "source/fleet_source_manager.hpp"
 #include "support/temporary_directory.hpp"
@@ -16,10 +17,15 @@ class SharedCatalogue final : public Catalogue {
   explicit SharedCatalogue(const std::map<FilmId, ModelTorrent>& torrents) : torrents_(torrents) {}
 
   void put_film(const FilmRecord& record);
-  void erase_film(const FilmId& film);
+  void erase_film(const FilmId& film, PinStatus status = PinStatus::withdrawn);
+  /// Applies a command to the film's entry.
+  void change_entry(const FilmId& film, const std::function<void(FilmEntry&, const CommandId&)>& apply);
 
   const Films& get_films() const override { return films_; }
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override { co_return find_film(film); }
+  std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const override {
+    return entries_.contains(film) ? entries_.at(film) : nullptr;
+  }
   Task<TorrentDescription> load_torrent(FilmId film) override { co_return torrents_.at(film).description; }
   Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                      std::optional<TorrentDescription> torrent) override;
@@ -42,6 +48,8 @@ class SharedCatalogue final : public Catalogue {
  private:
   const std::map<FilmId, ModelTorrent>& torrents_;
   Films films_;
+  std::map<FilmId, std::shared_ptr<const FilmEntry>> entries_;
+  Timestamp last_timestamp_ = 0;
   CallbackList<const FilmId&> callbacks_;
 };
 
@@ -51,7 +59,7 @@ struct FaultyDisk : UnsyncedDisk {
     if (is_failing) {
       throw std::system_error(std::make_error_code(std::errc::io_error), path.string());
     }
-    ++write_count;
+    write_count += path.stem().extension() == ".seg" ? 1 : 0;
     UnsyncedDisk::write_file(path, parts);
   }
 
@@ -64,6 +72,7 @@ struct FaultyDisk : UnsyncedDisk {
 
   bool is_unreadable = false;
   bool is_failing = false;
+  /// The number of written chunks and segments.
   std::int64_t write_count = 0;
 };
 
@@ -77,6 +86,8 @@ class LibraryFleet {
       loop.shut_down();
       time.set_paused(loop, true);
     }
+    /// Makes other hosts' reads of chunks time out until the host restarts.
+    void fail_reads() const;
 
     VirtualTime& time;
     EventLoop& loop;
@@ -85,14 +96,13 @@ class LibraryFleet {
     FaultyDisk disk;
     /// `disk` counts only the writes of the store.
     UnsyncedDisk state_disk;
-    /// Other hosts' reads of chunks time out.
-    bool are_reads_failing = false;
     /// The size of the file system, less what other programs use.
     std::int64_t file_system_bytes = std::numeric_limits<std::int64_t>::max() / 2;
     bool is_space_query_failing = false;
     EvictingQuota quota;
     SegmentStore store;
-    LibrarySpace space{store, quota, 0.7};
+    SourceStore sources;
+    LibrarySpace space{sources, quota, 0.7};
     ModelSwarm swarm;
     Subscription removal_subscription;
     FleetSourceManager manager;
@@ -119,7 +129,7 @@ class LibraryFleet {
   FilmId add_film(std::int64_t size, const std::vector<std::int64_t>& sidecar_sizes = {}) {
     return add_film(make_torrent(size, sidecar_sizes));
   }
-  void remove_film(const FilmId& film);
+  void remove_film(const FilmId& film, PinStatus status = PinStatus::withdrawn);
   void set_keep(const FilmId& film, bool should_keep);
   /// Saves `size` bytes of new segments on a host, as far as it has room.
   void save_segments(int number, std::int64_t size);
@@ -132,6 +142,7 @@ class LibraryFleet {
   /// Returns whether a host reads every file of the film, each within `timeout`. Wrong bytes fail the test.
   bool read_film(int number, const FilmId& film, Duration timeout = 10s);
 
+  static CopyKey get_copy_key(const FilmId& film) { return {film, make_source_id(film, std::nullopt, {})}; }
   std::vector<SegmentKey> list_chunk_keys(const FilmId& film) const;
   std::filesystem::path get_chunk_path(int number, const SegmentKey& key) const;
   Bytes get_chunk(const SegmentKey& key) const;
@@ -155,8 +166,9 @@ class LibraryFleet {
   std::map<FilmId, ModelTorrent> torrents;
   SharedCatalogue catalogue{torrents};
   std::set<FilmId> removed_films;
-  /// These three apply to the hosts that start later.
+  /// These four apply to the hosts that start later.
   SourceOptions options;
+  Duration trash_retention = std::chrono::days(7);
   std::int64_t quota_bytes = 0;
   std::int64_t repair_bytes_per_second = 20'000'000;
   std::map<int, Host> hosts;

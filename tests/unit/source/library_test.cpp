@@ -116,16 +116,10 @@ TEST_F(LibraryTest, FilmThatDoesNotFitIsNotKeptUntilAnotherIsReleased) {
   set_keep(first, false);
   EXPECT_TRUE(wait_for_state(second, kept, 10s));
   EXPECT_EQ(fetch_status(first), SourceStatus(not_kept, film_size + sidecar_size, 0, 0, "it has been released"));
-  // A released film stays in the cache until its space is needed, and longer while it is being read.
-  EXPECT_TRUE(read_film(0, first));
-  save_segments(0, quota_bytes);
-  EXPECT_THAT(count_copies(first), Pair(2, 2));
-  time.advance(11min);
-  save_segments(0, quota_bytes);
-  EXPECT_THAT(find_copies(list_chunk_keys(first)[0]), ElementsAre(1));
+  EXPECT_THAT(count_copies(first), Pair(0, 0));
 }
 
-TEST_F(LibraryTest, ReleasedFilmIsKeptAgainFromTheCache) {
+TEST_F(LibraryTest, ReleasedFilmIsKeptAgainFromTheTrash) {
   start_hosts(3);
   const FilmId film = keep_film();
   set_keep(film, false);
@@ -354,12 +348,12 @@ TEST_F(LibraryTest, FailedReadMakesNoFilmIncomplete) {
   ASSERT_TRUE(wait_for_state(add_film(film), kept));
   torrents.at(film).bytes_per_second = 0;
   for (const int holder : {ranking[1], ranking[2]}) {
-    get_host(holder).are_reads_failing = true;
+    get_host(holder).fail_reads();
   }
 
   EXPECT_FALSE(read_film(ranking[0], film, 200ms));
   EXPECT_EQ(get_state(film), kept);
-  get_host(ranking[2]).are_reads_failing = false;
+  restart_host(ranking[2]);
   EXPECT_TRUE(read_film(ranking[0], film, 2s));
 }
 
@@ -434,7 +428,7 @@ TEST(FilmFilesTest, AFilmNeedsItsSubtitlesAndOptionallyItsFontsAndPoster) {
   const Bytes metainfo(
       fmt::format("d4:infod5:filesl{}e4:name1:a12:piece lengthi16384e6:pieces20:{:x<20}ee", entries, ""));
   std::map<int, bool> is_optional;
-  for (const SourceFile& file : list_film_files({metainfo})) {
+  for (const SourceFile& file : list_film_files({}, {metainfo})) {
     is_optional[file.index.value_or(0)] = file.is_optional;
   }
   EXPECT_THAT(is_optional, ElementsAre(Pair(0, false), Pair(1, false), Pair(2, false), Pair(3, false), Pair(4, true),
@@ -502,7 +496,7 @@ TEST_F(LibraryTest, AdmitsFilmsAfterAFailedSpaceQueryAtTheStart) {
   EXPECT_TRUE(wait_for_state(add_film(film_size), kept));
 }
 
-TEST_F(LibraryTest, OneOfTwoReleasedFilmsThatCompeteForRoomGetsAllItsCopies) {
+TEST_F(LibraryTest, OneOfTwoFilmsThatCompeteForRoomGetsAllItsCopies) {
   quota_bytes = 9'000'000;
   start_hosts(2);
   std::map<int, FilmId> films_by_owner;
@@ -510,16 +504,10 @@ TEST_F(LibraryTest, OneOfTwoReleasedFilmsThatCompeteForRoomGetsAllItsCopies) {
     const FilmId film = make_torrent(film_size);
     films_by_owner.emplace(rank_hosts(film).front(), film);
   }
-  for (const FilmId& film : std::views::values(films_by_owner)) {
-    ASSERT_TRUE(wait_for_state(add_film(film), kept));
-    torrents.at(film).bytes_per_second = 0;
-    time.advance(2s);
-    set_keep(film, false);
-    time.advance(10s);
-  }
+  time.advance(10s);
 
   for (const FilmId& film : std::views::values(films_by_owner)) {
-    set_keep(film, true);
+    add_film(film);
   }
   time.advance(1min);
 

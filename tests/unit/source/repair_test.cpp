@@ -144,25 +144,6 @@ TEST_F(RepairTest, DownloadResumesSoonAfterAFailedWrite) {
   EXPECT_TRUE(wait_for_state(film, kept, 30s));
 }
 
-TEST_F(RepairTest, ReleasedFilmThatNoLongerFitsStaysInTheCacheAfterARestart) {
-  quota_bytes = 5 * film_size / 2;
-  start_hosts(1);
-  const FilmId released = keep_films(1).front();
-  set_keep(released, false);
-  const FilmId other = keep_films(1).front();
-  set_keep(released, true);
-  restart_host(0);
-  time.advance(1min);
-  EXPECT_EQ(get_state(released), not_kept);
-  EXPECT_LE(get_host(0).space.get_reserved_bytes(), get_host(0).space.get_limit_bytes());
-
-  remove_film(other);
-  EXPECT_TRUE(wait_for_state(released, kept));
-  restart_host(0);
-  save_segments(0, quota_bytes);
-  EXPECT_THAT(count_copies(released), Pair(1, 1));
-}
-
 TEST_F(RepairTest, KeptFilmWithAStaleReleaseMarkerIsNotEvictedBeforeItsOwnerChecksIt) {
   quota_bytes = 5 * film_size / 2;
   start_hosts(2);
@@ -170,7 +151,9 @@ TEST_F(RepairTest, KeptFilmWithAStaleReleaseMarkerIsNotEvictedBeforeItsOwnerChec
   const int holder = rank_hosts(film)[1];
   time.set_paused(get_host(1 - holder).loop, true);
   restart_host(holder, [&] {
-    get_system_disk().write_file(get_data_directory(holder) / "source-replicas" / film.value / "released", {""});
+    const fs::path directory = SourceFiles(get_data_directory(holder)).get_path(get_copy_key(film));
+    fs::remove(directory / "manifest");
+    get_system_disk().write_file(directory.parent_path() / "released", {""});
   });
   save_segments(holder, quota_bytes);
 
@@ -184,7 +167,7 @@ TEST_F(RepairTest, HostThatMissedKeepEvictsNoChunkBeforeTheOwnerChecksTheFilm) {
   const int holder = rank_hosts(film)[1];
   set_keep(film, false);
   time.advance(5s);
-  ASSERT_TRUE(get_host(holder).store.get_table().is_source_cached(film));
+  ASSERT_GT(get_host(holder).sources.get_used_bytes(Retention::reclaimable_trash), 0);
   time.set_paused(get_host(1 - holder).loop, true);
   restart_host(holder, [&] { set_keep(film, true); });
   save_segments(holder, quota_bytes);
@@ -197,10 +180,12 @@ TEST_F(RepairTest, StartingHostEvictsNoReleasedFilmBeforeItsCatalogueIsCurrent) 
   start_hosts(1);
   const FilmId film = keep_films(1).front();
   save_segments(0, quota_bytes);
-  set_keep(film, false);
-  time.advance(5s);
-  ASSERT_TRUE(get_host(0).store.get_table().is_source_cached(film));
   hosts.erase(0);
+  set_keep(film, false);
+  // Thus an earlier release has left a released film.
+  const fs::path directory = SourceFiles(get_data_directory(0)).get_path(get_copy_key(film));
+  fs::remove(directory / "manifest");
+  get_system_disk().write_file(directory.parent_path() / "released", {""});
   Host& host = hosts.try_emplace(0, *this, 0).first->second;
   time.advance(1s);
   const auto reserve_space = [](DiskQuota& quota) -> Task<> { std::ignore = co_await quota.reserve(film_size / 2); };

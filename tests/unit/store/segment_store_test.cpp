@@ -2,7 +2,6 @@
 
 #include "core/log.hpp"
 #include "store/file_names.hpp"
-#include "store/source_chunks.hpp"
 #include "store/storage.hpp"
 #include "support/error_matchers.hpp"
 #include "support/power_loss_disk.hpp"
@@ -206,8 +205,8 @@ TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToTheirShareBeforeEncodedSegments
   EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2, 3, 4));
 }
 
-TEST_F(SegmentStoreTest, EvictsReleasedSourceThenRemuxedThenEncodedThenPreparedSegmentsAndNeverTheLibrary) {
-  StoreProcess process(directory, 50 * file_size);
+TEST_F(SegmentStoreTest, EvictsRemuxedThenEncodedThenPreparedSegments) {
+  StoreProcess process(directory, 40 * file_size);
   const SegmentTable& table = process.store.get_table();
   const auto save_track = [&](const TrackKey& track, std::int64_t begin, std::int64_t end) {
     for (SegmentKey saved{track, SegmentIndex(begin)}; saved.index.value < end; ++saved.index) {
@@ -217,28 +216,24 @@ TEST_F(SegmentStoreTest, EvictsReleasedSourceThenRemuxedThenEncodedThenPreparedS
   };
   const auto count_files = [&] {
     std::vector<std::size_t> counts;
-    for (const Content content : {Content::library_chunks, Content::cached_chunks, Content::remuxed_segments,
-                                  Content::encoded_segments, Content::prepared_segments}) {
+    for (const Content content : {Content::remuxed_segments, Content::encoded_segments, Content::prepared_segments}) {
       counts.push_back(table.get_count(content));
     }
     return counts;
   };
   const TrackKey prepared{FilmId("premiere"), key.track.profile, key.track.rendition};
   // The most valuable data is the least recently used.
-  save_track(make_source_track(FilmId("kept"), 0, 1), 0, 10);
   save_track(prepared, 0, 10);
   save_track(key.track, 0, 10);
   save_track({key.track.film, key.track.profile, RenditionId("source")}, 0, 10);
-  save_track(make_source_track(FilmId("released"), 0, 1), 0, 10);
   process.store.set_prepared_tracks(prepared.film, {prepared});
-  process.store.set_source_cached(FilmId("released"), true);
 
   save_track(key.track, 10, 20);
-  EXPECT_THAT(count_files(), ElementsAre(10, 0, 10, 20, 10));
+  EXPECT_THAT(count_files(), ElementsAre(10, 20, 10));
   save_track(key.track, 20, 200);
-  EXPECT_THAT(count_files(), ElementsAre(10, 0, 3, 27, 10));
+  EXPECT_THAT(count_files(), ElementsAre(3, 27, 10));
   save_track(prepared, 10, 100);
-  EXPECT_THAT(count_files(), ElementsAre(10, 0, 1, 1, 38));
+  EXPECT_THAT(count_files(), ElementsAre(1, 1, 38));
 }
 
 TEST_F(SegmentStoreTest, IndexesOfALargeCatalogueLeaveHalfOfTheCacheToSegments) {
@@ -468,20 +463,19 @@ struct UnreadableDisk : Disk {
   std::optional<std::errc> read_error;
 };
 
-TEST_F(SegmentStoreTest, RecoversAChunkAfterDifferentReadErrors) {
+TEST_F(SegmentStoreTest, RecoversASegmentAfterDifferentReadErrors) {
   UnreadableDisk disk;
   StoreProcess process(directory, 0, disk);
-  const SegmentKey chunk{make_source_track(key.track.film, 0, file_size), SegmentIndex(0)};
-  process.save_segment(chunk);
+  process.save_segment(key);
   disk.read_error = std::errc::io_error;
-  EXPECT_EQ(process.read_segment(chunk), std::nullopt);
+  EXPECT_EQ(process.read_segment(key), std::nullopt);
 
   disk.read_error = std::errc::too_many_files_open;
   EXPECT_NO_THROW(process.time.run_task(process.loop, process.store.rescan_files()));
   disk.read_error.reset();
   process.time.run_task(process.loop, process.store.rescan_files());
 
-  EXPECT_EQ(process.read_segment(chunk), make_test_bytes(chunk));
+  EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
 }
 
 TEST_F(SegmentStoreTest, UnreadableSegmentIsAMissUntilItCanBeReadAgain) {
@@ -546,7 +540,7 @@ TEST_F(SegmentStoreTest, SmallerQuotaEvictsWithoutAWrite) {
 TEST_F(SegmentStoreTest, PauseOfTheProcessIsNoHangButASlowOperationFailsLaterWrites) {
   StoreProcess process(directory);
   process.save_segment(key);
-  Subscription operation = process.store.get_hang_detector().watch_operation();
+  Subscription operation = process.store.get_disk_monitor().get_operations().watch_operation();
   process.time.set_paused(process.loop, true);
   process.time.advance(1min);
   process.time.set_paused(process.loop, false);

@@ -1018,7 +1018,7 @@ struct RandomForeignRemovalTest : SecondOriginTest, testing::WithParamInterface<
 TEST_P(RandomForeignRemovalTest, NoOrderOfRestartsDataLossesAndRestoresDeletesTheFleetsChunk) {
   std::mt19937 generator(static_cast<unsigned>(GetParam()));
   start_with_film(1);
-  const SegmentKey chunk{make_source_track(film, 0, get_record(0).source.value_or(SourceChoice()).size)};
+  const SegmentKey chunk{get_record(0).make_track(RenditionId("360p"))};
   publish_segment(0, chunk);
   add_film_after_data_loss(1);
   remove_film(1, "film");
@@ -1239,23 +1239,6 @@ TEST_F(EntryOrderTest, EntryStaysUnversionedBesideAnEarlierRelease) {
   EXPECT_FALSE(read_etcd_entry(0).contains("version"));
 }
 
-TEST_F(EntryOrderTest, HostThatMissedTheRemovalOfAnEarlierReleasesFilmDeletesItsChunks) {
-  start_with_unversioned_film();
-  const SegmentKey chunk{make_source_track(film, std::nullopt, 100)};
-  publish_segment(1, chunk);
-  time.advance(5s);
-  ASSERT_THAT(find_copies(chunk), testing::Contains(1));
-  kill_host(1);
-  remove_film(0, "film");
-  add_film(0, "film");
-  mark_kept(0);
-
-  start_host(1);
-  time.advance(10s);
-
-  EXPECT_THAT(find_copies(chunk), testing::Not(testing::Contains(1)));
-}
-
 TEST_F(EntryOrderTest, RemovalByAnEarlierReleaseTakesEffect) {
   start_with_film(2);
   const std::unique_ptr<Etcd> client = etcd.connect_client(get_host(0).loop);
@@ -1420,9 +1403,9 @@ TEST_F(EntryOrderTest, RestoredRemovalDeletesNoSourceOfAFilmWhoseEntryIsLost) {
   const Json removal = export_film(0);
   add_film(0, "film");
   time.advance(1s);
-  const SegmentKey chunk{make_source_track(film, std::nullopt, 100)};
-  publish_segment(0, chunk);
   kill_host(0);
+  const SegmentKey chunk{make_source_track({film}, std::nullopt, 100)};
+  presave_segment(get_data_directory(0), chunk, make_test_bytes(chunk));
   std::filesystem::remove_all(get_data_directory(0) / "catalogue");
   Catalogue& catalogue = start_single_host(0, get_system_disk()).catalogue;
 
@@ -1483,27 +1466,6 @@ TEST_F(EntryOrderTest, HostThatLosesOnlyEtcdLearnsRemovalsFromItsPeers) {
   remove_film(0, "film");
 
   EXPECT_TRUE(time.advance_until([this] { return list_films(2).empty(); }, 20s));
-}
-
-TEST_F(EntryOrderTest, ChunkOfAFilmThatWasAddedAgainSurvivesACrashDuringAnImport) {
-  start_with_film(1);
-  for (int number = 0; number < 200; ++number) {
-    add_film(0, std::to_string(number));
-  }
-  remove_film(0, "film");
-  add_film(0, "film");
-  mark_kept(0);
-  const EntryVersion addition_version = get_record(0).addition_version;
-  const SegmentKey chunk{make_source_track(film, 0, get_record(0).source.value_or(SourceChoice()).size)};
-  publish_segment(0, chunk);
-
-  kill_host(0);
-  etcd.set_available(false);
-  start_host(0);
-  EXPECT_EQ(get_record(0).addition_version, addition_version);
-  etcd.set_available(true);
-  time.advance(30s);
-  EXPECT_THAT(find_copies(chunk), ElementsAre(0));
 }
 
 TEST_F(EntryOrderTest, HostThatHasJustLostEtcdFindsAFilmThatWasAddedAgain) {

@@ -1,0 +1,31 @@
+# The source store and the trash
+
+## The problem
+
+The library's chunks were segments of a profile named `source`, in the evicting `SegmentStore`. Five code paths deleted
+them, three of them on the strength of a merge result of the catalogue, at once: a mistaken `remove` erased every copy in
+0.7 s, and a wrong merge did the same without any command. The name `file-<index>-<size>` did not say which files were
+appended, so serving the right bytes after a change of an entry *required* a deletion.
+
+## The design
+
+- **A copy is a directory,** `source-replicas/<film>/source+<source id>`, with its chunks, its manifest and its torrent.
+  Two sources of one film coexist, so no change of an entry has to delete anything.
+- **`SourceStore::purge_source` is the only deletion** of intact bytes. `ManifestKeeper` calls it for four reasons, and the
+  store itself for a fifth, the eviction of a film that has never been whole. Its condition is evaluated under the film's
+  lock, with the catalogue's latest entry joined in.
+- **The manifest is the join of every entry that the holder has seen.** The copy has the pins of each addition that has
+  chosen its source. A missing entry, an unknown pin and an unreadable manifest all mean "keep".
+- **Time in the trash is the holder's running time,** saved hourly. No wall clock can expire a copy, and a host that was
+  off for a month still gives the operator a week.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| What the checksum of a chunk covers | The source id too; or the name that earlier releases used | The earlier name. Conversion is then one rename for each film, and chunks travel to and from the previous release unchanged. With the id, converting 700 GB would read and write 700 GB |
+| What a manifest records | The entry and a set of acknowledged pins; or the entry alone | The entry. The set can be derived from it, needs no mapping of ids at an import, and also covers an addition that chose the same source without this holder's knowledge |
+| How pins leave a surplus copy | A call that copies the manifest to each remaining holder; or a refusal | The owner names the pins that all remaining holders have synced. A holder with a further pin refuses, and joins its manifest into the catalogue, which carries it to them. The common case costs no call |
+| When the trash gives way | At the reservation; or at the first chunk | The first chunk. Admission is all or nothing, so a reservation may be cancelled a moment later, and a film whose swarm is dead never sends a byte. Either would have purged trash for nothing |
+| Whether repair may take the trash's space | Only new films; or also the repair of kept ones | Both, but a host with free space comes first, and a copy never moves onto trash. Otherwise `release`, the documented remedy for a full fleet, would do nothing for a week |
+| Memory | An entry for each chunk, as for segments; or runs of chunks | Runs. A chunk's size follows from its directory's name, so a scan needs no `stat` either |

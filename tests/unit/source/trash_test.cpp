@@ -1,0 +1,210 @@
+// When the source of a removed or released film leaves a disk.
+
+#include "library_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+using enum SourceState;
+using std::chrono::days;
+using testing::Pair;
+
+constexpr std::int64_t film_size = 1'200'000;
+
+struct TrashTest : testing::Test, LibraryFleet {
+  TrashTest() { options.check_interval = 6h; }
+
+  void set_library_capacity(int film_count) { quota_bytes = (film_count * film_size + film_size / 2) * 10 / 7; }
+
+  /// The film's swarm ends once it is kept.
+  FilmId keep_film() {
+    const FilmId film = add_film(film_size, {1000});
+    EXPECT_TRUE(wait_for_state(film, kept));
+    torrents.at(film).bytes_per_second = 0;
+    time.advance(2s);
+    return film;
+  }
+
+  void undelete_film(const FilmId& film) {
+    removed_films.erase(film);
+    catalogue.change_entry(film, apply_undeletion);
+    add_film(film);
+  }
+
+  fs::path get_manifest_path(int number, const FilmId& film) const {
+    return SourceFiles(get_data_directory(number)).get_path(get_copy_key(film)) / "manifest";
+  }
+};
+
+TEST_F(TrashTest, RemovedAndReleasedFilmsStayForTheRetentionPeriodOfRunningTime) {
+  start_hosts(1);
+  const FilmId removed = keep_film();
+  const FilmId released = keep_film();
+  remove_film(removed);
+  set_keep(released, false);
+  time.advance(days(3) + 1min);
+  restart_host(0, [this] { time.advance(days(30)); });
+
+  time.advance(days(4) - 2min);
+  save_segments(0, 10 * film_size);
+  EXPECT_THAT(count_copies(removed), Pair(1, 1));
+  EXPECT_TRUE(read_film(0, released));
+  time.advance(4min);
+  EXPECT_TRUE(fs::is_empty(get_data_directory(0) / "source-replicas"));
+}
+
+TEST_F(TrashTest, UndeletedFilmIsKeptWithoutItsSwarmAndGetsANewPeriodAtItsNextRemoval) {
+  start_hosts(3);
+  const FilmId film = keep_film();
+  remove_film(film);
+  time.advance(days(6));
+
+  // This holder misses the period in which the film was back.
+  const int holder = find_copies(list_chunk_keys(film).front()).back();
+  kill_host(holder);
+  undelete_film(film);
+  EXPECT_TRUE(wait_for_state(film, kept));
+  EXPECT_TRUE(read_film(rank_hosts(film).back(), film));
+  remove_film(film);
+  start_host(holder);
+
+  time.advance(days(6));
+  EXPECT_THAT(count_copies(film), Pair(3, 3));
+  time.advance(days(2));
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
+TEST_F(TrashTest, PurgeSkipsTheRetentionPeriodAlsoOnAHostThatWasDown) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  remove_film(film);
+  time.advance(1h);
+
+  restart_host(1, [&] { remove_film(film, PinStatus::purged); });
+  time.advance(1s);
+
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
+TEST_F(TrashTest, OldestTrashGivesWayToANewFilmOnlyWhenItsBytesArrive) {
+  set_library_capacity(3);
+  start_hosts(1);
+  const std::array films{keep_film(), keep_film(), keep_film()};
+  for (const std::size_t index : {1, 0, 2}) {
+    remove_film(films.at(index));
+    time.advance(1min);
+  }
+  const FilmId added = make_torrent(film_size);
+  torrents.at(added).bytes_per_second = 0;
+  add_film(added);
+  time.advance(1min);
+  EXPECT_THAT(count_copies(films[1]), Pair(1, 1));
+
+  torrents.at(added).bytes_per_second = film_size;
+  EXPECT_TRUE(wait_for_state(added, kept));
+  EXPECT_THAT(count_copies(films[1]), Pair(0, 0));
+  EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
+  EXPECT_THAT(count_copies(films[2]), Pair(1, 1));
+}
+
+TEST_F(TrashTest, HostWithFreeSpaceIsPreferredToOneWithTrash) {
+  set_library_capacity(1);
+  start_hosts(2);
+  const FilmId removed = keep_film();
+  remove_film(removed);
+  start_hosts(4);
+  time.advance(1min);
+
+  keep_film();
+
+  EXPECT_THAT(count_copies(removed), Pair(2, 2));
+}
+
+TEST_F(TrashTest, FilmThatAnotherFleetHasRemovedDoesNotGiveWay) {
+  set_library_capacity(1);
+  start_hosts(1);
+  const FilmId removed = keep_film();
+  remove_film(removed, PinStatus::withdrawn_elsewhere);
+
+  const FilmId added = add_film(film_size);
+  time.advance(days(6));
+  EXPECT_EQ(get_state(added), not_kept);
+  EXPECT_THAT(count_copies(removed), Pair(1, 1));
+  time.advance(days(2));
+  EXPECT_EQ(get_state(added), kept);
+}
+
+TEST_F(TrashTest, UndeletionTakesBackTheSpaceThatANewFilmHasReserved) {
+  set_library_capacity(1);
+  start_hosts(1);
+  const FilmId removed = keep_film();
+  remove_film(removed);
+  const FilmId added = make_torrent(film_size);
+  torrents.at(added).bytes_per_second = 0;
+  add_film(added);
+  time.advance(10s);
+
+  undelete_film(removed);
+  torrents.at(added).bytes_per_second = film_size;
+
+  EXPECT_TRUE(wait_for_state(added, not_kept));
+  EXPECT_EQ(get_state(removed), kept);
+  EXPECT_LE(get_host(0).space.get_reserved_bytes(), get_host(0).space.get_limit_bytes());
+}
+
+TEST_F(TrashTest, CopyCountsAsKeptOnlyOnceItsHolderHasSyncedThePin) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  get_host(1).disk.is_failing = true;
+
+  set_keep(film, true);
+  time.advance(1min);
+  EXPECT_EQ(get_state(film), degraded);
+
+  get_host(1).disk.is_failing = false;
+  EXPECT_TRUE(wait_for_state(film, kept, 10s));
+}
+
+TEST_F(TrashTest, DamagedManifestCostsNoChunkAndIsWrittenAgain) {
+  start_hosts(1);
+  const FilmId film = keep_film();
+
+  restart_host(0, [&] { fs::resize_file(get_manifest_path(0, film), 30); });
+
+  EXPECT_TRUE(wait_for_state(film, kept));
+  EXPECT_TRUE(SourceFiles(get_data_directory(0)).read_document(get_copy_key(film), SourceStore::Document::manifest));
+}
+
+TEST_F(TrashTest, CopyWhoseManifestCannotBeReadIsNotPurged) {
+  start_hosts(1);
+  const FilmId film = keep_film();
+  restart_host(0, [&] { remove_film(film, PinStatus::purged); });
+  get_host(0).disk.is_unreadable = true;
+
+  time.advance(1min);
+  EXPECT_THAT(count_copies(film), Pair(1, 1));
+  get_host(0).disk.is_unreadable = false;
+  time.advance(1min);
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
+TEST_F(TrashTest, CopyOfAnEarlierReleaseGetsItsSourceIdAndItsManifest) {
+  const FilmId film = make_torrent(film_size, {1000});
+  torrents.at(film).bytes_per_second = 0;
+  fs::create_directories(get_data_directory(0));
+  for (SegmentKey key : list_chunk_keys(film)) {
+    key.track.profile = source_chunk_profile;
+    presave_segment(get_data_directory(0), key, get_chunk(key));
+  }
+  add_film(film);
+  start_hosts(1);
+
+  EXPECT_TRUE(wait_for_state(film, kept));
+  EXPECT_THAT(count_copies(film), Pair(1, 1));
+  EXPECT_TRUE(fs::exists(get_manifest_path(0, film)));
+  EXPECT_EQ(get_host(0).disk.write_count, 0);
+}
+
+}  // namespace
+}  // namespace playhead
