@@ -80,3 +80,19 @@ A tone cannot use its bits, so the rate loop encodes each frame up to six times.
 worker, dropping intensity stereo gained nothing measurable, and constant quality lost up to 8 dB and would need a new bound
 on the bit rate. Splitting a segment among threads would repeat 10 frames of priming for each. The options stay; the gain is
 in not making the picture wait for its audio.
+
+## Timestamps that drift from the samples, or are coarser than a frame
+
+`mkvmerge --sync 0:0,25025/24000` stretches only the timestamps. The decoder took each 15 ms of drift for a gap: 956 ms of silence
+in 28 s of a tone. Now each segment fits a line through its stored timestamps, and resamples by its slope (0 ms).
+
+| Option | Result |
+|---|---|
+| One scale in the index | Not built: the tail that indexing reads lasts 0.6 s, which gives 0.17%, and 1001/1000 needs better |
+| The slope of each segment, snapped to the nearest standard scale | No silence, but phase steps of 1.6 to 3.1 rad at joins: eight laced timestamps cannot tell 25/24 from 25025/24000 |
+| The standard scale whose frame grid, counted from the track's first frame, holds every timestamp | Under 0.2 rad for four scales. But ordinary audio that a gap had moved off its grid fitted 1001/1000 by chance (2.5 rad), as did Vorbis |
+| The same, if that scale also fits the timestamps at least as well as 1 does | Chosen; all are under 0.2 rad. Any other steady drift gets its measured slope |
+
+A frame of TrueHD lasts 0.83 ms and Vorbis moves in steps of 1.3 ms, so one timestamp in milliseconds does not identify a point of
+the grid, and joins skipped or repeated a millisecond. The rounding errors of the timestamps of 0.18 s lie evenly around the true time,
+so their midrange does. That duration is what the decode for a join covers, so both neighbours compute the same value.

@@ -13,7 +13,6 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t maximum_message_count = 500'000;
 constexpr std::int64_t messages_per_yield = 64;
 constexpr std::size_t maximum_output_count = 1024;
 /// The hang timeout is counted in intervals, so that a host that was itself stopped counts only one of them.
@@ -128,6 +127,9 @@ Task<WorkerResult> WorkerProcess::serve_job(WorkerJob job, std::stop_token stop)
   channel_.enqueue({MessageType::job, job.request});
   RenditionBytes outputs;
   while (true) {
+    if (message_count_ == job.maximum_message_count) {
+      throw std::length_error(fmt::format("more than {} messages in one job", job.maximum_message_count));
+    }
     WorkerMessage message = co_await receive_message(stop);
     switch (message.type) {
       case MessageType::progress:
@@ -166,9 +168,6 @@ Task<> WorkerProcess::serve_request(WorkerMessage message, const WorkerJob& job,
 }
 
 Task<WorkerMessage> WorkerProcess::receive_message(std::stop_token stop) {
-  if (message_count_ == maximum_message_count) {
-    throw std::length_error(fmt::format("more than {} messages in one job", maximum_message_count));
-  }
   if ((message_count_ + 1) % messages_per_yield == 0) {
     co_await loop_.sleep_for({}, stop);
   }

@@ -26,6 +26,8 @@ struct WorkerJob {
   std::function<Bytes(int file_index)> load_file;
   /// For an index job.
   std::vector<Sidecar> sidecars;
+  /// A worker that sends more counts as looping.
+  std::int64_t maximum_message_count = 500'000;
 };
 
 struct WorkerResult {

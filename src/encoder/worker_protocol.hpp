@@ -13,7 +13,7 @@ inline constexpr int worker_channel_descriptor = 3;
 inline constexpr int worker_slot_lock_descriptor = 4;
 
 /// Raise it when a host and a worker of different releases would misunderstand each other.
-inline constexpr int worker_protocol_version = 2;
+inline constexpr int worker_protocol_version = 3;
 /// A worker exits with this code, before it takes a job, unless its identity is the one that its host expects.
 inline constexpr int identity_mismatch_exit_code = 78;
 /// The worker could not allocate memory or create a thread, which is no evidence about the film.
@@ -26,10 +26,13 @@ inline std::string format_worker_identity(const ProfileId& profile) {
 /// The name under which an index worker sends the serialized MediaIndex.
 inline const RenditionId media_index_rendition = make_media_index_key({}, {}).track.rendition;
 
+/// The name under which a scan worker sends its ScanResult as JSON.
+inline const RenditionId scan_result_rendition("scan");
+
 /// A job begins with `job` and ends with `done` or `failed`. Between jobs a worker ignores every other message.
 enum class MessageType : std::uint32_t {
   // From the host.
-  job,         ///< An EncodeRequest, or the source size for an index worker, or the CPU time for a check.
+  job,         ///< An EncodeRequest, an IndexRequest, or the CPU time for a check.
   cancel,      ///< No body.
   core_share,  ///< The number of cores that the job would get if its CPU time were spent and not modelled.
   data,        ///< The payload answers the worker's latest request.
@@ -57,6 +60,14 @@ struct WorkerMessage {
   Json body;
   Bytes payload;
 };
+
+/// The job of an index worker or a scan worker.
+struct IndexRequest {
+  std::int64_t source_size = 0;
+  /// ScanResult::corrections of the film's latest scan.
+  std::string corrections;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(IndexRequest, source_size, corrections)
 
 struct EncodeRequest {
   SegmentKey key;

@@ -98,7 +98,7 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
       stall = {};
       const LinkedStopSource stop_or_stall(job_stop.get_token(), stall.get_token());
       try {
-        result = co_await run_process({source_size, source, nullptr, load_file, sidecars.sidecars},
+        result = co_await run_process({IndexRequest{source_size}, source, nullptr, load_file, sidecars.sidecars},
                                       stop_or_stall.get_token());
       } catch (const Error&) {
         if (!stall.stop_requested()) {

@@ -52,12 +52,15 @@ struct TimestampSeries {
     }
   }
 
-  bool fits_slope(double slope) const {
+  /// Returns the width of the band around a line with `slope` that holds the timestamps.
+  double measure_spread_s(double slope) const {
     std::vector<double> residuals_s;
     std::ranges::transform(timestamps_s, counted_times_s, std::back_inserter(residuals_s),
                            [=](double timestamp_s, double counted_s) { return timestamp_s - slope * counted_s; });
-    return std::ranges::max(residuals_s) - std::ranges::min(residuals_s) < 2 * maximum_drift_residual_s;
+    return std::ranges::max(residuals_s) - std::ranges::min(residuals_s);
   }
+
+  bool fits_slope(double slope) const { return measure_spread_s(slope) < 2 * maximum_drift_residual_s; }
 
   bool fits_grid(double origin_s, double interval_s) const {
     return interval_s >= minimum_distinct_grid_interval_s && std::ranges::all_of(timestamps_s, [=](double timestamp_s) {
@@ -80,7 +83,7 @@ std::optional<double> fit_time_scale(std::span<const AudioFrame> frames, std::op
   // The distance from the track's first frame separates scales that the rounded timestamps of one segment do not.
   std::vector<double> exact_scales;
   std::ranges::copy_if(standard_time_scales, std::back_inserter(exact_scales), [&](double scale) {
-    return grid_origin_s && series.fits_slope(scale) &&
+    return grid_origin_s && series.fits_slope(scale) && series.measure_spread_s(scale) <= series.measure_spread_s(1) &&
            series.fits_grid(*grid_origin_s, scale * get_duration_s(*frames.front().frame));
   });
   if (!exact_scales.empty()) {

@@ -6,6 +6,7 @@
 #include <unicode/uvernum.h>
 #include <zlib.h>
 
+#include "encoder/libav/caption_decoder.hpp"
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/cue_image.hpp"
 #include "media/playlist.hpp"
@@ -248,6 +249,21 @@ std::vector<Cue> decode_bitmap_cues(AVCodecContext& decoder, const CuePackets& i
   return cues;
 }
 
+/// A screen lasts until the next one, which may be in a later segment, so its cue is cut at the ends of `visible_ms`.
+std::vector<TextEvent> list_caption_events(std::span<const CaptionScreen> screens, double start_s,
+                                           Interval<std::int64_t> visible_ms) {
+  std::vector<TextEvent> events;
+  for (const CaptionScreen& screen : screens) {
+    const std::int64_t end_ms =
+        &screen == &screens.back() ? visible_ms.end : to_milliseconds(std::next(&screen)->time_s - start_s);
+    if (const auto time_ms = visible_ms.intersect({to_milliseconds(screen.time_s - start_s), end_ms});
+        !time_ms.empty()) {
+      events.push_back({time_ms, screen.fields, screen.is_at_top});
+    }
+  }
+  return events;
+}
+
 /// Returns the line count of PAL or NTSC, to which the positions of DVD subtitles refer.
 int get_dvd_height(const AVCodecParameters& video, double frames_per_second) {
   // A copy in another format may have been scaled.
@@ -266,10 +282,15 @@ std::string format_cue_time(std::int64_t time_ms) {
                      time_ms % 1000);
 }
 
-std::string format_cue(const Cue& cue) {
+Bytes format_segment(std::span<const Cue> cues, std::string_view note = "") {
   const auto end_line = [](const std::string& text) { return text.empty() ? text : text + '\n'; };
-  return fmt::format("{}{} --> {}{}\n{}\n", end_line(cue.identifier), format_cue_time(cue.time_ms.begin),
-                     format_cue_time(cue.time_ms.end), cue.text.is_at_top ? " line:0" : "", end_line(cue.text.payload));
+  std::string output = std::string(empty_webvtt_segment).append(note);
+  for (const Cue& cue : cues) {
+    output +=
+        fmt::format("{}{} --> {}{}\n{}\n", end_line(cue.identifier), format_cue_time(cue.time_ms.begin),
+                    format_cue_time(cue.time_ms.end), cue.text.is_at_top ? " line:0" : "", end_line(cue.text.payload));
+  }
+  return Bytes(std::move(output));
 }
 
 }  // namespace
@@ -281,19 +302,26 @@ SubtitleEncoder::SubtitleEncoder(const FilmInfo& info, const SourceLayout& layou
       demuxer_(demuxer),
       source_(source),
       embedded_cues_(demuxer, layout, info.timeline),
-      sidecar_cues_(source, layout) {}
+      sidecar_cues_(source, layout),
+      captions_(demuxer, layout, info.timeline) {}
 
 Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& rendition, bool delays_video) {
   const SourceTrack& track = layout_.tracks.at(rendition);
   const Rendition& description = *info_.find_rendition(rendition);
   const TimeWindow window{info_.timeline.get_segment_start_s(index), info_.timeline.get_segment_start_s(index + 1)};
+  const Interval visible_ms{to_milliseconds(window.begin_s), to_milliseconds(window.end_s)};
+  if (track.caption_channel > 0) {
+    const std::vector<CaptionScreen> screens =
+        decode_caption_screens(captions_.read_pairs(index), track.caption_channel);
+    return format_segment(
+        translate_events(list_caption_events(screens, layout_.start_s, visible_ms), nullptr, info_.timeline));
+  }
   const std::size_t maximum_count = delays_video ? maximum_companion_cue_count : maximum_cue_count;
   const CuePackets input = track.file_index ? sidecar_cues_.read_packets(track, description.language, window)
                                             : embedded_cues_.read_packets(track.stream_index, index, maximum_count);
   require_cue_count(input.packets.size(), maximum_count);
-  std::string output(empty_webvtt_segment);
   if (input.packets.empty()) {
-    return Bytes(std::move(output));
+    return format_segment({});
   }
   const CodecContext decoder = allocate_decoder(*input.stream, input.codec);
   open_codec(*decoder, "sub_charenc_mode=ignore");
@@ -301,25 +329,18 @@ Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& ren
     decoder->height = get_dvd_height(*demuxer_.get_initial_stream(demuxer_.get_video_stream().index).codecpar,
                                      layout_.frames_per_second);
   }
-  const Interval visible_ms{to_milliseconds(window.begin_s), to_milliseconds(window.end_s)};
-  std::vector<Cue> cues;
   if (is_bitmap_stream(*input.stream)) {
     const Rendition& video = info_.renditions.front();
-    cues = decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height);
-  } else if (const auto events = decode_text_events(*decoder, input, visible_ms, description.language);
-             decoder->codec_id == AV_CODEC_ID_ASS && !events.empty()) {
-    const AssHeader header = read_ass_header(*input.stream, description);
-    output += format_ass_note(
-        events, header,
-        !header.encoded_fonts.empty() || !layout_.font_file_indexes.empty() || has_attachments(demuxer_));
-    cues = translate_events(events, &header, info_.timeline);
-  } else {
-    cues = translate_events(events, nullptr, info_.timeline);
+    return format_segment(decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height));
   }
-  for (const Cue& cue : cues) {
-    output += format_cue(cue);
+  const std::vector<TextEvent> events = decode_text_events(*decoder, input, visible_ms, description.language);
+  if (decoder->codec_id != AV_CODEC_ID_ASS || events.empty()) {
+    return format_segment(translate_events(events, nullptr, info_.timeline));
   }
-  return Bytes(std::move(output));
+  const AssHeader header = read_ass_header(*input.stream, description);
+  const bool has_fonts =
+      !header.encoded_fonts.empty() || !layout_.font_file_indexes.empty() || has_attachments(demuxer_);
+  return format_segment(translate_events(events, &header, info_.timeline), format_ass_note(events, header, has_fonts));
 }
 
 Bytes SubtitleEncoder::collect_fonts() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/subtitles/caption_reader.hpp"
 #include "media/subtitles/embedded_cues.hpp"
 #include "media/subtitles/sidecar_cues.hpp"
 
@@ -24,6 +25,7 @@ class SubtitleEncoder {
   SourceReader& source_;
   EmbeddedCues embedded_cues_;
   SidecarCues sidecar_cues_;
+  CaptionReader captions_;
 };
 
 /// Returns the versions of the libraries besides FFmpeg on which subtitle segments depend.

@@ -7,6 +7,7 @@
 #include "core/lru_cache.hpp"
 #include "encoder/worker/resource_guard.hpp"
 #include "media/container/index/indexer.hpp"
+#include "media/container/scan/source_scan.hpp"
 
 namespace playhead {
 namespace {
@@ -124,9 +125,10 @@ void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::s
 }
 
 void serve_index_job(HostConnection& host, Backend& backend) {
-  HostSourceReader source(host, host.receive_job().get<std::int64_t>());
+  const auto request = host.receive_job().get<IndexRequest>();
+  HostSourceReader source(host, request.source_size);
   try {
-    const MediaIndex media = run_within_heap_limit([&source] { return build_media_index(source); });
+    const MediaIndex media = run_within_heap_limit([&] { return build_media_index(source, request.corrections); });
     RenditionBytes outputs = backend.make_init_segments(media);
     outputs[media_index_rendition] = serialize_media_index(media);
     if (const std::size_t size = outputs[media_index_rendition].size(); size > MessageChannel::maximum_payload_size) {
@@ -140,9 +142,23 @@ void serve_index_job(HostConnection& host, Backend& backend) {
   }
 }
 
-Bytes compute_reference(Backend& backend, SourceReader& source, const RenditionId& rendition, SegmentIndex index) {
+void serve_scan_job(HostConnection& host, Backend& /*backend*/) {
+  const auto request = host.receive_job().get<IndexRequest>();
+  HostSourceReader source(host, request.source_size);
+  try {
+    const ScanResult result = run_within_heap_limit(
+        [&] { return scan_source(source, parse_media_index(host.load_index()), request.corrections); });
+    host.send_outputs({{scan_result_rendition, Bytes(dump_json(result))}});
+  } catch (const std::exception& failure) {
+    host.send_failure(failure);
+  }
+}
+
+Bytes compute_reference(Backend& backend, SourceReader& source, const RenditionId& rendition, SegmentIndex index,
+                        bool is_scanned) {
+  const std::string corrections = is_scanned ? scan_source(source, build_media_index(source), "").corrections : "";
   // Workers see the index only after it has passed through the stored format.
-  const MediaIndex media = parse_media_index(serialize_media_index(build_media_index(source)));
+  const MediaIndex media = parse_media_index(serialize_media_index(build_media_index(source, corrections)));
   const Rendition* found = media.info.find_rendition(rendition);
   if (!found) {
     throw Error(ErrorCode::not_found, fmt::format("the film has no rendition {}", rendition));

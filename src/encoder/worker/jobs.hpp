@@ -13,7 +13,12 @@ std::unique_ptr<Backend> make_backend(const BackendOptions& options);
 /// Indexes one film. The outputs are its init segments and, as `media_index_rendition`, its serialized index.
 void serve_index_job(HostConnection& host, Backend& backend);
 
-/// Returns segment `index`, or the init segment, from nothing but the complete source. Throws ErrorCode::not_found.
-Bytes compute_reference(Backend& backend, SourceReader& source, const RenditionId& rendition, SegmentIndex index);
+/// Checks the index of one film against its whole source. The output is `scan_result_rendition`.
+void serve_scan_job(HostConnection& host, Backend& backend);
+
+/// Returns segment `index`, or the init segment, from nothing but the complete source. With `is_scanned`, the film
+/// has the index that a scan leads to. Throws ErrorCode::not_found.
+Bytes compute_reference(Backend& backend, SourceReader& source, const RenditionId& rendition, SegmentIndex index,
+                        bool is_scanned = false);
 
 }  // namespace playhead

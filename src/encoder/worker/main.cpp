@@ -16,6 +16,8 @@ namespace {
 
 /// Lets the host's event loop and the short jobs of the remux pool preempt the encoders with which they share cores.
 constexpr int nice_increment = 5;
+/// A scan gets only the CPU time that the encoders leave.
+constexpr int scan_nice_increment = 19;
 /// `playhead reference` exits with this program's code, so it is that of the other commands.
 constexpr int bad_arguments_exit_code = 2;
 
@@ -27,6 +29,7 @@ struct Arguments {
   std::string source_file;
   RenditionId rendition;
   SegmentIndex index = init_segment_index;
+  bool is_scanned = false;
 };
 
 void run_sandboxed(const Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
@@ -60,13 +63,20 @@ void serve_check(HostConnection& host, Backend& backend) {
   host.send_outputs({});
 }
 
+int get_nice_increment(std::string_view command_name) {
+  if (command_name == "scan") {
+    return scan_nice_increment;
+  }
+  return command_name == "remux" ? 0 : nice_increment;
+}
+
 CLI::App* add_sandboxed_command(CLI::App& app, const std::string& name, const std::string& description,
                                 Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
   CLI::App* command = app.add_subcommand(name, description + " for the host that started this process");
   command->add_option("--identity", arguments.expected_identity, "The protocol and profile that the host expects")
       ->required();
   return command->callback([&arguments, name, serve] {
-    std::ignore = ::nice(name == "remux" ? 0 : nice_increment);
+    std::ignore = ::nice(get_nice_increment(name));
     run_sandboxed(arguments, serve);
   });
 }
@@ -78,6 +88,8 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
   CLI::App* segment = command->add_option_group("Segment")->require_option(1);
   segment->add_option("--index", arguments.index.value, "The segment, counted from 0")->check(CLI::NonNegativeNumber);
   segment->add_flag("--init")->description("The init segment");
+  command->add_flag("--scan", arguments.is_scanned,
+                    "Read the whole film first, for one whose index_state is corrected");
   command->callback([&arguments] {
     enable_resource_guard(true);
     FileSourceReader source(arguments.source_file);
@@ -87,7 +99,8 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
       source.scan_directory();
     }
     const auto backend = make_backend(arguments.backend);
-    write_all(STDOUT_FILENO, compute_reference(*backend, source, arguments.rendition, arguments.index).view());
+    write_all(STDOUT_FILENO,
+              compute_reference(*backend, source, arguments.rendition, arguments.index, arguments.is_scanned).view());
   });
 }
 
@@ -103,6 +116,7 @@ void add_host_commands(CLI::App& app, Arguments& arguments) {
   add_pool_command("encode", "Encode segments", 3);
   add_pool_command("remux", "Make the segments that need no video encoder", 8);
   add_sandboxed_command(app, "index", "Index one film", arguments, serve_index_job);
+  add_sandboxed_command(app, "scan", "Check one film's index against its whole source", arguments, serve_scan_job);
   add_sandboxed_command(app, "check", "Test the sandbox, the codecs and the CPU", arguments, serve_check);
   app.add_subcommand("profile", "Print the encoder profile")->callback([&arguments] {
     write_all(STDOUT_FILENO, make_backend(arguments.backend)->get_profile().value + "\n");

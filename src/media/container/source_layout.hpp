@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "media/container/demux/block_cache.hpp"
+#include "media/container/index_corrections.hpp"
 #include "media/container/stream_headers.hpp"
 #include "media/film_info.hpp"
 
@@ -70,9 +71,11 @@ struct SourceTrack {
   std::optional<AudioFileLayout> audio_file;
   /// Sorted. For an audio file, the offsets count from its start.
   std::vector<StreamHeaders> headers;
+  /// From 1 to 4 for closed captions, whose `stream_index` is that of the video; otherwise 0.
+  int caption_channel = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
-                                                data_file_index, extent, audio_file, headers)
+                                                data_file_index, extent, audio_file, headers, caption_channel)
 
 /// A discontinuity in the timestamps of an MPEG transport or program stream.
 struct TimestampJump {
@@ -99,17 +102,6 @@ struct ScannedEntry {
   std::int16_t stream_index = 0;
   std::int16_t flags = 0;
 };
-
-/// A stream of an MPEG program stream that begins after libavformat's probe.
-struct LateStream {
-  /// For a subpicture stream that only a DVD's navigation packets show.
-  static constexpr std::int64_t unknown_offset = -1;
-
-  int id = 0;
-  /// Of one of its packets.
-  std::int64_t offset = 0;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LateStream, id, offset)
 
 /// The ranges of MPEG-TS between which its streams move to other PIDs, or its video changes its codec.
 struct StreamParts {
@@ -176,6 +168,8 @@ struct SourceLayout {
   std::vector<ScannedEntry> scanned_entries;
   std::vector<LateStream> late_streams;
   StreamParts parts;
+  /// An input of indexing, which is not stored.
+  IndexCorrections corrections;
 
   TimeWindow get_segment_window(const Timeline& timeline, SegmentIndex index) const {
     return {start_s + timeline.get_segment_start_s(index), start_s + timeline.get_segment_start_s(index + 1)};

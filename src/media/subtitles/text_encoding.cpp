@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <regex>
 #include <set>
+#include <vector>
 
 #include <uchardet.h>
 #include <unicode/uchar.h>
@@ -46,7 +48,11 @@ std::string find_code_page(std::string_view language) {
       {"WINDOWS-949", {"ko"}},
       {"SHIFT_JIS", {"ja"}},
       {"GB18030", {"zh"}}};
+  static const std::regex traditional_chinese_pattern("(yue|zh-(Hant|TW|HK|MO))(-.*)?");
   const std::string tag = find_language_tag(language);
+  if (std::regex_match(tag, traditional_chinese_pattern)) {
+    return "BIG5";
+  }
   for (const auto& [encoding, languages] : languages_by_encoding) {
     if (languages.contains(tag.substr(0, tag.find('-')))) {
       return std::string(encoding);
@@ -215,6 +221,75 @@ std::string choose_encoding(std::string_view text, std::string_view language) {
   return encoding == "ISO-8859-13" && has_control_codes ? "WINDOWS-1257" : encoding;
 }
 
+/// Returns how many of the characters of `text` at `indexes` are unusual in the one of `languages` that fits best.
+std::ptrdiff_t count_misfits(const icu::UnicodeString& text, const std::vector<int>& indexes,
+                             const std::vector<std::string_view>& languages) {
+  static const std::set<std::string_view> ordinal_languages{"es", "it", "pt"};
+  std::ptrdiff_t minimum_count = std::ssize(indexes);
+  for (const std::string_view language : languages) {
+    const std::u16string usual = list_usual_characters(language) + (ordinal_languages.contains(language) ? u"ªº" : u"");
+    minimum_count = std::min(
+        minimum_count, std::ranges::count_if(indexes, [&](int index) {
+          const auto character = static_cast<char16_t>(u_tolower(text[index]));
+          // An inverted mark begins a sentence, and the dotted capital I is Turkish.
+          const bool is_misplaced = ((character == u'¿' || character == u'¡') && u_isalpha(text[index - 1]) != 0) ||
+                                    (text[index] == u'İ' && language != "tr");
+          return is_misplaced || (character > 0x7F && usual.find(character) == std::u16string::npos);
+        }));
+  }
+  return minimum_count;
+}
+
+/// Whether the character at `index` is a letter or has the position of one, unlike the symbols of "£5" and "m³".
+bool is_in_word(const icu::UnicodeString& text, int index) {
+  const auto is_letter = [&](int offset) { return u_isalpha(text[index + offset]) != 0; };
+  return is_letter(0) || u_islower(text[index + 1]) != 0 || (is_letter(-1) && is_letter(-2) && is_letter(-3));
+}
+
+/// Returns a Latin code page in which all of `text` has the alphabet of one language, if the characters that the Latin
+/// `encoding` gives in its place fit none. Otherwise returns `encoding`. A foreign name is enough to decide that.
+std::string correct_latin_encoding(std::string_view text, const std::string& encoding) {
+  using Languages = std::vector<std::string_view>;
+  static const Languages central_languages{"cs", "hr", "hu", "pl", "ro", "sk"};
+  static const std::vector<std::pair<std::string, Languages>> code_pages{
+      {western_encoding, {"ca", "da", "de", "es", "et", "fi", "fr", "is", "it", "nl", "pt", "sq", "sv"}},
+      {"WINDOWS-1250", central_languages},
+      {"ISO-8859-2", central_languages},
+      {"WINDOWS-1254", {"tr"}},
+      {"WINDOWS-1257", {"lt", "lv", "et"}},
+      {"ISO-8859-3", {"eo", "mt"}}};
+  const auto current = std::ranges::find(code_pages, encoding, [](const auto& page) { return page.first; });
+  if (current == code_pages.end()) {
+    return encoding;
+  }
+  const icu::UnicodeString decoded = decode_text(text, encoding);
+  for (const auto& [candidate, languages] : code_pages) {
+    const icu::UnicodeString alternative = decode_text(text, candidate);
+    std::vector<int> non_ascii_indexes;
+    std::vector<int> differing_indexes;
+    std::ptrdiff_t letter_count = 0;
+    for (int index = 0; index < decoded.length(); ++index) {
+      if (decoded[index] > 0x7F) {
+        non_ascii_indexes.push_back(index);
+      }
+      if (decoded[index] != alternative[index]) {
+        differing_indexes.push_back(index);
+        letter_count += is_in_word(decoded, index) ? 1 : 0;
+      }
+    }
+    const auto fits_alphabet = [&](std::string_view language) {
+      return count_misfits(alternative, differing_indexes, {language}) == 0 &&
+             20 * count_misfits(alternative, non_ascii_indexes, {language}) <= std::ssize(non_ascii_indexes);
+    };
+    if (const std::ptrdiff_t count = std::ssize(differing_indexes);
+        2 * letter_count > count && 4 * count_misfits(decoded, differing_indexes, current->second) >= count &&
+        std::ranges::any_of(languages, fits_alphabet)) {
+      return candidate;
+    }
+  }
+  return encoding;
+}
+
 bool is_mostly_utf8(const icu::UnicodeString& decoded_as_utf8) {
   constexpr int valid_characters_per_error = 10;
   const std::u16string_view units(decoded_as_utf8.getBuffer(), decoded_as_utf8.length());
@@ -231,7 +306,7 @@ std::string convert_to_utf8(std::string_view text, std::string_view language) {
   std::string converted;
   return is_valid || is_mostly_utf8(decoded)
              ? utf8
-             : decode_text(text, choose_encoding(text, language)).toUTF8String(converted);
+             : decode_text(text, correct_latin_encoding(text, choose_encoding(text, language))).toUTF8String(converted);
 }
 
 }  // namespace playhead

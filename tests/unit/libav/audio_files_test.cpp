@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "media/container/audio/audio_file.hpp"
 #include "media/container/index/indexer.hpp"
@@ -110,7 +109,7 @@ void expect_tone(const FilmWorkspace& workspace, IndexedFilm& film, const Rendit
   EXPECT_NEAR(crossing_count / 2.0, 300 + 60 * (start_s + 0.6), 1.5) << index;
 }
 
-void expect_tone_after_bit_rate_change(int duration_s) {
+void expect_tone_after_bit_rate_change(int duration_s, bool is_scanned) {
   const FilmWorkspace workspace;
   for (const std::string bit_rate : {"448k", "192k"}) {
     generate_audio_file(workspace, "-f ac3 -b:a " + bit_rate, bit_rate, duration_s);
@@ -124,14 +123,19 @@ void expect_tone_after_bit_rate_change(int duration_s) {
       fmt::format("ffmpeg -v error -f lavfi -i color=s=32x32:r=2:d={} -c:v mpeg4 -g 4 film.mkv", duration_s));
   IndexedFilm film(workspace.get_path("film.mkv"));
   index_with_sidecars(film);
+  if (is_scanned) {
+    film.scan_and_correct();
+  }
   expect_tone(workspace, film, audio_rendition, 6, 0);
 }
 
-TEST(AudioFilesTest, AStretchWithAnotherBitRateDoesNotShiftTheSoundAfterIt) { expect_tone_after_bit_rate_change(20); }
+TEST(AudioFilesTest, AStretchWithAnotherBitRateDoesNotShiftTheSoundAfterIt) {
+  expect_tone_after_bit_rate_change(20, false);
+}
 
-TEST(AudioFilesTest, AShortStretchWithAnotherBitRateDoesNotShiftTheSoundOfALargeFile) {
-  // Expected to fail: the stretch lies between two probes.
-  EXPECT_NONFATAL_FAILURE(expect_tone_after_bit_rate_change(200), "crossing_count");
+TEST(AudioFilesTest, AShortStretchWithAnotherBitRateDoesNotShiftTheSoundOfAScannedFile) {
+  // The stretch lies between two probes.
+  expect_tone_after_bit_rate_change(200, true);
 }
 
 TEST(AudioFilesTest, AnAudioFileBeginsWithTheEarliestStreamOfTheFilm) {

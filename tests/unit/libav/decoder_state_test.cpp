@@ -4,7 +4,6 @@
 
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
 #include "media/container/index/stream_parts.hpp"
@@ -273,11 +272,16 @@ TEST_F(StreamPartsTest, SoundFollowsItsPidIfTheVideoStays) {
 TEST_F(StreamPartsTest, SoundFollowsItsPidWithoutATimestampJump) {
   append_part("libx264", "mp2");
   append_part("libx264", "mp2 -streamid 1:600 -output_ts_offset 3.1");
+  append_part("libx264", "ac3 -streamid 1:601 -output_ts_offset 6.1");
+  append_part("libx264", "mp2 -output_ts_offset 9.1");
   IndexedFilm film(workspace.get_path("film"));
-  const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
-  const int frequency_hz = count_rising_zero_crossings(samples, 4 * 48000UL, 48000);
-  // Expected to fail: only a change of the video or a timestamp jump begins a part.
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(frequency_hz, 390, 15), "frequency_hz");
+  film.scan_and_correct();
+  EXPECT_EQ(std::ranges::count(film.media.info.renditions, RenditionKind::audio, &Rendition::kind), 1);
+  const std::vector<float> samples =
+      workspace.decode_samples(film.join_segments(film.play_through_and_seek(), audio_rendition));
+  for (const std::size_t time_s : {1, 4, 7, 10}) {
+    EXPECT_NEAR(count_rising_zero_crossings(samples, time_s * 48000, 48000), 390, 15) << time_s;
+  }
 }
 
 TEST_F(StreamPartsTest, ShortPartsBetweenTheProbesPlay) {
@@ -332,7 +336,7 @@ TEST_F(StreamPartsTest, AMultiplexThatBeginsWithASparseProgramHasOnePart) {
       "-f mpegts -");
   MemorySourceReader source(std::string_view(film).substr(film.find("\x47\x41\x02", film.size() / 10)));
   BlockCache cache(source);
-  EXPECT_TRUE(find_stream_parts(cache, {}).ranges.empty());
+  EXPECT_TRUE(find_stream_parts(cache, SourceLayout()).ranges.empty());
 }
 
 TEST_F(StreamPartsTest, ALongRunOfZerosDoesNotFailIndexing) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/libav/film_mutations.hpp"
 #include "unit/libav/straight_decode.hpp"

@@ -1,7 +1,6 @@
 #include <bit>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
 #include "media/container/index/indexer.hpp"
@@ -212,8 +211,10 @@ TEST(JoinedRecordingsTest, ManyPartsWithAnIdleTrackFitIntoTheIndex) {
       "for pid in 256 512; do ffmpeg -v error -i film.mkv -c copy -bsf:a noise=drop=1 -muxrate 16M "
       "-mpegts_start_pid $pid $pid.ts; done; for count in $(seq 8); do cat 256.ts 512.ts; done > film");
   IndexedFilm film(workspace.get_path("film"));
+  film.scan_and_correct();
   EXPECT_LT(film.media.container_state.size(), 48UL << 20);
   const Timeline& timeline = film.media.info.timeline;
+  ASSERT_EQ(timeline.frame_count, 16 * 72);
   const RenditionBytes segment = film.encode_segment(*film.open_encoder(), 20);
   EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0),
             timeline.get_first_frame(SegmentIndex(20)) % 72);
@@ -273,9 +274,14 @@ TEST_F(HiddenJumpTest, AJumpThatShiftsTheAudioFramesLosesNoFrame) {
 TEST_F(HiddenJumpTest, ABackwardJumpWithoutAudioLosesNoFrame) {
   workspace.run_command("ffmpeg -v error -i a.mkv -c copy -an b.mkv && mv b.mkv a.mkv");
   write_film(-2, 3'000'000);
-  const std::int64_t frame_count = IndexedFilm(workspace.get_path("film")).media.info.timeline.frame_count;
-  // Expected to fail: every probe finds the time that it would find in a film without a jump.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(frame_count, duration_s * frame_rate), "frame_count");
+  IndexedFilm film(workspace.get_path("film"));
+  // Every probe finds the time that it would find in a film without a jump.
+  film.scan_and_correct();
+  EXPECT_EQ(film.media.info.timeline.frame_count, duration_s * frame_rate);
+  for (const int index : {33, 34, 35}) {
+    const RenditionBytes segment = film.encode_segment(*film.open_encoder(), index);
+    EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0), 2 * frame_rate * index);
+  }
 }
 
 TEST_F(LongFilmTest, AFileWithoutAnIndexIsReadOnceAndThenSought) {

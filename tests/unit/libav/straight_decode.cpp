@@ -96,12 +96,15 @@ void expect_straight_decode(const FilmWorkspace& workspace, const std::string& f
   EXPECT_NEAR(timeline.get_duration_s(), straight_duration_s, 0.25 + tolerance.time_error_s);
 }
 
-void expect_straight_pictures(const FilmWorkspace& workspace, const std::string& file_name) {
+void expect_straight_pictures(const FilmWorkspace& workspace, const std::string& file_name, bool is_scanned) {
   constexpr std::size_t frame_size = 48UL * 32 * 3;
   constexpr std::size_t maximum_mean_error = 4;
   const std::string options =
       "-vf scale=48:32:flags=area+accurate_rnd+full_chroma_int,format=rgb24 -fps_mode passthrough -f rawvideo";
   IndexedFilm film(workspace.get_path(file_name));
+  if (is_scanned) {
+    film.scan_and_correct();
+  }
   const std::string actual =
       workspace.decode_output(film.join_segments(film.play_through_and_seek(), video_rendition), options);
   const std::string expected =

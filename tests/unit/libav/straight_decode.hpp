@@ -22,7 +22,7 @@ void expect_straight_decode(const FilmWorkspace& workspace, const std::string& f
                             DecodeTolerance tolerance = {});
 
 /// Expects each output frame to have the colours of FFmpeg's frame with its index, also after a seek.
-void expect_straight_pictures(const FilmWorkspace& workspace, const std::string& file_name);
+void expect_straight_pictures(const FilmWorkspace& workspace, const std::string& file_name, bool is_scanned = false);
 
 /// Expects the output to have neither silence nor loud noise in any 100 ms but those at its ends, also after a seek.
 void expect_continuous_sound(const FilmWorkspace& workspace, const std::string& file_name);

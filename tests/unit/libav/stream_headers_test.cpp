@@ -1,7 +1,6 @@
 #include <set>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/byte_order.hpp"
 #include "support/recording_reader.hpp"
@@ -101,11 +100,10 @@ TEST_F(StreamHeadersTest, ParameterSetsAreSearchedForInALargeFile) {
   expect_decodable_seek_points();
 }
 
-TEST_F(StreamHeadersTest, ParameterSetsThatCauseNoErrorApplyInALargeFile) {
+TEST_F(StreamHeadersTest, ParameterSetsThatCauseNoErrorApplyInALargeFileAfterAScan) {
   write_joined_film("h264", x264_options + "-coder 0 -crf 18", x264_options + "-coder 0 -crf 30");
   enlarge_file("film.mp4");
-  // Expected to fail: only a decoding error starts the search.
-  EXPECT_NONFATAL_FAILURE(expect_straight_pictures(workspace, "film.mp4"), "wrong_frames");
+  expect_straight_pictures(workspace, "film.mp4", true);
 }
 
 TEST_F(StreamHeadersTest, ParameterSetsAreSearchedForIfOnlyTheHeaderHasTheFirst) {

@@ -9,6 +9,7 @@
 
 #include "core/child_process.hpp"
 #include "media/container/index/indexer.hpp"
+#include "media/container/scan/source_scan.hpp"
 
 namespace playhead {
 namespace {
@@ -89,6 +90,12 @@ double compute_tone(double time_s) { return std::sin(2 * std::numbers::pi * (300
 
 IndexedFilm::IndexedFilm(const std::filesystem::path& path)
     : source(path), media(parse_media_index(serialize_media_index(build_media_index(source)))) {}
+
+ScanResult IndexedFilm::scan_and_correct() {
+  ScanResult result = scan_source(source, media, "");
+  media = parse_media_index(serialize_media_index(build_media_index(source, result.corrections)));
+  return result;
+}
 
 RenditionBytes IndexedFilm::encode_segment(FilmEncoder& encoder, std::int64_t index) const {
   std::vector<RenditionId> renditions;

@@ -2,6 +2,7 @@
 
 #include "encoder/backend.hpp"
 #include "media/file_source_reader.hpp"
+#include "media/scan_result.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace playhead {
@@ -49,6 +50,8 @@ double compute_tone(double time_s);
 struct IndexedFilm {
   explicit IndexedFilm(const std::filesystem::path& path);
 
+  /// Scans the source, and replaces `media` as a host would.
+  ScanResult scan_and_correct();
   std::unique_ptr<FilmEncoder> open_encoder() { return backend->open_film(media, source); }
   /// Encodes the lowest video rendition with all audio and subtitle renditions, then any that this has omitted.
   RenditionBytes encode_segment(FilmEncoder& encoder, std::int64_t index) const;

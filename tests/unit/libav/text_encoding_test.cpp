@@ -1,6 +1,5 @@
 #include "media/subtitles/text_encoding.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unicode/unistr.h>
 
@@ -63,9 +62,25 @@ TEST(TextEncodingTest, EnglishWithCurlyQuotesKeepsAPolishName) {
   for (int count = 0; count < 100; ++count) {
     text += "“It’s late,” I’m sure they don’t know.\n";
   }
-  const bool is_correct = convert_to_utf8(encode_text(text.c_str(), "cp1250"), "") == text;
-  // Expected to fail: the quotation marks choose Windows-1252.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_correct), "is_correct");
+  EXPECT_TRUE(convert_to_utf8(encode_text(text.c_str(), "cp1250"), "") == text);
+}
+
+TEST(TextEncodingTest, AnAlphabetDecidesAmongTheLatinCodePages) {
+  for (const auto& [text, encoding] : {std::pair("Ask Michał and Łukasz.", "cp1250"),
+                                       {"Ką tu čia veiki? Aš nežinau, jis grįš rytoj.", "cp1257"},
+                                       {"Şimdi değil, lütfen ışığı aç.", "cp1254"},
+                                       {"¿Qué? ¡Mañana!", "cp1252"},
+                                       {"Aquí está la señal de Cœur, él llegó.", "cp1252"},
+                                       {"It’s £5 for 3 m³.", "cp1252"},
+                                       {"À demain, très cher Jäger.", "cp1252"}}) {
+    EXPECT_EQ(convert_to_utf8(encode_text(text, encoding), ""), text);
+  }
+}
+
+TEST(TextEncodingTest, TraditionalChineseHasBig5) {
+  for (const char* language : {"zh-Hant", "zh-TW", "yue"}) {
+    EXPECT_EQ(convert_to_utf8(encode_text("請等", "big5"), language), "請等");
+  }
 }
 
 TEST(TextEncodingTest, TheContentOverridesAWrongLanguage) {

@@ -90,15 +90,18 @@ std::vector<ByteRange> sample_frames(FormatInput& input, const AVStream& stream,
   return frames;
 }
 
-/// Whether the frames at `probe_count` offsets of `range` have the size and the offsets that `frame_size` implies.
+/// Whether `frame` has the size and an offset that `frame_size` implies for a stream that begins at `first_offset`.
+bool is_regular_frame(ByteRange frame, std::int64_t first_offset, double frame_size) {
+  const double offset_error = std::remainder(static_cast<double>(frame.begin - first_offset), frame_size);
+  // A frame includes a hole that follows it.
+  return frame.size() > minimum_hole_size || std::max(std::abs(static_cast<double>(frame.size()) - frame_size),
+                                                      std::abs(offset_error) / 2) <= maximum_padding_size;
+}
+
+/// Whether the frames at `probe_count` offsets of `range` are regular.
 bool has_frame_size(FormatInput& input, const AVStream& stream, ByteRange range, double frame_size,
                     std::int64_t probe_count) {
-  const auto is_regular = [&](ByteRange frame) {
-    // A frame includes a hole that follows it.
-    const double offset_error = std::remainder(static_cast<double>(frame.begin - range.begin), frame_size);
-    return frame.size() > minimum_hole_size || std::max(std::abs(static_cast<double>(frame.size()) - frame_size),
-                                                        std::abs(offset_error) / 2) <= maximum_padding_size;
-  };
+  const auto is_regular = [&](ByteRange frame) { return is_regular_frame(frame, range.begin, frame_size); };
   // The last frame includes the tags that follow it.
   const std::int64_t size = range.size() - std::llround((sampled_frame_count + 4) * frame_size);
   for (std::int64_t index = 1; index <= probe_count && size > 0; ++index) {
@@ -172,7 +175,8 @@ std::int64_t measure_trailing_tag(BlockCache& file) {
 
 /// Fills in the seek points of `layout`, from the packet `first` on, and returns the duration.
 double index_elementary_stream(FormatInput& input, const AVStream& stream, const AVPacket& first,
-                               double film_duration_s, AudioFileLayout& layout, HeaderRecorder& recorder) {
+                               double film_duration_s, bool has_rate_change, AudioFileLayout& layout,
+                               HeaderRecorder& recorder) {
   const std::int64_t size = input.get_source().get_size();
   layout.seek_points = {{0, first.pos}};
   layout.frame_duration_s = get_duration_s(first, stream);
@@ -187,7 +191,7 @@ double index_elementary_stream(FormatInput& input, const AVStream& stream, const
         size > maximum_verified_size
             ? sparse_probe_count
             : std::min(range.size() / first.size / (sampled_frame_count / 2), dense_rate_probe_count);
-    if (has_frame_size(input, stream, range, layout.frame_size, probe_count)) {
+    if (!has_rate_change && has_frame_size(input, stream, range, layout.frame_size, probe_count)) {
       return duration_s;
     }
     layout.frame_size = 0;
@@ -232,7 +236,9 @@ SourceTrack index_stream(FormatInput& input, const Sidecar& sidecar, const AVPac
   if (is_elementary_stream(format)) {
     // An MP3 file states its encoder's delay.
     layout.start_s += to_source_time_s(std::max(stream.start_time, 0L), stream);
-    duration_s = index_elementary_stream(input, stream, first, film.end_s - origin_s, layout, recorder);
+    duration_s = index_elementary_stream(input, stream, first, film.end_s - origin_s,
+                                         film.corrections.variable_rate_file_indexes.contains(sidecar.file_index),
+                                         layout, recorder);
   } else if (format.duration > 0) {
     duration_s = static_cast<double>(format.duration) / AV_TIME_BASE;
   }
@@ -278,6 +284,28 @@ std::vector<std::pair<Rendition, SourceTrack>> list_audio_file_tracks(SourceRead
     log_warning("audio_file_ignored", {{"file_index", sidecar.file_index}, {"reason", error.what()}});
   }
   return tracks;
+}
+
+bool has_unindexed_rate_change(SourceReader& source, const SourceTrack& track) {
+  // Damage makes a frame or two irregular, and leaves the offsets of the later ones.
+  constexpr int minimum_irregular_count = 4;
+  const AudioFileLayout& layout = track.audio_file.value();
+  if (layout.frame_size == 0) {
+    return false;
+  }
+  SourceSlice slice(source, layout.range);
+  BlockCache file(slice);
+  file.set_sequential();
+  FormatInput input(file);
+  open_file(input);
+  for (int count = 0; const Packet packet = read_stream_packet(input, track.stream_index);) {
+    const ByteRange frame{packet->pos, packet->pos + packet->size};
+    count = is_regular_frame(frame, layout.seek_points.front().offset, layout.frame_size) ? 0 : count + 1;
+    if (count == minimum_irregular_count) {
+      return true;
+    }
+  }
+  return false;
 }
 
 AudioFileReader::AudioFileReader(BlockCache& file, const SourceTrack& track, const SourceLayout& layout)

@@ -13,6 +13,9 @@ namespace playhead {
 std::vector<std::pair<Rendition, SourceTrack>> list_audio_file_tracks(SourceReader& source, const Sidecar& sidecar,
                                                                       const SourceLayout& layout);
 
+/// Reads all of the audio file of `track` if its layout assumes a constant frame size. Returns whether that is wrong.
+bool has_unindexed_rate_change(SourceReader& source, const SourceTrack& track);
+
 /// Consecutive packets of an audio file beside the film, with the film's source times. It opens the file anew, so the
 /// packets do not depend on earlier reads.
 class AudioFileReader {

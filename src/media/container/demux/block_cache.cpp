@@ -12,6 +12,9 @@ constexpr std::int64_t maximum_read_ahead_size = 1 << 20;
 /// Fits the socket's buffer and the processor's cache, and saves 15 of 16 round trips to the host.
 constexpr std::int64_t maximum_bulk_size = 256 << 10;
 
+/// The distance from the latest read within which a sequential reader keeps its blocks.
+constexpr std::int64_t sequential_margin_size = 1 << 20;
+
 std::int64_t align_down(std::int64_t offset) { return offset - offset % BlockCache::block_size; }
 
 }  // namespace
@@ -75,7 +78,8 @@ void BlockCache::trim() {
 
 void BlockCache::read_ahead(std::int64_t block_offset) {
   const std::int64_t doubled_size = block_offset == read_ahead_window_.end ? 2 * read_ahead_window_.size() : 0;
-  const std::int64_t size = std::clamp(doubled_size, minimum_read_ahead_size, maximum_read_ahead_size);
+  const std::int64_t size = std::clamp(doubled_size, is_sequential_ ? maximum_read_ahead_size : minimum_read_ahead_size,
+                                       maximum_read_ahead_size);
   read_ahead_window_ = {block_offset, block_offset + size};
   prefetch_range(block_offset, size);
 }
@@ -89,6 +93,9 @@ const Bytes& BlockCache::load_block(std::int64_t block_offset) {
   if (is_cached_only_) {
     throw Error(ErrorCode::not_found, fmt::format("the block at offset {} is not cached", block_offset));
   }
+  if (is_sequential_ && std::ssize(blocks_) * block_size >= 4 * sequential_margin_size) {
+    retain_range({block_offset - sequential_margin_size, block_offset + sequential_margin_size});
+  }
   if (std::ssize(blocks_) * block_size >= capacity_bytes) {
     throw Error(ErrorCode::source_damaged, fmt::format("a header or segment spans more than {} MiB, up to offset {}",
                                                        capacity_bytes >> 20, block_offset));
@@ -101,8 +108,9 @@ const Bytes& BlockCache::load_block(std::int64_t block_offset) {
 }
 
 void BlockCache::read_blocks(std::int64_t block_offset) {
+  const std::int64_t bulk_size = reads_in_bulk_ ? maximum_bulk_size : block_size;
   const auto next_cached = blocks_.upper_bound(block_offset);
-  const std::int64_t end = std::min({block_offset + (reads_in_bulk_ ? maximum_bulk_size : block_size),
+  const std::int64_t end = std::min({block_offset + (is_sequential_ ? maximum_read_ahead_size : bulk_size),
                                      prefetched_.find_first_missing(block_offset),
                                      next_cached == blocks_.end() ? get_size() : next_cached->first});
   std::string content(end - block_offset, '\0');

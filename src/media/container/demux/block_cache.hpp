@@ -46,6 +46,8 @@ class BlockCache {
   /// While this is set, a read also takes the prefetched blocks after its own that have arrived, so which blocks are
   /// cached depends on timing. It suits verified bytes only: each unverified one can delay a result by another piece.
   void set_reads_in_bulk(bool reads_in_bulk) { reads_in_bulk_ = reads_in_bulk; }
+  /// For a reader of the whole file, which must be verified: reads in bulk, and keeps only the blocks near the latest.
+  void set_sequential() { is_sequential_ = reads_in_bulk_ = true; }
 
  private:
   const Bytes& load_block(std::int64_t block_offset);
@@ -59,6 +61,7 @@ class BlockCache {
   ByteRange read_ahead_window_;
   bool is_cached_only_ = false;
   bool reads_in_bulk_ = false;
+  bool is_sequential_ = false;
 };
 
 }  // namespace playhead

@@ -77,6 +77,10 @@ Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<B
     AVStream& copy = *avformat_new_stream(initial_streams_.get(), nullptr);
     check_libav_call(avcodec_parameters_copy(copy.codecpar, stream->codecpar), "copy the codec parameters");
     copy.time_base = stream->time_base;
+    if (const auto late = std::ranges::find(layout.late_streams, stream->id, &LateStream::id);
+        late != layout.late_streams.end() && late->continued_id != 0) {
+      copy.codecpar->codec_type = AVMEDIA_TYPE_DATA;
+    }
   }
   // Inferred timestamps would depend on what was read before.
   input_.get_format()->flags |= AVFMT_FLAG_NOFILLIN | (has_framed_packets() ? AVFMT_FLAG_NOPARSE : 0);

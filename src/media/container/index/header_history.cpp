@@ -160,7 +160,7 @@ void index_stream_headers(Demuxer& demuxer, HeaderRecorders recorders, SourceLay
   const AVStream& video = demuxer.get_initial_stream(demuxer.get_video_stream().index);
   HeaderRecorder first_video_headers;
   if (recorders.empty() && layout.parts.primary_index == 0 &&
-      record_first_video_headers(demuxer, first_video_headers, layout)) {
+      (record_first_video_headers(demuxer, first_video_headers, layout) || layout.corrections.needs_all_headers)) {
     recorders = scan_stream_headers(demuxer);
   }
   const bool is_scanned = !recorders.empty();

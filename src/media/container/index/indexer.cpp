@@ -70,7 +70,7 @@ void open_first_video(std::optional<Demuxer>& demuxer, BlockCache& cache, Contai
       throw;
     }
     cache.trim();
-    state.layout.parts = find_stream_parts(cache, {});
+    state.layout.parts = find_stream_parts(cache, state.layout);
     if (state.layout.parts.ranges.empty()) {
       throw;
     }
@@ -83,7 +83,7 @@ void open_first_video(std::optional<Demuxer>& demuxer, BlockCache& cache, Contai
 MeasuredFilm measure_parts(std::optional<Demuxer>& demuxer, BlockCache& cache, ContainerState& state) {
   const SourceLayout unmeasured_layout = state.layout;
   const auto update_parts = [&] {
-    StreamParts parts = find_stream_parts(cache, state.layout.timestamp_jumps);
+    StreamParts parts = find_stream_parts(cache, state.layout);
     if (parts.ranges.size() <= state.layout.parts.ranges.size()) {
       return false;
     }
@@ -105,7 +105,7 @@ MeasuredFilm measure_parts(std::optional<Demuxer>& demuxer, BlockCache& cache, C
 
 }  // namespace
 
-MediaIndex build_media_index(SourceReader& source) {
+MediaIndex build_media_index(SourceReader& source, const std::string& corrections) {
   const std::vector<Sidecar> sidecars = source.list_sidecars();
   const auto first_audio = std::ranges::find(sidecars, SidecarKind::audio, &Sidecar::kind);
   SourceSlice film(source, {0, first_audio == sidecars.end() ? source.get_size() : first_audio->source_range.begin});
@@ -114,6 +114,7 @@ MediaIndex build_media_index(SourceReader& source) {
   prefetch_header(cache);
 
   ContainerState state;
+  state.layout.corrections = parse_index_corrections(corrections);
   std::optional<Demuxer> opened_demuxer;
   open_first_video(opened_demuxer, cache, state);
   reader.stop_read_ahead();
@@ -126,7 +127,9 @@ MediaIndex build_media_index(SourceReader& source) {
     state.layout.scanned_entries = scan_index(*opened_demuxer, header_recorders);
     open_demuxer(opened_demuxer, cache, state);
   }
-  state.layout.late_streams = find_late_streams(*opened_demuxer);
+  state.layout.late_streams = find_late_streams(*opened_demuxer, LateStreamSearch::samples);
+  // These come last, so that the tracks of the samples keep their numbers.
+  std::ranges::copy(state.layout.corrections.late_streams, std::back_inserter(state.layout.late_streams));
   if (!state.layout.late_streams.empty()) {
     cache.clear();
     open_demuxer(opened_demuxer, cache, state);
@@ -151,7 +154,7 @@ MediaIndex build_media_index(SourceReader& source) {
       state.layout.font_file_indexes.push_back(sidecar.file_index);
     }
   }
-  for (const auto& [rendition, track] : list_subtitle_tracks(demuxer, source)) {
+  for (const auto& [rendition, track] : list_subtitle_tracks(demuxer, state.layout, source)) {
     info.renditions.push_back(rendition);
     state.layout.tracks[rendition.id] = track;
   }

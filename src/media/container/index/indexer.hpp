@@ -6,7 +6,8 @@
 namespace playhead {
 
 /// Indexes `source`, reading as little of it as possible. The result does not depend on how reads are split.
+/// `corrections` is ScanResult::corrections.
 /// Throws ErrorCode::unsupported_media with the cause, or the exception that `source` threw.
-MediaIndex build_media_index(SourceReader& source);
+MediaIndex build_media_index(SourceReader& source, const std::string& corrections = "");
 
 }  // namespace playhead

@@ -55,13 +55,14 @@ int get_stream_id(const FormatInput& input, const AVPacket& packet) {
 
 }  // namespace
 
-std::vector<LateStream> find_late_streams(const Demuxer& demuxer) {
+std::vector<LateStream> find_late_streams(const Demuxer& demuxer, LateStreamSearch search) {
   if (demuxer.get_container() != Container::mpegps) {
     return {};
   }
   BlockCache& source = demuxer.get_source();
-  const std::int64_t stride = std::max(source.get_size() / sample_count, sample_size);
-  for (std::int64_t offset = 0; offset < source.get_size(); offset += stride) {
+  const bool reads_samples = search == LateStreamSearch::samples;
+  const std::int64_t stride = reads_samples ? std::max(source.get_size() / sample_count, sample_size) : sample_size;
+  for (std::int64_t offset = 0; reads_samples && offset < source.get_size(); offset += stride) {
     source.prefetch_range(offset, sample_size);
   }
   FormatInput input(source);
@@ -103,9 +104,12 @@ std::vector<LateStream> find_late_streams(const Demuxer& demuxer) {
 }
 
 void add_late_streams(FormatInput& input, std::span<const LateStream> streams) {
-  for (const auto& [id, offset] : streams) {
+  for (const auto& [id, offset, continued_id] : streams) {
     if (offset == LateStream::unknown_offset) {
       add_subpicture_stream(input, id);
+      continue;
+    }
+    if (!input.get_range().contains(offset)) {
       continue;
     }
     input.seek_frame(-1, offset, AVSEEK_FLAG_BYTE);

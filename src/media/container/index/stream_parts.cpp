@@ -267,11 +267,12 @@ class PartSearch {
     for (const std::int64_t offset : probe_offsets) {
       const bool is_end = offset == source_.get_size() || jump_offsets.contains(offset);
       while (current_offset < offset) {
-        const std::optional<std::int64_t> other_offset = is_end ? probe_range_end({current_offset, offset}) : offset;
-        if (!other_offset || !has_other_video(*other_offset)) {
+        // Another video can end at a jump, and can begin there.
+        const std::int64_t other_offset = is_end ? probe_range_end({current_offset, offset}).value_or(offset) : offset;
+        if (!has_other_video(other_offset)) {
           break;
         }
-        const std::int64_t change_offset = apply_next_change({current_offset, *other_offset});
+        const std::int64_t change_offset = apply_next_change({current_offset, other_offset});
         changes.insert(change_offset);
         current_offset = std::max(change_offset, current_offset + packet_size_);
       }
@@ -360,14 +361,15 @@ class PartSearch {
 
 }  // namespace
 
-StreamParts find_stream_parts(BlockCache& source, std::span<const TimestampJump> jumps) {
+StreamParts find_stream_parts(BlockCache& source, const SourceLayout& layout) {
   FormatInput input(source);
   const AVInputFormat* format = input.probe_format();
   if (format != av_find_input_format("mpegts")) {
     return {};
   }
   open_input(input, *format);
-  std::set<std::int64_t> jump_offsets;
+  const std::span jumps = layout.timestamp_jumps;
+  std::set<std::int64_t> jump_offsets = layout.corrections.part_end_offsets;
   for (const TimestampJump& jump : jumps.first(std::min(jumps.size(), maximum_jump_count))) {
     jump_offsets.insert(jump.position.offset);
   }

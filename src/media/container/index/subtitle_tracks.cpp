@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "media/container/caption_data.hpp"
 #include "media/container/demux/ebml_reader.hpp"
 #include "media/container/index/matroska_scan.hpp"
 #include "media/container/index/tracks.hpp"
@@ -35,6 +36,29 @@ Tracks list_embedded_tracks(const Demuxer& demuxer) {
   return tracks;
 }
 
+/// Video with captions has their data in every frame or GOP, if only as padding, and nearly always uses CC1.
+void append_caption_tracks(Tracks& tracks, Demuxer& demuxer, std::set<int> channels) {
+  const AVStream& video = demuxer.get_video_stream();
+  if (!can_have_captions(*video.codecpar)) {
+    return;
+  }
+  demuxer.seek_to_start();
+  Packet packet = demuxer.read_video_packet();
+  while (packet && (packet->flags & AV_PKT_FLAG_KEY) == 0) {
+    demuxer.get_source().trim();
+    packet = demuxer.read_video_packet();
+  }
+  if (packet && !extract_caption_pairs(*packet, 0).empty()) {
+    channels.insert(1);
+  }
+  for (const int channel : channels) {
+    tracks.emplace_back(Rendition{.id = RenditionId(fmt::format("subtitles-cc{}", channel)),
+                                  .name = channel == 1 ? "Closed captions" : fmt::format("Closed captions {}", channel),
+                                  .is_hearing_impaired = true},
+                        SourceTrack{.stream_index = video.index, .caption_channel = channel});
+  }
+}
+
 void append_sidecar_tracks(Tracks& tracks, const Sidecar& sidecar, SourceReader& source) {
   SourceTrack location{.file_index = sidecar.file_index, .data_file_index = sidecar.data_file_index};
   if (!sidecar.data_file_index) {
@@ -60,7 +84,7 @@ AVCodecID identify_subtitle_codec(const Demuxer& demuxer, const AVStream& stream
                                                                                    : AV_CODEC_ID_NONE;
 }
 
-Tracks list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source) {
+Tracks list_subtitle_tracks(Demuxer& demuxer, const SourceLayout& layout, SourceReader& source) {
   Tracks tracks = list_embedded_tracks(demuxer);
   // VobSub comes last, so that the ids of the other tracks do not depend on an .idx file, which may be unavailable.
   std::set<std::optional<int>> omitted_file_indexes;
@@ -89,6 +113,7 @@ Tracks list_subtitle_tracks(const Demuxer& demuxer, SourceReader& source) {
     ++number;
   }
   std::erase_if(tracks, [&](const auto& track) { return omitted_file_indexes.contains(track.second.file_index); });
+  append_caption_tracks(tracks, demuxer, layout.corrections.caption_channels);
   tracks.resize(std::min(tracks.size(), maximum_tracks_per_kind));
   bool has_default = false;
   for (auto& [track, location] : tracks) {

@@ -18,6 +18,14 @@ class MpegSeeker final : public ContainerSeeker {
         split_streams_.emplace_back(stream, stream->codecpar->codec_id);
       }
     }
+    for (const LateStream& late : container.layout.late_streams) {
+      const std::span streams = list_streams(*container.input.get_format());
+      const auto stream = std::ranges::find(streams, late.id, &AVStream::id);
+      const auto continued = std::ranges::find(streams, late.continued_id, &AVStream::id);
+      if (late.continued_id != 0 && stream != streams.end() && continued != streams.end()) {
+        track_indexes_[(*stream)->index] = get_track_index((*continued)->index);
+      }
+    }
     if (!is_program_stream) {
       // A later program map table would change the codecs and parsers of the streams beyond the next seek.
       check_libav_call(
@@ -94,10 +102,21 @@ class MpegSeeker final : public ContainerSeeker {
     };
     set_codecs(AV_CODEC_ID_PCM_U8);
     const ScopeExit restore_codecs([&] { set_codecs(std::nullopt); });
-    return container_.input.read_packet();
+    Packet packet = container_.input.read_packet();
+    if (packet) {
+      packet->stream_index = get_track_index(packet->stream_index);
+    }
+    return packet;
+  }
+
+  int get_track_index(int stream_index) const {
+    const auto found = track_indexes_.find(stream_index);
+    return found == track_indexes_.end() ? stream_index : found->second;
   }
 
   const bool is_program_stream_;
+  /// From the index of each stream to which audio has moved, to that of the track's first stream.
+  std::map<int, int> track_indexes_;
   /// The audio streams that `splitters_` parse, with their first codecs.
   std::vector<std::pair<AVStream*, AVCodecID>> split_streams_;
   /// By stream index.

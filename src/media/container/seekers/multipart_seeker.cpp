@@ -12,7 +12,7 @@ namespace {
 std::vector<const AVStream*> list_compatible_streams(const Demuxer& part, const AVCodecParameters& codec) {
   std::vector<const AVStream*> streams;
   std::ranges::copy_if(part.get_streams(), std::back_inserter(streams), [&](const AVStream* stream) {
-    const AVCodecParameters& candidate = *stream->codecpar;
+    const AVCodecParameters& candidate = *part.get_initial_stream(stream->index).codecpar;
     return candidate.codec_type == codec.codec_type &&
            is_in_same_program(part.get_format(), part.get_video_stream(), *stream) &&
            (codec.codec_type == AVMEDIA_TYPE_AUDIO
@@ -73,6 +73,8 @@ class MultipartSeeker final : public ContainerSeeker {
 
  private:
   struct Part {
+    /// Has only the part's late streams.
+    SourceLayout layout;
     /// Null until open_part().
     std::unique_ptr<Demuxer> demuxer;
     /// From the index of each stream to those of the primary part's streams that it continues.
@@ -85,7 +87,10 @@ class MultipartSeeker final : public ContainerSeeker {
   Demuxer& open_part(std::size_t index) {
     Part& part = parts_[index];
     if (!part.demuxer) {
-      part.demuxer = std::make_unique<Demuxer>(get_source(), empty_layout_, container_.layout.parts.ranges[index]);
+      const ByteRange range = container_.layout.parts.ranges[index];
+      part.layout.late_streams = container_.layout.late_streams;
+      std::erase_if(part.layout.late_streams, [&](const LateStream& stream) { return !range.contains(stream.offset); });
+      part.demuxer = std::make_unique<Demuxer>(get_source(), part.layout, range);
       for (const AVStream* stream : get_primary_part().get_streams()) {
         if (const AVStream* successor = find_successor(get_primary_part(), *stream, *part.demuxer)) {
           part.output_indexes.emplace(successor->index, stream->index);
@@ -130,7 +135,6 @@ class MultipartSeeker final : public ContainerSeeker {
     }
   }
 
-  const SourceLayout empty_layout_;
   std::vector<Part> parts_;
   std::size_t part_index_ = 0;
   std::deque<Packet> packets_;

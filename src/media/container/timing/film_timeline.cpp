@@ -79,8 +79,10 @@ Timeline fit_timeline(SourceLayout& layout, AVRational source_rate, TimeWindow v
 
 void cut_at_keyframes(const Demuxer& demuxer, const SourceLayout& layout, Timeline& timeline) {
   std::vector<std::int64_t> frames;
-  for (const SeekPoint& keyframe : demuxer.get_keyframes()) {
-    frames.push_back((layout.get_frame_number(keyframe.time_s) + layout.frame_step - 1) / layout.frame_step);
+  for (std::size_t index = 0; const SeekPoint& keyframe : demuxer.get_keyframes()) {
+    if (!layout.corrections.false_keyframe_indexes.contains(index++)) {
+      frames.push_back((layout.get_frame_number(keyframe.time_s) + layout.frame_step - 1) / layout.frame_step);
+    }
   }
   std::ranges::sort(frames);
   if (!frames.empty()) {
@@ -101,7 +103,7 @@ MeasuredFilm measure_film(Demuxer& demuxer, SourceLayout& layout) {
   PacketSample tail = needs_samples ? read_tail_sample(demuxer, audio_indexes) : PacketSample();
   const AVRational frame_rate = measure_frame_rate(demuxer, tail);
   const double frame_duration_s = 1 / av_q2d(frame_rate);
-  layout.timestamp_jumps = find_timestamp_jumps(demuxer, layout.parts, tail, frame_duration_s);
+  layout.timestamp_jumps = find_timestamp_jumps(demuxer, layout, tail, frame_duration_s);
   if (!layout.timestamp_jumps.empty()) {
     tail = read_tail_sample(demuxer, audio_indexes);
   }

@@ -39,14 +39,6 @@ constexpr double maximum_probe_duration_s = 1;
 constexpr std::ptrdiff_t confirming_frame_count = 4;
 constexpr double maximum_confirming_duration_s = 3;
 
-/// A still picture with sound is not a jump.
-bool has_audio_between(const PacketSample& sample, const PacketRecord& previous, const PacketRecord& next) {
-  return std::ranges::any_of(sample.records, [&](const PacketRecord& record) {
-    return record.offset > previous.offset && record.offset < next.offset &&
-           record.time_s > previous.time_s + maximum_gap_s / 4 && record.time_s < next.time_s - maximum_gap_s / 4;
-  });
-}
-
 /// Returns the inverse bit rate of the consecutive records `video` after their last jump, or 0 if it is unknown. It
 /// omits the largest frame, because a keyframe can be most of a sample that is shorter than a keyframe interval.
 double measure_seconds_per_byte(std::span<const PacketRecord> video) {
@@ -128,13 +120,16 @@ class JumpSearch {
     }
   }
 
-  std::vector<TimestampJump> find_jumps(const StreamParts& parts) {
+  std::vector<TimestampJump> find_jumps(const SourceLayout& layout) {
     std::vector<std::int64_t> offsets(initial_interval_count);
     for (int index = 0; index < initial_interval_count; ++index) {
       offsets[index] = last_record_.offset / initial_interval_count * index;
     }
     probes_[last_record_.offset] = {last_record_};
-    for (const ByteRange& range : parts.ranges) {
+    for (const auto& [previous_offset, next_offset] : layout.corrections.jump_offsets) {
+      scan_frames(previous_offset, previous_offset, next_offset);
+    }
+    for (const ByteRange& range : layout.parts.ranges) {
       scan_frames(range.begin, range.begin - probe_size, range.begin + probe_size);
     }
     while (probes_.size() < maximum_probe_count) {
@@ -386,15 +381,30 @@ bool can_have_jumps(const Demuxer& demuxer) {
 
 }  // namespace
 
+bool has_audio_between(const PacketSample& sample, const PacketRecord& previous, const PacketRecord& next) {
+  return std::ranges::any_of(sample.records, [&](const PacketRecord& record) {
+    return record.offset > previous.offset && record.offset < next.offset &&
+           record.time_s > previous.time_s + maximum_gap_s / 4 && record.time_s < next.time_s - maximum_gap_s / 4;
+  });
+}
+
+bool is_file_hole(const SourceLayout& layout, std::int64_t file_size, const PacketRecord& previous,
+                  const PacketRecord& next) {
+  const double step_s = next.decoding_time_s - previous.decoding_time_s;
+  return step_s > 0 &&
+         maximum_rate_ratio * static_cast<double>(next.offset - previous.offset) * (layout.end_s - layout.start_s) >
+             step_s * static_cast<double>(file_size);
+}
+
 bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next) {
   const double step_s = next.decoding_time_s - previous.decoding_time_s;
   return step_s < -maximum_overlap_s || step_s > maximum_gap_s;
 }
 
-std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const StreamParts& parts, const PacketSample& tail,
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const SourceLayout& layout, const PacketSample& tail,
                                                 double frame_duration_s) {
   return can_have_jumps(demuxer) && tail.has_stream(demuxer.get_video_stream().index)
-             ? JumpSearch(demuxer, tail, frame_duration_s).find_jumps(parts)
+             ? JumpSearch(demuxer, tail, frame_duration_s).find_jumps(layout)
              : std::vector<TimestampJump>();
 }
 
@@ -423,10 +433,7 @@ void require_no_missed_jump(Demuxer& demuxer, const SourceLayout& layout, double
   const PacketRecord& previous = video.end()[-late_count - 1];
   const PacketRecord& next = video.end()[-late_count];
   const double step_s = next.decoding_time_s - previous.decoding_time_s;
-  // A hole in the file takes about the bytes of its duration.
-  const bool is_hole =
-      maximum_rate_ratio * static_cast<double>(next.offset - previous.offset) * (layout.end_s - layout.start_s) >
-      step_s * static_cast<double>(demuxer.get_source().get_size());
+  const bool is_hole = is_file_hole(layout, demuxer.get_source().get_size(), previous, next);
   if (step_s > maximum_gap_s && !is_hole && !has_audio_between(sample, previous, next) &&
       std::abs(video.back().decoding_time_s - next.decoding_time_s) < maximum_confirming_duration_s) {
     throw Error(ErrorCode::source_damaged,

@@ -9,13 +9,20 @@ namespace playhead {
 ///
 /// It probes a few offsets, and then bisects each interval whose duration is negative or does not fit the bit rate of
 /// a neighbor, and a few that fit the median bit rate worst. A jump that is smaller than the effect of the varying bit
-/// rate on those durations goes unnoticed, unless it is between two of `parts`.
-std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const StreamParts& parts, const PacketSample& tail,
+/// rate on those durations goes unnoticed, unless the parts or the corrections of `layout` locate it.
+std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const SourceLayout& layout, const PacketSample& tail,
                                                 double frame_duration_s);
 
 /// Throws ErrorCode::source_damaged if `window` lies within a forward jump that find_timestamp_jumps() has missed. It
 /// reads from the video of `seek_time_s` to the window's first packet.
 void require_no_missed_jump(Demuxer& demuxer, const SourceLayout& layout, double seek_time_s, TimeWindow window);
+
+/// Whether `sample` has sound between two consecutive video records, which makes their distance a still picture.
+bool has_audio_between(const PacketSample& sample, const PacketRecord& previous, const PacketRecord& next);
+
+/// Whether the bytes between two consecutive video records are about those of their distance in time, as in a hole.
+bool is_file_hole(const SourceLayout& layout, std::int64_t file_size, const PacketRecord& previous,
+                  const PacketRecord& next);
 
 /// Whether the timestamps jump between two consecutive records of a video stream.
 bool is_timestamp_jump(const PacketRecord& previous, const PacketRecord& next);

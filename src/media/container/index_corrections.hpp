@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "core/json.hpp"
+
+namespace playhead {
+
+/// A stream of an MPEG program or transport stream that begins after libavformat's probe.
+struct LateStream {
+  /// For a subpicture stream that only a DVD's navigation packets show.
+  static constexpr std::int64_t unknown_offset = -1;
+
+  int id = 0;
+  /// Of one of its packets.
+  std::int64_t offset = 0;
+  /// The PID of the audio that has moved to this stream, which is then no track of its own; 0 if there is none.
+  int continued_id = 0;
+
+  bool operator==(const LateStream&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LateStream, id, offset, continued_id)
+
+/// Where a scan of the whole file has found something that the samples of indexing miss. Indexing reads those parts
+/// too. The catalogue stores this as JSON, and it stays valid under other encoder profiles.
+struct IndexCorrections {
+  /// The offsets of the two video packets around each timestamp jump.
+  std::set<std::pair<std::int64_t, std::int64_t>> jump_offsets;
+  /// In MPEG-TS, the offsets of video packets that may follow a part with other streams.
+  std::set<std::int64_t> part_end_offsets;
+  std::vector<LateStream> late_streams;
+  /// A keyframe depends on in-band headers that are neither in it nor at the start of the film.
+  bool needs_all_headers = false;
+  /// The indexes in Demuxer::get_keyframes() of those at which a player of `source` cannot start.
+  std::set<std::size_t> false_keyframe_indexes;
+  /// The CEA-608 channels, from 1 to 4, that have captions.
+  std::set<int> caption_channels;
+  /// The indexes of the audio files whose bit rate changes.
+  std::set<int> variable_rate_file_indexes;
+
+  bool operator==(const IndexCorrections&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IndexCorrections, jump_offsets, part_end_offsets, late_streams,
+                                                needs_all_headers, false_keyframe_indexes, caption_channels,
+                                                variable_rate_file_indexes)
+
+/// `text` is ScanResult::corrections.
+inline IndexCorrections parse_index_corrections(const std::string& text) {
+  return text.empty() ? IndexCorrections() : Json::parse(text).get<IndexCorrections>();
+}
+
+}  // namespace playhead

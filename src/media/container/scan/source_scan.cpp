@@ -1,0 +1,101 @@
+#include "media/container/scan/source_scan.hpp"
+
+#include "media/container/audio/audio_file.hpp"
+#include "media/container/index/indexer.hpp"
+#include "media/container/index/late_streams.hpp"
+#include "media/container/scan/packet_checks.hpp"
+
+namespace playhead {
+namespace {
+
+/// One correction can uncover another, as a jump in a part that had been skipped.
+constexpr int maximum_pass_count = 4;
+
+std::string format_corrections(const IndexCorrections& corrections) {
+  return corrections == IndexCorrections() ? "" : dump_json(corrections);
+}
+
+/// Returns all of `index` on which playlists and segments depend.
+Json describe_index(const MediaIndex& index) {
+  const Timeline& timeline = index.info.timeline;
+  return {index.info, timeline.cuts ? Json(*timeline.cuts) : Json(),
+          parse_container_state(index.container_state).layout};
+}
+
+/// Reads the film's own file once, and adds to `corrections` where it contradicts `index`. Returns its bit rates.
+ScanResult check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& corrections) {
+  ContainerState state = parse_container_state(index.container_state);
+  BlockCache cache(film, std::move(state.header_blocks));
+  cache.set_sequential();
+  Demuxer demuxer(cache, state.layout);
+  for (const LateStream& stream : find_late_streams(demuxer, LateStreamSearch::whole_file)) {
+    corrections.late_streams.push_back(stream);
+  }
+
+  ScanResult result;
+  const PacketChecks checks = make_packet_checks({demuxer, state.layout, index.info, corrections, result});
+  for (AVStream* stream : demuxer.get_streams()) {
+    // No check needs them, and libavformat would add each to its index.
+    if (demuxer.has_framed_packets() && stream != &demuxer.get_video_stream()) {
+      stream->discard = AVDISCARD_ALL;
+    }
+  }
+  demuxer.seek_to_start();
+  std::int64_t offset = 0;
+  while (const Packet packet = demuxer.read_packet()) {
+    packet->pos = offset = packet->pos >= 0 ? packet->pos : offset;
+    for (const std::unique_ptr<PacketCheck>& check : checks) {
+      if (packet->size > 0 && packet->stream_index == demuxer.get_video_stream().index) {
+        check->add_video_packet(*packet);
+      } else if (packet->size > 0) {
+        check->add_other_packet(*packet);
+      }
+    }
+  }
+  std::ranges::for_each(checks, &PacketCheck::finish);
+  return result;
+}
+
+/// Returns the index of `film` with `corrections`, but keeps the false keyframes of `previous` if without the new ones
+/// the intervals would be too long for `source_rendition`.
+MediaIndex build_corrected_index(SourceReader& film, const IndexCorrections& previous, IndexCorrections& corrections) {
+  MediaIndex index = build_media_index(film, format_corrections(corrections));
+  if (corrections.false_keyframe_indexes != previous.false_keyframe_indexes &&
+      !index.info.find_rendition(source_rendition)) {
+    corrections.false_keyframe_indexes = previous.false_keyframe_indexes;
+    return build_media_index(film, format_corrections(corrections));
+  }
+  return index;
+}
+
+}  // namespace
+
+ScanResult scan_source(SourceReader& source, const MediaIndex& index, const std::string& corrections) {
+  IndexCorrections accepted = parse_index_corrections(corrections);
+  for (const auto& [id, track] : parse_container_state(index.container_state).layout.tracks) {
+    if (track.audio_file && has_unindexed_rate_change(source, track)) {
+      accepted.variable_rate_file_indexes.insert(track.file_index.value());
+    }
+  }
+
+  // The files beside the film affect nothing that the passes check.
+  SourceSlice film(source, {0, index.get_film_size()});
+  MediaIndex film_index = build_media_index(film, corrections);
+  for (int pass = 1;; ++pass) {
+    IndexCorrections found = accepted;
+    ScanResult result = check_index(film, film_index, found);
+    result.corrections = format_corrections(accepted);
+    if (found == accepted || pass == maximum_pass_count ||
+        format_corrections(found).size() > maximum_corrections_size) {
+      return result;
+    }
+    MediaIndex corrected = build_corrected_index(film, accepted, found);
+    if (describe_index(corrected) == describe_index(film_index)) {
+      return result;
+    }
+    accepted = std::move(found);
+    film_index = std::move(corrected);
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "media/film_info.hpp"
+
+namespace playhead {
+
+/// Every host keeps the corrections of every film in memory, and sends them to workers in a message.
+inline constexpr std::size_t maximum_corrections_size = 12 << 10;
+
+/// What a scan of a film's whole source has found.
+struct ScanResult {
+  /// The IndexCorrections as JSON, which only workers parse; empty if the samples alone give the right index.
+  std::string corrections;
+  /// Of `source_rendition` under the corrected index; 0 if there is none, or if the video could not be read to its end.
+  std::int64_t source_bits_per_second = 0;
+  std::int64_t source_peak_bits_per_second = 0;
+
+  /// Replaces the estimated bit rates of `info`, on which no segment depends.
+  void apply_bit_rates(FilmInfo& info) const {
+    for (Rendition& rendition : info.renditions) {
+      if (rendition.id == source_rendition && source_bits_per_second > 0) {
+        rendition.bits_per_second = source_bits_per_second;
+        rendition.peak_bits_per_second = source_peak_bits_per_second;
+      }
+    }
+  }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanResult, corrections, source_bits_per_second, source_peak_bits_per_second)
+
+}  // namespace playhead
