@@ -37,6 +37,7 @@ CopyHolder::CopyHolder(const LibraryContext& context, SourceStore& store, Librar
   register_handler(delete_copy_method, &CopyHolder::delete_copy);
   register_handler(store_chunk_method, &CopyHolder::store_chunk);
   register_handler(read_chunk_method, &CopyHolder::read_chunk);
+  register_handler(find_whole_copies_method, &CopyHolder::find_whole_copies);
   context.rpc.register_method(claim_room_method, [this](const CopyQuery& claim, const RpcContext& call) {
     if (!failed_films_.contains(claim.film) || claim.size_bytes == 0) {
       claims_.set_claim(claim.film, call.caller, claim.size_bytes,
@@ -250,6 +251,17 @@ Task<SegmentReply> CopyHolder::read_chunk(SegmentKey key) {
   key.track.profile = (co_await resolve_copy(key.track.film, get_copy_key(key.track).source)).get_profile();
   const OptionalSegment chunk = co_await store_.read_chunk(key);
   co_return chunk ? send_segment(key, *chunk) : SegmentReply();
+}
+
+Task<std::set<FilmId>> CopyHolder::find_whole_copies(std::vector<CopyQuery> queries) {
+  std::set<FilmId> films;
+  for (const CopyQuery& query : queries) {
+    const SourceStore::Copy* const stored = store_.find_copy(co_await resolve_copy(query.film, query.source));
+    if (stored != nullptr && stored->size_bytes >= std::max<std::int64_t>(query.size_bytes, 1)) {
+      films.insert(query.film);
+    }
+  }
+  co_return films;
 }
 
 void CopyHolder::handle_film_change(const FilmId& film) {

@@ -34,6 +34,7 @@ class CopyHolder {
   Task<HostCopy> delete_copy(DeleteCopyRequest request);
   Task<NoMessage> store_chunk(WithPayload<ChunkHeader> request);
   Task<SegmentReply> read_chunk(SegmentKey key);
+  Task<std::set<FilmId>> find_whole_copies(std::vector<CopyQuery> queries);
 
   /// Returns the copy that a request means. Without a `source`, that is the one of this host's record, or else the
   /// largest, from which a film that has been added again is indexed.

@@ -7,9 +7,6 @@
 namespace playhead {
 namespace {
 
-/// A film does not fit if too few of this many hosts have room for it.
-constexpr std::size_t candidate_count = 16;
-
 class Surveyor {
  public:
   Surveyor(const LibraryContext& context, LibraryFilm& film) : context_(context), film_(film) {}
@@ -101,7 +98,7 @@ Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film,
     return !copy.uses_library() && (copy.is_room_claimed || is_nearly_full(copy, film.files));
   };
   if (targets.size() < copy_count || std::ranges::any_of(targets, is_poor_choice) || (was_kept && !is_whole())) {
-    co_await surveyor.ask_hosts(context.hosts.rank_hosts(film.id.value, candidate_count));
+    co_await surveyor.ask_hosts(context.hosts.rank_hosts(film.id.value, candidate_host_count));
   }
   CopySurvey survey = surveyor.summarize();
   survey.host_count = host_count;

@@ -5,6 +5,7 @@
 #include "core/event_loop.hpp"
 #include "core/ids.hpp"
 #include "core/json.hpp"
+#include "store/source_id.hpp"
 
 namespace playhead {
 
@@ -72,6 +73,22 @@ struct LibrarySummary {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LibrarySummary, film_counts, at_risk_count, degraded_part_count,
                                                 films_at_risk)
 
+/// A film that Catalogue::undelete_film() can bring back.
+struct RemovedFilm {
+  FilmId film_id;
+  std::string title;
+  double removed_at_s = 0;
+  /// A holder that has been down keeps its copy for longer. Absent if no operator of this fleet has removed the film's
+  /// pins, so that its copies stay until one does.
+  std::optional<double> expires_at_s;
+  /// The size of the film's source, or 0 if that is unknown.
+  std::int64_t size_bytes = 0;
+  /// The number of reachable hosts that have all of it.
+  std::int64_t copy_count = 0;
+  SourceId source_id;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedFilm, film_id, title, removed_at_s, expires_at_s, size_bytes, copy_count, source_id)
+
 /// The operator's view of the films that the fleet keeps. FilmRecord::set_keep() keeps or releases a film.
 class Library {
  public:
@@ -81,6 +98,13 @@ class Library {
   virtual Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) = 0;
   /// Returns the reachable hosts with a whole copy of a film that this host owns; none unless the film is kept.
   virtual std::vector<HostId> list_whole_holders(const FilmId& /*film*/) const { return {}; }
+  /// Returns the number of films of which this host has pinned chunks that too few hosts have which are not draining.
+  /// A film whose owner does not answer counts. The trash does not.
+  virtual Task<std::int64_t> count_films_awaiting_copies() { co_return 0; }
+  /// Returns the films in the trash, the latest first, without their `copy_count`.
+  virtual std::vector<RemovedFilm> list_removed_films() const { return {}; }
+  /// Returns `films` with their `copy_count`.
+  virtual Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) { co_return films; }
   /// Summarizes the films that this host owns, from memory.
   virtual LibrarySummary summarize_owned_films() const = 0;
 };

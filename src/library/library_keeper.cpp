@@ -14,8 +14,8 @@ constexpr Duration sweep_pause_per_host = 40ms;
 
 }  // namespace
 
-LibraryKeeper::LibraryKeeper(const LibraryContext& context, MediaIndexLoader load_media_index)
-    : context_(context), loop_(context.loop), load_media_index_(std::move(load_media_index)) {
+LibraryKeeper::LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index, Duration trash_retention)
+    : context_(context), loop_(context.loop), store_(store), load_media_index_(std::move(load_media_index)), trash_retention_(trash_retention) {
   context.rpc.register_method(report_copies_method, [this](const CopyReport& report, const RpcContext& call) {
     for (const auto& [id, has_changed] : report) {
       const std::shared_ptr<LibraryFilm> film = get_film(id);
@@ -101,7 +101,10 @@ Task<FilmLocation> LibraryKeeper::locate_film(FilmId film) {
   const TimePoint deadline = loop_.now() + library_call_timeout;
   while (!view->is_surveyed() && co_await check_ended_.wait(deadline)) {
   }
-  co_return FilmLocation{view->files.empty() ? std::nullopt : std::optional(view->files.front()), view->copies};
+  if (view->files.empty()) {
+    co_return FilmLocation();
+  }
+  co_return FilmLocation{view->files.front(), view->copies, {view->files.begin() + 1, view->files.end()}};
 }
 
 std::shared_ptr<LibraryFilm> LibraryKeeper::open_film(const FilmId& film) {

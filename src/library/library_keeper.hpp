@@ -4,6 +4,8 @@
 
 #include "library/library_progress.hpp"
 #include "library/library_protocol.hpp"
+#include "library/removed_films.hpp"
+#include "library/retirement.hpp"
 #include "library/source_status.hpp"
 
 namespace playhead {
@@ -14,7 +16,7 @@ namespace playhead {
 /// noticed when it happens. Reports of holders, and changes of the catalogue and the membership, only make that sooner.
 class LibraryKeeper final : public Library {
  public:
-  LibraryKeeper(const LibraryContext& context, MediaIndexLoader load_media_index);
+  LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index, Duration trash_retention);
   LibraryKeeper(const LibraryKeeper&) = delete;
   LibraryKeeper& operator=(const LibraryKeeper&) = delete;
   ~LibraryKeeper() override;
@@ -26,6 +28,11 @@ class LibraryKeeper final : public Library {
     return fetch_owners_statuses(context_, std::move(films));
   }
   std::vector<HostId> list_whole_holders(const FilmId& film) const override;
+  Task<std::int64_t> count_films_awaiting_copies() override { return playhead::count_films_awaiting_copies(context_, store_); }
+  std::vector<RemovedFilm> list_removed_films() const override { return playhead::list_removed_films(context_.catalogue, trash_retention_); }
+  Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) override {
+    return playhead::count_removed_copies(context_, std::move(films));
+  }
   LibrarySummary summarize_owned_films() const override;
 
   /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.
@@ -71,7 +78,9 @@ class LibraryKeeper final : public Library {
 
   const LibraryContext& context_;
   EventLoop& loop_;
+  SourceStore& store_;
   MediaIndexLoader load_media_index_;
+  Duration trash_retention_;
   LibraryFilms films_;
   /// It may name a film twice; LibraryFilm::check_state decides.
   std::deque<FilmId> check_queue_;

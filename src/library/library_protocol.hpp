@@ -52,8 +52,9 @@ using CopyReport = std::map<FilmId, bool>;
 struct FilmLocation {
   std::optional<SourceFile> file;
   HostCopies copies;
+  std::vector<SourceFile> sidecar_files;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilmLocation, file, copies)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmLocation, file, copies, sidecar_files)
 
 // From an owner to a holder. Those that change a copy reply with its new state.
 inline constexpr RpcMethod<CopyQuery, HostCopy> describe_copy_method{"library.describe_copy"};
@@ -70,12 +71,17 @@ inline constexpr RpcMethod<NoMessage, Duration> schedule_transfer_method{"librar
 /// Replies once the chunk is durable. The film must have a reservation on the callee.
 inline constexpr RpcMethod<WithPayload<ChunkHeader>, NoMessage> store_chunk_method{"library.store_chunk"};
 
+/// From any host: returns the films of which the callee has at least `size_bytes`, also in its trash.
+inline constexpr RpcMethod<std::vector<CopyQuery>, std::set<FilmId>> find_whole_copies_method{"library.find_whole_copies"};
+
 // To an owner.
 inline constexpr RpcMethod<CopyReport, NoMessage> report_copies_method{"library.report_copies"};
 inline constexpr RpcMethod<FilmId, FilmLocation> locate_film_method{"library.locate_film"};
 inline constexpr RpcMethod<std::vector<FilmId>, std::map<FilmId, SourceStatus>> get_statuses_method{
     "library.get_statuses"};
 
+/// A film's copies are among this many hosts. It does not fit if too few of them have room for it.
+inline constexpr std::size_t candidate_host_count = 16;
 /// The timeout of the calls that carry no chunk and delete nothing.
 inline constexpr Duration library_call_timeout = 2s;
 

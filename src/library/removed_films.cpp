@@ -1,0 +1,53 @@
+#include "library/removed_films.hpp"
+
+#include <ranges>
+
+#include "catalogue/entry_commands.hpp"
+#include "library/library_protocol.hpp"
+
+namespace playhead {
+
+std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration trash_retention) {
+  std::vector<RemovedFilm> films;
+  for (const FilmId& film : catalogue.list_removed_films()) {
+    const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);
+    const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
+    if (addition == nullptr) {
+      continue;
+    }
+    const double removed_at_s = static_cast<double>(addition->removed_at) / 1000;
+    const bool is_held = addition->get_status() <= PinStatus::suspended;
+    if (const double expires_at_s = removed_at_s + to_seconds(trash_retention);
+        is_held || expires_at_s > get_unix_time_s()) {
+      const FilmRecord record = derive_record(film, *addition);
+      films.push_back({film, record.title, removed_at_s, is_held ? std::nullopt : std::optional(expires_at_s),
+                       record.source ? record.source->size : 0, 0, find_source_id(record).value_or(SourceId())});
+    }
+  }
+  std::ranges::sort(films, {}, [](const RemovedFilm& film) { return std::pair(-film.removed_at_s, film.film_id); });
+  return films;
+}
+
+Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& context, std::vector<RemovedFilm> films) {
+  std::map<HostId, std::vector<CopyQuery>> queries;
+  for (const RemovedFilm& film : films) {
+    for (const HostId& host : context.hosts.rank_reachable_storage_hosts(film.film_id.value, candidate_host_count)) {
+      queries[host].push_back({film.film_id, film.size_bytes, film.source_id});
+    }
+  }
+  std::vector<Future<std::optional<std::set<FilmId>>>> replies;
+  replies.reserve(queries.size());
+  for (const auto& [host, host_queries] : queries) {
+    replies.push_back(start_task(
+        context.loop, context.hosts.try_call(host, find_whole_copies_method, host_queries, {library_call_timeout})));
+  }
+  for (const auto& reply : replies) {
+    const std::set<FilmId> whole_films = (co_await reply.get()).value_or(std::set<FilmId>());
+    for (RemovedFilm& film : films) {
+      film.copy_count += whole_films.contains(film.film_id) ? 1 : 0;
+    }
+  }
+  co_return films;
+}
+
+}  // namespace playhead
