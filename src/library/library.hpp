@@ -87,7 +87,8 @@ struct RemovedFilm {
   std::int64_t copy_count = 0;
   SourceId source_id;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedFilm, film_id, title, removed_at_s, expires_at_s, size_bytes, copy_count, source_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemovedFilm, film_id, title, removed_at_s, expires_at_s, size_bytes, copy_count,
+                                   source_id)
 
 /// The operator's view of the films that the fleet keeps. FilmRecord::set_keep() keeps or releases a film.
 class Library {

@@ -14,8 +14,13 @@ constexpr Duration sweep_pause_per_host = 40ms;
 
 }  // namespace
 
-LibraryKeeper::LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index, Duration trash_retention)
-    : context_(context), loop_(context.loop), store_(store), load_media_index_(std::move(load_media_index)), trash_retention_(trash_retention) {
+LibraryKeeper::LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index,
+                             Duration trash_retention)
+    : context_(context),
+      loop_(context.loop),
+      store_(store),
+      load_media_index_(std::move(load_media_index)),
+      trash_retention_(trash_retention) {
   context.rpc.register_method(report_copies_method, [this](const CopyReport& report, const RpcContext& call) {
     for (const auto& [id, has_changed] : report) {
       const std::shared_ptr<LibraryFilm> film = get_film(id);

@@ -16,7 +16,8 @@ namespace playhead {
 /// noticed when it happens. Reports of holders, and changes of the catalogue and the membership, only make that sooner.
 class LibraryKeeper final : public Library {
  public:
-  LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index, Duration trash_retention);
+  LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index,
+                Duration trash_retention);
   LibraryKeeper(const LibraryKeeper&) = delete;
   LibraryKeeper& operator=(const LibraryKeeper&) = delete;
   ~LibraryKeeper() override;
@@ -28,8 +29,12 @@ class LibraryKeeper final : public Library {
     return fetch_owners_statuses(context_, std::move(films));
   }
   std::vector<HostId> list_whole_holders(const FilmId& film) const override;
-  Task<std::int64_t> count_films_awaiting_copies() override { return playhead::count_films_awaiting_copies(context_, store_); }
-  std::vector<RemovedFilm> list_removed_films() const override { return playhead::list_removed_films(context_.catalogue, trash_retention_); }
+  Task<std::int64_t> count_films_awaiting_copies() override {
+    return playhead::count_films_awaiting_copies(context_, store_);
+  }
+  std::vector<RemovedFilm> list_removed_films() const override {
+    return playhead::list_removed_films(context_.catalogue, trash_retention_);
+  }
   Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) override {
     return playhead::count_removed_copies(context_, std::move(films));
   }

@@ -72,7 +72,8 @@ inline constexpr RpcMethod<NoMessage, Duration> schedule_transfer_method{"librar
 inline constexpr RpcMethod<WithPayload<ChunkHeader>, NoMessage> store_chunk_method{"library.store_chunk"};
 
 /// From any host: returns the films of which the callee has at least `size_bytes`, also in its trash.
-inline constexpr RpcMethod<std::vector<CopyQuery>, std::set<FilmId>> find_whole_copies_method{"library.find_whole_copies"};
+inline constexpr RpcMethod<std::vector<CopyQuery>, std::set<FilmId>> find_whole_copies_method{
+    "library.find_whole_copies"};
 
 // To an owner.
 inline constexpr RpcMethod<CopyReport, NoMessage> report_copies_method{"library.report_copies"};

@@ -10,9 +10,9 @@ namespace {
 bool has_chunks(const HostCopy& copy, const CopyChunks& chunks, const SourceFile& file) {
   const auto needed = chunks.find(file.get_name());
   const SegmentSet* const stored = copy.find_chunks(file);
-  return needed == chunks.end() || (stored != nullptr && std::ranges::all_of(needed->second, [stored](SegmentRange range) {
-                                      return stored->contains(range);
-                                    }));
+  return needed == chunks.end() ||
+         (stored != nullptr &&
+          std::ranges::all_of(needed->second, [stored](SegmentRange range) { return stored->contains(range); }));
 }
 
 Task<bool> has_enough_copies(const LibraryContext& context, std::shared_ptr<const FilmRecord> record, CopyChunks chunks,
@@ -28,7 +28,8 @@ Task<bool> has_enough_copies(const LibraryContext& context, std::shared_ptr<cons
     return !context.hosts.is_local(host) && context.hosts.is_reachable(host) &&
            !context.hosts.get_hosts().at(host).is_draining && !copy.is_cached && !copy.is_disk_failing &&
            copy.has_pins(pins) && has_chunks(copy, chunks, *location->file) &&
- std::ranges::all_of(location->sidecar_files, std::bind_front(has_chunks, std::cref(copy), std::cref(chunks)));
+           std::ranges::all_of(location->sidecar_files,
+                               std::bind_front(has_chunks, std::cref(copy), std::cref(chunks)));
   };
   co_return std::cmp_greater_equal(std::ranges::count_if(location->copies, is_replacement), copy_count);
 }
