@@ -144,9 +144,17 @@ class Losses:
 
 
 def check_served_after_save(history: History) -> Iterator[Violation]:
+    """Only `source` and alternate audio may instead have been made from the library for a request."""
     saves = SaveTimes(history)
+    remux_times: dict[tuple[SegmentKey, str | None], float] = {}
+    for remux in history.list_records("segment_remuxed"):
+        if remux["rendition"].endswith(("source", "-surround")):
+            remux_times.setdefault((get_segment_key(remux), remux.get("profile")), remux["time"])
     for request in history.list_requests("segment"):
-        if request["status"] in (200, 206) and saves.find_first_time(request) > request["time"] + CLOCK_TOLERANCE_S:
+        if request["status"] not in (200, 206):
+            continue
+        remux_time = remux_times.get((get_segment_key(request), request.get("profile")), math.inf)
+        if min(saves.find_first_time(request), remux_time) > request["time"] + CLOCK_TOLERANCE_S:
             yield Violation("served_before_saved", request)
 
 

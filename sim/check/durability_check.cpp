@@ -1,4 +1,5 @@
 #include "sim/check/observer.hpp"
+#include "sim/workload/workload.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -17,6 +18,8 @@ class DurabilityCheck : public Observer {
     } else if (event.name == "segment_saved") {
       context.intact_copies[event.get_host()].insert(event.get_segment());
       context.once_saved.insert(event.get_segment());
+    } else if (event.name == "segment_remuxed" && event.get("rendition") == source_rendition_name) {
+      remuxed_.insert(event.get_segment());
     } else if (event.name == "segment_corrupted") {
       hosts_[event.get_host()].corrupted.insert(event.get_segment());
       excuse_loss(event, context);
@@ -25,9 +28,9 @@ class DurabilityCheck : public Observer {
     } else if (event.name == "disk_replaced") {
       observe_disk_replacement(event, context);
     } else if (event.name == "segments_served") {
-      expected_anywhere_.insert_listed(event);
+      served_.insert_listed(event);
     } else if (event.is_request("segment") && event.is_success()) {
-      expected_anywhere_.insert(event.get_segment());
+      served_.insert(event.get_segment());
     }
   }
 
@@ -36,7 +39,16 @@ class DurabilityCheck : public Observer {
       report_missing(context, expected, hosts_[host_index].found,
                      fmt::format("host {} lacks a segment that it saved", host_index));
     }
-    report_missing(context, expected_anywhere_, found_or_excused_, "no host has a segment that was served or moved");
+    report_missing(context, moved_, found_or_excused_, "no host has a segment that was moved");
+    // A kept film's `source` is made for each request, and need not be saved.
+    for (const auto& [track, segments] : remuxed_.tracks) {
+      found_or_excused_.insert(track, segments);
+    }
+    // The loss of these has been reported above.
+    for (const auto& [track, segments] : moved_.tracks) {
+      found_or_excused_.insert(track, segments);
+    }
+    report_missing(context, served_, found_or_excused_, "no host has a segment that was served");
   }
 
  private:
@@ -78,7 +90,7 @@ class DurabilityCheck : public Observer {
     const std::string reason = event.get("reason");
     if (reason == "moved") {
       context.intact_copies[event.get_host()].erase(key);
-      expected_anywhere_.insert(key);
+      moved_.insert(key);
       return;
     }
     const bool is_allowed =
@@ -91,7 +103,9 @@ class DurabilityCheck : public Observer {
   }
 
   std::map<int, Host> hosts_;
-  SegmentKeySet expected_anywhere_;
+  SegmentKeySet served_;
+  SegmentKeySet moved_;
+  SegmentKeySet remuxed_;
   SegmentKeySet found_or_excused_;
 };
 

@@ -28,6 +28,11 @@ void declare_settings(EncoderOptions& options, Settings& settings) {
         .target = &options.verified_reads_only,
         .description = "Give workers only source bytes that have passed the torrent's hash, at the cost of longer "
                        "waits. Either way a segment is saved only after its source is verified."},
+       {.key = "encoder.max_film_send_mbit_s",
+        .target = &options.max_film_send_mbit_s,
+        .description = "The rate at which this host sends other hosts the segments of one film that it makes on request. "
+                       "Beyond it, the film's segments are saved and spread over the fleet.",
+        .minimum = 0.001},
        {.key = "encoder.hang_timeout_s",
         .target = &options.hang_timeout,
         .description = "Replace a worker that makes no progress for this long while it is neither paused nor waiting "

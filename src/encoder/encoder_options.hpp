@@ -16,6 +16,7 @@ struct EncoderOptions {
   /// cannot overlap the download of a piece, which lengthens each cold wait. Turn it on for swarms whose peers are
   /// hostile. See journal/unverified-reads.md.
   bool verified_reads_only = false;
+  double max_film_send_mbit_s = 200;
   Duration hang_timeout = 5s;
   /// A worker that has not abandoned a cancelled job after this time is replaced.
   Duration cancel_timeout = 500ms;

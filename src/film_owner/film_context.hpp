@@ -2,6 +2,7 @@
 
 #include "coordination/ownership.hpp"
 #include "film_owner/owner_dependencies.hpp"
+#include "jobs/remux_service.hpp"
 #include "planner/playhead_table.hpp"
 
 namespace playhead {
@@ -21,6 +22,12 @@ struct FilmContext : OwnerDependencies {
   std::weak_ptr<void> owner;
 
   TrackKey make_track(const RenditionId& rendition) const { return record->make_track(rendition); }
+
+  /// Returns whether `source_rendition` is made on request (see RemuxingSegments), so that its viewers need no run.
+  bool is_source_unplanned() const {
+    const auto current = catalogue.find_film(record->id);
+    return current && is_made_on_request(*current, source_rendition);
+  }
 
   /// Returns a host besides `host` that may make the film's segments.
   std::optional<HostId> find_other_encoder_host(const HostId& host) const {

@@ -82,6 +82,10 @@ void FilmDemand::record_loss(const RenditionId& rendition, SegmentIndex lost_ind
 }
 
 std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
+  if (const bool is_unplanned = film_.is_source_unplanned();
+      std::exchange(is_source_unplanned_, is_unplanned) && !is_unplanned) {
+    record_cause({source_rendition}, {.name = "operator", .detail = "the film is no longer kept"});
+  }
   if (std::exchange(has_loss_, false)) {
     playheads_.drop_passed_segments(film_.loop.now());
   }
@@ -89,7 +93,10 @@ std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
 }
 
 std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
-  std::vector<SegmentDemand> demands = playheads_.list_demands(rendition, saved);
+  std::vector<SegmentDemand> demands;
+  if (rendition != source_rendition || !is_source_unplanned_) {
+    demands = playheads_.list_demands(rendition, saved);
+  }
   const auto get_part_start = [this](std::int64_t part) {
     return SegmentIndex(film_.timeline.get_segment_count() * part / preparation_part_count_);
   };

@@ -62,6 +62,8 @@ class FilmDemand {
   std::map<RenditionId, PlacementCause> causes_;
   /// Whether one of `causes_` is a loss.
   bool has_loss_ = false;
+  /// FilmContext::is_source_unplanned() when the causes were last taken.
+  bool is_source_unplanned_ = false;
 };
 
 }  // namespace playhead

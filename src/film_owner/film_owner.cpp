@@ -201,7 +201,7 @@ void FilmOwner::update_plan() {
   for (const PlacedRun& placed : placement_.get_runs()) {
     prepare_run(placed);
   }
-  if (!readers_.empty()) {
+  if (!readers_.empty() || (!waiters_.empty() && film_.is_source_unplanned())) {
     download_.open_source();
   }
   if (download_.is_open()) {

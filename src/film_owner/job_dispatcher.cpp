@@ -42,7 +42,7 @@ void JobDispatcher::update_run_jobs() {
   request_missing_audio();
   const std::map<SegmentKey, Priority> due = list_due_segments();
   for (const auto& [key, priority] : due) {
-    if (const auto request = requests_.find(key); request == requests_.end() || request->second.priority != priority) {
+    if (const auto request = requests_.find(key); request == requests_.end() || (request->second.priority != priority && !request->second.is_polled)) {
       const auto next = due.find({key.track, key.index + 1});
       start_request(key, priority, next != due.end() && next->second == priority);
     }
@@ -53,7 +53,7 @@ void JobDispatcher::update_run_jobs() {
     const SegmentKey video{film_.make_track(source_rendition), key.index};
     const bool is_part_of_run = key == video || (request.priority.urgency == Urgency::waiting &&
                                                  !saved_.get_finished(source_rendition).contains(key.index));
-    return is_part_of_run && !due.contains(video) && request.withdrawal.request_stop();
+    return is_part_of_run && !request.is_polled && !due.contains(video) && request.withdrawal.request_stop();
   });
 }
 
@@ -77,6 +77,18 @@ void JobDispatcher::request_omitted_segment(const SegmentKey& key) {
                                : 0;
     start_request(key, {Urgency::playback, film_.loop.now() + from_seconds(delay_s)});
   }
+}
+
+void JobDispatcher::request_unplanned_segment(const SegmentKey& key) {
+  const auto previous = requests_.find(key);
+  if (key.index.value < 0 || key.index >= film_.timeline.get_end() ||
+      saved_.get_finished(source_rendition).contains(key.index) ||
+      (previous != requests_.end() && (previous->second.is_polled || previous->second.priority.urgency == Urgency::waiting))) {
+    return;
+  }
+  const Request request{{Urgency::playback, film_.loop.now()}, true};
+  film_.spawn_task(run_request({.key = key, .priority = request.priority}, request));
+  std::exchange(requests_[key], request).withdrawal.request_stop();
 }
 
 std::optional<Error> JobDispatcher::find_refusal(const SegmentKey& key) const {
@@ -161,11 +173,12 @@ void JobDispatcher::start_request(const SegmentKey& key, const Priority& priorit
     }
   }
   const Request request{priority};
-  film_.spawn_task(run_request(std::move(job), request.withdrawal));
+  film_.spawn_task(run_request(std::move(job), request));
   std::exchange(requests_[key], request).withdrawal.request_stop();
 }
 
-Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
+Task<> JobDispatcher::run_request(SegmentJob job, Request request) {
+  const std::stop_source& withdrawal = request.withdrawal;
   const SegmentKey key = job.key;
   const ScopeExit on_exit([&] {
     if (!withdrawal.stop_requested()) {
@@ -175,7 +188,7 @@ Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
   });
   const LinkedStopSource stop(withdrawal.get_token(), film_.stop.get_token());
   try {
-    co_await make_segment(job, withdrawal.get_token(), stop.get_token());
+    co_await make_segment(job, request, stop.get_token());
     failures_.erase(key.track.rendition);
     co_return;
   } catch (const std::exception& exception) {
@@ -202,21 +215,28 @@ Task<> JobDispatcher::run_request(SegmentJob job, std::stop_source withdrawal) {
   }
 }
 
-Task<> JobDispatcher::make_segment(SegmentJob job, std::stop_token withdrawal, std::stop_token stop) {
+Task<> JobDispatcher::make_segment(SegmentJob job, const Request& request, std::stop_token stop) {
   const bool is_video = job.key.track.rendition == source_rendition;
+  const bool may_be_remote =
+      is_video || (film_.is_source_unplanned() && job.priority.urgency != Urgency::speculative);
+  const auto record_result = [&](const HostId& host, const OmittedTracks& omitted) {
+    // The other tracks of a polled segment are made only if they are polled too.
+    request.is_polled ? saved_.record_saved(job.key, host, list_audio_and_subtitle_renditions(film_.record->info))
+                      : record_saved_segment(job.key, host, omitted);
+  };
   std::optional<HostId> trial_host;
   while (!trial_host) {
-    const HostId host = is_video ? select_remux_host(job) : film_.rpc.get_local_host();
+    const HostId host = may_be_remote ? select_remux_host(job) : film_.rpc.get_local_host();
     try {
       OmittedTracks omitted;
-      if (is_video) {
+      if ((is_video && !request.is_polled) || host != film_.rpc.get_local_host()) {
         omitted = co_await film_.jobs.remux_segment(host, job, stop);
       } else {
         // A backfill outlasts the ownership, which ends seconds after the last viewer has left.
-        co_await start_task(film_.loop, film_.jobs.extract_segment(job.key, job.priority, withdrawal, job.member))
+        co_await start_task(film_.loop, film_.jobs.extract_segment(job.key, job.priority, request.withdrawal.get_token(), job.member))
             .get(no_deadline, stop);
       }
-      co_return record_saved_segment(job.key, host, omitted);
+      co_return record_result(host, omitted);
     } catch (const Error& error) {
       if (error.get_details().contains(crash_count_field)) {
         trial_host = film_.find_other_encoder_host(host);
@@ -230,7 +250,7 @@ Task<> JobDispatcher::make_segment(SegmentJob job, std::stop_token withdrawal, s
     }
   }
   const OmittedTracks omitted = co_await film_.jobs.repeat_job(*trial_host, job, stop);
-  record_saved_segment(job.key, *trial_host, omitted);
+  record_result(*trial_host, omitted);
 }
 
 HostId JobDispatcher::select_remux_host(const SegmentJob& job) const {
@@ -240,7 +260,7 @@ HostId JobDispatcher::select_remux_host(const SegmentJob& job) const {
   if (film_.options.pool_encoders && should_remux_at_replica(site, job.priority, film_.loop.now())) {
     const HostId replica = film_.membership.rank_hosts(SegmentShard(job.key).get_rendezvous_key(), 1).front();
     if (const HostInfo& info = film_.membership.get_hosts().at(replica);
-        info.profile == get_encoder_profile(job.key.track.profile) && !info.is_sick &&
+        info.profile == get_encoder_profile(job.key.track.profile) && !info.is_impaired() &&
         !failed_hosts_.contains(replica)) {
       return replica;
     }

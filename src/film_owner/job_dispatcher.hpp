@@ -18,6 +18,8 @@ class JobDispatcher {
   void record_saved_segment(const SegmentKey& key, const HostId& host, const OmittedTracks& omitted);
   /// Has an omitted segment made for a viewer who has asked for it.
   void request_omitted_segment(const SegmentKey& key);
+  /// Has a segment of `source_rendition` saved that no run needs, and that an edge could not have made on request.
+  void request_unplanned_segment(const SegmentKey& key);
 
   /// Returns the failure of the last job of the track, if it was this host's and `key` needs such a job.
   std::optional<Error> find_refusal(const SegmentKey& key) const;
@@ -26,6 +28,8 @@ class JobDispatcher {
  private:
   struct Request {
     Priority priority;
+    /// Whether a poll has asked for this video segment. It then outlasts the runs, and is made without other tracks.
+    bool is_polled = false;
     std::stop_source withdrawal;
   };
 
@@ -41,9 +45,9 @@ class JobDispatcher {
   std::map<SegmentKey, Priority> list_due_segments() const;
   /// Replaces the request for `key`, if there is one. The job continues at the new priority.
   void start_request(const SegmentKey& key, const Priority& priority, bool is_lead_in = false);
-  Task<> run_request(SegmentJob job, std::stop_source withdrawal);
+  Task<> run_request(SegmentJob job, Request request);
   /// Crashes prove the segment damaged only if they repeat on a second host, where the fleet has one.
-  Task<> make_segment(SegmentJob job, std::stop_token withdrawal, std::stop_token stop);
+  Task<> make_segment(SegmentJob job, const Request& request, std::stop_token stop);
   HostId select_remux_host(const SegmentJob& job) const;
 
   FilmContext& film_;

@@ -15,7 +15,7 @@ constexpr Duration replication_allowance = 10s;
 }  // namespace
 
 SavedSegments::SavedSegments(FilmContext& film, LossHandler on_loss) : film_(film), on_loss_(std::move(on_loss)) {
-  for (const Rendition& rendition : film.record->info.renditions) {
+  for (const Rendition& rendition : film.record->info.list_all_renditions()) {
     if (rendition.kind == RenditionKind::video) {
       video_renditions_.push_back(rendition.id);
       tracks_.try_emplace(rendition.id);

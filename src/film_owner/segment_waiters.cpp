@@ -30,6 +30,9 @@ std::string_view SegmentWaiters::find_wait_reason(const SegmentKey& key) const {
   }
   // A reader of the film's own file needs no run.
   const bool is_reader = key.track.rendition == original_rendition;
+  if (key.track.rendition == source_rendition && film_.is_source_unplanned()) {
+    return download_.lacks_source(key.index) ? "downloading" : "encoding";
+  }
   if (const PlacedRun* placed = runs_.find_approaching_run(key.track.rendition, key.index);
       !is_reader && (placed == nullptr || placed->status.is<PendingRun>())) {
     return "queued";
@@ -58,6 +61,12 @@ PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
 }
 
 void SegmentWaiters::omit_unplanned_companion(const SegmentKey& key) const {
+  const Rendition* track = film_.record->info.find_rendition(key.track.rendition);
+  // No video job makes it. While a run fetches its source, it takes no part in ordering the swarm's work.
+  if (track != nullptr && track->is_alternate_audio() && !download_.lacks_source(key.index)) {
+    saved_.record_omitted(key);
+    return;
+  }
   bool has_only_video = false;
   for (const RenditionId& rendition : saved_.list_producing_renditions(key.track.rendition)) {
     const PlacedRun* placed = runs_.find_approaching_run(rendition, key.index);
@@ -65,12 +74,14 @@ void SegmentWaiters::omit_unplanned_companion(const SegmentKey& key) const {
         (placed != nullptr && find_priority(placed->run.demands, key.index, film_.get_encoding_horizon()))) {
       return;
     }
-    if (saved_.has_positions(rendition)) {
+    if (saved_.has_positions(rendition) && rendition == source_rendition && film_.is_source_unplanned()) {
+      has_only_video = true;
+    } else if (saved_.has_positions(rendition)) {
       saved_.request_listing(rendition, {key.index, key.index + 1});
       has_only_video = has_only_video || saved_.find_missing_audio(rendition, key.index);
     }
   }
-  if (has_only_video && film_.record->info.find_rendition(key.track.rendition) != nullptr) {
+  if (has_only_video && track != nullptr) {
     saved_.record_omitted(key);
   }
 }
@@ -79,6 +90,8 @@ bool SegmentWaiters::answer_poll(const SegmentKey& key, const Poll& poll) const 
   omit_unplanned_companion(key);
   if (saved_.is_omitted(key)) {
     dispatcher_.request_omitted_segment(key);
+  } else if (key.track.rendition == source_rendition && film_.is_source_unplanned()) {
+    dispatcher_.request_unplanned_segment(key);
   }
   try {
     if (PollReply hosts = find_reply(key)) {

@@ -2,6 +2,7 @@
 
 #include "coordination/protocol.hpp"
 #include "coordination/publication.hpp"
+#include "core/hash.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
@@ -13,13 +14,19 @@ namespace {
 
 /// An encoder that has begun a segment for a viewer gets its bytes within this time, even if the viewer then leaves.
 constexpr Duration encoder_read_deadline = 10s;
+/// A viewer's unsaved segments stay with one worker for about this many.
+constexpr std::int64_t segments_per_worker = 64;
 
-void count_job(bool is_encoder_job, const RenditionId& rendition, const std::string& outcome) {
-  if (is_encoder_job) {
+void count_job(bool is_encoder_job, const SegmentJob& job, const std::string& outcome) {
+  if (!job.is_saved) {
+    get_counter("playhead_unsaved_remuxes_total", "Segments of kept films that were made for a request, by outcome.",
+                {{"outcome", outcome == "saved" ? "made" : outcome}})
+        .Increment();
+  } else if (is_encoder_job) {
     get_counter("playhead_encoder_jobs_total", "Segment jobs by outcome: saved, discarded or an error code.",
                 {{"outcome", outcome}})
         .Increment();
-  } else if (rendition != source_rendition) {
+  } else if (job.key.track.rendition != source_rendition) {
     get_counter("playhead_extractions_total",
                 "Segments of audio and subtitle tracks that were made apart from the video, by outcome.",
                 {{"outcome", outcome}})
@@ -62,12 +69,12 @@ Task<JobExecution::Outcome> JobExecution::execute() {
     // Corrupt bytes explain a failure, and distort the cost.
     outcome = omitted ? outcome : Outcome();
     result_.saved.set_value(omitted);
-    count_job(is_encoder_job_, request_.key.track.rendition, omitted ? "saved" : "discarded");
+    count_job(is_encoder_job_, request_, omitted ? "saved" : "discarded");
   } catch (const std::exception& failure) {
     const Error error = Error::from_exception(failure);
     result_.encoded.set_error(error);
     result_.saved.set_error(error);
-    count_job(is_encoder_job_, request_.key.track.rendition, std::string(get_error_name(error.get_code())));
+    count_job(is_encoder_job_, request_, std::string(get_error_name(error.get_code())));
   }
   co_return outcome;
 }
@@ -115,11 +122,20 @@ bool JobExecution::can_start_early() const {
   return state_ == State::fetching && source_ && attempt_count_ == 0 && request_.priority.urgency == Urgency::waiting;
 }
 
+std::optional<std::size_t> JobExecution::find_preferred_slot(std::size_t slot_count) const {
+  if (request_.is_saved || !media_) {
+    return std::nullopt;
+  }
+  const SegmentIndex point = media_->info.timeline.find_preceding_seek_point(request_.key.index);
+  return (compute_checksum(request_.key.track.film.value) + point.value / segments_per_worker) % slot_count;
+}
+
 Task<> JobExecution::open_source() {
   const auto& [film, profile, rendition] = request_.key.track;
   require_profile(host_.launcher.get_profile(), get_encoder_profile(profile));
   media_ = co_await host_.indexes.load_media_index(film, profile, cancellation_.get_token());
-  if (request_.key.index != init_segment_index) {
+  // A worker that continues a keyframe interval reads only the end of an unsaved segment's range.
+  if (request_.key.index != init_segment_index && request_.is_saved) {
     expected_range_ = media_->segments.at(request_.key.index.value).range;
   }
   const bool allow_unverified = is_encoder_job_ && !host_.launcher.get_options().verified_reads_only;
@@ -172,7 +188,7 @@ Task<> JobExecution::wait_for_slot() {
   ByteRange range = is_video() ? expected_range_ : ByteRange();
   // Playback has already needed the bytes that the segment shares with its predecessor, which its worker has kept.
   if (const SegmentIndex index = request_.key.index;
-      is_video() && request_.priority.urgency != Urgency::waiting && index.value > 0) {
+      !range.empty() && request_.priority.urgency != Urgency::waiting && index.value > 0) {
     range.begin = std::max(range.begin, media_->segments[index.value - 1].range.end);
   }
   const ByteRange blocking_byte{source_->get_last_read_offset(), source_->get_last_read_offset() + 1};
@@ -266,6 +282,13 @@ Task<std::optional<OmittedTracks>> JobExecution::save_if_verified(WorkerResult r
       co_await host_.launcher.check_workers();
     }
     throw Error(ErrorCode::encoder_failed, result.failure->what(), {{crash_confirmation_field, request_.has_crashed}});
+  }
+  if (!request_.is_saved) {
+    unsaved_outputs_ = std::move(result.outputs);
+    for (const RenditionId& rendition : std::views::keys(unsaved_outputs_)) {
+      log_debug("segment_remuxed", describe_segment({{key.track.film, key.track.profile, rendition}, key.index}));
+    }
+    co_return OmittedTracks();
   }
   log_debug("segment_verified", describe_segment(key));
   if (request_.priority.urgency == Urgency::waiting) {

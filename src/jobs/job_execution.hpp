@@ -72,6 +72,10 @@ class JobExecution {
 
   const SegmentJob& get_request() const { return request_; }
   const StartedJob& get_result() const { return result_; }
+  /// Returns the outputs of a finished job that is not saved.
+  const RenditionBytes& get_unsaved_outputs() const { return unsaved_outputs_; }
+  /// Returns the slot among `slot_count` that should make an unsaved segment, which changes only at a seek point.
+  std::optional<std::size_t> find_preferred_slot(std::size_t slot_count) const;
   State get_state() const { return state_; }
   SlotStatus get_status() const;
   bool is_blocked() const { return worker_ && source_->is_waiting(); }
@@ -101,6 +105,7 @@ class JobExecution {
   SegmentJob request_;
   std::function<void()> on_change_;
   StartedJob result_{Future<Duration>(host_.loop), Future<std::optional<OmittedTracks>>(host_.loop)};
+  RenditionBytes unsaved_outputs_;
   /// Applies in the state `running`.
   Priority lowest_read_priority_{Urgency::speculative, no_deadline};
   bool is_encoder_job_ = false;

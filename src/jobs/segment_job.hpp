@@ -15,7 +15,7 @@ struct SegmentJob {
   /// Audio and subtitle tracks whose segments of the same index are made with a video segment, if they need no further
   /// bytes and do not fail.
   std::vector<RenditionId> companions;
-  /// The host whose swarm session supplies the source bytes that the library lacks.
+  /// The host whose swarm session supplies the source bytes that the library lacks; empty to read only the library.
   HostId source_host;
   /// It orders the job's source reads, and the job itself in the remux pool.
   Priority priority;
@@ -27,6 +27,8 @@ struct SegmentJob {
   AccountId member;
   /// Whether an encoder of this host has crashed or hung on the segment before.
   bool has_crashed = false;
+  /// If false, the outputs are only returned; see SegmentJobQueue::make_unsaved_segments().
+  bool is_saved = true;
 };
 
 /// The film's audio and subtitle tracks whose segments a video job has not saved. Each needs a job of its own.

@@ -122,12 +122,24 @@ void SegmentJobQueue::handle_encoder_change() {
 }
 
 Task<OmittedTracks> SegmentJobQueue::run_remux_job(SegmentJob job, std::stop_token stop) {
+  const std::shared_ptr<RemuxJob> finished = co_await join_remux_job(std::move(job), std::move(stop));
+  // The job reads only verified bytes, so it is never discarded.
+  co_return finished->execution.get_result().saved.get_result().value();
+}
+
+Task<RenditionBytes> SegmentJobQueue::make_unsaved_segments(SegmentJob job) {
+  job.is_saved = false;
+  co_return (co_await join_remux_job(std::move(job), {}))->execution.get_unsaved_outputs();
+}
+
+Task<std::shared_ptr<SegmentJobQueue::RemuxJob>> SegmentJobQueue::join_remux_job(SegmentJob job, std::stop_token stop) {
   const auto request_scheduling = [this] { request_remux_scheduling(host_.loop.now()); };
-  std::shared_ptr<RemuxJob> shared = remux_jobs_[job.key];
-  if (!shared) {
-    shared = remux_jobs_[job.key] = std::make_shared<RemuxJob>(host_, job, request_scheduling);
-    host_.loop.spawn(execute_remux_job(shared));
+  std::shared_ptr<RemuxJob>& entry = remux_jobs_[{job.key, job.is_saved}];
+  if (!entry) {
+    entry = std::make_shared<RemuxJob>(host_, job, request_scheduling);
+    host_.loop.spawn(execute_remux_job(entry));
   }
+  const std::shared_ptr<RemuxJob> shared = entry;
   const auto priority = shared->priorities.insert(job.priority);
   const ScopeExit on_exit([&] {
     shared->priorities.erase(priority);
@@ -135,8 +147,8 @@ Task<OmittedTracks> SegmentJobQueue::run_remux_job(SegmentJob job, std::stop_tok
   });
   shared->execution.set_route(job.source_host, *shared->priorities.begin());
   request_scheduling();
-  // The job reads only verified bytes, so it is never discarded.
-  co_return (co_await shared->execution.get_result().saved.get(no_deadline, std::move(stop))).value();
+  co_await shared->execution.get_result().saved.get(no_deadline, std::move(stop));
+  co_return shared;
 }
 
 double SegmentJobQueue::get_remux_jobs_per_slot() const {
@@ -149,7 +161,7 @@ double SegmentJobQueue::get_remux_jobs_per_slot() const {
 Task<> SegmentJobQueue::execute_remux_job(std::shared_ptr<RemuxJob> job) {
   const ScopeExit removal([&] {
     if (!job->execution.is_cancelled()) {
-      remux_jobs_.erase(job->execution.get_request().key);
+      remux_jobs_.erase({job->execution.get_request().key, job->execution.get_request().is_saved});
     }
     request_remux_scheduling(host_.loop.now());
   });
@@ -183,11 +195,12 @@ void SegmentJobQueue::schedule_remux_slots() {
   const TimePoint now = host_.loop.now();
   std::vector<JobExecution*> jobs;
   std::vector<RemuxWork> queued;
-  for (const auto& [key, job] : remux_jobs_) {
+  for (const std::shared_ptr<RemuxJob>& job : std::views::values(remux_jobs_)) {
     const bool is_queued = job->execution.get_state() == JobExecution::State::queued;
     if (is_queued || job->execution.can_start_early()) {
       jobs.push_back(&job->execution);
-      queued.push_back({key, job->execution.get_request().priority, is_queued, job->execution.get_request().member});
+      const SegmentJob& request = job->execution.get_request();
+      queued.push_back({request.key, request.priority, is_queued, request.member, job->execution.find_preferred_slot(remux_slots_.size())});
     }
   }
   std::vector<RemuxSlotSnapshot> slots;

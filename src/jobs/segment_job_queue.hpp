@@ -47,6 +47,10 @@ class SegmentJobQueue {
   /// of their priorities. A job that all of its callers have stopped ends, unless it is computing or saving. Throws
   /// like StartedJob.
   Task<OmittedTracks> run_remux_job(SegmentJob job, std::stop_token stop);
+  /// Makes `job` from the library in the remux pool, and returns its outputs without saving them. Throws like
+  /// StartedJob, or ErrorCode::not_found if the library lacks its source.
+  Task<RenditionBytes> make_unsaved_segments(SegmentJob job);
+  std::size_t get_remux_slot_count() const { return remux_slots_.size(); }
   /// Returns the number of the remux pool's unfinished jobs that are not speculative, per slot.
   double get_remux_jobs_per_slot() const;
 
@@ -62,6 +66,8 @@ class SegmentJobQueue {
 
   Task<> execute_encoder_job(std::list<JobExecution>::iterator job);
   void handle_encoder_change();
+  /// Returns the finished job.
+  Task<std::shared_ptr<RemuxJob>> join_remux_job(SegmentJob job, std::stop_token stop);
   Task<> execute_remux_job(std::shared_ptr<RemuxJob> job);
   void request_remux_scheduling(TimePoint time);
   void update_remux_jobs();
@@ -77,8 +83,8 @@ class SegmentJobQueue {
   CallbackList<> encoder_callbacks_;
 
   std::vector<WorkerSlot> remux_slots_;
-  /// Without those that have been cancelled.
-  std::map<SegmentKey, std::shared_ptr<RemuxJob>> remux_jobs_;
+  /// By key and SegmentJob::is_saved, without those that have been cancelled.
+  std::map<std::pair<SegmentKey, bool>, std::shared_ptr<RemuxJob>> remux_jobs_;
   TimePoint remux_scheduling_time_ = no_deadline;
   Subscription remux_scheduling_timer_;
 };

@@ -54,6 +54,21 @@ std::vector<ChunkReader::Holder> ChunkReader::list_holders(const SourceFile& fil
   return holders;
 }
 
+FilmLocation ChunkReader::locate_local_copy(const FilmId& film) const {
+  const auto record = context_.catalogue.find_film(film);
+  const std::optional<SourceId> source = record ? find_source_id(*record) : std::nullopt;
+  const SourceStore::Copy* copy = source ? store_.find_copy({film, *source}) : nullptr;
+  if (copy == nullptr) {
+    return {};
+  }
+  HostCopy local{.chunks = copy->chunks};
+  local.source = source;
+  return {SourceFile{.index = record->source->file_index,
+                     .size = record->source->size,
+                     .concatenation = record->source->appended_file_indexes.empty() ? SourceId() : *source},
+          {{context_.rpc.get_local_host(), std::move(local)}}};
+}
+
 Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vector<Holder> holders) {
   std::optional<Future<OptionalSegment>> read = cache_.find(key);
   if (!read) {

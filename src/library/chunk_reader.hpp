@@ -28,6 +28,8 @@ class ChunkReader {
   }
   /// Returns the reachable hosts that have `chunk`, this one first.
   std::vector<Holder> list_holders(const SourceFile& file, const HostCopies& copies, SegmentIndex chunk) const;
+  /// Returns what this host has of the file of `film`, which needs no answer from the film's owner.
+  FilmLocation locate_local_copy(const FilmId& film) const;
 
  private:
   Future<OptionalSegment> start_read(const SegmentKey& key, std::vector<Holder> holders);

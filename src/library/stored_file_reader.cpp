@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t cached_location_count = 256;
 /// A location is used for as long as it leads to the bytes. After a miss, the owner is asked at most this often.
 constexpr Duration refresh_interval = 2s;
+/// After this time, a list of holders is refreshed in the background, so that new copies get their share of the reads.
+constexpr Duration holder_list_lifetime = 60s;
 
 /// An owner of the previous release omits SourceFile::concatenation.
 bool is_source_of(const SourceFile& file, const FilmRecord& record) {
@@ -26,18 +28,59 @@ StoredFileReader::StoredFileReader(const LibraryContext& context, ChunkReader& r
       })) {}
 
 Task<Bytes> StoredFileReader::read_range(FilmId film, ByteRange range, std::stop_token stop) {
+  if (Bytes bytes = co_await read_at(film, reader_.locate_local_copy(film), range, stop); !bytes.empty()) {
+    co_return bytes;
+  }
   std::shared_ptr<const FilmLocation> previous;
   for (const Duration maximum_age : {Duration::max(), refresh_interval}) {
     const auto location = co_await locate_film(film, maximum_age).get(no_deadline, stop);
-    const ByteRange part = range.intersect({0, location->file ? location->file->size : 0});
-    if (std::exchange(previous, location) != location && !part.empty() && range.begin >= 0) {
-      if (Bytes bytes = co_await reader_.read_range(film, *location->file, location->copies, part, stop);
-          !bytes.empty()) {
+    if (std::exchange(previous, location) != location) {
+      if (Bytes bytes = co_await read_at(film, *location, range, stop); !bytes.empty()) {
         co_return bytes;
       }
     }
   }
   co_return Bytes();
+}
+
+Task<Bytes> StoredFileReader::read_at(const FilmId& film, const FilmLocation& location, ByteRange range,
+                                      std::stop_token stop) {
+  const ByteRange part = range.intersect({0, location.file ? location.file->size : 0});
+  if (part.empty() || range.begin < 0) {
+    co_return Bytes();
+  }
+  co_return co_await reader_.read_range(film, *location.file, location.copies, part, std::move(stop));
+}
+
+std::vector<HostId> StoredFileReader::list_whole_copies(const FilmLocation& location) const {
+  std::vector<HostId> holders;
+  for (const auto& [host, copy] : location.copies) {
+    if (location.file && copy.is_whole({&*location.file, 1}) && context_.hosts.is_reachable(host)) {
+      holders.push_back(host);
+    }
+  }
+  return holders;
+}
+
+Task<std::vector<HostId>> StoredFileReader::list_holders(FilmId film) {
+  if (const auto cached = locations_.find(film); cached && context_.loop.now() - cached->time > holder_list_lifetime) {
+    locations_.insert(film, {cached->location, context_.loop.now()}, 1);
+    context_.loop.spawn(refresh_location(film));
+  }
+  std::vector<HostId> holders = list_whole_copies(reader_.locate_local_copy(film));
+  for (const Duration maximum_age : {Duration::max(), refresh_interval}) {
+    if (holders.empty()) {
+      holders = list_whole_copies(*co_await locate_film(film, maximum_age).get());
+    }
+  }
+  co_return holders;
+}
+
+Task<> StoredFileReader::refresh_location(FilmId film) {
+  const auto location = start_task(context_.loop, ask_owner(film));
+  if ((co_await location.get())->file && locations_.find(film)) {
+    locations_.insert(film, {location, context_.loop.now()}, 1);
+  }
 }
 
 Future<std::shared_ptr<const FilmLocation>> StoredFileReader::locate_film(const FilmId& film, Duration maximum_age) {

@@ -56,9 +56,13 @@ std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queue
         (!is_remux_urgent(queued[job].priority, now) && ++background_count > background_limit)) {
       continue;
     }
-    const auto slot = std::ranges::min_element(
-        available_slots, {}, [&](std::size_t index) { return compute_slot_cost(slots[index], queued[job].key); });
-    if (queued[job].has_source || !slots[*slot].job) {
+    const auto get_cost = [&](std::size_t index) { return compute_slot_cost(slots[index], queued[job].key); };
+    // A viewer who waits takes another slot if that one is busy.
+    auto slot = std::ranges::find(available_slots, queued[job].slot);
+    if (slot == available_slots.end() && (!queued[job].slot || queued[job].priority.urgency == Urgency::waiting)) {
+      slot = std::ranges::min_element(available_slots, {}, get_cost);
+    }
+    if (slot != available_slots.end() && (queued[job].has_source || !slots[*slot].job)) {
       assignments.push_back({job, *slot});
       available_slots.erase(slot);
     }

@@ -21,6 +21,8 @@ struct FetchOptions {
   /// With `is_exhaustive`, a miss throws ErrorCode::host_unreachable unless every host that was asked lacks the
   /// segment. A host that is silent or cannot read its files may have it.
   bool requires_certain_miss = false;
+  /// A viewer has nothing to play until the segment arrives.
+  bool is_viewer_waiting = false;
 };
 
 struct SegmentListing {

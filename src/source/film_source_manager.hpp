@@ -32,6 +32,8 @@ class FilmSourceManager {
   /// the rest of `range`. The result is empty if the library lacks the first byte. It works on any host, and joins no
   /// swarm.
   virtual Task<Bytes> read_stored(FilmId film, ByteRange range, std::stop_token stop) = 0;
+  /// Returns this host if it stores all of the film's file, and otherwise the reachable hosts that are known to.
+  virtual Task<std::vector<HostId>> list_holders(FilmId /*film*/) { co_return std::vector<HostId>(); }
 };
 
 }  // namespace playhead

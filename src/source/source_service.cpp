@@ -80,6 +80,9 @@ Task<SourceChunk> SourceService::read_range(FilmId film, SourceRoute route, Byte
       co_return SourceChunk{std::move(bytes)};
     }
   }
+  if (route.host.value.empty()) {
+    throw Error(ErrorCode::not_found, fmt::format("the library lacks offset {} of film {}", range.begin, film));
+  }
   const ReadRequest request{make_call(std::move(film), route, rpc_.get_loop().now()), range, allow_unverified};
   const auto reply =
       co_await rpc_.call(route.host, read_method, request, {call_timeout, std::move(stop), TrafficClass::bulk});

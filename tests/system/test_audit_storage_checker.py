@@ -85,6 +85,7 @@ def make_stored_source(state):
         ),
         ("intact_segment_removed", [make_record("segment_removed", 100, reason="checksum")]),
         ("served_before_saved", [make_request(2.5)]),
+        ("served_before_saved", [make_record("segment_remuxed", 1), make_request(2.5)]),
         ("not_served_after_restart", [make_refetch(250)]),
         ("wrong_source_stored", [make_inventory(100, CHUNK_FILE._replace(digest="other"), host="b")]),
         ("kept_film_lost", [*make_kept_film(), make_inventory(100, host="b")]),

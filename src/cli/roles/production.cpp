@@ -3,6 +3,8 @@
 #include "indexing/indexing_status.hpp"
 #include "indexing/stored_film_indexes.hpp"
 #include "jobs/initial_backfill.hpp"
+#include "jobs/remux_service.hpp"
+#include "jobs/remuxing_segments.hpp"
 
 namespace playhead {
 namespace {
@@ -27,7 +29,8 @@ struct Production::Parts {
         encoder_pool(loop, data_directory, launcher, ProcessPool::Kind::encoder),
         remux_pool(loop, data_directory, launcher, ProcessPool::Kind::remux),
         queue({loop, sources, indexes, segments, launcher}, encoder_pool, remux_pool),
-        jobs(rpc, catalogue, segments, source_manager, indexes, queue, launcher.get_profile()) {
+        jobs(rpc, catalogue, segments, source_manager, indexes, queue, launcher.get_profile()),
+ remux_service(rpc, catalogue, queue, options.max_film_send_mbit_s * 1e6), servable_segments(rpc, membership, catalogue, source_manager, segments) {
     register_indexing_status_method(rpc, source_manager);
     // The simulated back end makes no posters, and omits no track.
     if (options.backend.name != "simulated") {
@@ -47,6 +50,8 @@ struct Production::Parts {
   ProcessPool remux_pool;
   SegmentJobQueue queue;
   JobService jobs;
+  RemuxService remux_service;
+  RemuxingSegments servable_segments;
   Subscription encoder_activity = queue.subscribe([this] { indexer.throttle(); });
   Subscription initial_backfill;
 };
@@ -62,6 +67,8 @@ Production::~Production() = default;
 JobService& Production::get_jobs() { return parts_->jobs; }
 
 FilmIndexes& Production::get_indexes() { return parts_->indexes; }
+
+SegmentService& Production::get_servable_segments() { return parts_->servable_segments; }
 
 WorkerLauncher& Production::get_launcher() { return parts_->launcher; }
 

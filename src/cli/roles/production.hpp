@@ -22,6 +22,8 @@ class Production {
 
   JobService& get_jobs();
   FilmIndexes& get_indexes();
+  /// Returns the segments as the edge sees them; see RemuxingSegments.
+  SegmentService& get_servable_segments();
   WorkerLauncher& get_launcher();
 
  private:

@@ -1,6 +1,7 @@
 #include "edge/viewing/seek_point_finder.hpp"
 
 #include "core/log.hpp"
+#include "jobs/remux_service.hpp"
 
 namespace playhead {
 namespace {
@@ -22,9 +23,11 @@ Task<SeekResult> SeekPointFinder::find_start(std::shared_ptr<const FilmRecord> f
   const Timeline& timeline = film->info.timeline;
   const std::span<const SegmentIndex> candidates = timeline.find_seek_points(query.min_s, query.max_s);
   std::optional<SegmentIndex> point = find_nearest_seek_point(query, timeline);
+  // Every seek point of a rendition that is made on request costs the same.
+  const bool needs_owner = candidates.size() > 1 && !is_made_on_request(*film, query.rendition);
   try {
     // An owner with another profile of the film may name a segment that is no candidate.
-    if (const auto cheapest = candidates.size() > 1 ? co_await owners_.find_seek_point(film->id, query) : std::nullopt;
+    if (const auto cheapest = needs_owner ? co_await owners_.find_seek_point(film->id, query) : std::nullopt;
         cheapest && std::ranges::binary_search(candidates, *cheapest)) {
       point = cheapest;
     }

@@ -126,7 +126,7 @@ Task<SegmentDelivery::AwaitedPosition> SegmentDelivery::find_position(ViewingId 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
 Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   const TimePoint started_at = loop_.now();
-  const auto fetched = start_task(loop_, segments_.fetch(request.key, {}));
+  const auto fetched = start_task(loop_, segments_.fetch(request.key, {.is_viewer_waiting = !is_run_ahead(request)}));
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
   if (is_stated && fetched.is_ready() && fetched.get_result()) {

@@ -1,0 +1,117 @@
+#include "jobs/remux_service.hpp"
+
+namespace playhead {
+namespace {
+
+/// Each job waits for a certain worker, so there must be several for every worker to have one.
+constexpr std::size_t permits_per_slot = 6;
+/// Beyond these counts of pending segments, the requests of other hosts, and then those of this one, are refused.
+constexpr std::size_t maximum_remote_backlog = 256;
+constexpr std::size_t maximum_backlog = 4096;
+constexpr std::size_t recent_video_bytes = 24 << 20;
+constexpr std::size_t recent_audio_bytes = 32 << 20;
+/// A track of copied audio is made with the video until nobody has requested it for this long.
+constexpr Duration played_audio_lifetime = 30s;
+/// A film may be ahead of its share of the link by this time.
+constexpr Duration burst_duration = 10s;
+constexpr std::size_t charged_film_count = 256;
+
+}  // namespace
+
+bool is_made_on_request(const FilmRecord& film, const RenditionId& rendition) {
+  const Rendition* track = film.info.find_rendition(rendition);
+  return film.was_kept && track != nullptr && (track->is_copy() || track->is_alternate_audio());
+}
+
+RemuxService::RemuxService(Rpc& rpc, Catalogue& catalogue, SegmentJobQueue& queue, double film_bits_per_second)
+    : rpc_(rpc),
+      catalogue_(catalogue),
+      queue_(queue),
+      film_bits_per_second_(film_bits_per_second),
+      waiting_permits_(rpc.get_loop(), permits_per_slot * queue.get_remux_slot_count()),
+      playback_permits_(rpc.get_loop(), permits_per_slot * queue.get_remux_slot_count()),
+      recent_video_(recent_video_bytes),
+      recent_audio_(recent_audio_bytes),
+      played_audio_(rpc.get_loop(), played_audio_lifetime),
+      send_end_times_(charged_film_count) {
+  rpc.register_method(make_unsaved_segment_method, std::bind_front(&RemuxService::handle_request, this));
+}
+
+Task<Bytes> RemuxService::handle_request(UnsavedSegmentRequest request, RpcContext context) {
+  const SegmentKey key = request.key;
+  const auto film = catalogue_.find_film(key.track.film);
+  if (!film || film->get_track_profile() != key.track.profile || !is_made_on_request(*film, key.track.rendition) ||
+      key.index.value < 0 || key.index.value >= film->info.timeline.get_segment_count()) {
+    throw Error(ErrorCode::not_found, fmt::format("this host does not make segment {} of {} of film {} on request",
+                                                  key.index, key.track.rendition, key.track.film));
+  }
+  const bool is_remote = context.caller != rpc_.get_local_host();
+  if (is_remote) {
+    charge_link(*film, key);
+  }
+  if (film->info.get_rendition(key.track.rendition).is_copied_audio) {
+    played_audio_.insert(key.track);
+  }
+  if (std::optional<Bytes> segment = get_cache(key).find(key)) {
+    co_return *std::move(segment);
+  }
+  while (true) {
+    if (!pending_jobs_.contains(key)) {
+      if (pending_jobs_.size() >= (is_remote ? maximum_remote_backlog : maximum_backlog)) {
+        throw Error(ErrorCode::over_capacity, fmt::format("{} segments await a remux", pending_jobs_.size()));
+      }
+      start_job(*film, request);
+    }
+    const RenditionBytes outputs = co_await pending_jobs_.at(key).get(no_deadline, context.stop);
+    // A job omits a companion that fails or needs further bytes.
+    if (const auto output = outputs.find(key.track.rendition); output != outputs.end()) {
+      co_return output->second;
+    }
+  }
+}
+
+void RemuxService::start_job(const FilmRecord& film, const UnsavedSegmentRequest& request) {
+  SegmentJob job{.key = request.key,
+                 .priority = {request.is_viewer_waiting ? Urgency::waiting : Urgency::playback, rpc_.get_loop().now()}};
+  std::vector keys{job.key};
+  for (const Rendition& track : film.info.alternate_audio) {
+    if (const SegmentKey key{film.make_track(track.id), job.key.index};
+        job.key.track.rendition == source_rendition && played_audio_.contains(key.track) &&
+        !pending_jobs_.contains(key) && !recent_audio_.find(key)) {
+      job.companions.push_back(track.id);
+      keys.push_back(key);
+    }
+  }
+  const Future<RenditionBytes> outputs = start_task(rpc_.get_loop(), run_job(std::move(job), keys));
+  for (const SegmentKey& key : keys) {
+    pending_jobs_.emplace(key, outputs);
+  }
+}
+
+void RemuxService::charge_link(const FilmRecord& film, const SegmentKey& key) {
+  const TimePoint now = rpc_.get_loop().now();
+  const TimePoint end_time = std::max(send_end_times_.find(film.id).value_or(now), now);
+  if (end_time > now + burst_duration) {
+    throw Error(ErrorCode::over_capacity, fmt::format("film {} has its share of this host's link", film.id));
+  }
+  // A record's timeline has no cuts, so this is the mean duration.
+  const Timeline& timeline = film.info.timeline;
+  const double bit_count = static_cast<double>(film.info.get_rendition(key.track.rendition).bits_per_second) *
+                           timeline.get_duration_s() / static_cast<double>(timeline.get_segment_count());
+  send_end_times_.insert(film.id, end_time + from_seconds(bit_count / film_bits_per_second_), 1);
+}
+
+Task<RenditionBytes> RemuxService::run_job(SegmentJob job, std::vector<SegmentKey> keys) {
+  const ScopeExit on_exit([&] { std::ranges::for_each(keys, [this](const SegmentKey& key) { pending_jobs_.erase(key); }); });
+  const Subscription permit =
+      co_await (job.priority.urgency == Urgency::waiting ? waiting_permits_ : playback_permits_).acquire();
+  RenditionBytes outputs = co_await queue_.make_unsaved_segments(std::move(job));
+  for (const SegmentKey& key : keys) {
+    if (const auto output = outputs.find(key.track.rendition); output != outputs.end()) {
+      get_cache(key).insert(key, output->second, output->second.size());
+    }
+  }
+  co_return outputs;
+}
+
+}  // namespace playhead

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "core/expiring_set.hpp"
+#include "core/lru_cache.hpp"
+#include "core/semaphore.hpp"
+#include "jobs/segment_job_queue.hpp"
+
+namespace playhead {
+
+struct UnsavedSegmentRequest {
+  SegmentKey key;
+  bool is_viewer_waiting = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnsavedSegmentRequest, key, is_viewer_waiting)
+
+/// Replies with a segment for which is_made_on_request() holds, made from the library. Throws ErrorCode::over_capacity
+/// if the caller should use saved segments of the film instead, which spread its viewers over the fleet.
+inline constexpr RpcMethod<UnsavedSegmentRequest, Bytes> make_unsaved_segment_method{"jobs.make_unsaved_segment"};
+
+/// Returns whether the segments of `rendition` cost so little that they are made for each request, and not saved.
+bool is_made_on_request(const FilmRecord& film, const RenditionId& rendition);
+
+/// Answers `make_unsaved_segment_method` with this host's remux pool. Only a few jobs hold source bytes at a time, so
+/// its memory does not grow with the requests.
+class RemuxService {
+ public:
+  /// `film_bits_per_second` is what one film may take of this host's link, apart from a burst.
+  RemuxService(Rpc& rpc, Catalogue& catalogue, SegmentJobQueue& queue, double film_bits_per_second);
+
+ private:
+  Task<Bytes> handle_request(UnsavedSegmentRequest request, RpcContext context);
+  /// Throws ErrorCode::over_capacity if other hosts take more of the film than `film_bits_per_second_`.
+  void charge_link(const FilmRecord& film, const SegmentKey& key);
+  /// A video job also makes the copied audio that viewers play, because that lies among the same source bytes.
+  void start_job(const FilmRecord& film, const UnsavedSegmentRequest& request);
+  /// `keys` are those of `job` and its companions.
+  Task<RenditionBytes> run_job(SegmentJob job, std::vector<SegmentKey> keys);
+  LruCache<SegmentKey, Bytes>& get_cache(const SegmentKey& key) {
+    return key.track.rendition == source_rendition ? recent_video_ : recent_audio_;
+  }
+
+  Rpc& rpc_;
+  Catalogue& catalogue_;
+  SegmentJobQueue& queue_;
+  double film_bits_per_second_;
+  /// A viewer who waits does not queue behind those who fill their buffers.
+  Semaphore waiting_permits_;
+  Semaphore playback_permits_;
+  std::map<SegmentKey, Future<RenditionBytes>> pending_jobs_;
+  /// For viewers who watch together, and for the responses that read a segment twice.
+  LruCache<SegmentKey, Bytes> recent_video_;
+  LruCache<SegmentKey, Bytes> recent_audio_;
+  ExpiringSet<TrackKey> played_audio_;
+  /// When each film's replies so far would have been sent at `film_bits_per_second_`.
+  LruCache<FilmId, TimePoint> send_end_times_;
+};
+
+}  // namespace playhead

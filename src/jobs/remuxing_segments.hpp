@@ -1,0 +1,54 @@
+#pragma once
+
+#include "catalogue/catalogue.hpp"
+#include "cluster/membership.hpp"
+#include "core/expiring_set.hpp"
+#include "core/lru_cache.hpp"
+#include "net/rpc/rpc.hpp"
+#include "replication/segment_service.hpp"
+#include "source/film_source_manager.hpp"
+
+namespace playhead {
+
+/// The segments that an edge can serve without a plan: the saved ones, and those that a host with a copy of the film
+/// makes on request (see RemuxService).
+///
+/// After those hosts have refused or failed, the film's segments count as unsaved for a while. Its owner then has them
+/// made and saved, and so the same mechanism serves a film that is too popular for its holders, a lost copy, a move to
+/// another profile and the diagnosis of damage.
+class RemuxingSegments final : public SegmentService {
+ public:
+  RemuxingSegments(Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmSourceManager& sources,
+                   SegmentService& saved);
+
+  Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) override;
+  Task<> prefetch(SegmentKey key) override;
+
+  Task<> publish(SegmentKey key, Bytes bytes) override { return saved_.publish(std::move(key), std::move(bytes)); }
+  Task<SegmentListing> query_replicas(TrackKey track, SegmentRange range, Duration timeout) override {
+    return saved_.query_replicas(std::move(track), range, timeout);
+  }
+  Task<bool> was_evicted(SegmentKey key, HostId provider) override {
+    return saved_.was_evicted(std::move(key), std::move(provider));
+  }
+  Subscription protect_range(TrackKey track, SegmentRange range) override {
+    return saved_.protect_range(std::move(track), range);
+  }
+
+ private:
+  bool should_request(const SegmentKey& key) const;
+  /// Returns the hosts that can make `key`, the best first.
+  Task<std::vector<HostId>> list_remux_hosts(SegmentKey key);
+  Task<std::optional<Bytes>> request_segment(HostId host, SegmentKey key, bool is_viewer_waiting, std::stop_token stop);
+
+  Rpc& rpc_;
+  Membership& membership_;
+  Catalogue& catalogue_;
+  FilmSourceManager& sources_;
+  SegmentService& saved_;
+  ExpiringSet<FilmId> refused_films_;
+  /// Those of other hosts, for viewers who watch together and for the responses that read a segment twice.
+  LruCache<SegmentKey, Bytes> received_segments_;
+};
+
+}  // namespace playhead

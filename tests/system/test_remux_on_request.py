@@ -1,0 +1,62 @@
+"""`source` of a kept film is made from the library for each request, and saved only if its holders cannot serve it."""
+
+from harness import wait_until
+
+FREE_ENCODER = {"encoder.simulated_cost": "skip"}
+LAST_INDEX = 299
+
+
+def keep_film(environment, cluster, film):
+    """Return the film id and the hosts that have a copy. The swarm has gone."""
+    swarm = environment.start_swarm(film.path, throughput_ratio=200)
+    film_id = cluster.add_film(swarm.torrent_path)
+
+    def is_kept(host):
+        return host.call_api("GET", f"/v1/films/{film_id}")["source"]["state"] == "kept"
+
+    wait_until(lambda: all(map(is_kept, cluster.hosts)), "the film to be kept", 120)
+    swarm.kill()
+    holders = [host for host in cluster.hosts if host.list_events("source_chunk_saved")]
+    for holder in holders:
+        open_viewing_at(holder, film_id).close()
+    return film_id, holders
+
+
+def open_viewing_at(host, film_id):
+    viewing = host.open_viewing(film_id, rendition="source")
+    viewing.base_url = f"{host.url}/v1/viewings/{viewing.viewing_id}"
+    # No plan makes a segment so far from the playhead.
+    wait_until(lambda: viewing.request_segment(LAST_INDEX).ok, "the host to know that the film is kept")
+    return viewing
+
+
+def list_saved_source(cluster):
+    return [event for event in cluster.list_events("segment_saved", rendition="source") if event["index"] >= 0]
+
+
+def test_holders_make_source_without_a_run_or_a_save_also_after_one_is_killed(environment, synthetic_film):
+    fleet = environment.start_cluster(5, FREE_ENCODER)
+    film_id, holders = keep_film(environment, fleet, synthetic_film)
+    edge = next(host for host in fleet.hosts if host not in holders)
+    viewing = open_viewing_at(edge, film_id)
+    for index in (0, 1, 250, 7):
+        assert viewing.fetch_segment(index) == synthetic_film.compute_reference("source", index)
+    assert not edge.list_events("segment_remuxed")
+
+    next(host for host in holders if host.list_events("segment_remuxed", index=7)).kill()
+    assert viewing.fetch_segment(8) == synthetic_film.compute_reference("source", 8)
+    assert fleet.list_events("segment_remuxed", index=8)
+    assert not list_saved_source(fleet)
+    assert not fleet.list_events("placement_changed")
+
+
+def test_film_that_exceeds_its_share_of_the_holders_links_is_saved(environment, synthetic_film):
+    fleet = environment.start_cluster(5, FREE_ENCODER | {"encoder.max_film_send_mbit_s": 0.001})
+    film_id, holders = keep_film(environment, fleet, synthetic_film)
+    viewing = open_viewing_at(next(host for host in fleet.hosts if host not in holders), film_id)
+    for index in range(6):
+        assert viewing.fetch_segment(index) == synthetic_film.compute_reference("source", index)
+    # Each holder's burst allows one segment, and the first was that of LAST_INDEX.
+    unsaved_count = len(holders) - 1
+    assert {event["index"] for event in fleet.list_events("segment_remuxed")} == {LAST_INDEX, *range(unsaved_count)}
+    assert {event["index"] for event in list_saved_source(fleet)} == set(range(unsaved_count, 6))
