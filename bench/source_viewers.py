@@ -165,14 +165,18 @@ def measure_seeks(stream: Stream, seek_count: int, generator: random.Random) -> 
 
 
 def get_cpu_times_s(host: Host) -> tuple[float, float]:
-    return sum(psutil.Process(host.pid).cpu_times()[:2]), sum(sum(child.cpu_times()[:2]) for child in host.list_children())
+    return sum(psutil.Process(host.pid).cpu_times()[:2]), sum(
+        sum(child.cpu_times()[:2]) for child in host.list_children()
+    )
 
 
 def measure_viewers(host: Host, stream: Stream, options: argparse.Namespace) -> None:
     count, cores, now = options.viewer_count, options.client_cores, time.monotonic()
     last_start_s = stream.starts_s[-1] - options.ramp_s - options.duration_s - BUFFER_S
     points = [point for point in stream.seek_points if stream.starts_s[point] < last_start_s]
-    start_times = random.Random(options.seed).sample([now + 1 + options.ramp_s * n / count for n in range(count)], count)
+    start_times = random.Random(options.seed).sample(
+        [now + 1 + options.ramp_s * n / count for n in range(count)], count
+    )
     end_time = now + options.ramp_s + options.duration_s
     viewers = [(stream, points[n * len(points) // count], start_times[n], end_time) for n in range(count)]
     initial_times_s = get_cpu_times_s(host)

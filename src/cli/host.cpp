@@ -287,8 +287,8 @@ class Host {
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_jobs(), config_.coordination);
-  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), production_.get_servable_segments(), library_, indexes_,
-              coordination_.get_owner_client(), secrets_, config_.edge,
+  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), production_.get_servable_segments(),
+              library_, indexes_, coordination_.get_owner_client(), secrets_, config_.edge,
               [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
               std::bind_front(&FilmSourceManager::read_stored, &source_manager_),
               StateFiles(storage_.get_disk(), config_.data_directory)}};

@@ -30,8 +30,9 @@ void declare_settings(EncoderOptions& options, Settings& settings) {
                        "waits. Either way a segment is saved only after its source is verified."},
        {.key = "encoder.max_film_send_mbit_s",
         .target = &options.max_film_send_mbit_s,
-        .description = "The rate at which this host sends other hosts the segments of one film that it makes on request. "
-                       "Beyond it, the film's segments are saved and spread over the fleet.",
+        .description =
+            "The rate at which this host sends other hosts the segments of one film that it makes on request. "
+            "Beyond it, the film's segments are saved and spread over the fleet.",
         .minimum = 0.001},
        {.key = "encoder.hang_timeout_s",
         .target = &options.hang_timeout,

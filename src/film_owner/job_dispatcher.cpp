@@ -42,7 +42,8 @@ void JobDispatcher::update_run_jobs() {
   request_missing_audio();
   const std::map<SegmentKey, Priority> due = list_due_segments();
   for (const auto& [key, priority] : due) {
-    if (const auto request = requests_.find(key); request == requests_.end() || (request->second.priority != priority && !request->second.is_polled)) {
+    if (const auto request = requests_.find(key);
+        request == requests_.end() || (request->second.priority != priority && !request->second.is_polled)) {
       const auto next = due.find({key.track, key.index + 1});
       start_request(key, priority, next != due.end() && next->second == priority);
     }
@@ -83,7 +84,8 @@ void JobDispatcher::request_unplanned_segment(const SegmentKey& key) {
   const auto previous = requests_.find(key);
   if (key.index.value < 0 || key.index >= film_.timeline.get_end() ||
       saved_.get_finished(source_rendition).contains(key.index) ||
-      (previous != requests_.end() && (previous->second.is_polled || previous->second.priority.urgency == Urgency::waiting))) {
+      (previous != requests_.end() &&
+       (previous->second.is_polled || previous->second.priority.urgency == Urgency::waiting))) {
     return;
   }
   const Request request{{Urgency::playback, film_.loop.now()}, true};
@@ -217,8 +219,7 @@ Task<> JobDispatcher::run_request(SegmentJob job, Request request) {
 
 Task<> JobDispatcher::make_segment(SegmentJob job, const Request& request, std::stop_token stop) {
   const bool is_video = job.key.track.rendition == source_rendition;
-  const bool may_be_remote =
-      is_video || (film_.is_source_unplanned() && job.priority.urgency != Urgency::speculative);
+  const bool may_be_remote = is_video || (film_.is_source_unplanned() && job.priority.urgency != Urgency::speculative);
   const auto record_result = [&](const HostId& host, const OmittedTracks& omitted) {
     // The other tracks of a polled segment are made only if they are polled too.
     request.is_polled ? saved_.record_saved(job.key, host, list_audio_and_subtitle_renditions(film_.record->info))
@@ -233,7 +234,8 @@ Task<> JobDispatcher::make_segment(SegmentJob job, const Request& request, std::
         omitted = co_await film_.jobs.remux_segment(host, job, stop);
       } else {
         // A backfill outlasts the ownership, which ends seconds after the last viewer has left.
-        co_await start_task(film_.loop, film_.jobs.extract_segment(job.key, job.priority, request.withdrawal.get_token(), job.member))
+        co_await start_task(
+            film_.loop, film_.jobs.extract_segment(job.key, job.priority, request.withdrawal.get_token(), job.member))
             .get(no_deadline, stop);
       }
       co_return record_result(host, omitted);

@@ -102,7 +102,8 @@ void RemuxService::charge_link(const FilmRecord& film, const SegmentKey& key) {
 }
 
 Task<RenditionBytes> RemuxService::run_job(SegmentJob job, std::vector<SegmentKey> keys) {
-  const ScopeExit on_exit([&] { std::ranges::for_each(keys, [this](const SegmentKey& key) { pending_jobs_.erase(key); }); });
+  const ScopeExit on_exit(
+      [&] { std::ranges::for_each(keys, [this](const SegmentKey& key) { pending_jobs_.erase(key); }); });
   const Subscription permit =
       co_await (job.priority.urgency == Urgency::waiting ? waiting_permits_ : playback_permits_).acquire();
   RenditionBytes outputs = co_await queue_.make_unsaved_segments(std::move(job));

@@ -25,7 +25,8 @@ RemuxingSegments::RemuxingSegments(Rpc& rpc, Membership& membership, Catalogue& 
       catalogue_(catalogue),
       sources_(sources),
       saved_(saved),
-      refused_films_(rpc.get_loop(), refusal_lifetime), received_segments_(received_segment_bytes) {}
+      refused_films_(rpc.get_loop(), refusal_lifetime),
+      received_segments_(received_segment_bytes) {}
 
 Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions options) {
   if (should_request(key)) {
@@ -76,7 +77,8 @@ Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, Segmen
                                                              std::stop_token stop) {
   try {
     const UnsavedSegmentRequest request{key, is_viewer_waiting};
-    Bytes segment = co_await rpc_.call(host, make_unsaved_segment_method, request, {request_timeout, stop, TrafficClass::bulk});
+    Bytes segment =
+        co_await rpc_.call(host, make_unsaved_segment_method, request, {request_timeout, stop, TrafficClass::bulk});
     if (host != rpc_.get_local_host()) {
       received_segments_.insert(key, segment, segment.size());
     }

@@ -200,7 +200,8 @@ void SegmentJobQueue::schedule_remux_slots() {
     if (is_queued || job->execution.can_start_early()) {
       jobs.push_back(&job->execution);
       const SegmentJob& request = job->execution.get_request();
-      queued.push_back({request.key, request.priority, is_queued, request.member, job->execution.find_preferred_slot(remux_slots_.size())});
+      queued.push_back({request.key, request.priority, is_queued, request.member,
+                        job->execution.find_preferred_slot(remux_slots_.size())});
     }
   }
   std::vector<RemuxSlotSnapshot> slots;

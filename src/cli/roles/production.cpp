@@ -30,7 +30,8 @@ struct Production::Parts {
         remux_pool(loop, data_directory, launcher, ProcessPool::Kind::remux),
         queue({loop, sources, indexes, segments, launcher}, encoder_pool, remux_pool),
         jobs(rpc, catalogue, segments, source_manager, indexes, queue, launcher.get_profile()),
- remux_service(rpc, catalogue, queue, options.max_film_send_mbit_s * 1e6), servable_segments(rpc, membership, catalogue, source_manager, segments) {
+        remux_service(rpc, catalogue, queue, options.max_film_send_mbit_s * 1e6),
+        servable_segments(rpc, membership, catalogue, source_manager, segments) {
     register_indexing_status_method(rpc, source_manager);
     // The simulated back end makes no posters, and omits no track.
     if (options.backend.name != "simulated") {
