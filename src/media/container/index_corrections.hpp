@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LateStream, id, offset, continue
 /// Where a scan of the whole file has found something that the samples of indexing miss. Indexing reads those parts
 /// too. The catalogue stores this as JSON, and it stays valid under other encoder profiles.
 struct IndexCorrections {
-  /// The offsets of the two video packets around each timestamp jump.
+  /// For each timestamp jump, the offsets of a video packet shortly before it and of the one after it.
   std::set<std::pair<std::int64_t, std::int64_t>> jump_offsets;
   /// In MPEG-TS, the offsets of video packets that may follow a part with other streams.
   std::set<std::int64_t> part_end_offsets;

@@ -46,9 +46,12 @@ class JumpCheck final : public PacketCheck {
       } else {
         finish();
         jump_ = {*previous_, *record};
+        // A seek drops the first frame that it finds.
+        jump_->first.offset = earlier_offset_;
         frames_since_jump_ = 0;
       }
     }
+    earlier_offset_ = previous_ ? previous_->offset : 0;
     previous_ = record;
     audio_.records.clear();
   }
@@ -78,6 +81,8 @@ class JumpCheck final : public PacketCheck {
   }
 
   std::optional<PacketRecord> previous_;
+  /// Of the frame before that one.
+  std::int64_t earlier_offset_ = 0;
   /// One record for each second of the audio since `previous_`.
   PacketSample audio_;
   /// The records around the latest jump, until it is confirmed.
