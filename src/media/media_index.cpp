@@ -59,7 +59,7 @@ bool is_valid_id(std::string_view id) {
 }
 
 bool is_valid_codec_string(std::string_view codecs) {
-  constexpr std::string_view characters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.";
+  constexpr std::string_view characters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789.-";
   return codecs.size() <= maximum_token_size && codecs.find_first_not_of(characters) == std::string_view::npos;
 }
 

@@ -22,7 +22,7 @@ std::string_view get_filler_data(std::string_view codec) {
     // End of sequence, the only unit that FFmpeg accepts without a slice.
     return "\0\0\0\1\x0A"sv;
   }
-  if (codec.starts_with("hev") || codec.starts_with("hvc")) {
+  if (codec.starts_with("hev") || codec.starts_with("hvc") || codec.starts_with("dvh")) {
     // An access unit delimiter.
     return "\0\0\0\3\x46\1\x50"sv;
   }

@@ -14,10 +14,10 @@ void playhead::fuzz_input(const std::string& input) {
     for (const std::int64_t second : {0, 2, 9}) {
       AudioFileReader reader(file, track, layout);
       const SampleRange samples{second * audio_sample_rate, second * audio_sample_rate + audio_sample_rate / 10};
-      const TimeWindow window = get_audio_window(reader.get_stream(), layout, samples);
+      const TimeWindow window = get_audio_window(reader.get_stream(), layout, samples, {});
       const DecodedAudio audio =
           decode_audio(reader.get_stream(), layout, track, {}, reader.read_packets(window), samples);
-      require_property(std::ssize(audio.samples) == samples.size());
+      require_property(std::ssize(audio.samples) == 2 * samples.size());
       if (!audio.has_sound) {
         reader.require_silence(window);
       }

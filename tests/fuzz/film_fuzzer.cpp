@@ -19,8 +19,9 @@ void playhead::fuzz_input(const std::string& input) {
   const auto encoder = backend->open_film(media, source);
   encoder->collect_fonts();
   std::vector<RenditionId> renditions;
-  for (const Rendition& rendition : media.info.renditions | std::views::reverse) {
-    if (is_transcoded || rendition.kind == RenditionKind::subtitles || rendition.id == source_rendition) {
+  const std::vector<Rendition> all_renditions = media.info.list_all_renditions();
+  for (const Rendition& rendition : all_renditions | std::views::reverse) {
+    if (is_transcoded || rendition.kind == RenditionKind::subtitles || rendition.is_copy()) {
       renditions.push_back(rendition.id);
     }
   }

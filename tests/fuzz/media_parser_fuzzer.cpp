@@ -1,4 +1,5 @@
 #include "fuzzer.hpp"
+#include "media/container/audio/dolby_audio.hpp"
 #include "media/container/codec_string.hpp"
 #include "media/container/demux/box_reader.hpp"
 #include "media/container/index/matroska_scan.hpp"
@@ -35,19 +36,20 @@ void parse_bitstream(AVCodecID codec_id, std::string_view extradata, std::string
   const LibavPointer<AVCodecParameters, avcodec_parameters_free> codec(avcodec_parameters_alloc());
   codec->codec_id = codec_id;
   set_extradata(*codec, extradata);
-  if (!format_codec_string(*codec, 8, 24) || data.empty()) {
+  if (!format_codec_string(*codec, {}, 24) || data.empty()) {
     return;
   }
   const VideoBitstream bitstream(*codec);
   const Packet packet = make_packet(data);
   packet->flags = AV_PKT_FLAG_KEY;
   require_property(!bitstream.is_random_access_point(*packet) || bitstream.is_well_formed(*packet));
+  bitstream.is_recovery_point(*packet);
   replace_start_codes(data);
   if (const std::optional<std::string> configuration = bitstream.read_configuration(*packet)) {
     bitstream.changes_configuration(*packet, *configuration);
     bitstream.relabel_configuration(*configuration, {});
   }
-  bitstream.relabel_packet(*packet, {});
+  bitstream.relabel_packet(*packet, {}, true);
 }
 
 void parse_ass(std::string_view script, std::string_view fields) {
@@ -78,6 +80,7 @@ void fuzz_input(const std::string& input) {
       break;
     case 6:
       parse_boxes(source);
+      parse_dolby_audio(content);
       break;
     case 7:
       parse_ass(head, content.substr(head.size()));

@@ -13,11 +13,11 @@ namespace {
 constexpr float downmix_headroom = 16;
 
 /// Resamples in integers, because the floating-point routines differ between processors.
-std::string describe_filters(const AVFrame& frame) {
+std::string describe_filters(const AVFrame& frame, PcmFormat format) {
   return fmt::format(
-      "abuffer=sample_rate={}:sample_fmt=flt:channel_layout=stereo,aresample={}:osf=flt:tsf=s32p:async=1:"
+      "abuffer=sample_rate={}:sample_fmt=flt:channel_layout={}c,aresample={}:osf=flt:tsf=s32p:async=1:"
       "min_hard_comp={},abuffersink",
-      frame.sample_rate, audio_sample_rate, minimum_gap_s);
+      frame.sample_rate, format.channel_count, format.sample_rate, minimum_gap_s);
 }
 
 std::span<const Packet> select_packets(std::span<const Packet> packets, TimeWindow window) {
@@ -55,7 +55,8 @@ bool has_stored_timestamp(const Packet& packet, std::span<const Packet> packets)
   return &packet != packets.data() && (packet->pos < 0 || packet->pos != (*std::prev(&packet))->pos);
 }
 
-std::vector<AudioFrame> decode_packets(const AVStream& stream, StreamHeaders headers, std::span<const Packet> packets) {
+std::vector<AudioFrame> decode_packets(const AVStream& stream, StreamHeaders headers, std::span<const Packet> packets,
+                                       int channel_count) {
   CodecContext decoder;
   std::optional<std::string> decoder_extradata;
   std::optional<AudioCodec> decoder_codec;
@@ -92,7 +93,8 @@ std::vector<AudioFrame> decode_packets(const AVStream& stream, StreamHeaders hea
       if (frame->sample_rate <= 0) {
         continue;
       }
-      frames.push_back({downmix_to_stereo(*frame, 1 / downmix_headroom), has_stored_timestamp(packet, packets)});
+      frames.push_back(
+          {mix_audio_frame(*frame, channel_count, 1 / downmix_headroom), has_stored_timestamp(packet, packets)});
       frames.back().frame->time_base = packet->time_base;
       frames.back().frame->best_effort_timestamp = frame->best_effort_timestamp;
     }
@@ -102,13 +104,13 @@ std::vector<AudioFrame> decode_packets(const AVStream& stream, StreamHeaders hea
 
 }  // namespace
 
-TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, SampleRange samples,
+TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, SampleRange samples, PcmFormat format,
                             std::span<const Packet> packets) {
   const bool has_changed_codec =
       std::ranges::any_of(packets, [](const Packet& packet) { return get_changed_codec(*packet).has_value(); });
   const double warmup_s = has_changed_codec ? maximum_decoder_warmup_s : get_decoder_warmup_s(stream);
-  return {layout.start_s + static_cast<double>(samples.begin) / audio_sample_rate - warmup_s,
-          layout.start_s + static_cast<double>(samples.end) / audio_sample_rate + timestamp_precision_s};
+  return {layout.start_s + static_cast<double>(samples.begin) / format.sample_rate - warmup_s,
+          layout.start_s + static_cast<double>(samples.end) / format.sample_rate + timestamp_precision_s};
 }
 
 CodecContext open_audio_decoder(const AVStream& stream, const StreamHeaders& headers, const AVPacket& packet) {
@@ -141,30 +143,31 @@ CodecContext open_audio_decoder(const AVStream& stream, const StreamHeaders& hea
 }
 
 DecodedAudio decode_audio(const AVStream& stream, const SourceLayout& layout, const SourceTrack& track,
-                          StreamHeaders headers, std::span<const Packet> packets, SampleRange samples,
+                          StreamHeaders headers, std::span<const Packet> packets, SampleRange samples, PcmFormat format,
                           std::optional<double> time_scale) {
-  DecodedAudio output{std::vector<StereoSample>(samples.size())};
+  const int channel_count = format.channel_count;
+  DecodedAudio output{std::vector<float>(samples.size() * channel_count)};
   FrameFilter resampler([&](Frame frame) {
     if (const SampleRange overlap = samples.intersect({frame->pts, frame->pts + frame->nb_samples}); !overlap.empty()) {
       output.has_sound = true;
-      const auto* input = reinterpret_cast<const StereoSample*>(frame->data[0]) + (overlap.begin - frame->pts);
-      std::transform(
-          input, input + overlap.size(), output.samples.begin() + (overlap.begin - samples.begin),
-          [](StereoSample sample) { return StereoSample{sample[0] * downmix_headroom, sample[1] * downmix_headroom}; });
+      const auto* input = reinterpret_cast<const float*>(frame->data[0]) + (overlap.begin - frame->pts) * channel_count;
+      std::transform(input, input + overlap.size() * channel_count,
+                     output.samples.begin() + (overlap.begin - samples.begin) * channel_count,
+                     [](float sample) { return sample * downmix_headroom; });
     }
   });
-  const std::span selected = select_packets(packets, get_audio_window(stream, layout, samples, packets));
+  const std::span selected = select_packets(packets, get_audio_window(stream, layout, samples, format, packets));
   for (const Packet& packet : std::span(packets.data(), selected.data())) {
     headers.update_from_packet(*stream.codecpar, *packet);
   }
-  std::vector<AudioFrame> frames = decode_packets(stream, std::move(headers), selected);
+  std::vector<AudioFrame> frames = decode_packets(stream, std::move(headers), selected, channel_count);
   output.time_scale = time_scale ? *time_scale : measure_time_scale(frames, track);
   assign_sample_times(frames, stream, layout, track, output.time_scale);
   for (const AudioFrame& audio : frames) {
     if (audio.is_discontinuous) {
       resampler.flush();
     }
-    resampler.filter_frame(*audio.frame, describe_filters(*audio.frame));
+    resampler.filter_frame(*audio.frame, describe_filters(*audio.frame, format));
   }
   resampler.flush();
   return output;

@@ -5,19 +5,20 @@
 
 namespace playhead {
 
-/// Counted at `audio_sample_rate` from the start of the film.
+/// Counted at the sample rate of the output from the start of the film.
 using SampleRange = Interval<std::int64_t>;
 
 /// Returns the source times of the packets that decode_audio() needs for `samples`. They begin earlier if one of the
 /// known `packets` has another codec than `stream`.
-TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, SampleRange samples,
+TimeWindow get_audio_window(const AVStream& stream, const SourceLayout& layout, SampleRange samples, PcmFormat format,
                             std::span<const Packet> packets = {});
 
 /// Returns a decoder for the codec of `packet`, or null if the extradata of `headers` is invalid.
 CodecContext open_audio_decoder(const AVStream& stream, const StreamHeaders& headers, const AVPacket& packet);
 
 struct DecodedAudio {
-  std::vector<StereoSample> samples;
+  /// Interleaved.
+  std::vector<float> samples;
   /// Whether any of them comes from a packet.
   bool has_sound = false;
   /// The factor by which they have been stretched; see measure_time_scale().
@@ -29,6 +30,6 @@ struct DecodedAudio {
 /// are given. `headers` are those at the first of `packets`. Without `time_scale`, it measures one.
 DecodedAudio decode_audio(const AVStream& stream, const SourceLayout& layout, const SourceTrack& track,
                           StreamHeaders headers, std::span<const Packet> packets, SampleRange samples,
-                          std::optional<double> time_scale = {});
+                          PcmFormat format = {}, std::optional<double> time_scale = {});
 
 }  // namespace playhead

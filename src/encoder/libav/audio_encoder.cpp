@@ -1,22 +1,20 @@
 #include "encoder/libav/audio_encoder.hpp"
 
+#include <cstring>
 #include <random>
 #include <ranges>
 
-#include "encoder/libav/audio_decoder.hpp"
+#include "encoder/libav/audio_track_reader.hpp"
 #include "encoder/libav/codec.hpp"
-#include "encoder/libav/decoder_headers.hpp"
 #include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/peak_limiter.hpp"
 #include "encoder/libav/settings.hpp"
-#include "media/container/audio/audio_file.hpp"
 
 namespace playhead {
 namespace {
 
 /// The frames that let the encoder's rate control settle. Their packets are discarded.
 constexpr int priming_frame_count = 7;
-constexpr int crossfade_sample_count = 512;
 /// That of a tone with an amplitude of 0.3. The encoder saturates from about 0.45.
 constexpr float loud_mean_square = 0.045F;
 /// The peak amplitude of the dither relative to the root mean square of a frame, which puts it 49 dB below.
@@ -58,37 +56,17 @@ void dither_loud_frames(std::span<StereoSample> samples, std::int64_t first_samp
   }
 }
 
-/// Returns `samples` with their join margins. The end fades into what the next segment decodes there, which differs in
-/// synthesized noise, resampler phase or timestamp error.
+/// Returns `samples` with their join margins.
 std::vector<StereoSample> read_samples(const SegmentContext& segment, const SourceTrack& track, BlockCache* audio_file,
                                        SampleRange samples) {
-  const SourceLayout& layout = segment.layout;
-  const auto file_reader = audio_file ? std::make_unique<AudioFileReader>(*audio_file, track, layout) : nullptr;
-  const AVStream& stream =
-      file_reader ? file_reader->get_stream() : segment.demuxer.get_initial_stream(track.stream_index);
-  const TimeWindow window = get_audio_window(stream, layout, add_join_margins(samples));
-  std::vector<Packet> packets =
-      file_reader ? file_reader->read_packets(window)
-                  : read_audio_packets(segment.demuxer, layout, track, segment.get_seek_time_s(), window);
-  if (const TimeWindow extended = get_audio_window(stream, layout, add_join_margins(samples), packets);
-      extended.begin_s < window.begin_s) {
-    packets = read_audio_packets(segment.demuxer, layout, track, segment.get_seek_time_s(), extended);
+  AudioTrackReader reader(segment, track, audio_file);
+  const DecodedAudio decoded =
+      reader.read_samples(add_join_margins(samples), add_join_margins({samples.end, samples.end}).begin, {});
+  if (!decoded.has_sound) {
+    reader.require_silence();
   }
-  const StreamHeaders headers = find_audio_headers(segment.demuxer, layout, track, packets);
-  auto [output, has_sound, time_scale] =
-      decode_audio(stream, layout, track, headers, packets, add_join_margins(samples));
-  if (file_reader && !has_sound) {
-    file_reader->require_silence(layout.get_segment_window(segment.timeline, segment.index));
-  }
-  const std::vector<StereoSample> join =
-      decode_audio(stream, layout, track, headers, packets, add_join_margins({samples.end, samples.end}), time_scale)
-          .samples;
-  const std::span tail = std::span(output).last(join.size());
-  for (std::size_t index = 0; index < join.size(); ++index) {
-    const float weight = std::min(static_cast<float>(index) / crossfade_sample_count, 1.0F);
-    tail[index] = {std::lerp(tail[index][0], join[index][0], weight),
-                   std::lerp(tail[index][1], join[index][1], weight)};
-  }
+  std::vector<StereoSample> output(decoded.samples.size() / 2);
+  std::memcpy(output.data(), decoded.samples.data(), std::span(output).size_bytes());
   limit_peaks(output, output);
   dither_loud_frames(output, add_join_margins(samples).begin);
   return output;

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "core/byte_order.hpp"
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/settings.hpp"
 #include "media/source_segment.hpp"
@@ -135,6 +136,21 @@ void free_output_context(AVFormatContext** format) {
   avformat_free_context(*format);
 }
 
+/// Returns `boxes`, which libavformat has written, with the box along `path` replaced by `edit` of its content.
+std::string replace_box(std::string_view boxes, std::span<const std::string_view> path,
+                        const std::function<std::string(std::string_view)>& edit) {
+  constexpr std::size_t header_size = 8;
+  std::size_t offset = 0;
+  while (boxes.substr(offset + 4, 4) != path.front()) {
+    offset += parse_integer<4>(boxes, offset);
+  }
+  const std::size_t size = parse_integer<4>(boxes, offset);
+  const std::string_view content = boxes.substr(offset + header_size, size - header_size);
+  return std::string(boxes.substr(0, offset))
+      .append(encode_box(path.front(), path.size() == 1 ? edit(content) : replace_box(content, path.subspan(1), edit)))
+      .append(boxes.substr(offset + size));
+}
+
 }  // namespace
 
 Bytes write_init_segment(int timescale, const std::function<void(AVStream&)>& describe_stream) {
@@ -156,6 +172,17 @@ Bytes write_init_segment(int timescale, const AVCodecContext& encoder) {
   return write_init_segment(timescale, [&encoder](AVStream& stream) {
     check_libav_call(avcodec_parameters_from_context(stream.codecpar, &encoder), "describe the output stream");
   });
+}
+
+Bytes edit_init_segment(const Bytes& init_segment, std::string_view type, std::string_view brand,
+                        const std::function<std::string(std::string_view)>& edit_content) {
+  constexpr auto descriptions_path = std::to_array<std::string_view>({"moov", "trak", "mdia", "minf", "stbl", "stsd"});
+  const std::string edited = replace_box(init_segment.view(), descriptions_path, [&](std::string_view content) {
+    // The version and the entry count precede the header of the only entry.
+    return std::string(content.substr(0, 8)) + encode_box(type, edit_content(content.substr(16)));
+  });
+  return Bytes(replace_box(edited, std::to_array<std::string_view>({"ftyp"}),
+                           [brand](std::string_view content) { return std::string(content).append(brand); }));
 }
 
 Bytes write_audio_segment(SegmentIndex index, std::span<const Mp4Sample> samples) {

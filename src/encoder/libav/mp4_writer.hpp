@@ -25,6 +25,10 @@ struct Mp4Sample {
 /// `describe_stream` fills in the parameters of the track.
 Bytes write_init_segment(int timescale, const std::function<void(AVStream&)>& describe_stream);
 Bytes write_init_segment(int timescale, const AVCodecContext& encoder);
+/// Returns `init_segment` with a sample entry of `type`, whose content `edit_content` makes from the previous one. It
+/// adds `brand`, unless that is empty. libavformat writes the boxes of Dolby's formats only in some versions and modes.
+Bytes edit_init_segment(const Bytes& init_segment, std::string_view type, std::string_view brand,
+                        const std::function<std::string(std::string_view)>& edit_content);
 
 /// `samples` are in decoding order. Their decoding times begin at the earliest presentation time, so composition
 /// offsets can be negative.

@@ -47,7 +47,7 @@ void VideoDecoder::open_context(const AVStream& stream, bool has_framed_packets)
                  (context_->codec->capabilities & (AV_CODEC_CAP_FRAME_THREADS | AV_CODEC_CAP_OTHER_THREADS)) != 0;
   const bool has_disposable = has_framed_packets && has_disposable_frames(*stream_.codecpar);
   can_skip_frames_ = is_parallel_ && has_disposable;
-  if (can_skip_frames_ && format_codec_string(*stream_.codecpar, 8, layout_.frames_per_second)) {
+  if (can_skip_frames_ && format_codec_string(*stream_.codecpar, {}, layout_.frames_per_second)) {
     bitstream_.emplace(*stream_.codecpar);
   }
   parser_.reset();
@@ -204,6 +204,11 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
             is_placeholder || frame->pict_type == AV_PICTURE_TYPE_P || frame->pict_type == AV_PICTURE_TYPE_S;
       }
       frame->sample_aspect_ratio = find_pixel_aspect(*frame);
+      // A decoder forgets the container's labels if the bitstream has none.
+      if (is_high_dynamic_range(initial_codec_.color_trc) && !is_high_dynamic_range(frame->color_trc) &&
+          !part_stream_) {
+        frame->color_trc = initial_codec_.color_trc;
+      }
       previous_frame_number_ = find_frame_number(*frame);
       if (previous_frame_number_) {
         frames_.push_back({std::move(frame), *previous_frame_number_, is_damaged});

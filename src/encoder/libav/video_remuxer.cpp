@@ -7,7 +7,9 @@
 #include "encoder/libav/decoder_headers.hpp"
 #include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/timestamp_repair.hpp"
+#include "media/container/codec_string.hpp"
 #include "media/container/demux/backward_seek.hpp"
+#include "media/container/hdr_metadata.hpp"
 #include "media/container/index/source_rendition.hpp"
 #include "media/container/video_bitstream.hpp"
 #include "media/source_segment.hpp"
@@ -211,9 +213,14 @@ std::optional<Mp4Sample> make_filler(const SegmentContext& segment, const std::v
                    time, 1, false, true};
 }
 
+bool can_start_at(const SegmentContext& segment, const VideoBitstream& bitstream, const AVPacket& packet) {
+  return bitstream.is_random_access_point(packet) ||
+         (segment.layout.remux_format.value().has_recovery_points && bitstream.is_recovery_point(packet));
+}
+
 bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets) {
   if (segment.timeline.is_seek_point(segment.index) &&
-      (packets.empty() || !bitstream.is_random_access_point(*packets.front()))) {
+      (packets.empty() || !can_start_at(segment, bitstream, *packets.front()))) {
     return false;
   }
   const RemuxFormat& format = segment.layout.remux_format.value();
@@ -225,9 +232,9 @@ bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream,
   });
 }
 
-void describe_stream(AVStream& output, const AVStream& input, const RemuxFormat& format,
-                     const std::string& codec_name) {
+void describe_stream(AVStream& output, const AVStream& input, const RemuxFormat& format) {
   const PictureFormat& picture = format.picture;
+  const std::string codec_name = format_codec_string(*input.codecpar, picture, 0).value();
   AVCodecParameters& codec = *output.codecpar;
   codec.codec_type = AVMEDIA_TYPE_VIDEO;
   codec.codec_id = input.codecpar->codec_id;
@@ -252,10 +259,15 @@ Bytes make_remuxed_init_segment(const MediaIndex& index) {
   HeaderOnlySource source(index.get_film_size());
   BlockCache cache(source, std::move(state.header_blocks));
   const Demuxer demuxer(cache, state.layout);
-  return write_init_segment(get_video_timescale(index.info.timeline), [&](AVStream& output) {
-    describe_stream(output, demuxer.get_video_stream(), state.layout.remux_format.value(),
-                    index.info.find_rendition(source_rendition)->codecs);
+  const RemuxFormat& format = state.layout.remux_format.value();
+  const Bytes base_layer = write_init_segment(get_video_timescale(index.info.timeline), [&](AVStream& output) {
+    describe_stream(output, demuxer.get_video_stream(), format);
   });
+  const Rendition& rendition = index.info.get_rendition(source_rendition);
+  const std::string_view supplement = rendition.supplemental_codecs;
+  return edit_init_segment(
+      base_layer, rendition.codecs.substr(0, 4), supplement.substr(supplement.find('/') + 1),
+      [&format](std::string_view entry) { return std::string(entry) + decode_base64(format.hdr_boxes); });
 }
 
 Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor) {
@@ -274,6 +286,7 @@ Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor)
     keyframe = find_video_headers(demuxer, layout, *keyframe, true).complete_keyframe(*stream.codecpar, *keyframe);
   }
   const bool is_segment_playable = is_playable(segment, bitstream, result->packets);
+  const PictureFormat& picture = layout.remux_format.value().picture;
   std::vector<Mp4Sample> samples;
   std::set<std::int64_t> sample_times;
   double last_time_s = layout.start_s;
@@ -281,13 +294,14 @@ Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor)
     last_time_s = std::max(last_time_s, get_time_s(segment, *packet));
     // Stock players do start at the recovery points that make a segment unplayable for browsers.
     const bool is_sync =
-        has_keyframe_flag(*packet) && (!is_segment_playable || bitstream.is_random_access_point(*packet));
+        has_keyframe_flag(*packet) && (!is_segment_playable || can_start_at(segment, bitstream, *packet));
     std::int64_t time = convert_time(segment, get_time_s(segment, *packet));
     // After two frames with one time, FFmpeg and mpv would show all later ones at their decoding times.
     while (!sample_times.insert(time).second) {
       ++time;
     }
-    std::optional<std::string> relabeled = bitstream.relabel_packet(*packet, layout.remux_format.value().picture);
+    std::optional<std::string> relabeled =
+        bitstream.relabel_packet(*packet, picture, drops_dolby_vision(stream, picture));
     const bool is_hidden = has_corrupt_flag(*packet);
     samples.push_back(
         {relabeled ? Bytes(std::move(*relabeled)) : share_packet_data(std::move(packet)), time, 0, is_sync, is_hidden});

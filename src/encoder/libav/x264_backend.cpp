@@ -9,6 +9,7 @@ extern "C" {
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "encoder/backend.hpp"
+#include "encoder/libav/alternate_audio_encoder.hpp"
 #include "encoder/libav/audio_encoder.hpp"
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/mp4_writer.hpp"
@@ -55,9 +56,11 @@ class X264FilmEncoder final : public FilmEncoder {
     // Every segment of a keyframe interval reads from its keyframe on.
     cache_.retain_range(range);
     const Rendition& own = media_.info.get_rendition(renditions.back());
+    if (is_transcoded(own)) {
+      require_transcodable_video();
+    }
     cache_.set_reads_in_bulk(!is_transcoded(own));
-    if (own.kind == RenditionKind::video ||
-        (own.kind == RenditionKind::audio && !layout_.tracks.at(own.id).file_index)) {
+    if (own.kind == RenditionKind::video || (own.kind == RenditionKind::audio && !layout_.get_track(own).file_index)) {
       cache_.prefetch_range(range.begin, range.size());
     }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
@@ -69,10 +72,10 @@ class X264FilmEncoder final : public FilmEncoder {
     for (const bool is_optional : {false, true}) {
       for (const RenditionId& id : std::span(renditions).first(renditions.size() - 1)) {
         if (const Rendition& track = media_.info.get_rendition(id); track.is_optional() == is_optional) {
-          const bool delays_video = is_optional && own.kind == RenditionKind::video;
+          const bool delays_video = is_optional && !track.is_copy() && own.kind == RenditionKind::video;
           cache_.set_cached_only(delays_video);
           const ScopeExit reset_cache_mode([this] { cache_.set_cached_only(false); });
-          if (!delays_video || !layout_.tracks.at(id).file_index) {
+          if (!delays_video || !layout_.get_track(track).file_index) {
             run_companion_step([&] { companions.emplace(id, start_track(segment, track, monitor, delays_video)); });
           }
         }
@@ -90,7 +93,11 @@ class X264FilmEncoder final : public FilmEncoder {
     cache_.clear();
     const std::optional<int>& file_index = layout_.poster_file_index;
     const auto poster = file_index ? make_poster_from_image(source_.load_file(*file_index).view()) : std::nullopt;
-    return poster ? *poster : make_poster_from_film(demuxer_, layout_, media_.info, monitor);
+    if (poster) {
+      return *poster;
+    }
+    require_transcodable_video();
+    return make_poster_from_film(demuxer_, layout_, media_.info, monitor);
   }
 
   Bytes collect_fonts() override {
@@ -100,22 +107,32 @@ class X264FilmEncoder final : public FilmEncoder {
   }
 
  private:
+  void require_transcodable_video() const {
+    if (!media_.info.transcode_refusal.empty()) {
+      throw Error(ErrorCode::unsupported_media, media_.info.transcode_refusal);
+    }
+  }
+
   /// Reads the source before it returns. Video and audio are then encoded side by side.
   std::future<Bytes> start_track(const SegmentContext& segment, const Rendition& track, EncodeMonitor& monitor,
                                  bool delays_video = false) {
-    if (is_transcoded(track) || (track.kind == RenditionKind::audio && is_among_video(layout_.tracks.at(track.id)))) {
+    if (is_transcoded(track) || (track.kind == RenditionKind::audio && is_among_video(layout_.get_track(track)))) {
       require_no_missed_jump(demuxer_, layout_, segment.get_seek_time_s(),
                              layout_.get_segment_window(segment.timeline, segment.index));
     }
     if (is_transcoded(track)) {
       return transcoder_.start_segment(segment, track, monitor);
     }
-    if (track.kind == RenditionKind::audio) {
-      return start_audio_segment(segment, track, find_audio_file(layout_.tracks.at(track.id)));
-    }
     std::promise<Bytes> result;
-    result.set_value(track.id == source_rendition ? remux_video_segment(segment, monitor)
-                                                  : subtitles_.encode_segment(segment.index, track.id, delays_video));
+    if (track.is_alternate_audio()) {
+      result.set_value(make_alternate_segment(segment, track, find_audio_file(layout_.get_track(track))));
+    } else if (track.kind == RenditionKind::audio) {
+      return start_audio_segment(segment, track, find_audio_file(layout_.get_track(track)));
+    } else if (track.id == source_rendition) {
+      result.set_value(remux_video_segment(segment, monitor));
+    } else {
+      result.set_value(subtitles_.encode_segment(segment.index, track.id, delays_video));
+    }
     return result.get_future();
   }
 
@@ -198,6 +215,10 @@ class X264Backend final : public Backend {
       } else if (rendition.kind == RenditionKind::audio) {
         segments[rendition.id] = write_init_segment(audio_sample_rate, *open_aac_encoder(rendition));
       }
+    }
+    const SourceLayout layout = parse_container_state(index.container_state).layout;
+    for (const Rendition& rendition : index.info.alternate_audio) {
+      segments[rendition.id] = make_alternate_init_segment(rendition, layout);
     }
     return segments;
   }

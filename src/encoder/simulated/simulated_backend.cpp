@@ -167,7 +167,7 @@ class SimulatedBackend final : public Backend {
 
   RenditionBytes make_init_segments(const MediaIndex& index) override {
     RenditionBytes outputs;
-    for (const Rendition& rendition : index.info.renditions) {
+    for (const Rendition& rendition : index.info.list_all_renditions()) {
       if (rendition.kind != RenditionKind::subtitles) {
         outputs.emplace(rendition.id,
                         generate_output(compute_checksum(rendition.id.value, index.source_size), init_segment_size));

@@ -48,9 +48,13 @@ int find_vp9_level(std::int64_t picture_size, double frames_per_second) {
 
 }  // namespace
 
-std::optional<std::string> format_codec_string(const AVCodecParameters& codec, int bit_depth,
+std::optional<std::string> format_codec_string(const AVCodecParameters& codec, const PictureFormat& picture,
                                                double frames_per_second) {
   const Record record(codec.extradata, codec.extradata_size);
+  // The optional fields of VP9 and AV1 default to BT.709.
+  const bool is_hdr = is_high_dynamic_range(static_cast<AVColorTransferCharacteristic>(picture.transfer));
+  const std::string colors = fmt::format("{:02}.{:02}.{:02}", picture.primaries, picture.transfer, picture.matrix);
+  const int range = picture.is_full_range ? 1 : 0;
   if (codec.codec_id == AV_CODEC_ID_H264 && record.size() >= 7 && record[0] == 1) {
     return fmt::format("avc1.{:02x}{:02x}{:02x}", record[1], record[2], record[3]);
   }
@@ -58,11 +62,12 @@ std::optional<std::string> format_codec_string(const AVCodecParameters& codec, i
     return format_hevc_string(record);
   }
   if (codec.codec_id == AV_CODEC_ID_AV1 && record.size() >= 4 && record[0] == 0x81) {
-    return format_av1_string(record);
+    return format_av1_string(record) + (is_hdr ? fmt::format(".0.11{}.{}.{}", record[2] & 3, colors, range) : "");
   }
   if (codec.codec_id == AV_CODEC_ID_VP9) {
     const int level = find_vp9_level(std::int64_t{codec.width} * codec.height, frames_per_second);
-    return fmt::format("vp09.{:02}.{}.{:02}", bit_depth == 8 ? 0 : 2, level, bit_depth);
+    return fmt::format("vp09.{:02}.{}.{:02}", picture.bit_depth == 8 ? 0 : 2, level, picture.bit_depth) +
+           (is_hdr ? fmt::format(".01.{}.{:02}", colors, range) : "");
   }
   return std::nullopt;
 }

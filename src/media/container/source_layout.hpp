@@ -59,6 +59,17 @@ struct AudioFileLayout {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AudioFileLayout, range, start_s, seek_points, frame_size,
                                                 frame_duration_s, first_time_s, end_s)
 
+/// The frames of a track's rendition in FilmInfo::alternate_audio.
+struct AlternateAudioFormat {
+  int sample_rate = 0;
+  int frame_size = 0;
+  /// The film time of frame 0 in samples, which is within half a frame of 0.
+  std::int64_t first_sample = 0;
+  /// For a copy, the AudioSpecificConfig of AAC, or the `dac3` or `dec3` box, in base64.
+  std::string configuration;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AlternateAudioFormat, sample_rate, frame_size, first_sample, configuration)
+
 /// The stream from which an audio or subtitle rendition is made.
 struct SourceTrack {
   int stream_index = 0;
@@ -73,9 +84,10 @@ struct SourceTrack {
   std::vector<StreamHeaders> headers;
   /// From 1 to 4 for closed captions, whose `stream_index` is that of the video; otherwise 0.
   int caption_channel = 0;
+  std::optional<AlternateAudioFormat> alternate;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
-                                                data_file_index, extent, audio_file, headers, caption_channel)
+                                                data_file_index, extent, audio_file, headers, caption_channel, alternate)
 
 /// A discontinuity in the timestamps of an MPEG transport or program stream.
 struct TimestampJump {
@@ -112,14 +124,14 @@ struct StreamParts {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamParts, ranges, primary_index)
 
-/// How the ladder displays a picture of the source, and so how a player must.
+/// How a player must display a picture of the source. The ladder shows the same, but tone-maps HDR.
 struct PictureFormat {
   int width = 0;
   int height = 0;
   int bit_depth = 8;
   int pixel_aspect_numerator = 1;
   int pixel_aspect_denominator = 1;
-  /// Code points of ITU-T H.273. None is unspecified.
+  /// Code points of ITU-T H.273. They are unspecified only in Dolby Vision without a compatible base layer.
   int matrix = 1;
   int primaries = 1;
   int transfer = 1;
@@ -135,8 +147,12 @@ struct RemuxFormat {
   PictureFormat picture;
   /// The result of VideoBitstream::read_configuration(), in base64.
   std::string configuration;
+  /// The result of encode_hdr_boxes(), in base64.
+  std::string hdr_boxes;
+  /// As in Rendition.
+  bool has_recovery_points = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemuxFormat, picture, configuration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RemuxFormat, picture, configuration, hdr_boxes, has_recovery_points)
 
 /// What indexing measured that the container's header does not state.
 struct SourceLayout {
@@ -171,6 +187,9 @@ struct SourceLayout {
   /// An input of indexing, which is not stored.
   IndexCorrections corrections;
 
+  const SourceTrack& get_track(const Rendition& rendition) const {
+    return tracks.at(rendition.is_alternate_audio() ? rendition.stereo_rendition : rendition.id);
+  }
   TimeWindow get_segment_window(const Timeline& timeline, SegmentIndex index) const {
     return {start_s + timeline.get_segment_start_s(index), start_s + timeline.get_segment_start_s(index + 1)};
   }

@@ -3,6 +3,8 @@
 #include <bit>
 #include <charconv>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "core/byte_order.hpp"
 
 namespace playhead {
@@ -62,6 +64,40 @@ std::vector<std::string_view> split_at_start_codes(std::string_view stream) {
     }
   }
   return units;
+}
+
+/// Returns the payload of the first SEI message of `type` in `messages`, which follow a NAL unit's header.
+std::optional<std::string> find_sei_payload(std::string_view messages, std::size_t type) {
+  // ITU-T H.264, sections 7.3.1 and 7.3.2.3.1.
+  const std::string unescaped = boost::replace_all_copy(std::string(messages), "\0\0\3"sv, "\0\0"sv);
+  std::string_view input = unescaped;
+  const auto take_value = [&input] {
+    std::size_t value = 0;
+    for (std::size_t byte = 255; byte == 255; value += byte) {
+      byte = take_integer(input, 1);
+    }
+    return value;
+  };
+  while (input.size() > 2) {
+    const std::size_t found_type = take_value();
+    const std::size_t size = take_value();
+    if (found_type == type) {
+      return std::string(input.substr(0, size));
+    }
+    input.remove_prefix(std::min(size, input.size()));
+  }
+  return std::nullopt;
+}
+
+int get_hevc_type(std::string_view unit) { return unit.front() >> 1 & 63; }
+
+/// Whether the HEVC `unit` has a mastering display, a content light level, a preferred transfer function or an ambient
+/// viewing environment (ITU-T H.265, section D.2.1).
+bool has_hdr_message(std::string_view unit) {
+  constexpr int prefix_sei = 39;
+  return get_hevc_type(unit) == prefix_sei && unit.size() > 2 &&
+         std::ranges::any_of(std::array{137, 144, 147, 148},
+                             [unit](int type) { return find_sei_payload(unit.substr(2), type).has_value(); });
 }
 
 std::string format_filter(AVCodecID codec, const PictureFormat& format) {
@@ -140,6 +176,18 @@ bool VideoBitstream::is_random_access_point(const AVPacket& packet) const {
   const auto first_slice =
       std::ranges::find_if(units, [this](auto unit) { return get_kind(unit) <= UnitKind::other_slice; });
   return first_slice != units.end() && get_kind(*first_slice) == UnitKind::random_access_slice;
+}
+
+bool VideoBitstream::is_recovery_point(const AVPacket& packet) const {
+  constexpr int avc_sei = 6;
+  constexpr int recovery_point_message = 6;
+  return codec_.codec_id == AV_CODEC_ID_H264 &&
+         std::ranges::any_of(split_packet(packet).value_or(Units()), [](std::string_view unit) {
+           const auto payload =
+               (unit.front() & 31) == avc_sei ? find_sei_payload(unit.substr(1), recovery_point_message) : std::nullopt;
+           // `recovery_frame_cnt` is 0, whose Exp-Golomb code is a single bit.
+           return payload && !payload->empty() && (payload->front() & 0x80) != 0;
+         });
 }
 
 bool VideoBitstream::is_disposable(const AVPacket& packet) const {
@@ -221,6 +269,11 @@ std::optional<std::string> VideoBitstream::read_configuration(const AVPacket& fi
       }
     }
   }
+  for (const std::string_view unit : header_units) {
+    if (codec_.codec_id == AV_CODEC_ID_HEVC && has_hdr_message(unit)) {
+      configuration.append(long_start_code).append(unit);
+    }
+  }
   return configuration;
 }
 
@@ -244,20 +297,30 @@ std::string VideoBitstream::relabel_configuration(std::string_view configuration
   return relabeled;
 }
 
-std::optional<std::string> VideoBitstream::relabel_packet(const AVPacket& packet, const PictureFormat& format) const {
+std::optional<std::string> VideoBitstream::relabel_packet(const AVPacket& packet, const PictureFormat& format,
+                                                          bool drops_dolby_vision) const {
   if (!has_units()) {
     const bool has_header = (packet.flags & AV_PKT_FLAG_KEY) != 0 && is_random_access_point(packet);
     const std::string_view extradata = codec_.codec_id == AV_CODEC_ID_AV1 ? get_extradata(codec_) : "";
     return has_header ? std::optional(run_filter(codec_.codec_id, format, extradata, &packet)) : std::nullopt;
   }
-  const std::optional<Units> units = split_packet(packet);
-  if (!units || (length_size_ == 4 && !has_kind(*units, UnitKind::sequence_set))) {
+  std::optional<Units> units = split_packet(packet);
+  constexpr int first_dolby_vision_type = 62;
+  const auto is_dropped = [&](std::string_view unit) {
+    return drops_dolby_vision && codec_.codec_id == AV_CODEC_ID_HEVC && get_hevc_type(unit) >= first_dolby_vision_type;
+  };
+  if (!units ||
+      (std::erase_if(*units, is_dropped) == 0 && length_size_ == 4 && !has_kind(*units, UnitKind::sequence_set))) {
     return std::nullopt;
   }
   std::string sample;
-  for (const std::string_view unit : *units) {
-    const std::string relabeled = relabel_unit(unit, *units, format);
-    sample.append(encode_integer<4>(relabeled.size())).append(relabeled);
+  sample.reserve(packet.size);
+  for (std::string_view unit : *units) {
+    std::string relabeled;
+    if (get_kind(unit) == UnitKind::sequence_set) {
+      unit = relabeled = relabel_unit(unit, *units, format);
+    }
+    sample.append(encode_integer<4>(unit.size())).append(unit);
   }
   return sample;
 }
@@ -272,7 +335,7 @@ VideoBitstream::UnitKind VideoBitstream::get_kind(std::string_view unit) const {
     const std::size_t type = header & 31;
     return type < kinds.size() ? kinds.at(type) : other;
   }
-  const int type = header >> 1 & 63;
+  const int type = get_hevc_type(unit);
   if (type < 32) {
     return type >= 16 && type <= 21 ? random_access_slice : other_slice;
   }

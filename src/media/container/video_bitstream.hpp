@@ -33,6 +33,8 @@ class VideoBitstream {
   /// Whether a browser's decoder can start at `packet`, whatever its flags say. A recovery point of H.264, which begins
   /// an open GOP or an intra refresh, is not enough.
   bool is_random_access_point(const AVPacket& packet) const;
+  /// Whether `packet` begins an open GOP of H.264: from it on, every frame that is shown later is decoded correctly.
+  bool is_recovery_point(const AVPacket& packet) const;
   /// Whether `packet` holds only slices that no frame of their temporal layer refers to, and access unit delimiters.
   bool is_disposable(const AVPacket& packet) const;
 
@@ -45,7 +47,8 @@ class VideoBitstream {
   std::optional<int> find_x264_build(const AVPacket& packet) const;
 
   /// Returns what a decoder needs before `first_keyframe`, in the form in which an encoder gives it to FFmpeg's muxer.
-  /// Parameter sets that the header lacks are taken from that packet. Returns nullopt if some are missing in both.
+  /// Parameter sets that the header lacks are taken from that packet. The header's HDR metadata follows them. Returns
+  /// nullopt if some are missing in both.
   std::optional<std::string> read_configuration(const AVPacket& first_keyframe) const;
   /// Whether `packet` holds a sequence parameter set that `configuration` does not.
   bool changes_configuration(const AVPacket& packet, std::string_view configuration) const;
@@ -53,8 +56,10 @@ class VideoBitstream {
   // Browsers differ in whether they believe the container or the bitstream, and in what they assume if both are silent.
   // These two make the bitstream state the shape and the colours of `format`. They throw ErrorCode::source_damaged.
   std::string relabel_configuration(std::string_view configuration, const PictureFormat& format) const;
-  /// Returns a sample whose NAL units have lengths of 4 bytes, or nullopt if that is `packet` as it is.
-  std::optional<std::string> relabel_packet(const AVPacket& packet, const PictureFormat& format) const;
+  /// Returns a sample whose NAL units have lengths of 4 bytes, or nullopt if that is `packet` as it is. With
+  /// `drops_dolby_vision`, it omits the reference processing units and the enhancement layer of HEVC.
+  std::optional<std::string> relabel_packet(const AVPacket& packet, const PictureFormat& format,
+                                            bool drops_dolby_vision = false) const;
 
  private:
   enum class UnitKind { random_access_slice, other_slice, video_set, sequence_set, picture_set, delimiter, other };

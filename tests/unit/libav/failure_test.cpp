@@ -127,7 +127,6 @@ TEST(UnsupportedMediaTest, TheErrorNamesTheCause) {
       {"ffmpeg -v error -i film.mkv -c copy -encryption_scheme cenc-aes-ctr -encryption_key $(printf %032d 1) "
        "-encryption_kid $(printf %032d 2) encrypted.mp4 && cat encrypted.mp4",
        "encrypted"},
-      {R"(LC_ALL=C sed 's/btrt.../dvcC\x01\x00\x0a/' film.mp4)", "Dolby Vision profile 5"},
       {R"(printf 'ffconcat version 1.0\nfile film.mkv\n')", "format concat refers to other files"},
       {R"(printf '#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:1,\nfilm.mp4\n')", "format"},
       {"ffmpeg -v error -i film.mkv -frames:v 1 -c:v png -f image2pipe -", "is an image"},

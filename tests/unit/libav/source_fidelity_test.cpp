@@ -244,6 +244,18 @@ TEST_F(SourceFidelityTest, RecoveryPointsAreUnplayableButDecodeInSequence) {
   }
 }
 
+TEST_F(SourceFidelityTest, OpenGopsOfH264PlayFromEveryRecoveryPoint) {
+  for (const std::string file_name : {"film.mkv", "film.mp4"}) {
+    SCOPED_TRACE(file_name);
+    encode_video(h264 + " -g 72 -x264-params open-gop=1:b-adapt=0:bframes=4", file_name);
+    remove_encoder_options(file_name);
+    ASSERT_TRUE(remux_file(file_name));
+    EXPECT_TRUE(film->media.info.get_rendition(source_rendition).has_recovery_points);
+    EXPECT_THAT(list_unplayable_times_s(), IsEmpty());
+    expect_frames_of_ffmpeg(file_name);
+  }
+}
+
 TEST_F(SourceFidelityTest, AFalseSyncSampleIsUnplayable) {
   encode_video(h264 + " -g 72 -bf 0", "film.mp4");
   // The third sync sample moves from 6 s to 5 s.

@@ -1,6 +1,9 @@
+#include <ranges>
+
 #include <gmock/gmock.h>
 
 #include "core/file.hpp"
+#include "media/source_segment.hpp"
 #include "test_film.hpp"
 
 namespace playhead {
@@ -35,11 +38,9 @@ const std::vector<SourceKind> source_kinds{
     {"Mpeg4", {"film.mkv", "-c:v mpeg4 -g 48"}},
     {"H264With10Bits", {"film.mkv", h264 + " -pix_fmt yuv420p10le"}},
     {"H264With444", {"film.mkv", h264 + " -pix_fmt yuv444p"}},
-    {"OpenGopH264", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params open-gop=1"}},
+    {"OpenGopH264", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params open-gop=1"}, "avc1.*"},
+    {"IntraRefresh", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params intra-refresh=1"}},
     {"Interlaced", {"film.mkv", h264 + " -flags +ildct+ilme"}},
-    {"Hdr",
-     {"film.mkv", hevc + " -pix_fmt yuv420p10le -color_trc smpte2084", "-c:a aac", "24",
-      "setparams=color_trc=smpte2084"}},
 };
 
 class SourceRenditionTest : public testing::TestWithParam<SourceKind> {};
@@ -53,6 +54,7 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
     return;
   }
   EXPECT_THAT(rendition->codecs, testing::MatchesRegex(GetParam().codecs));
+  EXPECT_EQ(rendition->has_recovery_points, GetParam().name == "OpenGopH264");
 
   const Timeline& timeline = film.media.info.timeline;
   const auto encoder = film.open_encoder();
@@ -62,8 +64,7 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
     segments.push_back(encoder->encode_segment(index, {audio_rendition, source_rendition}, monitor));
     const Bytes& bytes = segments.back().at(source_rendition);
     EXPECT_TRUE(film.open_encoder()->encode_segment(index, {source_rendition}, monitor).at(source_rendition) == bytes);
-    EXPECT_LE(8.0 * static_cast<double>(bytes.size()) / std::max(timeline.get_segment_duration_s(index), 1.0),
-              1.1 * static_cast<double>(rendition->peak_bits_per_second));
+    EXPECT_FALSE(is_marked_unplayable(bytes));
   }
   const std::string joined = film.join_segments(segments, source_rendition);
   const std::vector<int> barcodes = workspace.decode_source_barcodes(GetParam().recipe.file_name, "null");
@@ -79,8 +80,13 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
     ASSERT_NEAR(times_s[index] - times_s[0], static_cast<double>(index) / frames_per_second, 1e-5) << index;
   }
   for (const SegmentIndex point : timeline.get_seek_points()) {
-    const std::vector<int> sought = workspace.decode_barcodes(
-        film.join_segments({segments.begin() + point.value, segments.end()}, source_rendition));
+    const std::string remainder =
+        film.join_segments({segments.begin() + point.value, segments.end()}, source_rendition);
+    write_file(workspace.get_path("remainder.mp4"), remainder);
+    // The frames after a recovery point release references that the decoder lacks, which it reports as an error.
+    const std::vector<int> sought = rendition->has_recovery_points
+                                        ? workspace.decode_source_barcodes("remainder.mp4", "null")
+                                        : workspace.decode_barcodes(remainder);
     // The index of an MP4 file misses the leading frames of an open GOP, which a decoder that starts there drops.
     const double tolerance =
         GetParam().name.starts_with("Mp4OpenGop") ? 4 : frames_per_second * timeline.get_frame_time_s(1) - 1 + 1e-6;
@@ -91,6 +97,37 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
 
 INSTANTIATE_TEST_SUITE_P(Kinds, SourceRenditionTest, testing::ValuesIn(source_kinds),
                          testing::PrintToStringParamName());
+
+TEST(SourceBitRateTest, LeavesOutTheOtherTracks) {
+  const FilmWorkspace workspace;
+  // The picture is noisier for a while, and the audio takes most of the file.
+  workspace.generate_film({"film.mkv", "-c:v libx264 -preset ultrafast -g 96 -sc_threshold 0 -crf 28",
+                           "-map 0 -map 2 -map 2 -map 2 -c:a:0 flac -c:a:1 ac3 -c:a:2 pcm_s16le -t 24", "24",
+                           "noise=alls=12:allf=t:enable='between(t,8,12)'", 24, "-f lavfi -i anoisesrc=seed=1"});
+  workspace.run_command(
+      "truncate -s 3M font.ttf && mkvmerge -q -o tagged.mkv film.mkv --attach-file font.ttf && "
+      "ffmpeg -v error -i tagged.mkv -map 0:v -map 0:a:0 -c copy stale_tags.mkv && "
+      "ffmpeg -v error -i film.mkv -map 0:v -map 0:a:1 -map 0:a:2 -c copy film.mov");
+  for (const char* file_name : {"film.mkv", "tagged.mkv", "stale_tags.mkv", "film.mov"}) {
+    IndexedFilm film(workspace.get_path(file_name));
+    const Timeline& timeline = film.media.info.timeline;
+    const auto encoder = film.open_encoder();
+    EncodeMonitor monitor;
+    std::map<SegmentIndex, double> interval_rates;
+    double mean_rate = 0;
+    for (SegmentIndex index; index < timeline.get_end(); ++index) {
+      const auto bit_count =
+          8 *
+          static_cast<double>(encoder->encode_segment(index, {source_rendition}, monitor).at(source_rendition).size());
+      interval_rates[timeline.find_preceding_seek_point(index)] += bit_count / 4;
+      mean_rate += bit_count / timeline.get_duration_s();
+    }
+    const double peak_rate = std::ranges::max(std::views::values(interval_rates));
+    const Rendition& rendition = film.media.info.get_rendition(source_rendition);
+    EXPECT_NEAR(static_cast<double>(rendition.bits_per_second), mean_rate, 0.1 * mean_rate) << file_name;
+    EXPECT_NEAR(static_cast<double>(rendition.peak_bits_per_second), peak_rate, 0.1 * peak_rate) << file_name;
+  }
+}
 
 /// An MP4 index has only decoding times, whose distance from the presentation times varies with the frame rate.
 TEST(VariableRateSourceTest, HoldsEachFrameOnceIfTheIndexMisplacesKeyframes) {

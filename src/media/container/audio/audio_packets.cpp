@@ -245,6 +245,17 @@ std::vector<Packet> collect_audio_packets(Packet first, TimeWindow window, const
   return packets;
 }
 
+std::vector<Packet> read_next_audio_packets(Demuxer& demuxer, int stream_index, TimeWindow window, double maximum_lag_s) {
+  const auto read_next = [&] {
+    Packet packet = demuxer.read_packet();
+    while (packet && (packet->stream_index != stream_index || packet->size == 0)) {
+      packet = get_packet_time_s(*packet) > window.end_s + maximum_lag_s ? nullptr : demuxer.read_packet();
+    }
+    return packet;
+  };
+  return collect_audio_packets(read_next(), window, read_next);
+}
+
 std::vector<Packet> read_audio_packets(Demuxer& demuxer, const SourceLayout& layout, const SourceTrack& track,
                                        double seek_time_s, TimeWindow window) {
   const AudioExtent& extent = track.extent;

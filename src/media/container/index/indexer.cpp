@@ -1,7 +1,9 @@
 #include "media/container/index/indexer.hpp"
 
+#include "media/container/audio/alternate_audio.hpp"
 #include "media/container/audio/audio_tracks.hpp"
 #include "media/container/demux/box_reader.hpp"
+#include "media/container/hdr_metadata.hpp"
 #include "media/container/index/index_scan.hpp"
 #include "media/container/index/late_streams.hpp"
 #include "media/container/index/segment_sources.hpp"
@@ -139,7 +141,13 @@ MediaIndex build_media_index(SourceReader& source, const std::string& correction
   index_stream_headers(demuxer, std::move(header_recorders), state.layout);
   info.timeline = timeline;
   info.renditions = list_video_renditions(demuxer);
+  if (needs_dolby_vision_decoder(demuxer.get_video_stream())) {
+    info.transcode_refusal = "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer to transcode";
+  }
   if (const std::optional<Rendition> remuxed = describe_source_rendition(demuxer, state.layout, timeline)) {
+    if (!info.transcode_refusal.empty()) {
+      info.renditions.clear();
+    }
     info.renditions.push_back(*remuxed);
   }
   info.renditions.insert(info.renditions.end(), audio_renditions.begin(), audio_renditions.end());
@@ -147,6 +155,7 @@ MediaIndex build_media_index(SourceReader& source, const std::string& correction
   info.title = get_title(demuxer);
   std::vector<SegmentSource> segments = locate_segment_sources(demuxer, state.layout, info);
   add_audio_file_tracks(source, sidecars, info, state.layout);
+  add_alternate_audio(demuxer, source, info, state.layout);
   for (const Sidecar& sidecar : sidecars) {
     if (sidecar.kind == SidecarKind::poster) {
       state.layout.poster_file_index = sidecar.file_index;

@@ -1,8 +1,12 @@
 #include "media/container/index/source_rendition.hpp"
 
+#include <ranges>
+
 #include "core/base64.hpp"
 #include "media/container/codec_string.hpp"
 #include "media/container/demux/backward_seek.hpp"
+#include "media/container/hdr_metadata.hpp"
+#include "media/container/index/source_bit_rate.hpp"
 #include "media/container/video_bitstream.hpp"
 #include "media/media_limits.hpp"
 
@@ -11,8 +15,8 @@ namespace {
 
 /// A player must buffer a whole keyframe interval for an exact seek.
 constexpr double maximum_keyframe_interval_s = 30;
-/// Keeps each segment well below the size of a worker's message.
-constexpr double maximum_bits_per_second = 80e6;
+/// That of Ultra HD Blu-ray. It keeps each segment below the size of a worker's message.
+constexpr double maximum_bits_per_second = 100e6;
 
 /// A second keyframe within this size of the first is likely to be in the same piece of the torrent.
 constexpr std::int64_t maximum_probed_distance = 256 << 10;
@@ -29,106 +33,86 @@ Packet read_keyframe(Demuxer& demuxer, const SourceLayout& layout, const SeekPoi
   return packet;
 }
 
-/// Each seek point is checked when it is remuxed. This only spares the players of a film whose seek points are likely
-/// to be unusable throughout, because its index lists every frame or its encoder makes recovery points.
-bool has_false_keyframes(Demuxer& demuxer, const SourceLayout& layout, const AVPacket& first_keyframe) {
-  for (const std::string_view x264_option : {" intra_refresh=1", " open_gop=1"}) {
-    if (get_packet_data(first_keyframe).find(x264_option) != std::string_view::npos) {
-      return true;
-    }
+enum class KeyframeKind { random_access_point, recovery_point, unusable };
+
+/// Returns what the keyframes after the first are likely to be. Each seek point is checked when it is remuxed, so this
+/// only spares the players of a film whose index lists every frame, or whose encoder makes recovery points throughout.
+KeyframeKind predict_keyframe_kind(Demuxer& demuxer, const SourceLayout& layout, const AVPacket& first_keyframe) {
+  const auto has_x264_option = [&](std::string_view option) {
+    return get_packet_data(first_keyframe).find(option) != std::string_view::npos;
+  };
+  if (has_x264_option(" intra_refresh=1")) {
+    return KeyframeKind::unusable;
   }
+  const KeyframeKind stated_kind =
+      has_x264_option(" open_gop=1") ? KeyframeKind::recovery_point : KeyframeKind::random_access_point;
   const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
   if (keyframes.size() < 2 ||
       keyframes[1].offset - keyframes[0].offset - first_keyframe.size > maximum_probed_distance) {
-    return false;
+    return stated_kind;
   }
   const Packet second = read_keyframe(demuxer, layout, keyframes[1]);
-  return !second || !VideoBitstream(*demuxer.get_video_stream().codecpar).is_random_access_point(*second);
+  const VideoBitstream bitstream(*demuxer.get_video_stream().codecpar);
+  if (second && bitstream.is_random_access_point(*second)) {
+    return stated_kind;
+  }
+  return second && bitstream.is_recovery_point(*second) ? KeyframeKind::recovery_point : KeyframeKind::unusable;
 }
 
-std::optional<RemuxFormat> probe_remux_format(Demuxer& demuxer, const SourceLayout& layout) {
+/// Returns null unless the film begins with a random access point.
+Packet read_first_keyframe(Demuxer& demuxer, const SourceLayout& layout) {
   const AVStream& stream = demuxer.get_video_stream();
-  const VideoBitstream bitstream(*stream.codecpar);
   const BackwardSeek seek(demuxer, layout, stream, layout.start_s);
-  const Packet packet = demuxer.read_video_packet();
+  Packet packet = demuxer.read_video_packet();
   if (!packet || (packet->flags & AV_PKT_FLAG_KEY) == 0 || packet->pts == AV_NOPTS_VALUE ||
       layout.get_frame_number(to_source_time_s(packet->pts, stream)) != 0 ||
-      !bitstream.is_random_access_point(*packet)) {
-    return std::nullopt;
+      !VideoBitstream(*stream.codecpar).is_random_access_point(*packet)) {
+    return nullptr;
   }
-  const std::optional<std::string> configuration = bitstream.read_configuration(*packet);
-  const std::optional<PictureFormat> picture = probe_picture_format(stream, *packet);
-  if (!configuration || !picture || has_false_keyframes(demuxer, layout, *packet)) {
-    return std::nullopt;
-  }
-  try {
-    bitstream.relabel_configuration(*configuration, *picture);
-    bitstream.relabel_packet(*packet, *picture);
-  } catch (const Error&) {
-    return std::nullopt;
-  }
-  return RemuxFormat{*picture, encode_base64(*configuration)};
+  return packet;
 }
 
 /// The ladder converts the matrix and the range, and takes all other colours for BT.709, as FFmpeg does. A browser
-/// would convert them too, which is kept only for a wide gamut.
+/// would convert them too, which is kept only for a wide gamut. HDR keeps its labels, and is BT.2020 without any.
 PictureFormat describe_picture(const AVStream& stream, const AVCodecContext& decoder) {
   AVRational aspect = stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : decoder.sample_aspect_ratio;
   av_reduce(&aspect.num, &aspect.den, aspect.num, aspect.den, std::numeric_limits<std::uint16_t>::max());
   aspect = aspect.num > 0 && aspect.den > 0 ? aspect : AVRational{1, 1};
-  const bool is_wide_gamut =
-      decoder.color_primaries == AVCOL_PRI_BT2020 || decoder.color_primaries == AVCOL_PRI_SMPTE432;
-  return {.width = decoder.width,
-          .height = decoder.height,
-          .bit_depth = decoder.pix_fmt == AV_PIX_FMT_YUV420P10LE ? 10 : 8,
-          .pixel_aspect_numerator = aspect.num,
-          .pixel_aspect_denominator = aspect.den,
-          .matrix = decoder.colorspace == AVCOL_SPC_UNSPECIFIED ? get_default_matrix(decoder.width, decoder.height)
-                                                                : decoder.colorspace,
-          .primaries = is_wide_gamut ? decoder.color_primaries : AVCOL_PRI_BT709,
-          .transfer = AVCOL_TRC_BT709,
-          .is_full_range = decoder.color_range == AVCOL_RANGE_JPEG || decoder.pix_fmt == AV_PIX_FMT_YUVJ420P};
-}
-
-/// The index gives only the size of each keyframe interval, so this assumes that its shortest segment holds all of it.
-/// Returns nullopt if an interval is too long.
-std::optional<double> find_peak_bit_rate(const Demuxer& demuxer, const SourceLayout& layout, const Timeline& timeline) {
-  const std::span<const SegmentIndex> points = timeline.get_seek_points();
-  const auto get_offset = [&](SegmentIndex point) {
-    const std::int64_t number = timeline.get_first_frame(point) * layout.frame_step;
-    return point == timeline.get_end()
-               ? demuxer.get_source().get_size()
-               : find_seek_point(demuxer.get_keyframes(), layout.get_latest_time_s(number)).offset;
-  };
-  double peak = 0;
-  for (std::size_t number = 0; number < points.size(); ++number) {
-    const SegmentIndex end = number + 1 < points.size() ? points[number + 1] : timeline.get_end();
-    if (timeline.get_segment_start_s(end) - timeline.get_segment_start_s(points[number]) >
-        maximum_keyframe_interval_s) {
-      return std::nullopt;
-    }
-    const auto bit_count = static_cast<double>(8 * (get_offset(end) - get_offset(points[number])));
-    for (SegmentIndex index = points[number]; index < end; ++index) {
-      // A last segment may be a single frame, which HLS does not rate by itself.
-      peak = std::max(peak, bit_count / std::max(timeline.get_segment_duration_s(index), 1.0));
-    }
+  PictureFormat format{
+      .width = decoder.width,
+      .height = decoder.height,
+      .bit_depth = decoder.pix_fmt == AV_PIX_FMT_YUV420P10LE ? 10 : 8,
+      .pixel_aspect_numerator = aspect.num,
+      .pixel_aspect_denominator = aspect.den,
+      .matrix = decoder.colorspace,
+      .primaries = decoder.color_primaries,
+      .transfer = decoder.color_trc,
+      .is_full_range = decoder.color_range == AVCOL_RANGE_JPEG || decoder.pix_fmt == AV_PIX_FMT_YUVJ420P};
+  if (needs_dolby_vision_decoder(stream)) {
+    return format;
   }
-  return peak;
-}
-
-/// Returns the file's bit rate less that of the audio, as far as the container states it.
-double estimate_mean_bit_rate(const Demuxer& demuxer, const Timeline& timeline) {
-  const double total = 8 * static_cast<double>(demuxer.get_source().get_size()) / timeline.get_duration_s();
-  double audio = 0;
-  for (const AVStream* stream : demuxer.get_streams()) {
-    audio += stream->codecpar->codec_type == AVMEDIA_TYPE_AUDIO ? static_cast<double>(stream->codecpar->bit_rate) : 0;
+  // A decoder forgets the container's labels if the bitstream has none.
+  const AVCodecParameters& container = *stream.codecpar;
+  if (!is_high_dynamic_range(decoder.color_trc) && is_high_dynamic_range(container.color_trc)) {
+    format.transfer = container.color_trc;
+    format.matrix = format.matrix == AVCOL_SPC_UNSPECIFIED ? container.color_space : format.matrix;
+    format.primaries = format.primaries == AVCOL_PRI_UNSPECIFIED ? container.color_primaries : format.primaries;
   }
-  return audio > 0 && audio < total ? total - audio : total;
+  if (is_high_dynamic_range(static_cast<AVColorTransferCharacteristic>(format.transfer))) {
+    format.matrix = format.matrix == AVCOL_SPC_UNSPECIFIED ? AVCOL_SPC_BT2020_NCL : format.matrix;
+    format.primaries = format.primaries == AVCOL_PRI_UNSPECIFIED ? AVCOL_PRI_BT2020 : format.primaries;
+    return format;
+  }
+  const bool is_wide_gamut = format.primaries == AVCOL_PRI_BT2020 || format.primaries == AVCOL_PRI_SMPTE432;
+  format.matrix =
+      format.matrix == AVCOL_SPC_UNSPECIFIED ? get_default_matrix(format.width, format.height) : format.matrix;
+  format.primaries = is_wide_gamut ? format.primaries : AVCOL_PRI_BT709;
+  format.transfer = AVCOL_TRC_BT709;
+  return format;
 }
 
-}  // namespace
-
-std::optional<PictureFormat> probe_picture_format(const AVStream& stream, const AVPacket& keyframe) {
+/// Like probe_picture_format(). It leaves the result of the decoder in `frame`, which stays empty if there is none.
+std::optional<PictureFormat> decode_picture(const AVStream& stream, const AVPacket& keyframe, AVFrame& frame) {
   const CodecContext decoder = open_probing_decoder(stream);
   // A packet with one field gives no frame.
   if (!decoder || (decoder->codec_id == AV_CODEC_ID_H264 &&
@@ -136,22 +120,34 @@ std::optional<PictureFormat> probe_picture_format(const AVStream& stream, const 
     return std::nullopt;
   }
   // A damaged frame still sets the decoder's format.
-  const Frame frame(av_frame_alloc());
   if (avcodec_send_packet(decoder.get(), &keyframe) >= 0 && avcodec_send_packet(decoder.get(), nullptr) >= 0 &&
-      avcodec_receive_frame(decoder.get(), frame.get()) >= 0 && is_interlaced(*frame)) {
+      avcodec_receive_frame(decoder.get(), &frame) >= 0 && is_interlaced(frame)) {
     return std::nullopt;
   }
-  // Phones and TVs do not decode H.264 with 10 bits.
-  const bool has_supported_samples =
-      decoder->pix_fmt == AV_PIX_FMT_YUV420P || decoder->pix_fmt == AV_PIX_FMT_YUVJ420P ||
-      (decoder->pix_fmt == AV_PIX_FMT_YUV420P10LE && decoder->codec_id != AV_CODEC_ID_H264);
+  // Phones and TVs do not decode H.264 with 10 bits, and no player decodes it as Dolby Vision without a base layer.
+  const bool is_h264 = decoder->codec_id == AV_CODEC_ID_H264;
+  const bool has_supported_samples = decoder->pix_fmt == AV_PIX_FMT_YUV420P ||
+                                     decoder->pix_fmt == AV_PIX_FMT_YUVJ420P ||
+                                     (decoder->pix_fmt == AV_PIX_FMT_YUV420P10LE && !is_h264);
   constexpr std::array matrices{AVCOL_SPC_BT709, AVCOL_SPC_BT470BG, AVCOL_SPC_SMPTE170M, AVCOL_SPC_BT2020_NCL};
   const PictureFormat format = describe_picture(stream, *decoder);
-  if (!has_supported_samples || format.width <= 0 || std::ranges::count(matrices, format.matrix) == 0 ||
-      is_high_dynamic_range(decoder->color_trc) || is_high_dynamic_range(stream.codecpar->color_trc)) {
-    return std::nullopt;
-  }
-  return format;
+  const bool has_supported_colors =
+      needs_dolby_vision_decoder(stream) ? !is_h264 : std::ranges::count(matrices, format.matrix) > 0;
+  return has_supported_samples && has_supported_colors && format.width > 0 ? std::optional(format) : std::nullopt;
+}
+
+bool has_short_keyframe_intervals(const Timeline& timeline) {
+  double previous_s = timeline.get_duration_s();
+  return std::ranges::all_of(std::views::reverse(timeline.get_seek_points()), [&](SegmentIndex point) {
+    const double start_s = timeline.get_segment_start_s(point);
+    return std::exchange(previous_s, start_s) - start_s <= maximum_keyframe_interval_s;
+  });
+}
+
+}  // namespace
+
+std::optional<PictureFormat> probe_picture_format(const AVStream& stream, const AVPacket& keyframe) {
+  return decode_picture(stream, keyframe, *Frame(av_frame_alloc()));
 }
 
 std::optional<Rendition> describe_source_rendition(Demuxer& demuxer, SourceLayout& layout, const Timeline& timeline) {
@@ -159,26 +155,45 @@ std::optional<Rendition> describe_source_rendition(Demuxer& demuxer, SourceLayou
   const AVCodecParameters& codec = *stream.codecpar;
   const Orientation orientation = get_orientation(stream);
   if (timeline.get_seek_points().empty() || !demuxer.has_plain_video_track() || orientation.is_transposed ||
-      orientation.is_flipped_horizontally || orientation.is_flipped_vertically || !format_codec_string(codec, 8, 0)) {
+      orientation.is_flipped_horizontally || orientation.is_flipped_vertically || !format_codec_string(codec, {}, 0) ||
+      !has_short_keyframe_intervals(timeline)) {
     return std::nullopt;
   }
-  const double mean_bit_rate = estimate_mean_bit_rate(demuxer, timeline);
-  const std::optional<double> peak_bit_rate = find_peak_bit_rate(demuxer, layout, timeline);
-  if (mean_bit_rate > maximum_bits_per_second || !peak_bit_rate || *peak_bit_rate > maximum_peak_bit_rate) {
+  const Packet keyframe = read_first_keyframe(demuxer, layout);
+  if (!keyframe) {
     return std::nullopt;
   }
-  layout.remux_format = probe_remux_format(demuxer, layout);
-  if (!layout.remux_format) {
+  const VideoBitstream bitstream(codec);
+  const Frame frame(av_frame_alloc());
+  const std::optional<std::string> configuration = bitstream.read_configuration(*keyframe);
+  const std::optional<PictureFormat> picture = decode_picture(stream, *keyframe, *frame);
+  if (!configuration || !picture) {
     return std::nullopt;
   }
-  const PictureFormat& picture = layout.remux_format->picture;
-  return Rendition{.id = source_rendition,
-                   .bits_per_second = std::llround(mean_bit_rate),
-                   .codecs = *format_codec_string(codec, picture.bit_depth, layout.frames_per_second),
-                   .width = picture.width,
-                   .height = picture.height,
-                   .peak_bits_per_second = std::llround(*peak_bit_rate),
-                   .is_full_range = picture.is_full_range};
+  try {
+    bitstream.relabel_configuration(*configuration, *picture);
+    bitstream.relabel_packet(*keyframe, *picture);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  const KeyframeKind keyframe_kind = predict_keyframe_kind(demuxer, layout, *keyframe);
+  const BitRates rates = estimate_video_bit_rates(demuxer, layout, timeline);
+  if (keyframe_kind == KeyframeKind::unusable || rates.mean > maximum_bits_per_second ||
+      rates.peak > maximum_peak_bit_rate) {
+    return std::nullopt;
+  }
+  Rendition rendition{.id = source_rendition,
+                      .bits_per_second = std::llround(rates.mean),
+                      .codecs = *format_codec_string(codec, *picture, layout.frames_per_second),
+                      .width = picture->width,
+                      .height = picture->height,
+                      .peak_bits_per_second = std::llround(rates.peak),
+                      .is_full_range = picture->is_full_range,
+                      .has_recovery_points = keyframe_kind == KeyframeKind::recovery_point};
+  describe_dynamic_range(stream, *frame, *picture, rendition);
+  layout.remux_format = {*picture, encode_base64(*configuration),
+                         encode_base64(encode_hdr_boxes(stream, *frame, *picture)), rendition.has_recovery_points};
+  return rendition;
 }
 
 }  // namespace playhead

@@ -9,7 +9,7 @@ namespace playhead {
 /// lists the conditions.
 std::optional<Rendition> describe_source_rendition(Demuxer& demuxer, SourceLayout& layout, const Timeline& timeline);
 
-/// Decodes `keyframe` of `stream`. Returns nullopt unless it is progressive 4:2:0 SDR with a bit depth and a colour
+/// Decodes `keyframe` of `stream`. Returns nullopt unless it is progressive 4:2:0 with a bit depth and a colour
 /// matrix that browsers support.
 std::optional<PictureFormat> probe_picture_format(const AVStream& stream, const AVPacket& keyframe);
 

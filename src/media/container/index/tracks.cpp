@@ -1,9 +1,5 @@
 #include "media/container/index/tracks.hpp"
 
-extern "C" {
-#include <libavutil/dovi_meta.h>
-}
-
 #include "media/container/demux/ebml_reader.hpp"
 #include "media/container/index/matroska_scan.hpp"
 #include "media/ladder.hpp"
@@ -89,11 +85,6 @@ void check_video_stream(const Demuxer& demuxer) {
   const AVCodecParameters& codec = *stream.codecpar;
   if (!avcodec_find_decoder(codec.codec_id)) {
     throw_unsupported_codec(demuxer, codec);
-  }
-  const auto* dolby_vision =
-      reinterpret_cast<const AVDOVIDecoderConfigurationRecord*>(find_side_data(stream, AV_PKT_DATA_DOVI_CONF));
-  if (dolby_vision && dolby_vision->dv_profile == 5) {
-    throw Error(ErrorCode::unsupported_media, "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer");
   }
   check_frame_size(codec, codec.width);
 }

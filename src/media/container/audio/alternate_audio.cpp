@@ -1,0 +1,221 @@
+#include "media/container/audio/alternate_audio.hpp"
+
+#include <cmath>
+
+#include "core/base64.hpp"
+#include "media/container/audio/audio_codec.hpp"
+#include "media/container/audio/audio_file.hpp"
+#include "media/container/audio/audio_packets.hpp"
+#include "media/container/audio/dolby_audio.hpp"
+#include "media/container/bit_reader.hpp"
+#include "media/container/index/source_bit_rate.hpp"
+
+namespace playhead {
+namespace {
+
+/// The highest rate of AC-3, which every receiver decodes.
+constexpr std::int64_t surround_bits_per_second = 640'000;
+constexpr int surround_channel_count = 6;
+/// For AAC whose rate is unknown.
+constexpr std::int64_t typical_channel_bits_per_second = 80'000;
+/// ISO/IEC 14496-3, 4.5.3.1, at 48 kHz.
+constexpr std::int64_t maximum_channel_bits_per_second = 288'000;
+/// The timestamps of a dub that was stretched from 25 to 24 frames per second leave the frame grid within this time.
+constexpr double probe_duration_s = 0.05;
+/// The difference of two Matroska timestamps is wrong by up to 1 ms.
+constexpr double timestamp_precision_s = 0.0015;
+/// libavformat truncates the duration of each of the up to 8 frames in a Matroska lace to milliseconds.
+constexpr int maximum_lace_size = 8;
+
+struct Alternate {
+  Rendition rendition;
+  AlternateAudioFormat format;
+};
+
+/// Accepts what every player decodes: AAC-LC in mono, stereo or 5.1. A lower sample rate may hide band replication.
+std::optional<Alternate> describe_aac_copy(const AVCodecParameters& codec, Rendition track, double bits_per_second) {
+  // ISO/IEC 14496-3, 1.6.2.1.
+  constexpr int low_complexity = 2;
+  static const std::map<int, int> sample_rates{{3, 48000}, {4, 44100}};
+  BitReader bits(get_extradata(codec));
+  const int object_type = bits.read_bits(5);
+  const auto sample_rate = sample_rates.find(bits.read_bits(4));
+  track.channel_count = bits.read_bits(4);
+  const bool has_short_frames = bits.read_flag();
+  if (object_type != low_complexity || sample_rate == sample_rates.end() || has_short_frames ||
+      (track.channel_count != 1 && track.channel_count != 2 && track.channel_count != surround_channel_count)) {
+    return std::nullopt;
+  }
+  track.bits_per_second =
+      bits_per_second > 0
+          ? std::min<std::int64_t>(std::llround(bits_per_second), track.channel_count * maximum_channel_bits_per_second)
+          : track.channel_count * typical_channel_bits_per_second;
+  return Alternate{track, {sample_rate->second, aac_frame_size, 0, encode_base64(get_extradata(codec))}};
+}
+
+std::optional<Alternate> describe_dolby_copy(const std::vector<Packet>& packets, Rendition track) {
+  const auto dolby = packets.empty() ? std::nullopt : parse_dolby_audio(get_packet_data(*packets.back()));
+  if (!dolby) {
+    return std::nullopt;
+  }
+  track.codecs = dolby->is_enhanced ? "ec-3" : "ac-3";
+  track.bits_per_second = track.peak_bits_per_second = dolby->bits_per_second;
+  track.channel_count = dolby->channel_count;
+  track.audio_object_count = std::min(dolby->object_count, 16);
+  return Alternate{track, {dolby->sample_rate, dolby_frame_size, 0, encode_base64(dolby->configuration_box)}};
+}
+
+Alternate describe_surround_transcode(Rendition track) {
+  track.id = RenditionId(track.stereo_rendition.value + "-surround");
+  track.codecs = "ac-3";
+  track.bits_per_second = track.peak_bits_per_second = surround_bits_per_second;
+  track.channel_count = surround_channel_count;
+  return {track, {audio_sample_rate, dolby_frame_size}};
+}
+
+/// What the choice between a copy and a transcode depends on.
+struct TrackProbe {
+  const AVCodecParameters& codec;
+  std::function<std::vector<Packet>(TimeWindow)> read_packets;
+  std::function<double()> estimate_bit_rate;
+  /// Source times of the first packet and of a late one.
+  double first_time_s = 0;
+  double last_time_s = 0;
+};
+
+std::optional<Alternate> describe_copy(const TrackProbe& probe, const Rendition& track, const SourceLayout& layout) {
+  const AVCodecID codec = probe.codec.codec_id;
+  const bool is_aac = codec == AV_CODEC_ID_AAC && probe.codec.extradata_size > 0;
+  if (!is_aac && codec != AV_CODEC_ID_AC3 && codec != AV_CODEC_ID_EAC3) {
+    return std::nullopt;
+  }
+  const double begin_s = std::max(probe.first_time_s, layout.start_s);
+  const std::vector<Packet> packets = probe.read_packets({begin_s, begin_s + probe_duration_s});
+  std::optional<Alternate> copy =
+      is_aac ? describe_aac_copy(probe.codec, track, probe.estimate_bit_rate()) : describe_dolby_copy(packets, track);
+  if (!copy) {
+    return std::nullopt;
+  }
+  AlternateAudioFormat& format = copy->format;
+  format.first_sample =
+      std::llround(std::remainder((probe.first_time_s - layout.start_s) * format.sample_rate, format.frame_size));
+  copy->rendition.id = RenditionId(track.stereo_rendition.value + "-source");
+  copy->rendition.is_copied_audio = true;
+  // Players count samples, so they would lose the picture after a gap, or if the timestamps are stretched.
+  const auto is_on_grid = [&](double time_s) { return find_audio_frame_number(format, layout, time_s).has_value(); };
+  const bool is_regular = is_on_grid(probe.last_time_s) && std::ranges::all_of(packets, [&](const Packet& packet) {
+                            return is_on_grid(get_packet_time_s(*packet).value_or(probe.first_time_s));
+                          });
+  return is_regular ? copy : std::nullopt;
+}
+
+std::optional<Alternate> describe_alternate(const TrackProbe& probe, Rendition track, const SourceLayout& layout) {
+  track.stereo_rendition = track.id;
+  const bool has_known_times = probe.last_time_s - probe.first_time_s <= 2 * (layout.end_s - layout.start_s);
+  if (std::optional<Alternate> copy = has_known_times ? describe_copy(probe, track, layout) : std::nullopt) {
+    return copy;
+  }
+  return probe.codec.ch_layout.nb_channels > 2 ? std::optional(describe_surround_transcode(track)) : std::nullopt;
+}
+
+/// Like read_audio_packets(), but where measuring the track's extent has read already, and so without a search.
+std::vector<Packet> read_first_packets(Demuxer& demuxer, const SourceLayout& layout, const SourceTrack& track,
+                                       TimeWindow window) {
+  if (!demuxer.can_seek_to_offset()) {
+    return read_audio_packets(demuxer, layout, track, window.begin_s, window);
+  }
+  constexpr double maximum_lag_s = 20;
+  demuxer.seek_to_offset(track.extent.first.offset);
+  return read_next_audio_packets(demuxer, track.stream_index, window, maximum_lag_s);
+}
+
+std::optional<Alternate> describe_embedded_alternate(Demuxer& demuxer, const Rendition& stereo,
+                                                     const SourceLayout& layout) {
+  const SourceTrack& track = layout.tracks.at(stereo.id);
+  const TrackProbe probe{
+      *demuxer.get_initial_stream(track.stream_index).codecpar,
+      [&](TimeWindow window) { return read_first_packets(demuxer, layout, track, window); },
+      [&] {
+        return demuxer.has_framed_packets() ? estimate_stream_bit_rates(demuxer, layout).at(track.stream_index) : 0;
+      },
+      track.extent.first.time_s, track.extent.last.time_s};
+  return track.extent.is_empty() ? std::nullopt : describe_alternate(probe, stereo, layout);
+}
+
+std::optional<Alternate> describe_file_alternate(SourceReader& source, const Rendition& stereo,
+                                                 const SourceLayout& layout) {
+  const SourceTrack& track = layout.tracks.at(stereo.id);
+  const AudioFileLayout& file = track.audio_file.value();
+  SourceSlice slice(source, file.range);
+  BlockCache cache(slice);
+  AudioFileReader reader(cache, track, layout);
+  const AVCodecParameters& codec = *reader.get_stream().codecpar;
+  const double first_time_s = file.first_time_s - file.start_s + layout.start_s;
+  return describe_alternate({codec, [&reader](TimeWindow window) { return reader.read_packets(window); },
+                             [&codec] { return static_cast<double>(codec.bit_rate); }, first_time_s, first_time_s},
+                            stereo, layout);
+}
+
+double get_frame_position(const AlternateAudioFormat& format, const SourceLayout& layout, double time_s) {
+  return ((time_s - layout.start_s) * format.sample_rate - static_cast<double>(format.first_sample)) /
+         format.frame_size;
+}
+
+}  // namespace
+
+void add_alternate_audio(Demuxer& demuxer, SourceReader& source, FilmInfo& info, SourceLayout& layout) {
+  for (const Rendition& stereo : info.renditions) {
+    if (stereo.kind != RenditionKind::audio) {
+      continue;
+    }
+    SourceTrack& track = layout.tracks.at(stereo.id);
+    try {
+      if (const std::optional<Alternate> alternate = track.audio_file
+                                                         ? describe_file_alternate(source, stereo, layout)
+                                                         : describe_embedded_alternate(demuxer, stereo, layout)) {
+        info.alternate_audio.push_back(alternate->rendition);
+        track.alternate = alternate->format;
+      }
+    } catch (const Error& error) {
+      // The stereo rendition reports damage at the start of the track.
+      if (error.get_origin() != FailureOrigin::source) {
+        throw;
+      }
+    }
+  }
+}
+
+std::int64_t round_to_audio_frame(const AlternateAudioFormat& format, const SourceLayout& layout, double time_s) {
+  return std::llround(get_frame_position(format, layout, time_s));
+}
+
+std::optional<std::int64_t> find_audio_frame_number(const AlternateAudioFormat& format, const SourceLayout& layout,
+                                                    double time_s) {
+  const double frame_duration_s = 1.0 * format.frame_size / format.sample_rate;
+  const double error_s = std::remainder(get_frame_position(format, layout, time_s), 1.0) * frame_duration_s;
+  const double lace_error_s =
+      (maximum_lace_size - 1) * std::fmod(1000.0 * format.frame_size / format.sample_rate, 1.0) / 1000;
+  const bool is_on_grid = error_s > -timestamp_precision_s - lace_error_s && error_s < timestamp_precision_s;
+  return is_on_grid ? std::optional(round_to_audio_frame(format, layout, time_s)) : std::nullopt;
+}
+
+bool can_copy_audio_packet(const AlternateAudioFormat& format, const AVStream& stream, const AVPacket& packet) {
+  const std::string_view data = get_packet_data(packet);
+  if (get_changed_codec(packet)) {
+    return false;
+  }
+  if (format.frame_size == dolby_frame_size) {
+    // A decoder mutes a frame whose checksum is wrong, and follows a change of the channels.
+    const std::optional<DolbyAudioFormat> dolby = parse_dolby_audio(data);
+    return dolby && dolby->sample_rate == format.sample_rate &&
+           (!dolby->is_enhanced || decode_base64(format.configuration).substr(4, 4) == "dec3");
+  }
+  // Browsers end playback at a malformed AAC frame, such as one in a hole of an incomplete download.
+  constexpr std::size_t hole_size = 8;
+  const std::string_view configuration = get_side_data(packet, AV_PKT_DATA_NEW_EXTRADATA);
+  const bool has_sync_word = data.size() > 1 && data[0] == '\xFF' && (data[1] & 0xF0) == 0xF0;
+  return !has_sync_word && !data.ends_with(std::string(std::min(hole_size, data.size()), '\0')) &&
+         (configuration.empty() || configuration == get_extradata(*stream.codecpar));
+}
+
+}  // namespace playhead

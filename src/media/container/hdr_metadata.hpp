@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "media/container/libav.hpp"
+#include "media/container/source_layout.hpp"
+
+namespace playhead {
+
+// What an init segment and a playlist state about HDR video, beyond its transfer function.
+
+/// Whether `stream` is Dolby Vision whose base layer shows wrong colours by itself, as in profile 5.
+bool needs_dolby_vision_decoder(const AVStream& stream);
+
+/// Whether `stream` has Dolby Vision that `source_rendition` drops, because no streaming player decodes its profile.
+/// Its base layer has `picture`.
+bool drops_dolby_vision(const AVStream& stream, const PictureFormat& picture);
+
+/// Returns the boxes `mdcv`, `clli` and `dvcC` or `dvvC`, as far as `first_frame` or `stream` has their content.
+std::string encode_hdr_boxes(const AVStream& stream, const AVFrame& first_frame, const PictureFormat& picture);
+
+/// Sets the video range and the supplemental codecs of `rendition`, whose `codecs` are those of the base layer. It
+/// replaces these if needs_dolby_vision_decoder().
+void describe_dynamic_range(const AVStream& stream, const AVFrame& first_frame, const PictureFormat& picture,
+                            Rendition& rendition);
+
+}  // namespace playhead
