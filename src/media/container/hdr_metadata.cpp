@@ -21,7 +21,8 @@ const DolbyVisionRecord* find_dolby_vision(const AVStream& stream) {
 std::string_view find_compatibility_brand(const AVStream& stream, const DolbyVisionRecord& record,
                                           const PictureFormat& picture) {
   const AVCodecID codec = stream.codecpar->codec_id;
-  if (record.dv_profile != (codec == AV_CODEC_ID_AV1 ? 10 : 8) || (codec != AV_CODEC_ID_HEVC && codec != AV_CODEC_ID_AV1)) {
+  if (record.dv_profile != (codec == AV_CODEC_ID_AV1 ? 10 : 8) ||
+      (codec != AV_CODEC_ID_HEVC && codec != AV_CODEC_ID_AV1)) {
     return "";
   }
   switch (record.dv_bl_signal_compatibility_id) {

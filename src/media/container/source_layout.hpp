@@ -87,7 +87,8 @@ struct SourceTrack {
   std::optional<AlternateAudioFormat> alternate;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
-                                                data_file_index, extent, audio_file, headers, caption_channel, alternate)
+                                                data_file_index, extent, audio_file, headers, caption_channel,
+                                                alternate)
 
 /// A discontinuity in the timestamps of an MPEG transport or program stream.
 struct TimestampJump {

@@ -168,8 +168,8 @@ TEST_F(AlternateAudioTest, OtherSurroundCodecsBecomeAc3WithEachChannelInPlaceAnd
        {"flac", "truehd", "pcm_s24le",
         "dca -af 'atrim=start_sample=512,asetpts=N/SR/TB,pan=5.1|c0=c0|c1=0.8*c0|c2=0.6*c0|c4=0.4*c0|c5=0.2*c0'"}) {
     SCOPED_TRACE(codec);
-    IndexedFilm film(
-        workspace.generate_film({"film.mkv", video_options, fmt::format("{} -strict -2 -c:a {}", surround_filter, codec)}));
+    IndexedFilm film(workspace.generate_film(
+        {"film.mkv", video_options, fmt::format("{} -strict -2 -c:a {}", surround_filter, codec)}));
     const Rendition& rendition = film.media.info.get_rendition(surround_rendition);
     EXPECT_FALSE(rendition.is_copy());
     make_segments(film, surround_rendition);

@@ -245,7 +245,8 @@ std::vector<Packet> collect_audio_packets(Packet first, TimeWindow window, const
   return packets;
 }
 
-std::vector<Packet> read_next_audio_packets(Demuxer& demuxer, int stream_index, TimeWindow window, double maximum_lag_s) {
+std::vector<Packet> read_next_audio_packets(Demuxer& demuxer, int stream_index, TimeWindow window,
+                                            double maximum_lag_s) {
   const auto read_next = [&] {
     Packet packet = demuxer.read_packet();
     while (packet && (packet->stream_index != stream_index || packet->size == 0)) {

@@ -21,9 +21,10 @@ double get_decoder_warmup_s(const AVStream& stream);
 /// `first` and those that `read_next` returns until null. It removes a timestamp that the packets around it contradict.
 std::vector<Packet> collect_audio_packets(Packet first, TimeWindow window, const std::function<Packet()>& read_next);
 
-/// The same for the audio that follows the position of `demuxer`, up to a packet of another stream that is `maximum_lag_s`
-/// after `window`.
-std::vector<Packet> read_next_audio_packets(Demuxer& demuxer, int stream_index, TimeWindow window, double maximum_lag_s);
+/// The same for the audio that follows the position of `demuxer`, up to a packet of another stream that is
+/// `maximum_lag_s` after `window`.
+std::vector<Packet> read_next_audio_packets(Demuxer& demuxer, int stream_index, TimeWindow window,
+                                            double maximum_lag_s);
 
 /// Returns consecutive packets of the audio `track`, from one at or before the beginning of `window` to the first at or
 /// after its end, as far as they exist. The search for interleaved packets begins at the video of `seek_time_s`.
