@@ -86,7 +86,7 @@ class Vlc:
         Thread(target=lambda: list(map(self._lines.put, self._process.stderr or [])), daemon=True).start()
 
     def open_url(self, url: str, position_s: float) -> None:
-        self._run_until_picture(f"add {url} :start-time={position_s}")
+        self._run_until_picture(f"add {url} :start-time={position_s}" if position_s else f"add {url}")
 
     def seek(self, position_s: float) -> None:
         self._run_until_picture(f"seek {round(position_s)}")

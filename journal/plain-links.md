@@ -12,6 +12,7 @@ FFmpeg reads two segments of every rendition before it plays, and hls.js takes a
 the lowest rendition. From requests alone, a probe and a switch look the same until later, so any adapter for the whole
 ladder needs a timer, and must either encode for the probe or refuse what may be a switch. That design was not built.
 A link lists one video rendition, which removes probes altogether. The cost is that stock players do not adapt quality.
+[Adaptive links](adaptive-links.md) have since replaced this as the default.
 
 ## No dithering without a timer
 
@@ -36,6 +37,29 @@ selected by content, so these two players get a DASH manifest from the same URL.
 
 VLC seeks in the HLS playlist. It seemed to lose the last 5 frames, but that was its MPEG-TS muxer in the test; its raw
 output has them all.
+
+## Kodi, and other players on libavformat
+
+Kodi has the same defect, and seeks in the DASH manifest. The obvious fix, DASH for every Kodi, would have ended playback on most
+of them: Kodi's own build of FFmpeg (`tools/depends/target/ffmpeg`) has no libxml2, and so no DASH demuxer. Only Debian's
+package, which links the system's FFmpeg and calls itself `KodifromDebian`, gets the manifest. A file that is both HLS and
+DASH is impossible, because the two probes tie and the XML parser refuses the first line.
+
+Any player on libavformat showed `source` 84 ms late unless a list had its name. One header for all players was the aim:
+
+| Option | Why not |
+|---|---|
+| The header with positive offsets for everybody | Its first decoding times are negative, it gives browsers gaps at held frames, and it lists the corrupt frames at which they stop |
+| An edit list that cancels a constant lead | Every player must then apply edit lists to fragments, and it cannot be tried on TVs |
+| A `sidx` box | libavformat takes its presentation time only with `use_tfdt=0` |
+| Recognize the library instead of the application | Chosen. It sends `Icy-MetaData: 1`, `Accept: */*` and `Connection`, and no `Accept-Encoding`, whatever its User-Agent |
+
+## Subtitles in DASH
+
+libavformat 5.1 reads HLS subtitles only with `-strict experimental`. Its DASH demuxer takes a text track, and opens each segment
+as a file. Listing the WebVTT segments showed the first two segments' cues and then none: the WebVTT demuxer reads to the end
+while it opens, and the DASH demuxer clears its flag for "next segment" just after that. Matroska is read on demand, if it is
+longer than the probe. `media/dash_subtitles.hpp` lists the three further adjustments.
 
 ## Refusals
 
@@ -66,6 +90,10 @@ instead of refusing, which takes them 1 to 2 s to detect.
 The guess that `EXT-X-START` would do was wrong: FFmpeg 5.1, mpv 0.35 and VLC 3.0 all played 2,424 of 2,424 frames.
 `#EXTVLCOPT` helps only VLC and only in a file. So these players get playlists that begin at the position, and lose the
 ability to go back before it. Other players get the tag and the whole film.
+
+VLC does not need that: it recognizes an `.m3u` file by its content, so the link itself now answers with one. It costs VLC a
+first segment at the film's start, which it reads before it seeks. libavformat has no such way. Its DASH demuxer always opens
+the first entry of a static manifest, and no playlist format of mpv has a position.
 
 ## The source rendition
 

@@ -36,7 +36,9 @@ void add_link_command(CLI::App& app) {
       ->description("Where playback starts")
       ->type_name("SECONDS")
       ->check(CLI::NonNegativeNumber);
-  link.add_option("--rendition")->description("A video rendition; the highest transcode by default")->type_name("NAME");
+  link.add_option("--rendition")
+      ->description("A video rendition, or auto (the default), which lets the player switch among them")
+      ->type_name("NAME");
   link.add_flag("--original")
       ->description("Link to the film's own file, for mpv, VLC and Kodi; only --m3u then carries the position")
       ->excludes("--rendition");

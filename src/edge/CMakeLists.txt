@@ -1,1 +1,1 @@
-playhead_add_library(edge playhead_jobs)
+playhead_add_library(edge playhead_jobs ZLIB::ZLIB)

@@ -136,8 +136,7 @@ struct Edge::Parts {
   FileLinkAdapter file_links{host.loop, host.owners, host.read_stored,
                              viewings,  link_homes,  host.options.max_held_requests};
   FileApi file_api{host.loop, host.catalogue, host.indexes, host.options.hold_timeout, viewing_api, file_links};
-  LinkUpgrader link_upgrader{host.loop,    host.membership, host.catalogue, host.segments,
-                             host.indexes, host.secrets,    viewing_api};
+  LinkUpgrader link_upgrader{host.loop, host.membership, host.catalogue, host.segments, host.indexes, host.secrets};
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
   FilmApiContext film_context{host.loop,      host.rpc,      host.membership,
                               host.catalogue, host.segments, host.library,

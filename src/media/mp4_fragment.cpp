@@ -20,6 +20,13 @@ constexpr std::uint32_t size_field = 0x200;
 constexpr std::uint32_t flags_field = 0x400;
 constexpr std::uint32_t composition_offset_field = 0x800;
 
+// From the start of the `moof` box.
+constexpr std::size_t default_duration_offset = 48;
+constexpr std::size_t decoding_time_offset = 68;
+constexpr std::size_t first_run_offset = 76;
+constexpr std::size_t run_header_size = 20;
+constexpr std::size_t sequence_number_offset = 20;
+
 /// Omits the fields in which all entries equal `defaults`.
 std::string encode_run(const Run& run, const RunEntry& defaults, std::size_t header_size) {
   std::uint32_t fields = version_1 | data_offset_field | size_field;
@@ -89,12 +96,32 @@ std::size_t find_sample_data_offset(std::string_view bytes) {
   return bytes.size();
 }
 
+std::string extract_first_sample(std::string_view bytes, std::int64_t duration) {
+  while (bytes.size() >= box_header_size && bytes.substr(4, 4) != "moof") {
+    bytes.remove_prefix(std::clamp<std::size_t>(parse_integer<4>(bytes, 0), box_header_size, bytes.size()));
+  }
+  // A field beyond the end reads as 0.
+  const auto read_field = [&](std::size_t offset) {
+    return offset + 4 <= bytes.size() ? parse_integer<4>(bytes, offset) : 0;
+  };
+  const std::uint32_t fields = read_field(first_run_offset + 8);
+  const std::size_t size_offset = first_run_offset + run_header_size + ((fields & duration_field) != 0 ? 4 : 0);
+  const std::size_t data_offset = std::min<std::size_t>(read_field(first_run_offset + 16), bytes.size());
+  const std::string_view data =
+      bytes.substr(data_offset, read_field(first_run_offset + 12) > 0 ? read_field(size_offset) : 0);
+  const std::uint32_t composition_offset =
+      (fields & composition_offset_field) != 0 ? read_field(size_offset + ((fields & flags_field) != 0 ? 8 : 4)) : 0;
+  Run run;
+  if (!data.empty()) {
+    run.entries.push_back({static_cast<std::uint32_t>(duration), static_cast<std::uint32_t>(data.size()),
+                           sync_sample_flags, static_cast<std::int32_t>(composition_offset)});
+  }
+  const auto decoding_time = static_cast<std::int64_t>(std::uint64_t{read_field(decoding_time_offset)} << 32 |
+                                                       read_field(decoding_time_offset + 4));
+  return encode_fragment_header(read_field(sequence_number_offset), decoding_time, {&run, 1}, data.size()).append(data);
+}
+
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time) {
-  // From the start of the `moof` box.
-  constexpr std::size_t default_duration_offset = 48;
-  constexpr std::size_t decoding_time_offset = 68;
-  constexpr std::size_t first_run_offset = 76;
-  constexpr std::size_t run_header_size = 20;
   if (bytes.size() < first_run_offset || bytes.compare(4, 4, "moof") != 0) {
     return;
   }

@@ -42,6 +42,10 @@ std::string encode_fragment_header(std::int64_t sequence_number, std::int64_t de
 /// Returns the offset after the header of the first `mdat` box, or the size of `bytes` if they have none.
 std::size_t find_sample_data_offset(std::string_view bytes);
 
+/// Returns a fragment with only the first sample of `bytes`, which lasts for `duration`. Any input is valid; the result
+/// is a fragment without samples unless encode_fragment_header() has written the first `moof` box.
+std::string extract_first_sample(std::string_view bytes, std::int64_t duration);
+
 /// Gives every sample of the first fragment in `bytes`, whose header encode_fragment_header() has written, the
 /// `decoding_time` and no duration. Any other input is valid too.
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time);

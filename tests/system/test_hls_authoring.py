@@ -12,7 +12,9 @@ HEADERS = {"User-Agent": "AppleCoreMedia/1.0.0.22A3354 (iPhone; U; CPU OS 18_0 l
 
 
 def fetch_content(url, content_type):
-    response = send_request("GET", url, headers=HEADERS)
+    response = send_request("GET", url, headers=HEADERS, allow_redirects=False)
+    if response.status_code == 503:
+        return fetch_content(url, content_type)
     assert (response.status_code, response.headers["Content-Type"].split(";")[0]) == (200, content_type)
     return response.content
 
@@ -54,6 +56,7 @@ def test_plain_link_follows_the_authoring_rules(environment, film_path, tmp_path
     (variant,) = parse_attributes(master, "EXT-X-STREAM-INF")
     tracks = parse_attributes(master, "EXT-X-MEDIA")
     assert {"BANDWIDTH", "AVERAGE-BANDWIDTH", "CODECS", "RESOLUTION", "FRAME-RATE", "CLOSED-CAPTIONS"} <= set(variant)
+    assert variant["VIDEO-RANGE"] == "SDR"
     assert "#EXT-X-INDEPENDENT-SEGMENTS" in master
     assert [(track["TYPE"], track["LANGUAGE"]) for track in tracks] == [("AUDIO", "en"), ("SUBTITLES", "fr")]
     assert tracks[0]["CHANNELS"] == "2"
@@ -79,3 +82,18 @@ def test_plain_link_follows_the_authoring_rules(environment, film_path, tmp_path
         assert probe["frames"][0]["key_frame"] == 1 and len(probe["frames"]) == round(24 * duration_s)
     subtitles = fetch_content(urljoin(urls[2], list_entries(playlists[2])[1][1]), "text/vtt")
     assert subtitles.startswith(b"WEBVTT\nX-TIMESTAMP-MAP=") and b"Text" in subtitles
+
+    (keyframe_variant,) = parse_attributes(master, "EXT-X-I-FRAME-STREAM-INF")
+    keyframe_playlist = fetch_playlist(urljoin(link, keyframe_variant["URI"]))
+    entries = list_entries(keyframe_playlist)
+    assert "#EXT-X-I-FRAMES-ONLY" in keyframe_playlist
+    assert [duration_s for duration_s, _ in entries] == [duration_s for duration_s, _ in list_entries(playlists[0])]
+    start_s = 0
+    for duration_s, uri in entries:
+        keyframe = fetch_content(urljoin(urls[0], uri), "video/mp4")
+        assert 8 * len(keyframe) / duration_s <= int(keyframe_variant["BANDWIDTH"])
+        (tmp_path / "keyframe.mp4").write_bytes(init + keyframe)
+        probe = json.loads(run_command(*"ffprobe -v error -of json -show_frames".split(), tmp_path / "keyframe.mp4"))
+        (frame,) = probe["frames"]
+        assert frame["key_frame"] == 1 and float(frame["pts_time"]) == pytest.approx(start_s, abs=0.03)
+        start_s += duration_s

@@ -47,4 +47,12 @@ RangeResponse make_range_response(const HttpRequest& request, const std::string&
   return {response, range};
 }
 
+HttpResponse make_media_response(const HttpRequest& request, const std::string& content_type, const Bytes& body) {
+  auto [response, range] = make_range_response(request, content_type, std::ssize(body));
+  if (range) {
+    response.body = body.slice(range->begin, range->size());
+  }
+  return response;
+}
+
 }  // namespace playhead

@@ -17,4 +17,7 @@ struct RangeResponse {
 RangeResponse make_range_response(const HttpRequest& request, const std::string& content_type, std::int64_t size,
                                   const std::string& entity_tag = "");
 
+/// Returns `body`, or the range of it that the request names.
+HttpResponse make_media_response(const HttpRequest& request, const std::string& content_type, const Bytes& body);
+
 }  // namespace playhead

@@ -37,11 +37,32 @@ Task<> wait_before_retry(EventLoop& loop, AccessControl& access, Duration delay,
   }
 }
 
+/// Follows a redirect to another segment on the player's behalf, and turns one to the same URL into its refusal.
+Task<HttpResponse> dispatch_without_redirects(const Router& router, HttpRequest request, std::stop_token disconnected) {
+  for (;;) {
+    HttpResponse response = co_await router.dispatch_request(request, disconnected);
+    if (response.status != 307) {
+      co_return response;
+    }
+    const std::string_view path = get_path(request.target);
+    const std::string location = response.headers.extract("Location").mapped();
+    const std::size_t name_offset = path.rfind('/') + 1;
+    if (get_path(location) == path.substr(name_offset)) {
+      response.status = 503;
+      co_return response;
+    }
+    request.target = location.starts_with("../")
+                         ? fmt::format("{}{}", path.substr(0, path.rfind('/', name_offset - 2)), location.substr(2))
+                         : fmt::format("{}{}", path.substr(0, name_offset), location);
+  }
+}
+
 }  // namespace
 
 std::optional<HttpResponse> redirect_link_request(const HttpRequest& request, const Error& error) {
   // The refusal of a further viewer is for that viewer to see.
-  if (!is_link_request(request) || !is_retryable(error.get_code()) || error.get_code() == ErrorCode::over_capacity) {
+  if (!is_link_request(request) || !is_retryable(error.get_code()) || error.get_code() == ErrorCode::over_capacity ||
+      !identify_player(request).follows_media_redirects) {
     return std::nullopt;
   }
   return make_retry_redirect(error, request.target.substr(get_path(request.target).rfind('/') + 1));
@@ -53,6 +74,9 @@ Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, A
     co_return co_await router.dispatch_request(std::move(request), std::move(disconnected));
   }
   const PlayerTraits player = identify_player(request);
+  if (!player.follows_media_redirects) {
+    co_return co_await dispatch_without_redirects(router, std::move(request), std::move(disconnected));
+  }
   const bool follows_redirect = player.follows_redirect_after_seek || !is_file_request(request);
   const TimePoint deadline =
       loop.now() + (follows_redirect ? std::min(hold_timeout, player.max_hold) : link_progress_timeout);

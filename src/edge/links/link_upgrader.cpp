@@ -3,6 +3,7 @@
 #include "coordination/ownership.hpp"
 #include "edge/admin/film_api.hpp"
 #include "edge/viewing/media_api.hpp"
+#include "media/link_variants.hpp"
 #include "planner/original_file.hpp"
 
 namespace playhead {
@@ -15,7 +16,7 @@ constexpr Duration indexing_timeout = 4s;
 }  // namespace
 
 Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiRequest& request) {
-  ViewingClaims claims = viewing_api_.authenticate_viewing(request).claims;
+  ViewingClaims claims = ViewingApi::authenticate_viewing(request).claims;
   if (claims.plain_rendition == original_rendition) {
     co_return co_await handler(request);
   }
@@ -38,7 +39,7 @@ Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiReq
     co_return make_retry_redirect(error, name);
   }
   claims.profile = make_track_profile(film->profile, get_source_tag(claims.profile));
-  if (film->info.find_rendition(*claims.plain_rendition) == nullptr) {
+  if (claims.plain_rendition != auto_rendition && film->info.find_rendition(*claims.plain_rendition) == nullptr) {
     claims.plain_rendition = film->info.renditions.front().id;
   }
   co_return HttpResponse{307,
@@ -52,13 +53,20 @@ Task<> LinkUpgrader::move_if_incomplete(std::shared_ptr<const FilmRecord> film, 
     co_return;
   }
   const SegmentRange all_segments{SegmentIndex(0), SegmentIndex(film->info.timeline.get_segment_count())};
-  const TrackKey track = film->make_track(rendition);
-  const SegmentIndex first_missing =
-      (co_await segments_.list_saved(track, all_segments)).find_first_missing(all_segments.begin);
-  if (first_missing >= all_segments.end) {
+  std::optional<SegmentKey> missing;
+  for (const RenditionId& video : rendition == auto_rendition ? list_link_videos(film->info) : std::vector{rendition}) {
+    const TrackKey track = film->make_track(video);
+    const SegmentIndex index =
+        (co_await segments_.list_saved(track, all_segments)).find_first_missing(all_segments.begin);
+    if (index < all_segments.end) {
+      missing = {track, index};
+      break;
+    }
+  }
+  if (!missing) {
     co_return;
   }
-  indexes_.request_profile_move({track, first_missing});
+  indexes_.request_profile_move(*missing);
   const Condition changed(loop_);
   const Subscription subscription = catalogue_.subscribe([&changed](const FilmId&) { changed.notify_all(); });
   const TimePoint deadline = loop_.now() + move_timeout;

@@ -14,14 +14,13 @@ class LinkUpgrader {
   using Handler = decltype(Route::handler);
 
   LinkUpgrader(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-               FilmIndexes& indexes, const Secrets& secrets, ViewingApi& viewing_api)
+               FilmIndexes& indexes, const Secrets& secrets)
       : loop_(loop),
         membership_(membership),
         catalogue_(catalogue),
         segments_(segments),
         indexes_(indexes),
-        secrets_(secrets),
-        viewing_api_(viewing_api) {}
+        secrets_(secrets) {}
 
   /// Redirects the request of an outdated link to its successor, and passes any other to `handler`.
   Task<HttpResponse> upgrade_or_handle(Handler handler, const ApiRequest& request);
@@ -36,7 +35,6 @@ class LinkUpgrader {
   SegmentService& segments_;
   FilmIndexes& indexes_;
   const Secrets& secrets_;
-  ViewingApi& viewing_api_;
 };
 
 }  // namespace playhead

@@ -9,37 +9,14 @@
 
 namespace playhead {
 
-struct RequestHistory {
-  Condition request_ended;
-  std::map<RenditionId, SegmentIndex> last_indexes;
-  /// The requests in progress for segments that were not saved.
-  std::int64_t pending_count = 0;
-
-  /// Returns whether `key` repeats or follows the previous request of its rendition.
-  bool record_request(const SegmentKey& key) {
-    const auto [last, is_first] = last_indexes.try_emplace(key.track.rendition);
-    const std::int64_t step = key.index - std::exchange(last->second, key.index);
-    return !is_first && (step == 0 || step == 1);
-  }
-
-  Subscription track_pending_request() {
-    ++pending_count;
-    return Subscription([this] {
-      --pending_count;
-      request_ended.notify_all();
-    });
-  }
-};
-
 namespace {
 
-/// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
-/// there.
-constexpr Duration subtitle_grace_period = 400ms;
 constexpr Duration stream_poll_interval = 20ms;
 
-bool is_within_buffer(double position_s, double segment_start_s) {
-  return position_s <= segment_start_s && segment_start_s <= position_s + max_link_buffer_s;
+/// Returns whether the player should choose another rendition instead of waiting.
+bool is_switch_refusal(const Error& error, TimePoint now, TimePoint switch_refusal_time) {
+  return is_probe_refusal(error) || (error.get_code() == ErrorCode::over_capacity && now >= switch_refusal_time &&
+                                     !error.get_details().value("available_renditions", Json()).empty());
 }
 
 Bytes format_segment(const SegmentRequest& request, const Bytes& stored, SourceFormat format) {
@@ -189,7 +166,7 @@ Task<> PlainLinkAdapter::finish_streams(Duration timeout) {
 }
 
 Task<HttpResponse> PlainLinkAdapter::begin_response(SegmentRequest request, HttpResponse response) {
-  if (is_video_held_ && request.key.track.rendition == request.id.claims.plain_rendition) {
+  if (is_video_held_ && request.film->info.get_rendition(request.key.track.rendition).kind == RenditionKind::video) {
     co_await loop_.sleep_for(request.deadline - loop_.now(), request.disconnected);
     throw Error(ErrorCode::hold_timeout, "the host is stopping");
   }
@@ -291,12 +268,15 @@ Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range,
 /// Returns the requested segment of `range`.
 Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format) {
   try {
-    co_return format_segment(request, co_await retry_until_deadline(request), format);
+    co_return format_segment(request, co_await retry_until_deadline(request, format.switch_refusal_time), format);
   } catch (const Error& error) {
     if (format.fills_damaged_audio && error.get_code() == ErrorCode::source_damaged) {
       co_return make_silent_segment(request.film->info.timeline, request.key.index);
     }
-    // Release 0.2.0 refuses a segment of `source` that has no frame. The others still decode.
+    if (is_switch_refusal(error, loop_.now(), format.switch_refusal_time)) {
+      throw;
+    }
+    // The other segments of an interval still decode.
     if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
       throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, redact_host_failure(error).what()) : error;
     }
@@ -304,12 +284,13 @@ Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange 
   co_return Bytes();
 }
 
-Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request) {
+Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time) {
   for (ExponentialBackoff backoff(100ms, 400ms);;) {
     try {
-      co_return co_await steer_and_deliver(request);
+      co_return co_await steer_and_deliver(request, false);
     } catch (const Error& error) {
-      if (!is_retryable(error.get_code()) || loop_.now() >= request.deadline) {
+      if (!is_retryable(error.get_code()) || loop_.now() >= request.deadline ||
+          is_switch_refusal(error, loop_.now(), switch_refusal_time)) {
         throw;
       }
     }
@@ -317,87 +298,13 @@ Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request
   }
 }
 
-Task<Bytes> PlainLinkAdapter::steer_and_deliver(const SegmentRequest& request) {
-  const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
-  const bool is_saved = (co_await delivery_.fetch_saved_segment(request, {}, {})).has_value();
-  // A plain link is established from its first request, because a player skips a segment that waits for admission.
-  viewings_.record_played_link(request.id.key);
-  std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
-  if (!viewing) {
-    viewing = infer_statement(viewings_, loop_, request.id, start_s, PlaybackState::waiting);
+Task<Bytes> PlainLinkAdapter::steer_and_deliver(SegmentRequest request, bool is_preview) {
+  const std::optional<Bytes> saved = co_await delivery_.fetch_saved_segment(request, {}, {});
+  if (!co_await steering_.steer_request(request, {saved.has_value(), is_preview})) {
+    co_return Bytes();
   }
-  if (!viewing->request_history) {
-    viewing->request_history = std::make_shared<RequestHistory>(Condition(loop_));
-  }
-  RequestHistory& history = *viewing->request_history;
-  const bool is_sequential = history.record_request(request.key);
-  const auto get_position_s = [&] { return viewing->playhead.get_position_s(loop_.now()); };
-
-  while (!is_saved && history.pending_count > 0 && !is_within_buffer(get_position_s(), start_s)) {
-    const Subscription hold = delivery_.reserve_hold(viewing);
-    if (!co_await history.request_ended.wait(request.deadline, request.disconnected)) {
-      throw Error(ErrorCode::hold_timeout, "the link is in use at another position");
-    }
-  }
-  if (history.pending_count > 0) {
-    infer_statement(viewings_, loop_, request.id, get_position_s(), viewing->playhead.statement.state);
-  } else if (!is_saved || request.key.track.rendition == request.id.claims.plain_rendition) {
-    const double position_s =
-        is_sequential ? std::clamp(get_position_s(), start_s - max_link_buffer_s, start_s) : start_s;
-    infer_statement(viewings_, loop_, request.id, position_s,
-                    is_saved || position_s < start_s ? PlaybackState::playing : PlaybackState::waiting);
-  }
-
-  const Subscription pending = is_saved ? Subscription() : history.track_pending_request();
-  if (!is_saved && request.film->info.find_rendition(request.key.track.rendition)->kind == RenditionKind::subtitles) {
-    co_return co_await deliver_subtitles(request, *viewing);
-  }
-  co_return co_await delivery_.deliver_segment(request);
-}
-
-Task<Bytes> PlainLinkAdapter::deliver_subtitles(SegmentRequest request, const Viewing& viewing) {
-  SegmentRequest picture = request;
-  picture.key.track.rendition = *request.id.claims.plain_rendition;
-  co_await delivery_.deliver_segment(picture);
-  const double lead_s =
-      request.film->info.timeline.get_segment_start_s(request.key.index) - viewing.playhead.get_position_s(loop_.now());
-  request.deadline =
-      std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
-  try {
-    co_return co_await delivery_.deliver_segment(request);
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::hold_timeout || request.deadline == picture.deadline) {
-      throw;
-    }
-  }
-  co_return Bytes();
-}
-
-std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop, const ViewingId& id,
-                                         double position_s, PlaybackState state) {
-  viewings.require_open(id.key);
-  // After a restart of this host, the film's owner may still hold an earlier statement, which the Unix time exceeds.
-  // An owner of release 0.3.0 relies on that. See FilmDemand for a clock that has been set back.
-  const auto previous = viewings.find_viewing(id.key);
-  // A link has no generations, so such a seek would otherwise count as a heartbeat, and demand no earlier segment.
-  const double step_back_s = previous ? previous->playhead.get_position_s(loop.now()) - position_s : 0;
-  const bool is_step_back = state == PlaybackState::waiting && step_back_s > 0 && step_back_s <= heartbeat_tolerance_s;
-  const Statement statement{
-      .generation = first_generation,
-      .sequence = previous ? previous->playhead.statement.sequence + 1 : std::lround(get_unix_time_s() * 1e6),
-      .position_s = position_s,
-      .state = state,
-      .rendition = *id.claims.plain_rendition,
-      .needed_from_s = is_step_back ? std::optional(position_s) : std::nullopt};
-  if (state == PlaybackState::playing) {
-    viewings.record_played_link(id.key);
-  }
-  const Playhead playhead{
-      .statement = statement, .stated_at = loop.now(), .was_established = viewings.has_link_played(id.key)};
-  auto viewing = viewings.merge_statement(id, playhead, viewings.issue_restate_token());
-  viewing->is_attached = true;
-  viewings.forward_statements(*viewing);
-  return viewing;
+  // A request that steers nothing has not renewed an expired viewing.
+  co_return saved && !viewings_.find_viewing(request.id.key) ? *saved : co_await delivery_.deliver_segment(request);
 }
 
 }  // namespace playhead

@@ -2,23 +2,17 @@
 
 #include "core/lru_cache.hpp"
 #include "edge/links/interval_progress.hpp"
+#include "edge/links/link_steering.hpp"
 #include "edge/viewing/segment_delivery.hpp"
 #include "net/http/http.hpp"
 
 namespace playhead {
-
-/// A stock player that reads further ahead than this drags the playhead along, so it is not limited to real time.
-inline constexpr double max_link_buffer_s = 20;
 
 /// The most film time by which a response may begin before the keyframe interval that a player has sought.
 inline constexpr double max_link_preroll_s = 30;
 
 /// A response that has begun is aborted after this time without a byte. Players give up no later.
 inline constexpr Duration link_progress_timeout = 60s;
-
-/// Makes a statement on behalf of a link's player, and returns the viewing.
-std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop, const ViewingId& id,
-                                         double position_s, PlaybackState state);
 
 /// How a response presents the segments of `source`; see media/source_segment.hpp.
 struct SourceFormat {
@@ -28,6 +22,8 @@ struct SourceFormat {
   SegmentRange hidden;
   /// Set for several audio segments in one response, where no redirect can replace a single damaged one with silence.
   bool fills_damaged_audio = false;
+  /// From then on, ErrorCode::over_capacity is passed on if another rendition is available.
+  TimePoint switch_refusal_time = no_deadline;
 };
 
 /// What must precede the keyframe interval that a player has requested.
@@ -45,20 +41,19 @@ struct MeasuredRange {
   std::int64_t total_size = 0;
 };
 
-/// The one position source of a viewing whose player makes no statements: it infers them from segment requests.
-///
-/// The viewing has one video rendition, so there is no other to probe. Its playhead never leaves a segment for which a
-/// request is still held, so concurrent requests cannot make an encoder restart without producing anything.
+/// Assembles the responses of a viewing whose player makes no statements. LinkSteering infers them from its requests.
 class PlainLinkAdapter {
  public:
   PlainLinkAdapter(EventLoop& loop, SegmentService& segments, ViewingTable& viewings, SegmentDelivery& delivery,
                    IntervalProgress& progress)
       : loop_(loop), segments_(segments), viewings_(viewings), delivery_(delivery), progress_(progress) {}
 
-  /// Returns the requested segment. It retries on the player's behalf, so the only retryable refusal is
-  /// ErrorCode::hold_timeout. Returns no bytes for a subtitle segment that is so late that a player which waits for it
-  /// would delay the picture.
+  /// Returns the requested segment. It retries on the player's behalf, so the only retryable refusals are
+  /// ErrorCode::hold_timeout and those that make the player choose another rendition. Returns no bytes for a subtitle
+  /// segment that is so late that a player which waits for it would delay the picture.
   Task<Bytes> deliver_segment(SegmentRequest request, SourceFormat format);
+  /// Returns the requested segment for a player that shows only its first frame, and may be playing elsewhere.
+  Task<Bytes> deliver_preview(SegmentRequest request) { return steer_and_deliver(std::move(request), true); }
   /// Waits like deliver_segment() for each segment in `range` of the request's track, but keeps only their sizes.
   /// Leaves out any damaged segment but the first.
   Task<MeasuredRange> measure_range(SegmentRequest request, SegmentRange range, SourceFormat format);
@@ -117,15 +112,15 @@ class PlainLinkAdapter {
   /// Call this before any byte of the requested segment is written. `end` is that of the response.
   Task<> begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format);
   Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
-  Task<Bytes> retry_until_deadline(const SegmentRequest& request);
-  Task<Bytes> steer_and_deliver(const SegmentRequest& request);
-  Task<Bytes> deliver_subtitles(SegmentRequest request, const Viewing& viewing);
+  Task<Bytes> retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time);
+  Task<Bytes> steer_and_deliver(SegmentRequest request, bool is_preview);
 
   EventLoop& loop_;
   SegmentService& segments_;
   ViewingTable& viewings_;
   SegmentDelivery& delivery_;
   IntervalProgress& progress_;
+  LinkSteering steering_{loop_, viewings_, delivery_};
   LruCache<ViewerKey, SourceHistory> source_histories_{20'000};
   /// Each response in progress has a reference.
   std::shared_ptr<const void> response_token_ = std::make_shared<int>();

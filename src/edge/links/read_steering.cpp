@@ -1,6 +1,7 @@
 #include "edge/links/read_steering.hpp"
 
-#include "edge/links/plain_link_adapter.hpp"
+#include "edge/links/inferred_statement.hpp"
+#include "planner/original_file.hpp"
 
 namespace playhead {
 
@@ -24,7 +25,8 @@ Task<NoMessage> ReadSteering::apply_position(HomeCall call, ReadPosition positio
   }
   steering_responses_.insert(call.id.key, response, 1);
   viewings_.record_played_link(call.id.key);
-  infer_statement(viewings_, loop_, call.id, position.position_s, position.state);
+  infer_statement(viewings_, loop_, call.id,
+                  {.position_s = position.position_s, .state = position.state, .rendition = original_rendition});
   co_return NoMessage();
 }
 

@@ -14,29 +14,46 @@ std::string replace_control_characters(std::string text) {
   return text;
 }
 
+/// An application can replace libavformat's User-Agent, but rarely changes its other headers.
+bool has_libavformat_headers(const HttpHeaders& headers) {
+  return get_header(headers, "icy-metadata") == "1" && get_header(headers, "accept") == "*/*" &&
+         headers.contains("connection") && !headers.contains("accept-encoding");
+}
+
 }  // namespace
 
 PlayerTraits identify_player(const HttpRequest& request) {
+  using enum StartMethod;
   const std::string_view user_agent = get_header(request.headers, "user-agent");
   if (user_agent.starts_with("AppleCoreMedia/")) {
     // It gives up on a segment after about one target duration, which is at least 6 s.
-    return {.max_hold = 5s};
+    return {.follows_media_redirects = false, .max_hold = 5s};
   }
-  if (const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
-      is_mpv || user_agent.starts_with("Lavf/")) {
-    return {.needs_dash = true,
-            .ignores_start_tag = true,
-            .needs_positive_offsets = true,
+  if (user_agent.starts_with("VLC/")) {
+    return {.start_method = link_file,
+            .can_switch = false,
+            .follows_redirect_after_seek = false,
+            .ends_track_after_refusals = true};
+  }
+  const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
+  const bool is_ffmpeg = user_agent.starts_with("Lavf/");
+  const bool is_kodi = user_agent.starts_with("Kodi");
+  if (is_mpv || is_ffmpeg || is_kodi || has_libavformat_headers(request.headers)) {
+    // Kodi's own builds of FFmpeg lack the DASH demuxer. Debian's package, which Ubuntu shares, uses the system's.
+    return {.is_libavformat = true,
+            .needs_dash = is_mpv || is_ffmpeg || user_agent.starts_with("KodifromDebian/"),
+            .start_method = shortened_playlists,
+            .can_switch = false,
             .is_mpv = is_mpv,
-            .resumes_file = is_mpv};
+            .resumes_file = !is_ffmpeg};
   }
-  const bool is_vlc = user_agent.starts_with("VLC/");
   // A script, such as hls.js, cannot set Accept-Encoding.
-  const bool is_chromium_player = user_agent.find("Chrome/") != std::string_view::npos &&
-                                  get_header(request.headers, "accept-encoding").ends_with("identity;q=1, *;q=0");
-  return {.ignores_start_tag = is_vlc || is_chromium_player || user_agent.starts_with("Kodi/"),
-          .follows_redirect_after_seek = !is_vlc,
-          .ends_track_after_refusals = is_vlc};
+  if (user_agent.find("Chrome/") != std::string_view::npos &&
+      get_header(request.headers, "accept-encoding").ends_with("identity;q=1, *;q=0")) {
+    return {.start_method = shortened_playlists};
+  }
+  // hls.js retries a 503 for half a minute before it switches.
+  return {.switch_status = user_agent.starts_with("Mozilla/") ? 429 : 503};
 }
 
 std::string format_link_file(std::string title, const std::string& url, double start_s) {

@@ -5,15 +5,30 @@
 
 namespace playhead {
 
-/// What a plain link must do differently for the player that a request's User-Agent names.
+/// How a player is made to begin at a link's position.
+enum class StartMethod {
+  /// EXT-X-START.
+  start_tag,
+  /// An option in an .m3u file, which it gets in place of the master playlist.
+  link_file,
+  /// Nothing in a reply can name a position, so its playlists begin there.
+  shortened_playlists
+};
+
+/// What a plain link must do differently for the player that has sent a request.
 struct PlayerTraits {
+  /// libavformat reads two segments of every variant and then never switches. It also delays every frame by the largest
+  /// negative composition offset that it has read, but not the audio.
+  bool is_libavformat = false;
   /// Releases of libavformat up to 2024 cannot seek in HLS with fMP4 segments. They can in DASH, which they detect by
-  /// content.
+  /// content, but only some builds have that demuxer.
   bool needs_dash = false;
-  /// A player that ignores EXT-X-START starts at a position only if its playlists do.
-  bool ignores_start_tag = false;
-  /// libavformat delays every frame by the largest negative composition offset that it has read, but not the audio.
-  bool needs_positive_offsets = false;
+  StartMethod start_method = StartMethod::start_tag;
+  /// It chooses another variant when a segment is refused with `switch_status`.
+  bool can_switch = true;
+  int switch_status = 503;
+  /// Apple's authoring rules forbid redirects of media requests.
+  bool follows_media_redirects = true;
   bool is_mpv = false;
   /// VLC takes a redirect for the end of a file, except when it opens the file.
   bool follows_redirect_after_seek = true;

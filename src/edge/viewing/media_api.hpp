@@ -3,6 +3,7 @@
 #include "edge/links/plain_link_adapter.hpp"
 #include "edge/viewing/viewing_api.hpp"
 #include "indexing/film_indexes.hpp"
+#include "media/playlist_entries.hpp"
 
 namespace playhead {
 
@@ -39,6 +40,12 @@ class MediaApi {
 
  private:
   Task<HttpResponse> get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind);
+  Task<HttpResponse> get_dash_subtitles(const ApiRequest& request, SegmentRequest segment);
+  /// An entry of an I-frame playlist.
+  Task<HttpResponse> get_keyframe(const ApiRequest& request, SegmentRequest segment);
+  /// Returns the position of `listing`, or an earlier one if its seek point is known to be no random access point.
+  Task<std::int64_t> find_playable_start_ms(const ApiRequest& request, std::shared_ptr<const FilmRecord> film,
+                                            PlainListing listing);
   /// Returns `film` with its timeline complete.
   Task<std::shared_ptr<const FilmRecord>> load_timeline(const ApiRequest& request,
                                                         std::shared_ptr<const FilmRecord> film) {

@@ -4,6 +4,7 @@
 #include "core/log.hpp"
 #include "edge/admin/film_api.hpp"
 #include "edge/local_host.hpp"
+#include "media/link_variants.hpp"
 #include "planner/original_file.hpp"
 
 namespace playhead {
@@ -46,11 +47,22 @@ Statement parse_statement(const RequestBody& body, const FilmInfo& info) {
   return statement;
 }
 
+bool is_adaptive_link(const RequestBody& body) {
+  const auto is_set = [&](const std::string& name) { return body.contains(name) && body.get_boolean(name); };
+  return is_set("plain") && !is_set("original") &&
+         (!body.contains("rendition") || body.get_string("rendition") == auto_rendition.value);
+}
+
 Statement parse_opening_statement(const RequestBody& body, const FilmInfo& info) {
-  return {.generation = first_generation,
-          .position_s = body.contains("position_s") ? parse_position(body, "position_s", info) : 0,
-          .rendition = body.contains("rendition") ? parse_video_rendition(info, body.get_string("rendition"))
-                                                  : info.renditions.front().id};
+  Statement statement{.generation = first_generation,
+                      .position_s = body.contains("position_s") ? parse_position(body, "position_s", info) : 0,
+                      .rendition = info.renditions.front().id};
+  if (is_adaptive_link(body)) {
+    statement.rendition = list_link_videos(info).front();
+  } else if (body.contains("rendition")) {
+    statement.rendition = parse_video_rendition(info, body.get_string("rendition"));
+  }
+  return statement;
 }
 
 /// About 3 bytes a segment, a tenth of a media playlist, so that the reply fits TCP's initial window for most films.
@@ -177,6 +189,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   if (is_plain) {
     assignment.hosts.resize(1);
   }
+  const RenditionId& link_rendition = is_adaptive_link(body) ? auto_rendition : statement.rendition;
   const std::string member_name = request.claims.subject.value_or("");
   const double lifetime_s = to_seconds(options_.viewing_lifetime) + film->info.timeline.get_duration_s();
   const ViewingId id =
@@ -185,7 +198,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
                                  .profile = film->get_track_profile(),
                                  .hosts = assignment.hosts,
                                  .member = identify_member(request.claims, get_bearer_token(request.http)),
-                                 .plain_rendition = is_plain ? std::optional(statement.rendition) : std::nullopt,
+                                 .plain_rendition = is_plain ? std::optional(link_rendition) : std::nullopt,
                                  .expires_at_s = std::lround(get_unix_time_s() + lifetime_s),
                                  .member_name = member_name.size() <= max_member_name_size ? member_name : "",
                                  .token_issued_at_s = request.claims.issued_at_s});

@@ -3,7 +3,8 @@
 #include <charconv>
 #include <ranges>
 
-#include "core/metrics.hpp"
+#include "edge/viewing/playback_metrics.hpp"
+#include "planner/original_file.hpp"
 
 namespace playhead {
 namespace {
@@ -15,9 +16,7 @@ void end_generation(Viewing& viewing) { std::exchange(viewing.generation_ended, 
 
 /// Updates the metrics for the time from the viewing's statement to `next`. A wait after a seek is no stall.
 void record_playback(Viewing& viewing, const Playhead& next) {
-  static auto& played = get_counter("playhead_played_seconds_total", "Time for which viewers stated that they played.");
-  static auto& stalled = get_counter("playhead_stalled_seconds_total", "Time for which viewers' buffers were empty.");
-  static auto& stalls = get_counter("playhead_stalls_total", "Times that a playing viewer's buffer ran out.");
+  const auto& [played, stalled, stalls] = get_playback_metrics();
   const Statement& previous = viewing.playhead.statement;
   const bool was_playing = previous.state == PlaybackState::playing;
   if (!was_playing && !viewing.is_stalled) {
@@ -103,7 +102,8 @@ std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, cons
   if (!viewing || viewing->is_closed || !playhead.statement.is_newer_than(viewing->playhead.statement)) {
     return viewing;
   }
-  if (viewing->is_attached) {
+  // LinkSteering counts for a plain link, whose statements do not tell a stall from a seek.
+  if (viewing->is_attached && id.claims.plain_rendition.value_or(original_rendition) == original_rendition) {
     record_playback(*viewing, playhead);
   }
   if (playhead.statement.generation > viewing->playhead.statement.generation) {

@@ -13,8 +13,6 @@
 
 namespace playhead {
 
-struct RequestHistory;
-
 /// This host's replica of a viewing's register, or its copy if it is not one of the viewing's hosts, and the state of
 /// the requests that it serves for the viewing.
 struct Viewing {
@@ -39,8 +37,6 @@ struct Viewing {
   std::optional<Generation> refused_generation;
   std::int64_t held_request_count = 0;
   RateCounter statement_counter;
-  /// The state of PlainLinkAdapter.
-  std::shared_ptr<RequestHistory> request_history;
   Subscription expiry_timer;
 };
 

@@ -49,6 +49,16 @@ TEST_F(PlainLinkTest, JumpIsASeekAndReadingAheadIsNot) {
   EXPECT_THAT(owner.statements.back(), is_statement(playing, 378));
 }
 
+TEST_F(PlainLinkTest, PlayheadPausesWhenThePlayerStopsRequesting) {
+  read_segments(100, 105);
+  cluster.time.advance(11s);
+  EXPECT_EQ(owner.statements.back().state, playing);
+  cluster.time.advance(2s);
+  EXPECT_THAT(owner.statements.back(), is_statement(paused, 208));
+  read_segments(105, 106);
+  EXPECT_THAT(owner.statements.back(), is_statement(playing, 208));
+}
+
 TEST_F(PlainLinkTest, PlayheadStaysWithAHeldRequestUntilItIsAnswered) {
   const auto video = request_path("360p/100.m4s");
   const auto audio = request_path("audio-0/99.m4s");
@@ -79,9 +89,14 @@ TEST_F(PlainLinkTest, RetryableRefusalBecomesARedirectAfterTheHold) {
   EXPECT_EQ(response.headers.at("Location"), "100.m4s");
 }
 
-TEST_F(PlainLinkTest, ApplesPlayerIsRedirectedWithinTheTargetDuration) {
-  const HttpRequest request{"GET", viewing.path + "/360p/100.m4s", {{"user-agent", "AppleCoreMedia/1.0.0.22A3354"}}};
-  EXPECT_EQ(wait_for_response(start_request(0, request), 5500ms).status, 307);
+TEST_F(PlainLinkTest, ApplesPlayerIsRefusedWithinTheTargetDurationAndNeverRedirected) {
+  const HttpHeaders headers{{"user-agent", "AppleCoreMedia/1.0.0.22A3354"}};
+  const HttpResponse held =
+      wait_for_response(start_request(0, {"GET", viewing.path + "/360p/100.m4s", headers}), 5500ms);
+  EXPECT_EQ(held.status, 503);
+  EXPECT_FALSE(held.headers.contains("Location"));
+  owner.refusal = Error(ErrorCode::source_damaged, "the audio has a hole");
+  EXPECT_EQ(send_request(0, {"GET", viewing.path + "/audio-0/100.m4s", headers}), "ok");
 }
 
 TEST_F(PlainLinkTest, SurvivesExpiryAndRestartButNotClosing) {
@@ -94,6 +109,61 @@ TEST_F(PlainLinkTest, SurvivesExpiryAndRestartButNotClosing) {
   EXPECT_TRUE(owner.statements.back().is_newer_than(previous));
   ASSERT_EQ(send_request(0, {"DELETE", viewing.path}), "ok");
   EXPECT_EQ(get_outcome(wait_for_response(request_path("360p/0.m4s"))), "viewing_closed");
+}
+
+struct AdaptiveLinkTest : PlainLinkTest {
+  AdaptiveLinkTest() {
+    viewing = open_viewing(0, {{"plain", true}, {"rendition", "auto"}});
+    owner.statements.clear();
+  }
+
+  HttpResponse fetch_path(const std::string& path, const HttpHeaders& headers = {}) {
+    return wait_for_response(start_request(0, {"GET", viewing.path + "/" + path, headers}));
+  }
+};
+
+TEST_F(AdaptiveLinkTest, PlaylistsAndInitSegmentsSteerNothing) {
+  owner.produced_indexes.insert(init_segment_index.value);
+  const HttpResponse master = fetch_path("master.m3u8");
+  for (const std::string rendition : {"1080p", "360p"}) {
+    EXPECT_THAT(master.body.view(), testing::HasSubstr(rendition + "/index.m3u8\n"));
+    for (const char* name : {"/index.m3u8", "/index.m3u8?keyframes=1", "/init.mp4"}) {
+      EXPECT_EQ(fetch_path(rendition + name).status, 200) << name;
+    }
+  }
+  EXPECT_THAT(owner.statements, testing::IsEmpty());
+}
+
+TEST_F(AdaptiveLinkTest, LibavformatUnderAnyNameGetsOneVariant) {
+  const HttpHeaders headers{{"user-agent", "TV/1"}, {"accept", "*/*"}, {"connection", "close"}, {"icy-metadata", "1"}};
+  EXPECT_THAT(fetch_path("master.m3u8", headers).body.view(),
+              AllOf(testing::HasSubstr("#EXT-X-STREAM-INF"), Not(testing::HasSubstr("360p"))));
+}
+
+TEST_F(AdaptiveLinkTest, ProbeIsRefusedAndASwitchIsStated) {
+  read_segments(100, 115);
+  const auto probe = request_path("1080p/105.m4s");
+  cluster.time.advance(1s);
+  read_segments(115, 116);
+  EXPECT_EQ(get_outcome(wait_for_response(probe, immediately)), "not_planned");
+  EXPECT_THAT(owner.statements, Each(testing::Field(&Statement::rendition, RenditionId("360p"))));
+  owner.produced_indexes.insert(116);
+  EXPECT_EQ(get_outcome(wait_for_response(request_path("1080p/116.m4s"), 300ms)), "ok");
+  EXPECT_EQ(owner.statements.back().rendition, RenditionId("1080p"));
+  EXPECT_EQ(owner.statements.back().needed_from_s, 232);
+}
+
+TEST_F(AdaptiveLinkTest, RenditionWithoutCapacityIsRefusedSoThatThePlayerSwitches) {
+  owner.refusal = Error(ErrorCode::over_capacity, "no encoder is free", {{"available_renditions", {"360p"}}});
+  EXPECT_EQ(wait_for_response(request_path("1080p/100.m4s"), 1500ms).status, 503);
+  EXPECT_EQ(fetch_path("1080p/100.m4s", {{"user-agent", "Mozilla/5.0"}}).status, 429);
+  EXPECT_EQ(fetch_path("1080p/100.m4s", {{"user-agent", "Lavf/59"}}).status, 307);
+}
+
+TEST_F(AdaptiveLinkTest, PlaylistIsCompressedForAPlayerThatAcceptsIt) {
+  const HttpResponse compressed = fetch_path("360p/index.m3u8", {{"accept-encoding", "deflate, gzip"}});
+  EXPECT_EQ(compressed.headers.at("Content-Encoding"), "gzip");
+  EXPECT_LT(4 * compressed.body.size(), fetch_path("360p/index.m3u8", {{"accept-encoding", "gzip;q=0"}}).body.size());
 }
 
 struct IsolatedLinkTest : EdgeTest {

@@ -1,0 +1,60 @@
+# Adaptive links
+
+## Problem
+
+A link had one rendition. When the bandwidth fell from 12 to 2.5 Mbit/s for two minutes, hls.js froze for 42 s and Shaka for
+54 s. [The earlier design](plain-links.md) had avoided the ladder because a probe and a switch look the same when they arrive.
+
+## What players do
+
+hls.js 1.7.5 and Shaka 5.3.8 are from their source, ExoPlayer from its load error policy. AVPlayer is from third parties'
+reports, and was not run.
+
+| Player | Probes | Abandons a transfer | Gives up on a held request | Leaves a variant after |
+|---|---|---|---|---|
+| hls.js | With `startLevel: -1`, the lowest variant's first segment | After half a segment's duration, if the rest would outlast the buffer. A hold counts as a slow transfer | 10 s | A 4xx at once, a 503 after 32 s of retries |
+| Shaka | No. It has two segments in transit | At a switch, if the new segment is smaller or in time | 10 s without a header | Two failures, for 30 s |
+| ExoPlayer | No. An up-switch can replace buffered segments | No | 8 s | 403, 404, 410, 416, 500 or 503, for 60 s; not 429 |
+| AVPlayer | Loads a new variant over film time that it has | Yes | 3.5 s to one target duration | An HTTP error |
+| libavformat | Two segments of every variant | No | Never | Never; it skips the segment |
+
+So real switches and probes differ in what they ask for: a switch needs film time that the player lacks.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Follow every request | A probe takes the encoder from the rendition that is playing, and a hopping player restarts it for each segment |
+| A playhead per rendition | A probe starts a second encoder |
+| Refuse the first request of a rendition, and follow the retry | ExoPlayer and Shaka exclude the variant instead of retrying |
+| Hold every switch until the old rendition has been silent for a segment | hls.js takes 2.5 s of hold for a slow connection and drops further |
+| Answer with the playing rendition's bytes | They need another init segment, and are not the reference |
+| Classify by film time, and delay only doubtful requests, within the buffer | Chosen |
+
+The delay is bounded by half of the estimated buffer beyond 6 s, so a wrong guess costs no stall. The estimate errs low: its
+clock starts when the second entry is requested, and it excludes the two entries that may be in transit. Shaka is the reason
+for two.
+
+The main defence against hopping needs no delay. An encoder runs 40 s ahead, so the rendition that a player has left has saved
+segments, and those do not pull the playhead back for 10 s. Each visit of the encoder builds a lead for the next hops.
+
+The statement of a switch names `needed_from_s`, as the player library's does. Without it the new run would begin at the
+playhead, and encode up to 20 s that the player has.
+
+## Which variants
+
+Players take a higher `BANDWIDTH` for a better picture. Beside a source of 3.3 Mbit/s, the 1080p transcode declares 5, so every
+fast player would have chosen a worse picture that costs 1.8 cores. Such transcodes are omitted if the source is H.264.
+
+The transcodes could be listed in keyframe intervals like `source`, so that all variants align. A cold seek would then wait for
+up to 10 s of encoding. The three players that were run switch by time, and need no alignment.
+
+Pairing `source` with a copied audio track and the transcodes with stereo would save an audio encoder, but each switch would
+change the audio group, and Shaka keeps to one channel count. Every group goes with every video.
+
+## Stalls
+
+Links' statements went from `playing` to `waiting` at every cold seek, and never on a slow connection, so the metrics counted
+the wrong things: 4.5 s of 96 s. The end of a response's transfer would be the best evidence, but the socket's buffer and any
+reverse proxy hide it. The time of the next request does not depend on either. Its weakness is that a pause looks like one
+slow transfer, hence the rule of two late neighbours.

@@ -1,0 +1,129 @@
+#include "edge/links/link_playlists.hpp"
+
+#include <regex>
+
+#define ZLIB_CONST
+#include <zlib.h>
+
+#include "core/scope_exit.hpp"
+#include "edge/links/byte_ranges.hpp"
+#include "edge/links/stock_players.hpp"
+#include "media/link_variants.hpp"
+
+namespace playhead {
+namespace {
+
+std::optional<RenditionId> find_chosen_track(const ApiRequest& request, const FilmInfo& info, const char* parameter,
+                                             RenditionKind kind) {
+  const auto found = request.target.query.find(parameter);
+  if (found == request.target.query.end()) {
+    return std::nullopt;
+  }
+  RenditionId id(found->second);
+  const Rendition* track = info.find_rendition(id);
+  const bool is_off = kind == RenditionKind::subtitles && id.value == "off";
+  if (!is_off && (track == nullptr || track->kind != kind || track->is_alternate_audio())) {
+    throw Error(ErrorCode::not_found, fmt::format("the film has no {} track '{:.100}'",
+                                                  kind == RenditionKind::audio ? "audio" : "subtitle", id));
+  }
+  return id;
+}
+
+void set_default_track(FilmInfo& info, RenditionKind kind, const std::optional<RenditionId>& id) {
+  for (std::vector<Rendition>* tracks : {&info.renditions, &info.alternate_audio}) {
+    for (Rendition& track : *tracks) {
+      if (id && track.kind == kind) {
+        track.is_default = track.id == id || track.stereo_rendition == id;
+      }
+    }
+  }
+}
+
+/// `source` needs no encoder for a scrub.
+RenditionId choose_keyframe_video(const FilmInfo& info, const std::vector<RenditionId>& videos) {
+  constexpr int max_source_width = 1920;
+  const auto get_cost = [&](const RenditionId& id) {
+    const Rendition& video = info.get_rendition(id);
+    const bool is_free = id == source_rendition && video.codecs.starts_with("avc") && video.width <= max_source_width;
+    return std::tuple(!is_free, id == source_rendition, video.bits_per_second);
+  };
+  return std::ranges::min(videos, {}, get_cost);
+}
+
+bool accepts_gzip(const HttpHeaders& headers) {
+  constexpr std::size_t max_header_size = 200;
+  static const std::regex accepted(R"((^|[ ,])gzip *($|,|; *q=(1|0\.0*[1-9])))", std::regex::icase);
+  const std::string_view encodings = get_header(headers, "accept-encoding").substr(0, max_header_size);
+  return std::regex_search(encodings.begin(), encodings.end(), accepted);
+}
+
+std::string compress_gzip(std::string_view text) {
+  constexpr int gzip_window_bits = MAX_WBITS + 16;
+  z_stream stream{};
+  if (deflateInit2(&stream, Z_BEST_SPEED, Z_DEFLATED, gzip_window_bits, MAX_MEM_LEVEL - 1, Z_DEFAULT_STRATEGY) !=
+      Z_OK) {
+    throw std::bad_alloc();
+  }
+  const ScopeExit end_of_stream([&stream] { deflateEnd(&stream); });
+  std::string compressed(deflateBound(&stream, text.size()), 0);
+  stream.next_in = reinterpret_cast<const Bytef*>(text.data());
+  stream.avail_in = static_cast<uInt>(text.size());
+  stream.next_out = reinterpret_cast<Bytef*>(compressed.data());
+  stream.avail_out = static_cast<uInt>(compressed.size());
+  deflate(&stream, Z_FINISH);
+  compressed.resize(stream.total_out);
+  return compressed;
+}
+
+}  // namespace
+
+std::int64_t get_start_ms(const ApiRequest& request) { return request.find_query_integer("start_ms").value_or(0); }
+
+PlainListing make_plain_listing(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed) {
+  return {
+      claimed == source_rendition || (claimed == auto_rendition && info.find_rendition(source_rendition) != nullptr),
+      static_cast<double>(get_start_ms(request)) / 1000};
+}
+
+FilmInfo apply_track_choice(const ApiRequest& request, FilmInfo info) {
+  using enum RenditionKind;
+  set_default_track(info, audio, find_chosen_track(request, info, "default_audio", audio));
+  set_default_track(info, subtitles, find_chosen_track(request, info, "default_subtitles", subtitles));
+  if (const std::optional<RenditionId> only = find_chosen_track(request, info, "audio", audio)) {
+    set_default_track(info, audio, only);
+    std::erase_if(info.renditions, [&](const Rendition& track) { return track.kind == audio && track.id != only; });
+  }
+  return info;
+}
+
+std::string append_track_choice(const ApiRequest& request, std::string url) {
+  for (const char* parameter : {"audio", "default_audio", "default_subtitles"}) {
+    if (const auto found = request.target.query.find(parameter); found != request.target.query.end()) {
+      url += fmt::format("{}{}={}", url.find('?') == std::string::npos ? '?' : '&', parameter,
+                         encode_url_component(found->second));
+    }
+  }
+  return url;
+}
+
+LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed) {
+  if (identify_player(request.http).is_libavformat) {
+    return {{choose_single_video(info, claimed)}};
+  }
+  const std::vector<RenditionId> videos = claimed == auto_rendition ? list_link_videos(info) : std::vector{claimed};
+  return {videos, choose_keyframe_video(info, videos)};
+}
+
+HttpResponse make_playlist_response(const ApiRequest& request, const std::string& content_type, std::string text) {
+  const HttpHeaders& headers = request.http.headers;
+  // Below this size, compression saves no packet.
+  constexpr std::size_t min_compressed_size = 1400;
+  if (text.size() < min_compressed_size || headers.contains("range") || !accepts_gzip(headers)) {
+    return make_media_response(request.http, content_type, Bytes(std::move(text)));
+  }
+  HttpResponse response = make_media_response(request.http, content_type, Bytes(compress_gzip(text)));
+  response.headers["Content-Encoding"] = "gzip";
+  return response;
+}
+
+}  // namespace playhead

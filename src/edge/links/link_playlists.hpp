@@ -1,0 +1,29 @@
+#pragma once
+
+#include "edge/api_request.hpp"
+#include "media/master_playlist.hpp"
+#include "media/playlist.hpp"
+
+namespace playhead {
+
+inline constexpr const char* playlist_type = "application/vnd.apple.mpegurl";
+
+std::int64_t get_start_ms(const ApiRequest& request);
+
+/// `claimed` is ViewingClaims::plain_rendition.
+PlainListing make_plain_listing(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed);
+
+/// Returns `info` with the tracks that the query chooses: `default_audio` and `default_subtitles` move the default, and
+/// `audio` omits the other audio tracks. Throws ErrorCode::not_found for a track that the film lacks.
+FilmInfo apply_track_choice(const ApiRequest& request, FilmInfo info);
+
+/// Returns `url` with the parameters that apply_track_choice() reads.
+std::string append_track_choice(const ApiRequest& request, std::string url);
+
+/// Returns the videos and the I-frame playlist for the player of `request`.
+LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed);
+
+/// Returns a playlist or a manifest, compressed if the player accepts that.
+HttpResponse make_playlist_response(const ApiRequest& request, const std::string& content_type, std::string text);
+
+}  // namespace playhead

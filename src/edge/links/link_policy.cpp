@@ -1,0 +1,265 @@
+#include "edge/links/link_policy.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+namespace playhead {
+namespace {
+
+using enum LinkDecision::Action;
+
+/// Requests that a player makes together arrive within this time.
+constexpr Duration concurrency_window = 250ms;
+/// The jitter of a player that requests one entry per entry's duration.
+constexpr Duration cadence_jitter = 500ms;
+/// Below the time after which Apple's player is reported to give up on a request.
+constexpr Duration max_switch_delay = 3s;
+/// The buffer that a switch keeps for the encoder's first segment and its transfer.
+constexpr double switch_reserve_s = 6;
+/// The time for which an encoder stays with a rendition while the player hops.
+constexpr Duration min_dwell_time = 10s;
+constexpr Duration idle_margin = 2s;
+/// By how much the estimated position may be ahead of the player's.
+constexpr double position_error_s = 4;
+
+bool is_within_buffer(double position_s, double segment_start_s) {
+  return position_s <= segment_start_s && segment_start_s <= position_s + max_link_buffer_s;
+}
+
+}  // namespace
+
+LinkRequest describe_link_request(const FilmInfo& info, const RenditionId& rendition, SegmentIndex index,
+                                  bool is_saved) {
+  const Timeline& timeline = info.timeline;
+  const Rendition& track = info.get_rendition(rendition);
+  SegmentIndex entry_end = index + 1;
+  while (rendition == source_rendition && entry_end < timeline.get_end() && !timeline.is_seek_point(entry_end)) {
+    ++entry_end;
+  }
+  return {.rendition = rendition,
+          .index = index,
+          .is_saved = is_saved,
+          .is_video = track.kind == RenditionKind::video,
+          .bits_per_second = track.bits_per_second,
+          .start_s = timeline.get_segment_start_s(index),
+          .entry_start_s = timeline.get_segment_start_s(timeline.find_decoding_start(rendition, index)),
+          .entry_end_s = timeline.get_segment_start_s(entry_end)};
+}
+
+LinkPolicy::LinkPolicy(RenditionId default_video, bool is_adaptive)
+    : playhead_{.rendition = std::move(default_video)}, is_video_known_(!is_adaptive) {}
+
+LinkPolicy::Ticket LinkPolicy::begin_request(LinkRequest request, TimePoint now) {
+  requests_.emplace(++last_ticket_, OpenRequest{std::move(request), now});
+  return last_ticket_;
+}
+
+LinkDecision LinkPolicy::decide_request(Ticket ticket, TimePoint now) {
+  OpenRequest& request = requests_.at(ticket);
+  if (!is_video_known_ && !request.is_video && !request.is_saved && now < request.received_at + concurrency_window) {
+    return {wait, request.received_at + concurrency_window};
+  }
+  const Relation relation = request.is_video ? classify_request(request, now) : Relation::seek;
+  const bool is_other_video = request.is_video && request.rendition != playhead_.rendition;
+  if (request.is_saved && relation == Relation::duplicate) {
+    return {};
+  }
+  if (!request.is_saved && (is_other_video || relation == Relation::duplicate)) {
+    if (const std::optional<LinkDecision> decision = delay_switch(ticket, relation, now)) {
+      return *decision;
+    }
+  }
+  if (!request.is_saved && has_held_request() && !is_within_buffer(get_position_s(now), request.start_s)) {
+    return {wait};
+  }
+  LinkDecision decision{.statement = accept_request(ticket, relation, now)};
+  request.is_held = !request.is_saved;
+  return decision;
+}
+
+std::optional<Statement> LinkPolicy::accept_request(Ticket ticket, Relation relation, TimePoint now) {
+  const OpenRequest& request = requests_.at(ticket);
+  const bool is_other_video = request.is_video && request.rendition != playhead_.rendition;
+  const auto [last_index, is_first] = last_indexes_.try_emplace(request.rendition);
+  const std::int64_t step = request.index - std::exchange(last_index->second, request.index);
+  const bool is_sequential = (!is_first && !is_other_video && (step == 0 || step == 1)) ||
+                             relation == Relation::continuation || (is_other_video && relation == Relation::repetition);
+  if (request.is_video) {
+    record_entry(ticket, relation, now);
+  } else if (request.is_saved) {
+    return std::nullopt;
+  }
+  const bool follows = is_other_video && (!request.is_saved || !is_video_known_ || has_settled(now));
+  if (is_other_video && !follows && (is_detached_ || latest_->streak == 1)) {
+    is_detached_ = is_detached_ || !is_sequential;
+    return std::nullopt;
+  }
+  if (std::exchange(is_detached_, false) && is_other_video && !has_held_request()) {
+    playhead_.position_s = playback_.get_position_s(now);
+    stated_at_ = now;
+  }
+  if (follows) {
+    switch_rendition(request, now);
+  }
+  return move_playhead(request, is_sequential, now);
+}
+
+void LinkPolicy::end_request(Ticket ticket, TimePoint now) {
+  const OpenRequest request = std::move(requests_.extract(ticket).mapped());
+  if (request.is_held && request.is_video) {
+    video_hold_ended_at_ = now;
+    playback_.record_hold(now - request.received_at);
+  }
+}
+
+std::optional<TimePoint> LinkPolicy::find_idle_time() const {
+  if (!requests_.empty() || !latest_ || playhead_.state != PlaybackState::playing || is_detached_) {
+    return std::nullopt;
+  }
+  return stated_at_ + from_seconds(std::max(latest_->end_s - playhead_.position_s, 0.0)) + idle_margin;
+}
+
+Statement LinkPolicy::pause_playhead(TimePoint now) {
+  playhead_.position_s = std::max(playhead_.position_s, latest_->start_s);
+  playhead_.state = PlaybackState::paused;
+  playhead_.needed_from_s.reset();
+  stated_at_ = now;
+  return playhead_;
+}
+
+bool LinkPolicy::has_received_video(double position_s, TimePoint now) const {
+  return latest_ && position_s < latest_->start_s && position_s >= playback_.get_position_s(now) - position_error_s;
+}
+
+LinkPolicy::Relation LinkPolicy::classify_request(const OpenRequest& request, TimePoint now) const {
+  if (request.is_preview && (latest_ || request.is_saved)) {
+    return Relation::duplicate;
+  }
+  if (!latest_) {
+    return Relation::seek;
+  }
+  if (request.rendition == latest_->rendition) {
+    if (request.entry_start_s == latest_->start_s) {
+      return Relation::repetition;
+    }
+    return request.entry_start_s == latest_->end_s ? Relation::continuation : Relation::seek;
+  }
+  if (request.entry_end_s <= received_end_s_) {
+    return request.entry_end_s > playback_.get_position_s(now) - position_error_s ? Relation::duplicate
+                                                                                  : Relation::seek;
+  }
+  if (request.entry_start_s > latest_->end_s) {
+    return Relation::seek;
+  }
+  // A player abandons an entry only after it has measured the transfer.
+  const bool is_concurrent = request.rendition != playhead_.rendition && request.entry_start_s < latest_->end_s &&
+                             request.entry_end_s <= latest_->end_s && !request.is_saved &&
+                             request.received_at < latest_->requested_at + concurrency_window;
+  return is_concurrent ? Relation::duplicate : Relation::continuation;
+}
+
+std::optional<LinkDecision> LinkPolicy::delay_switch(Ticket ticket, Relation relation, TimePoint now) const {
+  const OpenRequest& request = requests_.at(ticket);
+  if (latest_ && latest_->ticket > ticket && (request.is_preview || latest_->rendition != request.rendition)) {
+    return LinkDecision{refuse};
+  }
+  for (const auto& [other_ticket, other] : requests_) {
+    const bool has_precedence = other.rendition == request.rendition ? other_ticket < ticket && !other.is_held
+                                                                     : other.is_held && other.is_video;
+    if (has_precedence && !other.is_saved) {
+      return LinkDecision{wait};
+    }
+  }
+  const TimePoint switch_time = find_switch_time(request, relation);
+  return now < switch_time ? std::optional(LinkDecision{wait, switch_time}) : std::nullopt;
+}
+
+TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation relation) const {
+  if (relation == Relation::seek) {
+    return request.received_at;
+  }
+  TimePoint time = request.received_at + concurrency_window;
+  if (relation == Relation::duplicate) {
+    // A player that only probes requests its next entry by then.
+    time = std::max(time, latest_->requested_at + from_seconds(latest_->end_s - latest_->start_s) + cadence_jitter);
+  }
+  // A lower rendition is never delayed for this, because the connection may have slowed down.
+  if (const auto departure = departure_times_.find(request.rendition);
+      departure != departure_times_.end() && request.bits_per_second > video_bits_per_second_) {
+    time = std::max(time, departure->second + min_dwell_time);
+  }
+  const double buffer_s = received_end_s_ - playback_.get_position_s(request.received_at);
+  const Duration max_delay = std::min(max_switch_delay, from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
+  time = std::min(time, request.received_at + max_delay);
+  // If a held request of the player's own rendition has just been answered, its successor may be on its way.
+  return relation == Relation::duplicate && video_hold_ended_at_ > request.received_at + concurrency_window
+             ? std::max(time, video_hold_ended_at_ + concurrency_window)
+             : time;
+}
+
+bool LinkPolicy::has_settled(TimePoint now) const {
+  return latest_->streak >= 2 && !has_held_request() && (is_detached_ || now >= pinned_until_.value_or(now));
+}
+
+void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
+  const OpenRequest& request = requests_.at(ticket);
+  if (relation == Relation::repetition) {
+    return;
+  }
+  Entry entry{request.rendition, request.entry_start_s, request.entry_end_s, request.received_at, ticket};
+  if (relation == Relation::continuation) {
+    entry.streak += latest_->rendition == entry.rendition ? latest_->streak : 0;
+    received_end_s_ = std::max(received_end_s_, std::min(latest_->start_s, entry.start_s));
+    // An interval of `source` can begin before the end of the previous entry, which is not abandoned then.
+    const bool extends =
+        entry.start_s < latest_->end_s && latest_->start_s > entry.start_s && entry.end_s > latest_->end_s;
+    report_ += playback_.record_request(extends ? latest_->end_s : entry.start_s, now);
+  } else {
+    received_end_s_ = entry.start_s;
+    playback_.record_seek(entry.start_s, now);
+  }
+  if (entry.rendition == playhead_.rendition) {
+    video_bits_per_second_ = request.bits_per_second;
+  }
+  latest_ = std::move(entry);
+}
+
+void LinkPolicy::switch_rendition(const LinkRequest& request, TimePoint now) {
+  if (is_video_known_) {
+    departure_times_[playhead_.rendition] = now;
+    pinned_until_ = now + min_dwell_time;
+  }
+  playhead_.rendition = request.rendition;
+  video_bits_per_second_ = request.bits_per_second;
+  playhead_.needed_from_s = request.start_s;
+}
+
+Statement LinkPolicy::move_playhead(const LinkRequest& request, bool is_sequential, TimePoint now) {
+  double position_s = get_position_s(now);
+  if (!has_held_request()) {
+    const double limit_s = request.is_video ? std::max(request.start_s, received_end_s_) : request.start_s;
+    position_s = is_sequential ? std::clamp(position_s, request.start_s - max_link_buffer_s, limit_s) : request.start_s;
+    playhead_.state = request.is_saved || position_s < limit_s ? PlaybackState::playing : PlaybackState::waiting;
+  }
+  if (playhead_.needed_from_s) {
+    // The new rendition's run makes the other tracks too.
+    for (const OpenRequest& open : requests_ | std::views::values) {
+      if (open.is_held || (!open.is_saved && open.rendition == request.rendition && open.index == request.index)) {
+        playhead_.needed_from_s = std::min(*playhead_.needed_from_s, open.start_s);
+      }
+    }
+    if (*playhead_.needed_from_s <= position_s || *playhead_.needed_from_s > position_s + max_link_buffer_s) {
+      playhead_.needed_from_s.reset();
+    }
+  }
+  playhead_.position_s = position_s;
+  stated_at_ = now;
+  is_video_known_ = true;
+  return playhead_;
+}
+
+bool LinkPolicy::has_held_request() const {
+  return std::ranges::any_of(requests_ | std::views::values, &OpenRequest::is_held);
+}
+
+}  // namespace playhead

@@ -1,0 +1,125 @@
+#include "edge/links/link_steering.hpp"
+
+#include "core/scope_exit.hpp"
+#include "edge/links/inferred_statement.hpp"
+#include "edge/viewing/playback_metrics.hpp"
+#include "media/link_variants.hpp"
+
+namespace playhead {
+namespace {
+
+/// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
+/// there.
+constexpr Duration subtitle_grace_period = 400ms;
+constexpr const char* playing_rendition_detail = "playing_rendition";
+
+void count_playback(const PlaybackReport& report) {
+  const PlaybackMetrics& metrics = get_playback_metrics();
+  metrics.played_seconds.Increment(report.played_s);
+  metrics.stalled_seconds.Increment(report.stalled_s);
+  metrics.stalls.Increment(static_cast<double>(report.stall_count));
+}
+
+}  // namespace
+
+bool is_probe_refusal(const Error& error) { return error.get_details().contains(playing_rendition_detail); }
+
+Task<bool> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts facts) {
+  const FilmInfo& info = request.film->info;
+  const RenditionId& rendition = request.key.track.rendition;
+  // A plain link is established from its first request, because a player skips a segment that waits for admission.
+  viewings_.record_played_link(request.id.key);
+  const std::shared_ptr<Link> link = get_link(request);
+  link->idle_timer = {};
+  LinkRequest description = describe_link_request(info, rendition, request.key.index, facts.is_saved);
+  description.is_preview = facts.is_preview;
+  const LinkPolicy::Ticket ticket = link->policy.begin_request(std::move(description), loop_.now());
+  const ScopeExit end_of_request([&] {
+    link->policy.end_request(ticket, loop_.now());
+    link->changed.notify_all();
+    restart_idle_timer(request.id, *link);
+  });
+
+  const LinkDecision decision = co_await wait_for_decision(request, *link, ticket);
+  if (decision.action == LinkDecision::Action::refuse) {
+    throw Error(ErrorCode::not_planned,
+                fmt::format("segment {} of {} is not saved, and the player has continued in another rendition",
+                            request.key.index, rendition),
+                {{playing_rendition_detail, link->policy.get_video()}});
+  }
+  count_playback(link->policy.take_report());
+  if (decision.statement) {
+    infer_statement(viewings_, loop_, request.id, *decision.statement);
+  }
+  if (facts.is_saved) {
+    co_return true;
+  }
+  link->changed.notify_all();
+  if (info.get_rendition(rendition).kind == RenditionKind::subtitles) {
+    co_return co_await wait_for_subtitles(request, link->policy);
+  }
+  co_await delivery_.deliver_segment(request);
+  co_return true;
+}
+
+std::shared_ptr<LinkSteering::Link> LinkSteering::get_link(const SegmentRequest& request) {
+  if (const std::optional<std::shared_ptr<Link>> link = links_.find(request.id.key)) {
+    return *link;
+  }
+  const RenditionId& claimed = *request.id.claims.plain_rendition;
+  const bool is_adaptive = claimed == auto_rendition;
+  auto link = std::make_shared<Link>(
+      LinkPolicy(is_adaptive ? list_link_videos(request.film->info).front() : claimed, is_adaptive), Condition(loop_));
+  links_.insert(request.id.key, link, 1);
+  return link;
+}
+
+Task<LinkDecision> LinkSteering::wait_for_decision(const SegmentRequest& request, Link& link,
+                                                   LinkPolicy::Ticket ticket) {
+  for (;;) {
+    const LinkDecision decision = link.policy.decide_request(ticket, loop_.now());
+    if (decision.action != LinkDecision::Action::wait) {
+      co_return decision;
+    }
+    if (loop_.now() >= request.deadline) {
+      throw Error(ErrorCode::hold_timeout, "the link is in use at another position or in another rendition");
+    }
+    const std::shared_ptr<Viewing> viewing = viewings_.find_viewing(request.id.key);
+    const Subscription hold = viewing ? delivery_.reserve_hold(viewing) : Subscription();
+    co_await link.changed.wait(std::min(decision.retry_at, request.deadline), request.disconnected);
+  }
+}
+
+void LinkSteering::restart_idle_timer(const ViewingId& id, Link& link) {
+  if (const std::optional<TimePoint> idle_time = link.policy.find_idle_time()) {
+    link.idle_timer = loop_.schedule(*idle_time, [this, id, &link] {
+      if (const auto viewing = viewings_.find_viewing(id.key); viewing && !viewings_.is_closed(id.key)) {
+        infer_statement(viewings_, loop_, id, link.policy.pause_playhead(loop_.now()));
+      }
+    });
+  }
+}
+
+Task<bool> LinkSteering::wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy) {
+  SegmentRequest picture = request;
+  picture.key.track.rendition = policy.get_video();
+  const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
+  // After a switch, the new rendition's earlier segments are never made.
+  if (!policy.has_received_video(start_s, loop_.now())) {
+    co_await delivery_.deliver_segment(picture);
+  }
+  const double lead_s = start_s - policy.get_position_s(loop_.now());
+  request.deadline =
+      std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
+  try {
+    co_await delivery_.deliver_segment(request);
+    co_return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::hold_timeout || request.deadline == picture.deadline) {
+      throw;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace playhead

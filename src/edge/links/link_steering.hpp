@@ -1,0 +1,52 @@
+#pragma once
+
+#include "core/future.hpp"
+#include "core/lru_cache.hpp"
+#include "edge/links/link_policy.hpp"
+#include "edge/viewing/segment_delivery.hpp"
+
+namespace playhead {
+
+/// What the host that serves a request knows about it.
+struct LinkRequestFacts {
+  bool is_saved = false;
+  /// See LinkRequest::is_preview.
+  bool is_preview = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRequestFacts, is_saved, is_preview)
+
+/// Returns whether LinkSteering has refused a request as a probe, so that a retry on the player's behalf is wrong.
+bool is_probe_refusal(const Error& error);
+
+/// The one position source of each plain link: it carries out the decisions of the link's LinkPolicy. The state is
+/// soft, and the next request rebuilds it.
+class LinkSteering {
+ public:
+  LinkSteering(EventLoop& loop, ViewingTable& viewings, SegmentDelivery& delivery)
+      : loop_(loop), viewings_(viewings), delivery_(delivery) {}
+
+  /// Returns at once for a saved segment, and otherwise when the segment has been made, or with false if it is a
+  /// subtitle segment that is so late that a player which waits for it would delay the picture. `request.film` must
+  /// have its complete timeline.
+  Task<bool> steer_request(SegmentRequest request, LinkRequestFacts facts);
+
+ private:
+  struct Link {
+    LinkPolicy policy;
+    /// Notified when a request has been served or has ended.
+    Condition changed;
+    Subscription idle_timer;
+  };
+
+  std::shared_ptr<Link> get_link(const SegmentRequest& request);
+  Task<LinkDecision> wait_for_decision(const SegmentRequest& request, Link& link, LinkPolicy::Ticket ticket);
+  void restart_idle_timer(const ViewingId& id, Link& link);
+  Task<bool> wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy);
+
+  EventLoop& loop_;
+  ViewingTable& viewings_;
+  SegmentDelivery& delivery_;
+  LruCache<ViewerKey, std::shared_ptr<Link>> links_{20'000};
+};
+
+}  // namespace playhead
