@@ -490,7 +490,7 @@ paths:
                     items:
                       type: object
                       required: [member, member_key, viewing_key, film, title, host, is_link, state, rendition,
-                                 position_s, address_count, is_shared]
+                                 position_s, address_count, client_address, expires_at_s, is_shared]
         default: *error
     post:
       summary: Open a viewing
@@ -551,6 +551,10 @@ paths:
                   file_url: {type: string, description: The link to the film's own file.}
                   size_bytes: {type: integer, description: The size of that file.}
                   subtitle_urls: {type: array, items: {type: string}, description: The subtitle files beside it.}
+                  file_tracks:
+                    type: array
+                    items: {type: string}
+                    description: The ids of the tracks in those files, in the order in which a player numbers them.
         default: *error
 
   /v1/viewings/{viewing_id}:
@@ -682,7 +686,10 @@ paths:
     parameters: *viewing
     get:
       summary: Download a link to the film's own file as an .m3u file
-      parameters: [*start]
+      parameters:
+        - *start
+        - {name: default_audio, in: query, schema: {type: string}, description: The track that VLC selects.}
+        - {name: default_subtitles, in: query, schema: {type: string}, description: "The same, or `off`."}
       responses:
         "200": {description: The film's title and the link., content: {audio/x-mpegurl: {}}}
         default: *error

@@ -1,6 +1,9 @@
+#include <set>
+
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/terminal.hpp"
+#include "edge/api_request.hpp"
 #include "net/url.hpp"
 
 namespace playhead {
@@ -27,6 +30,18 @@ void list_viewers(const ApiCommand& command) {
   }
 }
 
+/// The fleet has no list of members, so only a member who is watching can reveal a mistyped name.
+void warn_of_similar_members(const ApiCommand& command, const std::string& name) {
+  const Json reply = command.call_api({.target = "/v1/viewings?query=" + encode_url_component(name)});
+  std::set<std::string> members;
+  for (const Json& viewing : reply.at("viewings")) {
+    const std::string member = viewing.at("member");
+    if (member != name && fold_searched_text(member) == fold_searched_text(name) && members.insert(member).second) {
+      fmt::print(stderr, "warning: \"{}\" is watching and still has access\n", remove_control_characters(member));
+    }
+  }
+}
+
 void revoke_access(const ApiCommand& command) {
   const std::array<std::string, 3> subjects{"member", "link", "key"};
   const std::string& subject =
@@ -39,9 +54,13 @@ void revoke_access(const ApiCommand& command) {
                 "stored it yet; repeat the command until it succeeds");
   }
   if (subject == "member") {
-    // The fleet has no list of members, so it cannot tell that a name is mistyped.
     fmt::print(stderr, "revoked the tokens whose member name is exactly \"{}\"\n",
                remove_control_characters(command.get_argument("--member")));
+    try {
+      warn_of_similar_members(command, command.get_argument("--member"));
+    } catch (const Error& error) {
+      fmt::print(stderr, "could not look for members with a similar name: {}\n", error.what());
+    }
   }
 }
 

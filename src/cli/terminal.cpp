@@ -28,11 +28,6 @@ void print_table(const Table& rows, std::FILE* output) {
   }
 }
 
-std::string format_bytes(std::int64_t byte_count) {
-  const auto size = static_cast<double>(byte_count);
-  return size < 1e9 ? fmt::format("{:.1f} MB", size / 1e6) : fmt::format("{:.1f} GB", size / 1e9);
-}
-
 std::string format_duration(Duration duration) {
   return fmt::format("{:%T}", std::chrono::round<std::chrono::seconds>(duration));
 }

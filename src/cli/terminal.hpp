@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "core/format_bytes.hpp"
 #include "core/time.hpp"
 
 namespace playhead {
@@ -17,7 +18,6 @@ using Table = std::vector<std::vector<std::string>>;
 /// Prints aligned columns. Only the last column may hold text other than ASCII.
 void print_table(const Table& rows, std::FILE* output = stdout);
 
-std::string format_bytes(std::int64_t byte_count);
 std::string format_duration(Duration duration);
 std::string format_progress_bar(std::int64_t done_count, std::int64_t total_count);
 

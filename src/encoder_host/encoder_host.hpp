@@ -18,6 +18,7 @@ class EncoderHost {
   std::vector<Json> describe_runs() const;
   /// Returns the load for the operator, which also counts the runs that get only spare capacity.
   HostLoad describe_load() const;
+  std::int64_t count_blocked_runs() const { return runner_.count_blocked_runs(); }
 
  private:
   HostLoad get_load() const;

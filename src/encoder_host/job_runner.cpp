@@ -68,6 +68,15 @@ HostSnapshot JobRunner::take_snapshot() const {
   return snapshot;
 }
 
+std::int64_t JobRunner::count_blocked_runs() const {
+  const HostSnapshot snapshot = take_snapshot();
+  return std::ranges::count_if(snapshot.runs, [&snapshot](const RunSnapshot& run) {
+    const auto slot = std::ranges::find_if(
+        snapshot.slots, [&run](const SlotSnapshot& candidate) { return candidate.job && candidate.run == run.id; });
+    return slot == snapshot.slots.end() ? run.lacks_source : slot->job->is_waiting_for_source;
+  });
+}
+
 JobSnapshot JobRunner::describe_job(std::size_t slot) const {
   const ActiveJob& active = jobs_.at(*slots_[slot].state.last_key);
   const SegmentJob& job = active.job;

@@ -22,6 +22,8 @@ class JobRunner {
   /// Counts the runs that have work in the load. Call it after a change of the runs.
   void mark_active_runs();
   HostSnapshot take_snapshot() const;
+  /// Counts the runs that wait for their source, and so use no encoder.
+  std::int64_t count_blocked_runs() const;
   const CapacityEstimator& get_capacity() const { return capacity_; }
 
  private:

@@ -1,5 +1,6 @@
 #include "media/media_index.hpp"
 
+#include <ranges>
 #include <set>
 
 #include "core/error.hpp"
@@ -126,23 +127,32 @@ void validate_film_info(const FilmInfo& info) {
   }
 }
 
-std::optional<std::set<int>> list_track_file_indexes(const MediaIndex& index) {
-  if (std::cmp_greater_equal(std::ranges::count(index.info.renditions, RenditionKind::subtitles, &Rendition::kind),
-                             maximum_tracks_per_kind)) {
-    return std::nullopt;
-  }
+std::optional<std::map<RenditionId, int>> find_track_files(const MediaIndex& index) {
   try {
     const Json header = FramedJson::parse(index.container_state).header;
-    std::set<int> file_indexes;
+    std::map<RenditionId, int> file_indexes;
     for (const auto& [id, track] : header.at("layout").at("tracks").get<std::map<RenditionId, Json>>()) {
       if (const Json file_index = track.value("file_index", Json()); !file_index.is_null()) {
-        file_indexes.insert(file_index.get<int>());
+        file_indexes[id] = file_index.get<int>();
       }
     }
     return file_indexes;
   } catch (const Json::exception&) {
     return std::nullopt;
   }
+}
+
+std::optional<std::set<int>> list_track_file_indexes(const MediaIndex& index) {
+  if (std::cmp_greater_equal(std::ranges::count(index.info.renditions, RenditionKind::subtitles, &Rendition::kind),
+                             maximum_tracks_per_kind)) {
+    return std::nullopt;
+  }
+  const auto files_by_track = find_track_files(index);
+  if (!files_by_track) {
+    return std::nullopt;
+  }
+  const auto file_indexes = std::views::values(*files_by_track);
+  return std::set<int>(file_indexes.begin(), file_indexes.end());
 }
 
 Bytes serialize_media_index(const MediaIndex& index) {

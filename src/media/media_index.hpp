@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "core/bytes.hpp"
@@ -35,6 +36,8 @@ struct MediaIndex {
 /// Throws ErrorCode::unsupported_media if a value is out of range. The timeline need not have its cuts.
 void validate_film_info(const FilmInfo& info);
 
+/// Returns the file index of each track that is in a file beside the film, or nullopt if `index` does not state them.
+std::optional<std::map<RenditionId, int>> find_track_files(const MediaIndex& index);
 /// Returns the indexes of the files beside the film from which it has tracks. Returns nullopt if `index` does not state
 /// them, or has reached the limit of subtitle tracks.
 std::optional<std::set<int>> list_track_file_indexes(const MediaIndex& index);

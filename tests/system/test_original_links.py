@@ -1,6 +1,7 @@
 """Links to a film's own file."""
 
 import os
+import re
 import random
 import subprocess
 import threading
@@ -316,10 +317,24 @@ def test_mpv_plays_the_link_file_with_a_subtitle_file(hdr_release):
     assert "beside 00:00:20" in run_command("mpv", *options, link["m3u_url"]).decode()
 
 
-def test_vlc_plays_hdr_surround_sound_and_styled_subtitles_from_the_position(hdr_release):
-    link = open_link(*hdr_release, position_s=17)
+def run_vlc(url):
+    """Return VLC's log."""
     launcher = "setpriv --reuid nobody --regid nogroup --clear-groups --reset-env".split() if os.getuid() == 0 else []
     options = "-vv -I dummy --aout dummy --vout dummy --no-dbus --ignore-config --play-and-exit".split()
-    log = subprocess.run([*launcher, "vlc", *options, link["m3u_url"]], capture_output=True, timeout=60).stderr.decode()
+    return subprocess.run([*launcher, "vlc", *options, url], capture_output=True, timeout=60).stderr.decode()
+
+
+def test_vlc_plays_hdr_surround_sound_and_styled_subtitles_from_the_position(hdr_release):
+    link = open_link(*hdr_release, position_s=17)
+    log = run_vlc(link["m3u_url"])
     for expected in ["starting at time: 17s", "I0AL", "3F2R/LFE", 'decoder module "libass"']:
         assert expected in log
+
+
+@pytest.mark.parametrize("subtitles, expected_decoders", [("off", []), ("subtitles-0", ["libass"]), ("subtitles-1", [])])
+def test_vlc_plays_the_subtitles_that_the_link_file_names(hdr_release, subtitles, expected_decoders):
+    link = open_link(*hdr_release, position_s=17)
+    assert link["file_tracks"] == ["audio-0", "subtitles-0", "subtitles-1"]
+    log = run_vlc(f"{link['m3u_url']}&default_audio=audio-0&default_subtitles={subtitles}")
+    assert "unsafe option" not in log
+    assert re.findall(r'using spu decoder module "(\w+)"', log)[-1:] == expected_decoders

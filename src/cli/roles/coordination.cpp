@@ -65,6 +65,7 @@ Json Coordination::describe_placement() const {
 
 Json Coordination::describe_host() const {
   return {{"load", roles_->encoder_host.describe_load()},
+          {"blocked_run_count", roles_->encoder_host.count_blocked_runs()},
           {"films", roles_->owner_service.describe_films()},
           {"preparations", roles_->preparations.describe_preparations()},
           {"incomplete_prepared_films", roles_->prepared_films.describe_incomplete_films()}};

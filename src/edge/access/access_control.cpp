@@ -94,6 +94,11 @@ std::int64_t AccessControl::count_addresses(const ViewerKey& viewer) const {
   return addresses_.contains(viewer) ? std::ssize(addresses_.at(viewer)) : 0;
 }
 
+std::string AccessControl::find_latest_address(const ViewerKey& viewer) const {
+  const auto get_time = [](const auto& entry) { return entry.second; };
+  return count_addresses(viewer) > 0 ? std::ranges::max_element(addresses_.at(viewer), {}, get_time)->first : "";
+}
+
 AccessControl::AccessCheck AccessControl::make_token_check(TokenClaims& claims, const std::string& token) {
   const AccountId account = identify_member(claims, token);
   const std::string key = Revocation::make_viewing_key(

@@ -25,6 +25,8 @@ class AccessControl {
 
   /// Returns the number of client addresses that have used the viewing on this host in the last minutes.
   std::int64_t count_addresses(const ViewerKey& viewer) const;
+  /// Returns the one of those addresses that has used it last, or an empty string.
+  std::string find_latest_address(const ViewerKey& viewer) const;
 
  private:
   /// Throws if the credential of a request is no longer valid.

@@ -70,9 +70,13 @@ struct ActiveViewing {
   RenditionId rendition;
   double position_s = 0;
   std::int64_t address_count = 0;
+  /// That of the latest request.
+  std::string client_address;
+  std::int64_t expires_at_s = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActiveViewing, member, member_key, viewing_key, film, host, is_link, state,
-                                   rendition, position_s, address_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ActiveViewing, member, member_key, viewing_key, film, host, is_link,
+                                                state, rendition, position_s, address_count, client_address,
+                                                expires_at_s)
 
 /// The health of any set of hosts. Reports merge in any order, and only `lost_hosts` grows with the number of hosts.
 struct HealthReport {

@@ -125,7 +125,9 @@ std::vector<ActiveViewing> StatusApi::list_active_viewings() const {
                           .state = viewing->playhead.statement.state,
                           .rendition = viewing->playhead.statement.rendition,
                           .position_s = viewing->playhead.get_position_s(rpc_.get_loop().now()),
-                          .address_count = access_.count_addresses(key)});
+                          .address_count = access_.count_addresses(key),
+                          .client_address = access_.find_latest_address(key),
+                          .expires_at_s = claims.expires_at_s});
     }
   }
   return viewings;

@@ -68,9 +68,11 @@ Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, Player
 
 Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request, true);
-  const Json files = describe_files(id, *co_await load_files(film, request.disconnected));
+  const std::shared_ptr<const FilmFiles> files = co_await load_files(film, request.disconnected);
+  const std::string entry = format_vlc_selection(*files, request.get_query("default_audio")) +
+      format_vlc_selection(*files, request.get_query("default_subtitles")) + make_file_url(id, files->files.front());
   const double start_s = static_cast<double>(request.find_query_integer("start_ms").value_or(0)) / 1000;
-  co_return make_link_file_response(film->title, format_link_file(film->title, files.at("file_url"), start_s));
+  co_return make_link_file_response(film->title, format_link_file(film->title, entry, start_s));
 }
 
 Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_ptr<const FilmRecord> film,
@@ -111,24 +113,55 @@ Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_
       add_file(*sidecar.data_file_index, prefix, false);
     }
   }
+  const auto track_files = co_await run_blocking(loop_, [&media] { return find_track_files(*media); });
+  for (const Rendition& track : media->info.renditions) {
+    const auto file_index =
+        track_files && track_files->contains(track.id) ? std::optional(track_files->at(track.id)) : std::nullopt;
+    if (track.kind == RenditionKind::subtitles || (track.kind == RenditionKind::audio && !file_index)) {
+      result.tracks.push_back({track.id, track.kind, file_index});
+    }
+  }
+  // A player numbers the tracks of subtitle files in the order in which it is given those.
+  std::ranges::sort(result.files, {}, [&result](const LinkedFile& file) {
+    return file.file_index
+               ? std::ranges::find(result.tracks, file.file_index, &LinkedTrack::file_index) - result.tracks.begin()
+               : -1;
+  });
   const auto files = std::make_shared<const FilmFiles>(std::move(result));
   films_.insert({film->id, film->get_track_profile()}, files, 1);
   co_return files;
 }
 
+std::string FileApi::make_file_url(const ViewingId& id, const LinkedFile& file) const {
+  return viewing_api_.make_link_url(id, fmt::format("{}/{}", original_rendition, encode_url_component(file.name)), 0);
+}
+
+std::string FileApi::format_vlc_selection(const FilmFiles& film, const std::string& track) {
+  const auto selected = std::ranges::find(film.tracks, RenditionId(track), &LinkedTrack::id);
+  // VLC ignores a playlist's option that loads a subtitle file, and should not show another language instead.
+  if (track == "off" || (selected != film.tracks.end() && selected->file_index)) {
+    return "#EXTVLCOPT:sub-language=none\n";
+  }
+  if (selected == film.tracks.end()) {
+    return "";
+  }
+  return fmt::format("#EXTVLCOPT:{}-track={}\n", selected->kind == RenditionKind::audio ? "audio" : "sub",
+                     std::ranges::count(film.tracks.begin(), selected, selected->kind, &LinkedTrack::kind));
+}
+
 Json FileApi::describe_files(const ViewingId& id, const FilmFiles& film) const {
-  const auto make_url = [&](const LinkedFile& file) {
-    return viewing_api_.make_link_url(id, fmt::format("{}/{}", original_rendition, encode_url_component(file.name)), 0);
-  };
+  std::vector<RenditionId> track_ids(film.tracks.size());
+  std::ranges::transform(film.tracks, track_ids.begin(), &LinkedTrack::id);
   Json subtitle_urls = Json::array();
   for (const LinkedFile& file : film.files) {
     if (file.is_subtitle_track) {
-      subtitle_urls.push_back(make_url(file));
+      subtitle_urls.push_back(make_file_url(id, file));
     }
   }
-  return {{"file_url", make_url(film.files.front())},
+  return {{"file_url", make_file_url(id, film.files.front())},
           {"size_bytes", film.files.front().size},
-          {"subtitle_urls", subtitle_urls}};
+          {"subtitle_urls", subtitle_urls},
+          {"file_tracks", track_ids}};
 }
 
 }  // namespace playhead

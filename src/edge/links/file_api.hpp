@@ -37,17 +37,29 @@ class FileApi {
     bool is_subtitle_track = false;
   };
 
+  struct LinkedTrack {
+    RenditionId id;
+    RenditionKind kind{};
+    /// nullopt for a track of the film's own file.
+    std::optional<int> file_index;
+  };
+
   struct FilmFiles {
     /// The film's own file is the first.
     std::vector<LinkedFile> files;
     std::shared_ptr<const FilePartition> partition;
+    /// The audio and subtitle tracks, in the order in which a player that opens `files` numbers them.
+    std::vector<LinkedTrack> tracks;
   };
 
   Task<HttpResponse> make_file_response(const ApiRequest& request, PlayerTraits player, bool is_resumed);
   /// Throws ErrorCode::hold_timeout if the film's index takes too long.
   Task<std::shared_ptr<const FilmFiles>> load_files(std::shared_ptr<const FilmRecord> film, std::stop_token stop);
-  /// Returns {"file_url", "size_bytes", "subtitle_urls"}.
+  /// Returns {"file_url", "size_bytes", "subtitle_urls", "file_tracks"}.
   Json describe_files(const ViewingId& id, const FilmFiles& film) const;
+  std::string make_file_url(const ViewingId& id, const LinkedFile& file) const;
+  /// Returns the lines of an .m3u file with which VLC selects `track`, or none if the link lacks that track.
+  static std::string format_vlc_selection(const FilmFiles& film, const std::string& track);
 
   EventLoop& loop_;
   Catalogue& catalogue_;

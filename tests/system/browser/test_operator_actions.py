@@ -34,7 +34,16 @@ def test_click_never_reaches_a_row_that_has_moved_under_the_pointer(host, film_i
 
 @pytest.mark.parametrize(
     "scenario",
-    ["revokeMistypedName", "withdrawVoidSignInLink", "doubleClickPrepare", "showRemovedFilm", "showReadmittedMember"],
+    [
+        "revokeMistypedName",
+        "revokeIdleMember",
+        "pressEnterInNameField",
+        "removePassedError",
+        "withdrawVoidSignInLink",
+        "doubleClickPrepare",
+        "showRemovedFilm",
+        "showReadmittedMember",
+    ],
 )
 def test_outcome_of_an_action(host, film_id, scenario):
     open_link(host, film_id)
@@ -98,3 +107,23 @@ def test_film_without_peers_is_not_shown_as_fetching(environment, synthetic_film
     swarm = environment.start_swarm(synthetic_film.path, throughput_ratio=2)
     film_id = host.add_film(swarm.torrent_path)
     run_scenario("operator_actions.showLossOfPeers", host, film_id, swarm_pid=swarm.pid)
+
+
+def test_two_links_of_a_member_can_be_told_apart(host, film_id):
+    for _ in range(2):
+        open_link(host, film_id)
+    run_scenario("operator_actions.distinguishLinks", host, film_id)
+
+
+def test_run_that_waits_for_a_dead_swarm_uses_no_encoder(environment, swarm):
+    host = environment.start_host(CONFIG | {"source.fetch_without_viewers": False})
+    film_id = host.add_film(swarm.torrent_path)
+    swarm.kill()
+    host.open_viewing(film_id, position_s=300)
+    run_scenario("operator_actions.showIdleEncoders", host, film_id)
+
+
+def test_revoke_command_names_a_member_whose_name_differs_in_case(host, film_id):
+    open_link(host, film_id)
+    assert '"bob" is watching and still has access' in run_on_host(host, "revoke", "--member", "Bob").stderr
+    assert "still has access" not in run_on_host(host, "revoke", "--member", "bob").stderr

@@ -1,12 +1,14 @@
 """The player page as a member uses it, at a desk and on a phone."""
 
+import re
+import shlex
 import struct
 import time
 import unicodedata
 
 import pytest
 
-from harness import run_command, wait_until
+from harness import run_command, send_request, wait_until
 from harness.browser import DEVICES, X264_CONFIG, get_host_pids, make_numbered_film, run_scenario
 from harness.seeders import write_torrent
 
@@ -145,3 +147,34 @@ def test_skips_past_the_end_do_not_restart_the_film_on_a_phone(host, film_id):
 def test_page_does_not_depend_on_its_own_host(cluster, swarm, scenario):
     film_id = cluster.add_film(swarm.torrent_path)
     run_scenario(f"member.{scenario}", cluster.hosts[0], film_id, host_pids=get_host_pids(cluster))
+
+
+@pytest.mark.parametrize(
+    "scenario, device",
+    [
+        ("pressCardTwice", "desktop"),
+        ("pressCardTwice", "phone"),
+        ("pressMenuItemTwice", "desktop"),
+        ("pressMenuItemTwice", "landscape"),
+    ],
+)
+def test_second_press_does_not_reach_what_the_first_has_uncovered(host, film_id, scenario, device):
+    run_scenario(f"member.{scenario}", host, film_id, device=device)
+
+
+def test_controls_of_a_phone_do_not_darken_the_subtitles(host, film_id):
+    assert run_scenario("member.measureSubtitleBrightness", host, film_id, device="phone") >= 250
+
+
+def test_sign_in_link_may_be_pasted_with_brackets_or_quotes(host, film_id):
+    run_scenario("member.signInWithEnclosedLink", host, film_id)
+
+
+def test_links_for_another_device_have_the_chosen_tracks(host, film_id):
+    links = run_scenario("member.getLinksWithTracks", host, film_id)
+    options = ["--no-config", "--no-ytdl", "--vo=null", "--ao=null", "--frames=1"]
+    output = run_command(*shlex.split(links["command"]), *options, "--term-playing-msg=tracks ${=aid} ${=sid}")
+    assert "tracks 2 1" in output.decode()
+    link_file = send_request("GET", links["m3u_url"]).text
+    assert re.findall(r"#EXTVLCOPT:(\w+-track=\d)", link_file) == ["audio-track=1", "sub-track=0"]
+    assert "default_audio=audio-1&default_subtitles=subtitles-0" in links["stream_url"]

@@ -24,9 +24,10 @@ export interface OpenReply {
   is_kept?: boolean;
   /** Set for a plain link. */
   playlist_url?: string;
-  /** These two are set for a link to the film's own file. */
+  /** These three are set for a link to the film's own file. */
   file_url?: string;
   subtitle_urls?: string[];
+  file_tracks?: string[];
   /** Set for both kinds of link. */
   m3u_url?: string;
 }

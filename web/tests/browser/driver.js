@@ -1,6 +1,7 @@
 /** Drives the pages as a user does, and observes the decoded picture and sound of a numbered film. */
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { setTimeout as sleepFor } from "node:timers/promises";
 import puppeteer from "puppeteer-core";
 
 import { isAudible } from "./tone.js";
@@ -9,6 +10,8 @@ export const FRAME_RATE = 24;
 /** The page's tolerance in a film of up to 1,000 s. */
 const SEEK_TOLERANCE_S = 2;
 const SEEK_THUMB_WIDTH = 14;
+/** The pages ignore an earlier tap on another control at the same point. */
+const DOUBLE_TAP_INTERVAL_MS = 400;
 const TIMEOUT_MS = 90_000;
 export const SEGMENT_PATH_PATTERN = /\/(\d+p|source)\/(\d+)\.m4s.*/;
 
@@ -159,7 +162,38 @@ export class Driver {
   /** Taps on a phone, and clicks elsewhere. */
   async press(selector) {
     const element = await this.page.waitForSelector(selector, { visible: true });
-    await (this.page.viewport().hasTouch ? element.tap() : element.click());
+    if (!this.page.viewport().hasTouch) {
+      return element.click();
+    }
+    if (!(await element.isIntersectingViewport({ threshold: 1 }))) {
+      await element.scrollIntoView();
+    }
+    const { x, y } = await element.clickablePoint();
+    if (this.latestTap && Math.hypot(x - this.latestTap.x, y - this.latestTap.y) < 40) {
+      await sleepFor(Math.max(this.latestTap.timeMs + DOUBLE_TAP_INTERVAL_MS - performance.now(), 0));
+    }
+    await element.tap();
+    this.latestTap = { x, y, timeMs: performance.now() };
+  }
+
+  /** Presses at one point twice, 150 ms apart by the events' timestamps, however long `betweenPresses` takes. */
+  async pressTwice({ x, y }, betweenPresses) {
+    const session = await this.page.createCDPSession();
+    const startS = Date.now() / 1000;
+    const pressOnce = async (clickCount, timestamp) => {
+      if (this.page.viewport().hasTouch) {
+        await session.send("Input.dispatchTouchEvent", { type: "touchStart", touchPoints: [{ x, y }], timestamp });
+        await session.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [], timestamp });
+      } else {
+        for (const type of ["mousePressed", "mouseReleased"]) {
+          await session.send("Input.dispatchMouseEvent", { type, x, y, button: "left", clickCount, timestamp });
+        }
+      }
+    };
+    await pressOnce(1, startS);
+    await betweenPresses();
+    await pressOnce(2, startS + 0.15);
+    await sleepFor(DOUBLE_TAP_INTERVAL_MS);
   }
 
   async showControls() {

@@ -5,7 +5,7 @@ import { useRef, useState } from "preact/hooks";
 import { PlayheadError } from "../../library/api.js";
 import type { FleetClient } from "../../library/fleet_client.js";
 import { useAction } from "../shared/resource.js";
-import { describeFailure, FailureMessage } from "./action_button.js";
+import { ActionFailure, describeFailure } from "./action_button.js";
 
 interface AddReply {
   /** Empty for a magnet link whose metadata has not arrived. A video that was not added has no `film_id`. */
@@ -77,7 +77,10 @@ export function AddFilmForm({ onAdded }: { onAdded: () => void }): JSX.Element {
         aria-label="Magnet link"
         required
         value={magnet}
-        onInput={(event) => setMagnet(event.currentTarget.value)}
+        onInput={(event) => {
+          setMagnet(event.currentTarget.value);
+          setOutcomes([]);
+        }}
       />
       <button class="primary" disabled={isRunning}>
         Add
@@ -93,7 +96,7 @@ export function AddFilmForm({ onAdded }: { onAdded: () => void }): JSX.Element {
         hidden
         onChange={(event) => addFiles(event.currentTarget)}
       />
-      <FailureMessage error={error} />
+      <ActionFailure error={error} />
       {outcomes.map(({ text, isFailure }, index) => (
         <p key={index} class={isFailure ? "error" : undefined} role={isFailure ? "alert" : "status"}>
           {text}

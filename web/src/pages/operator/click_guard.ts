@@ -9,10 +9,10 @@ function findRow({ target }: MouseEvent): Element | null {
 
 /**
  * Ignores a click on a button whose row has moved under the resting mouse, because it was aimed at another row. Returns
- * whether the latest click was ignored.
+ * the latest click if it was ignored.
  */
-export function useClickGuard(): boolean {
-  const [isIgnored, setIgnored] = useState(false);
+export function useClickGuard(): MouseEvent | undefined {
+  const [ignoredClick, setIgnoredClick] = useState<MouseEvent>();
   useEffect(() => {
     const listeners = new AbortController();
     const options = { capture: true, signal: listeners.signal };
@@ -27,7 +27,7 @@ export function useClickGuard(): boolean {
       const isButton = event.target instanceof Element && event.target.closest("button") !== null;
       const hasMoved = isButton && isAtHover(event) && hover?.row !== findRow(event);
       hover = undefined;
-      setIgnored(hasMoved);
+      setIgnoredClick(hasMoved ? event : undefined);
       if (hasMoved) {
         event.preventDefault();
         event.stopPropagation();
@@ -38,5 +38,5 @@ export function useClickGuard(): boolean {
     addEventListener("click", checkClick, options);
     return () => listeners.abort();
   }, []);
-  return isIgnored;
+  return ignoredClick;
 }

@@ -3,7 +3,7 @@ import type { JSX } from "preact";
 import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
 import { formatShare } from "../shared/format.js";
 import { useAction, useResource } from "../shared/resource.js";
-import { FailureMessage, isRepeatedClick } from "./action_button.js";
+import { ActionFailure, isRepeatedClick } from "./action_button.js";
 import { describeSource, getSourceSeverity, type FilmRecord } from "./film_record.js";
 
 /** Each request asks the replica hosts of the film's segments. */
@@ -159,7 +159,7 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
           {label}
         </button>
       ))}
-      <FailureMessage error={error} />
+      <ActionFailure error={error} />
     </div>
   );
 }

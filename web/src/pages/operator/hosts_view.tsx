@@ -14,11 +14,12 @@ interface AnsweringHost {
   viewing_count: number;
   sickness?: string | null;
   load: { core_count: number; committed_core_count: number; slot_count: number; run_count: number };
+  blocked_run_count?: number;
   store: {
     used_bytes: number;
     quota_bytes: number;
-    library_reserved_bytes?: number;
-    library_limit_bytes?: number;
+    library_reserved_bytes: number;
+    library_limit_bytes: number;
     state: string;
   };
   films: unknown[];
@@ -38,20 +39,21 @@ function Gauge(props: { label: string; value: number; limit: number; text?: stri
 }
 
 function HostLoad({ status }: { status: AnsweringHost }): JSX.Element {
-  const { is_draining, viewing_count, sickness, load, store, films } = status;
-  // A host of release 0.2.0 has no library.
-  const { library_reserved_bytes = 0, library_limit_bytes = 0 } = store;
+  const { is_draining, viewing_count, sickness, load, blocked_run_count = 0, store, films } = status;
+  const { library_reserved_bytes, library_limit_bytes } = store;
+  const workingRunCount = Math.max(load.run_count - blocked_run_count, 0);
   return (
     <>
       <p class="muted">
         {is_draining && "Draining · "}
-        {formatCount(viewing_count, "viewing")} · {formatCount(load.run_count, "run")} ·{" "}
+        {formatCount(viewing_count, "viewing")} · {formatCount(load.run_count, "run")}
+        {blocked_run_count > 0 && `, ${blocked_run_count} waiting for source`} ·{" "}
         {formatCount(films.length, "active film")}
       </p>
       {sickness && <p class="error cause">{sickness}</p>}
       {store.state !== "ok" && <p class="error">The disk is {store.state}.</p>}
       {/* Runs beyond the encoders take time slices on them. */}
-      <Gauge label="Encoders" value={Math.min(load.run_count, load.slot_count)} limit={load.slot_count} />
+      <Gauge label="Encoders" value={Math.min(workingRunCount, load.slot_count)} limit={load.slot_count} />
       <Gauge label="Cores" value={load.committed_core_count} limit={load.core_count} />
       <Gauge label="Store" value={store.used_bytes} limit={store.quota_bytes} text={formatBytes(store.used_bytes)} />
       <Gauge

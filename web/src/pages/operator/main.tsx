@@ -12,6 +12,7 @@ import { HealthHeading, HealthPanel } from "./health_panel.js";
 import { HostsView } from "./hosts_view.js";
 import { LibraryView } from "./library_view.js";
 import { MembersView } from "./members_view.js";
+import { OutageContext, useExpiringNotice } from "./outage.js";
 import "./operator.css";
 
 /** Each film panel polls its owner, so more are shown only on request. */
@@ -49,10 +50,10 @@ function useOverdueState(receivedAt?: Date): boolean {
 function Dashboard(): JSX.Element {
   const health = useResource<Health>("/v1/health", 1000);
   const isStale = useOverdueState(health.receivedAt) || health.error !== undefined;
-  const isClickIgnored = useClickGuard();
+  const ignoredClick = useExpiringNotice(useClickGuard());
   const view = useFragment().get("view") ?? "activity";
   return (
-    <>
+    <OutageContext.Provider value={isStale || Boolean(health.value?.counts.etcd_unavailable)}>
       <HealthHeading resource={health} isStale={isStale} />
       <div class={isStale ? "dashboard stale" : "dashboard"}>
         {health.value && <HealthPanel health={health.value} onChange={health.reload} />}
@@ -68,12 +69,12 @@ function Dashboard(): JSX.Element {
         {view === "members" && <MembersView />}
         {view === "hosts" && <HostsView lostHosts={health.value?.lost_hosts ?? []} />}
       </div>
-      {isClickIgnored && (
+      {ignoredClick && (
         <p class="panel error toast" role="alert">
           The list moved under the pointer, so that click did nothing.
         </p>
       )}
-    </>
+    </OutageContext.Provider>
   );
 }
 

@@ -5,7 +5,8 @@ import { isHostAnswering, type FleetClient } from "../../library/fleet_client.js
 import { formatCount, formatTime } from "../shared/format.js";
 import { usePagedList } from "../shared/paging.js";
 import { useAction, useResource } from "../shared/resource.js";
-import { ActionButton, FailureMessage } from "./action_button.js";
+import { ActionButton, ActionFailure, FailureMessage } from "./action_button.js";
+import { useExpiringNotice } from "./outage.js";
 
 const SIGN_IN_LINK_DAYS = 30;
 
@@ -21,6 +22,8 @@ interface Viewing {
   rendition: string;
   position_s: number;
   address_count: number;
+  client_address: string;
+  expires_at_s: number;
   is_shared: boolean;
 }
 
@@ -36,41 +39,58 @@ interface RevocationList {
   link_count: number;
 }
 
-/** Returns `successText`, or what remains to be done. */
-async function revokeAccess(fleet: FleetClient, body: object, successText: string): Promise<string> {
-  const { is_confirmed } = await fleet.callApi<{ is_confirmed: boolean }>("/v1/revocations", { method: "POST", body });
-  return is_confirmed
-    ? successText
-    : "The revocation is in effect and spreads between the hosts, but etcd has not stored it yet. The hosts store it once etcd is back.";
+interface Outcome {
+  text: string;
+  isConfirmed: boolean;
 }
 
-/** The fleet has no list of members. It knows those who are watching, and those who have been revoked. */
-async function describeMemberRevocation(fleet: FleetClient, name: string): Promise<string> {
-  const query = `?query=${encodeURIComponent(name)}`;
-  const [{ viewings }, { revocations }] = await Promise.all([
-    fleet.callApi<ViewingList>(`/v1/viewings${query}`),
-    fleet.callApi<RevocationList>(`/v1/revocations${query}`),
-  ]);
-  if ([...viewings, ...revocations].some(({ member }) => member === name)) {
-    return `Revoked “${name}”.`;
-  }
-  const similar = viewings.find(({ member }) => member.localeCompare(name, "en", { sensitivity: "base" }) === 0);
-  const hint = similar ? ` “${similar.member}” still has access.` : "";
-  return `“${name}” matches no known member. Only tokens with exactly that name have ended.${hint}`;
+async function revokeAccess(fleet: FleetClient, body: object, text = ""): Promise<Outcome> {
+  const { is_confirmed } = await fleet.callApi<{ is_confirmed: boolean }>("/v1/revocations", { method: "POST", body });
+  return { text, isConfirmed: is_confirmed };
+}
+
+/** The fleet has no list of members, so only a member who is watching can reveal a mistyped name. */
+async function warnOfSimilarMembers(fleet: FleetClient, name: string): Promise<string[]> {
+  const { viewings } = await fleet.callApi<ViewingList>(`/v1/viewings?query=${encodeURIComponent(name)}`);
+  return [...new Set(viewings.map(({ member }) => member))]
+    .filter((member) => member !== name && member.localeCompare(name, "en", { sensitivity: "base" }) === 0)
+    .map((member) => `“${member}” still has access.`);
+}
+
+async function revokeName(fleet: FleetClient, name: string): Promise<Outcome> {
+  const { isConfirmed } = await revokeAccess(fleet, { member: name });
+  const warnings = await warnOfSimilarMembers(fleet, name).catch(() => []);
+  return { text: [`Revoked the member whose name is exactly “${name}”.`, ...warnings].join(" "), isConfirmed };
+}
+
+function OutcomeMessage({ outcome }: { outcome: Outcome }): JSX.Element | null {
+  const isUnconfirmed = useExpiringNotice(outcome.isConfirmed ? undefined : outcome) !== undefined;
+  return outcome.text || isUnconfirmed ? (
+    <p role="status">
+      {outcome.text}
+      {isUnconfirmed &&
+        " The revocation is in effect and spreads between the hosts, but etcd has not stored it yet. The hosts store it once etcd is back."}
+    </p>
+  ) : null;
+}
+
+/** Tells a member's viewings apart. The key's end is the one that `playhead viewers` prints. */
+function identifyViewing({ client_address, viewing_key }: Viewing): string {
+  return `key …${viewing_key.slice(-6)}${client_address && ` from ${client_address}`}`;
 }
 
 function confirmRevocation(member: string): boolean {
   return confirm(`End every token, viewing and link of ${member ? `“${member}”` : "this unnamed member"}?`);
 }
 
-function ViewingRow({ viewing, onRevoked }: { viewing: Viewing; onRevoked: (outcome: string) => void }): JSX.Element {
+function ViewingRow({ viewing, onRevoked }: { viewing: Viewing; onRevoked: (outcome: Outcome) => void }): JSX.Element {
   const { member, member_key, viewing_key, film, title, is_link, state, rendition, position_s, is_shared } = viewing;
   const revokeMember = async (fleet: FleetClient): Promise<unknown> =>
-    confirmRevocation(member) && revokeAccess(fleet, member ? { member } : { key: member_key }, "").then(onRevoked);
+    confirmRevocation(member) && revokeAccess(fleet, member ? { member } : { key: member_key }).then(onRevoked);
   const revokeViewing = async (fleet: FleetClient): Promise<unknown> =>
     confirm(
-      `End the ${is_link ? "link" : "viewing"} of ${member ? `“${member}”` : "an unnamed member"} for “${title}”?`,
-    ) && revokeAccess(fleet, { key: viewing_key }, "").then(onRevoked);
+      `End the ${is_link ? "link" : "viewing"} of ${member ? `“${member}”` : "an unnamed member"} for “${title}” (${identifyViewing(viewing)})?`,
+    ) && revokeAccess(fleet, { key: viewing_key }).then(onRevoked);
   return (
     <li class={`row ${is_shared ? "warning" : "info"}`}>
       <span class="badge">{is_shared ? "Shared link" : is_link ? "Link" : "Player"}</span>
@@ -83,7 +103,10 @@ function ViewingRow({ viewing, onRevoked }: { viewing: Viewing; onRevoked: (outc
           </a>
         </p>
         <p class="muted cause">
-          {state} at {formatTime(position_s)} in {rendition}
+          {state} at {formatTime(position_s)} in {rendition} · {identifyViewing(viewing)}
+          {is_link &&
+            viewing.expires_at_s > 0 &&
+            ` · valid until ${new Date(1000 * viewing.expires_at_s).toLocaleString()}`}
           {viewing.address_count > 1 && ` · used from ${viewing.address_count} addresses`}
         </p>
       </div>
@@ -116,7 +139,7 @@ function SignInLink({ member, url }: { member: string; url: string }): JSX.Eleme
 interface AccessFormProps {
   result?: JSX.Element;
   setResult: (result?: JSX.Element) => void;
-  onRevoked: (outcome: string) => void;
+  onRevoked: (outcome: Outcome) => void;
 }
 
 function AccessForm({ result, setResult, onRevoked }: AccessFormProps): JSX.Element {
@@ -124,32 +147,35 @@ function AccessForm({ result, setResult, onRevoked }: AccessFormProps): JSX.Elem
   const [text, setText] = useState("");
   const subject = text.trim();
   const isLink = subject.includes("/v1/viewings/");
-  const revokeSubject = (event: Event): void => {
-    event.preventDefault();
+  const revokeSubject = (): void => {
     setResult(undefined);
     if (isLink || confirmRevocation(subject)) {
       run(async (fleet) => {
-        const successText = isLink ? "The link has ended." : await describeMemberRevocation(fleet, subject);
-        onRevoked(await revokeAccess(fleet, isLink ? { link: subject } : { member: subject }, successText));
+        onRevoked(
+          await (isLink ? revokeAccess(fleet, { link: subject }, "The link has ended.") : revokeName(fleet, subject)),
+        );
         setText("");
       });
     }
   };
-  const admitMember = (): void =>
+  // Enter submits the form, so that is the action which takes nothing away.
+  const admitMember = (event: Event): void => {
+    event.preventDefault();
     run(async (fleet) => setResult(<SignInLink member={subject} url={await makeSignInLink(fleet, subject)} />));
+  };
   return (
-    <form class="inline-form" aria-label="Access" onSubmit={revokeSubject}>
+    <form class="inline-form" aria-label="Access" onSubmit={admitMember}>
       <input
         placeholder="A member’s name, or a link"
         aria-label="Member or link"
         value={text}
         onInput={(event) => setText(event.currentTarget.value)}
       />
-      <button disabled={isRunning || !subject}>Revoke</button>
-      <button type="button" disabled={isRunning || !subject || isLink} onClick={admitMember}>
-        Make a sign-in link
+      <button disabled={isRunning || !subject || isLink}>Make a sign-in link</button>
+      <button type="button" disabled={isRunning || !subject} onClick={revokeSubject}>
+        Revoke
       </button>
-      <FailureMessage error={error} />
+      <ActionFailure error={error} />
       {result}
     </form>
   );
@@ -178,8 +204,8 @@ export function MembersView(): JSX.Element {
   const revoked = useResource<RevocationList>(`/v1/revocations?query=${encodeURIComponent(list.query)}`, 5000);
   // An outcome outlasts the row that caused it, and replaces a sign-in link that may now be void.
   const [result, setResult] = useState<JSX.Element>();
-  const showOutcome = (outcome: string): void => {
-    setResult(outcome ? <p role="status">{outcome}</p> : undefined);
+  const showOutcome = (outcome: Outcome): void => {
+    setResult(<OutcomeMessage outcome={outcome} />);
     [list, revoked].forEach(({ reload }) => reload());
   };
   const { viewings = [], total_count = 0, unreachable_host_count = 0 } = list.value ?? {};

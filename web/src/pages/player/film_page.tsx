@@ -90,7 +90,12 @@ function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () =>
         </button>
       </FilmHeading>
       {linkPositionS !== undefined && (
-        <LinkDialog film={film} positionS={linkPositionS} onClose={() => setLinkPositionS(undefined)} />
+        <LinkDialog
+          film={film}
+          positionS={linkPositionS}
+          tracks={playback?.status}
+          onClose={() => setLinkPositionS(undefined)}
+        />
       )}
       <ul class="shortcuts muted" aria-label="Keyboard shortcuts">
         {SHORTCUTS.map(({ keyLabel, description }) => (

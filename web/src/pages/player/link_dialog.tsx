@@ -3,6 +3,7 @@ import type { JSX } from "preact";
 import { useContext, useEffect, useRef, useState } from "preact/hooks";
 
 import { PlayheadError, rankRenditions, type ReadyFilm } from "../../library/api.js";
+import type { PlayerStatus } from "../../library/index.js";
 import { Timeline } from "../../library/timeline.js";
 import { openViewing, type OpenReply, type OpenRequest } from "../../library/viewing_api.js";
 import { formatBitRate, formatTime } from "../shared/format.js";
@@ -18,22 +19,47 @@ interface Link {
   m3uUrl: string;
   startS: number;
   subtitleUrls: string[];
+  /** The tracks that the film's own file and `subtitleUrls` have, in the order of a player's menus. */
+  fileTracks: string[];
+}
+
+type TrackChoice = Pick<PlayerStatus, "tracks" | "audioTrack" | "subtitleTrack">;
+
+/** Makes the tracks that the page plays the link's defaults. */
+function addTrackChoice(url: string, choice?: TrackChoice): string {
+  const result = new URL(url);
+  const { tracks = [], audioTrack, subtitleTrack } = choice ?? {};
+  if (audioTrack && !tracks.some(({ id, is_default }) => id === audioTrack && is_default)) {
+    result.searchParams.set("default_audio", audioTrack);
+  }
+  if (subtitleTrack ?? tracks.some(({ kind, is_default, is_forced }) => kind === "subtitles" && (is_default || is_forced))) {
+    result.searchParams.set("default_subtitles", subtitleTrack ?? "off");
+  }
+  return result.href;
 }
 
 /** Most players begin with a whole playlist entry, so a stream's link names the start of one. */
-function describeLink(choice: string, reply: OpenReply): Link {
-  const { file_url, playlist_url = "", m3u_url = "", subtitle_urls = [], position_s } = reply;
+function describeLink(choice: string, reply: OpenReply, tracks?: TrackChoice): Link {
+  const { file_url, playlist_url = "", m3u_url = "", subtitle_urls = [], file_tracks = [], position_s } = reply;
+  const m3uUrl = addTrackChoice(m3u_url, tracks);
+  const url = file_url ?? addTrackChoice(playlist_url, tracks);
+  const link = { url, m3uUrl, startS: position_s, subtitleUrls: subtitle_urls, fileTracks: file_tracks };
   if (file_url !== undefined || !reply.timeline) {
-    return { url: file_url ?? playlist_url, m3uUrl: m3u_url, startS: position_s, subtitleUrls: subtitle_urls };
+    return link;
   }
   const timeline = new Timeline(reply.timeline);
   const startS = timeline.getStartS(timeline.findPreviousStart(choice, timeline.findIndex(position_s)));
-  const setStart = (url: string): string => url.replace(/start_ms=\d+/, `start_ms=${Math.ceil(1000 * startS)}`);
-  return { url: setStart(playlist_url), m3uUrl: setStart(m3u_url), startS, subtitleUrls: [] };
+  const setStart = (text: string): string => text.replace(/start_ms=\d+/, `start_ms=${Math.ceil(1000 * startS)}`);
+  return { ...link, url: setStart(url), m3uUrl: setStart(m3uUrl), startS };
 }
 
 /** Retries while the proxy is unavailable. An expired token is reported here, and does not end the film. */
-function useLink(film: ReadyFilm, positionS: number, choice: string): { link?: Link; error?: PlayheadError } {
+function useLink(
+  film: ReadyFilm,
+  positionS: number,
+  choice: string,
+  tracks?: TrackChoice,
+): { link?: Link; error?: PlayheadError } {
   const { fleet } = useContext(SessionContext);
   const [links, setLinks] = useState<Partial<Record<string, Link>>>({});
   const [error, setError] = useState<PlayheadError>();
@@ -45,7 +71,7 @@ function useLink(film: ReadyFilm, positionS: number, choice: string): { link?: L
     setError(undefined);
     if (!links[choice]) {
       openViewing(fleet, createRequest, setError, opening.signal).then(
-        (reply) => reply && setLinks((previous) => ({ ...previous, [choice]: describeLink(choice, reply) })),
+        (reply) => reply && setLinks((previous) => ({ ...previous, [choice]: describeLink(choice, reply, tracks) })),
         (cause: unknown) => setError(PlayheadError.from(cause)),
       );
     }
@@ -58,24 +84,37 @@ function quoteArgument(text: string): string {
   return `'${text.replaceAll("'", "%27")}'`;
 }
 
-function formatMpvCommand({ url, startS, subtitleUrls }: Link): string {
-  const subtitleOptions = subtitleUrls.map((subtitleUrl) => `--sub-file=${quoteArgument(subtitleUrl)}`);
-  return ["mpv", `--start=${startS}`, ...subtitleOptions, quoteArgument(url)].join(" ");
+function listMpvTrackOptions({ fileTracks }: Link, { tracks, audioTrack, subtitleTrack }: TrackChoice): string[] {
+  const formatOption = (name: string, kind: string, id?: string): string[] => {
+    const ids = fileTracks.filter((listed) => tracks.some((track) => track.id === listed && track.kind === kind));
+    if (id === undefined) {
+      return ids.length > 0 && kind === "subtitles" ? [`--${name}=no`] : [];
+    }
+    return ids.includes(id) ? [`--${name}=${ids.indexOf(id) + 1}`] : [];
+  };
+  return [...formatOption("aid", "audio", audioTrack), ...formatOption("sid", "subtitles", subtitleTrack)];
+}
+
+function formatMpvCommand(link: Link, tracks?: TrackChoice): string {
+  const subtitleOptions = link.subtitleUrls.map((subtitleUrl) => `--sub-file=${quoteArgument(subtitleUrl)}`);
+  const trackOptions = tracks ? listMpvTrackOptions(link, tracks) : [];
+  return ["mpv", `--start=${link.startS}`, ...trackOptions, ...subtitleOptions, quoteArgument(link.url)].join(" ");
 }
 
 interface LinkDialogProps {
   film: ReadyFilm;
   positionS: number;
+  tracks?: TrackChoice;
   onClose: () => void;
 }
 
 /** Gives a link for a player that is not a browser. */
-export function LinkDialog({ film, positionS, onClose }: LinkDialogProps): JSX.Element {
+export function LinkDialog({ film, positionS, tracks, onClose }: LinkDialogProps): JSX.Element {
   const dialog = useRef<HTMLDialogElement>(null);
   const field = useRef<HTMLInputElement>(null);
   const [choice, setChoice] = useState(OWN_FILE);
   const [copiedUrl, setCopiedUrl] = useState<string>();
-  const { link, error } = useLink(film, positionS, choice);
+  const { link, error } = useLink(film, positionS, choice, tracks);
   useEffect(() => dialog.current?.showModal(), []);
   const copyLink = (): void => {
     field.current?.select();
@@ -98,9 +137,7 @@ export function LinkDialog({ film, positionS, onClose }: LinkDialogProps): JSX.E
       </select>
       <p class="muted">
         {choice === OWN_FILE
-          ? `This is the film’s own file, with its full picture, sound and subtitles. ${
-              positionS > 0 ? `The link starts at the beginning; in VLC, the .m3u file starts at ${start}.` : ""
-            }`
+          ? `This is the film’s own file, with its full picture, sound and subtitles. The link starts at the beginning; in VLC, the .m3u file starts at ${start} with your tracks, except those in separate files.`
           : `It starts at ${start}.`}{" "}
         The link works for a day on one device. Anyone who has it can watch this film.
       </p>
@@ -111,7 +148,7 @@ export function LinkDialog({ film, positionS, onClose }: LinkDialogProps): JSX.E
           <input
             aria-label="Command for mpv"
             readOnly
-            value={formatMpvCommand(link)}
+            value={formatMpvCommand(link, tracks)}
             onFocus={(event) => event.currentTarget.select()}
           />
         </details>

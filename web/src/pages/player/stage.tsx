@@ -45,7 +45,13 @@ export function Stage({ film, playback, failure, hasRendererFailed, onVideo, onR
   useRaisedCues(playback?.video, !areControlsHidden);
   // A tap only reveals the controls, and a click beside an open menu only closes that.
   const isPlainPress = useRef(false);
-  const handlePointerDown = (): void => void (isPlainPress.current = !document.querySelector("[role=menu]"));
+  const wasMenuOpen = useRef(false);
+  const hasClosedMenu = useRef(false);
+  const handleMouseDown = ({ detail }: MouseEvent): void => {
+    // The second press of a double click counts as its first did.
+    hasClosedMenu.current = detail > 1 ? hasClosedMenu.current : wasMenuOpen.current;
+    isPlainPress.current = !hasClosedMenu.current;
+  };
   const handlePointerUp = ({ pointerType, button }: PointerEvent): void => {
     if (playback && pointerType === "mouse" && button === 0 && isPlainPress.current) {
       togglePlayback(playback);
@@ -64,9 +70,10 @@ export function Stage({ film, playback, failure, hasRendererFailed, onVideo, onR
     >
       <div
         class="screen"
-        onPointerDown={handlePointerDown}
+        onPointerDown={() => (wasMenuOpen.current = document.querySelector("[role=menu]") !== null)}
+        onMouseDown={handleMouseDown}
         onPointerUp={handlePointerUp}
-        onDblClick={playback && (() => toggleFullscreen(playback))}
+        onDblClick={playback && (() => hasClosedMenu.current || toggleFullscreen(playback))}
       >
         <video
           ref={onVideo}

@@ -18,7 +18,15 @@ export function useWindowEvent<Name extends keyof WindowEventMap>(
 export function useFragment(): URLSearchParams {
   const [, setChangeCount] = useState(0);
   useWindowEvent("hashchange", () => setChangeCount((count) => count + 1));
-  return new URLSearchParams(location.hash.slice(1));
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  // A link from a message may be followed by a bracket, a quote or a full stop, and a token also preceded by one.
+  for (const name of ["token", "film"]) {
+    const identifier = /[\w-]+(\.[\w-]+)*/.exec(fragment.get(name) ?? "");
+    if (identifier) {
+      fragment.set(name, identifier[0]);
+    }
+  }
+  return fragment;
 }
 
 /** Changes parameters of the fragment without adding to the browser's history. An empty value removes one. */

@@ -1,8 +1,9 @@
 import { LogOut } from "lucide-preact";
 import type { ComponentChildren, JSX } from "preact";
-import { useState } from "preact/hooks";
+import { useLayoutEffect, useState } from "preact/hooks";
 
 import type { Role } from "../../library/fleet_client.js";
+import { guardRepeatedPresses } from "./repeated_press_guard.js";
 import { SessionContext } from "./resource.js";
 import { useSignIn } from "./sign_in.js";
 import "./shell.css";
@@ -23,6 +24,7 @@ const SIGN_IN_TEXTS = {
 /** The header, and the sign-in form until there is a session for `children`. */
 export function Shell({ role, children }: { role: Role; children: ComponentChildren }): JSX.Element {
   const { session, isChecking, rejection, dismissRejection, signIn, signOut } = useSignIn(role);
+  useLayoutEffect(guardRepeatedPresses, []);
   const rejectionText = rejection && SIGN_IN_TEXTS[role][rejection];
   return (
     <>

@@ -427,3 +427,94 @@ export async function signInAfterHostDies(driver, { server_url, host_pids, viewe
   await driver.press("form button");
   await driver.waitForText(title, "h1");
 }
+
+/** Returns the centre of the intersection of two boxes. */
+function findOverlap(first, second) {
+  const [left, right] = [Math.max(first.left, second.left), Math.min(first.right, second.right)];
+  const [top, bottom] = [Math.max(first.top, second.top), Math.min(first.bottom, second.bottom)];
+  assert.ok(left < right && top < bottom, "the elements do not overlap");
+  return { x: (left + right) / 2, y: (top + bottom) / 2 };
+}
+
+async function assertUndisturbed(driver) {
+  const readState = (video) => [video.paused, video.currentTime < 15, document.fullscreenElement];
+  assert.deepEqual(await driver.page.$eval("video", readState), [false, true, null]);
+}
+
+/** The second press lands on the seek bar of a phone, and on the picture of a desktop. */
+export async function pressCardTwice(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.showControls();
+  const target = await getBox(driver, page.viewport().hasTouch ? ".seek-bar" : ".screen");
+  await driver.press("a::-p-text(All films)");
+  await page.waitForSelector(".film-card");
+  await driver.pressTwice(findOverlap(await getBox(driver, ".film-card"), target), async () => {
+    await page.waitForFunction(() => document.querySelector("video")?.paused === false);
+    await page.waitForSelector(".seek-bar");
+  });
+  await assertUndisturbed(driver);
+}
+
+export async function pressMenuItemTwice(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.pressControl("Subtitles");
+  await page.waitForSelector("[role=menu]");
+  await sleepFor(500);
+  const target = await getBox(driver, page.viewport().hasTouch ? ".seek-bar" : ".screen");
+  const point = findOverlap(await getBox(driver, "[role=menu]"), target);
+  await driver.pressTwice(point, () => page.waitForSelector("[role=menu]", { hidden: true }));
+  await assertUndisturbed(driver);
+}
+
+/** Returns the brightest grey level of the subtitles above the controls, in an otherwise black picture. */
+export async function measureSubtitleBrightness(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.pressControl("Pause");
+  await driver.seekExactly(0.5);
+  await driver.waitForSubtitle("Subtitle from 0 s");
+  await page.$eval("video", ({ style }) => (style.objectPosition = "0 -999px"));
+  await page.$eval(".transport", ({ style }) => (style.display = "none"));
+  const { x, width, top } = await getBox(driver, ".seek-bar");
+  const image = await page.screenshot({ clip: { x, y: top - 50, width, height: 50 }, encoding: "base64" });
+  await driver.saveScreenshot("subtitles");
+  return page.evaluate(async (png) => {
+    const bitmap = await createImageBitmap(new Blob([Uint8Array.from(atob(png), (byte) => byte.charCodeAt(0))]));
+    const context = new OffscreenCanvas(bitmap.width, bitmap.height).getContext("2d");
+    context.drawImage(bitmap, 0, 0);
+    const { data } = context.getImageData(0, 0, bitmap.width, bitmap.height);
+    return data.reduce((highest, level, index) => (index % 4 === 1 ? Math.max(highest, level) : highest), 0);
+  }, image);
+}
+
+export async function signInWithEnclosedLink(driver, { server_url, viewer_token, film_id, title }) {
+  const link = `${server_url}/#token=${viewer_token}&film=${film_id}`;
+  await driver.openPage("/");
+  for (const text of [`<${link}>`, `"${link}".`, `[Watch](${link})`]) {
+    await driver.page.locator("#token").fill(text);
+    await driver.press("form button");
+    await driver.page.waitForSelector(".stage, [role=alert]");
+    assert.deepEqual(await driver.listTexts("h1"), [title]);
+    await driver.press("[aria-label='Sign out']");
+  }
+}
+
+/** Returns the links that the dialog gives for the second audio track and the subtitles. */
+export async function getLinksWithTracks(driver) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.pressControl("Audio");
+  await driver.press("[role=menuitemradio]:nth-child(2)");
+  await driver.selectMenuItem("Subtitles", "English");
+  await driver.press("button::-p-text(Play on another device)");
+  await page.select("dialog select", "file");
+  await page.waitForSelector("[aria-label='Command for mpv']");
+  const command = await page.$eval("[aria-label='Command for mpv']", ({ value }) => value);
+  const m3uUrl = await page.$eval("dialog a", ({ href }) => href);
+  await page.select("dialog select", "360p");
+  await page.waitForFunction(() => document.querySelector("dialog input").value.includes("m3u8"));
+  return { command, m3u_url: m3uUrl, stream_url: await page.$eval("dialog input", ({ value }) => value) };
+}

@@ -37,9 +37,11 @@ export async function clickAfterRowsMove(driver, { film_id, other_token }) {
 
 export async function revokeMistypedName(driver) {
   await driver.openOperatorPage("members");
-  await submitMember(driver, "Bob", "Revoke");
-  await driver.waitForText("matches no known member");
-  await driver.waitForText("“bob” still has access");
+  for (let attemptCount = 0; attemptCount < 2; attemptCount += 1) {
+    await submitMember(driver, "Bob", "Revoke");
+    await driver.page.waitForFunction(() => document.querySelector("form input").value === "");
+    assert.match((await driver.listTexts("form [role=status]")).join(), /“bob” still has access/);
+  }
 }
 
 export async function withdrawVoidSignInLink(driver) {
@@ -144,4 +146,42 @@ export async function showLossOfPeers(driver, { swarm_pid }) {
       timeout: 45_000,
     },
   );
+}
+
+export async function revokeIdleMember(driver) {
+  await driver.openOperatorPage("members");
+  await submitMember(driver, "carol", "Revoke");
+  await driver.page.waitForSelector("form [role=status]");
+  assert.deepEqual(await driver.listTexts("form [role=status]"), ["Revoked the member whose name is exactly “carol”."]);
+}
+
+export async function pressEnterInNameField(driver) {
+  await driver.openOperatorPage("members");
+  await driver.page.locator("[aria-label='Member or link']").fill("bob");
+  await driver.page.waitForSelector("form button:enabled");
+  await driver.page.keyboard.press("Enter");
+  await driver.page.waitForSelector(".sign-in-link, form [role=status]");
+  assert.equal((await (await callApi(driver, "GET", "/v1/revocations")).json()).total_count, 0);
+}
+
+export async function distinguishLinks(driver) {
+  await driver.openOperatorPage("members");
+  await driver.waitForText("2 viewings");
+  const rows = await driver.listTexts("[aria-label=Viewings] li");
+  assert.equal(new Set(rows).size, 2, rows.join());
+}
+
+export async function removePassedError(driver) {
+  const refusal = { error: "catalogue_unavailable", retryable: true, message: "etcd does not answer" };
+  await driver.mockReplies(/\/v1\/tokens/, 503, () => refusal);
+  await driver.openOperatorPage("members");
+  await submitMember(driver, "bob", "Make a sign-in link");
+  await driver.waitForText(refusal.message);
+  await driver.page.waitForSelector("form [role=alert]", { hidden: true, timeout: 30_000 });
+}
+
+export async function showIdleEncoders(driver) {
+  await driver.openOperatorPage("hosts");
+  await driver.waitForText("1 run, 1 waiting for source");
+  assert.match((await driver.listTexts(".gauge"))[0], /Encoders\s+0 \//);
 }
