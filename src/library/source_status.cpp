@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "core/format_bytes.hpp"
 #include "core/metrics.hpp"
 #include "library/library_protocol.hpp"
 
@@ -9,6 +10,7 @@ namespace playhead {
 namespace {
 
 constexpr Duration status_timeout = 3s;
+constexpr auto not_indexed_reason = "it is not indexed yet";
 constexpr std::array all_states{SourceState::fetching, SourceState::kept, SourceState::degraded,
                                 SourceState::incomplete, SourceState::not_kept};
 
@@ -114,7 +116,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
         film.targets.empty() ? fmt::format("{} them", SourceStatus::no_room_reason) : describe_download(context, film);
     return make_status(
         SourceState::incomplete,
-        fmt::format("no reachable host has {} of its bytes; {}", sum_sizes(film.files) - coverage.stored_bytes,
+        fmt::format("no reachable host has some of its bytes ({}); {}", format_bytes(sum_sizes(film.files) - coverage.stored_bytes),
                     problem.empty() ? "its swarm is being asked for them" : problem),
         true);
   }
@@ -126,8 +128,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
   }
   if (film.refusal_time) {
     const std::string cause = describe_missing_hosts(context, film, required_count)
-                                  .value_or(fmt::format("too few hosts have room for {} more bytes in their libraries",
-                                                        sum_sizes(film.files)));
+                                  .value_or(fmt::format("too few hosts have room for {} more in their libraries", format_bytes(sum_sizes(film.files))));
     return make_status(SourceState::not_kept, "it does not fit: " + cause, true);
   }
   if (film.source && film.targets.empty() && coverage.stored_bytes > 0) {
@@ -135,7 +136,7 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
                        true);
   }
   if (record.state == FilmState::indexing) {
-    return make_status(SourceState::fetching, "it is not indexed yet", false);
+    return make_status(SourceState::fetching, not_indexed_reason, false);
   }
   return make_status(SourceState::fetching, describe_download(context, film), !film.download_problem.empty());
 }
@@ -169,7 +170,8 @@ LibrarySummary summarize_films(const LibraryFilms& films) {
   std::map<SourceState, std::int64_t> counts;
   std::vector<const LibraryFilm*> films_at_risk;
   for (const auto& [id, film] : films) {
-    if (film->status) {
+    // The health report counts a film that is being indexed by itself.
+    if (film->status && film->status->reason != not_indexed_reason) {
       ++counts[film->status->state];
       summary.degraded_part_count += film->status->is_part_degraded ? 1 : 0;
       if (film->status->is_at_risk) {

@@ -3,6 +3,8 @@
 #include <array>
 #include <ranges>
 
+#include "core/format_bytes.hpp"
+
 namespace playhead {
 namespace {
 
@@ -114,16 +116,15 @@ Task<> EvictingQuota::make_room(std::int64_t size) {
   }
   if (size > get_free_bytes()) {
     throw Error(ErrorCode::disk_full,
-                fmt::format("{} has no room for {} more bytes beside the library and the data that playheads need",
-                            describe_limit(), size));
+                fmt::format("{} has no room for {} more beside the library and the data that playheads need",
+                            describe_limit(), format_bytes(size)));
   }
 }
 
 std::string EvictingQuota::describe_limit() const {
   return quota_bytes_ <= file_system_limit_bytes_
-             ? fmt::format("store.quota_bytes = {}", quota_bytes_)
-             : fmt::format("the quota of {} bytes that the data directory's file system leaves",
-                           file_system_limit_bytes_);
+             ? fmt::format("store.quota_bytes ({})", format_bytes(quota_bytes_))
+             : fmt::format("the quota of {} that the data directory's file system leaves", format_bytes(file_system_limit_bytes_));
 }
 
 Task<bool> EvictingQuota::evict_content(std::int64_t size) {

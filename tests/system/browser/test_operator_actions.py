@@ -1,5 +1,8 @@
 """The operator page acts on what was chosen, and reports what is true."""
 
+import re
+import time
+
 import pytest
 
 from harness import make_synthetic_film, wait_until
@@ -127,3 +130,25 @@ def test_revoke_command_names_a_member_whose_name_differs_in_case(host, film_id)
     open_link(host, film_id)
     assert '"bob" is watching and still has access' in run_on_host(host, "revoke", "--member", "Bob").stderr
     assert "still has access" not in run_on_host(host, "revoke", "--member", "bob").stderr
+
+
+def test_film_that_is_being_indexed_is_counted_once(host, swarm):
+    swarm.kill()
+    film_id = host.post_torrent(swarm.torrent_path)
+    wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["source"].get("reason"), "the source's state")
+
+    def count_films():
+        counts = host.call_api("GET", "/v1/health")["counts"]
+        return counts.get("film_indexing", 0) + counts.get("fetching_films", 0)
+
+    # A report is cached for a moment.
+    time.sleep(3)
+    assert count_films() == 1
+
+
+def test_film_that_does_not_fit_is_explained_in_megabytes(environment, swarm):
+    host = environment.start_host(CONFIG | {"store.quota_bytes": 20_000_000})
+    film_id = host.add_film(swarm.torrent_path)
+    source_path = f"/v1/films/{film_id}"
+    wait_until(lambda: "does not fit" in host.call_api("GET", source_path)["source"]["reason"], "the refusal")
+    assert re.search(r"room for \d+\.\d MB more", host.call_api("GET", source_path)["source"]["reason"])
