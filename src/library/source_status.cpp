@@ -114,11 +114,11 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
   if ((record.was_kept || film.was_whole()) && coverage.copy_count == 0) {
     const std::string problem =
         film.targets.empty() ? fmt::format("{} them", SourceStatus::no_room_reason) : describe_download(context, film);
-    return make_status(
-        SourceState::incomplete,
-        fmt::format("no reachable host has some of its bytes ({}); {}", format_bytes(sum_sizes(film.files) - coverage.stored_bytes),
-                    problem.empty() ? "its swarm is being asked for them" : problem),
-        true);
+    return make_status(SourceState::incomplete,
+                       fmt::format("no reachable host has some of its bytes ({}); {}",
+                                   format_bytes(sum_sizes(film.files) - coverage.stored_bytes),
+                                   problem.empty() ? "its swarm is being asked for them" : problem),
+                       true);
   }
   if (coverage.copy_count > 0) {
     return make_status(SourceState::degraded, describe_missing_copies(context, film, required_count), true);
@@ -128,7 +128,8 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
   }
   if (film.refusal_time) {
     const std::string cause = describe_missing_hosts(context, film, required_count)
-                                  .value_or(fmt::format("too few hosts have room for {} more in their libraries", format_bytes(sum_sizes(film.files))));
+                                  .value_or(fmt::format("too few hosts have room for {} more in their libraries",
+                                                        format_bytes(sum_sizes(film.files))));
     return make_status(SourceState::not_kept, "it does not fit: " + cause, true);
   }
   if (film.source && film.targets.empty() && coverage.stored_bytes > 0) {

@@ -124,7 +124,8 @@ Task<> EvictingQuota::make_room(std::int64_t size) {
 std::string EvictingQuota::describe_limit() const {
   return quota_bytes_ <= file_system_limit_bytes_
              ? fmt::format("store.quota_bytes ({})", format_bytes(quota_bytes_))
-             : fmt::format("the quota of {} that the data directory's file system leaves", format_bytes(file_system_limit_bytes_));
+             : fmt::format("the quota of {} that the data directory's file system leaves",
+                           format_bytes(file_system_limit_bytes_));
 }
 
 Task<bool> EvictingQuota::evict_content(std::int64_t size) {

@@ -331,7 +331,9 @@ def test_vlc_plays_hdr_surround_sound_and_styled_subtitles_from_the_position(hdr
         assert expected in log
 
 
-@pytest.mark.parametrize("subtitles, expected_decoders", [("off", []), ("subtitles-0", ["libass"]), ("subtitles-1", [])])
+@pytest.mark.parametrize(
+    "subtitles, expected_decoders", [("off", []), ("subtitles-0", ["libass"]), ("subtitles-1", [])]
+)
 def test_vlc_plays_the_subtitles_that_the_link_file_names(hdr_release, subtitles, expected_decoders):
     link = open_link(*hdr_release, position_s=17)
     assert link["file_tracks"] == ["audio-0", "subtitles-0", "subtitles-1"]

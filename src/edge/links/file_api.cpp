@@ -70,7 +70,8 @@ Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request, true);
   const std::shared_ptr<const FilmFiles> files = co_await load_files(film, request.disconnected);
   const std::string entry = format_vlc_selection(*files, request.get_query("default_audio")) +
-      format_vlc_selection(*files, request.get_query("default_subtitles")) + make_file_url(id, files->files.front());
+                            format_vlc_selection(*files, request.get_query("default_subtitles")) +
+                            make_file_url(id, files->files.front());
   const double start_s = static_cast<double>(request.find_query_integer("start_ms").value_or(0)) / 1000;
   co_return make_link_file_response(film->title, format_link_file(film->title, entry, start_s));
 }

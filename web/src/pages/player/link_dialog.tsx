@@ -32,7 +32,10 @@ function addTrackChoice(url: string, choice?: TrackChoice): string {
   if (audioTrack && !tracks.some(({ id, is_default }) => id === audioTrack && is_default)) {
     result.searchParams.set("default_audio", audioTrack);
   }
-  if (subtitleTrack ?? tracks.some(({ kind, is_default, is_forced }) => kind === "subtitles" && (is_default || is_forced))) {
+  if (
+    subtitleTrack ??
+    tracks.some(({ kind, is_default, is_forced }) => kind === "subtitles" && (is_default || is_forced))
+  ) {
     result.searchParams.set("default_subtitles", subtitleTrack ?? "off");
   }
   return result.href;
