@@ -125,6 +125,8 @@ std::vector<Packet> read_first_packets(Demuxer& demuxer, const SourceLayout& lay
     return read_audio_packets(demuxer, layout, track, window.begin_s, window);
   }
   constexpr double maximum_lag_s = 20;
+  // Only a Matroska muxer stretches a track, and an MPEG muxer stores the next packets far later.
+  window.end_s = demuxer.has_framed_packets() ? window.end_s : window.begin_s;
   demuxer.seek_to_offset(track.extent.first.offset);
   return read_next_audio_packets(demuxer, track.stream_index, window, maximum_lag_s);
 }
