@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 
+#include "cluster/register.hpp"
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
 #include "core/segment_key.hpp"
@@ -32,22 +33,6 @@ struct Preparation {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Preparation, renditions, failure, earlier_renditions)
 
-/// Orders the writes to one film's entry, also across a loss of etcd's history. It is the Unix time in milliseconds,
-/// raised above every version that the writer has seen, or 0 if it is unknown.
-using EntryVersion = std::int64_t;
-/// A lower version stands in for that of an entry which an earlier release has written.
-inline constexpr EntryVersion minimum_clock_version = 1'000'000'000'000;
-/// The version of an entry from an export that has none.
-inline constexpr EntryVersion oldest_version = -1;
-
-/// For each origin checksum, as a decimal string, the latest version of an entry of that origin that has been observed.
-using ObservedVersions = std::map<std::string, EntryVersion>;
-/// See CatalogueEntry::origin_checksum and CatalogueEntry::observed_versions.
-struct EntryOrigin {
-  std::uint64_t checksum = 0;
-  ObservedVersions observed_versions;
-};
-
 /// The files of its torrent that a film consists of. They never change once they are chosen.
 struct SourceChoice {
   /// As in TorrentDescription.
@@ -69,6 +54,7 @@ struct SourceChoice {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceChoice, file_index, appended_file_indexes, size, tag,
                                                 omitted_file_indexes)
 
+/// A film as its readers see it. It is derived from the film's FilmEntry.
 struct FilmRecord {
   FilmId id;
   std::string title;
@@ -104,16 +90,20 @@ struct FilmRecord {
   bool has_pending_episodes = false;
   /// While `has_pending_episodes`, the file indexes in the `so` of each added link; an empty set selects all files.
   std::set<std::set<int>> pending_selections;
-  /// The version of the request that added the film. It distinguishes the films that have had one id.
-  EntryVersion addition_version = 0;
-  /// The version of the removal of the previous film with this id, or 0 if there was none.
-  EntryVersion removal_version = 0;
+  /// When the film was added. It distinguishes the films that have had one id.
+  Timestamp addition_version = 0;
+  /// When a film with this id was last removed, or 0.
+  Timestamp removal_version = 0;
   /// Both hashes of a hybrid torrent, once they are known. A magnet link may state only the one that `id` lacks.
   std::set<std::string> info_hashes;
   /// The profile in which the film was last ready, while it moves to another.
   ProfileId previous_profile;
   /// While `is_file_undecided`, MediaIndex::get_film_size() from before the film's torrent was lost; 0 if unknown.
   std::int64_t expected_film_size = 0;
+  /// What the scan of the whole file has found wrong with its index, as JSON text. It is empty for nearly all films.
+  std::string index_corrections;
+  /// The profile under which that scan last finished.
+  ProfileId scanned_profile;
   /// Not stored. A command raises its count, so that it counts as a change even if it sets the current value.
   int title_command_count = 0;
   int keep_command_count = 0;
@@ -149,7 +139,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, pr
                                                 was_stalled, kept_optional_files, has_abandoned_optional_files, source,
                                                 is_source_undecided, has_pending_episodes, pending_selections,
                                                 addition_version, removal_version, info_hashes, previous_profile,
-                                                expected_film_size)
+                                                expected_film_size, index_corrections, scanned_profile)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {
@@ -161,8 +151,21 @@ inline Error make_missing_film_error(const FilmId& film) {
   return {ErrorCode::not_found, fmt::format("film {} is not in the catalogue", film)};
 }
 
-/// The durable list of films. Reads come from a local snapshot and work while etcd is down. Writes return once they are
-/// durable and visible in that snapshot, or throw ErrorCode::catalogue_unavailable or ErrorCode::disk_full.
+inline Error make_lost_torrent_error(const FilmId& film) {
+  return {ErrorCode::catalogue_unavailable,
+          fmt::format("no intact copy of the torrent of film {} is reachable; add the torrent again", film)};
+}
+
+struct RemovalOptions {
+  /// Holders delete the film's source at once, and the film cannot be undeleted. It applies to a removed film too.
+  bool should_purge = false;
+  /// The film is a torrent's main film, removed already or not, and its indexing adds no further episode. On return,
+  /// the replica has every episode that it has added.
+  bool ends_episodes = false;
+};
+
+/// The durable list of films. Reads come from a local replica and work while etcd is down. Writes return once they are
+/// durable and visible in that replica, or throw ErrorCode::catalogue_unavailable or ErrorCode::disk_full.
 class Catalogue {
  public:
   using Films = std::map<FilmId, std::shared_ptr<const FilmRecord>>;
@@ -172,22 +175,18 @@ class Catalogue {
 
   virtual const Films& get_films() const = 0;
   virtual const FilmsByTitle& get_films_by_title() const = 0;
-  /// Returns null if the snapshot lacks the film.
+  /// Returns null if the replica lacks the film.
   std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const {
     const auto found = get_films().find(film);
     return found == get_films().end() ? nullptr : found->second;
   }
-  /// Throws the retryable ErrorCode::not_owner unless the snapshot has the film with the source that `tag` names. Call
+  /// Throws the retryable ErrorCode::not_owner unless the replica has the film with the source that `tag` names. Call
   /// it after reading source bytes by the film's id.
   void require_source_tag(const FilmId& film, const std::string& tag) const {
     if (const auto record = find_film(film); !record || record->is_new() || record->get_source_tag() != tag) {
       throw Error(ErrorCode::not_owner, fmt::format("film {} has another source in this host's catalogue", film));
     }
   }
-  /// Returns null if the snapshot has no entry of the film, not even of its removal.
-  virtual std::shared_ptr<const FilmEntry> find_entry(const FilmId& /*film*/) const { return nullptr; }
-  /// Joins `entry`, which a holder's manifest has, into the catalogue. One of another fleet is imported.
-  virtual void merge_entry(const FilmId& /*film*/, const FilmEntry& /*entry*/) {}
   /// Like find_film(), but also finds a film that another host has only just added.
   virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
   virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;
@@ -195,8 +194,8 @@ class Catalogue {
   virtual bool is_magnet_fallback(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) const { return false; }
 
   /// If the film exists, it keeps its record and its files, and gains the trackers and web seeds of `torrent`. One that
-  /// has failed is indexed again. If `record.addition_version` is set, a later removal of the film stays in effect, as
-  /// does a later remove_with_pending_episodes().
+  /// has failed is indexed again. If `record.addition_version` is set, the film is an episode that the indexing of an
+  /// earlier addition has found, and a later removal of the film or of its pack stays in effect.
   virtual Task<> add_film(FilmRecord record, TorrentDescription torrent) = 0;
   /// Replaces the record; see modify_film(). Throws ErrorCode::not_found if the film has been removed.
   Task<> update_film(const FilmRecord& record, std::optional<TorrentDescription> torrent) {
@@ -211,25 +210,28 @@ class Catalogue {
   /// choice of files it replaces. Throws like update_film().
   virtual Task<> modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                              std::optional<TorrentDescription> torrent) = 0;
-  virtual Task<> remove_film(FilmId film) = 0;
-  /// Removes a torrent's main film, unless it is removed already, and ends the addition of episodes for all earlier
-  /// requests. On return, the snapshot has every episode that those have added.
-  virtual Task<> remove_with_pending_episodes(FilmId main_film) { return remove_film(std::move(main_film)); }
+  virtual Task<> remove_film(FilmId film, RemovalOptions options) = 0;
+  Task<> remove_film(FilmId film) { return remove_film(std::move(film), {}); }
+  /// Makes holders delete at once the copies that a release has put in the trash.
+  virtual Task<> purge_released_pins(FilmId film) = 0;
+  /// Brings back the film that was removed last, in state `indexing`. It does nothing if the film exists. `torrent` may
+  /// come from a holder's manifest. Throws ErrorCode::not_found if the film is unknown or purged.
+  virtual Task<> undelete_film(FilmId film, std::optional<TorrentDescription> torrent) = 0;
 
-  /// Returns the films whose removal is recorded, so that a host with an old disk drops them too.
+  /// Returns the films that have an entry and no record.
   virtual std::vector<FilmId> list_removed_films() const = 0;
-  virtual EntryVersion get_entry_version(const FilmId& film) const = 0;
-  virtual EntryOrigin get_origin(const FilmId& /*film*/) const { return {}; }
-  /// Returns a lower bound for the version of the request with which an earlier release has added `film`.
-  virtual EntryVersion estimate_addition_version(const FilmId& /*film*/) const { return oldest_version; }
-  /// Writes `film`, or its removal if `record` is null, unless the durable catalogue has either; returns whether it
-  /// did. What the snapshot knows of the film takes precedence unless `version` is later, so viewers see no change. A
-  /// film that has lost its torrent, or lacks its metainfo, gains `torrent`.
-  virtual Task<bool> restore_film(FilmId film, std::shared_ptr<const FilmRecord> record, TorrentDescription torrent,
-                                  EntryVersion version, EntryOrigin origin) = 0;
+  /// Returns null if the replica has no entry of the film, not even of its removal.
+  virtual std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const = 0;
+  /// Joins `entry`, which a holder's manifest has, into the catalogue. One of another fleet is imported. It becomes
+  /// durable in the background.
+  virtual void merge_entry(const FilmId& film, const FilmEntry& entry) = 0;
+  /// Joins `entry`, which an export has, into the catalogue, and returns whether that has written anything. One of
+  /// another fleet is ignored if the film has a history here. A film that has lost its torrent, or lacks its metainfo,
+  /// gains `torrent`; an `entry` without additions does only that.
+  virtual Task<bool> restore_film(FilmId film, const FilmEntry& entry, std::optional<TorrentDescription> torrent) = 0;
 
-  /// Calls `on_change` after a film has been added to, changed in or removed from the snapshot. If a film with
-  /// another source takes over the id, there are two calls, and the snapshot lacks the film during the first.
+  /// Calls `on_change` after the entry of a film, also of a removed one, has changed in the replica. If a film with
+  /// another source takes over the id, there are two calls, and the replica lacks the film during the first.
   virtual Subscription subscribe(std::function<void(const FilmId&)> on_change) = 0;
 };
 

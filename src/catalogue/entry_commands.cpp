@@ -20,9 +20,17 @@ const std::map<std::string, MemberNames> record_groups{
     {"preparation", {"preparation", "prepared_renditions"}},
     {"torrent", {"has_pending_episodes", "pending_selections", "info_hashes"}},
 };
-const MemberNames index_members{"state",   "profile",           "info",
-                                "failure", "is_file_undecided", "is_source_undecided",
-                                "source",  "previous_profile",  "expected_film_size"};
+const MemberNames index_members{"state",
+                                "profile",
+                                "info",
+                                "failure",
+                                "is_file_undecided",
+                                "is_source_undecided",
+                                "source",
+                                "previous_profile",
+                                "expected_film_size",
+                                "index_corrections",
+                                "scanned_profile"};
 
 /// Leaves out the members that have their default value.
 Json select_members(const Json& record, const MemberNames& names) {
@@ -136,6 +144,9 @@ std::shared_ptr<const FilmRecord> derive_record(const FilmId& film, const FilmEn
 
 Addition make_addition(const FilmRecord& record, Timestamp timestamp) {
   Addition addition{.added_at = timestamp};
+  for (const std::string& group : std::views::keys(record_groups)) {
+    addition.groups[group] = {timestamp, Json::object()};
+  }
   write_changes(addition, {}, record, timestamp);
   return addition;
 }
@@ -152,6 +163,7 @@ Addition& apply_addition(FilmEntry& entry, const FilmRecord& record, const Comma
   Addition* addition = entry.find_current_addition();
   if (addition == nullptr) {
     addition = &(entry.additions[command.token] = make_addition(record, command.timestamp));
+    std::erase_if(addition->groups, [](const auto& group) { return group.second.value.empty(); });
     addition->pins[command.token] = {{record.keep == false ? PinStatus::withdrawn : PinStatus::live},
                                      record.keep.has_value()};
   }
@@ -209,6 +221,27 @@ void apply_undeletion(FilmEntry& entry, const CommandId& command) {
       addition.pins[command.token].is_explicit =
           std::ranges::any_of(std::views::values(addition.pins),
                               [](const Pin& pin) { return pin.is_explicit || pin.release.status != PinStatus::live; });
+    }
+  }
+}
+
+void apply_pin_purge(FilmEntry& entry) {
+  for (Addition& addition : std::views::values(entry.additions)) {
+    for (Pin& pin : std::views::values(addition.pins)) {
+      if (pin.release.status != PinStatus::live) {
+        pin.release.join({PinStatus::purged});
+      }
+    }
+  }
+}
+
+void apply_adoption(FilmEntry& entry, const CommandId& command) {
+  if (Addition* addition = entry.find_current_addition()) {
+    const std::optional<bool> keep = derive_record({}, *addition).keep;
+    addition->import_count = 0;
+    addition->requests.try_emplace(command.token);
+    if (keep != false) {
+      addition->pins[command.token].is_explicit = keep.has_value();
     }
   }
 }

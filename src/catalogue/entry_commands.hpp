@@ -38,4 +38,10 @@ void apply_removal(FilmEntry& entry, PinStatus status, const CommandId& command)
 /// Gives FilmEntry::find_restorable_addition(), which must exist, a new request and a new pin.
 void apply_undeletion(FilmEntry& entry, const CommandId& command);
 
+/// Waives the retention period of every released pin.
+void apply_pin_purge(FilmEntry& entry);
+/// Gives the current addition of an imported entry a request and a pin of this fleet, so that no later import of the
+/// other fleet's commands withdraws it.
+void apply_adoption(FilmEntry& entry, const CommandId& command);
+
 }  // namespace playhead

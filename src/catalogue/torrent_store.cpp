@@ -1,5 +1,7 @@
 #include "catalogue/torrent_store.hpp"
 
+#include <fstream>
+
 #include "cluster/hedged_search.hpp"
 #include "core/hash.hpp"
 #include "store/file_names.hpp"
@@ -10,15 +12,17 @@ namespace {
 
 /// From a digest to the encoded torrent, which is empty if the callee lacks it.
 constexpr RpcMethod<std::string, Bytes> read_method{"catalogue.read_torrent"};
-/// Takes the revision of the film's entry and an encoded torrent, and returns once that is durable.
-constexpr RpcMethod<WithPayload<std::int64_t>, NoMessage> save_method{"catalogue.save_torrent"};
+/// Takes the latest timestamp of the film's entry and an encoded torrent, and returns once that is durable.
+constexpr RpcMethod<WithPayload<Timestamp>, NoMessage> save_method{"catalogue.save_torrent"};
 constexpr std::size_t confirmed_copy_count = 2;
 /// How long a save waits for the other likely owners once it has `confirmed_copy_count` copies.
 constexpr Duration further_copy_timeout = 1s;
 /// After the hosts' addresses have changed, the copies are at any ranks.
 constexpr std::size_t searched_host_count = 64;
-/// 10,000 torrents of this size take a third of etcd's default quota.
-constexpr std::size_t maximum_etcd_torrent_size = 64 * 1024;
+/// 20,000 torrents of this size take a thirteenth of etcd's default quota. A magnet link may be as large.
+constexpr std::size_t maximum_etcd_torrent_size = 8 * 1024;
+/// That of a checksummed file.
+constexpr std::streamsize file_header_size = 24;
 constexpr auto directory_name = "torrents";
 constexpr Duration hedge_delay = 50ms;
 constexpr Duration call_timeout = 5s;
@@ -82,7 +86,7 @@ TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd
     : loop_(loop), rpc_(rpc), hosts_(hosts), etcd_(etcd), files_(std::move(files)), disk_mutex_(loop, 1) {
   rpc.register_method(read_method,
                       [this](std::string digest, const RpcContext&) { return serve_torrent(std::move(digest)); });
-  rpc.register_method(save_method, [this](WithPayload<std::int64_t> request, const RpcContext&) {
+  rpc.register_method(save_method, [this](WithPayload<Timestamp> request, const RpcContext&) {
     return accept_torrent(std::move(request));
   });
   if (const std::filesystem::path directory = files_.get_path(directory_name); std::filesystem::exists(directory)) {
@@ -97,39 +101,28 @@ TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd
   }
 }
 
-Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, std::int64_t revision, bool is_new_film) {
+Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp, bool is_new_film) {
   if (!etcd_) {
-    co_return co_await write_to_disk(std::move(torrent));
+    co_return co_await write_to_disk(std::move(torrent), entry_timestamp);
   }
   const bool is_public = co_await run_blocking(loop_, [&] { return !may_hold_credentials(torrent.decode()); });
   if (is_public && torrent.bytes.size() <= maximum_etcd_torrent_size) {
     co_await etcd_->write_key({get_chunk_key(torrent.digest, 0), std::string(torrent.bytes.view())});
+    co_await save_on_hosts(film, torrent, entry_timestamp, 0);
     co_return;
   }
+  // An earlier release may have stored the whole torrent in etcd.
   Etcd::Write write{.key = get_magnet_key(torrent.digest), .deleted_range = get_chunk_range(torrent.digest)};
   write.value = co_await run_blocking(loop_, [&] { return encode_fallback(film, torrent.decode()); });
-  co_await save_on_hosts(film, torrent, revision, is_new_film && write.value.empty());
+  const std::size_t lost_count =
+      is_new_film && write.value.empty() ? hosts_.get_fleet_size() - hosts_.get_hosts().size() : 0;
+  const std::size_t host_count = hosts_.rank_storage_hosts(film.value, confirmed_copy_count).size() + lost_count;
+  co_await save_on_hosts(film, torrent, entry_timestamp, std::min(host_count, confirmed_copy_count));
   co_await etcd_->write_key(std::move(write));
 }
 
-Task<> TorrentStore::remove_credentials_from_etcd(FilmId film, EncodedTorrent torrent, std::int64_t revision) {
-  if (!co_await run_blocking(loop_, [&] { return may_hold_credentials(torrent.decode()); })) {
-    co_return;
-  }
-  // The chunks sort before the magnet link.
-  const Etcd::Page page = co_await etcd_->read_range(get_etcd_range(torrent.digest), 1);
-  if (page.entries.empty()) {
-    co_return;
-  }
-  const EtcdEntry& stored = page.entries.front();
-  if (stored.key != get_magnet_key(torrent.digest) ||
-      (!stored.value.empty() && may_hold_credentials(EncodedTorrent(Bytes(stored.value)).decode()))) {
-    co_await save_torrent(film, std::move(torrent), revision);
-    log_info("torrent_moved_from_etcd", {{"film", film}});
-  }
-}
-
-Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, std::int64_t revision, bool counts_lost_hosts) {
+Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp,
+                                   std::size_t required_count) {
   struct Progress {
     Condition changed;
     std::size_t pending_count = 0;
@@ -148,16 +141,13 @@ Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, std::int
   };
 
   const auto progress = std::make_shared<Progress>(Condition(loop_));
-  const std::size_t lost_count = counts_lost_hosts ? hosts_.get_fleet_size() - hosts_.get_hosts().size() : 0;
-  if (lost_count > 0) {
+  if (hosts_.get_fleet_size() > hosts_.get_hosts().size()) {
     progress->failure += "; a lost host counts until it is replaced, or forgotten by playhead status --forget";
   }
-  const std::size_t required_count = std::min<std::size_t>(
-      hosts_.rank_storage_hosts(film.value, confirmed_copy_count).size() + lost_count, confirmed_copy_count);
-  for (const HostId& host : hosts_.rank_hosts(film.value, HostDirectory::likely_owner_count)) {
+  for (const HostId& host : hosts_.rank_reachable_storage_hosts(film.value, HostDirectory::likely_owner_count)) {
     ++progress->pending_count;
-    loop_.spawn(save_copy(
-        progress, rpc_.call(host, save_method, {revision, torrent.bytes}, {call_timeout, {}, TrafficClass::bulk})));
+    loop_.spawn(save_copy(progress, rpc_.call(host, save_method, {entry_timestamp, torrent.bytes},
+                                              {call_timeout, {}, TrafficClass::bulk})));
   }
   while (progress->copy_count < required_count && progress->pending_count > 0) {
     co_await progress->changed.wait();
@@ -171,13 +161,9 @@ Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, std::int
   }
 }
 
-Task<NoMessage> TorrentStore::accept_torrent(WithPayload<std::int64_t> request) {
+Task<NoMessage> TorrentStore::accept_torrent(WithPayload<Timestamp> request) {
   const EncodedTorrent torrent = co_await run_blocking(loop_, [&] { return EncodedTorrent(request.payload); });
-  if (request.body > 0) {
-    saved_revisions_[torrent.digest] = request.body;
-  }
-  saved_digests_[torrent.get_film()].insert(torrent.digest);
-  co_await write_to_disk(torrent);
+  co_await write_to_disk(torrent, request.body);
   co_return NoMessage();
 }
 
@@ -212,59 +198,46 @@ Task<std::optional<TorrentDescription>> TorrentStore::load_magnet(std::string di
   co_return value.empty() ? std::nullopt : std::optional(EncodedTorrent(Bytes(value)).decode());
 }
 
-Task<> TorrentStore::remove_file(std::string digest, std::int64_t revision) {
+Task<> TorrentStore::remove_files(FilmId film, std::function<bool(const std::string&)> is_obsolete,
+                                  Timestamp entry_timestamp) {
   const Subscription lock = co_await disk_mutex_.acquire();
-  // A host may learn of a removal after the same torrent has been added again.
-  if (const auto saved = saved_revisions_.find(digest); saved == saved_revisions_.end() || saved->second < revision) {
-    saved_revisions_.erase(digest);
-    try {
-      co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(digest)); });
-    } catch (const std::system_error&) {
-      if (pending_removals_.insert(digest).second) {
-        loop_.supervise("cluster.remove_torrent", [this, digest] { return repeat_removal(digest); });
-      }
-    }
-  }
-}
-
-Task<> TorrentStore::repeat_removal(std::string digest) {
-  const Subscription lock = co_await disk_mutex_.acquire();
-  if (pending_removals_.contains(digest)) {
-    co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(digest)); });
-    pending_removals_.erase(digest);
-  }
-}
-
-Task<> TorrentStore::remove_saved_files(FilmId film, std::int64_t revision) {
-  const auto saved = saved_digests_.extract(film);
-  if (!saved) {
+  if (!stored_torrents_.contains(film)) {
     co_return;
   }
-  for (const std::string& digest : saved.mapped()) {
-    co_await remove_file(digest, revision);
-    if (saved_revisions_.contains(digest)) {
-      saved_digests_[film].insert(digest);
+  for (const auto& [digest, saved_at] : std::map(stored_torrents_.at(film))) {
+    // A host may learn of a removal after the same torrent has been added again.
+    if (saved_at < entry_timestamp && is_obsolete(digest)) {
+      co_await run_blocking(loop_, [this, name = get_file_name(digest)] { files_.remove_file(name); });
+      stored_torrents_.at(film).erase(digest);
     }
+  }
+  if (stored_torrents_.at(film).empty()) {
+    stored_torrents_.erase(film);
   }
 }
 
-void TorrentStore::forget_revisions() { saved_revisions_.clear(); }
-
-Task<> TorrentStore::remove_leftover_files(
-    std::set<std::string> current_digests,
-    std::function<std::optional<std::int64_t>(const FilmId&)> find_removal_revision) {
-  const auto names = co_await run_blocking(loop_, [this] { return list_file_names(files_.get_path(directory_name)); });
-  for (const std::string& digest : names) {
-    if (!current_digests.contains(digest) && !digest.ends_with(temporary_file_extension)) {
-      const auto torrent = co_await try_read_from_disk(digest);
-      if (const auto revision = torrent ? find_removal_revision(torrent->get_film()) : std::nullopt) {
-        co_await remove_file(digest, *revision);
+Task<> TorrentStore::read_file_headers() {
+  const auto list_torrents = [directory = files_.get_path(directory_name)] {
+    std::vector<std::pair<FilmId, std::string>> torrents;
+    for (const std::string& digest : list_file_names(directory)) {
+      std::ifstream file(directory / digest);
+      std::string line;
+      std::getline(file.ignore(file_header_size), line);
+      if (const Json header = Json::parse(line, nullptr, false);
+          header.contains("film") && header.at("film").is_string() && !digest.ends_with(temporary_file_extension)) {
+        torrents.emplace_back(header.at("film"), digest);
       }
     }
+    return torrents;
+  };
+  try {
+    for (const auto& [film, digest] : co_await run_blocking(loop_, list_torrents)) {
+      stored_torrents_[film].try_emplace(digest);
+    }
+  } catch (const std::system_error& error) {
+    log_warning("store_operation_failed", {{"message", error.what()}});
   }
 }
-
-bool TorrentStore::is_likely_owner(const FilmId& film) const { return hosts_.is_likely_owner(film); }
 
 Etcd::KeyRange TorrentStore::get_etcd_range(const std::string& digest) {
   return Etcd::KeyRange::from_prefix(fmt::format("torrents/{}/", digest));
@@ -272,7 +245,7 @@ Etcd::KeyRange TorrentStore::get_etcd_range(const std::string& digest) {
 
 Task<> TorrentStore::write_to_cache(EncodedTorrent torrent) {
   const Subscription operation = cache_writes_.watch_operation();
-  co_await write_to_disk(std::move(torrent));
+  co_await write_to_disk(std::move(torrent), 0);
 }
 
 Task<std::optional<EncodedTorrent>> TorrentStore::read_from_disk(std::string digest) {
@@ -313,9 +286,10 @@ Task<std::optional<EncodedTorrent>> TorrentStore::verify_digest(Bytes bytes, std
   co_return torrent.digest == digest ? std::optional(torrent) : std::nullopt;
 }
 
-Task<> TorrentStore::write_to_disk(EncodedTorrent torrent) {
+Task<> TorrentStore::write_to_disk(EncodedTorrent torrent, Timestamp entry_timestamp) {
   const Subscription lock = co_await disk_mutex_.acquire();
-  pending_removals_.erase(torrent.digest);
+  Timestamp& saved_at = stored_torrents_[torrent.get_film()][torrent.digest];
+  saved_at = std::max(saved_at, entry_timestamp);
   co_await run_blocking(loop_, [&] {
     files_.create_directory(directory_name);
     restrict_permissions(files_.get_path(directory_name));

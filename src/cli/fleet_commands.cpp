@@ -47,15 +47,12 @@ void restore_catalogue(const ApiCommand& command) {
   int entry_count = 0;
   int restored_count = 0;
   std::vector<std::string> removed_films;
-  std::vector<std::string> skipped_removals;
   std::vector<std::string> failures;
   for (std::string entry; std::getline(file >> std::ws, entry); ++entry_count) {
     try {
       const Json reply = command.call_api({"POST", "/v1/catalogue", {}, entry});
       if (reply.at("is_removed").get<bool>()) {
         removed_films.push_back(reply.at("film_id"));
-      } else if (reply.value("is_removal_skipped", false)) {
-        skipped_removals.push_back(reply.at("film_id"));
       } else if (reply.at("restored").get<bool>()) {
         ++restored_count;
       }
@@ -76,19 +73,13 @@ void restore_catalogue(const ApiCommand& command) {
     if (!removed_films.empty()) {
       result["removed_films"] = removed_films;
     }
-    if (!skipped_removals.empty()) {
-      result["skipped_removals"] = skipped_removals;
-    }
     fmt::print("{}\n", dump_json(result));
     return;
   }
   for (const std::string& film : removed_films) {
     fmt::print("{} skipped: removed\n", film);
   }
-  for (const std::string& film : skipped_removals) {
-    fmt::print("{} skipped: the export has its removal, but the host has its source; add its torrent\n", film);
-  }
-  const std::int64_t skipped_count = std::ssize(removed_films) + std::ssize(skipped_removals);
+  const std::int64_t skipped_count = std::ssize(removed_films);
   fmt::print("restored {} of {} entries; {} present, {} skipped\n", restored_count, entry_count,
              entry_count - restored_count - skipped_count, skipped_count);
 }

@@ -19,7 +19,8 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
-#include "migration/source_chunks.hpp"
+#include "migration/data_directory.hpp"
+#include "migration/legacy_catalogue.hpp"
 #include "net/rpc/socket_rpc.hpp"
 #include "source/fleet_source_manager.hpp"
 #include "store/segment_store.hpp"
@@ -87,11 +88,17 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
   return {.id = HostId(address.to_string()),
           .public_url = public_url,
           .profile = query_encoder_profile(config.encoder),
-          .supports_source_tags = true,
+          .fleet_version = current_fleet_version,
           .interface_addresses = list_interface_addresses(bound_address),
           .site = config.cluster.site,
           .rack = config.cluster.rack,
           .quota_bytes = config.store.quota_bytes};
+}
+
+ClusterOptions make_cluster_options(const Config& config) {
+  ClusterOptions options = config.cluster;
+  options.trash_retention = config.store.trash_retention;
+  return options;
 }
 
 /// Ends the process unless `stop` is requested within `shutdown_timeout`. A thread in a hung write cannot be joined.
@@ -117,11 +124,6 @@ class Host {
 
   /// Returns whether the host has stopped in order to restart.
   bool run() {
-    for (const auto& [film, record] : catalogue_.get_films()) {
-      if (record->source && !record->source->appended_file_indexes.empty()) {
-        identify_source_chunks(storage_.get_disk(), directory_, film, *record->source);
-      }
-    }
     protect_fleet_addresses();
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::allows_upload, &edge_),
@@ -257,8 +259,9 @@ class Host {
   HttpServer server_{loop_, parse_host_port(config_.listen), config_.http};
   HostInfo info_ = describe_local_host(config_, server_.get_address());
   SocketRpc rpc_{loop_, info_.id, secrets_};
-  Storage storage_{loop_, directory_, config_.store};
-  Cluster cluster_{loop_, rpc_, storage_, info_, directory_, config_.cluster};
+  Storage storage_{loop_, convert_data_directory(get_system_disk(), directory_), config_.store};
+  Cluster cluster_{loop_, rpc_, storage_, info_, directory_, make_cluster_options(config_)};
+  LegacyCatalogue legacy_catalogue_{cluster_.get_film_catalogue()};
   Membership& membership_ = cluster_.get_membership();
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();

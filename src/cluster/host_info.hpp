@@ -8,6 +8,8 @@
 
 namespace playhead {
 
+inline constexpr int current_fleet_version = 1;
+
 /// A host's registration.
 struct HostInfo {
   HostId id;
@@ -20,12 +22,12 @@ struct HostInfo {
   /// The host's workers or disk fail, so it takes no films or runs that another host can take. The name is that of
   /// the member in etcd.
   bool is_sick = false;
-  /// False for a host of release 0.3.0 or before, which ignores SourceChoice::tag.
-  bool supports_source_tags = false;
+  /// Rises when hosts begin to store shared state in a form that the previous release does not read. That release
+  /// registers without it.
+  int fleet_version = 0;
   /// The "address:port" of the API on each network interface, if it listens on all of them.
   std::vector<std::string> interface_addresses;
-  /// The host's disk has no record of an earlier run at this address, so the host may replace a lost one. False for a
-  /// host of release 0.3.0, which does not tell.
+  /// The host's disk has no record of an earlier run at this address, so the host may replace a lost one.
   bool is_new = false;
   /// The failure domains. Either may be empty, and racks of different sites differ whatever their names.
   std::string site;
@@ -41,9 +43,8 @@ struct HostInfo {
 
   bool operator==(const HostInfo&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick,
-                                                supports_source_tags, interface_addresses, is_new, site, rack,
-                                                quota_bytes, slow_resource)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick, fleet_version,
+                                                interface_addresses, is_new, site, rack, quota_bytes, slow_resource)
 
 /// An empty predicate accepts every host.
 using HostPredicate = std::function<bool(const HostInfo&)>;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <stop_token>
@@ -51,6 +52,12 @@ class Membership {
 
   /// Calls `on_change` after hosts have joined, left, begun draining, or changed reachability.
   virtual Subscription subscribe(std::function<void()> on_change) = 0;
+
+  /// Returns whether a registered host has an earlier HostInfo::fleet_version than this release.
+  bool has_previous_release() const {
+    return std::ranges::any_of(get_hosts(),
+                               [](const auto& host) { return host.second.fleet_version < current_fleet_version; });
+  }
 
   /// Calls report_failure() unless `error` is the host's own answer.
   void report_call_error(const HostId& host, const Error& error) {

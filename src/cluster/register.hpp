@@ -19,15 +19,20 @@ class HybridClock {
   Timestamp latest_ = 0;
 };
 
-/// A last-writer-wins register. The JSON forms of the values break a tie.
+/// A last-writer-wins register. Of two values with one timestamp, the one with the longer JSON form wins, so a copy
+/// from which an earlier release has dropped members loses.
 template <typename T>
 struct Register {
   Timestamp written_at = 0;
   T value{};
 
   void join(const Register& other) {
-    if (other.written_at > written_at ||
-        (other.written_at == written_at && dump_json(other.value) > dump_json(value))) {
+    const auto get_rank = [](const T& ranked) {
+      std::string text = dump_json(ranked);
+      const std::size_t size = text.size();
+      return std::pair(size, std::move(text));
+    };
+    if (other.written_at > written_at || (other.written_at == written_at && get_rank(other.value) > get_rank(value))) {
       *this = other;
     }
   }

@@ -72,7 +72,7 @@ Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, F
   }
   if (!record || record->state != FilmState::ready) {
     // The caller has the film, so only a recorded removal proves that this host does not merely know less.
-    const bool is_removed = !record && catalogue.get_entry_version(film) != 0;
+    const bool is_removed = !record && catalogue.find_entry(film);
     throw Error(is_removed ? ErrorCode::not_found : ErrorCode::catalogue_unavailable,
                 fmt::format("film {} is not in state ready in this host's catalogue", film), details);
   }

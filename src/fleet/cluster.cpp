@@ -1,13 +1,13 @@
 #include "fleet/cluster.hpp"
 
-#include "catalogue/etcd_catalogue.hpp"
 #include "catalogue/etcd_revocations.hpp"
+#include "catalogue/film_catalogue.hpp"
 #include "cluster/membership/etcd_membership.hpp"
 #include "cluster/membership/former_host_poller.hpp"
+#include "cluster/membership/host_placement.hpp"
 #include "core/hash.hpp"
 #include "net/url.hpp"
 #include "replication/fleet_segments.hpp"
-#include "store/source_store.hpp"
 
 namespace playhead {
 namespace {
@@ -60,6 +60,11 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
       {"cluster.site_repair_delay_s", &options.site_repair_delay,
        "When most hosts of a site are lost at once, the other sites wait this long before they replace its copies.", 0,
        1e8},
+      {.key = "cluster.fleet_id",
+       .target = &options.fleet_id,
+       .description = "The id that an empty etcd gets; random if empty. With it, a fleet that has lost etcd's data "
+                      "stays the same fleet. A trial copy of the fleet must not have it.",
+       .check_text = &check_domain_label},
       {"cluster.lease_s", &options.lease_time_to_live,
        "A host that has not reached etcd for this long leaves the fleet, and its segments get new replica hosts.", 3,
        3600},
@@ -82,44 +87,28 @@ struct Cluster::Parts {
         etcd(std::move(etcd_client)),
         etcd_addresses(loop, options.etcd),
         hosts(loop, rpc, local_host, options.site_repair_delay),
-        snapshot(loop, files, etcd != nullptr),
-        torrents(loop, rpc, hosts, etcd.get(), files),
-        local_segments(loop, storage.get_segment_store(), snapshot, options.cache_bytes),
+        catalogue({loop, rpc, hosts, etcd.get(), files}, {options.fleet_id, options.trash_retention}),
+        local_segments(loop, storage.get_segment_store(), catalogue.get_replica(), options.cache_bytes),
         segments(loop, rpc, hosts, local_segments,
                  {options.repair_bytes_per_second, options.repair_min_segment_bytes}) {
     if (etcd) {
-      membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !snapshot.get_films().empty());
+      membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !catalogue.get_films().empty());
       former_host_poller.emplace(rpc, hosts, *membership);
-      etcd_catalogue.emplace(loop, rpc, *etcd, hosts, snapshot, torrents, files, EtcdMembership::has_snapshot(files),
-                             [this] { return membership->get_registration().is_connected(); });
       etcd_revocations.emplace(loop, rpc, *etcd, hosts, *membership, files);
-      if (hosts.get_fleet_size() == 1 && (snapshot.had_damaged_shard() || etcd_revocations->had_damaged_shard())) {
+      if (hosts.get_fleet_size() == 1 &&
+          (film_map.get_copy().had_damaged_shard() || etcd_revocations->had_damaged_shard())) {
         // As with a damaged `hosts` file, the only host then waits for etcd, also after another restart.
         membership->forget_fleet_size();
       }
     } else {
-      disk_catalogue.emplace(loop, snapshot, torrents);
       disk_revocations.emplace(loop, files, false);
     }
-    get_catalogue().set_source_query(std::bind_front(&Parts::has_source, this));
   }
-
-  StoredCatalogue& get_catalogue() { return etcd ? static_cast<StoredCatalogue&>(*etcd_catalogue) : *disk_catalogue; }
-
-  Task<bool> has_source(FilmId film) const {
-    co_await storage.get_source_store().load_film(film);
-    co_return !storage.get_source_store().get_copies(film).empty();
-  }
-
-  Task<> copy_catalogue() { co_await etcd_catalogue->copy_from_peers(); }
 
   Task<> follow_catalogue() {
-    co_await etcd_catalogue->start();
-    // etcd may have lost entries, or have been restored from a snapshot.
-    co_await copy_catalogue();
-    // Not earlier: a stale snapshot may list a film as removed that has been added again.
+    co_await catalogue.start();
+    // Not earlier: a stale replica may list a film as removed that has been added again.
     loop.spawn(local_segments.purge_removed_films());
-    loop.spawn(etcd_catalogue->purge_removed_torrents());
   }
 
   Task<> follow_fleet() {
@@ -143,14 +132,12 @@ struct Cluster::Parts {
   std::unique_ptr<Etcd> etcd;
   EtcdAddresses etcd_addresses;
   HostDirectory hosts;
-  CatalogueSnapshot snapshot;
-  TorrentStore torrents;
+  FilmCatalogue catalogue;
+  ReplicatedMap& film_map = catalogue.get_replica().get_map();
   LocalSegments local_segments;
   FleetSegments segments;
   std::optional<EtcdMembership> membership;
   std::optional<FormerHostPoller> former_host_poller;
-  std::optional<EtcdCatalogue> etcd_catalogue;
-  std::optional<DiskCatalogue> disk_catalogue;
   std::optional<EtcdRevocations> etcd_revocations;
   std::optional<StoredRevocations> disk_revocations;
   /// A new registration makes the other replica hosts offer their segments again.
@@ -171,8 +158,7 @@ Cluster::~Cluster() = default;
 
 Task<> Cluster::start() {
   if (!parts_->etcd) {
-    parts_->loop.spawn(parts_->local_segments.purge_removed_films());
-    parts_->loop.spawn(parts_->disk_catalogue->purge_removed_torrents());
+    co_await parts_->follow_catalogue();
     co_return;
   }
   HostRegistration& registration = parts_->membership->get_registration();
@@ -185,11 +171,16 @@ Task<> Cluster::start() {
   const Duration timeout = registration.is_connected() ? catch_up_timeout : 0s;
   co_await wait_at_most(parts_->loop, parts_->follow_fleet(), timeout, "serving_from_snapshots");
   if (timeout == 0s || !registration.is_connected()) {
-    co_await wait_at_most(parts_->loop, parts_->copy_catalogue(), catch_up_timeout, "serving_from_snapshots");
+    co_await wait_at_most(parts_->loop, parts_->catalogue.copy_from_peers(), catch_up_timeout,
+                          "serving_from_snapshots");
   }
-  parts_->etcd_catalogue->start_following_peers([this] { return parts_->etcd_revocations->has_recent_confirmation(); });
-  parts_->etcd_revocations->start_peer_checks(!parts_->snapshot.get_films().empty(),
-                                              std::bind_front(&Parts::copy_catalogue, parts_.get()));
+  // The revocations' short polls show an outage sooner than those of the catalogue.
+  parts_->film_map.start_gossip([this] {
+    return parts_->etcd_revocations->has_recent_confirmation() &&
+           parts_->film_map.get_confirmation_time() > parts_->loop.now() - catalogue_topic.poll_duration - 5s;
+  });
+  parts_->etcd_revocations->start_peer_checks(!parts_->catalogue.get_films().empty(),
+                                              std::bind_front(&FilmCatalogue::copy_from_peers, &parts_->catalogue));
   parts_->segments.get_replicator().start();
 }
 
@@ -197,7 +188,7 @@ void Cluster::start_scrub(Duration interval) {
   EventLoop& loop = parts_->loop;
   StoredRevocations& revocations = parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations;
   loop.supervise("cluster.scrub_catalogue", [this, &loop, interval] {
-    return repeat_periodically(loop, interval, [this] { return parts_->snapshot.scrub_shards(); });
+    return repeat_periodically(loop, interval, [this] { return parts_->film_map.get_copy().scrub_shards(); });
   });
   loop.supervise("cluster.scrub_revocations", [&revocations, &loop, interval] {
     return repeat_periodically(loop, interval, [&revocations] { return revocations.scrub_shards(); });
@@ -207,9 +198,9 @@ void Cluster::start_scrub(Duration interval) {
       return repeat_periodically(loop, interval, [this] { return parts_->membership->scrub_files(); });
     });
   } else {
-    loop.spawn(parts_->snapshot.restore_reserve());
+    loop.spawn(parts_->catalogue.restore_reserve());
     loop.supervise("cluster.restore_reserve", [this, &loop, interval] {
-      return repeat_periodically(loop, interval, [this] { return parts_->snapshot.restore_reserve(); });
+      return repeat_periodically(loop, interval, [this] { return parts_->catalogue.restore_reserve(); });
     });
   }
 }
@@ -243,7 +234,7 @@ Task<> Cluster::leave() {
   co_await wait_at_most(parts_->loop, parts_->segments.get_replicator().hand_over_segments(), handover_timeout,
                         "segment_handover_incomplete");
   co_await parts_->membership->get_registration().revoke();
-  co_await wait_at_most(parts_->loop, parts_->snapshot.flush(), flush_timeout, "catalogue_snapshot_failed");
+  co_await wait_at_most(parts_->loop, parts_->film_map.get_copy().flush(), flush_timeout, "catalogue_snapshot_failed");
 }
 
 Membership& Cluster::get_membership() { return parts_->hosts; }
@@ -252,7 +243,9 @@ HostDirectory& Cluster::get_host_directory() { return parts_->hosts; }
 
 EtcdAddresses& Cluster::get_etcd_addresses() { return parts_->etcd_addresses; }
 
-Catalogue& Cluster::get_catalogue() { return parts_->get_catalogue(); }
+Catalogue& Cluster::get_catalogue() { return parts_->catalogue; }
+
+FilmCatalogue& Cluster::get_film_catalogue() { return parts_->catalogue; }
 
 Revocations& Cluster::get_revocations() { return parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations; }
 
@@ -265,7 +258,8 @@ Json Cluster::describe_host() const {
   if (parts_->etcd) {
     const HostRegistration& registration = parts_->membership->get_registration();
     description.update({{"etcd", registration.is_connected() ? "connected" : "unavailable"},
-                        {"etcd_failure", registration.get_failure()}});
+                        {"etcd_failure", registration.get_failure()},
+                        {"fleet_id", parts_->catalogue.get_replica().get_fleet_id()}});
   }
   return description;
 }

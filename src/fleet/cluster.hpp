@@ -10,10 +10,14 @@
 
 namespace playhead {
 
+class FilmCatalogue;
 class HostDirectory;
 
 struct ClusterOptions {
   EtcdOptions etcd;
+  std::string fleet_id;
+  /// A copy of StoreOptions::trash_retention.
+  Duration trash_retention = std::chrono::days(7);
   std::string site;
   std::string rack;
   Duration site_repair_delay = 24h;
@@ -53,10 +57,11 @@ class Cluster {
   HostDirectory& get_host_directory();
   EtcdAddresses& get_etcd_addresses();
   Catalogue& get_catalogue();
+  FilmCatalogue& get_film_catalogue();
   Revocations& get_revocations();
   SegmentService& get_segments();
-  /// Returns {"etcd": "none", "connected" or "unavailable", "etcd_failure", "store": Storage::describe_store(),
-  /// "repair_backlog"}.
+  /// Returns {"etcd": "none", "connected" or "unavailable", "etcd_failure", "fleet_id", "store":
+  /// Storage::describe_store(), "repair_backlog"}.
   Json describe_host() const;
 
  private:

@@ -1,14 +1,11 @@
 #include "indexing/film_indexer.hpp"
 
-#include <ranges>
-
 #include "catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/publication.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "indexing/previous_index.hpp"
-#include "indexing/profile_mover.hpp"
 #include "indexing/source_timeout.hpp"
 #include "indexing/torrent_indexer.hpp"
 
@@ -18,15 +15,6 @@ namespace {
 constexpr Duration rebuild_lifetime = 1min;
 /// A change of membership ranks the fleet for each unindexed film, so changes are batched for this long per film.
 constexpr Duration ranking_delay_per_film = 500us;
-
-std::vector<ProfileId> list_other_profiles(const Membership& membership, const ProfileId& profile) {
-  std::set<ProfileId> profiles;
-  for (const auto& [id, host] : membership.get_hosts()) {
-    profiles.insert(host.profile);
-  }
-  profiles.erase(profile);
-  return {profiles.begin(), profiles.end()};
-}
 
 }  // namespace
 
@@ -146,22 +134,16 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   FilmRecord outcome{.id = film, .state = FilmState::ready, .profile = profile_};
   std::optional<MediaIndex> previous_index;
   if (!record->is_new() && record->state != FilmState::ready) {
-    // A host of an earlier release moves a film without setting `previous_profile`.
-    const bool has_previous_profile = !record->previous_profile.value.empty();
-    previous_index = co_await fetch_previous_index(
-        loop_, segments_, record,
-        has_previous_profile ? std::vector{record->previous_profile} : list_other_profiles(membership_, profile_));
+    previous_index = co_await fetch_previous_index(loop_, segments_, record, {record->previous_profile});
   }
-  FilmLibrary library(loop_, catalogue_, segments_, profile_);
+  FilmImporter importer(loop_, catalogue_, segments_, profile_);
   // The source stays open until the record is updated, so that a viewer who waits for the film finds its peers
   // connected.
-  TorrentIndexer indexer(loop_, source_manager_, catalogue_, library, builder_, *record, torrent,
+  TorrentIndexer indexer(loop_, source_manager_, catalogue_, importer, builder_, *record, torrent,
                          std::move(previous_index));
   try {
     const IndexedFilm indexed = co_await indexer.build_index(stop);
-    // A host of an earlier release cannot play a film that has a tag.
-    outcome.source = indexer.get_source_choice(
-        std::ranges::all_of(std::views::values(membership_.get_hosts()), &HostInfo::supports_source_tags));
+    outcome.source = indexer.get_source_choice();
     co_await publish_outputs(loop_, segments_, make_media_index_key(film, outcome.get_track_profile()),
                              indexed.outputs);
     indexing.outputs.set_value(indexed.outputs);
@@ -169,9 +151,6 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     // The catalogue keeps every record in memory.
     outcome.info.timeline.cuts.reset();
     outcome.title = indexer.get_title();
-    if (!record->is_new()) {
-      outcome.preparation = co_await find_abandoned_renditions(outcome);
-    }
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
     if (error.get_origin() == FailureOrigin::host || error.get_code() == ErrorCode::profile_mismatch) {
@@ -190,23 +169,6 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   co_await record_outcome(film, std::move(outcome), indexer.get_changed_torrent());
 }
 
-/// A host of release 0.2.0 that moves a film does not have its saved renditions prepared again, as ProfileMover does.
-Task<std::optional<Preparation>> FilmIndexer::find_abandoned_renditions(FilmRecord film) {
-  for (const ProfileId& profile : list_other_profiles(membership_, profile_)) {
-    try {
-      const auto earlier = std::make_shared<FilmRecord>(film);
-      earlier->profile = profile;
-      if (const SavedRenditions saved = co_await list_saved_renditions(segments_, earlier);
-          !saved.mostly_saved.empty()) {
-        co_return Preparation{saved.mostly_saved};
-      }
-    } catch (const Error& error) {
-      log_debug("saved_renditions_unknown", {{"film", film.id}, {"reason", error.what()}});
-    }
-  }
-  co_return std::nullopt;
-}
-
 Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent) {
   const auto store_outcome = [&](FilmRecord& record) {
     if (!is_indexable(record) || record.addition_version != outcome.addition_version ||
@@ -223,7 +185,6 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
       record.is_file_undecided = record.is_source_undecided = false;
       record.previous_profile = {};
       record.expected_film_size = 0;
-      record.preparation = record.preparation ? record.preparation : outcome.preparation;
       drop_unknown_renditions(record);
     }
     return true;

@@ -4,7 +4,7 @@
 
 #include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
-#include "indexing/film_library.hpp"
+#include "indexing/film_importer.hpp"
 #include "indexing/index_builder.hpp"
 #include "indexing/indexing_queue.hpp"
 #include "replication/segment_service.hpp"
@@ -46,8 +46,7 @@ class FilmIndexer {
   Indexing& start_indexing(const FilmId& film);
   Task<> run_indexing(std::shared_ptr<Indexing> indexing);
   Task<> index_film(const Indexing& indexing);
-  Task<std::optional<Preparation>> find_abandoned_renditions(FilmRecord film);
-  /// Stores the state, title, info, source, preparation and failure of `outcome`, unless the film has left state
+  /// Stores the state, title, info, source and failure of `outcome`, unless the film has left state
   /// `indexing` or has been added again.
   Task<> record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent);
 

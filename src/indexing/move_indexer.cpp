@@ -86,25 +86,13 @@ Task<IndexedFilm> build_while_receiving(TorrentIndexer& indexer, FilmSourceManag
 
 Task<std::optional<FilmRecord>> poll_move_target(Rpc& rpc, const Membership& membership, MoveIndexRequest request,
                                                  ProfileId profile, Duration timeout, std::stop_token stop) {
-  const std::vector<HostId> hosts =
-      rank_profile_hosts(membership, profile, request.film.id.value, membership.get_hosts().size());
+  const std::vector<HostId> hosts = rank_profile_hosts(membership, profile, request.film.id.value, 1);
   if (hosts.empty()) {
     throw Error(ErrorCode::host_unreachable, fmt::format("the last host of profile {} has left the fleet", profile));
   }
-  // The release that added source tags also added `index_method`.
-  const auto found = std::ranges::find_if(
-      hosts, [&](const HostId& host) { return membership.get_hosts().at(host).supports_source_tags; });
-  if (found == hosts.end() && !request.film.get_source_tag().empty()) {
-    throw Error(
-        ErrorCode::conflict,
-        fmt::format("film {} has a source tag, so the hosts of profile {}, of an earlier release, cannot play it",
-                    request.film.id, profile));
-  }
-  const HostId host = found == hosts.end() ? rpc.get_local_host() : *found;
   const RpcCallOptions options{timeout, std::move(stop)};
   try {
-    const FilmRecord target = co_await rpc.call(host, index_method, std::move(request), options);
-    co_return target.profile == profile ? target : FilmRecord{.profile = profile};
+    co_return co_await rpc.call(hosts.front(), index_method, std::move(request), options);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::timeout) {
       throw;
@@ -113,9 +101,10 @@ Task<std::optional<FilmRecord>> poll_move_target(Rpc& rpc, const Membership& mem
   co_return std::nullopt;
 }
 
-MoveIndexer::MoveIndexer(Rpc& rpc, Catalogue& catalogue, SegmentService& segments, FilmSourceManager& source_manager,
-                         IndexBuilder& builder, WorkerLauncher& launcher)
+MoveIndexer::MoveIndexer(Rpc& rpc, const Membership& membership, Catalogue& catalogue, SegmentService& segments,
+                         FilmSourceManager& source_manager, IndexBuilder& builder, WorkerLauncher& launcher)
     : loop_(rpc.get_loop()),
+      membership_(membership),
       catalogue_(catalogue),
       segments_(segments),
       source_manager_(source_manager),
@@ -154,7 +143,14 @@ Task<FilmRecord> MoveIndexer::handle_request(MoveIndexRequest request, RpcContex
     }
   }
   remove_job();
-  co_return job->target.get_result();
+  FilmRecord target = job->target.get_result();
+  // The previous release would store the record without the members of FilmInfo that it does not know. So it moves the
+  // film in state `indexing`, and the film's new owner stores them.
+  if (const auto caller = membership_.get_hosts().find(context.caller);
+      caller != membership_.get_hosts().end() && caller->second.fleet_version < current_fleet_version) {
+    target = {.profile = target.profile};
+  }
+  co_return target;
 }
 
 void MoveIndexer::remove_jobs(const std::function<bool(const Job&)>& predicate) {
@@ -196,8 +192,8 @@ Task<FilmRecord> MoveIndexer::index_film(Job& job) {
   if (!previous_index) {
     previous_index = co_await fetch_previous_index(loop_, segments_, film, {film->profile});
   }
-  FilmLibrary library(loop_, catalogue_, segments_, profile);
-  TorrentIndexer indexer(loop_, source_manager_, catalogue_, library, builder_, *film, torrent,
+  FilmImporter importer(loop_, catalogue_, segments_, profile);
+  TorrentIndexer indexer(loop_, source_manager_, catalogue_, importer, builder_, *film, torrent,
                          std::move(previous_index), options);
   const IndexedFilm indexed = co_await build_while_receiving(indexer, source_manager_, film->id, stop);
   if (job.request.source_check == SourceCheck::intact_with_subtitles) {
@@ -210,7 +206,7 @@ Task<FilmRecord> MoveIndexer::index_film(Job& job) {
                     .state = FilmState::ready,
                     .profile = profile,
                     .info = indexed.info,
-                    .source = indexer.get_source_choice(false)};
+                    .source = indexer.get_source_choice()};
   // The catalogue keeps every record in memory.
   target.info.timeline.cuts.reset();
   co_await publish_outputs(loop_, segments_, make_media_index_key(film->id, target.get_track_profile()),

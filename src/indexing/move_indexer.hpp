@@ -27,9 +27,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MoveIndexRequest, film, source_check)
 
 /// Has the film's next owner index it under `profile`, and returns the `target` for move_film_to_profile(), or nullopt
 /// if that takes longer than `timeout`. The work continues while the call is repeated.
-///
-/// A host of an earlier release indexes a film only after its move. This host then indexes it to check its source, and
-/// the result is in state `indexing`.
 Task<std::optional<FilmRecord>> poll_move_target(Rpc& rpc, const Membership& membership, MoveIndexRequest request,
                                                  ProfileId profile, Duration timeout, std::stop_token stop);
 
@@ -37,8 +34,8 @@ Task<std::optional<FilmRecord>> poll_move_target(Rpc& rpc, const Membership& mem
 /// catalogue, so a film plays as before meanwhile and after a failure.
 class MoveIndexer {
  public:
-  MoveIndexer(Rpc& rpc, Catalogue& catalogue, SegmentService& segments, FilmSourceManager& source_manager,
-              IndexBuilder& builder, WorkerLauncher& launcher);
+  MoveIndexer(Rpc& rpc, const Membership& membership, Catalogue& catalogue, SegmentService& segments,
+              FilmSourceManager& source_manager, IndexBuilder& builder, WorkerLauncher& launcher);
 
  private:
   struct Job {
@@ -55,6 +52,7 @@ class MoveIndexer {
   Task<FilmRecord> index_film(Job& job);
 
   EventLoop& loop_;
+  const Membership& membership_;
   Catalogue& catalogue_;
   SegmentService& segments_;
   FilmSourceManager& source_manager_;

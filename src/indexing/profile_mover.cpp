@@ -65,7 +65,9 @@ Task<> ProfileMover::move_film(SegmentKey missing) {
       if (const auto target = co_await poll_move_target(rpc_, membership_, request, *successor, poll_timeout, {})) {
         // The download may have taken long.
         if (find_successor_profile(membership_, profile) == successor && co_await is_missing(record, missing)) {
-          co_await move_film_to_profile(catalogue_, *record, *target, saved.mostly_saved);
+          // Hosts of the previous release learn of a move only from etcd.
+          co_await move_film_to_profile(catalogue_, *record, *target, saved.mostly_saved,
+                                        !membership_.has_previous_release());
         }
         break;
       }

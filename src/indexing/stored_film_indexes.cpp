@@ -96,11 +96,6 @@ Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context
     co_return std::move(*bytes);
   }
   const auto record = co_await fetch_record(key.track.film);
-  // A host of an earlier release asks without the tag. A retryable error sends its viewers to another host.
-  if (key.track.profile == record->profile && !record->get_source_tag().empty()) {
-    throw Error(ErrorCode::host_unreachable,
-                fmt::format("film {} has a source tag, so only hosts of a release after 0.3.0 serve it", record->id));
-  }
   const Rendition* rendition = record->info.find_rendition(key.track.rendition);
   const bool has_init_segment = rendition != nullptr && rendition->kind != RenditionKind::subtitles;
   if (record->get_track_profile() != key.track.profile ||

@@ -143,11 +143,10 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
         choice_ = {torrent_.file_index, torrent_.appended_file_indexes, inspect_torrent(torrent_).source_size,
                    compute_source_tag(file.index, torrent_.appended_file_indexes, omitted_file_indexes_),
                    omitted_file_indexes_};
-        is_default_source_ = torrent_.appended_file_indexes.empty() && (!is_main_film || !torrent_.file_index);
-        is_tag_required_ = film_.is_new()
-                               ? film_.removal_version != 0 && has_several_sources(contents, file, is_main_film)
-                               : is_torrent_changed_;
-        is_tag_required_ |= !omitted_file_indexes_.empty();
+        if (omitted_file_indexes_.empty() &&
+            !(film_.is_new() ? has_several_sources(contents, file, is_main_film) : is_torrent_changed_)) {
+          choice_.tag.clear();
+        }
         // Another release may read the same names differently.
         const bool was_ready =
             !film_.is_new() && (previous_index_ || film_.source || !film_.previous_profile.value.empty());
@@ -167,12 +166,8 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
   throw Error(first_failure.value());
 }
 
-SourceChoice TorrentIndexer::get_source_choice(bool prefers_tag) const {
-  SourceChoice choice = choice_;
-  if (!is_tag_required_ && (!prefers_tag || is_default_source_ || !film_.is_new())) {
-    choice.tag.clear();
-  }
-  choice = film_.source.value_or(choice);
+SourceChoice TorrentIndexer::get_source_choice() const {
+  SourceChoice choice = film_.source.value_or(choice_);
   choice.omitted_file_indexes.insert(unkept_file_indexes_.begin(), unkept_file_indexes_.end());
   return choice;
 }
@@ -193,7 +188,7 @@ Task<TorrentContents> TorrentIndexer::fetch_contents(std::stop_token stop) {
 
 Task<> TorrentIndexer::store_metadata(const TorrentContents& contents) {
   if (film_.is_file_undecided) {
-    co_await try_add_episodes(film_.id, library_.add_other_episodes(torrent_, film_.addition_version));
+    co_await try_add_episodes(film_.id, importer_.add_other_episodes(torrent_, film_.addition_version));
   }
   // An earlier release does not mark an episode as new. One without metainfo has no stored source, unless only its
   // torrent was lost.
@@ -216,7 +211,7 @@ Task<> TorrentIndexer::store_metadata(const TorrentContents& contents) {
   do {
     co_await catalogue_.modify_film(film_.id, mark_source, torrent_);
     for (const std::set<int>& selection : missing_selections) {
-      co_await try_add_episodes(film_.id, library_.add_selection(torrent_, selection, film_.addition_version));
+      co_await try_add_episodes(film_.id, importer_.add_selection(torrent_, selection, film_.addition_version));
       added_selections.insert(selection);
     }
   } while (!missing_selections.empty());

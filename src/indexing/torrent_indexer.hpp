@@ -1,6 +1,6 @@
 #pragma once
 
-#include "indexing/film_library.hpp"
+#include "indexing/film_importer.hpp"
 #include "indexing/index_builder.hpp"
 
 namespace playhead {
@@ -18,13 +18,13 @@ class TorrentIndexer {
   };
 
   /// `previous_index` is that of the profile from which the film is moving.
-  TorrentIndexer(EventLoop& loop, FilmSourceManager& source_manager, Catalogue& catalogue, FilmLibrary& library,
+  TorrentIndexer(EventLoop& loop, FilmSourceManager& source_manager, Catalogue& catalogue, FilmImporter& importer,
                  IndexBuilder& builder, FilmRecord film, TorrentDescription torrent,
                  std::optional<MediaIndex> previous_index, std::optional<MoveOptions> move_options = {})
       : loop_(loop),
         source_manager_(source_manager),
         catalogue_(catalogue),
-        library_(library),
+        importer_(importer),
         builder_(builder),
         film_(std::move(film)),
         torrent_(std::move(torrent)),
@@ -40,9 +40,9 @@ class TorrentIndexer {
   }
   /// Returns the title that the torrent and the file give to the film; empty unless build_index() has succeeded.
   const std::string& get_title() const { return title_; }
-  /// Returns the files that build_index() has chosen. Their tag is empty unless another source may have had the film's
-  /// id, or `prefers_tag` is set and the source is not just the torrent's default file.
-  SourceChoice get_source_choice(bool prefers_tag) const;
+  /// Returns the files that build_index() has chosen. Their tag is empty if the film's id can have no other source, or
+  /// if an earlier release has indexed the film without one.
+  SourceChoice get_source_choice() const;
   /// Returns the files beside the film, as build_index() has passed them to the worker.
   const std::vector<Sidecar>& get_sidecars() const { return sidecars_; }
 
@@ -70,7 +70,7 @@ class TorrentIndexer {
   EventLoop& loop_;
   FilmSourceManager& source_manager_;
   Catalogue& catalogue_;
-  FilmLibrary& library_;
+  FilmImporter& importer_;
   IndexBuilder& builder_;
   FilmRecord film_;
   TorrentDescription torrent_;
@@ -82,8 +82,6 @@ class TorrentIndexer {
   std::set<int> omitted_file_indexes_;
   /// The subtitle files that gave the film no track before, and that the library may lack or no peer sends.
   std::set<int> unkept_file_indexes_;
-  bool is_tag_required_ = false;
-  bool is_default_source_ = true;
   std::string title_;
   std::shared_ptr<FilmSource> source_;
 };

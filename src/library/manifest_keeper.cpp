@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "catalogue/entry_commands.hpp"
 #include "library/film_copies.hpp"
 
 namespace playhead {
@@ -17,30 +16,6 @@ bool is_withdrawn(PinStatus status) { return status > PinStatus::suspended; }
 bool has_whole_source(const SourceStore::Copy& stored, const SourceChoice& source) {
   const SourceFile file{source.file_index, source.size};
   return HostCopy{.chunks = stored.chunks}.is_whole({&file, 1});
-}
-
-/// Repeats in `entry` the commands that the records of a catalogue without entries show.
-void mirror_commands(FilmEntry& entry, const Catalogue& catalogue, const FilmId& film) {
-  const CommandId command{
-      std::to_string(entry.get_latest_timestamp() + 1) + "-" + std::to_string(dump_json(entry).size()),
-      entry.get_latest_timestamp() + 1};
-  const auto record = catalogue.find_film(film);
-  auto known = derive_record(film, entry);
-  if (!record) {
-    if (std::ranges::count(catalogue.list_removed_films(), film) > 0) {
-      apply_removal(entry, PinStatus::withdrawn, command);
-    }
-    return;
-  }
-  if (known && known->source && known->source != record->source) {
-    apply_removal(entry, PinStatus::withdrawn, command);
-    known = nullptr;
-  }
-  if (!known) {
-    apply_addition(entry, *record, command);
-  } else {
-    apply_modification(entry, *record, command);
-  }
 }
 
 }  // namespace
@@ -187,8 +162,6 @@ Task<> ManifestKeeper::load_manifest(CopyKey copy) {
 void ManifestKeeper::join_catalogue_entry(const CopyKey& copy, Manifest& manifest) const {
   if (const std::shared_ptr<const FilmEntry> entry = context_.catalogue.find_entry(copy.film)) {
     manifest.entry = join_entries(import_entry(std::move(manifest.entry), entry->fleet_id), *entry);
-  } else {
-    mirror_commands(manifest.entry, context_.catalogue, copy.film);
   }
   const auto record = context_.catalogue.find_film(copy.film);
   const SourceStore::Copy* const stored = store_.find_copy(copy);
@@ -258,8 +231,7 @@ Task<> ManifestKeeper::purge_surplus(CopyKey copy, CopyChunks expected_chunks,
                                      std::optional<std::set<PinId>> transferred_pins) {
   const auto is_surplus = [&](const State& state) {
     return store_.find_copy(copy)->chunks == expected_chunks &&
-           (!transferred_pins || !context_.catalogue.find_entry(copy.film) ||
-            std::ranges::includes(*transferred_pins, state.pins.pins));
+           (!transferred_pins || std::ranges::includes(*transferred_pins, state.pins.pins));
   };
   if (!co_await purge_copy(copy, PurgeReason::moved, is_surplus) && states_.contains(copy)) {
     // The catalogue carries the missing pins to the owner and the remaining holders.

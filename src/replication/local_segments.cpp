@@ -16,8 +16,7 @@ bool is_of_other_source(const TrackKey& track, const FilmRecord& record) {
 
 }  // namespace
 
-LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnapshot& catalogue,
-                             std::size_t cache_bytes)
+LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueReplica& catalogue, std::size_t cache_bytes)
     : loop_(loop),
       store_(store),
       catalogue_(catalogue),
@@ -30,14 +29,12 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnap
       })),
       replacement_subscription_(
           catalogue.subscribe_replacements(std::bind_front(&LocalSegments::handle_replacement, this))) {
-  // After a crash, a file that is durable before its film's entry would be deleted as one of the replaced film.
-  store.set_write_barrier(std::bind_front(&CatalogueSnapshot::save_replacement, &catalogue));
   for (const auto& [film, record] : catalogue.get_films()) {
     mark_prepared_tracks(film);
   }
 }
 
-EntryVersion LocalSegments::get_removal_version(const FilmId& film) const {
+Timestamp LocalSegments::get_removal_version(const FilmId& film) const {
   const auto found = catalogue_.get_films().find(film);
   return found == catalogue_.get_films().end() ? 0 : found->second->removal_version;
 }
@@ -81,7 +78,7 @@ void LocalSegments::cache_segment(const SegmentKey& key, const ChecksummedBytes&
 
 Task<> LocalSegments::purge_removed_films() {
   co_await store_.wait_until_loaded();
-  for (const FilmId& film : catalogue_.list_removed_films()) {
+  for (const FilmId& film : catalogue_.get_removed_films()) {
     if (const auto key = store_.get_table().find_next({{film}}); key && key->track.film == film) {
       purge_if_removed(film);
     }
@@ -116,7 +113,7 @@ void LocalSegments::mark_prepared_tracks(const FilmId& film) {
 }
 
 void LocalSegments::report_retained_segments(const FilmId& film) {
-  const EntryVersion version = get_removal_version(film);
+  const Timestamp version = get_removal_version(film);
   const auto record = version == 0 ? nullptr : catalogue_.get_films().at(film);
   if (!record || record->state != FilmState::ready || hidden_films_.contains(film) ||
       std::exchange(reported_removals_[film], version) == version) {
@@ -138,9 +135,9 @@ void LocalSegments::purge_if_removed(const FilmId& film) {
 }
 
 void LocalSegments::purge_other_sources(const FilmId& film) {
-  const auto record = catalogue_.find_entry(film)->record;
+  const auto record = catalogue_.find_film(film);
   const std::optional<SegmentKey> first_key = store_.get_table().find_next({{film}});
-  if (record && record->source && first_key && first_key->track.film == film && catalogue_.get_films().contains(film)) {
+  if (record && record->source && first_key && first_key->track.film == film) {
     loop_.spawn(remove_tracks(film, [record](const TrackKey& track) { return is_of_other_source(track, *record); }));
   }
 }
@@ -150,14 +147,11 @@ Task<> LocalSegments::purge_other_sources_after_delay(FilmId film) {
   purge_other_sources(film);
 }
 
-void LocalSegments::handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next) {
-  const FilmRecord& record = *previous.record;
-  const bool is_default_source =
-      record.source && !record.source->file_index && record.source->appended_file_indexes.empty();
-  // A new film gets no tag only if it chooses the default source too.
-  if (!record.is_new() && record.get_source_tag().empty() && !(is_default_source && next.record->is_new())) {
-    hidden_films_.insert(record.id);
-    loop_.spawn(remove_untagged_segments(record.id));
+void LocalSegments::handle_replacement(const FilmRecord& previous, const FilmRecord& next) {
+  // Only an earlier release has left a film without a tag although its id can have other sources.
+  if (!previous.is_new() && !next.is_new() && previous.get_source_tag().empty() && next.get_source_tag().empty()) {
+    hidden_films_.insert(previous.id);
+    loop_.spawn(remove_untagged_segments(previous.id));
   }
 }
 

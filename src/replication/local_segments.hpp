@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalogue/catalogue_snapshot.hpp"
+#include "catalogue/catalogue_replica.hpp"
 #include "core/lru_cache.hpp"
 #include "replication/segment_messages.hpp"
 #include "store/segment_store.hpp"
@@ -11,12 +11,12 @@ namespace playhead {
 /// film, or of another source than the film has.
 class LocalSegments {
  public:
-  LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueSnapshot& catalogue, std::size_t cache_bytes);
+  LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueReplica& catalogue, std::size_t cache_bytes);
 
   SegmentStore& get_store() { return store_; }
   bool is_removed(const FilmId& film) const { return catalogue_.is_removed(film); }
   /// Returns FilmRecord::removal_version, or 0 if this host does not have the film.
-  EntryVersion get_removal_version(const FilmId& film) const;
+  Timestamp get_removal_version(const FilmId& film) const;
 
   /// Concurrent reads of a key share one disk read.
   Task<OptionalSegment> read_segment(SegmentKey key);
@@ -42,19 +42,19 @@ class LocalSegments {
   void purge_other_sources(const FilmId& film);
   Task<> purge_other_sources_after_delay(FilmId film);
   /// Removes what the keys do not tell apart: the previous source's segments, if they have no tag.
-  void handle_replacement(const CatalogueEntry& previous, const CatalogueEntry& next);
+  void handle_replacement(const FilmRecord& previous, const FilmRecord& next);
   Task<> remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches);
   /// Also hides the film's segments until the removal is complete.
   Task<> remove_untagged_segments(FilmId film);
 
   EventLoop& loop_;
   SegmentStore& store_;
-  CatalogueSnapshot& catalogue_;
+  CatalogueReplica& catalogue_;
   LruCache<SegmentKey, ChecksummedBytes> cache_;
   std::map<SegmentKey, Future<OptionalSegment>> loads_;
   std::multiset<FilmId> hidden_films_;
   /// The FilmRecord::removal_version for which report_retained_segments() has last reported each film.
-  std::map<FilmId, EntryVersion> reported_removals_;
+  std::map<FilmId, Timestamp> reported_removals_;
   CallbackList<const SegmentKey&> retention_callbacks_;
   Subscription catalogue_subscription_;
   Subscription replacement_subscription_;

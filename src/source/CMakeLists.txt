@@ -1,1 +1,1 @@
-playhead_add_library(source playhead_encoder playhead_library)
+playhead_add_library(source playhead_encoder playhead_migration)

@@ -16,6 +16,8 @@ class PowerLossDisk : public Disk {
   /// Operations after the first `operation_limit` fail with EIO and have no effect.
   PowerLossDisk(Path root, std::int64_t operation_limit) : root_(std::move(root)), remaining_count_(operation_limit) {}
 
+  /// Counts from the next operation.
+  void set_operation_limit(std::int64_t operation_limit) { remaining_count_ = operation_limit; }
   bool has_reached_limit() const { return remaining_count_ < 0; }
 
   /// Rewrites the directory as a restart would find it. Each unsynced directory entry survives with

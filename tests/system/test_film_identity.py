@@ -111,14 +111,28 @@ def replace_etcd_data(cluster, snapshot_path=None):
 
 
 def rewrite_as_earlier_release(etcd, film_id, **changes):
-    """Write the film's entry again with only the members that release 0.3.0 has."""
-    key = f"/playhead/v1/films/{film_id}"
-    entry = json.loads(run_etcdctl(etcd, "get", "--print-value-only", key))
-    members = "id title state profile info failure has_custom_title is_file_undecided preparation keep was_kept".split()
-    record = entry["record"] and {name: entry["record"][name] for name in members} | changes
-    run_etcdctl(
-        etcd, "put", key, json.dumps({"record": record, "torrent_digest": entry["torrent_digest"], "is_local": False})
-    )
+    """Replace the film's entry by one with only the members that release 0.3.0 has."""
+    entry = json.loads(run_etcdctl(etcd, "get", "--print-value-only", f"/playhead/v1/catalogue/{film_id}"))
+    record, digest = None, ""
+    for addition in entry["additions"].values():
+        if any(status == 0 for status, _ in addition["requests"].values()):
+            members = max(index["members"] for index in addition["indexes"].values())[1]
+            for _, (_, group) in sorted(addition["groups"].items()):
+                members |= group
+            names = "title state profile info failure is_file_undecided preparation was_kept".split()
+            record = {"id": film_id} | {name: members[name] for name in names if name in members} | changes
+            (digest,) = (name for name, (_, is_current) in addition["torrents"].items() if is_current)
+    value = {"record": record, "torrent_digest": digest, "is_local": False}
+    run_etcdctl(etcd, "put", f"/playhead/v1/films/{film_id}", json.dumps(value))
+    run_etcdctl(etcd, "del", f"/playhead/v1/catalogue/{film_id}")
+
+
+def remove_entries_from_disk(host):
+    """Remove the catalogue's files, and the manifests, which an earlier release does not have."""
+    shutil.rmtree(host.data_directory / "catalogue")
+    for name in ("manifest", "torrent"):
+        for path in host.data_directory.glob(f"source-replicas/*/*/{name}"):
+            path.unlink()
 
 
 def test_id_that_is_added_again_serves_its_new_file_and_ends_old_links(host, pack):
@@ -140,6 +154,7 @@ def test_host_that_missed_the_removal_drops_the_old_segments_and_chunks(environm
     wait_until(lambda: list(second.data_directory.glob(f"segments/{film_id}/*/360p/1.seg")), "the second replica")
     second.stop()
     old_files = list(second.data_directory.glob(f"s*/{film_id}/*/*/*.seg"))
+    second.config["store.trash_retention_s"] = 1
     run_checked(first, "remove", film_id, "--all-episodes")
     first.restart()
     first.add_film(pack.torrent_path)
@@ -262,7 +277,7 @@ def test_etcd_snapshot_undoes_neither_an_addition_nor_indexing(environment, pack
 
     assert_plays(host, episode_id, pack.directory / "Show.S01E03.mkv")
     assert_plays(host, film_id, dubbed.directory / "Film.mkv")
-    key = f"/playhead/v1/films/{episode_id}"
+    key = f"/playhead/v1/catalogue/{episode_id}"
     wait_until(lambda: b'"state":"ready"' in run_etcdctl(cluster.etcd, "get", key), "the entry to be written back")
 
 
@@ -303,7 +318,7 @@ def test_episode_that_was_removed_under_an_earlier_release_stays_removed(environ
     # Release 0.3.0 has only the magnet link, and no versions, until the main film is ready.
     record = {"id": film_id, "profile": entry["record"]["profile"], "state": "indexing", "is_file_undecided": True}
     host.stop()
-    run_etcdctl(cluster.etcd, "del", f"/playhead/v1/films/{film_id}")
+    run_etcdctl(cluster.etcd, "del", f"/playhead/v1/catalogue/{film_id}")
     shutil.rmtree(host.data_directory)
     host.start()
 
@@ -337,7 +352,7 @@ def test_revisions_order_the_removals_and_the_addition_of_an_earlier_release(env
     host.stop()
     for written_id in reversed(film_ids) if is_added_last else film_ids:
         rewrite_as_earlier_release(cluster.etcd, written_id)
-    shutil.rmtree(host.data_directory / "catalogue")
+    remove_entries_from_disk(host)
     pack.seeder.resume()
 
     host.start()
@@ -346,17 +361,7 @@ def test_revisions_order_the_removals_and_the_addition_of_an_earlier_release(env
     assert host.call_api("GET", "/v1/films")["total_count"] == (len(film_ids) if is_added_last else 1)
 
 
-def register_as_earlier_release(cluster, earlier_host):
-    listing = json.loads(run_etcdctl(cluster.etcd, "get", "--prefix", "/playhead/v1/hosts/", "--write-out", "json"))
-    for item in listing["kvs"]:
-        registration = json.loads(base64.b64decode(item["value"]))
-        if registration["id"] == earlier_host.address:
-            del registration["supports_source_tags"]
-            key = base64.b64decode(item["key"]).decode()
-            run_etcdctl(cluster.etcd, "put", "--ignore-lease", key, json.dumps(registration))
-
-
-def test_film_without_a_source_does_not_move_to_the_profile_of_an_earlier_release(environment, seed_files, videos):
+def test_film_without_a_source_does_not_move_to_another_profile(environment, seed_files, videos):
     cluster = environment.start_cluster(1, {"source.keep": False})
     (host,) = cluster.hosts
     release = seed_files("Film", {"Film.mkv": videos[8]})
@@ -364,8 +369,7 @@ def test_film_without_a_source_does_not_move_to_the_profile_of_an_earlier_releas
     release.seeder.kill()
     host.stop()
     shutil.rmtree(host.data_directory / "source")
-    earlier_host = environment.start_host(cluster.config | {"encoder.simulated_byte_divisor": 2})
-    register_as_earlier_release(cluster, earlier_host)
+    environment.start_host(cluster.config | {"encoder.simulated_byte_divisor": 2})
     host.start()
     hosts = host.call_api("GET", "/v1/hosts")["hosts"]
     (profile,) = {member["profile"] for member in hosts} - {host.call_api("GET", f"/v1/films/{film_id}")["profile"]}
@@ -389,19 +393,6 @@ def test_move_of_several_films_continues_after_one_whose_torrent_is_lost(host, s
 
     assert result.returncode == 3 and lost_id in result.stderr
     assert [event["film"] for event in host.list_events("film_moved")] == [film_id]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the keys that 0.3.0 asks for may hold another episode")
-def test_pack_that_is_added_again_has_the_keys_that_an_earlier_release_reads(environment, pack):
-    cluster = environment.start_cluster(2)
-    host, earlier_host = cluster.hosts
-    register_as_earlier_release(cluster, earlier_host)
-    run_checked(host, "remove", host.add_film(pack.torrent_path), "--all-episodes")
-
-    film_id = host.add_film(pack.torrent_path)
-
-    paths = [path for member in cluster.hosts for path in member.data_directory.glob(f"segments/{film_id}/*")]
-    assert not [path for path in paths if "+" in path.name]
 
 
 def test_no_episode_appears_after_the_removal_of_a_pack_that_is_being_added(cluster, seed_files, videos):
@@ -551,7 +542,7 @@ def test_film_whose_torrent_was_lost_before_the_upgrade_keeps_its_file(environme
         assert_plays(host, wait_until_kept(host, film_id), pack.directory / "Show.S01E02.mkv")
         host.stop()
         rewrite_as_earlier_release(cluster.etcd, film_id)
-        shutil.rmtree(host.data_directory / "catalogue")
+        remove_entries_from_disk(host)
         if loses_torrent:
             shutil.rmtree(host.data_directory / "torrents")
             run_etcdctl(cluster.etcd, "del", "--prefix", "/playhead/v1/torrents/")
@@ -611,8 +602,8 @@ def test_kept_film_gains_no_subtitle_file_that_an_earlier_release_did_not_match(
     release.seeder.kill()
     host.stop()
     rewrite_as_earlier_release(cluster.etcd, film_id, profile="earlier")
+    remove_entries_from_disk(host)
     for pattern in [
-        "catalogue",
         "source",
         *(f"source-replicas/*/source*/file-{index}-*" for index in unmatched_indexes),
     ]:
@@ -830,22 +821,6 @@ def wait_until_registration_expires(cluster, host):
     cluster.wait_until_converged()
     with suppress(TimeoutError):
         wait_until(lambda: cluster.list_events("host_lost"), "a lost host")
-
-
-def test_etcd_snapshot_does_not_make_a_retired_host_of_an_earlier_release_lost(environment, tmp_path):
-    cluster = environment.start_cluster(2, {"cluster.lease_s": 3})
-    survivor, retired = cluster.hosts
-    # A host of 0.3.0 has a registration, but no roster entry.
-    member_key = f"/playhead/v1/members/{retired.address}"
-    wait_until(lambda: int(run_etcdctl(cluster.etcd, "del", member_key)), "the roster entry")
-    run_etcdctl(cluster.etcd, "snapshot", "save", tmp_path / "snapshot")
-    retired.stop()
-    cluster.wait_until_converged()
-
-    replace_etcd_data(cluster, tmp_path / "snapshot")
-
-    wait_until_registration_expires(cluster, retired)
-    assert not survivor.list_events("host_lost")
 
 
 @pytest.mark.parametrize("has_disk", [False, True])

@@ -114,7 +114,7 @@ def test_cancellation_just_after_a_finished_preparation_unpins_it(environment, t
 
 def test_repeated_command_outdates_a_delayed_write_of_the_opposite_one(cluster, swarm):
     film_id = cluster.add_film(swarm.torrent_path)
-    key = base64.b64encode(f"/playhead/v1/films/{film_id}".encode()).decode()
+    key = base64.b64encode(f"/playhead/v1/catalogue/{film_id}".encode()).decode()
 
     def get_revision():
         reply = send_request("POST", f"{cluster.etcd.url}/v3/kv/range", json={"key": key}).json()

@@ -33,13 +33,14 @@ def export_entries(host):
 
 
 def write_unchecked_film(cluster, entry, metainfo):
-    """Write the exported entry with metainfo to etcd, as release 0.1.0 did with any torrent."""
+    """Write the exported entry with metainfo to etcd, as release 0.1.0 did with any torrent, and restart a host."""
     header = {name: entry[name] for name in ("film", "magnet", "file_index")}
     stored = json.dumps(header).encode() + b"\n" + metainfo
     digest = hashlib.sha256(stored).hexdigest()[:32]
     write_etcd(cluster, f"torrents/{digest}/0", stored)
     value = {"record": entry["record"], "torrent_digest": digest, "is_local": False}
     write_etcd(cluster, f"films/{entry['film']}", json.dumps(value).encode())
+    cluster.hosts[0].restart()
 
 
 def test_no_url_with_a_passkey_reaches_etcd(environment, torrent_path):

@@ -221,7 +221,7 @@ def test_film_keeps_its_profile_while_its_replica_hosts_do_not_answer(environmen
     assert not cluster.list_events("film_moved")
 
 
-def test_film_that_an_earlier_release_moves_is_prepared_again(environment, tmp_path):
+def test_film_that_another_host_moves_is_prepared_again(environment, tmp_path):
     cluster = environment.start_cluster(1, {"encoder.simulated_cost": "skip"})
     film, _, film_id = prepare_small_film(environment, cluster.hosts[0], tmp_path / "content")
     get_output(run_on_host(cluster.hosts[0], "prepare", film_id, "--cancel"))
@@ -229,7 +229,6 @@ def test_film_that_an_earlier_release_moves_is_prepared_again(environment, tmp_p
     cluster.hosts.append(new_host)
     cluster.wait_until_converged()
 
-    # Like release 0.2.0, this changes only the profile and the state.
     get_output(run_on_host(new_host, "move-profile", film_id, "--force"))
     new_host.wait_for_event("film_prepared")
     assert count_saved_segments(new_host, film_id) == 20
@@ -328,7 +327,6 @@ def test_host_whose_worker_is_upgraded_saves_no_wrong_byte_and_restarts(environm
     assert {path.stem for path in host.list_segment_files() if old_profile in path.parts} == {"-1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a move to another profile is a write to etcd")
 def test_kept_film_of_an_earlier_profile_plays_while_etcd_is_down(environment, tmp_path):
     cluster = environment.start_cluster(1, {"encoder.simulated_cost": "skip"})
     (host,) = cluster.hosts

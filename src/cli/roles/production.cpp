@@ -23,7 +23,7 @@ struct Production::Parts {
         sources(rpc, source_manager),
         builder(loop, sources, rpc.get_local_host(), launcher),
         indexer(loop, membership, catalogue, segments, source_manager, builder, rpc.get_local_host(), launcher),
-        move_indexer(rpc, catalogue, segments, source_manager, builder, launcher),
+        move_indexer(rpc, membership, catalogue, segments, source_manager, builder, launcher),
         mover(rpc, membership, catalogue, segments),
         indexes(loop, rpc, membership, catalogue, segments, indexer, mover),
         encoder_pool(loop, data_directory, launcher, ProcessPool::Kind::encoder),

@@ -77,7 +77,10 @@ Task<> HostRegistration::renew_registration() {
       last_key_check_time_ = loop_.now();
     }
     if (!is_written_) {
-      co_await etcd_.write_key({get_host_key(host.id), dump_json(host), *lease_});
+      Json registration = host;
+      // Without it, the previous release takes this host for one of release 0.3.0, and moves no film to it.
+      registration["supports_source_tags"] = true;
+      co_await etcd_.write_key({get_host_key(host.id), dump_json(registration), *lease_});
       co_await etcd_.write_key(make_roster_write(host.id, host.is_draining));
       is_written_ = true;
     }

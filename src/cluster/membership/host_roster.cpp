@@ -32,9 +32,8 @@ Task<bool> is_host_running(Rpc& rpc, HostId host) {
   try {
     co_await rpc.call(std::move(host), fleet_size_method, {}, {call_timeout});
     co_return true;
-  } catch (const Error& error) {
-    // Release 0.3.0 lacks the method.
-    co_return error.get_code() == ErrorCode::protocol_mismatch;
+  } catch (const Error&) {
+    co_return false;
   }
 }
 
@@ -74,14 +73,11 @@ void HostRoster::handle_registration(const HostInfo& host, std::int64_t revision
   if (!host.is_new) {
     hosts_.record_absent_host(host.id);
   }
-  const bool is_legacy = !host.supports_source_tags;
   members_.erase(host.id);
-  if (is_legacy) {
-    legacy_registrations_[host.id] = {host, revision};
-  } else if (!host.is_draining && !hosts_.is_local(host.id)) {
+  if (!host.is_draining && !hosts_.is_local(host.id)) {
     members_[host.id] = {false, get_unix_time_s(), revision};
   }
-  if (is_legacy || host.is_draining || retirements_.contains(host.id) || is_reconciling_) {
+  if (host.is_draining || retirements_.contains(host.id) || is_reconciling_) {
     request_reconciliation();
   }
 }
@@ -150,7 +146,6 @@ Task<> HostRoster::reconcile_lost_hosts() {
     }
     forgotten_hosts_.erase(host);
   }
-  co_await record_legacy_hosts();
   Entries entries = co_await read_entries();
   record_absent_hosts(entries);
   co_await restore_retirements(entries);
@@ -275,28 +270,6 @@ Task<> HostRoster::restore_members(Entries& entries) {
       co_await write_entry(write);
       entries[host] = member;
       log_info("member_written_back", {{"host", host}});
-    }
-  }
-}
-
-Task<> HostRoster::record_legacy_hosts() {
-  for (const auto& [host, seen] : std::map(legacy_registrations_)) {
-    const EtcdEntry member = co_await etcd_.read_key(member_prefix + host.value);
-    const bool is_retired = (co_await etcd_.read_key(retired_prefix + host.value)).revision != 0 ||
-                            parse_etcd_value<RosterEntry>(member).value_or(RosterEntry()).is_retired;
-    if (is_retired != seen.info.is_draining) {
-      // It is read after the entry, which an upgraded host writes after its registration.
-      const std::int64_t revision = (co_await etcd_.read_key(get_host_key(host))).revision;
-      const bool is_latest = revision == seen.incarnation || (revision == 0 && member.revision < seen.incarnation);
-      // The registration of a retired host that is not running comes from a snapshot.
-      if (is_latest && seen.info.is_draining) {
-        co_await write_entry(make_conditional_write(host, {true, get_unix_time_s()}, member.revision));
-      } else if (is_latest && co_await is_host_running(rpc_, host)) {
-        co_await write_entry(make_roster_write(host, false));
-      }
-    }
-    if (legacy_registrations_.at(host).incarnation == seen.incarnation) {
-      legacy_registrations_.erase(host);
     }
   }
 }

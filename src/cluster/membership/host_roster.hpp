@@ -29,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RosterEntry, is_retired, time_s,
 Etcd::Write make_roster_write(const HostId& host, bool is_retired);
 
 /// Corrects the lost hosts of a HostDirectory by etcd's roster, because a host misses the departures during its own
-/// downtime or outage. A host of release 0.3.0 writes no entry, so other hosts record what they have seen of it.
+/// downtime or outage.
 ///
 /// It writes back the retirements and the lost hosts that etcd has forgotten with its data or by a restored snapshot.
 class HostRoster {
@@ -72,8 +72,6 @@ class HostRoster {
   Task<bool> has_returned(HostId host, RosterEntry retirement);
   /// Adds, to `entries` and to etcd, each departed host of `members_` that has no entry or an earlier retirement.
   Task<> restore_members(Entries& entries);
-  /// Writes the entries of `legacy_registrations_`.
-  Task<> record_legacy_hosts();
   /// Throws ErrorCode::conflict if the key no longer has `write.expected_revision`.
   Task<> write_entry(Etcd::Write write);
   Task<> save_retirements(const Entries& entries);
@@ -87,8 +85,6 @@ class HostRoster {
   Entries retirements_;
   /// Each has the revision of the host's latest registration, and the time at which this host saw it.
   Entries members_;
-  /// The hosts of release 0.3.0 whose entry may be outdated, each with its latest registration.
-  std::map<HostId, HostDirectory::Registration> legacy_registrations_;
   bool are_retirements_saved_ = true;
   /// The hosts that the operator has forgotten, until etcd has recorded that.
   std::set<HostId> forgotten_hosts_;

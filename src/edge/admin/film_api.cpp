@@ -6,8 +6,9 @@
 #include "core/future.hpp"
 #include "core/info_hash.hpp"
 #include "core/log.hpp"
-#include "indexing/film_library.hpp"
+#include "indexing/film_importer.hpp"
 #include "indexing/profile_mover.hpp"
+#include "migration/catalogue_export.hpp"
 
 namespace playhead {
 namespace {
@@ -110,10 +111,10 @@ Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& reques
   request.require_film_access(id);
   const std::shared_ptr<const FilmRecord> film = co_await context.catalogue.fetch_film(id);
   if (request.get_query("cancel_episodes") == "true") {
-    co_await context.catalogue.remove_with_pending_episodes(id);
+    co_await context.catalogue.remove_film(id, {.ends_episodes = true});
   } else if (film) {
-    FilmLibrary library(context.loop, context.catalogue, context.segments, context.local_profile);
-    co_await library.complete_episodes(*film);
+    FilmImporter importer(context.loop, context.catalogue, context.segments, context.local_profile);
+    co_await importer.complete_episodes(*film);
     co_await context.catalogue.remove_film(id);
   }
   if (!film) {

@@ -6,7 +6,7 @@
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/unicode.hpp"
-#include "indexing/film_library.hpp"
+#include "indexing/film_importer.hpp"
 #include "indexing/indexing_status.hpp"
 #include "indexing/move_indexer.hpp"
 #include "jobs/job_protocol.hpp"
@@ -115,7 +115,7 @@ std::string_view fold_title(FilmApiContext& context, const std::string& title) {
   return entry->second;
 }
 
-FilmLibrary make_library(const FilmApiContext& context) {
+FilmImporter make_importer(const FilmApiContext& context) {
   return {context.loop, context.catalogue, context.segments, context.local_profile};
 }
 
@@ -150,12 +150,12 @@ Task<std::optional<Bytes>> fetch_poster(SegmentService& segments, SegmentKey key
 }  // namespace
 
 Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) {
-  FilmLibrary library = make_library(context);
+  FilmImporter importer = make_importer(context);
   const TorrentDescription torrent = parse_torrent_description(context.options, request);
   co_await run_blocking(context.loop, [&torrent] { validate_new_metainfo(torrent.metainfo); });
-  const FilmId film = co_await library.add_torrent(torrent);
-  const std::vector<TorrentVideo> videos = co_await library.list_videos(film);
-  co_return make_json_response({{"film_id", film}, {"videos", videos}, {"added_film_ids", library.get_added_films()}});
+  const FilmId film = co_await importer.add_torrent(torrent);
+  const std::vector<TorrentVideo> videos = co_await importer.list_videos(film);
+  co_return make_json_response({{"film_id", film}, {"videos", videos}, {"added_film_ids", importer.get_added_films()}});
 }
 
 Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
@@ -201,8 +201,8 @@ Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& reques
 
 Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
-  FilmLibrary library = make_library(context);
-  const std::vector<TorrentVideo> videos = co_await library.list_videos(film->id);
+  FilmImporter importer = make_importer(context);
+  const std::vector<TorrentVideo> videos = co_await importer.list_videos(film->id);
   co_return make_json_response({{"videos", videos}});
 }
 

@@ -1,1 +1,1 @@
-playhead_add_test(cluster playhead_fleet)
+playhead_add_test(cluster playhead_migration)

@@ -34,7 +34,7 @@ TEST_P(SupervisionTest, FleetConvergesAfterATaskHasThrown) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Tasks, SupervisionTest,
-                         testing::Values("cluster.follow_hosts", "cluster.follow_films", "cluster.save_hosts",
+                         testing::Values("cluster.follow_hosts", "cluster.follow_catalogue", "cluster.save_hosts",
                                          "cluster.probe_host", "cluster.renew_registration", "catalogue.check_films",
                                          "segments.announce_protection", "segments.repair_backlog",
                                          "segments.offer_shards", "store.load_table", "store.measure_space"));

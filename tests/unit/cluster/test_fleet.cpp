@@ -1,6 +1,7 @@
 #include "test_fleet.hpp"
 
 #include "cluster/membership/rendezvous.hpp"
+#include "migration/data_directory.hpp"
 
 namespace playhead {
 namespace {
@@ -49,11 +50,12 @@ TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
     : loop(fleet.time.add_loop()),
       rpc(std::make_unique<ReplyCountingRpc>(fleet.network.add_host(loop, fleet.get_host_id(number)),
                                              fleet.payload_counts[number], fleet.reply_counts[number])),
-      storage(loop, fleet.create_data_directory(number), fleet.store_options, disk),
+      storage(loop, convert_data_directory(disk, fleet.create_data_directory(number)), fleet.store_options, disk),
       cluster(loop, *rpc, storage,
               {.id = rpc->get_local_host(),
+               .public_url = "http://" + rpc->get_local_host().value,
                .profile = fleet.profile,
-               .supports_source_tags = fleet.supports_source_tags,
+               .fleet_version = fleet.fleet_version,
                .site = fleet.get_site(number)},
               fleet.get_data_directory(number), fleet.cluster_options,
               uses_etcd ? fleet.configured_etcd->connect_client(loop) : nullptr) {}
@@ -106,6 +108,10 @@ void TestFleet::add_film(int number, const std::string& film, std::size_t torren
 
 void TestFleet::remove_film(int number, const std::string& film) {
   run_task(number, get_host(number).catalogue.remove_film(FilmId(film)));
+}
+
+void TestFleet::purge_film(int number, const std::string& film) {
+  run_task(number, get_host(number).catalogue.remove_film(FilmId(film), {.should_purge = true}));
 }
 
 std::vector<std::string> TestFleet::list_films(int number) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fleet/cluster.hpp"
+#include "migration/legacy_catalogue.hpp"
 #include "store/segment_files.hpp"
 #include "support/fake_etcd.hpp"
 #include "support/temporary_directory.hpp"
@@ -27,6 +28,7 @@ class TestFleet {
     std::unique_ptr<Rpc> rpc;
     Storage storage;
     Cluster cluster;
+    LegacyCatalogue legacy_catalogue{cluster.get_film_catalogue()};
     Membership& membership = cluster.get_membership();
     Catalogue& catalogue = cluster.get_catalogue();
     SegmentService& segments = cluster.get_segments();
@@ -55,6 +57,7 @@ class TestFleet {
 
   void add_film(int number, const std::string& film, std::size_t torrent_size = 100);
   void remove_film(int number, const std::string& film);
+  void purge_film(int number, const std::string& film);
   std::vector<std::string> list_films(int number);
   /// Returns whether the host loads the torrent that add_film() stored.
   bool has_torrent(int number, const std::string& film, std::size_t torrent_size = 100);
@@ -84,7 +87,7 @@ class TestFleet {
   /// 0 for hosts without labels.
   int site_count = 0;
   ProfileId profile{"profile"};
-  bool supports_source_tags = true;
+  int fleet_version = current_fleet_version;
   StoreOptions store_options{.block_size = 1};
   ClusterOptions cluster_options;
   /// By sender, the number of replies whose payload is a segment.

@@ -224,23 +224,6 @@ TEST_F(IndexingTest, FollowsTheOwnershipOfTheFilm) {
   expect_reference_index_saved();
 }
 
-TEST_F(IndexingTest, ARequestWithoutTheFilmsSourceTagIsRetryable) {
-  start_production();
-  add_film(film, content).verify_range(whole_file);
-  wait_until_indexed();
-  run_until_complete(loop, catalogue.modify_film(
-                               film,
-                               [](FilmRecord& record) {
-                                 record.source->tag = "0a";
-                                 return true;
-                               },
-                               std::nullopt));
-  segments.saved.clear();
-
-  EXPECT_THAT([this] { run_until_complete(loop, production->get_indexes().load_media_index(film, profile, {})); },
-              throws_error(ErrorCode::host_unreachable));
-}
-
 TEST_F(IndexingTest, MakesLostObjectsAgain) {
   start_production();
   add_film(film, content).verify_range(whole_file);

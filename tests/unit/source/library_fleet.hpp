@@ -37,11 +37,17 @@ class SharedCatalogue final : public Catalogue {
   Task<> add_film(FilmRecord /*record*/, TorrentDescription /*torrent*/) override {
     throw std::logic_error("unexpected call");
   }
-  Task<> remove_film(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
+  Task<> remove_film(FilmId /*film*/, RemovalOptions /*options*/) override {
+    throw std::logic_error("unexpected call");
+  }
+  Task<> purge_released_pins(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
+  Task<> undelete_film(FilmId /*film*/, std::optional<TorrentDescription> /*torrent*/) override {
+    throw std::logic_error("unexpected call");
+  }
   std::vector<FilmId> list_removed_films() const override { return {}; }
-  EntryVersion get_entry_version(const FilmId& /*film*/) const override { throw std::logic_error("unexpected call"); }
-  Task<bool> restore_film(FilmId /*film*/, std::shared_ptr<const FilmRecord> /*record*/, TorrentDescription /*torrent*/,
-                          EntryVersion /*version*/, EntryOrigin /*origin*/) override {
+  void merge_entry(const FilmId& /*film*/, const FilmEntry& /*entry*/) override {}
+  Task<bool> restore_film(FilmId /*film*/, const FilmEntry& /*entry*/,
+                          std::optional<TorrentDescription> /*torrent*/) override {
     throw std::logic_error("unexpected call");
   }
 

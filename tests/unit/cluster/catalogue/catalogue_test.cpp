@@ -1,5 +1,6 @@
 #include "catalogue/catalogue_maintenance.hpp"
 #include "cluster/state_files.hpp"
+#include "migration/catalogue_export.hpp"
 #include "store/file_names.hpp"
 #include "support/error_matchers.hpp"
 #include "support/power_loss_disk.hpp"
@@ -127,29 +128,6 @@ TEST_F(CatalogueTest, HostRefusesToStartOnAFileOfALaterVersionAndKeepsIt) {
   EXPECT_EQ(read_file(path), content);
 }
 
-TEST_F(CatalogueTest, UpgradedHostReadsAgainTheMembersThatItsEarlierReleaseDropped) {
-  start_hosts(1);
-  add_film(0, "a");
-  run_task(0, get_host(0).catalogue.update_film({.id = FilmId("a"), .has_custom_title = true}, std::nullopt));
-  add_film(0, "b");
-  time.advance(5s);
-  kill_host(0);
-  const StateFiles files(get_system_disk(), get_data_directory(0));
-  for (const std::string& name : list_file_names(get_data_directory(0) / "catalogue")) {
-    Json content = *files.read_json("catalogue/" + name);
-    if (name == "cursor") {
-      content = {{"epoch", content.at("epoch")}, {"revision", content.at("revision")}};
-    } else {
-      content.at(0).at(1).at("record").erase("has_custom_title");
-    }
-    files.write_json("catalogue/" + name, content);
-  }
-
-  start_host(0);
-
-  EXPECT_TRUE(get_record(0, "a").has_custom_title);
-}
-
 TEST_F(CatalogueTest, FleetHostReplacesDamagedFiles) {
   start_hosts(1);
   add_film(0, "a");
@@ -223,14 +201,14 @@ TEST_F(CatalogueTest, FilmIsMissingOnlyIfEtcdOrARemovalSaysSo) {
   EXPECT_EQ(fetch_film("removed"), nullptr);
 }
 
-TEST_F(CatalogueTest, RemovalDeletesSegmentsAndTorrentsEverywhere) {
+TEST_F(CatalogueTest, PurgeDeletesSegmentsAndTorrentsEverywhere) {
   start_hosts(3);
   add_film(0, "film");
   mark_ready(0, "film", make_test_torrent("film", 200));
   publish_segment(0, make_test_key(0));
   time.advance(1s);
   EXPECT_EQ(etcd.count_keys("torrents/"), 1);
-  remove_film(1, "film");
+  purge_film(1, "film");
   time.advance(1s);
 
   EXPECT_EQ(etcd.count_keys("torrents/"), 0);
@@ -301,8 +279,8 @@ TEST_F(CatalogueTest, EmptyEtcdDropsNothingAndIsRestoredFromTheHosts) {
   time.advance(1min);
   int change_count = 0;
   const Subscription subscription = get_host(1).catalogue.subscribe([&](const FilmId&) { ++change_count; });
-  EXPECT_EQ(restore_catalogue(2, outdated_export), 2);
-  EXPECT_EQ(restore_catalogue(3, export_catalogue(4)), 1);
+  EXPECT_EQ(restore_catalogue(2, outdated_export), 0);
+  EXPECT_EQ(restore_catalogue(3, export_catalogue(4)), 0);
   time.advance(1s);
 
   EXPECT_EQ(change_count, 0);
@@ -329,7 +307,7 @@ TEST_F(CatalogueTest, RestoreRefusesInvalidEntries) {
   start_single_host(0, get_system_disk());
   add_film(0, "film");
   const Json valid_entry = export_catalogue(0).at(0);
-  for (const char* patch : {R"({"version": 3})", R"({"film": "other"})", R"({"metainfo_base64": "?"})", "[]",
+  for (const char* patch : {R"({"version": 4})", R"({"film": "other"})", R"({"metainfo_base64": "?"})", "[]",
                             R"({"film": "..", "record": {"id": ".."}})", R"({"metainfo_base64": "", "magnet": ""})"}) {
     Json entry = valid_entry;
     entry.merge_patch(Json::parse(patch));

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "support/error_matchers.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
@@ -19,15 +17,17 @@ class PartitionedHostTest : public testing::Test, protected TestFleet {
   }
 };
 
-TEST_F(PartitionedHostTest, HostWithoutEtcdCopiesARemovalFromItsPeers) {
-  etcd.set_cut_off(get_host(2).loop, true);
-  remove_film(0, "film");
+TEST_F(PartitionedHostTest, HostWithoutEtcdCopiesARemovalWithinFourSecondsWhateverTheFleetsSize) {
+  for (const int host_count : {3, 60}) {
+    etcd.set_cut_off(get_host(2).loop, false);
+    start_hosts(host_count);
+    add_film(0, "film");
+    time.advance(30s);
+    etcd.set_cut_off(get_host(2).loop, true);
+    remove_film(0, "film");
 
-  time.advance(1s);
-  // Expected to fail: the host has yet to notice that it has lost etcd.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch_film(), nullptr), "fetch_film");
-  time.advance(5s);
-  EXPECT_EQ(fetch_film(), nullptr);
+    EXPECT_TRUE(time.advance_until([this] { return list_films(2).empty(); }, 4s)) << host_count;
+  }
 }
 
 TEST_F(PartitionedHostTest, StoredRemovalIsFinalOnlyIfEtcdOrAPeerAnswers) {
@@ -42,7 +42,7 @@ TEST_F(PartitionedHostTest, StoredRemovalIsFinalOnlyIfEtcdOrAPeerAnswers) {
   EXPECT_THAT([&] { fetch_film(); }, throws_error(ErrorCode::catalogue_unavailable));
 }
 
-TEST_F(PartitionedHostTest, MinorityReportsNoLiveFilmAsRemoved) {
+TEST_F(PartitionedHostTest, MinorityThatHasMissedAnAdditionCatchesUpWhenOnePeerAnswers) {
   remove_film(0, "film");
   time.advance(30s);
   etcd.set_cut_off(get_host(1).loop, true);
@@ -50,8 +50,11 @@ TEST_F(PartitionedHostTest, MinorityReportsNoLiveFilmAsRemoved) {
   set_isolated(0, true);
   add_film(0, "film");
 
-  // Expected to fail: host 1 confirms the outdated removal.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(fetch_film(), Error), "throws nothing");
+  EXPECT_EQ(fetch_film(), nullptr);
+
+  set_isolated(0, false);
+
+  EXPECT_TRUE(time.advance_until([this] { return !list_films(1).empty() && !list_films(2).empty(); }, 6s));
 }
 
 }  // namespace

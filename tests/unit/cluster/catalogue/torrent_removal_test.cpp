@@ -16,7 +16,7 @@ TEST_F(TorrentRemovalTest, SingleHostDeletesTheTorrentThatAnInterruptedRemovalHa
   add_film(0, "removed");
   add_film(0, "other");
   fs::copy(directory, backup);
-  remove_film(0, "removed");
+  purge_film(0, "removed");
   kill_host(0);
   fs::copy(backup, directory, fs::copy_options::recursive | fs::copy_options::skip_existing);
   ASSERT_EQ(list_file_names(directory).size(), 2);
@@ -42,7 +42,7 @@ TEST_F(TorrentRemovalTest, FailedDeletionIsRepeatedUnlessTheTorrentIsAddedAgain)
     add_film(0, film, 100'000);
     // The sweep that follows a start would delete the file too.
     time.advance(5min);
-    remove_film(0, film);
+    purge_film(0, film);
   }
   add_film(0, "added-again", 100'000);
   time.advance(3s);

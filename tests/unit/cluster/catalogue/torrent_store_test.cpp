@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "catalogue/film_entry.hpp"
 #include "core/file.hpp"
 #include "store/file_names.hpp"
 #include "support/error_matchers.hpp"
@@ -111,7 +110,7 @@ TEST_F(TorrentStoreTest, HostThatLearnsOfARemovalLateKeepsTheTorrentThatWasAdded
     add_film(0, "film", ordinary_size);
     time.advance(1s);
     ASSERT_TRUE(has_torrent(round, "film", ordinary_size));
-    remove_film(0, "film");
+    purge_film(0, "film");
   }
   time.advance(1s);
   for (const auto& [number, host] : hosts) {
@@ -125,7 +124,7 @@ TEST_F(TorrentStoreTest, RemovalThatIsCopiedFromAPeerDeletesTheTorrent) {
   add_film(0, "film", ordinary_size);
   time.advance(2min);
   etcd.set_cut_off(get_host(2).loop, true);
-  remove_film(0, "film");
+  purge_film(0, "film");
   time.advance(30s);
 
   ASSERT_THAT(list_films(2), testing::IsEmpty());
@@ -139,7 +138,7 @@ TEST_F(TorrentStoreTest, RemovalAfterALossOfEtcdDeletesTheTorrent) {
   }
   etcd.erase_data();
   time.advance(2min);
-  remove_film(0, "film");
+  purge_film(0, "film");
   time.advance(30s);
 
   EXPECT_THAT(list_file_names(get_data_directory(1) / "torrents"), testing::IsEmpty());
@@ -150,24 +149,28 @@ TEST_F(TorrentStoreTest, HostThatNeverSawAFilmDeletesItsTorrentAfterTheRemoval) 
   add_film(0, "film", ordinary_size);
   kill_host(2);
   fs::remove_all(get_data_directory(2) / "catalogue");
-  remove_film(0, "film");
+  purge_film(0, "film");
   start_host(2);
   time.advance(2min);
 
   EXPECT_THAT(list_file_names(get_data_directory(2) / "torrents"), testing::IsEmpty());
 }
 
-// A known issue: etcd must not hold a private torrent, and only five hosts do.
-TEST_F(TorrentStoreTest, PrivateTorrentSurvivesTheLossOfFiveDisksAtOnce) {
+TEST_F(TorrentStoreTest, PrivateTorrentThatFiveDisksLoseAtOnceReturnsFromAManifest) {
   start_hosts(6);
-  add_torrent(0, make_test_torrent("film", 100, "http://tracker.test/" + passkey + "/announce"));
+  const TorrentDescription torrent = make_test_torrent("film", 100, "http://tracker.test/" + passkey + "/announce");
+  add_torrent(0, torrent);
   time.advance(10s);
   const std::vector<HostId> likely_owners = get_host(0).membership.rank_hosts(film.value, 5);
   std::erase_if(hosts,
                 [&](const auto& host) { return std::ranges::count(likely_owners, get_host_id(host.first)) > 0; });
   time.advance(30s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(load_torrent(hosts.begin()->first)), "no intact copy");
+  const int number = hosts.begin()->first;
+  EXPECT_THAT([&] { load_torrent(number); }, throws_error(ErrorCode::catalogue_unavailable));
+  Catalogue& catalogue = get_host(number).catalogue;
+  run_task(number, catalogue.restore_film(film, *catalogue.find_entry(film), torrent));
+  EXPECT_TRUE(load_torrent(number).metainfo == torrent.metainfo);
 }
 
 TEST_F(TorrentStoreTest, PasskeyIsNeitherInEtcdNorInAFileThatOthersCanRead) {
@@ -235,7 +238,7 @@ TEST_F(TorrentStoreTest, LastHostWritesBackAFilmWhoseTorrentHasAPasskey) {
   run_task(0, get_host(0).catalogue.modify_film(
                   FilmId("film"), [](FilmRecord& record) { return record.set_keep(true); }, std::nullopt));
 
-  EXPECT_EQ(etcd.count_keys("films/"), 1);
+  EXPECT_EQ(etcd.count_keys("catalogue/film"), 1);
 }
 
 }  // namespace

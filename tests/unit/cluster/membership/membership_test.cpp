@@ -163,6 +163,8 @@ TEST_F(MembershipTest, RestartedHostIsReachableAsSoonAsItIsReady) {
 TEST_F(MembershipTest, HostThatWasPausedSuspectsNobody) {
   network.set_conditions({.minimum_delay = 100ms, .maximum_delay = 200ms});
   start_hosts(2);
+  // A call of the other host's start would make that host suspect this one, and report a one-way link.
+  time.advance(10s);
   const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
   for (Duration running_time = 10ms; running_time < 900ms; running_time += 70ms) {
     time.set_paused(get_host(0).loop, true);
@@ -548,18 +550,13 @@ TEST_F(MembershipTest, LostHostCountsAfterEveryHostsFileIsLost) {
 /// Host 0 watches host 1.
 class RosterTest : public MembershipTest {
  protected:
-  void start_fleet(bool is_legacy) {
+  void start_fleet() {
     start_host(0);
-    supports_source_tags = !is_legacy;
     start_other_host();
   }
 
-  /// Release 0.3.0 registers, but writes no roster entry.
   void start_other_host() {
     start_host(1);
-    if (!supports_source_tags) {
-      etcd.delete_prefix("members/" + get_host_id(1).value);
-    }
     time.advance(15s);
   }
 
@@ -578,7 +575,7 @@ class RosterTest : public MembershipTest {
 };
 
 TEST_F(RosterTest, HostThatIsLostWithTheDataOfEtcdCountsUntilItIsForgotten) {
-  start_fleet(false);
+  start_fleet();
   hosts.clear();
   etcd.erase_data();
   start_host(0);
@@ -593,7 +590,7 @@ TEST_F(RosterTest, HostThatIsLostWithTheDataOfEtcdCountsUntilItIsForgotten) {
 }
 
 TEST_F(RosterTest, SnapshotFromTheMiddleOfARestartHidesNoLaterLoss) {
-  start_fleet(false);
+  start_fleet();
   stop_other_host();
   const auto restore_etcd = etcd.save_snapshot();
   start_other_host();
@@ -628,8 +625,8 @@ TEST_F(RosterTest, SnapshotUndoesNoRetirementFromAnEmptiedEtcd) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_host_count, 0), "lost_host_count");
 }
 
-TEST_F(RosterTest, SnapshotMakesNoRetiredLegacyHostLost) {
-  start_fleet(true);
+TEST_F(RosterTest, SnapshotMakesNoRetiredHostLost) {
+  start_fleet();
   const auto restore_etcd = etcd.save_snapshot();
   stop_other_host();
 

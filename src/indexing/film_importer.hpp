@@ -21,10 +21,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TorrentVideo, file_index, path, size, title, 
 ///
 /// The film whose id is the info hash is the torrent's main video. Each other episode of a season pack, and each
 /// explicitly chosen file, is a film whose id ends with the file's index. No episode is added under both kinds of id.
-class FilmLibrary {
+class FilmImporter {
  public:
   /// New films get `profile`.
-  FilmLibrary(EventLoop& loop, Catalogue& catalogue, SegmentService& segments, ProfileId profile)
+  FilmImporter(EventLoop& loop, Catalogue& catalogue, SegmentService& segments, ProfileId profile)
       : loop_(loop), catalogue_(catalogue), segments_(segments), profile_(std::move(profile)) {}
 
   /// Adds the chosen file, or else the main video and, if its files are known, every other episode. Returns the film
@@ -32,9 +32,9 @@ class FilmLibrary {
   Task<FilmId> add_torrent(TorrentDescription torrent);
   /// Adds the episodes besides the main video, once the metadata of a magnet link has arrived. One that has been
   /// removed after `addition_version`, that of the main film, stays removed.
-  Task<> add_other_episodes(TorrentDescription torrent, EntryVersion addition_version);
+  Task<> add_other_episodes(TorrentDescription torrent, Timestamp addition_version);
   /// Likewise adds the films of a further magnet link of `torrent`, whose `so` has `selected_indexes`.
-  Task<> add_selection(TorrentDescription torrent, std::set<int> selected_indexes, EntryVersion addition_version);
+  Task<> add_selection(TorrentDescription torrent, std::set<int> selected_indexes, Timestamp addition_version);
   /// Completes an addition of episodes that the indexing of `main_film` has begun. No host would resume it after that
   /// film's removal.
   Task<> complete_episodes(FilmRecord main_film);

@@ -1,4 +1,4 @@
-#include "indexing/film_library.hpp"
+#include "indexing/film_importer.hpp"
 
 #include "core/future.hpp"
 #include "core/log.hpp"
@@ -32,14 +32,14 @@ std::optional<ReleaseFile> find_main_file(const TorrentContents& contents, bool 
 }  // namespace
 
 /// A torrent, and what the catalogue has of it.
-struct FilmLibrary::Release {
+struct FilmImporter::Release {
   TorrentDescription torrent;
   TorrentContents contents;
   ReleaseFiles episodes;
   /// The file of the film whose id is the info hash, if the catalogue has that film.
   std::optional<ReleaseFile> main_film_file;
   /// That of the request which is being completed; 0 for a new request.
-  EntryVersion addition_version = 0;
+  Timestamp addition_version = 0;
   /// The hash with which new ids begin. For a hybrid torrent, it is that of the films which the catalogue has.
   std::string id_hash;
   /// The ids in the catalogue, by what follows their hash.
@@ -59,7 +59,7 @@ struct FilmLibrary::Release {
   }
 };
 
-Task<FilmId> FilmLibrary::add_torrent(TorrentDescription torrent) {
+Task<FilmId> FilmImporter::add_torrent(TorrentDescription torrent) {
   const Release release = co_await inspect_release(torrent);
   const FilmId film = co_await add_release(release);
   // The metadata may have arrived since the inspection, too early for indexing to see this link's selection.
@@ -72,8 +72,8 @@ Task<FilmId> FilmLibrary::add_torrent(TorrentDescription torrent) {
   co_return film;
 }
 
-Task<> FilmLibrary::add_selection(TorrentDescription torrent, std::set<int> selected_indexes,
-                                  EntryVersion addition_version) {
+Task<> FilmImporter::add_selection(TorrentDescription torrent, std::set<int> selected_indexes,
+                                   Timestamp addition_version) {
   Release release = co_await inspect_release(std::move(torrent));
   release.torrent.file_index.reset();
   release.contents.selected_indexes = std::move(selected_indexes);
@@ -83,7 +83,7 @@ Task<> FilmLibrary::add_selection(TorrentDescription torrent, std::set<int> sele
   co_await add_release(std::move(release));
 }
 
-Task<FilmId> FilmLibrary::add_release(Release release) {
+Task<FilmId> FilmImporter::add_release(Release release) {
   const std::optional<int> file_index = release.torrent.file_index;
   const std::optional<ReleaseFile> file =
       co_await run_blocking(loop_, [&] { return find_main_file(release.contents, !file_index); });
@@ -98,7 +98,7 @@ Task<FilmId> FilmLibrary::add_release(Release release) {
   co_return film;
 }
 
-FilmId FilmLibrary::choose_film_id(const Release& release, const ReleaseFile& file) const {
+FilmId FilmImporter::choose_film_id(const Release& release, const ReleaseFile& file) const {
   const FilmId main_film = release.make_film_id(std::nullopt);
   const FilmId indexed_film = release.make_film_id(file.index);
   const bool is_pack = !release.episodes.empty();
@@ -111,23 +111,15 @@ FilmId FilmLibrary::choose_film_id(const Release& release, const ReleaseFile& fi
   return is_pack && catalogue_.find_film(indexed_film) ? indexed_film : main_film;
 }
 
-Task<> FilmLibrary::add_other_episodes(TorrentDescription torrent, EntryVersion addition_version) {
+Task<> FilmImporter::add_other_episodes(TorrentDescription torrent, Timestamp addition_version) {
   Release release = co_await inspect_release(std::move(torrent));
   const FilmId main_film = release.make_film_id(std::nullopt);
-  const auto is_added = [&](const ReleaseFile& episode) {
-    return release.find_film_id(episode) != main_film && catalogue_.find_film(release.find_film_id(episode));
-  };
-  release.addition_version = addition_version;
-  // An earlier release's request has no version. Once it has added episodes, it precedes every removal.
-  if (addition_version == 0) {
-    release.addition_version = std::ranges::any_of(release.episodes, is_added)
-                                   ? oldest_version
-                                   : catalogue_.estimate_addition_version(main_film);
-  }
+  // The request of release 0.3.0 or an earlier one may have no timestamp, and then precedes every removal.
+  release.addition_version = addition_version != 0 ? addition_version : -1;
   co_await add_episodes(release, main_film);
 }
 
-Task<> FilmLibrary::complete_episodes(FilmRecord main_film) {
+Task<> FilmImporter::complete_episodes(FilmRecord main_film) {
   if (!main_film.has_pending_episodes) {
     co_return;
   }
@@ -156,7 +148,7 @@ Task<> FilmLibrary::complete_episodes(FilmRecord main_film) {
   }
 }
 
-Task<std::vector<TorrentVideo>> FilmLibrary::list_videos(FilmId film) {
+Task<std::vector<TorrentVideo>> FilmImporter::list_videos(FilmId film) {
   const Release release = co_await inspect_release(co_await catalogue_.load_torrent(film));
   std::map<int, std::shared_ptr<const FilmRecord>> records;
   for (const ReleaseFile& file : release.contents.files) {
@@ -178,7 +170,7 @@ Task<std::vector<TorrentVideo>> FilmLibrary::list_videos(FilmId film) {
   co_return videos;
 }
 
-std::vector<std::shared_ptr<const FilmRecord>> FilmLibrary::list_known_films(const TorrentContents& contents) const {
+std::vector<std::shared_ptr<const FilmRecord>> FilmImporter::list_known_films(const TorrentContents& contents) const {
   const Catalogue::Films& films = catalogue_.get_films();
   std::vector<std::shared_ptr<const FilmRecord>> known_films;
   const auto add_films = [&](const std::string& hash) {
@@ -199,7 +191,7 @@ std::vector<std::shared_ptr<const FilmRecord>> FilmLibrary::list_known_films(con
   return known_films;
 }
 
-Task<FilmLibrary::Release> FilmLibrary::inspect_release(TorrentDescription torrent) {
+Task<FilmImporter::Release> FilmImporter::inspect_release(TorrentDescription torrent) {
   Release release{torrent, co_await run_blocking(loop_, [&] { return inspect_torrent(torrent); })};
   if (!torrent.file_index && release.contents.selected_indexes.size() == 1) {
     release.torrent.file_index = *release.contents.selected_indexes.begin();
@@ -245,7 +237,7 @@ Task<FilmLibrary::Release> FilmLibrary::inspect_release(TorrentDescription torre
   co_return release;
 }
 
-Task<std::int64_t> FilmLibrary::find_expected_film_size(std::shared_ptr<const FilmRecord> film, bool is_torrent_lost) {
+Task<std::int64_t> FilmImporter::find_expected_film_size(std::shared_ptr<const FilmRecord> film, bool is_torrent_lost) {
   if (!is_torrent_lost || film->source || film->is_new()) {
     co_return film->expected_film_size;
   }
@@ -253,7 +245,7 @@ Task<std::int64_t> FilmLibrary::find_expected_film_size(std::shared_ptr<const Fi
   co_return index ? index->get_film_size() : 0;
 }
 
-Task<> FilmLibrary::add_episodes(const Release& release, FilmId main_film) {
+Task<> FilmImporter::add_episodes(const Release& release, FilmId main_film) {
   const std::size_t count = release.episodes.size();
   if (count > maximum_episode_count || count * release.torrent.metainfo.size() > maximum_pack_metainfo_size) {
     throw Error(
@@ -269,7 +261,7 @@ Task<> FilmLibrary::add_episodes(const Release& release, FilmId main_film) {
   }
 }
 
-Task<> FilmLibrary::add_film(const Release& release, FilmId film, std::optional<ReleaseFile> file) {
+Task<> FilmImporter::add_film(const Release& release, FilmId film, std::optional<ReleaseFile> file) {
   const bool is_main_film = film == release.make_film_id(std::nullopt);
   TorrentDescription torrent = release.torrent;
   if (is_main_film) {

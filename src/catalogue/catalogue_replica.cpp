@@ -1,0 +1,196 @@
+#include "catalogue/catalogue_replica.hpp"
+
+#include "core/hash.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+/// It is in the topic, and is written before any entry, so followers receive it first. No film has this id.
+constexpr std::string_view fleet_id_name = ".fleet";
+constexpr std::string_view single_host_prefix = "single-host/";
+constexpr int imports_per_iteration = 100;
+
+FilmEntry parse_entry(std::string_view value) { return Json::parse(value).get<FilmEntry>(); }
+
+/// Returns whether a host that restarted with `previous` would serve a removed film, or evict protected segments. An
+/// import makes no such change.
+bool is_urgent_change(const FilmRecord& previous, const FilmRecord* next) {
+  return next == nullptr || previous.keep != next->keep || previous.prepared_renditions != next->prepared_renditions ||
+         (next->removal_version != 0 && previous.state != next->state) ||
+         (previous.state == FilmState::ready &&
+          (previous.title != next->title || previous.get_track_profile() != next->get_track_profile()));
+}
+
+}  // namespace
+
+std::string generate_single_host_fleet_id() {
+  return fmt::format("{}{}", single_host_prefix, encode_hex(generate_random_bytes(8)));
+}
+
+bool has_same_source(const FilmRecord& previous, const FilmRecord& next) {
+  if (previous.source && next.source) {
+    return previous.source == next.source;
+  }
+  // The record of a film that release 0.3.0 or an earlier one has indexed does not name its files.
+  if (previous.state == FilmState::ready && next.state == FilmState::ready) {
+    return previous.get_source_tag() == next.get_source_tag() &&
+           (previous.profile != next.profile || Json(previous.info) == Json(next.info));
+  }
+  return previous.addition_version == next.addition_version && (previous.is_new() || !next.is_new());
+}
+
+CatalogueReplica::CatalogueReplica(const ReplicationContext& context, Hooks hooks)
+    : loop_(context.loop),
+      etcd_(context.etcd),
+      hooks_(std::move(hooks)),
+      map_(context, film_map_name, catalogue_topic, *this, "restore an export or add the missing films again") {
+  // A crash during an import leaves entries of two fleets.
+  std::set<std::string> fleet_ids;
+  for (const std::string& key : map_.list_keys()) {
+    const FilmEntry entry = parse_entry(*map_.find_value(key));
+    fleet_ids.insert(entry.fleet_id);
+    update_record(FilmId(key), entry);
+  }
+  for (const std::string& fleet_id : fleet_ids) {
+    if (fleet_id.starts_with(single_host_prefix) == (etcd_ == nullptr) || (etcd_ != nullptr && fleet_id_.empty())) {
+      fleet_id_ = fleet_id;
+    }
+  }
+  // What a host does alone must not count as commands of the fleet that it has left.
+  if (etcd_ == nullptr && fleet_id_.empty()) {
+    fleet_id_ = generate_single_host_fleet_id();
+  }
+  has_foreign_entries_ = fleet_ids.size() > fleet_ids.count(fleet_id_);
+}
+
+std::shared_ptr<const FilmRecord> CatalogueReplica::find_film(const FilmId& film) const {
+  const auto found = films_.find(film);
+  return found == films_.end() ? nullptr : found->second;
+}
+
+FilmEntry CatalogueReplica::read_entry(const FilmId& film) const {
+  const std::string* value = map_.find_value(film.value);
+  return value == nullptr ? FilmEntry{fleet_id_} : import_entry(parse_entry(*value), fleet_id_);
+}
+
+CommandId CatalogueReplica::make_command_id() {
+  return {encode_hex(generate_random_bytes(8)), clock_.make_timestamp()};
+}
+
+Task<std::int64_t> CatalogueReplica::establish_fleet_id() {
+  EtcdEntry stored;
+  while (etcd_ != nullptr && stored.value.empty()) {
+    stored = co_await etcd_->read_key(catalogue_topic.get_key(fleet_id_name));
+    if (stored.value.empty()) {
+      std::string fleet_id = fleet_id_;
+      if (!is_fleet_id_confirmed_) {
+        fleet_id = co_await hooks_.choose_fleet_id();
+      }
+      co_await etcd_->write_key({.key = stored.key, .value = fleet_id, .expected_revision = stored.revision});
+    } else if (is_fleet_id_confirmed_ = true; stored.value != fleet_id_) {
+      log_info("fleet_id_set", {{"fleet_id", stored.value}, {"previous_fleet_id", fleet_id_}});
+      fleet_id_ = stored.value;
+      has_foreign_entries_ = true;
+      map_.get_copy().set_cursor({});
+    }
+  }
+  co_await import_entries();
+  co_return stored.revision;
+}
+
+Task<> CatalogueReplica::import_entries() {
+  const Subscription lock = co_await import_mutex_.acquire();
+  int import_count = 0;
+  while (std::exchange(has_foreign_entries_, false)) {
+    for (const std::string& key : map_.list_keys()) {
+      if (std::string value = dump_json(read_entry(FilmId(key))); value != *map_.find_value(key)) {
+        map_.replace_value(key, std::move(value));
+        if (++import_count % imports_per_iteration == 0) {
+          co_await loop_.sleep_for(1ms);
+        }
+      }
+    }
+  }
+  if (import_count > 0) {
+    log_info("catalogue_imported", {{"fleet_id", fleet_id_}, {"entry_count", import_count}});
+    loop_.spawn(map_.get_copy().flush());
+  }
+}
+
+std::optional<std::string> CatalogueReplica::join_values(const std::string& key, const std::string* current,
+                                                         std::string_view received) {
+  if (key == fleet_id_name) {
+    return std::nullopt;
+  }
+  FilmEntry entry = parse_entry(received);
+  if (fleet_id_.empty() && !entry.fleet_id.starts_with(single_host_prefix)) {
+    fleet_id_ = entry.fleet_id;
+  }
+  // One of the two hosts has yet to read the id from etcd, and will import its entries then.
+  if (entry.fleet_id != fleet_id_) {
+    return std::nullopt;
+  }
+  for (const auto& [id, addition] : entry.additions) {
+    // It throws if a member has the wrong type.
+    derive_record(FilmId(key), addition);
+  }
+  if (current != nullptr) {
+    entry = join_entries(std::move(entry), import_entry(parse_entry(*current), fleet_id_));
+  }
+  return dump_json(entry);
+}
+
+void CatalogueReplica::handle_change(const std::string& key) {
+  const FilmId film(key);
+  const std::shared_ptr<const FilmRecord> previous = find_film(film);
+  const bool was_removed = is_removed(film);
+  update_record(film, read_entry(film));
+  const std::shared_ptr<const FilmRecord> next = find_film(film);
+  if (etcd_ != nullptr && (previous ? is_urgent_change(*previous, next.get()) : was_removed)) {
+    map_.get_copy().save_item_soon(key);
+  }
+  callbacks_.notify(film);
+}
+
+void CatalogueReplica::update_record(const FilmId& film, const FilmEntry& entry) {
+  static auto& film_gauge = get_gauge("playhead_catalogue_films", "Films in this host's copy of the catalogue.");
+  clock_.observe(entry.get_latest_timestamp());
+  const std::shared_ptr<const FilmRecord> previous = find_film(film);
+  const std::shared_ptr<const FilmRecord> next = derive_record(film, entry);
+  if (previous) {
+    films_.erase(film);
+    films_by_title_.erase(previous);
+  }
+  if (previous && next && !has_same_source(*previous, *next)) {
+    // Subscribers drop their state of the previous film, whether or not this host has seen its removal.
+    callbacks_.notify(film);
+    replacement_callbacks_.notify(*previous, *next);
+  }
+  if (next) {
+    films_[film] = next;
+    films_by_title_.insert(next);
+    removed_films_.erase(film);
+  } else {
+    removed_films_.insert(film);
+  }
+  film_gauge.Set(static_cast<double>(films_.size()));
+}
+
+void CatalogueReplica::inspect_batch(const ChangeBatch& batch) {
+  const auto is_other_fleet_id = [this](const EtcdEntry& entry) {
+    return entry.get_name() == fleet_id_name && entry.value != fleet_id_;
+  };
+  // The relay may lag behind etcd, so only a direct read changes the id.
+  if (std::ranges::any_of(batch.entries, is_other_fleet_id)) {
+    start_task(loop_, establish_fleet_id());
+    throw Error(ErrorCode::catalogue_unavailable, "etcd has another fleet id than this host");
+  }
+}
+
+Task<KeyRevisions> CatalogueReplica::prepare_write(std::string /*key*/) {
+  const std::int64_t revision = co_await establish_fleet_id();
+  co_return KeyRevisions{{catalogue_topic.get_key(fleet_id_name), revision}};
+}
+
+}  // namespace playhead

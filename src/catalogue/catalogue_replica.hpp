@@ -1,0 +1,88 @@
+#pragma once
+
+#include "catalogue/entry_commands.hpp"
+#include "cluster/replicated_map.hpp"
+
+namespace playhead {
+
+inline constexpr Topic catalogue_topic{"catalogue", false, {"cluster.poll_catalogue"}};
+/// The name of the map's files.
+inline constexpr auto film_map_name = "films";
+
+/// Returns a new id for the fleet of a host that runs alone.
+std::string generate_single_host_fleet_id();
+
+/// This host's copy of the film entries, the records that derive from them, and the fleet's id.
+///
+/// Entries are joined only within one fleet. The id in etcd is the fleet's, and a host that finds another one on its
+/// disk imports all its entries. An etcd without an id never gets one from a disk, because a host that has been moved
+/// to a trial fleet would then give it the identity of its original fleet.
+class CatalogueReplica : private ReplicatedMap::Mediator {
+ public:
+  struct Hooks {
+    /// Returns the id for an etcd that has none, unless this process has already seen one there.
+    std::function<Task<std::string>()> choose_fleet_id;
+    /// Called before an entry that etcd lacks is written back.
+    std::function<Task<>(FilmId)> prepare_write_back;
+  };
+
+  CatalogueReplica(const ReplicationContext& context, Hooks hooks);
+
+  ReplicatedMap& get_map() { return map_; }
+  const Catalogue::Films& get_films() const { return films_; }
+  const Catalogue::FilmsByTitle& get_films_by_title() const { return films_by_title_; }
+  std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const;
+  /// The films that have an entry and no record.
+  const std::set<FilmId>& get_removed_films() const { return removed_films_; }
+  bool is_removed(const FilmId& film) const { return removed_films_.contains(film); }
+  /// Returns an entry without additions if the film is unknown.
+  FilmEntry read_entry(const FilmId& film) const;
+  /// Empty on a host that has an empty disk and has reached neither etcd nor a peer.
+  const std::string& get_fleet_id() const { return fleet_id_; }
+  CommandId make_command_id();
+
+  /// See Catalogue::subscribe().
+  Subscription subscribe(std::function<void(const FilmId&)> on_change) {
+    return callbacks_.subscribe(std::move(on_change));
+  }
+  /// Calls `on_replacement` with the previous and the next record when a film with another source takes over an id.
+  Subscription subscribe_replacements(std::function<void(const FilmRecord&, const FilmRecord&)> on_replacement) {
+    return replacement_callbacks_.subscribe(std::move(on_replacement));
+  }
+
+  /// Reads the fleet's id from etcd, or stores one there, and imports the entries if it is new to this host. Returns
+  /// the revision of its key. A host that runs alone only imports.
+  Task<std::int64_t> establish_fleet_id();
+
+ private:
+  std::optional<std::string> join_values(const std::string& key, const std::string* current,
+                                         std::string_view received) override;
+  void handle_change(const std::string& key) override;
+  void inspect_batch(const ChangeBatch& batch) override;
+  Task<KeyRevisions> prepare_write(std::string key) override;
+  Task<> prepare_write_back(std::string key) override { return hooks_.prepare_write_back(FilmId(std::move(key))); }
+
+  void update_record(const FilmId& film, const FilmEntry& entry);
+  Task<> import_entries();
+
+  EventLoop& loop_;
+  Etcd* etcd_;
+  Hooks hooks_;
+  ReplicatedMap map_;
+  std::string fleet_id_;
+  /// This process has read `fleet_id_` from etcd, so it may store it there again after a loss of etcd's data.
+  bool is_fleet_id_confirmed_ = false;
+  bool has_foreign_entries_ = false;
+  Semaphore import_mutex_{loop_, 1};
+  HybridClock clock_;
+  Catalogue::Films films_;
+  Catalogue::FilmsByTitle films_by_title_;
+  std::set<FilmId> removed_films_;
+  CallbackList<const FilmId&> callbacks_;
+  CallbackList<const FilmRecord&, const FilmRecord&> replacement_callbacks_;
+};
+
+/// Returns whether all that has been derived from the film of `previous` is valid for that of `next`.
+bool has_same_source(const FilmRecord& previous, const FilmRecord& next);
+
+}  // namespace playhead

@@ -1,0 +1,271 @@
+#include <ranges>
+
+#include "catalogue/film_catalogue.hpp"
+#include "core/hash.hpp"
+#include "core/info_hash.hpp"
+#include "store/file_names.hpp"
+#include "swarm/torrent_editing.hpp"
+#include "swarm/torrent_validation.hpp"
+
+// The members of FilmCatalogue that change entries.
+namespace playhead {
+namespace {
+
+constexpr auto reserve_name = "removal-reserve";
+constexpr std::size_t reserve_size = 1 << 20;
+
+}  // namespace
+
+Task<> FilmCatalogue::replace_torrent(Edit& edit, TorrentDescription torrent) {
+  edit.torrent = co_await run_blocking(loop_, [&] { return EncodedTorrent(edit.film, torrent); });
+  Addition& addition = *edit.entry.find_current_addition();
+  std::vector<std::string> digests = sort_current_torrents(addition);
+  digests.resize(std::min<std::size_t>(digests.size(), 1));
+  if (digests != std::vector{edit.torrent->digest}) {
+    set_torrent(addition, edit.torrent->digest, digests, edit.command.timestamp);
+  }
+}
+
+Task<> FilmCatalogue::add_film(FilmRecord record, TorrentDescription torrent) {
+  check_file_name(record.id.value);
+  co_await edit_entry(record.id, EditKind::other, [&](Edit& edit) { return edit_addition(record, torrent, edit); });
+}
+
+Task<bool> FilmCatalogue::is_request_withdrawn(const FilmRecord& episode, Edit& edit) {
+  std::set<std::string> info_hashes = episode.info_hashes;
+  info_hashes.insert(get_info_hash(episode.id));
+  for (const std::string& main_film : info_hashes) {
+    const std::int64_t revision = co_await map_.refresh_value(main_film);
+    if (main_film != episode.id.value) {
+      edit.expected_revisions[catalogue_topic.get_key(main_film)] = revision;
+    }
+    const FilmEntry main_entry = replica_.read_entry(FilmId(main_film));
+    if (std::ranges::any_of(std::views::values(main_entry.additions), [&](const Addition& addition) {
+          return addition.are_episodes_removed && !addition.is_live() && addition.added_at >= episode.addition_version;
+        })) {
+      co_return true;
+    }
+  }
+  co_return edit.entry.find_current_addition() ==
+      nullptr&& std::ranges::any_of(std::views::values(edit.entry.additions), [&](const Addition& addition) {
+        return addition.requests.contains(edit.command.token) || addition.removed_at > episode.addition_version;
+      });
+}
+
+/// A known film is written even if nothing is new, because that also repairs a torrent that has been lost or damaged.
+Task<bool> FilmCatalogue::edit_addition(const FilmRecord& record, const TorrentDescription& torrent, Edit& edit) {
+  const bool is_episode_of_earlier_request = record.addition_version != 0;
+  if (is_episode_of_earlier_request) {
+    // Every indexer of the pack derives this id, so a late one creates an addition that is already removed.
+    edit.command.token = fmt::format("{:016x}", compute_checksum(record.id.value, record.addition_version));
+    if (co_await is_request_withdrawn(record, edit)) {
+      co_return false;
+    }
+  }
+  const std::shared_ptr<const FilmRecord> known = derive_record(record.id, edit.entry);
+  if (!known) {
+    Addition& addition = apply_addition(edit.entry, record, edit.command);
+    addition.added_at = is_episode_of_earlier_request ? record.addition_version : addition.added_at;
+    edit.is_new_film = true;
+    co_await replace_torrent(edit, torrent);
+    co_return true;
+  }
+  const Addition& addition = *edit.entry.find_current_addition();
+  // Indexing the film again would bring back the bytes that were checked against wrong piece layers.
+  if (const auto stored = co_await torrents_.load_stored_torrent(record.id, addition)) {
+    co_await run_blocking(loop_, [&] { validate_stored_metainfo(stored->decode().metainfo); });
+  }
+  const std::optional<TorrentDescription> merged = co_await torrents_.merge_torrent(record.id, addition, torrent);
+  FilmRecord next = *known;
+  if (next.has_pending_episodes) {
+    next.pending_selections.insert(record.pending_selections.begin(), record.pending_selections.end());
+  }
+  if (!merged) {
+    // The choice of files is lost with the torrent, so nothing that was derived from them may be used.
+    next.info = {};
+    next.is_file_undecided = record.is_file_undecided;
+    next.expected_film_size = record.expected_film_size;
+    next.is_source_undecided = true;
+    next.keep = std::exchange(next.was_kept, false) ? true : next.keep;
+  }
+  if (!merged || next.state == FilmState::failed) {
+    next.state = FilmState::indexing;
+    next.failure = {};
+  }
+  apply_modification(edit.entry, next, edit.command);
+  if (!is_episode_of_earlier_request) {
+    apply_addition(edit.entry, record, edit.command);
+  }
+  co_await replace_torrent(edit, merged.value_or(torrent));
+  co_return true;
+}
+
+// NOLINTBEGIN(cppcoreguidelines-avoid-capturing-lambda-coroutines): edit_entry() owns each editor while it runs.
+Task<> FilmCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
+                                  std::optional<TorrentDescription> torrent) {
+  co_await edit_entry(film, EditKind::modification, [&](Edit& edit) -> Task<bool> {
+    const std::shared_ptr<const FilmRecord> current = derive_record(film, edit.entry);
+    if (!current) {
+      throw make_missing_film_error(film);
+    }
+    FilmRecord next = *current;
+    if (!modify(next)) {
+      co_return false;
+    }
+    if (torrent) {
+      const Addition& addition = *edit.entry.find_current_addition();
+      TorrentDescription merged = (co_await torrents_.merge_torrent(film, addition, *torrent)).value_or(*torrent);
+      merged.file_index = torrent->file_index;
+      merged.appended_file_indexes = torrent->appended_file_indexes;
+      co_await replace_torrent(edit, std::move(merged));
+    }
+    apply_modification(edit.entry, next, edit.command);
+    co_return true;
+  });
+}
+
+Task<> FilmCatalogue::merge_concurrent_torrents(FilmId film) {
+  co_await edit_entry(film, EditKind::other, [&](Edit& edit) -> Task<bool> {
+    const std::vector<std::string> digests = list_unmerged_torrents(edit.entry);
+    if (digests.empty()) {
+      co_return false;
+    }
+    Addition& addition = *edit.entry.find_current_addition();
+    std::optional<TorrentDescription> merged = co_await torrents_.load_torrent(film, addition);
+    for (const std::string& digest : digests) {
+      const std::optional<EncodedTorrent> other = co_await torrents_.get_store().load_torrent(film, digest);
+      if (other && merged) {
+        merged = co_await run_blocking(loop_, [&] { return merge_torrents(*merged, other->decode()); });
+      } else if (other) {
+        merged = co_await torrents_.merge_torrent(film, addition, other->decode());
+      }
+      // An unreachable torrent is given up only if it can add no more than trackers.
+      if (!merged || (!other && merged->metainfo.empty())) {
+        throw make_lost_torrent_error(film);
+      }
+    }
+    co_await replace_torrent(edit, *merged);
+    set_torrent(addition, edit.torrent->digest, digests, edit.command.timestamp);
+    co_return true;
+  });
+}
+
+Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
+  const auto editor = [&](Edit& edit) -> Task<bool> {
+    const std::string previous = dump_json(edit.entry);
+    apply_removal(edit.entry, options.should_purge ? PinStatus::purged : PinStatus::withdrawn, edit.command);
+    for (Addition& addition : std::views::values(edit.entry.additions)) {
+      addition.are_episodes_removed = addition.are_episodes_removed || options.ends_episodes;
+    }
+    co_return dump_json(edit.entry) != previous;
+  };
+  const std::shared_ptr<const FilmRecord> record = find_film(film);
+  Subscription lock;
+  if (context_.etcd == nullptr) {
+    lock = co_await reserve_mutex_.acquire();
+  }
+  bool needs_reserve = false;
+  try {
+    co_await edit_entry(film, EditKind::other, editor);
+  } catch (const Error& error) {
+    if (context_.etcd != nullptr || error.get_code() != ErrorCode::disk_full) {
+      throw;
+    }
+    needs_reserve = true;
+  }
+  if (needs_reserve) {
+    co_await run_blocking(loop_, [this] { context_.files.remove_file(reserve_name); });
+    co_await edit_entry(film, EditKind::other, editor);
+  }
+  if (options.ends_episodes || (record && record->is_file_undecided)) {
+    // The relay may be on a stalled host.
+    co_await map_.refresh_prefix(film.value + "-");
+  }
+}
+
+Task<> FilmCatalogue::restore_reserve() {
+  // A write that does not fit takes all free space until it fails.
+  const Subscription lock = co_await reserve_mutex_.acquire();
+  try {
+    co_await run_blocking(loop_, [this] {
+      if (!context_.files.has_file(reserve_name)) {
+        // A file system cannot compress random bytes.
+        context_.files.write_file(reserve_name, Bytes(generate_random_bytes(reserve_size)));
+      }
+    });
+  } catch (const std::runtime_error& error) {
+    log_debug("removal_reserve_not_written", {{"reason", error.what()}});
+  }
+}
+
+Task<> FilmCatalogue::purge_released_pins(FilmId film) {
+  co_await edit_entry(film, EditKind::other, [](Edit& edit) -> Task<bool> {
+    apply_pin_purge(edit.entry);
+    co_return !edit.entry.additions.empty();
+  });
+}
+
+Task<> FilmCatalogue::undelete_film(FilmId film, std::optional<TorrentDescription> torrent) {
+  co_await edit_entry(film, EditKind::other, [&](Edit& edit) -> Task<bool> {
+    if (edit.entry.find_current_addition() != nullptr) {
+      co_return false;
+    }
+    if (edit.entry.find_restorable_addition() == nullptr) {
+      throw Error(ErrorCode::not_found, fmt::format("film {} is not in the trash; add its torrent", film));
+    }
+    apply_undeletion(edit.entry, edit.command);
+    const Addition& addition = *edit.entry.find_current_addition();
+    std::optional<TorrentDescription> restored;
+    if (torrent) {
+      restored = (co_await torrents_.merge_torrent(film, addition, *torrent)).value_or(*torrent);
+    } else {
+      restored = co_await torrents_.load_torrent(film, addition);
+    }
+    if (!restored) {
+      throw make_lost_torrent_error(film);
+    }
+    co_await replace_torrent(edit, *std::move(restored));
+    co_return true;
+  });
+}
+
+// NOLINTEND(cppcoreguidelines-avoid-capturing-lambda-coroutines)
+
+Task<bool> FilmCatalogue::restore_film(FilmId film, const FilmEntry& entry, std::optional<TorrentDescription> torrent) {
+  check_file_name(film.value);
+  return edit_entry(std::move(film), EditKind::other, [this, entry, torrent = std::move(torrent)](Edit& edit) {
+    return edit_restoration(entry, torrent, edit);
+  });
+}
+
+Task<bool> FilmCatalogue::edit_restoration(const FilmEntry& restored, const std::optional<TorrentDescription>& torrent,
+                                           Edit& edit) {
+  const std::string previous = dump_json(edit.entry);
+  const bool is_foreign = restored.fleet_id != edit.entry.fleet_id;
+  const bool is_unknown = edit.entry.additions.empty();
+  const FilmEntry imported = import_entry(restored, edit.entry.fleet_id);
+  const auto is_known = [&](const std::string& id) { return edit.entry.additions.contains(id); };
+  // Another fleet's entry says nothing about a film for which this fleet has a history of its own.
+  if (!is_foreign || is_unknown || std::ranges::any_of(std::views::keys(imported.additions), is_known)) {
+    edit.entry = join_entries(std::move(edit.entry), imported);
+  }
+  if (is_foreign && is_unknown) {
+    apply_adoption(edit.entry, edit.command);
+  }
+  if (const Addition* addition = edit.entry.find_current_addition(); addition != nullptr && torrent) {
+    const std::optional<EncodedTorrent> stored = co_await torrents_.load_stored_torrent(edit.film, *addition);
+    if (!stored || (!torrent->metainfo.empty() && stored->decode().metainfo.empty())) {
+      const std::optional<TorrentDescription> merged = co_await torrents_.merge_torrent(edit.film, *addition, *torrent);
+      const auto exported = derive_record(edit.film, restored);
+      if (!merged && !(exported && has_same_source(*exported, derive_record(edit.film, *addition)))) {
+        throw make_lost_torrent_error(edit.film);
+      }
+      co_await replace_torrent(edit, merged.value_or(*torrent));
+    }
+  }
+  const ShardedMap::Item* item = map_.get_copy().find_item(edit.film.value);
+  co_return edit.torrent || dump_json(edit.entry) != previous ||
+      (context_.etcd != nullptr && item != nullptr && !item->is_published);
+}
+
+}  // namespace playhead

@@ -1,0 +1,305 @@
+#include "cluster/replicated_map.hpp"
+
+#include <numeric>
+#include <ranges>
+
+#include "core/exponential_backoff.hpp"
+
+namespace playhead {
+namespace {
+
+/// From the digest of the caller's whole copy to the digests of the callee's shards, or to null if both are equal.
+using CompareMethod = RpcMethod<std::uint64_t, std::optional<ShardedMap::Digests>>;
+using ReadShardMethod = RpcMethod<std::size_t, Bytes>;
+constexpr Duration compare_timeout = 1800ms;
+constexpr Duration shard_timeout = 5s;
+constexpr Duration gossip_interval = 1s;
+constexpr std::size_t gossip_peer_count = 2;
+/// A relay can miss a write that reuses a revision of a restored etcd, so copies are also compared while etcd works.
+constexpr Duration verification_interval = 1min;
+constexpr std::size_t prefix_page_size = 50;
+/// Every host may find that etcd lacks the same keys. These limit the whole fleet to 1,000 writes a second.
+constexpr Duration publication_delay_per_host = 20ms;
+constexpr int publications_per_round = 10;
+
+std::uint64_t combine_digests(const ShardedMap::Digests& digests) {
+  return std::reduce(digests.begin(), digests.end(), 0UL, std::bit_xor());
+}
+
+std::int64_t draw_index(EventLoop& loop, std::size_t count) {
+  return static_cast<std::int64_t>(loop.draw_uniform() * static_cast<double>(count));
+}
+
+}  // namespace
+
+ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::string& name, const Topic& topic,
+                             Mediator& mediator, std::string_view repair_advice)
+    : loop_(context.loop),
+      hosts_(context.hosts),
+      etcd_(context.etcd),
+      topic_(topic),
+      mediator_(mediator),
+      copy_(loop_, context.files, name, etcd_ != nullptr ? "" : repair_advice),
+      compare_method_name_("replica.compare_" + name),
+      read_method_name_("replica.read_" + name),
+      follower_(loop_, context.rpc, hosts_, topic, std::bind_front(&ReplicatedMap::apply_batch, this)) {
+  if (etcd_ == nullptr) {
+    return;
+  }
+  for (const auto& [key, item] : std::views::join(copy_.get_shards())) {
+    if (!item.is_published) {
+      unpublished_keys_.insert(key);
+    }
+  }
+  relay_.emplace(loop_, context.rpc, *etcd_, topic,
+                 [this](const EtcdEntry& deleted) { mark_unpublished(deleted.get_name()); });
+  context.rpc.register_method(
+      CompareMethod{compare_method_name_.c_str()}, [this](std::uint64_t digest, const RpcContext&) {
+        return digest == combine_digests(copy_.get_digests()) ? std::nullopt : std::optional(copy_.get_digests());
+      });
+  context.rpc.register_method(ReadShardMethod{read_method_name_.c_str()}, [this](std::size_t index, const RpcContext&) {
+    return ShardedMap::encode_shard(copy_.get_shards().at(index));
+  });
+}
+
+const std::string* ReplicatedMap::find_value(std::string_view key) const {
+  const ShardedMap::Item* item = copy_.find_item(key);
+  return item == nullptr ? nullptr : &item->value;
+}
+
+std::vector<std::string> ReplicatedMap::list_keys() const {
+  std::vector<std::string> keys;
+  std::ranges::copy(std::views::keys(std::views::join(copy_.get_shards())), std::back_inserter(keys));
+  return keys;
+}
+
+std::optional<std::string> ReplicatedMap::try_join(const std::string& key, const std::string* current,
+                                                   std::string_view received) {
+  if (current != nullptr && *current == received) {
+    return *current;
+  }
+  try {
+    // The shard files separate their fields by these characters.
+    return key.find_first_of("\t\n") == std::string::npos ? mediator_.join_values(key, current, received)
+                                                          : std::nullopt;
+  } catch (const Json::exception& exception) {
+    log_warning("etcd_value_ignored", {{"key", topic_.get_key(key)}, {"reason", exception.what()}});
+    return std::nullopt;
+  }
+}
+
+void ReplicatedMap::store_value(const std::string& key, std::string value, bool is_published) {
+  const std::string* current = find_value(key);
+  const bool is_changed = current == nullptr || *current != value;
+  copy_.set_item(key, {std::move(value), is_published});
+  if (is_published) {
+    unpublished_keys_.erase(key);
+  } else if (etcd_ != nullptr && unpublished_keys_.insert(key).second) {
+    publication_needed_.notify_all();
+  }
+  if (is_changed) {
+    mediator_.handle_change(key);
+  }
+}
+
+void ReplicatedMap::mark_unpublished(const std::string& key) {
+  if (const std::string* value = find_value(key)) {
+    store_value(key, *value, false);
+  }
+}
+
+void ReplicatedMap::merge_value(const std::string& key, std::string_view value) {
+  const std::string* current = find_value(key);
+  if (auto joined = try_join(key, current, value); joined && (current == nullptr || *joined != *current)) {
+    store_value(key, *std::move(joined), false);
+  }
+}
+
+void ReplicatedMap::replace_value(const std::string& key, std::string value) {
+  store_value(key, std::move(value), false);
+}
+
+void ReplicatedMap::erase_key(const std::string& key) {
+  unpublished_keys_.erase(key);
+  copy_.erase_item(key);
+}
+
+void ReplicatedMap::apply_entry(const EtcdEntry& entry) {
+  const std::string key = entry.get_name();
+  std::optional<std::string> joined = entry.value.empty() ? std::nullopt : try_join(key, find_value(key), entry.value);
+  if (!joined) {
+    mark_unpublished(key);
+    return;
+  }
+  // The value may have members of a later release, which a write-back would drop.
+  const bool is_published = *joined == entry.value || joined == try_join(key, nullptr, entry.value);
+  store_value(key, *std::move(joined), is_published);
+}
+
+void ReplicatedMap::apply_batch(const ChangeBatch& batch) {
+  mediator_.inspect_batch(batch);
+  if (batch.is_reset) {
+    std::ranges::for_each(list_keys(), std::bind_front(&ReplicatedMap::mark_unpublished, this));
+  }
+  std::ranges::for_each(batch.entries, std::bind_front(&ReplicatedMap::apply_entry, this));
+  copy_.set_cursor(batch.cursor);
+  is_catching_up_ = batch.has_more;
+  if (!batch.has_more) {
+    confirmed_at_ = std::max(confirmed_at_, batch.confirmed_at);
+    publication_needed_.notify_all();
+  }
+}
+
+Task<bool> ReplicatedMap::modify_value(std::string key, Planner plan) {
+  if (etcd_ == nullptr) {
+    const Subscription lock = co_await write_mutex_.acquire();
+    const std::optional<Change> change = co_await plan();
+    if (change) {
+      co_await copy_.commit_item(key, {change->value}, [&] { merge_value(key, change->value); });
+    }
+    co_return change.has_value();
+  }
+  while (true) {
+    KeyRevisions expected_revisions = co_await mediator_.prepare_write(key);
+    const std::int64_t revision = co_await refresh_value(key);
+    std::optional<Change> change = co_await plan();
+    if (!change) {
+      co_return false;
+    }
+    if (revision == 0 && find_value(key) != nullptr) {
+      co_await mediator_.prepare_write_back(key);
+    }
+    expected_revisions.merge(change->expected_revisions);
+    const Etcd::Write write{.key = topic_.get_key(key),
+                            .value = std::move(change->value),
+                            .expected_revision = revision,
+                            .deleted_range = change->deleted_range,
+                            .other_expected_revisions = std::move(expected_revisions)};
+    if (co_await etcd_->write_key(write)) {
+      apply_entry({write.key, write.value});
+      co_return true;
+    }
+  }
+}
+
+Task<> ReplicatedMap::publish_value(std::string key) {
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): modify_value() owns it while it runs.
+  const auto plan = [&]() -> Task<std::optional<Change>> {
+    co_return unpublished_keys_.contains(key) ? std::optional(Change{*find_value(key)}) : std::nullopt;
+  };
+  if (co_await modify_value(key, plan)) {
+    log_debug("value_published", {{"key", topic_.get_key(key)}});
+  }
+}
+
+Task<std::int64_t> ReplicatedMap::refresh_value(std::string key) {
+  if (etcd_ == nullptr) {
+    co_return 0;
+  }
+  const EtcdEntry entry = co_await etcd_->read_key(topic_.get_key(key));
+  // Mediator::join_values() must not get a part of a key that a client has chosen.
+  if (entry.get_name() == key) {
+    apply_entry(entry);
+  }
+  co_return entry.revision;
+}
+
+Task<> ReplicatedMap::refresh_prefix(std::string prefix) {
+  for (Etcd::KeyRange range = Etcd::KeyRange::from_prefix(topic_.get_key(prefix)); etcd_ != nullptr;) {
+    const Etcd::Page page = co_await etcd_->read_range(range, prefix_page_size);
+    std::ranges::for_each(page.entries, std::bind_front(&ReplicatedMap::apply_entry, this));
+    if (page.entries.size() < prefix_page_size) {
+      break;
+    }
+    range.begin = page.entries.back().key + '\0';
+  }
+}
+
+Task<> ReplicatedMap::follow_etcd() {
+  co_await follower_.start(copy_.get_cursor());
+  loop_.supervise(fmt::format("cluster.publish_{}", topic_.name), [this] { return publish_missing_values(); });
+}
+
+Task<> ReplicatedMap::publish_missing_values() {
+  for (ExponentialBackoff backoff(500ms, 10s);;) {
+    while (unpublished_keys_.empty() || is_catching_up_) {
+      co_await publication_needed_.wait();
+    }
+    const double fleet_delay_s = to_seconds(publication_delay_per_host * std::ssize(hosts_.get_hosts()));
+    co_await loop_.sleep_for(from_seconds(fleet_delay_s * loop_.draw_uniform()));
+    try {
+      for (int count = 0; count < publications_per_round && !unpublished_keys_.empty() && !is_catching_up_; ++count) {
+        // Hosts that choose at random rarely choose the same key, and no failing key blocks the others.
+        co_await publish_value(*std::next(unpublished_keys_.begin(), draw_index(loop_, unpublished_keys_.size())));
+      }
+      backoff.reset();
+      continue;
+    } catch (const Error& error) {
+      log_debug("value_not_published", {{"topic", topic_.name}, {"reason", error.what()}});
+    }
+    co_await backoff.wait(loop_);
+  }
+}
+
+Task<bool> ReplicatedMap::copy_from_peer(HostId peer) {
+  const TimePoint started_at = loop_.now();
+  const auto reply = co_await hosts_.try_call(peer, CompareMethod{compare_method_name_.c_str()},
+                                              combine_digests(copy_.get_digests()), {compare_timeout});
+  if (!reply) {
+    co_return false;
+  }
+  if (const std::optional<ShardedMap::Digests>& digests = *reply) {
+    const Subscription lock = co_await transfer_mutex_.acquire();
+    for (std::size_t index = 0; index < ShardedMap::shard_count; ++index) {
+      if (digests->at(index) == 0 || digests->at(index) == copy_.get_digests().at(index)) {
+        continue;
+      }
+      const auto shard = co_await hosts_.try_call(peer, ReadShardMethod{read_method_name_.c_str()}, index,
+                                                  {shard_timeout, {}, TrafficClass::bulk});
+      if (!shard) {
+        co_return false;
+      }
+      for (const auto& [key, item] : ShardedMap::decode_shard(shard->view())) {
+        merge_value(key, item.value);
+      }
+    }
+  }
+  peer_confirmed_at_ = std::max(peer_confirmed_at_, started_at);
+  co_return true;
+}
+
+Task<> ReplicatedMap::copy_from_peers(std::size_t peer_count) {
+  std::vector<const HostId*> candidates;
+  for (const HostId& host : std::views::keys(hosts_.get_hosts())) {
+    if (!hosts_.is_local(host) && !hosts_.is_suspected(host)) {
+      candidates.push_back(&host);
+    }
+  }
+  std::vector<Future<bool>> copies;
+  while (copies.size() < peer_count && !candidates.empty()) {
+    const auto peer = candidates.begin() + draw_index(loop_, candidates.size());
+    copies.push_back(start_task(loop_, copy_from_peer(**peer)));
+    candidates.erase(peer);
+  }
+  for (const Future<bool>& copy : copies) {
+    co_await copy.get();
+  }
+}
+
+void ReplicatedMap::start_gossip(std::function<bool()> is_etcd_current) {
+  loop_.supervise(fmt::format("cluster.gossip_{}", topic_.name), [this, is_etcd_current = std::move(is_etcd_current)] {
+    return gossip_periodically(is_etcd_current);
+  });
+}
+
+Task<> ReplicatedMap::gossip_periodically(std::function<bool()> is_etcd_current) {
+  for (TimePoint verification_time = loop_.now() + verification_interval;;) {
+    co_await loop_.sleep_for(gossip_interval);
+    if (!is_etcd_current() || loop_.now() >= verification_time) {
+      verification_time = loop_.now() + verification_interval;
+      co_await copy_from_peers(gossip_peer_count);
+    }
+  }
+}
+
+}  // namespace playhead

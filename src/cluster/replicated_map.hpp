@@ -1,0 +1,128 @@
+#pragma once
+
+#include "cluster/membership/change_follower.hpp"
+#include "cluster/sharded_map.hpp"
+
+namespace playhead {
+
+/// What a ReplicatedMap uses of its host. `etcd` is null for a host that runs alone.
+struct ReplicationContext {
+  EventLoop& loop;
+  Rpc& rpc;
+  HostDirectory& hosts;
+  Etcd* etcd;
+  StateFiles files;
+};
+
+/// etcd's keys, each with its revision.
+using KeyRevisions = std::map<std::string, std::int64_t>;
+
+/// A map of which every host has a whole copy, and whose values are state-based CRDTs.
+///
+/// Whatever arrives from etcd, a peer or the disk is joined into the copy, so nothing is ever lost to an older state.
+/// etcd is the carrier: changes reach the hosts through the topic's relays, and any host writes back the keys for which
+/// etcd has less than it has. Hosts compare their copies directly only at a start and while etcd does not answer.
+class ReplicatedMap {
+ public:
+  struct Change {
+    std::string value;
+    /// Both as in Etcd::Write.
+    std::optional<Etcd::KeyRange> deleted_range;
+    KeyRevisions expected_revisions;
+  };
+  /// Reads the map, and returns the next value of a key or nullopt to keep it. It may be called several times.
+  using Planner = std::function<Task<std::optional<Change>>()>;
+
+  /// What the map's owner defines.
+  class Mediator {
+   public:
+    virtual ~Mediator() = default;
+
+    /// Returns the join of `current`, which may be null, and `received`, in a form that is equal for equal states.
+    /// Returns nullopt or throws Json::exception to ignore `received`.
+    virtual std::optional<std::string> join_values(const std::string& key, const std::string* current,
+                                                   std::string_view received) = 0;
+    /// Called after the value of `key` has changed.
+    virtual void handle_change(const std::string& key) = 0;
+    /// Called before a batch is applied. If it throws ErrorCode::catalogue_unavailable, the batch is delivered again.
+    virtual void inspect_batch(const ChangeBatch& /*batch*/) {}
+    /// Called before each attempt to write `key` to etcd. Returns the revisions that other keys must still have.
+    virtual Task<KeyRevisions> prepare_write(std::string /*key*/) { co_return KeyRevisions(); }
+    /// Called before the map writes a key that it has and etcd lacks.
+    virtual Task<> prepare_write_back(std::string /*key*/) { co_return; }
+  };
+
+  /// `name` names the files and the calls between peers. See ShardedMap for `repair_advice`, which applies to a host
+  /// that runs alone.
+  ReplicatedMap(const ReplicationContext& context, const std::string& name, const Topic& topic, Mediator& mediator,
+                std::string_view repair_advice);
+
+  ShardedMap& get_copy() { return copy_; }
+  const ShardedMap& get_copy() const { return copy_; }
+  /// Returns null if this host lacks `key`. The result is valid until the caller suspends or changes the map.
+  const std::string* find_value(std::string_view key) const;
+  std::vector<std::string> list_keys() const;
+  std::size_t count_unpublished_keys() const { return unpublished_keys_.size(); }
+  /// The copy has every change that etcd had at this time.
+  TimePoint get_confirmation_time() const { return confirmed_at_; }
+  /// The time at which the latest comparison began that a peer has answered in full.
+  TimePoint get_peer_confirmation_time() const { return peer_confirmed_at_; }
+
+  /// Joins `value` into the copy. It reaches the disk and etcd in the background.
+  void merge_value(const std::string& key, std::string_view value);
+  /// Like merge_value(), but without a join: for a change of representation that every host makes by itself.
+  void replace_value(const std::string& key, std::string value);
+  /// Forgets `key` on this host only. Mediator::join_values() must ignore it from then on.
+  void erase_key(const std::string& key);
+  /// Makes the result of `plan` durable, in etcd or on the disk of a host that runs alone, and then visible. No other
+  /// write comes between the state that `plan` reads and this one. Returns whether it has written.
+  Task<bool> modify_value(std::string key, Planner plan);
+  /// Returns once etcd has the current value of `key`.
+  Task<> publish_value(std::string key);
+  /// Joins etcd's value into the copy, and returns its revision. Returns 0 on a host that runs alone.
+  Task<std::int64_t> refresh_value(std::string key);
+  /// The same for the keys that begin with `prefix`.
+  Task<> refresh_prefix(std::string prefix);
+
+  /// Returns once the copy has all that etcd has. From then on it follows etcd and writes back.
+  Task<> follow_etcd();
+  /// Joins the copy of `peer`, and returns whether it has answered every call.
+  Task<bool> copy_from_peer(HostId peer);
+  /// Does that for `peer_count` random hosts, draining ones included.
+  Task<> copy_from_peers(std::size_t peer_count);
+  /// Copies from two peers every second while `is_etcd_current` returns false, so a change reaches n hosts in about
+  /// log3(n) seconds. Otherwise it does that once a minute.
+  void start_gossip(std::function<bool()> is_etcd_current);
+
+ private:
+  std::optional<std::string> try_join(const std::string& key, const std::string* current, std::string_view received);
+  void store_value(const std::string& key, std::string value, bool is_published);
+  void mark_unpublished(const std::string& key);
+  void apply_entry(const EtcdEntry& entry);
+  void apply_batch(const ChangeBatch& batch);
+  Task<> publish_missing_values();
+  Task<> gossip_periodically(std::function<bool()> is_etcd_current);
+
+  EventLoop& loop_;
+  HostDirectory& hosts_;
+  Etcd* etcd_;
+  Topic topic_;
+  Mediator& mediator_;
+  ShardedMap copy_;
+  std::string compare_method_name_;
+  std::string read_method_name_;
+  std::optional<ChangeRelay> relay_;
+  ChangeFollower follower_;
+  std::set<std::string> unpublished_keys_;
+  /// The follower is between the pages of one read, so etcd may have keys that seem unpublished.
+  bool is_catching_up_ = true;
+  Condition publication_needed_{loop_};
+  TimePoint confirmed_at_ = TimePoint::min();
+  TimePoint peer_confirmed_at_ = TimePoint::min();
+  /// Serializes the writes of a host that runs alone.
+  Semaphore write_mutex_{loop_, 1};
+  /// Shards are read from one peer at a time, so what several peers have is transferred once.
+  Semaphore transfer_mutex_{loop_, 1};
+};
+
+}  // namespace playhead

@@ -1,0 +1,70 @@
+#include "migration/data_directory.hpp"
+
+#include "catalogue/catalogue_replica.hpp"
+#include "catalogue/torrent_store.hpp"
+#include "migration/legacy_entry.hpp"
+#include "migration/source_chunks.hpp"
+#include "swarm/torrent_contents.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr auto legacy_cursor_name = "catalogue/cursor";
+
+/// Returns the content of a shard that an earlier release has written: a JSON array.
+std::optional<Json> read_legacy_shard(const StateFiles& files, const std::string& name) {
+  const std::optional<Bytes> content = files.read_file(name);
+  return content && content->view().starts_with('[') ? std::make_optional(Json::parse(content->view())) : std::nullopt;
+}
+
+/// Returns the files of a film that has several, or nullopt. Release 0.3.0 names them only in the film's torrent.
+std::optional<SourceChoice> find_joined_source(const StateFiles& files, const Json& legacy_entry) {
+  if (legacy_entry.at("record").is_null()) {
+    return std::nullopt;
+  }
+  std::optional<SourceChoice> source = legacy_entry.at("record").get<FilmRecord>().source;
+  if (const auto stored =
+          source ? std::nullopt : files.read_file("torrents/" + legacy_entry.at("torrent_digest").get<std::string>())) {
+    if (const TorrentDescription torrent = EncodedTorrent(*stored).decode(); !torrent.appended_file_indexes.empty()) {
+      source = {torrent.file_index, torrent.appended_file_indexes, inspect_torrent(torrent).source_size};
+    }
+  }
+  return source && !source->appended_file_indexes.empty() ? source : std::nullopt;
+}
+
+void convert_film_shards(Disk& disk, const std::filesystem::path& data_directory) {
+  const StateFiles files(disk, data_directory);
+  // The epoch of the etcd that the disk has followed becomes that fleet's id; see LegacyCatalogue::fetch_fleet_id().
+  const std::string epoch = files.read_json(legacy_cursor_name).value_or(Json::object()).value("epoch", "");
+  const std::string single_host_id = generate_single_host_fleet_id();
+  std::size_t entry_count = 0;
+  for (std::size_t shard_index = 0; shard_index < ShardedMap::shard_count; ++shard_index) {
+    const std::string name = ShardedMap::get_shard_name(film_map_name, shard_index);
+    if (const std::optional<Json> legacy_shard = read_legacy_shard(files, name)) {
+      ShardedMap::Shard shard;
+      for (const Json& item : *legacy_shard) {
+        if (const std::optional<SourceChoice> source = find_joined_source(files, item.at(1))) {
+          identify_source_chunks(disk, data_directory, item.at(0), *source);
+        }
+        const bool is_local = epoch.empty() || item.at(1).at("is_local");
+        shard[item.at(0)].value = dump_json(convert_legacy_entry(item.at(1), is_local ? single_host_id : epoch));
+      }
+      files.write_file(name, ShardedMap::encode_shard(shard));
+      entry_count += shard.size();
+    }
+  }
+  files.remove_file("catalogue/fleet-change");
+  files.remove_file(legacy_cursor_name);
+  if (entry_count > 0) {
+    log_info("catalogue_converted", {{"entry_count", entry_count}});
+  }
+}
+
+}  // namespace
+
+std::filesystem::path convert_data_directory(Disk& disk, const std::filesystem::path& data_directory) {
+  convert_film_shards(disk, data_directory);
+  return data_directory;
+}
+
+}  // namespace playhead

@@ -1,0 +1,281 @@
+#include <random>
+#include <thread>
+
+#include "catalogue_fixture.hpp"
+
+// Losses and snapshots of etcd, moved hosts and foreign exports.
+namespace playhead {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// The parameter is `cluster.fleet_id`.
+struct DataLossTest : CatalogueFixture, testing::WithParamInterface<const char*> {
+  DataLossTest() { cluster_options.fleet_id = GetParam(); }
+
+  /// Stops every host, erases etcd, and adds the film at host `number`, whose disk is empty.
+  void add_film_after_data_loss(int number) {
+    stop_hosts();
+    etcd.erase_data();
+    start_host(number);
+    add_film(number, "film");
+  }
+};
+
+TEST_P(DataLossTest, RunningHostsKeepTheFleetIdAndWriteEveryEntryBack) {
+  start_with_film(3);
+  const FilmEntry expected = get_entry(0);
+  etcd.erase_data();
+
+  expect_convergence();
+  EXPECT_EQ(read_key("catalogue/film").value, dump_json(expected));
+  stop_hosts();
+  start_host(3);
+  EXPECT_TRUE(has_torrent(3, "film"));
+}
+
+TEST_P(DataLossTest, RemovalAppliesWhicheverStoppedHostReturnsFirst) {
+  start_with_film(2);
+  kill_host(1);
+  remove_film(0, "film");
+  stop_hosts();
+  etcd.erase_data();
+
+  start_and_settle(1);
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_THAT(list_films(1), IsEmpty());
+}
+
+TEST_P(DataLossTest, RemovalDeletesNoAdditionThatItHasNotRead) {
+  start_with_film(1);
+  remove_film(0, "film");
+  add_film_after_data_loss(1);
+  const std::set<PinId> pins = list_live_pins(get_entry(1));
+
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_EQ(get_pin_status(get_entry(0), pins), PinStatus::live);
+}
+
+TEST_P(DataLossTest, CommandsOfARemovedFilmDoNotApplyToTheNextAddition) {
+  start_with_film(2);
+  rename_film(0, "Removed");
+  modify_film(0, [](FilmRecord& record) { record.set_keep(false); });
+  time.advance(5s);
+  kill_host(1);
+  remove_film(0, "film");
+  add_film_after_data_loss(2);
+
+  start_and_settle(1);
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_EQ(get_record(2).title, "Title");
+  EXPECT_EQ(get_record(2).keep, std::nullopt);
+}
+
+TEST_P(DataLossTest, SnapshotUndoesNoCommandAndNoAdditionThatFollowsARemoval) {
+  start_with_film(2);
+  const auto restore_etcd = etcd.save_snapshot();
+  rename_film(0, "Later");
+  restore_etcd();
+  expect_convergence();
+  EXPECT_EQ(get_record(1).title, "Later");
+
+  remove_film(0, "film");
+  stop_hosts();
+  restore_etcd();
+  start_and_settle(2);
+  add_film(2, "film");
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_THAT(list_films(0), ElementsAre("film"));
+}
+
+TEST_P(DataLossTest, ConcurrentTrackersAreMerged) {
+  start_with_film(1);
+  const auto restore_etcd = etcd.save_snapshot();
+  const auto add_tracker = [&](int number, const std::string& tracker) {
+    run_task(number, get_host(number).catalogue.add_film({film}, make_test_torrent("film", 100, tracker)));
+  };
+  add_tracker(0, "http://first.test/announce");
+  stop_hosts();
+  restore_etcd();
+  start_and_settle(1);
+  add_tracker(1, "http://second.test/announce");
+
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_THAT(std::string(run_task(1, get_host(1).catalogue.load_torrent(film)).metainfo.view()),
+              testing::AllOf(testing::HasSubstr("first.test"), testing::HasSubstr("second.test")));
+}
+
+INSTANTIATE_TEST_SUITE_P(FleetIds, DataLossTest, testing::Values("", "club"));
+
+struct ConfiguredFleetIdTest : CatalogueFixture {
+  ConfiguredFleetIdTest() { cluster_options.fleet_id = "club"; }
+};
+
+TEST_F(ConfiguredFleetIdTest, SnapshotFromBeforeADataLossUndoesNoCommand) {
+  start_with_film(2);
+  const auto restore_etcd = etcd.save_snapshot();
+  stop_hosts();
+  etcd.erase_data();
+  start_host(1);
+  rename_film(1, "Later");
+  stop_hosts();
+  restore_etcd();
+  std::filesystem::remove(get_data_directory(1) / "hosts");
+
+  start_and_settle(0);
+  start_and_settle(1);
+
+  expect_convergence();
+  EXPECT_EQ(get_record(0).title, "Later");
+}
+
+TEST_F(ConfiguredFleetIdTest, OldExportUndoesNoRemovalOfAStoppedHost) {
+  start_with_film(1);
+  const Json exported = export_film(0);
+  remove_film(0, "film");
+  stop_hosts();
+  etcd.erase_data();
+  start_host(1);
+  restore_film(1, exported);
+
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_THAT(list_films(1), IsEmpty());
+}
+
+/// Host 0 is the fleet, and host 1 runs in a trial fleet.
+struct ForeignStateTest : CatalogueFixture {
+  void start_trial_host() {
+    configured_etcd = &trial_etcd;
+    start_host(1);
+    configured_etcd = &etcd;
+    time.advance(30s);
+  }
+
+  void expect_unchanged_film(const FilmEntry& original) {
+    expect_convergence();
+    EXPECT_EQ(get_record(0).title, "Title");
+    EXPECT_EQ(list_live_pins(get_entry(0)), list_live_pins(original));
+  }
+
+  FakeEtcd trial_etcd{time.add_loop()};
+
+  ~ForeignStateTest() override { hosts.clear(); }
+};
+
+TEST_F(ForeignStateTest, HostThatReturnsFromATrialFleetBringsNoneOfItsCommands) {
+  start_with_film(2);
+  const FilmEntry original = get_entry(0);
+  kill_host(1);
+  start_trial_host();
+  rename_film(1, "Trial");
+  purge_film(1, "film");
+  add_film(1, "other");
+  time.advance(5s);
+  kill_host(1);
+
+  start_and_settle(1);
+
+  expect_unchanged_film(original);
+  EXPECT_THAT(list_films(0), ElementsAre("film", "other"));
+}
+
+TEST_F(ForeignStateTest, ExportOfATrialFleetRemovesNothingEvenInAnEmptiedEtcd) {
+  start_with_film(1);
+  start_trial_host();
+  restore_film(1, export_film(0));
+  purge_film(1, "film");
+  const Json removal = export_film(1);
+  stop_hosts();
+  etcd.erase_data();
+  start_host(2);
+  restore_film(2, removal);
+
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_EQ(get_record(2).keep, true);
+}
+
+TEST_F(ForeignStateTest, FleetThatWasFilledFromAnExportIgnoresTheExportersLaterRemoval) {
+  start_trial_host();
+  add_film(1, "film");
+  start_host(0);
+  restore_film(0, export_film(1));
+  const FilmEntry original = get_entry(0);
+  purge_film(1, "film");
+  time.advance(5s);
+  kill_host(1);
+
+  start_and_settle(1);
+
+  expect_convergence();
+  EXPECT_EQ(get_pin_status(get_entry(0), list_live_pins(original)), PinStatus::live);
+}
+
+TEST_F(ForeignStateTest, JoiningSingleHostUndoesNoRemovalAndKeepsItsOwnPin) {
+  start_single_host(1, get_system_disk());
+  add_film(1, "film");
+  const FilmEntry single = get_entry(1);
+  kill_host(1);
+  start_with_film(1);
+  remove_film(0, "film");
+
+  start_and_settle(1);
+
+  expect_convergence();
+  EXPECT_THAT(list_films(1), IsEmpty());
+  EXPECT_EQ(get_pin_status(get_entry(0), list_live_pins(import_entry(single, get_entry(0).fleet_id))), PinStatus::live);
+}
+
+struct RandomCommandTest : ConfiguredFleetIdTest, testing::WithParamInterface<int> {};
+
+TEST_P(RandomCommandTest, LastCommandOfEachKindSurvivesSnapshotsLossesAndStaleHosts) {
+  std::mt19937 random(GetParam());
+  start_with_film(3);
+  auto restore_etcd = etcd.save_snapshot();
+  std::string expected_title = "Title";
+  for (int step = 0; step < 20; ++step) {
+    const int number = static_cast<int>(random() % 3);
+    if (!hosts.contains(number)) {
+      start_and_settle(number);
+    }
+    switch (random() % 5) {
+      case 0:
+        restore_etcd = etcd.save_snapshot();
+        break;
+      case 1:
+        random() % 2 == 0 ? restore_etcd() : etcd.erase_data();
+        break;
+      case 2:
+        time.advance(5s);
+        kill_host(number);
+        break;
+      default:
+        // Hosts that have not seen each other's writes order them by the real clock.
+        std::this_thread::sleep_for(3ms);
+        rename_film(number, expected_title = std::to_string(step));
+    }
+  }
+  start_hosts(3);
+
+  expect_convergence();
+  EXPECT_EQ(get_record(0).title, expected_title);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomCommandTest, testing::Range(0, 10));
+
+}  // namespace
+}  // namespace playhead
