@@ -10,5 +10,8 @@
 - **A regression:** A padded frame before silent PCM in a MOV file counted as a hole, as a reviewing tester (a model) showed. In MP4, the
   zeros must now reach the next frame (`ZeroPaddingBeforeSilentPcmIsNoHole`).
 - **Test:** `FramesFromAHoleUpToTheNextKeyframeAreHiddenFromBrowsers` in `tests/unit/libav/source_fidelity_test.cpp`.
-- **Cost:** VLC holds the picture too. After keyframe intervals that are lost whole, hls.js counts their duration twice in its clock.
-  Damage that leaves the NAL units well formed still reaches the decoder.
+- **Cost:** VLC holds the picture too. Damage that leaves the NAL units well formed still reaches the decoder.
+- **The clock:** After keyframe intervals that were lost whole, hls.js was ahead by their duration (14 s at the frame of 10 s). The held
+  frame's duration had moved the later intervals in its playlist, and it shifts one that begins elsewhere. Now a frame is held only to
+  the next seek point, and a lost interval has a sample of its own without a picture. Chromium passed with H.264 in Matroska and MP4, and
+  with AV1. It stopped at VP9's filler, so that codec repeats a reference frame. Firefox played past the hole in all four.

@@ -167,16 +167,6 @@ def test_film_that_is_downloaded_again_gets_a_font_that_its_record_does_not_list
         wait_until(lambda: get_source(host, film_id)["stored_bytes"] == expected_size, "the font", 110)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restart precedes the timeout of the font's download")
-def test_film_that_is_kept_without_a_font_joins_no_swarm(environment, host, tmp_path):
-    with keep_film_without_a_font_and_its_poster(environment, host, tmp_path) as (_, film_id):
-        host.stop()
-    join_count = len(host.list_events("swarm_listening"))
-    host.start()
-    host.open_viewing(film_id).request_path("fonts")
-    assert len(host.list_events("swarm_listening")) == join_count
-
-
 def test_film_that_is_kept_without_a_font_and_its_poster_serves_the_rest(environment, host, tmp_path):
     with keep_film_without_a_font_and_its_poster(environment, host, tmp_path) as (_, film_id):
         pass

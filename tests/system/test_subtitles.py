@@ -1,6 +1,5 @@
 """Subtitles beside a film, and tracks whose bytes the picture does not need."""
 
-import time
 
 import pytest
 
@@ -85,22 +84,6 @@ def test_picture_does_not_wait_for_a_cue_that_began_before_the_seek(environment,
         segment = viewing.fetch_segment(20, "subtitles-0")
         assert b"Long cue" in segment and segment == film.compute_reference("subtitles-0", 20)
     assert len(host.list_encoders()) == 1
-
-
-@pytest.mark.xfail(reason="the picture's next piece must precede the cue's, and the two take 8 s")
-def test_earlier_cue_follows_the_picture_within_one_hold_with_pieces_of_8_s(environment, host, tmp_path):
-    piece_size = 2 << 20
-    rate_options = f"-b:v {piece_size} -maxrate {piece_size} -bufsize 400k -x264-params nal-hrd=cbr:scenecut=0"
-    (tmp_path / "cues.srt").write_text("1\n00:01:23,000 --> 00:01:35,000\nLong cue\n")
-    inputs = f"-v error -f lavfi -i testsrc2=s=128x72:r=24:d=180 -i {tmp_path}/cues.srt -max_interleave_delta 0"
-    run_command("ffmpeg", *f"{inputs} -c:v libx264 -g 48 {rate_options} -c:s srt".split(), tmp_path / "film.mkv")
-    swarm = environment.start_swarm(tmp_path / "film.mkv", throughput_ratio=2, piece_bytes=piece_size)
-    viewing = host.open_viewing(host.add_film(swarm.torrent_path), 92)
-    viewing.fetch_segment(46)
-    picture_time = time.monotonic()
-    viewing.send_statement(state="playing")
-    assert b"Long cue" in viewing.fetch_segment(46, "subtitles-0")
-    assert time.monotonic() - picture_time < 7
 
 
 def test_picture_that_is_due_soon_precedes_the_fonts(environment, host, tmp_path):

@@ -218,6 +218,27 @@ bool can_start_at(const SegmentContext& segment, const VideoBitstream& bitstream
          (segment.layout.remux_format.value().has_recovery_points && bitstream.is_recovery_point(packet));
 }
 
+/// hls.js shifts its clock if a keyframe interval does not begin where the previous one ends, and at its time in the
+/// playlist. So a frame is held at most to the next seek point, whose own frames may be lost. Returns that time.
+double limit_end_s(const SegmentContext& segment, double end_s) {
+  const auto& [demuxer, layout, timeline, index] = segment;
+  const std::span<const SegmentIndex> points = timeline.get_seek_points();
+  const auto next = std::ranges::upper_bound(points, index);
+  const double limit_s = next == points.end() ? end_s : layout.get_segment_window(timeline, *next).begin_s;
+  return end_s > limit_s + keyframe_search_duration_s ? limit_s : end_s;
+}
+
+/// Returns a sample without a frame that holds the picture from the start of `segment` until `end_time`.
+Mp4Sample make_placeholder(const SegmentContext& segment, std::int64_t end_time) {
+  const auto& [demuxer, layout, timeline, index] = segment;
+  const std::int64_t time = convert_time(segment, layout.get_segment_window(timeline, index).begin_s) - 1;
+  const AVCodecID codec = demuxer.get_video_stream().codecpar->codec_id;
+  // Browsers stop at the filler of VP9. This is a header with `show_existing_frame`, in profile 2 or 0.
+  const std::string_view vp9_data = layout.remux_format.value().picture.bit_depth == 10 ? "\x98" : "\x88";
+  const std::string_view data = codec == AV_CODEC_ID_VP9 ? vp9_data : get_filler_data(avcodec_get_name(codec));
+  return {Bytes(std::string(data)), time, std::max(end_time - time, 1L), false, false};
+}
+
 bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets) {
   if (segment.timeline.is_seek_point(segment.index) &&
       (packets.empty() || !can_start_at(segment, bitstream, *packets.front()))) {
@@ -309,10 +330,15 @@ Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor)
   const double end_s = samples.empty() && result->next
                            ? get_time_s(segment, *result->next)
                            : find_end_s(segment, last_time_s, std::move(result->next), *reader);
-  const std::int64_t end_time = convert_time(segment, end_s);
+  const std::int64_t end_time = convert_time(segment, limit_end_s(segment, end_s));
   assign_durations(samples, end_time);
+  const bool is_lost =
+      timeline.is_seek_point(index) && index.value > 0 && std::ranges::all_of(samples, &Mp4Sample::is_hidden);
   if (std::optional<Mp4Sample> filler = make_filler(segment, samples)) {
     samples.push_back(std::move(*filler));
+  }
+  if (is_lost) {
+    samples.insert(samples.begin(), make_placeholder(segment, end_time));
   }
   // hls.js leaves a gap for each keyframe interval that begins far from its time in the playlist.
   const std::int64_t empty_time = timeline.is_seek_point(index)

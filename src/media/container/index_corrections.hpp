@@ -34,6 +34,8 @@ struct IndexCorrections {
   bool needs_all_headers = false;
   /// The indexes in Demuxer::get_keyframes() of those at which a player of `source` cannot start.
   std::set<std::size_t> false_keyframe_indexes;
+  /// Most keyframes are recovery points of open GOPs.
+  bool has_recovery_points = false;
   /// The CEA-608 channels, from 1 to 4, that have captions.
   std::set<int> caption_channels;
   /// The indexes of the audio files whose bit rate changes.
@@ -42,8 +44,8 @@ struct IndexCorrections {
   bool operator==(const IndexCorrections&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IndexCorrections, jump_offsets, part_end_offsets, late_streams,
-                                                needs_all_headers, false_keyframe_indexes, caption_channels,
-                                                variable_rate_file_indexes)
+                                                needs_all_headers, false_keyframe_indexes, has_recovery_points,
+                                                caption_channels, variable_rate_file_indexes)
 
 /// `text` is ScanResult::corrections.
 inline IndexCorrections parse_index_corrections(const std::string& text) {

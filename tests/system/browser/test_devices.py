@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import Process, find_free_address, get_json, run_command, send_request, wait_until
-from harness.browser import DEVICES, X264_CONFIG, get_host_pids, make_numbered_film, run_scenario
+from harness.browser import DEVICES, UNIFORM_VIDEO, X264_CONFIG, get_host_pids, make_numbered_film, run_scenario
 from harness.embedding_page import start_webkit_display
 from harness.http import is_healthy
 from harness.nginx import start_nginx
@@ -52,20 +52,14 @@ def test_stock_hls_js_plays_and_seeks_through_the_plain_link_with_one_encoder(en
     run_scenario("devices.playPlainLink", host, film_id, playlist_url=viewing["playlist_url"])
 
 
-@pytest.mark.parametrize(
-    "hole_end_s",
-    [
-        3.5,
-        pytest.param(
-            7,
-            marks=pytest.mark.xfail(
-                strict=False, raises=AssertionError, reason="hls.js counts a keyframe interval without frames twice"
-            ),
-        ),
-    ],
-)
-def test_clock_of_stock_hls_js_matches_the_picture_after_a_hole_in_source(environment, host, tmp_path, hole_end_s):
-    film = make_numbered_film(tmp_path / "film.mkv", duration_s=20, size="640x360")
+VP9_VIDEO = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 48 -keyint_min 48"
+
+
+@pytest.mark.parametrize(("hole_end_s", "video_options"), [(3.5, UNIFORM_VIDEO), (7, UNIFORM_VIDEO), (7, VP9_VIDEO)])
+def test_clock_of_stock_hls_js_matches_the_picture_after_a_hole_in_source(
+    environment, host, tmp_path, hole_end_s, video_options
+):
+    film = make_numbered_film(tmp_path / "film.mkv", duration_s=20, size="640x360", video_options=video_options)
     options = "-v error -select_streams v -show_entries packet=pos -of default=nw=1:nk=1"
     offsets = run_command("ffprobe", *options.split(), film).split()
     begin_offset, end_offset = (int(offsets[int(time_s * 24)]) for time_s in (3, hole_end_s))

@@ -79,6 +79,22 @@ TEST_F(ScanTest, FalseKeyframesAreNoSeekPoints) {
             workspace.decode_source_barcodes("film.mp4", "null"));
 }
 
+TEST_F(ScanTest, RecoveryPointsThatTheFirstKeyframesHideAreDeclared) {
+  // Neither the options in x264's SEI message nor the second keyframe, an IDR picture, show the open GOPs.
+  std::string content =
+      read_file(workspace.generate_film({.video_options = "-c:v libx264 -preset veryfast -g 48 -sc_threshold 0 "
+                                                          "-x264-params open-gop=1 -force_key_frames 1.5 -forced-idr 1",
+                                         .duration_s = 16}));
+  content.replace(content.find("open_gop=1"), 10, "open_gop=0");
+  write_file(workspace.get_path("film.mkv"), content);
+  IndexedFilm film(workspace.get_path("film.mkv"));
+  ASSERT_FALSE(film.media.info.get_rendition(source_rendition).has_recovery_points);
+  const std::size_t seek_point_count = film.media.info.timeline.get_seek_points().size();
+  film.scan_and_correct();
+  EXPECT_TRUE(film.media.info.get_rendition(source_rendition).has_recovery_points);
+  EXPECT_EQ(film.media.info.timeline.get_seek_points().size(), seek_point_count);
+}
+
 TEST_F(ScanTest, TheBitRatesAreThoseOfTheSourceSegments) {
   IndexedFilm film(workspace.generate_film({.video_options = "-c:v libx264 -preset veryfast -g 240 -sc_threshold 0",
                                             .audio_options = "-c:a flac",

@@ -182,14 +182,15 @@ std::optional<Rendition> describe_source_rendition(Demuxer& demuxer, SourceLayou
       rates.peak > maximum_peak_bit_rate) {
     return std::nullopt;
   }
-  Rendition rendition{.id = source_rendition,
-                      .bits_per_second = std::llround(rates.mean),
-                      .codecs = *format_codec_string(codec, *picture, layout.frames_per_second),
-                      .width = picture->width,
-                      .height = picture->height,
-                      .peak_bits_per_second = std::llround(rates.peak),
-                      .is_full_range = picture->is_full_range,
-                      .has_recovery_points = keyframe_kind == KeyframeKind::recovery_point};
+  Rendition rendition{
+      .id = source_rendition,
+      .bits_per_second = std::llround(rates.mean),
+      .codecs = *format_codec_string(codec, *picture, layout.frames_per_second),
+      .width = picture->width,
+      .height = picture->height,
+      .peak_bits_per_second = std::llround(rates.peak),
+      .is_full_range = picture->is_full_range,
+      .has_recovery_points = keyframe_kind == KeyframeKind::recovery_point || layout.corrections.has_recovery_points};
   describe_dynamic_range(stream, *frame, *picture, rendition);
   layout.remux_format = {*picture, encode_base64(*configuration),
                          encode_base64(encode_hdr_boxes(stream, *frame, *picture)), rendition.has_recovery_points};

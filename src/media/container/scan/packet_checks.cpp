@@ -1,7 +1,9 @@
 #include "media/container/scan/packet_checks.hpp"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
+#include <ranges>
 
 #include "media/container/caption_data.hpp"
 #include "media/container/scan/mpeg_checks.hpp"
@@ -65,19 +67,32 @@ class KeyframeCheck final : public PacketCheck {
     const std::optional<double> time_s = get_packet_time_s(packet);
     if (time_s && is_keyframe(packet)) {
       const VideoBitstream bitstream(*context_.demuxer.get_video_stream().codecpar);
-      keyframes_[context_.layout.get_frame_number(*time_s)] = bitstream.is_random_access_point(packet);
+      const bool is_random_access = bitstream.is_random_access_point(packet);
+      keyframes_[context_.layout.get_frame_number(*time_s)] = {
+          is_random_access, !is_random_access && bitstream.is_recovery_point(packet)};
     }
   }
 
   void finish() override {
     const SourceLayout& layout = context_.layout;
     const std::vector<SeekPoint>& listed = context_.demuxer.get_keyframes();
+    // Chromium cannot start at a recovery point, so a few of them are better dropped than declared.
+    bool has_recovery_points = layout.remux_format.value().has_recovery_points;
+    if (!has_recovery_points &&
+        2 * std::ranges::count(keyframes_ | std::views::values, true, &Keyframe::is_recovery_point) >
+            std::ssize(keyframes_)) {
+      has_recovery_points = context_.corrections.has_recovery_points = true;
+    }
+    const auto can_start_at = [=](Keyframe keyframe) {
+      return keyframe.is_random_access_point || (has_recovery_points && keyframe.is_recovery_point);
+    };
     std::set<std::size_t> indexes;
     for (std::size_t index = 1; index < listed.size(); ++index) {
       // The remuxer begins a seek point with that packet too.
       const auto found = keyframes_.lower_bound(layout.get_frame_number(listed[index].time_s));
       if (found != keyframes_.end() &&
-          (!found->second || found->first > layout.get_frame_number(listed[index].time_s + maximum_delay_s))) {
+          (!can_start_at(found->second) ||
+           found->first > layout.get_frame_number(listed[index].time_s + maximum_delay_s))) {
         indexes.insert(index);
       }
     }
@@ -91,8 +106,13 @@ class KeyframeCheck final : public PacketCheck {
   /// More would not fit into the film's record. The remuxer still marks each such seek point as unplayable.
   static constexpr std::size_t maximum_false_count = 1500;
 
-  /// By frame number, whether a player can start there.
-  std::map<std::int64_t, bool> keyframes_;
+  struct Keyframe {
+    bool is_random_access_point = false;
+    bool is_recovery_point = false;
+  };
+
+  /// By frame number.
+  std::map<std::int64_t, Keyframe> keyframes_;
 };
 
 /// Adds up the size of each segment of `source_rendition`.

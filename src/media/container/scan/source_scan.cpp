@@ -15,11 +15,16 @@ std::string format_corrections(const IndexCorrections& corrections) {
   return corrections == IndexCorrections() ? "" : dump_json(corrections);
 }
 
-/// Returns all of `index` on which playlists and segments depend.
+/// Returns all of `index` on which playlists and segments depend, but the estimated bit rates.
 Json describe_index(const MediaIndex& index) {
-  const Timeline& timeline = index.info.timeline;
-  return {index.info, timeline.cuts ? Json(*timeline.cuts) : Json(),
-          parse_container_state(index.container_state).layout};
+  FilmInfo info = index.info;
+  for (std::vector<Rendition>* renditions : {&info.renditions, &info.alternate_audio}) {
+    for (Rendition& rendition : *renditions) {
+      rendition.bits_per_second = rendition.peak_bits_per_second = 0;
+    }
+  }
+  const Timeline& timeline = info.timeline;
+  return {info, timeline.cuts ? Json(*timeline.cuts) : Json(), parse_container_state(index.container_state).layout};
 }
 
 /// Reads the film's own file once, and adds to `corrections` where it contradicts `index`. Returns its bit rates.
