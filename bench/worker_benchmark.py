@@ -6,6 +6,7 @@ Several workers are timed alternately on the same positions. Each has the film's
 
 import argparse
 import bisect
+import fcntl
 import json
 import mmap
 import os
@@ -19,9 +20,12 @@ from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
-FRAME_HEADER = struct.Struct("=IIQ")
+FRAME_HEADER = struct.Struct("=IIII")
 CHANNEL_DESCRIPTOR = 3
-PROTOCOL_VERSION = 2
+SHARED_MEMORY_DESCRIPTOR = 5
+PROTOCOL_VERSION = 4
+# As in src/encoder/shared_payloads.hpp.
+REGION_SIZE, PAYLOAD_OFFSET = 16 << 20, 64
 
 
 class MessageType(IntEnum):
@@ -42,26 +46,45 @@ class Worker:
         self.film, self.index, self.read_count = memoryview(film), index, 0
         self.channel, remote = socket.socketpair()
         self.replies = self.channel.makefile("rb")
+        memory = os.memfd_create("payloads")
+        os.ftruncate(memory, 2 * REGION_SIZE)
+        self.shared = mmap.mmap(memory, 0)
+
+        def install_descriptors() -> None:
+            sources = [fcntl.fcntl(source, fcntl.F_DUPFD_CLOEXEC, 10) for source in (remote.fileno(), memory)]
+            os.dup2(sources[0], CHANNEL_DESCRIPTOR)
+            os.dup2(sources[1], SHARED_MEMORY_DESCRIPTOR)
+
         profile = subprocess.check_output([program, "profile"], text=True).strip()
         self.process = subprocess.Popen(
             [program, command, "--identity", f"{PROTOCOL_VERSION}/{profile}", "--log-level", "off"],
-            preexec_fn=lambda: os.dup2(remote.fileno(), CHANNEL_DESCRIPTOR),
+            preexec_fn=install_descriptors,
             close_fds=False,
         )
         remote.close()
+        os.close(memory)
 
     def send_message(self, message_type: MessageType, body: Any, payload: bytes | memoryview = b"") -> None:
         text = json.dumps(body).encode()
-        self.channel.sendall(FRAME_HEADER.pack(message_type, len(text), len(payload)) + text)
-        if payload:
+        is_shared = 0 < len(payload) <= REGION_SIZE - PAYLOAD_OFFSET
+        if is_shared:
+            self.shared[PAYLOAD_OFFSET : PAYLOAD_OFFSET + len(payload)] = payload
+        self.channel.sendall(FRAME_HEADER.pack(message_type, len(text), len(payload), is_shared) + text)
+        if payload and not is_shared:
             self.channel.sendall(payload)
+
+    def take_shared_payload(self, size: int) -> bytes:
+        payload = self.shared[REGION_SIZE + PAYLOAD_OFFSET : REGION_SIZE + PAYLOAD_OFFSET + size]
+        self.shared[REGION_SIZE] = 0
+        return payload
 
     def run_job(self, request: Any) -> dict[str, bytes]:
         self.send_message(MessageType.JOB, request)
         outputs: dict[str, bytes] = {}
         while True:
-            message_type, body_size, payload_size = FRAME_HEADER.unpack(self.replies.read(FRAME_HEADER.size))
-            body, payload = json.loads(self.replies.read(body_size)), self.replies.read(payload_size)
+            message_type, body_size, size, is_shared = FRAME_HEADER.unpack(self.replies.read(FRAME_HEADER.size))
+            body = json.loads(self.replies.read(body_size))
+            payload = self.take_shared_payload(size) if is_shared else self.replies.read(size)
             if message_type == MessageType.READ:
                 self.read_count += 1
                 self.send_message(MessageType.DATA, None, self.film[body["begin"] : body["end"]])

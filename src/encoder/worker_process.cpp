@@ -26,7 +26,8 @@ std::array<FileDescriptor, 2> make_socket_pair() {
   return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
 }
 
-ChildOptions attach_channel(ChildOptions command, const FileDescriptor& socket) {
+ChildOptions attach_channel(ChildOptions command, const FileDescriptor& socket, const FileDescriptor& shared_memory) {
+  command.descriptors[worker_shared_memory_descriptor] = shared_memory.get();
   command.descriptors[worker_channel_descriptor] = socket.get();
   return command;
 }
@@ -63,14 +64,14 @@ void WorkerResult::require_outputs(std::vector<RenditionId> expected, const std:
 }
 
 WorkerProcess::WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command)
-    : WorkerProcess(loop, options, std::move(command), make_socket_pair()) {}
+    : WorkerProcess(loop, options, std::move(command), make_socket_pair(), SharedPayloads::create_memory()) {}
 
 WorkerProcess::WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command,
-                             std::array<FileDescriptor, 2> sockets)
+                             std::array<FileDescriptor, 2> sockets, const FileDescriptor& shared_memory)
     : loop_(loop),
       options_(options),
-      channel_(std::move(sockets[0])),
-      child_(attach_channel(std::move(command), sockets[1])) {}
+      channel_(std::move(sockets[0]), {shared_memory, SharedPayloads::Side::host}),
+      child_(attach_channel(std::move(command), sockets[1], shared_memory)) {}
 
 Task<WorkerResult> WorkerProcess::run_job(WorkerJob job, std::stop_token stop) {
   const ScopeExit reset_job_state([this] {

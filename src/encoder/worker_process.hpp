@@ -88,7 +88,7 @@ class WorkerProcess final : public Worker {
 
   Duration get_worker_cpu_time() const;
   WorkerProcess(EventLoop& loop, const EncoderOptions& options, ChildOptions command,
-                std::array<FileDescriptor, 2> sockets);
+                std::array<FileDescriptor, 2> sockets, const FileDescriptor& shared_memory);
 
   Task<WorkerResult> serve_job(WorkerJob job, std::stop_token stop);
   Task<> serve_request(WorkerMessage message, const WorkerJob& job, std::stop_token stop);

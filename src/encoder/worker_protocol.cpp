@@ -10,15 +10,20 @@
 namespace playhead {
 namespace {
 
+/// A smaller payload fits the socket's buffer, and leaves the shared memory to a larger one that follows it.
+constexpr std::size_t minimum_shared_size = 128 << 10;
+
 int get_socket_flags(MessageChannel::Mode mode) { return mode == MessageChannel::Mode::blocking ? 0 : MSG_DONTWAIT; }
 
 }  // namespace
 
 void MessageChannel::enqueue(const WorkerMessage& message) {
   const std::string body = dump_json(message.body);
-  const FrameHeader header{message.type, static_cast<std::uint32_t>(body.size()), message.payload.size()};
+  const bool is_shared = message.payload.size() >= minimum_shared_size && shared_.try_store(message.payload.view());
+  const FrameHeader header{message.type, static_cast<std::uint32_t>(body.size()),
+                           static_cast<std::uint32_t>(message.payload.size()), is_shared ? 1U : 0U};
   output_.emplace_back(std::string(reinterpret_cast<const char*>(&header), sizeof header) + body);
-  if (!message.payload.empty()) {
+  if (!message.payload.empty() && !is_shared) {
     output_.push_back(message.payload);
   }
 }
@@ -49,13 +54,14 @@ std::optional<WorkerMessage> MessageChannel::receive(Mode mode) {
     throw std::length_error(fmt::format("a message with body size {} and payload size {} is too large",
                                         header.body_size, header.payload_size));
   }
-  if (!fill_input(sizeof header + header.body_size + header.payload_size, mode)) {
+  const bool is_shared = header.is_payload_shared != 0;
+  if (!fill_input(sizeof header + header.body_size + (is_shared ? 0 : header.payload_size), mode)) {
     return std::nullopt;
   }
   input_size_ = 0;
   const Bytes content = Bytes(std::exchange(input_, {})).slice(sizeof header);
   return WorkerMessage{header.type, Json::parse(content.view().substr(0, header.body_size)),
-                       content.slice(header.body_size)};
+                       is_shared ? shared_.take_payload(header.payload_size) : content.slice(header.body_size)};
 }
 
 bool MessageChannel::fill_input(std::size_t size, Mode mode) {

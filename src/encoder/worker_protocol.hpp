@@ -5,15 +5,17 @@
 #include "core/bytes.hpp"
 #include "core/file.hpp"
 #include "core/segment_key.hpp"
+#include "encoder/shared_payloads.hpp"
 
 namespace playhead {
 
 /// The descriptors that a worker inherits besides stderr.
 inline constexpr int worker_channel_descriptor = 3;
 inline constexpr int worker_slot_lock_descriptor = 4;
+inline constexpr int worker_shared_memory_descriptor = 5;
 
 /// Raise it when a host and a worker of different releases would misunderstand each other.
-inline constexpr int worker_protocol_version = 3;
+inline constexpr int worker_protocol_version = 4;
 /// A worker exits with this code, before it takes a job, unless its identity is the one that its host expects.
 inline constexpr int identity_mismatch_exit_code = 78;
 /// The worker could not allocate memory or create a thread, which is no evidence about the film.
@@ -52,7 +54,9 @@ enum class MessageType : std::uint32_t {
 struct FrameHeader {
   MessageType type;
   std::uint32_t body_size;
-  std::uint64_t payload_size;
+  std::uint32_t payload_size;
+  /// If it is not zero, the payload is in SharedPayloads and does not follow the body.
+  std::uint32_t is_payload_shared;
 };
 
 struct WorkerMessage {
@@ -88,7 +92,7 @@ class MessageChannel {
 
   enum class Mode { blocking, non_blocking };
 
-  explicit MessageChannel(FileDescriptor socket) : socket_(std::move(socket)) {}
+  MessageChannel(FileDescriptor socket, SharedPayloads shared) : socket_(std::move(socket)), shared_(std::move(shared)) {}
 
   int get_descriptor() const { return socket_.get(); }
 
@@ -104,6 +108,7 @@ class MessageChannel {
   bool fill_input(std::size_t size, Mode mode);
 
   FileDescriptor socket_;
+  SharedPayloads shared_;
   std::deque<Bytes> output_;
   std::string input_;
   std::size_t input_size_ = 0;

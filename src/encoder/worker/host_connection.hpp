@@ -19,7 +19,7 @@ class HostConnection final : public EncodeMonitor {
     double last_read_time = 0;
   };
 
-  explicit HostConnection(FileDescriptor socket) : channel_(std::move(socket)) {}
+  HostConnection(FileDescriptor socket, SharedPayloads shared) : channel_(std::move(socket), std::move(shared)) {}
 
   /// Blocks until the host starts a job, and returns its request. Throws std::system_error if the host disconnects.
   Json receive_job();

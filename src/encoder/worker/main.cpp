@@ -44,8 +44,8 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
     if (format_worker_identity(backend->get_profile()) != arguments.expected_identity) {
       std::_Exit(identity_mismatch_exit_code);
     }
+    HostConnection host(FileDescriptor(worker_channel_descriptor), {FileDescriptor(worker_shared_memory_descriptor), SharedPayloads::Side::worker});
     enter_sandbox();
-    HostConnection host{FileDescriptor(worker_channel_descriptor)};
     serve(host, *backend);
   } catch (const std::exception& failure) {
     // stderr is the host's log, which holds only JSON lines.

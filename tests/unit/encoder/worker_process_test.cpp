@@ -1,5 +1,8 @@
 #include "encoder/worker_process.hpp"
 
+#include <sys/socket.h>
+
+#include "core/hash.hpp"
 #include "support/error_matchers.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -29,8 +32,8 @@ struct FaultyWorkerTest : testing::Test {
   EventLoop loop;
 };
 
-std::string make_frame(MessageType type, const std::string& body, std::uint64_t payload_size = 0) {
-  const FrameHeader header{type, static_cast<std::uint32_t>(body.size()), payload_size};
+std::string make_frame(MessageType type, const std::string& body, std::uint32_t payload_size = 0, bool is_shared = false) {
+  const FrameHeader header{type, static_cast<std::uint32_t>(body.size()), payload_size, is_shared ? 1U : 0U};
   return std::string(reinterpret_cast<const char*>(&header), sizeof header) + body;
 }
 
@@ -40,9 +43,33 @@ auto has_failure(ErrorCode code, const std::string& message) {
                                                          testing::Property(&Error::what, HasSubstr(message)))));
 }
 
+TEST(MessageChannelTest, PayloadsArriveInOrderWhetherOrNotTheSharedMemoryIsFree) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+  const FileDescriptor memory = SharedPayloads::create_memory();
+  MessageChannel host(FileDescriptor{sockets[0]}, {memory, SharedPayloads::Side::host});
+  MessageChannel worker(FileDescriptor{sockets[1]}, {memory, SharedPayloads::Side::worker});
+  for (const auto& [sender, receiver] : {std::pair(&host, &worker), {&worker, &host}, {&host, &worker}}) {
+    const Bytes first(generate_random_bytes(5 << 20));
+    sender->enqueue({MessageType::data, nullptr, first});
+    EXPECT_TRUE(sender->flush(MessageChannel::Mode::non_blocking)) << "the socket's buffer is smaller";
+    const Bytes second(generate_random_bytes(1 << 20));
+    sender->enqueue({MessageType::data, nullptr, second});
+    for (const Bytes& expected : {first, second}) {
+      std::optional<WorkerMessage> message;
+      while (!message) {
+        sender->flush(MessageChannel::Mode::non_blocking);
+        message = receiver->receive(MessageChannel::Mode::non_blocking);
+      }
+      EXPECT_TRUE(message->payload == expected);
+    }
+  }
+}
+
 TEST_F(FaultyWorkerTest, MalformedMessagesAreProtocolViolations) {
   for (const std::string& frames :
        {make_frame(MessageType::output, R"("720p")", MessageChannel::maximum_payload_size + 1),
+        make_frame(MessageType::output, R"("720p")", SharedPayloads::region_size, true),
         make_frame(MessageType::progress, std::string(MessageChannel::maximum_body_size, ' ') + "1"),
         make_frame(MessageType::output, R"("720p")"), make_frame(MessageType::progress, "{"),
         make_frame(MessageType::done, std::string(8000, '[') + std::string(8000, ']')),

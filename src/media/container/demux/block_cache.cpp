@@ -9,8 +9,8 @@ namespace {
 constexpr std::int64_t capacity_bytes = 256 << 20;
 constexpr std::int64_t minimum_read_ahead_size = 64 << 10;
 constexpr std::int64_t maximum_read_ahead_size = 1 << 20;
-/// Fits the socket's buffer and the processor's cache, and saves 15 of 16 round trips to the host.
-constexpr std::int64_t maximum_bulk_size = 256 << 10;
+/// That of a library chunk. Each round trip to the host costs as much as copying half of it.
+constexpr std::int64_t maximum_bulk_size = 1 << 20;
 
 /// The distance from the latest read within which a sequential reader keeps its blocks.
 constexpr std::int64_t sequential_margin_size = 1 << 20;
