@@ -31,8 +31,8 @@ BUFFER_S = 10
 HEARTBEAT_INTERVAL_S = 5
 CLIP_DURATION_S = 20
 CLIP_OPTIONS = {
-    "sdr": "-i testsrc2=s=1920x800:r=24,noise=c0s=9:c0f=t {audio} -c:v libx264 -preset superfast -b:v 7400k -g 96",
-    "hdr": "-i testsrc2=s=3840x2160:r=24,noise=c0s=9:c0f=t {audio} -c:v libx265 -preset ultrafast -b:v 20M -g 48"
+    "sdr": "-i testsrc2=s=1920x800:r=24,noise=c0s=9:c0f=t -c:v libx264 -preset superfast -b:v 7400k -g 96",
+    "hdr": "-i testsrc2=s=3840x2160:r=24,noise=c0s=9:c0f=t -c:v libx265 -preset ultrafast -b:v 20M -g 48"
     " -pix_fmt yuv420p10le -color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc -x265-params log-level=0",
 }
 
@@ -123,11 +123,14 @@ def play_in_threads(cores: list[int], viewers: list[tuple[Stream, int, float, fl
 
 
 def write_film(path: Path, kind: str, duration_s: int) -> None:
-    clip = path.with_suffix(".clip.mkv")
-    options = CLIP_OPTIONS[kind].format(audio="-f lavfi -i anoisesrc=r=48000 -c:a ac3 -ac 6 -b:a 640k")
-    run_command("ffmpeg", "-v", "error", "-f", "lavfi", *options.split(), "-t", str(CLIP_DURATION_S), clip)
-    run_command("mkvmerge", "--quiet", "--output", path, clip, *[f"+{clip}"] * (duration_s // CLIP_DURATION_S - 1))
+    clip, audio = path.with_suffix(".clip.mkv"), path.with_suffix(".ac3")
+    ffmpeg = ["ffmpeg", "-v", "error", "-f", "lavfi"]
+    run_command(*ffmpeg, *CLIP_OPTIONS[kind].split(), "-t", str(CLIP_DURATION_S), clip)
+    run_command(*ffmpeg, *f"-i anoisesrc=r=48000:d={duration_s} -ac 6 -b:a 640k".split(), audio)
+    clips = [f"+{clip}"] * (duration_s // CLIP_DURATION_S - 1)
+    run_command("mkvmerge", "--quiet", "--output", path, clip, *clips, audio)
     clip.unlink()
+    audio.unlink()
 
 
 def keep_film(environment: Environment, film: Path) -> tuple[Host, Stream]:

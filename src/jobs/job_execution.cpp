@@ -39,7 +39,7 @@ void count_job(bool is_encoder_job, const SegmentJob& job, const std::string& ou
 
 }  // namespace
 
-JobExecution::JobExecution(const JobDependencies& host, SegmentJob request, std::function<void()> on_change)
+JobExecution::JobExecution(const JobDependencies& host, SegmentJob request, std::function<void(Change)> on_change)
     : host_(host), request_(std::move(request)), on_change_(std::move(on_change)) {}
 
 Task<JobExecution::Outcome> JobExecution::execute() {
@@ -142,7 +142,7 @@ Task<> JobExecution::open_source() {
   SourceStream::Parameters parameters{film, media_->source_size, expected_range_, allow_unverified};
   parameters.on_waiting_change = [this](bool /*is_waiting*/) {
     blocking_time_ = host_.loop.now();
-    on_change_();
+    on_change_(Change::blocking);
   };
   parameters.on_fetch = [this] { changed_.notify_all(); };
   source_ = std::make_shared<SourceStream>(host_.loop, host_.sources, std::move(parameters), get_route());
@@ -216,7 +216,7 @@ Task<WorkerResult> JobExecution::run_worker() {
     job.load_file = std::bind_front(&JobExecution::get_file, this);
   }
   worker_->set_paused(is_paused_);
-  on_change_();
+  on_change_(Change::state);
   WorkerResult result = co_await worker_->run_job(std::move(job), stop.get_token());
   result.require_outputs({key.track.rendition}, request_.companions);
   co_return result;
@@ -304,7 +304,7 @@ Task<std::optional<OmittedTracks>> JobExecution::save_if_verified(WorkerResult r
 
 void JobExecution::set_state(State state) {
   state_ = state;
-  on_change_();
+  on_change_(Change::state);
 }
 
 bool JobExecution::is_video() const {

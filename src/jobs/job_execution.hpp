@@ -54,8 +54,10 @@ class JobExecution {
     bool has_worker_failed = false;
   };
 
+  enum class Change { state, blocking };
+
   /// `on_change` is called after the state or is_blocked() has changed.
-  JobExecution(const JobDependencies& host, SegmentJob request, std::function<void()> on_change);
+  JobExecution(const JobDependencies& host, SegmentJob request, std::function<void(Change)> on_change);
 
   /// Runs the job and completes get_result(). A job that has a slot by then is an encoder's: it begins at once, may
   /// read unverified bytes, and is neither preempted nor retried.
@@ -103,7 +105,7 @@ class JobExecution {
 
   const JobDependencies& host_;
   SegmentJob request_;
-  std::function<void()> on_change_;
+  std::function<void(Change)> on_change_;
   StartedJob result_{Future<Duration>(host_.loop), Future<std::optional<OmittedTracks>>(host_.loop)};
   RenditionBytes unsaved_outputs_;
   /// Applies in the state `running`.

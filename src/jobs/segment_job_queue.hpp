@@ -56,7 +56,7 @@ class SegmentJobQueue {
 
  private:
   struct RemuxJob {
-    RemuxJob(const JobDependencies& host, SegmentJob request, std::function<void()> on_change)
+    RemuxJob(const JobDependencies& host, SegmentJob request, std::function<void(JobExecution::Change)> on_change)
         : execution(host, std::move(request), std::move(on_change)) {}
 
     JobExecution execution;

@@ -17,6 +17,9 @@ constexpr std::int64_t maximum_prefetch_range_count = 4096;
 /// A larger buffer is cleared.
 constexpr std::int64_t maximum_buffer_size = 4 * maximum_fetch_size;
 
+/// A read returns a longer prefix by itself, because copying costs more than the further read.
+constexpr std::size_t maximum_joined_prefix_size = 64 << 10;
+
 /// Longer than an owner takeover.
 constexpr Duration outage_timeout = 10s;
 
@@ -152,7 +155,7 @@ SourceChunk SourceStream::get_buffered_prefix(ByteRange range) const {
       static_cast<std::size_t>(std::min(range.end, buffered_.find_first_missing(range.begin)) - range.begin);
   auto chunk = std::prev(chunks_.upper_bound(range.begin));
   SourceChunk result{chunk->second.bytes.slice(range.begin - chunk->first, size), chunk->second.is_verified};
-  if (result.bytes.size() < size) {
+  if (result.bytes.size() < std::min(size, maximum_joined_prefix_size)) {
     std::string joined(result.bytes.view());
     for (++chunk; joined.size() < size; ++chunk) {
       joined += chunk->second.bytes.view().substr(0, size - joined.size());
