@@ -92,7 +92,8 @@ class MessageChannel {
 
   enum class Mode { blocking, non_blocking };
 
-  MessageChannel(FileDescriptor socket, SharedPayloads shared) : socket_(std::move(socket)), shared_(std::move(shared)) {}
+  MessageChannel(FileDescriptor socket, SharedPayloads shared)
+      : socket_(std::move(socket)), shared_(std::move(shared)) {}
 
   int get_descriptor() const { return socket_.get(); }
 

@@ -48,8 +48,8 @@ StartedJob SegmentJobQueue::start_job(std::size_t slot, SegmentJob job) {
     job.has_crashed = true;
   }
   update_job(job);
-  const auto execution =
-      encoder_jobs_.emplace(encoder_jobs_.end(), host_, std::move(job), [this](JobExecution::Change) { handle_encoder_change(); });
+  const auto execution = encoder_jobs_.emplace(encoder_jobs_.end(), host_, std::move(job),
+                                               [this](JobExecution::Change) { handle_encoder_change(); });
   execution->assign_slot(encoder_slots_[slot]);
   host_.loop.spawn(execute_encoder_job(execution));
   return execution->get_result();
@@ -135,7 +135,8 @@ Task<RenditionBytes> SegmentJobQueue::make_unsaved_segments(SegmentJob job) {
 Task<std::shared_ptr<SegmentJobQueue::RemuxJob>> SegmentJobQueue::join_remux_job(SegmentJob job, std::stop_token stop) {
   const auto request_scheduling = [this](JobExecution::Change change = JobExecution::Change::state) {
     // Most reads end long before the slot could be taken from their job.
-    request_remux_scheduling(host_.loop.now() + (change == JobExecution::Change::blocking ? remux_blocking_timeout : 0s));
+    request_remux_scheduling(host_.loop.now() +
+                             (change == JobExecution::Change::blocking ? remux_blocking_timeout : 0s));
   };
   std::shared_ptr<RemuxJob>& entry = remux_jobs_[{job.key, job.is_saved}];
   if (!entry) {

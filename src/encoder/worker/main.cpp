@@ -44,7 +44,8 @@ void run_sandboxed(const Arguments& arguments, const std::function<void(HostConn
     if (format_worker_identity(backend->get_profile()) != arguments.expected_identity) {
       std::_Exit(identity_mismatch_exit_code);
     }
-    HostConnection host(FileDescriptor(worker_channel_descriptor), {FileDescriptor(worker_shared_memory_descriptor), SharedPayloads::Side::worker});
+    HostConnection host(FileDescriptor(worker_channel_descriptor),
+                        {FileDescriptor(worker_shared_memory_descriptor), SharedPayloads::Side::worker});
     enter_sandbox();
     serve(host, *backend);
   } catch (const std::exception& failure) {

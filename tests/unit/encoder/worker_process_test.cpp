@@ -32,7 +32,8 @@ struct FaultyWorkerTest : testing::Test {
   EventLoop loop;
 };
 
-std::string make_frame(MessageType type, const std::string& body, std::uint32_t payload_size = 0, bool is_shared = false) {
+std::string make_frame(MessageType type, const std::string& body, std::uint32_t payload_size = 0,
+                       bool is_shared = false) {
   const FrameHeader header{type, static_cast<std::uint32_t>(body.size()), payload_size, is_shared ? 1U : 0U};
   return std::string(reinterpret_cast<const char*>(&header), sizeof header) + body;
 }
