@@ -152,3 +152,29 @@ worked only while both builds had the same timeline and output.
   timeline, so a wrong assumption is a violation instead of a wrong figure.
 
 With 47ef766, `seek-release` checked 1,204 answers without a violation, at a cold p50 of 4.7 s.
+
+## A violation that was the simulator's
+
+**Problem.** In a split run of a kept premiere on 1,000 hosts, only the first client part exited with 1, and its history was lost.
+
+A part can report only `wrong_bytes`, `stale_served` and `hold_exceeded`. The first differs from the others in running etcd and the
+film's swarm. The same workload on one machine (seed 44101, 60 scaled hosts, two client parts of 1,875 viewers on two cores each) failed in
+the same way at the first attempt:
+
+| | Part with the swarm | Other part | Part with the swarm, after the fix |
+|---|---|---|---|
+| `hold_exceeded` | 131 | 0 | 0 |
+| Longest request | 16.0 s | 1.4 s | 2.5 s |
+| Segments received | 107,091 | 279,187 | 281,102 |
+| Lag of the viewers' loop | 3.1 s | 0.16 s | |
+
+Both parts used the same hosts at the same time, and all 131 were closes that were sent in one second and answered with 200. Where the
+swarm is local, each waiting viewer made two blocking calls to the swarm's thread every 100 ms, to attribute its wait. When all seek at
+once, one pass of the viewers' loop takes seconds, and a request on a new connection needs about six passes. So the hosts held nothing.
+The viewers now read the swarm's state under a shared lock. The hosts in the last column are the same build, and the checker's limits are
+unchanged. No byte was wrong or stale in any of the 944,243 answers of the two runs.
+
+**Wrong guess.** We expected etcd to starve the first part, or the owner's seek-point queries to overload it.
+
+That this was also the violation on 1,000 hosts is an inference from the matching pattern. It probably also explains the earlier
+holds of over 15 s among 840 viewers of one film.

@@ -22,3 +22,26 @@ One host on three cores. Another viewing fetches 20 saved segments just after th
 | Both changes | 2 | 0.11 s, 0.18 s | 69 MB | 188 MB |
 
 Three seconds later the slowest fetch took at most 0.014 s in every run. What remains is the burst of 900 first responses.
+
+## Slow readers that do read
+
+The budget's argument was wrong. It assumed that only idle clients are old, but 256 MiB are about 380 segments of 720p, and a host with
+that many viewers on slow lines reset the oldest for each new one. A plain link's player skips the rest of such a response.
+
+| Option | Verdict |
+|---|---|
+| A larger budget | No bound on memory is left: 8,192 connections may each hold a segment of 15 MB. |
+| Let a new response wait for room | A paused player holds its response for up to a day, so a few hundred would stop the host. |
+| Send from the segment's file | The edge has no file of a segment that another host stores or remuxes on request. |
+| Move the oldest response to a file at the limit | It frees nothing for a stream, whose producer still holds the part and the next one. |
+| **Beyond the budget, a new body goes to a nameless file and is mapped from there** | Chosen. Every holder of the bytes then holds the mapping, and the count ends with the last reference. A buffer that many responses share counts once. |
+
+3,000 clients request a segment of 700 kB, read its header, and read the rest only after all have begun. The segment cache is off, so each
+response has its own buffer. One run each, on four cores at a load average of 80:
+
+| Version | Finished | Anonymous memory | CPU | Another viewer's fetch meanwhile, p50 / maximum of 50 |
+|---|---|---|---|---|
+| Budget only | 382 | 298 MB | 2.9 s | 4 / 14 ms |
+| With files | 3,000 | 317 MB | 7.6 s | 6 / 17 ms |
+
+So a response beyond the budget costs about 2.6 ms of CPU per MB. The oldest is still reset beyond 16 GB, or if the disk is full.

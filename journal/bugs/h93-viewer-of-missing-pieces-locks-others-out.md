@@ -6,6 +6,4 @@
 - **Fix:** A run whose next segment needs a piece that no uploading peer has is no load.
 - **Test:** `test_viewer_of_missing_pieces_locks_nobody_out`.
 - **Cost:** If a peer with those pieces appears, the swarm may have more viewers than it can supply.
-- **Still open:** A swarm has one state for the whole file. While the second viewer receives bytes, the first gets
-  `hold_timeout` in place of `swarm_unavailable`, and the second can get that refusal at its start. Both are retryable.
-  No fix was tried, and `test_viewer_of_missing_pieces_is_told_so_while_another_plays` is expected to fail.
+- **Later:** The two viewers also got [each other's refusal](../incomplete-swarms.md).

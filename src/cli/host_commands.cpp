@@ -46,6 +46,7 @@ class ConfigArguments {
     for (const auto& [key, text] : overrides_) {
       apply_setting_text(settings, key, text);
     }
+    config_.http.spill_directory = config_.data_directory;
     return config_;
   }
 

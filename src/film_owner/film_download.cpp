@@ -81,7 +81,13 @@ void FilmDownload::refresh_status() {
 }
 
 void FilmDownload::check_availability(SegmentIndex index) const {
-  if (status_.is_unavailable && !is_fetched(index)) {
+  const ByteRange range = lacks_source(index) ? map_.ranges[index.value] : ByteRange();
+  const auto has_unannounced_bytes = [this](ByteRange gap) {
+    return status_.unannounced.find_gaps(gap) != std::vector{gap};
+  };
+  // A range that is unknown may be any of those that an incomplete swarm lacks.
+  if (std::ranges::any_of(map_.verified.find_gaps(range), has_unannounced_bytes) ||
+      (status_.is_unavailable && !is_fetched(index) && (!status_.is_incomplete || range.empty()))) {
     throw Error(ErrorCode::swarm_unavailable,
                 fmt::format("none of the {} connected peers supplies the film's source", status_.peer_count));
   }

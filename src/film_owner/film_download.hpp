@@ -36,7 +36,7 @@ class FilmDownload {
   /// See HostPlan::is_source_uncertain.
   bool is_source_uncertain() const;
   std::int64_t get_peer_count() const { return status_.peer_count; }
-  /// Throws ErrorCode::swarm_unavailable if no peer supplies bytes and the source of segment `index` is incomplete.
+  /// Throws ErrorCode::swarm_unavailable if segment `index` lacks source that no peer has or supplies.
   void check_availability(SegmentIndex index) const;
   /// Returns the swarm's estimated throughput over the film's bitrate, or nullopt while it is unknown.
   std::optional<double> get_throughput_ratio() const;

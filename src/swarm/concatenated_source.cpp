@@ -101,13 +101,14 @@ class ConcatenatedSource final : public FilmSource, public std::enable_shared_fr
     status.state_range = ranges_.empty() ? ByteRange() : ranges_[worst - statuses.begin()];
     status.verified = {};
     status.verified_blocks = {};
+    status.unannounced = {};
     status.partial_size = 0;
     status.unit_size = ranges_.empty() ? 0 : statuses.front().unit_size;
     status.unit_offset = statuses.front().unit_offset;
     status.get_supply_fraction = {};
     for (std::size_t index = 0; index < ranges_.size(); ++index) {
       status.partial_size += statuses[index].partial_size;
-      for (const auto member : {&SwarmStatus::verified, &SwarmStatus::verified_blocks}) {
+      for (const auto member : {&SwarmStatus::verified, &SwarmStatus::verified_blocks, &SwarmStatus::unannounced}) {
         for (const auto [begin, end] : statuses[index].*member) {
           (status.*member).insert({ranges_[index].begin + begin, ranges_[index].begin + end});
         }

@@ -37,16 +37,19 @@ std::int64_t count_received_bytes(const PieceAssembler& assembler, ByteRange ran
   return size;
 }
 
-bool is_fully_available(const OpenFile& file, const auto& connections) {
-  for (const PieceRange gap : file.list_missing_pieces()) {
-    for (PieceIndex piece = gap.begin; piece < gap.end; ++piece) {
+/// Returns the first `limit` of `pieces` that no peer has.
+std::vector<PieceIndex> list_unannounced_pieces(const std::vector<PieceRange>& pieces, const auto& connections,
+                                                std::size_t limit = std::numeric_limits<std::size_t>::max()) {
+  std::vector<PieceIndex> unannounced;
+  for (const PieceRange range : pieces) {
+    for (PieceIndex piece = range.begin; piece < range.end && unannounced.size() < limit; ++piece) {
       const auto has_piece = [piece](const auto& connection) { return connection->has_any_piece({piece, piece + 1}); };
       if (std::ranges::none_of(connections, has_piece)) {
-        return false;
+        unannounced.push_back(piece);
       }
     }
   }
-  return true;
+  return unannounced;
 }
 
 }  // namespace
@@ -360,6 +363,29 @@ SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
   return observation;
 }
 
+ByteSet Download::update_unannounced_pieces(File& file, bool is_incomplete) const {
+  const auto previous_times = std::exchange(file.unannounced_times, {});
+  const auto& connections = membership_->get_connections();
+  ByteSet bytes;
+  // A super-seed hides its pieces.
+  if (!torrent_ || connections.empty() || !list_super_seeded_pieces().empty()) {
+    return bytes;
+  }
+  const TimePoint now = session_.get_loop().now();
+  for (const PieceIndex piece : list_unannounced_pieces(file.list_needed_pieces(*assembler_), connections)) {
+    const TimePoint since = file.unannounced_times[piece] = previous_times.contains(piece) ? previous_times.at(piece) : now;
+    if (now - since > SwarmHealth::progress_timeout) {
+      bytes.insert(file.get_file_range({piece, piece + 1}));
+    }
+  }
+  if (is_incomplete) {
+    for (const PieceIndex piece : list_unannounced_pieces(file.list_missing_pieces(), connections)) {
+      bytes.insert(file.get_file_range({piece, piece + 1}));
+    }
+  }
+  return bytes;
+}
+
 void Download::run_periodic_update() {
   if (torrent_ && !files_.empty()) {
     update_missing_size();
@@ -382,9 +408,11 @@ void Download::run_periodic_update() {
     file.health.record_observation(observe_swarm(file), session_.get_loop().now());
     status.state = file.health.get_state();
     status.is_unavailable = status.state == SwarmState::no_peers || status.state == SwarmState::dead;
+    status.is_incomplete = file.health.is_incomplete();
+    status.unannounced = update_unannounced_pieces(file, status.is_incomplete);
     status.partial_size = torrent_ ? count_received_bytes(*assembler_, layout_.get_range(file.get_pieces())) : 0;
     status.verified_blocks = torrent_ ? file.list_verified_blocks(*assembler_) : ByteSet();
-    status.is_fully_available = torrent_ && is_fully_available(file, connections);
+    status.is_fully_available = torrent_ && list_unannounced_pieces(file.list_missing_pieces(), connections, 1).empty();
     status.detail = status.state == SwarmState::healthy ? "" : membership_->describe_problems();
     if (status.state == SwarmState::dead && torrent_ && assembler_->get_hashes().lacks_piece_layers()) {
       status.detail += (status.detail.empty() ? "" : "; ") + missing_layers_detail;

@@ -89,6 +89,8 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
  private:
   struct File : OpenFile {
     SwarmHealth health;
+    /// Since when each needed piece has had no peer that announces it.
+    std::map<PieceIndex, TimePoint> unannounced_times;
   };
 
   void on_piece_assembled(PieceIndex piece, Bytes bytes) override;
@@ -104,6 +106,8 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   void read_block_for_upload(ByteRange range);
   void run_periodic_update();
   SwarmHealth::Observation observe_swarm(const OpenFile& file) const;
+  /// Returns SwarmStatus::unannounced.
+  ByteSet update_unannounced_pieces(File& file, bool is_incomplete) const;
 
   Session& session_;
   InfoHashes hashes_;

@@ -53,6 +53,7 @@ class OpenFile {
   const ThreadBound<DownloadListener>& get_listener() const { return setup_.listener; }
   /// Empty before the metadata.
   PieceRange get_pieces() const { return layout_.find_pieces(layout_.file); }
+  ByteRange get_file_range(PieceRange pieces) const { return layout_.to_file_range(layout_.get_range(pieces)); }
   /// May include pieces of other files.
   const PieceSet& get_stored_pieces() const { return setup_.stored_pieces; }
   const PieceSet& get_library_pieces() const { return library_pieces_; }

@@ -58,6 +58,10 @@ struct SwarmStatus {
   double capacity_bytes_per_second = 0;
   /// Whether `state` is `no_peers` or `dead`.
   bool is_unavailable = false;
+  /// Whether `state` is `dead` only because no peer has the needed pieces, so that the peers may supply others.
+  bool is_incomplete = false;
+  /// Missing bytes that no peer has: all of them if `is_incomplete`, and otherwise those that have been needed for 6 s.
+  ByteSet unannounced;
   /// Whether every piece of the file that this host lacks is announced by a connected peer.
   bool is_fully_available = false;
   /// In a source of several files, the first one whose own state is `state`.

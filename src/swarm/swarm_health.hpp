@@ -25,12 +25,17 @@ class SwarmHealth {
   explicit SwarmHealth(TimePoint now) : progress_time_(now) {}
 
   SwarmState get_state() const { return state_; }
+  /// See SwarmStatus::is_incomplete.
+  bool is_incomplete() const { return state_ == SwarmState::dead && !has_holder_; }
 
   void record_observation(const Observation& observation, TimePoint now) {
     const bool has_holder = observation.holder_count > 0;
     // A peer that has just unchoked this host gets time to deliver.
     const bool is_unchoked = state_ == SwarmState::choked && has_holder && observation.choking_holder_count == 0;
-    if (!observation.needs_bytes || (observation.has_received && has_holder) || is_unchoked) {
+    // So do the peers of an incomplete swarm, once a piece that they have is needed.
+    const bool has_first_holder = is_incomplete() && has_holder;
+    has_holder_ = has_holder;
+    if (!observation.needs_bytes || (observation.has_received && has_holder) || is_unchoked || has_first_holder) {
       progress_time_ = now;
       state_ = SwarmState::healthy;
     } else if (now - progress_time_ > progress_timeout) {
@@ -41,6 +46,7 @@ class SwarmHealth {
 
  private:
   SwarmState state_ = SwarmState::connecting;
+  bool has_holder_ = false;
   /// The latest time at which bytes arrived or none were needed.
   TimePoint progress_time_;
 };

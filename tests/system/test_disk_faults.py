@@ -647,6 +647,20 @@ def test_piece_that_cannot_be_read_is_fetched_again_or_recovered(environment, tm
     assert host.list_events("source_piece_lost", piece=0)
 
 
+def test_piece_write_that_hangs_times_out_and_is_repeated(environment, tmp_path):
+    host = environment.start_host(CONFIG | {"source.keep": False, "source.fetch_without_viewers": False})
+    film = make_synthetic_film(tmp_path / "film.mkv", duration_s=20, size_bytes=FILM_SIZE)
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=400).torrent_path)
+    url = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["file_url"]
+
+    with inject_fault(host, "rename,renameat,renameat2", HANG):
+        assert send_request("GET", url).content == film.path.read_bytes()
+        assert "does not respond" in host.wait_for_event("source_write_failed")["message"]
+
+    pieces = host.data_directory / "source" / film_id
+    wait_until(lambda: sum(piece.stat().st_size - 24 for piece in pieces.glob("*.piece")) >= FILM_SIZE, "all pieces")
+
+
 def test_keep_fails_for_a_lost_film_that_no_longer_fits(environment):
     host = environment.start_host(CONFIG)
     (film_id,) = keep_films(environment, host, 1)

@@ -4,7 +4,10 @@ import http.client
 import json
 import re
 import socket
+from contextlib import ExitStack
+from urllib.parse import urlsplit
 
+import psutil
 import pytest
 
 HEALTH_REQUEST = b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n"
@@ -86,3 +89,34 @@ def test_host_route_refuses_every_bearer_token(host, role):
     upgrade["Playhead-Challenge"] = host.send_request("GET", "/internal/rpc", role).json()["challenge"]
     upgrade["Playhead-Token"] = host.make_token(role) if role else ""
     assert host.send_request("GET", "/internal/rpc", role, headers=upgrade).status_code == 401
+
+
+def start_slow_response(stack, url):
+    """Return a response of which only the header has been read."""
+    parts = urlsplit(url)
+    client = stack.enter_context(socket.socket())
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+    client.connect((parts.hostname, parts.port))
+    client.sendall(f"GET {parts.path}?{parts.query} HTTP/1.1\r\nHost: test\r\n\r\n".encode())
+    response = http.client.HTTPResponse(client)
+    response.begin()
+    return response
+
+
+def get_anonymous_memory_bytes(host):
+    memory = psutil.Process(host.pid).memory_info()
+    return memory.rss - memory.shared
+
+
+def test_slow_readers_beyond_the_memory_limit_all_finish(environment, swarm, synthetic_film):
+    config = {"http.max_unsent_response_bytes": 4_000_000, "cluster.cache_bytes": 1, "http.client_timeout_s": 600}
+    host = environment.start_host(config | {"encoder.simulated_cost": "sleep"})
+    viewing = host.open_viewing(host.add_film(swarm.torrent_path), rendition="1080p")
+    expected = viewing.fetch_segment(0)
+    url = viewing.request_segment(0).url
+    initial_bytes = get_anonymous_memory_bytes(host)
+
+    with ExitStack() as stack:
+        responses = [start_slow_response(stack, url) for _ in range(300)]
+        assert get_anonymous_memory_bytes(host) - initial_bytes < len(responses) * len(expected) / 4
+        assert all(response.read() == expected for response in responses)

@@ -38,13 +38,12 @@ def test_viewer_of_missing_pieces_locks_nobody_out(host, blocked_viewing):
 
     def request_without_refusal():
         response = viewing.request_segment(50)
-        assert get_error_code(response) != "over_capacity"
+        assert get_error_code(response) not in ["over_capacity", "swarm_unavailable"]
         return response
 
     wait_until(request_without_refusal, "the second viewer's segment")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a swarm has one state for the whole file")
 def test_viewer_of_missing_pieces_is_told_so_while_another_plays(host, blocked_viewing):
     film_id, viewing = blocked_viewing
     host.open_viewing(film_id, 100).fetch_segment(51)

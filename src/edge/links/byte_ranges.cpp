@@ -51,6 +51,10 @@ HttpResponse make_media_response(const HttpRequest& request, const std::string& 
   auto [response, range] = make_range_response(request, content_type, std::ssize(body));
   if (range) {
     response.body = body.slice(range->begin, range->size());
+    // A slice would keep the whole body in memory, but count only with its own size.
+    if (response.body.size() < body.size()) {
+      response.body = Bytes(std::string(response.body.view()));
+    }
   }
   return response;
 }

@@ -61,7 +61,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     for (ExponentialBackoff backoff = make_coordination_backoff();;) {
       bool is_failure = false;
       try {
-        co_return co_await self->steer_and_read(offset, deadline, self->loop_.now() < yield_end);
+        Bytes part = co_await self->steer_and_read(offset, deadline, self->loop_.now() < yield_end);
+        co_return co_await self->request_.admit_bytes(std::move(part));
       } catch (const Error& error) {
         if (!is_retryable(error.get_code()) || error.get_code() == ErrorCode::over_capacity) {
           throw;
@@ -77,7 +78,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     }
   }
 
-  static Task<> write_parts(std::shared_ptr<Response> self, Bytes part, BodyStream::Writer write_to_client) {
+  static Task<> write_parts(std::shared_ptr<Response> self, std::shared_ptr<Bytes> first_part, BodyStream::Writer write_to_client) {
+    Bytes part = std::exchange(*first_part, {});
     const FileRequest& request = self->request_;
     const BodyStream::Writer write = std::bind_front(&Response::write_while_open, self, std::move(write_to_client));
     for (std::int64_t offset = request.range.begin; (offset += std::ssize(part)) < request.range.end;) {
@@ -275,7 +277,7 @@ Task<BodyStream> FileLinkAdapter::open_stream(FileRequest request, TimePoint dea
       throw;
     }
   }
-  co_return BodyStream{range.size(), std::bind_front(&Response::write_parts, response, std::move(first_part))};
+  co_return BodyStream{range.size(), std::bind_front(&Response::write_parts, response, std::make_shared<Bytes>(std::move(first_part)))};
 }
 
 }  // namespace playhead

@@ -19,6 +19,7 @@ struct FileRequest {
   std::function<void()> require_source;
   /// The previous process has admitted and begun the response.
   bool is_resumed = false;
+  ByteAdmitter admit_bytes = admit_without_limit;
 };
 
 /// Sends a film's own file, and infers the viewing's statements from how far its player has read.

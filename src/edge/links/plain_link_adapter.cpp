@@ -88,7 +88,7 @@ BodyStream PlainLinkAdapter::open_range(MeasuredRange range, ByteRange bytes) {
 Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentRange range, SourceFormat format) {
   const Subscription progress = track_progress(request, range, format);
   request.key.index = range.begin;
-  Bytes first = co_await deliver_part(request, range, format);
+  Bytes first = co_await deliver_admitted_part(request, range, format);
   if (!is_streaming_allowed_) {
     const MeasuredRange measured = co_await measure_range(request, range, format);
     co_return open_range(measured, {0, measured.total_size});
@@ -239,7 +239,10 @@ Task<> PlainLinkAdapter::write_range(MeasuredRange range, ByteRange bytes, BodyS
                                        {.fills_damaged_audio = range.format.fills_damaged_audio});
       }
       co_await begin_part(request, end, range.format);
-      co_await write(format_segment(request, *stored, range.format).slice(selected.begin - offset, selected.size()));
+      Bytes part = format_segment(request, *stored, range.format);
+      stored.reset();
+      part = co_await request.admit_bytes(std::move(part));
+      co_await write(part.slice(selected.begin - offset, selected.size()));
     }
     offset += size;
     ++request.key.index;
@@ -256,13 +259,18 @@ Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range,
   co_await begin_part(request, range.end, format);
   while (++request.key.index < range.end) {
     request.deadline = loop_.now() + link_progress_timeout;
-    const auto next = start_task(loop_, deliver_part(request, range, format));
+    const auto next = start_task(loop_, deliver_admitted_part(request, range, format));
     // libavformat ends the film if a crash cuts a body short before its first sample.
     co_await write_until_ready(write, part, bytes_per_second, next, loop_, find_sample_data_offset(part.view()));
     part = co_await next.get();
     co_await begin_part(request, range.end, format);
   }
   co_await write(part);
+}
+
+Task<Bytes> PlainLinkAdapter::deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format) {
+  Bytes part = co_await deliver_part(request, range, format);
+  co_return co_await request.admit_bytes(std::move(part));
 }
 
 /// Returns the requested segment of `range`.

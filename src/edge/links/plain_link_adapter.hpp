@@ -111,6 +111,7 @@ class PlainLinkAdapter {
   Subscription track_progress(const SegmentRequest& request, SegmentRange range, SourceFormat format);
   /// Call this before any byte of the requested segment is written. `end` is that of the response.
   Task<> begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format);
+  Task<Bytes> deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time);
   Task<Bytes> steer_and_deliver(SegmentRequest request, bool is_preview);

@@ -183,6 +183,7 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   const std::string& name = request.path_parameters.at("segment");
   SegmentRequest segment{id, film, {film->make_track(rendition.id)}, generation, deadline, request.disconnected};
+  segment.admit_bytes = request.http.admit_bytes;
   if (id.claims.plain_rendition) {
     co_return co_await get_plain_segment(request, std::move(segment), rendition.kind);
   }

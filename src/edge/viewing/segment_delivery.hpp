@@ -4,6 +4,7 @@
 #include "edge/viewing/generation_register.hpp"
 #include "edge/viewing/link_homes.hpp"
 #include "indexing/film_indexes.hpp"
+#include "net/http/http.hpp"
 #include "replication/segment_service.hpp"
 
 namespace playhead {
@@ -23,6 +24,8 @@ struct SegmentRequest {
   /// False on a link's home for a request that another host serves. SegmentDelivery::deliver_segment() then returns no
   /// bytes after a wait.
   bool needs_bytes = true;
+  /// For the parts of a streamed response.
+  ByteAdmitter admit_bytes = admit_without_limit;
 };
 
 /// Answers requests for segments, which wait for bytes and never steer.

@@ -23,7 +23,6 @@ void ConnectionTable::set_account(Handle connection, std::string account) {
 
 void ConnectionTable::remove_connection(Handle connection) {
   const std::scoped_lock lock(mutex_);
-  response_bytes_ -= connection->response_size;
   update_busy_count(connection, -1);
   connection->list->erase(connection);
 }
@@ -37,13 +36,15 @@ void ConnectionTable::set_waiting_for_client(Handle connection, bool is_waiting)
 
 void ConnectionTable::set_response_size(Handle connection, std::size_t size) {
   const std::scoped_lock lock(mutex_);
-  if (connection->list == &closing_) {
-    return;
-  }
-  response_bytes_ += size - std::exchange(connection->response_size, size);
-  for (auto next = waiting_.begin(); next != waiting_.end() && response_bytes_ > max_response_bytes_;) {
-    if (const auto other = next++; other != connection && other->response_size > 0) {
-      close_connection(other);
+  connection->response_size = size;
+}
+
+void ConnectionTable::close_oldest_responses(std::size_t size) {
+  const std::scoped_lock lock(mutex_);
+  for (auto next = waiting_.begin(); next != waiting_.end() && size > 0;) {
+    if (const auto oldest = next++; oldest->response_size > 0) {
+      size -= std::min(size, oldest->response_size);
+      close_connection(oldest);
     }
   }
 }
@@ -99,7 +100,6 @@ void ConnectionTable::update_busy_count(Handle connection, std::ptrdiff_t delta)
 }
 
 void ConnectionTable::close_connection(Handle connection) {
-  response_bytes_ -= std::exchange(connection->response_size, 0);
   move_to_end(connection, closing_);
   connection->close();
 }

@@ -24,8 +24,7 @@ class ConnectionTable {
   };
   using Handle = std::list<Entry>::iterator;
 
-  ConnectionTable(std::size_t max_connection_count, std::size_t max_response_bytes)
-      : max_connection_count_(max_connection_count), max_response_bytes_(max_response_bytes) {}
+  explicit ConnectionTable(std::size_t max_connection_count) : max_connection_count_(max_connection_count) {}
 
   /// At `max_connection_count`, closes the connection that has waited longest for its client. If one account has more
   /// busy connections than there are waiting ones, and more than one, it cancels the newest of those instead. Returns
@@ -34,9 +33,10 @@ class ConnectionTable {
   void set_account(Handle connection, std::string account);
   void remove_connection(Handle connection);
   void set_waiting_for_client(Handle connection, bool is_waiting);
-  /// Records the size of the response that `connection` is sending, or 0 once it is sent. While the responses exceed
-  /// `max_response_bytes` together, closes the other connection that has been sending for longest.
+  /// Records the size of the response that `connection` is sending, or 0 once it is sent.
   void set_response_size(Handle connection, std::size_t size);
+  /// Closes the connections that have been sending for longest, until their responses add up to `size`.
+  void close_oldest_responses(std::size_t size);
   /// Cancels each request whose handler is running.
   void cancel_busy_connections();
   void close_all();
@@ -49,9 +49,6 @@ class ConnectionTable {
   void close_connection(Handle connection);
 
   std::size_t max_connection_count_;
-  std::size_t max_response_bytes_;
-  /// The sum over the connections that are not closing.
-  std::size_t response_bytes_ = 0;
   std::mutex mutex_;
   std::list<Entry> waiting_;
   std::list<Entry> busy_;

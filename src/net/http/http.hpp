@@ -18,6 +18,10 @@ using HttpHeaders = std::map<std::string, std::string, std::less<>>;
 /// Returns the header's value, or an empty string.
 std::string_view get_header(const HttpHeaders& headers, std::string_view name);
 
+/// Counts the bytes of a response in its server's memory limit; see ResponseMemory::admit_bytes().
+using ByteAdmitter = std::function<Task<Bytes>(Bytes)>;
+inline Task<Bytes> admit_without_limit(Bytes bytes) { co_return bytes; }
+
 struct HttpRequest {
   std::string method = "GET";
   /// At a server, the path and query as received. For a client, the absolute URL.
@@ -31,6 +35,9 @@ struct HttpRequest {
   /// Set at a server. The handler calls it with the account that the request belongs to, so that at
   /// `http.max_connections` the account with the most requests in progress gives way.
   std::function<void(std::string)> set_account;
+  /// Set at a server. The server calls it for a body and for each part of a stream.
+  /// A stream that keeps a part while it writes that, or reads the next one ahead, calls it first.
+  ByteAdmitter admit_bytes = admit_without_limit;
 };
 
 /// A response body that is produced while it is sent, so that a slow client holds only one part of it in memory.

@@ -55,17 +55,18 @@ Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpReques
 }
 
 /// Returns a response without a stream if the handler refuses.
-Task<HttpResponse> call_resume_handler(const HttpHandlers& handlers, StoredResponse stored,
+Task<HttpResponse> call_resume_handler(const HttpServerState& server, StoredResponse stored,
                                        std::stop_token disconnected) {
   try {
     HttpRequest request{"GET", std::move(stored.request_target)};
+    request.admit_bytes = std::bind_front(&ResponseMemory::admit_bytes, server.response_memory);
     HttpResponse rest;
     if (const ByteRange range = stored.unsent_range; range.empty()) {
       rest.body = Bytes(std::move(stored.unsent_bytes));
     } else {
       request.headers["range"] = fmt::format("bytes={}-{}", range.begin, range.end - 1);
     }
-    co_return co_await handlers.resume_response(std::move(request), std::move(rest), std::move(disconnected));
+    co_return co_await server.handlers.resume_response(std::move(request), std::move(rest), std::move(disconnected));
   } catch (const std::exception& exception) {
     log_debug("response_aborted", {{"reason", exception.what()}});
   }
@@ -196,7 +197,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     // The server may stop again before the handler has returned.
     const auto on_storing = cancel_range_on_storing();
     co_await run_on_loop(answer_request(
-        call_resume_handler(server_->handlers, std::move(stored), disconnected_.get_token()), false, false, true));
+        call_resume_handler(*server_, std::move(stored), disconnected_.get_token()), false, false, true));
     end_stream();
   }
 
@@ -219,6 +220,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       request_target_ = request.target;
       unsent_range_.reset();
       request.set_account = std::bind_front(&ConnectionTable::set_account, &server_->connections, handle_);
+      request.admit_bytes = std::bind_front(&ResponseMemory::admit_bytes, server_->response_memory);
       const bool is_head = parser.get().method() == http::verb::head;
       if (is_head) {
         request.method = "GET";
@@ -268,6 +270,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                                                    bool is_resumed = false) {
     unstreamed_size_ = -1;
     HttpResponse response = co_await std::move(handler);
+    if (!is_head) {
+      response.body = co_await server_->response_memory->admit_bytes(std::move(response.body));
+    }
     is_unresumable_ = response.unresumable_token != nullptr;
     if (is_unresumable_ && !response.stream) {
       response.stream = {std::ssize(response.body),
@@ -322,6 +327,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       throw std::logic_error("the parts of a streamed body exceed its size");
     }
     EventLoop& loop = server_->loop;
+    part = co_await server_->response_memory->admit_bytes(std::move(part));
     if (stream_bytes_per_second_ > 0) {
       stream_time_ = std::max(stream_time_, loop.now() - stream_burst_duration) +
                      from_seconds(static_cast<double>(part.size()) / stream_bytes_per_second_);

@@ -4,6 +4,7 @@
 
 #include "net/http/connection_table.hpp"
 #include "net/http/http_server.hpp"
+#include "net/http/response_memory.hpp"
 #include "net/http/stored_socket.hpp"
 
 namespace playhead {
@@ -13,8 +14,10 @@ struct HttpServerState {
   EventLoop& loop;
   HttpServerOptions options;
   HttpHandlers handlers;
-  ConnectionTable connections{static_cast<std::size_t>(options.max_connections),
-                              static_cast<std::size_t>(options.max_unsent_response_bytes)};
+  ConnectionTable connections{static_cast<std::size_t>(options.max_connections)};
+  std::shared_ptr<ResponseMemory> response_memory = std::make_shared<ResponseMemory>(
+      loop, ResponseMemory::Options{options.max_unsent_response_bytes, options.max_spilled_response_bytes, options.spill_directory},
+      std::bind_front(&ConnectionTable::close_oldest_responses, &connections));
   std::atomic<bool> is_stopping = false;
   std::atomic<std::int64_t> active_request_count = 0;
   /// Requested by HttpServer::store_unresumable_responses().

@@ -63,9 +63,10 @@ void declare_settings(HttpServerOptions& options, Settings& settings) {
           {"http.max_body_bytes", &options.max_body_bytes, "The size of a request body without an admin token.", 1024},
           {"http.max_upload_bytes", &options.max_upload_bytes, "The size of a request body with an admin token.", 1024},
           {"http.max_unsent_response_bytes", &options.max_unsent_response_bytes,
-           "The total size of the responses that clients are reading. Beyond it, the connection with the oldest is "
-           "closed.",
+           "The memory for the responses that clients are reading. Further ones wait in temporary files in data_dir.",
            1024},
+          {"http.max_spilled_response_bytes", &options.max_spilled_response_bytes,
+           "The total size of those files. Beyond it, the connection with the oldest response is closed.", 0},
           {"http.client_timeout_s", &options.client_timeout,
            "The time that a client has to send a request or read a response, plus 1 s for each 16 KiB of body.", 0.1,
            3600},

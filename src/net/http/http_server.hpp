@@ -17,6 +17,9 @@ struct HttpServerOptions {
   std::int64_t max_body_bytes = 64 * 1024;
   std::int64_t max_upload_bytes = 64 * 1024 * 1024;
   std::int64_t max_unsent_response_bytes = 256 * 1024 * 1024;
+  std::int64_t max_spilled_response_bytes = 16'000'000'000;
+  /// Not a setting. See ResponseMemory.
+  std::filesystem::path spill_directory;
   Duration client_timeout = 10s;
   Duration idle_timeout = 75s;
 };
@@ -41,8 +44,8 @@ struct HttpHandlers {
 /// An HTTP/1.1 server whose I/O threads parse requests and send responses, so that large bodies never occupy the loop.
 ///
 /// Slow clients cannot exhaust it: every wait for a client has a timeout, at `max_connections` a new connection
-/// replaces the one that has waited longest for its client, and at `max_unsent_response_bytes` a new response replaces
-/// the oldest.
+/// replaces the one that has waited longest for its client, and bodies beyond `max_unsent_response_bytes` go to
+/// files. Only if those are at their limit too does a new response replace the oldest.
 class HttpServer {
  public:
   /// Binds `address`; port 0 selects a free port. Until start(), connections are refused, or wait in a stored socket.

@@ -17,6 +17,7 @@ constexpr std::int64_t backlog_size = 16 << 20;
 constexpr std::int64_t maximum_unwritten_size = 64 << 20;
 constexpr Duration unwritten_retention = 1min;
 constexpr Duration eviction_memory = 10min;
+constexpr std::ptrdiff_t removal_batch_size = 64;
 constexpr std::string_view piece_extension = ".piece";
 
 struct DirectoryListing {
@@ -61,6 +62,20 @@ std::optional<ChecksummedBytes> read_piece_file(const fs::path& path, const std:
   }
 }
 
+void remove_piece_files(const fs::path& film_directory, const std::vector<PieceIndex>& pieces) {
+  for (const PieceIndex piece : pieces) {
+    try {
+      const fs::path path = film_directory.parent_path() / get_piece_name(film_directory, piece);
+      require_known_version(path);
+      fs::remove(path);
+    } catch (const UnknownVersionError& error) {
+      log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
+    } catch (const std::system_error& error) {
+      report_failure("source_piece_not_removed", error, {{"film", film_directory.filename()}, {"piece", piece}});
+    }
+  }
+}
+
 Task<std::optional<ChecksummedBytes>> read_with_timeout(ReadRunner& reads, const fs::path& path,
                                                         const std::string& name) {
   return reads.run_read(name, [path, name](ReadRunner::Progress&) { return read_piece_file(path, name); });
@@ -76,12 +91,12 @@ void write_piece_file(const fs::path& film_directory, PieceIndex piece, Bytes by
                          attach_checksum(name, std::move(bytes)));
 }
 
-FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads,
-                       std::int64_t& total_used_bytes, fs::path directory, std::function<PieceUse()> get_use)
+FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, WriteRunner& writes, std::int64_t& total_used_bytes, fs::path directory, std::function<PieceUse()> get_use)
     : loop_(loop),
       quota_(quota),
       cache_(cache),
       reads_(reads),
+      writes_(writes),
       total_used_bytes_(total_used_bytes),
       directory_(std::move(directory)),
       get_use_(std::move(get_use)) {}
@@ -163,9 +178,9 @@ Task<> FilmPieces::write_piece(PieceIndex piece, Bytes bytes) {
   if (reads_.is_hung(name)) {
     // The write would read the old file's header. While the read hangs, only the cache can supply the piece.
     cache_.insert(name, bytes, bytes.size());
-    co_await run_blocking(loop_, [&] { fs::remove(get_path(piece)); });
+    co_await writes_.run_write([path = get_path(piece)] { fs::remove(path); });
   }
-  co_await run_blocking(loop_, [&] { write_piece_file(directory_, piece, bytes); });
+  co_await writes_.run_write([directory = directory_, piece, bytes] { write_piece_file(directory, piece, bytes); });
   const bool was_backlogged = is_backlogged();
   unwritten_.erase(piece);
   update_used_bytes();
@@ -299,18 +314,15 @@ Task<> FilmPieces::remove_pieces(std::vector<PieceIndex> pieces) {
   std::ranges::for_each(pieces, [this](PieceIndex piece) { removing_.insert(piece); });
   const ScopeExit on_exit([&] { std::ranges::for_each(pieces, [this](PieceIndex piece) { removing_.erase(piece); }); });
   const Subscription lock = co_await removal_mutex_.acquire();
-  co_await run_blocking(loop_, [&] {
-    for (const PieceIndex piece : pieces) {
-      try {
-        require_known_version(get_path(piece));
-        fs::remove(get_path(piece));
-      } catch (const UnknownVersionError& error) {
-        log_error("file_version_unknown", {{"path", error.get_path()}, {"message", error.what()}});
-      } catch (const std::system_error& error) {
-        report_failure("source_piece_not_removed", error, {{"film", directory_.filename()}, {"piece", piece}});
-      }
+  try {
+    // Each batch is short, so that only a disk that hangs exceeds the timeout.
+    for (auto next = pieces.begin(); next != pieces.end();) {
+      const auto first = std::exchange(next, std::ranges::next(next, removal_batch_size, pieces.end()));
+      co_await writes_.run_write(std::bind_front(&remove_piece_files, directory_, std::vector(first, next)));
     }
-  });
+  } catch (const std::system_error& error) {
+    report_failure("source_piece_not_removed", error, {{"film", directory_.filename()}});
+  }
   forget_pieces(pieces);
 }
 
@@ -346,7 +358,7 @@ Task<> FilmPieces::delete_files() {
   do {
     try {
       const Subscription lock = co_await removal_mutex_.acquire();
-      co_await run_blocking(loop_, [this] { fs::remove_all(directory_); });
+      co_await writes_.run_write([directory = directory_] { fs::remove_all(directory); });
       co_return;
     } catch (const std::system_error& error) {
       report_failure("source_piece_not_removed", error, {{"film", directory_.filename()}});
@@ -385,7 +397,7 @@ std::shared_ptr<FilmPieces> PieceStore::open_film(const FilmId& film) {
   const fs::path directory = directory_ / check_file_name(film.value);
   std::shared_ptr<FilmPieces>& pieces = films_[film];
   if (!pieces) {
-    pieces = std::make_shared<FilmPieces>(loop_, quota_, cache_, reads_, used_bytes_, directory,
+    pieces = std::make_shared<FilmPieces>(loop_, quota_, cache_, reads_, writes_, used_bytes_, directory,
                                           [this, film] { return query_use_ ? query_use_(film) : PieceUse(); });
   }
   return pieces;

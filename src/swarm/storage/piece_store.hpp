@@ -9,6 +9,7 @@
 #include "core/semaphore.hpp"
 #include "store/disk_quota.hpp"
 #include "store/read_runner.hpp"
+#include "swarm/storage/write_runner.hpp"
 #include "swarm/swarm.hpp"
 #include "swarm/torrent_layout.hpp"
 
@@ -33,7 +34,7 @@ struct ProtectedPieces {
 class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
  public:
   /// Keeps the size of its files added to `total_used_bytes`.
-  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, std::int64_t& total_used_bytes,
+  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, WriteRunner& writes, std::int64_t& total_used_bytes,
              std::filesystem::path directory, std::function<PieceUse()> get_use);
 
   /// Lists the directory, once. get_pieces() is incomplete until then.
@@ -89,6 +90,7 @@ class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
   DiskQuota& quota_;
   PieceCache& cache_;
   ReadRunner& reads_;
+  WriteRunner& writes_;
   std::int64_t& total_used_bytes_;
   std::int64_t used_bytes_ = 0;
   std::filesystem::path directory_;
@@ -136,6 +138,7 @@ class PieceStore : public QuotaConsumer {
   PieceUseQuery query_use_;
   PieceCache cache_;
   ReadRunner reads_{loop_};
+  WriteRunner writes_{loop_};
   std::int64_t used_bytes_ = 0;
   /// The films that have pieces or are in use, and those that were so at the last purge.
   std::map<FilmId, std::shared_ptr<FilmPieces>> films_;

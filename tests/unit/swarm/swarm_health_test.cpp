@@ -35,6 +35,13 @@ TEST_F(SwarmHealthTest, AnUnchokeIsNotTakenForADeadPeer) {
   EXPECT_EQ(observe_for(1s, {.needs_bytes = true, .peer_count = 1, .holder_count = 1}), SwarmState::dead);
 }
 
+TEST_F(SwarmHealthTest, PeersThatLackedThePiecesGetTimeToDeliverOthers) {
+  EXPECT_EQ(observe_for(7s, {.needs_bytes = true, .peer_count = 1}), SwarmState::dead);
+
+  EXPECT_EQ(observe_for(6s, {.needs_bytes = true, .peer_count = 1, .holder_count = 1}), SwarmState::healthy);
+  EXPECT_EQ(observe_for(2s, {.needs_bytes = true, .peer_count = 1, .holder_count = 1}), SwarmState::dead);
+}
+
 TEST_F(SwarmHealthTest, BytesOfAnotherFileDoNotHideThatNobodyHasThisOne) {
   EXPECT_EQ(observe_for(7s, {.needs_bytes = true, .has_received = true, .peer_count = 5}), SwarmState::dead);
 }
