@@ -373,7 +373,8 @@ ByteSet Download::update_unannounced_pieces(File& file, bool is_incomplete) cons
   }
   const TimePoint now = session_.get_loop().now();
   for (const PieceIndex piece : list_unannounced_pieces(file.list_needed_pieces(*assembler_), connections)) {
-    const TimePoint since = file.unannounced_times[piece] = previous_times.contains(piece) ? previous_times.at(piece) : now;
+    const TimePoint since = file.unannounced_times[piece] =
+        previous_times.contains(piece) ? previous_times.at(piece) : now;
     if (now - since > SwarmHealth::progress_timeout) {
       bytes.insert(file.get_file_range({piece, piece + 1}));
     }

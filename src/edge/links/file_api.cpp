@@ -54,8 +54,8 @@ Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, Player
     response.max_bytes_per_second = run_ahead_speed * film->partition->get_bytes_per_second();
     response.stream = co_await file_links_.open_stream(
         {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected,
-         std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag()),
-         is_resumed, request.http.admit_bytes},
+         std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag()), is_resumed,
+         request.http.admit_bytes},
         deadline, player.follows_redirect_after_seek);
     if (!player.resumes_file) {
       // A stopping host does not wait for this token, because the response lasts as long as the film.

@@ -78,7 +78,8 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     }
   }
 
-  static Task<> write_parts(std::shared_ptr<Response> self, std::shared_ptr<Bytes> first_part, BodyStream::Writer write_to_client) {
+  static Task<> write_parts(std::shared_ptr<Response> self, std::shared_ptr<Bytes> first_part,
+                            BodyStream::Writer write_to_client) {
     Bytes part = std::exchange(*first_part, {});
     const FileRequest& request = self->request_;
     const BodyStream::Writer write = std::bind_front(&Response::write_while_open, self, std::move(write_to_client));
@@ -277,7 +278,8 @@ Task<BodyStream> FileLinkAdapter::open_stream(FileRequest request, TimePoint dea
       throw;
     }
   }
-  co_return BodyStream{range.size(), std::bind_front(&Response::write_parts, response, std::make_shared<Bytes>(std::move(first_part)))};
+  co_return BodyStream{
+      range.size(), std::bind_front(&Response::write_parts, response, std::make_shared<Bytes>(std::move(first_part)))};
 }
 
 }  // namespace playhead

@@ -196,8 +196,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     }
     // The server may stop again before the handler has returned.
     const auto on_storing = cancel_range_on_storing();
-    co_await run_on_loop(answer_request(
-        call_resume_handler(*server_, std::move(stored), disconnected_.get_token()), false, false, true));
+    co_await run_on_loop(answer_request(call_resume_handler(*server_, std::move(stored), disconnected_.get_token()),
+                                        false, false, true));
     end_stream();
   }
 

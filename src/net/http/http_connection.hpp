@@ -16,7 +16,9 @@ struct HttpServerState {
   HttpHandlers handlers;
   ConnectionTable connections{static_cast<std::size_t>(options.max_connections)};
   std::shared_ptr<ResponseMemory> response_memory = std::make_shared<ResponseMemory>(
-      loop, ResponseMemory::Options{options.max_unsent_response_bytes, options.max_spilled_response_bytes, options.spill_directory},
+      loop,
+      ResponseMemory::Options{options.max_unsent_response_bytes, options.max_spilled_response_bytes,
+                              options.spill_directory},
       std::bind_front(&ConnectionTable::close_oldest_responses, &connections));
   std::atomic<bool> is_stopping = false;
   std::atomic<std::int64_t> active_request_count = 0;

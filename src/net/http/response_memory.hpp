@@ -1,8 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <map>
-#include <atomic>
 
 #include "core/bytes.hpp"
 #include "core/event_loop.hpp"

@@ -91,7 +91,8 @@ void write_piece_file(const fs::path& film_directory, PieceIndex piece, Bytes by
                          attach_checksum(name, std::move(bytes)));
 }
 
-FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, WriteRunner& writes, std::int64_t& total_used_bytes, fs::path directory, std::function<PieceUse()> get_use)
+FilmPieces::FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, WriteRunner& writes,
+                       std::int64_t& total_used_bytes, fs::path directory, std::function<PieceUse()> get_use)
     : loop_(loop),
       quota_(quota),
       cache_(cache),

@@ -34,8 +34,8 @@ struct ProtectedPieces {
 class FilmPieces : public std::enable_shared_from_this<FilmPieces> {
  public:
   /// Keeps the size of its files added to `total_used_bytes`.
-  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, WriteRunner& writes, std::int64_t& total_used_bytes,
-             std::filesystem::path directory, std::function<PieceUse()> get_use);
+  FilmPieces(EventLoop& loop, DiskQuota& quota, PieceCache& cache, ReadRunner& reads, WriteRunner& writes,
+             std::int64_t& total_used_bytes, std::filesystem::path directory, std::function<PieceUse()> get_use);
 
   /// Lists the directory, once. get_pieces() is incomplete until then.
   Task<> load();

@@ -17,7 +17,8 @@ namespace asio = boost::asio;
 
 constexpr std::int64_t body_size = 3'000'000;
 
-/// The server has memory for two responses, and files for three. It has no I/O thread, so it sends only while the loop runs.
+/// The server has memory for two responses, and files for three. It has no I/O thread, so it sends only while the loop
+/// runs.
 class SlowReaderTest : public testing::Test {
  protected:
   SlowReaderTest() {
@@ -84,7 +85,12 @@ class SlowReaderTest : public testing::Test {
 
   EventLoop loop;
   TemporaryDirectory directory;
-  HttpServer server{loop, {"127.0.0.1", 0}, {.thread_count = 0, .max_unsent_response_bytes = 2 * body_size, .max_spilled_response_bytes = 3 * body_size, .spill_directory = directory.get_path()}};
+  HttpServer server{loop,
+                    {"127.0.0.1", 0},
+                    {.thread_count = 0,
+                     .max_unsent_response_bytes = 2 * body_size,
+                     .max_spilled_response_bytes = 3 * body_size,
+                     .spill_directory = directory.get_path()}};
   Bytes body{std::string(body_size, 'x')};
   bool is_streaming = false;
   bool is_body_shared = false;
