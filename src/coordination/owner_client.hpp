@@ -42,6 +42,8 @@ class OwnerClient {
   /// Returns {"reason", "peer_count", "throughput_ratio"}. The reason is "ready", "queued" (no encoder is about to make
   /// `key`), "downloading", "swarm_choked", "encoding", or the code of a refusal.
   virtual Task<Json> explain_wait(SegmentKey key) = 0;
+  /// Returns the video renditions that one encoder makes more slowly than they play.
+  virtual Task<std::vector<RenditionId>> list_slow_renditions(FilmId film) = 0;
   /// Returns the owner's view for the operator: playheads, runs, saved segments and swarm status.
   virtual Task<Json> describe_film(FilmId film) = 0;
   /// Starts or renews the encoding of all of `renditions` with spare capacity, and returns {"saved_count",

@@ -199,6 +199,8 @@ inline constexpr decltype(wait_for_segment_method) relay_poll_method{"edge.relay
 inline constexpr OwnerMethod<SegmentKey, Bytes> recover_segment_method{"owner.recover_segment"};
 /// The reply is nullopt if the range has no seek point.
 inline constexpr OwnerMethod<SeekQuery, std::optional<SegmentIndex>> find_seek_point_method{"owner.find_seek_point"};
+inline constexpr OwnerMethod<NoMessage, std::vector<RenditionId>> list_slow_renditions_method{
+    "owner.list_slow_renditions"};
 /// The replies to these three are bodies of the HTTP API; see OwnerClient.
 inline constexpr OwnerMethod<SegmentKey, Json> explain_wait_method{"owner.explain_wait"};
 inline constexpr OwnerMethod<NoMessage, Json> describe_film_method{"owner.describe_film"};

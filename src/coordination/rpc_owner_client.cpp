@@ -49,6 +49,10 @@ Task<Json> RpcOwnerClient::explain_wait(SegmentKey key) {
   return router_.call_owner(key.track.film, explain_wait_method, key);
 }
 
+Task<std::vector<RenditionId>> RpcOwnerClient::list_slow_renditions(FilmId film) {
+  return router_.call_owner(std::move(film), list_slow_renditions_method, {});
+}
+
 Task<Json> RpcOwnerClient::describe_film(FilmId film) {
   return router_.call_owner(std::move(film), describe_film_method, {}, {operator_call_timeout});
 }

@@ -27,6 +27,7 @@ class RpcOwnerClient final : public OwnerClient {
   Task<bool> admit_reader(FilmId film, const FileReader& reader) override;
   Task<std::optional<SegmentIndex>> find_seek_point(FilmId film, SeekQuery query) override;
   Task<Json> explain_wait(SegmentKey key) override;
+  Task<std::vector<RenditionId>> list_slow_renditions(FilmId film) override;
   Task<Json> describe_film(FilmId film) override;
   Task<Json> prepare_film(FilmId film, std::vector<RenditionId> renditions) override;
 

@@ -11,9 +11,11 @@
 #include "edge/admin/library_api.hpp"
 #include "edge/admin/preparation_api.hpp"
 #include "edge/admin/status_api.hpp"
+#include "edge/links/content_steering.hpp"
 #include "edge/links/file_api.hpp"
 #include "edge/links/link_retry.hpp"
 #include "edge/links/link_upgrader.hpp"
+#include "edge/links/padded_wait.hpp"
 #include "edge/local_host.hpp"
 #include "edge/router.hpp"
 #include "edge/viewing/closed_viewing_store.hpp"
@@ -65,8 +67,11 @@ struct Edge::Parts {
     };
     const auto get_page = bind_front(&get_web_file, std::ref(host.loop), std::cref(host.options));
     const std::string viewing = "/v1/viewings/{viewing_id}";
-    return {
-        {"GET", viewing + "/master.m3u8", anonymous, with_upgrade(&MediaApi::get_master_playlist)},
+    std::vector<Route> routes{
+        {"GET", viewing + "/master.m3u8", anonymous,
+         bind_front(&ContentSteering::redirect_or_handle, &steering,
+                    AccessControl::Handler(with_upgrade(&MediaApi::get_master_playlist)))},
+        {"GET", viewing + "/steering.json", anonymous, bind_front(&ContentSteering::get_steering_manifest, &steering)},
         {"GET", file_path, anonymous, bind_front(&FileApi::get_file, &file_api)},
         {"GET", viewing + "/original.m3u", anonymous, bind_front(&FileApi::get_link_file, &file_api)},
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
@@ -115,6 +120,7 @@ struct Edge::Parts {
         {"GET", "/{page}", anonymous, get_page},
         {"GET", "/assets/{file}", anonymous, get_page},
     };
+    return routes;
   }
 
   EdgeDependencies host;
@@ -124,15 +130,19 @@ struct Edge::Parts {
   AccessControl access{host.loop, host.secrets, host.revocations, clock, viewings};
   GenerationRegister generations{rpc, host.membership, viewings};
   LinkHomes link_homes{rpc, host.membership, viewings};
+  ContentSteering steering{host.loop, host.membership, link_homes};
   SegmentDelivery delivery{host.loop,    host.segments, host.indexes, host.owners,
                            host.options, viewings,      generations,  link_homes};
   IntervalProgress interval_progress{host.loop};
-  PlainLinkAdapter plain_links{host.loop, host.segments, viewings, delivery, interval_progress};
+  LinkSteering link_steering{host.loop, host.catalogue, host.indexes, viewings, delivery, link_homes};
+  PlainLinkAdapter plain_links{host.loop, host.segments, delivery, link_steering, link_homes, interval_progress};
+  RenditionFilter rendition_filter{host.loop, host.owners, host.segments};
   SeekPointFinder seek_points{host.indexes, host.owners};
   ViewingApi viewing_api{rpc,          host.membership, host.catalogue,      host.revocations,
                          host.secrets, host.options,    host.generate_bytes, viewings,
                          generations,  host.indexes,    seek_points,         link_homes};
-  MediaApi media_api{host.loop, host.indexes, host.options.hold_timeout, viewing_api, delivery, plain_links};
+  MediaApi media_api{host.loop,   host.indexes, host.options.hold_timeout, viewing_api, delivery,
+                     plain_links, steering,     rendition_filter};
   FileLinkAdapter file_links{host.loop, host.owners, host.read_stored,
                              viewings,  link_homes,  host.options.max_held_requests};
   FileApi file_api{host.loop, host.catalogue, host.indexes, host.options.hold_timeout, viewing_api, file_links};
@@ -166,8 +176,11 @@ Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token dis
       .headers = {{"authorization", std::string(get_header(request.headers, "authorization"))}}};
   HttpResponse response;
   try {
-    response = co_await dispatch_or_redirect(host.loop, parts_->router, parts_->access, host.options.hold_timeout,
-                                             std::move(request), std::move(disconnected));
+    response = co_await dispatch_with_padding(
+        host.loop,
+        std::bind_front(&dispatch_or_redirect, std::ref(host.loop), std::cref(parts_->router), std::ref(parts_->access),
+                        host.options.hold_timeout),
+        std::move(request), std::move(disconnected));
   } catch (const std::exception& exception) {
     response = refuse_request(Error::from_exception(exception), is_admin_request(credentials));
   }

@@ -14,6 +14,14 @@ SegmentKey find_awaited_segment(const FilmContext& film, const Playhead& playhea
 
 }  // namespace
 
+std::vector<RenditionId> list_slow_renditions(const FilmOwner& owner, NoMessage /*request*/) {
+  std::vector<RenditionId> renditions = owner.get_saved().get_video_renditions();
+  std::erase_if(renditions, [&](const RenditionId& rendition) {
+    return owner.get_placement().get_admission().can_keep_up(rendition, 1);
+  });
+  return renditions;
+}
+
 Json explain_wait(const FilmOwner& owner, const SegmentKey& key) {
   Json explanation = {{"reason", owner.get_waiters().find_wait_reason(key)},
                       {"peer_count", owner.get_download().get_peer_count()},

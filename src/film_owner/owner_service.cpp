@@ -64,6 +64,7 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   register_film_method(report_segment_method, &FilmOwner::report_segment);
   register_film_method(adopt_runs_method, &FilmOwner::adopt_runs);
   register_film_method(explain_wait_method, &explain_wait);
+  register_film_method(list_slow_renditions_method, &list_slow_renditions);
   host_.rpc.register_method(describe_film_method, std::bind_front(&OwnerService::report_activity, this));
   is_read_yielding_ = std::bind_front(&OwnerService::is_read_yielding, this);
   register_file_service(host_.rpc, host_.catalogue, host_.source_manager, is_read_yielding_);
@@ -115,10 +116,9 @@ Task<std::optional<HostId>> OwnerService::find_other_live_owner(std::shared_ptr<
 
 /// A host that the fleet no longer lists would hand a film straight back to one that still lists it.
 void OwnerService::require_registration() const {
-  const HostId& local_host = host_.rpc.get_local_host();
-  const std::map<HostId, HostInfo>& hosts = host_.membership.get_hosts();
-  if (!hosts.at(local_host).is_draining &&
-      std::ranges::count(host_.membership.rank_hosts(local_host.value, hosts.size()), local_host) == 0) {
+  const HostInfo& local = host_.membership.get_local_host();
+  const auto is_local = [&](const HostInfo& host) { return host.id == local.id; };
+  if (!local.is_draining && host_.membership.rank_eligible_hosts(local.id.value, 1, is_local).empty()) {
     throw Error(ErrorCode::not_owner, "most other hosts do not list this host, so it takes no film");
   }
 }

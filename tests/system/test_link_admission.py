@@ -1,5 +1,6 @@
 """The admission of links on a full swarm. One that has played stays established across pauses and restarts."""
 
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -66,26 +67,27 @@ def restart_host(host):
     host.restart()
 
 
-def test_second_plain_link_of_a_sole_viewer_is_admitted(host, film_id):
+def test_second_plain_link_of_a_sole_viewer_is_admitted_once_the_first_is_idle(host, film_id):
     first_link = open_link(host, film_id, plain=True, rendition="360p", position_s=200)
     # Meanwhile the owner measures the swarm's throughput.
     assert all(request_segment(first_link, index).ok for index in range(100, 106))
     second_link = open_link(host, film_id, plain=True, rendition="360p", position_s=500)
-    request_segment(second_link, 250, allow_redirects=False)
-    assert get_wait_reason(second_link) != "over_capacity"
-    assert request_segment(second_link, 250).ok
+    response = request_segment(second_link, 250)
+    # The first link's viewing expires only after eight holds.
+    assert response.ok and len(response.history) <= 4
 
 
-def test_plain_link_whose_viewing_ended_before_its_first_request_is_admitted(host, film_id):
+def test_waiting_player_that_would_skip_the_segment_gets_it_after_padding(environment, swarm, synthetic_film):
+    host = environment.start_host(CONFIG | {"edge.hold_timeout_s": 1})
+    film_id = host.add_film(swarm.torrent_path)
     link = open_link(host, film_id, plain=True, rendition="360p")
-    host.restart()
     with occupy_swarm(host, film_id):
-        request_segment(link, 250, allow_redirects=False)
-        assert get_wait_reason(link) != "over_capacity"
-        assert request_segment(link, 250).ok
+        response = request_segment(link, 250, headers={"User-Agent": "Lavf/59"}, stream=True)
+        assert response.ok and len(response.history) < 8
+        assert get_wait_reason(link) == "over_capacity"
+    assert re.sub(b"^(\0\0\0\x08free)+", b"", response.content) == synthetic_film.compute_reference("360p", 250)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a plain link's player would skip the segment that waits")
 def test_new_plain_link_waits_for_capacity(host, film_id):
     link = open_link(host, film_id, plain=True, rendition="360p")
     with occupy_swarm(host, film_id):

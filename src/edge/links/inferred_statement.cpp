@@ -14,9 +14,10 @@ std::shared_ptr<Viewing> infer_statement(ViewingTable& viewings, EventLoop& loop
     statement.needed_from_s = statement.position_s;
   }
   statement.generation = first_generation;
-  // After a restart of this host, the film's owner may still hold an earlier statement, which the Unix time exceeds.
-  // See FilmDemand for a clock that has been set back.
-  statement.sequence = previous ? previous->playhead.statement.sequence + 1 : std::lround(get_unix_time_s() * 1e6);
+  // The film's owner may hold a statement of another home or an earlier process, which the Unix time exceeds. See
+  // FilmDemand for clocks that differ.
+  statement.sequence =
+      std::max(previous ? previous->playhead.statement.sequence + 1 : 0, std::lround(get_unix_time_s() * 1e6));
   if (statement.state == PlaybackState::playing) {
     viewings.record_played_link(id.key);
   }

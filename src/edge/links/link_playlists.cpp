@@ -106,11 +106,15 @@ std::string append_track_choice(const ApiRequest& request, std::string url) {
   return url;
 }
 
-LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed) {
+LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed,
+                          const std::set<RenditionId>& omitted) {
+  std::vector<RenditionId> videos = claimed == auto_rendition ? list_link_videos(info) : std::vector{claimed};
+  const auto is_offered = [&](const RenditionId& video) { return !omitted.contains(video); };
   if (identify_player(request.http).is_libavformat) {
-    return {{choose_single_video(info, claimed)}};
+    const RenditionId video = choose_single_video(info, claimed);
+    return {{is_offered(video) ? video : std::ranges::find_if(info.renditions, is_offered, &Rendition::id)->id}};
   }
-  const std::vector<RenditionId> videos = claimed == auto_rendition ? list_link_videos(info) : std::vector{claimed};
+  std::erase_if(videos, std::not_fn(is_offered));
   return {videos, choose_keyframe_video(info, videos)};
 }
 

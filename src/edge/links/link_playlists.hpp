@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "edge/api_request.hpp"
 #include "media/master_playlist.hpp"
 #include "media/playlist.hpp"
@@ -20,8 +22,9 @@ FilmInfo apply_track_choice(const ApiRequest& request, FilmInfo info);
 /// Returns `url` with the parameters that apply_track_choice() reads.
 std::string append_track_choice(const ApiRequest& request, std::string url);
 
-/// Returns the videos and the I-frame playlist for the player of `request`.
-LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed);
+/// Returns the videos and the I-frame playlist for the player of `request`. `omitted` must leave a transcode.
+LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed,
+                          const std::set<RenditionId>& omitted);
 
 /// Returns a playlist or a manifest, compressed if the player accepts that.
 HttpResponse make_playlist_response(const ApiRequest& request, const std::string& content_type, std::string text);

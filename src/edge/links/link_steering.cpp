@@ -11,6 +11,7 @@ namespace {
 /// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
 /// there.
 constexpr Duration subtitle_grace_period = 400ms;
+constexpr Duration timeline_timeout = 500ms;
 constexpr const char* playing_rendition_detail = "playing_rendition";
 
 void count_playback(const PlaybackReport& report) {
@@ -24,11 +25,43 @@ void count_playback(const PlaybackReport& report) {
 
 bool is_probe_refusal(const Error& error) { return error.get_details().contains(playing_rendition_detail); }
 
-Task<bool> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts facts) {
+LinkSteering::LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, ViewingTable& viewings,
+                           SegmentDelivery& delivery, LinkHomes& homes)
+    : loop_(loop),
+      catalogue_(catalogue),
+      indexes_(indexes),
+      viewings_(viewings),
+      delivery_(delivery),
+      homes_(homes),
+      report_request_(homes, "link.report_request", std::bind_front(&LinkSteering::steer_reported_request, this)) {}
+
+Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts facts) {
+  if (homes_.is_local_home(request.id)) {
+    co_return co_await steer_locally(std::move(request), facts);
+  }
+  const ReportedRequest reported{request.key.track.rendition, request.key.index, facts};
+  if (facts.is_saved) {
+    report_request_.notify(request.id, reported);
+    co_return Outcome{true};
+  }
+  co_return co_await report_request_.call(request.id, reported, request.deadline, request.disconnected);
+}
+
+Task<LinkSteering::Outcome> LinkSteering::steer_reported_request(HomeCall call, ReportedRequest reported) {
+  std::shared_ptr<const FilmRecord> film = catalogue_.find_film(call.id.claims.film);
+  if (!film || film->state != FilmState::ready || film->get_track_profile() != call.id.claims.profile) {
+    throw Error(ErrorCode::catalogue_unavailable, "the link's home has another version of the film's record");
+  }
+  film = co_await indexes_.load_timeline(film, std::max(call.deadline, loop_.now() + timeline_timeout), call.stop);
+  const SegmentKey key{film->make_track(reported.rendition), reported.index};
+  co_return co_await steer_locally(
+      {std::move(call.id), film, key, first_generation, call.deadline, call.stop, homes_.is_local(call.caller)},
+      reported.facts);
+}
+
+Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, LinkRequestFacts facts) {
   const FilmInfo& info = request.film->info;
   const RenditionId& rendition = request.key.track.rendition;
-  // A plain link is established from its first request, because a player skips a segment that waits for admission.
-  viewings_.record_played_link(request.id.key);
   const std::shared_ptr<Link> link = get_link(request);
   link->idle_timer = {};
   LinkRequest description = describe_link_request(info, rendition, request.key.index, facts.is_saved);
@@ -52,14 +85,13 @@ Task<bool> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts 
     infer_statement(viewings_, loop_, request.id, *decision.statement);
   }
   if (facts.is_saved) {
-    co_return true;
+    co_return Outcome{true};
   }
   link->changed.notify_all();
   if (info.get_rendition(rendition).kind == RenditionKind::subtitles) {
     co_return co_await wait_for_subtitles(request, link->policy);
   }
-  co_await delivery_.deliver_segment(request);
-  co_return true;
+  co_return Outcome{true, co_await delivery_.deliver_segment(request)};
 }
 
 std::shared_ptr<LinkSteering::Link> LinkSteering::get_link(const SegmentRequest& request) {
@@ -100,9 +132,10 @@ void LinkSteering::restart_idle_timer(const ViewingId& id, Link& link) {
   }
 }
 
-Task<bool> LinkSteering::wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy) {
+Task<LinkSteering::Outcome> LinkSteering::wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy) {
   SegmentRequest picture = request;
   picture.key.track.rendition = policy.get_video();
+  picture.needs_bytes = false;
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
   // After a switch, the new rendition's earlier segments are never made.
   if (!policy.has_received_video(start_s, loop_.now())) {
@@ -112,14 +145,13 @@ Task<bool> LinkSteering::wait_for_subtitles(SegmentRequest request, const LinkPo
   request.deadline =
       std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
   try {
-    co_await delivery_.deliver_segment(request);
-    co_return true;
+    co_return Outcome{true, co_await delivery_.deliver_segment(request)};
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::hold_timeout || request.deadline == picture.deadline) {
       throw;
     }
   }
-  co_return false;
+  co_return Outcome{false};
 }
 
 }  // namespace playhead

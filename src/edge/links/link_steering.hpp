@@ -18,17 +18,20 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRequestFacts, is_saved, is_p
 /// Returns whether LinkSteering has refused a request as a probe, so that a retry on the player's behalf is wrong.
 bool is_probe_refusal(const Error& error);
 
-/// The one position source of each plain link: it carries out the decisions of the link's LinkPolicy. The state is
-/// soft, and the next request rebuilds it.
+/// The one position source of each plain link: it carries out the decisions of the link's LinkPolicy. That happens
+/// on the link's home. The state is soft, and the next request rebuilds it.
 class LinkSteering {
  public:
-  LinkSteering(EventLoop& loop, ViewingTable& viewings, SegmentDelivery& delivery)
-      : loop_(loop), viewings_(viewings), delivery_(delivery) {}
+  /// The body is false for a subtitle segment that is so late that a player which waits for it would delay the picture.
+  /// The payload is the segment, unless it was saved or only another host has waited for it.
+  using Outcome = WithPayload<bool>;
 
-  /// Returns at once for a saved segment, and otherwise when the segment has been made, or with false if it is a
-  /// subtitle segment that is so late that a player which waits for it would delay the picture. `request.film` must
-  /// have its complete timeline.
-  Task<bool> steer_request(SegmentRequest request, LinkRequestFacts facts);
+  LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, ViewingTable& viewings,
+               SegmentDelivery& delivery, LinkHomes& homes);
+
+  /// Returns at once for a saved segment, and otherwise when the segment has been made. `request.film` must have its
+  /// complete timeline.
+  Task<Outcome> steer_request(SegmentRequest request, LinkRequestFacts facts);
 
  private:
   struct Link {
@@ -38,14 +41,28 @@ class LinkSteering {
     Subscription idle_timer;
   };
 
+  struct ReportedRequest {
+    RenditionId rendition;
+    SegmentIndex index;
+    LinkRequestFacts facts;
+
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(ReportedRequest, rendition, index, facts)
+  };
+
+  Task<Outcome> steer_reported_request(HomeCall call, ReportedRequest reported);
+  Task<Outcome> steer_locally(SegmentRequest request, LinkRequestFacts facts);
   std::shared_ptr<Link> get_link(const SegmentRequest& request);
   Task<LinkDecision> wait_for_decision(const SegmentRequest& request, Link& link, LinkPolicy::Ticket ticket);
   void restart_idle_timer(const ViewingId& id, Link& link);
-  Task<bool> wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy);
+  Task<Outcome> wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy);
 
   EventLoop& loop_;
+  Catalogue& catalogue_;
+  FilmIndexes& indexes_;
   ViewingTable& viewings_;
   SegmentDelivery& delivery_;
+  LinkHomes& homes_;
+  HomeMethod<ReportedRequest, Outcome> report_request_;
   LruCache<ViewerKey, std::shared_ptr<Link>> links_{20'000};
 };
 

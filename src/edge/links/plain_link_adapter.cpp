@@ -98,19 +98,13 @@ Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentR
                                                      format, std::move(first))};
 }
 
-SegmentIndex PlainLinkAdapter::record_audio_request(const SegmentRequest& request) {
-  const Timeline& timeline = request.film->info.timeline;
+Task<SegmentIndex> PlainLinkAdapter::record_audio_request(SegmentRequest request, bool needs_result) {
   const SegmentIndex index = request.key.index;
-  SegmentIndex picture_start = index;
-  update_history(request.id, [&](SourceHistory& history) {
-    history.audio_index = index;
-    SegmentIndex& previous = history.last_audio_indexes.try_emplace(request.key.track.rendition, index).first->second;
-    if (const std::int64_t step = index - std::exchange(previous, index); step != 0 && step != 1) {
-      history.sought_audio_index = index;
-      picture_start = history.range.contains(index) ? timeline.find_preceding_seek_point(index) : index;
-    }
-  });
-  return picture_start;
+  const auto recorded = start_task(loop_, source_histories_.record_audio_request(request.id, request.key));
+  const std::optional<SourceHistory> last = needs_result ? co_await recorded.get() : std::nullopt;
+  co_return last && last->is_audio_seek(request.key.track.rendition, index) && last->range.contains(index)
+      ? request.film->info.timeline.find_preceding_seek_point(index)
+      : index;
 }
 
 Task<Preroll> PlainLinkAdapter::find_preroll(SegmentRequest request, SegmentIndex point, bool needs_positive_offsets) {
@@ -122,7 +116,7 @@ Task<Preroll> PlainLinkAdapter::find_preroll(SegmentRequest request, SegmentInde
       co_return Preroll{co_await find_decoding_start(request, start, point), unsent.begin};
     }
   }
-  const std::optional<SourceHistory> last = source_histories_.find(request.id.key);
+  const std::optional<SourceHistory> last = co_await source_histories_.find_history(request.id);
   // VLC requests the audio first, which reveals a seek to the next interval.
   const bool has_sought = last && !needs_positive_offsets && last->sought_audio_index >= point;
   if (!last || (last->range.end == point && !has_sought)) {
@@ -189,16 +183,7 @@ Task<> PlainLinkAdapter::wait_until(std::function<bool()> condition, Duration ti
 
 void PlainLinkAdapter::record_response(const SegmentRequest& request, SegmentRange range) {
   if (request.key.track.rendition == source_rendition) {
-    const SourceHistory last = source_histories_.find(request.id.key).value_or(SourceHistory());
-    const auto audio_index = last.range.empty() ? std::optional(SegmentIndex(0)) : std::nullopt;
-    source_histories_.insert(request.id.key, {range, false, audio_index, last.last_audio_indexes}, 1);
-  }
-}
-
-void PlainLinkAdapter::update_history(const ViewingId& id, const std::function<void(SourceHistory&)>& update) {
-  if (std::optional<SourceHistory> history = source_histories_.find(id.key)) {
-    update(*history);
-    source_histories_.insert(id.key, *history, 1);
+    source_histories_.record_response(request.id, range);
   }
 }
 
@@ -216,8 +201,8 @@ Subscription PlainLinkAdapter::track_progress(const SegmentRequest& request, Seg
 }
 
 Task<> PlainLinkAdapter::begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format) {
-  if (request.key.index + 1 == end) {
-    update_history(request.id, [=](SourceHistory& history) { history.is_complete |= history.range.end == end; });
+  if (request.key.index + 1 == end && request.key.track.rendition == source_rendition) {
+    source_histories_.record_completion(request.id, end);
   }
   if (format.needs_positive_offsets && !format.hidden.contains(request.key.index)) {
     progress_.set_unsent(request.id, {request.key.index + 1, end});
@@ -286,7 +271,9 @@ Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange 
     }
     // The other segments of an interval still decode.
     if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
-      throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, redact_host_failure(error).what()) : error;
+      throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, redact_host_failure(error).what(),
+                                                   {{"reason", get_error_name(error.get_code())}})
+                                           : error;
     }
   }
   co_return Bytes();
@@ -308,11 +295,11 @@ Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request
 
 Task<Bytes> PlainLinkAdapter::steer_and_deliver(SegmentRequest request, bool is_preview) {
   const std::optional<Bytes> saved = co_await delivery_.fetch_saved_segment(request, {}, {});
-  if (!co_await steering_.steer_request(request, {saved.has_value(), is_preview})) {
-    co_return Bytes();
+  const auto [is_in_time, made] = co_await steering_.steer_request(request, {saved.has_value(), is_preview});
+  if (saved || !is_in_time || !made.empty()) {
+    co_return saved.value_or(made);
   }
-  // A request that steers nothing has not renewed an expired viewing.
-  co_return saved && !viewings_.find_viewing(request.id.key) ? *saved : co_await delivery_.deliver_segment(request);
+  co_return co_await delivery_.fetch_awaited_segment(request);
 }
 
 }  // namespace playhead

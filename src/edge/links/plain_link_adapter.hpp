@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/lru_cache.hpp"
 #include "edge/links/interval_progress.hpp"
 #include "edge/links/link_steering.hpp"
+#include "edge/links/source_histories.hpp"
 #include "edge/viewing/segment_delivery.hpp"
 #include "net/http/http.hpp"
 
@@ -44,9 +44,14 @@ struct MeasuredRange {
 /// Assembles the responses of a viewing whose player makes no statements. LinkSteering infers them from its requests.
 class PlainLinkAdapter {
  public:
-  PlainLinkAdapter(EventLoop& loop, SegmentService& segments, ViewingTable& viewings, SegmentDelivery& delivery,
-                   IntervalProgress& progress)
-      : loop_(loop), segments_(segments), viewings_(viewings), delivery_(delivery), progress_(progress) {}
+  PlainLinkAdapter(EventLoop& loop, SegmentService& segments, SegmentDelivery& delivery, LinkSteering& steering,
+                   LinkHomes& homes, IntervalProgress& progress)
+      : loop_(loop),
+        segments_(segments),
+        delivery_(delivery),
+        steering_(steering),
+        progress_(progress),
+        source_histories_(loop, homes) {}
 
   /// Returns the requested segment. It retries on the player's behalf, so the only retryable refusals are
   /// ErrorCode::hold_timeout and those that make the player choose another rendition. Returns no bytes for a subtitle
@@ -63,8 +68,8 @@ class PlainLinkAdapter {
   /// decodes while the others are made. The body is aborted if one of them fails or takes `link_progress_timeout`.
   Task<BodyStream> stream_range(SegmentRequest request, SegmentRange range, SourceFormat format);
   /// Returns the seek point at which the picture of `source` continues if the request follows a seek there, and
-  /// otherwise the requested index.
-  SegmentIndex record_audio_request(const SegmentRequest& request);
+  /// otherwise the requested index. Unless `needs_result`, it returns the latter without waiting for the link's home.
+  Task<SegmentIndex> record_audio_request(SegmentRequest request, bool needs_result);
   /// Returns a pre-roll that begins before `point` of `source` if that turns out to be no random access point and the
   /// player may have sought, or if this host's previous process has cut the preceding response short.
   Task<Preroll> find_preroll(SegmentRequest request, SegmentIndex point, bool needs_positive_offsets);
@@ -72,7 +77,7 @@ class PlainLinkAdapter {
   /// random access point. It steers nothing.
   Task<std::optional<double>> find_earlier_start_s(std::shared_ptr<const FilmRecord> film, double position_s);
   /// Notes that a player has opened the link anew, with playlists that begin at the film's start.
-  void record_opening(const ViewingId& id) { source_histories_.insert(id.key, {}, 1); }
+  void record_opening(const ViewingId& id) { source_histories_.record_opening(id); }
   /// Returns when the bodies of stream_range() have been written, or after `timeout`. A player cannot resume one, so
   /// from now on stream_range() returns only once it has all segments.
   Task<> finish_streams(Duration timeout);
@@ -86,19 +91,6 @@ class PlainLinkAdapter {
   std::shared_ptr<const void> get_response_token() const { return response_token_; }
 
  private:
-  /// The latest response of `source`. Unlike a Viewing, it outlasts a pause.
-  struct SourceHistory {
-    SegmentRange range;
-    bool is_complete = false;
-    /// The latest audio segment that has been requested since then. It begins as 0 for the first response, which a
-    /// player may only probe.
-    std::optional<SegmentIndex> audio_index;
-    /// The latest request of each audio track, also before that response.
-    std::map<RenditionId, SegmentIndex> last_audio_indexes;
-    /// The latest audio segment that has been requested out of sequence since the response.
-    std::optional<SegmentIndex> sought_audio_index;
-  };
-
   /// Returns the latest playable seek point up to `start`, or the earliest that a pre-roll for `point` may have.
   Task<SegmentIndex> find_decoding_start(SegmentRequest request, SegmentIndex start, SegmentIndex point);
   Task<> wait_until(std::function<bool()> condition, Duration timeout);
@@ -106,7 +98,6 @@ class PlainLinkAdapter {
                      BodyStream::Writer write);
   Task<> write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write);
   void record_response(const SegmentRequest& request, SegmentRange range);
-  void update_history(const ViewingId& id, const std::function<void(SourceHistory&)>& update);
   /// Until the result is destroyed, an end of this process leaves `range` to the next one.
   Subscription track_progress(const SegmentRequest& request, SegmentRange range, SourceFormat format);
   /// Call this before any byte of the requested segment is written. `end` is that of the response.
@@ -118,11 +109,10 @@ class PlainLinkAdapter {
 
   EventLoop& loop_;
   SegmentService& segments_;
-  ViewingTable& viewings_;
   SegmentDelivery& delivery_;
+  LinkSteering& steering_;
   IntervalProgress& progress_;
-  LinkSteering steering_{loop_, viewings_, delivery_};
-  LruCache<ViewerKey, SourceHistory> source_histories_{20'000};
+  SourceHistories source_histories_;
   /// Each response in progress has a reference.
   std::shared_ptr<const void> response_token_ = std::make_shared<int>();
   bool is_video_held_ = false;

@@ -6,6 +6,8 @@
 #include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
+#include "edge/viewing/serving_hosts.hpp"
+#include "media/link_variants.hpp"
 
 namespace playhead {
 namespace {
@@ -156,8 +158,7 @@ bool GenerationRegister::is_member(const ViewingId& id) const {
 
 HostId GenerationRegister::select_attached_host(const ViewingId& id) const {
   return std::ranges::min(id.claims.hosts, {}, [this](const HostId& host) {
-    const bool is_reachable = membership_.is_reachable(host);
-    return std::tuple(!is_reachable, is_reachable && membership_.get_hosts().at(host).is_draining,
+    return std::tuple(!membership_.is_reachable(host), !is_serving_viewers(membership_, host),
                       host != rpc_.get_local_host());
   });
 }
@@ -244,10 +245,11 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
       value.restate_token);
   if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
     viewing->is_attached = value.attached_host == rpc_.get_local_host();
-    if (viewing->is_attached) {
-      viewings_.forward_statements(*viewing);
-    } else {
+    if (!viewing->is_attached) {
       viewing->unserved_since.reset();
+    } else if (id.claims.plain_rendition != auto_rendition) {
+      // An adaptive link has no rendition until its player has chosen one.
+      viewings_.forward_statements(*viewing);
     }
   }
   return viewing;
@@ -263,7 +265,7 @@ std::optional<GenerationRegister::Version> GenerationRegister::find_version(cons
 
 Task<bool> GenerationRegister::confirm_version(const ViewingId& id) {
   const std::optional<Version> version = find_version(id.key);
-  const std::vector<HostId>& hosts = id.claims.hosts;
+  const std::vector<HostId> hosts = membership_.sort_by_proximity(id.claims.hosts);
   const HostId& local_host = rpc_.get_local_host();
   const auto peer = std::ranges::find_if(
       hosts, [&](const HostId& host) { return host != local_host && membership_.is_reachable(host); });

@@ -20,10 +20,10 @@ bool is_host_failure(const Error& error) {
 
 HostId LinkHomes::find_home(const ViewingId& id, const std::set<HostId>& excluded) const {
   const HostId& first = id.claims.hosts.front();
-  if (membership_.is_reachable(first) && !membership_.get_hosts().at(first).is_draining && !excluded.contains(first)) {
+  if (is_serving_viewers(membership_, first) && !excluded.contains(first)) {
     return first;
   }
-  for (const HostId& host : membership_.rank_hosts(id.key.value, max_successor_count)) {
+  for (const HostId& host : membership_.rank_eligible_hosts(id.key.value, max_successor_count, &can_serve_viewers)) {
     if (!excluded.contains(host)) {
       return host;
     }

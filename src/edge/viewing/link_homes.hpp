@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/membership.hpp"
+#include "edge/viewing/serving_hosts.hpp"
 #include "edge/viewing/viewing_table.hpp"
 #include "net/rpc/rpc.hpp"
 
@@ -8,9 +8,9 @@ namespace playhead {
 
 /// Names the one host that infers a link's playhead, whichever hosts serve its requests.
 ///
-/// A link's home is the host in its id. While that is unreachable or draining, it is the first host in the rendezvous
-/// order of the link's key, so hosts agree without a message. A new home rebuilds its state from the next request. See
-/// journal/link-failover.md.
+/// A link's home is the host in its id. While that is unreachable, draining or slow, it is the first host in the
+/// rendezvous order of the link's key, so hosts agree without a message. A new home rebuilds its state from the next
+/// request. See journal/link-failover.md.
 class LinkHomes {
  public:
   LinkHomes(Rpc& rpc, Membership& membership, const ViewingTable& viewings)
@@ -18,7 +18,8 @@ class LinkHomes {
 
   /// Returns the local host if every other candidate is in `excluded`.
   HostId find_home(const ViewingId& id, const std::set<HostId>& excluded = {}) const;
-  bool is_local_home(const ViewingId& id) const { return find_home(id) == rpc_.get_local_host(); }
+  bool is_local_home(const ViewingId& id) const { return is_local(find_home(id)); }
+  bool is_local(const HostId& host) const { return host == rpc_.get_local_host(); }
 
  private:
   template <typename Request, typename Reply>

@@ -103,7 +103,13 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   if (listing.has_intervals && !begins_later) {
     plain_links_.record_opening(id);
   }
-  LinkOffer offer = make_link_offer(request, film->info, *id.claims.plain_rendition);
+  const RenditionId& claimed = *id.claims.plain_rendition;
+  LinkOffer offer = make_link_offer(
+      request, film->info, claimed,
+      claimed == auto_rendition ? co_await rendition_filter_.list_unsustainable(film) : std::set<RenditionId>());
+  if (player.can_switch) {
+    offer.pathways = content_steering_.list_pathways(id);
+  }
   if (player.needs_dash) {
     const FilmInfo info = apply_track_choice(request, (co_await load_timeline(request, film))->info);
     const RenditionId& video = offer.videos.front();
@@ -223,7 +229,7 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
       segment.key.index = range.end - 1;
       // libavformat seeks each track by itself, and mpv's keyframe seek would play the picture without sound until
       // then.
-      if (plain_links_.record_audio_request(segment) < range.begin && player.is_mpv) {
+      if (co_await plain_links_.record_audio_request(segment, player.is_mpv) < range.begin) {
         co_return make_temporary_redirect(fmt::format("{}{}.m4s", audio_preroll_prefix, segment.key.index));
       }
     }

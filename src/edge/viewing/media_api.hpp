@@ -1,6 +1,8 @@
 #pragma once
 
+#include "edge/links/content_steering.hpp"
 #include "edge/links/plain_link_adapter.hpp"
+#include "edge/links/rendition_filter.hpp"
 #include "edge/viewing/viewing_api.hpp"
 #include "indexing/film_indexes.hpp"
 #include "media/playlist_entries.hpp"
@@ -19,13 +21,16 @@ inline bool is_end_of_hold(const Error& error) {
 class MediaApi {
  public:
   MediaApi(EventLoop& loop, FilmIndexes& indexes, Duration hold_timeout, ViewingApi& viewing_api,
-           SegmentDelivery& delivery, PlainLinkAdapter& plain_links)
+           SegmentDelivery& delivery, PlainLinkAdapter& plain_links, const ContentSteering& content_steering,
+           RenditionFilter& rendition_filter)
       : loop_(loop),
         indexes_(indexes),
         hold_timeout_(hold_timeout),
         viewing_api_(viewing_api),
         delivery_(delivery),
-        plain_links_(plain_links) {}
+        plain_links_(plain_links),
+        content_steering_(content_steering),
+        rendition_filter_(rendition_filter) {}
 
   Task<HttpResponse> get_master_playlist(const ApiRequest& request);
   Task<HttpResponse> get_link_file(const ApiRequest& request);
@@ -58,6 +63,8 @@ class MediaApi {
   ViewingApi& viewing_api_;
   SegmentDelivery& delivery_;
   PlainLinkAdapter& plain_links_;
+  const ContentSteering& content_steering_;
+  RenditionFilter& rendition_filter_;
 };
 
 }  // namespace playhead

@@ -3,7 +3,6 @@
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "edge/admin/film_api.hpp"
-#include "edge/local_host.hpp"
 #include "media/link_variants.hpp"
 #include "planner/original_file.hpp"
 
@@ -65,6 +64,15 @@ Statement parse_opening_statement(const RequestBody& body, const FilmInfo& info)
   return statement;
 }
 
+void require_playable(const RequestBody& body, const FilmInfo& info, const RenditionId& rendition, bool is_original) {
+  if (is_original && body.contains("rendition")) {
+    throw Error(ErrorCode::bad_request, "a link with original has no rendition");
+  }
+  if (!is_original && rendition != source_rendition && !info.transcode_refusal.empty()) {
+    throw Error(ErrorCode::unsupported_media, info.transcode_refusal + "; open a link with original");
+  }
+}
+
 /// About 3 bytes a segment, a tenth of a media playlist, so that the reply fits TCP's initial window for most films.
 Json describe_timeline(const Timeline& timeline) {
   Json intervals = Json::array();
@@ -93,7 +101,6 @@ ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, c
                        ViewingTable& viewings, GenerationRegister& generations, FilmIndexes& indexes,
                        SeekPointFinder& seek_points, LinkHomes& homes)
     : loop_(rpc.get_loop()),
-      rpc_(rpc),
       membership_(membership),
       catalogue_(catalogue),
       secrets_(secrets),
@@ -156,9 +163,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   const bool is_original = body.contains("original") && body.get_boolean("original");
   const bool is_plain = is_original || (body.contains("plain") && body.get_boolean("plain"));
   const bool has_played = body.contains("has_played") && body.get_boolean("has_played");
-  if (is_original && body.contains("rendition")) {
-    throw Error(ErrorCode::bad_request, "a link with original has no rendition");
-  }
+  require_playable(body, film->info, statement.rendition, is_original);
   if (is_plain) {
     // Nobody waits until a player has the link.
     statement.state = PlaybackState::paused;
@@ -240,7 +245,7 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
   const Statement statement = parse_statement(body, film->info);
   limit_statement_rate(id);
   if (should_move(id)) {
-    throw Error(ErrorCode::draining, "this host is stopping; continue at the next of base_urls");
+    throw Error(ErrorCode::draining, "this host is stopping or slow; continue at the next of base_urls");
   }
   const std::string echoed_token = body.contains("restate_token") ? body.get_string("restate_token") : "";
   if (!echoed_token.empty() && statement.generation < first_generation) {
@@ -291,11 +296,13 @@ void ViewingApi::refuse_if_in_minority(const ViewingId& id) const {
   }
 }
 
+/// Behind a load balancer a player has no other URL. Its statements are then attached to another host.
 bool ViewingApi::should_move(const ViewingId& id) const {
-  const HostInfo& local = get_local_host_info(membership_, rpc_);
-  const auto& hosts = membership_.get_hosts();
-  return local.is_draining && !id.claims.is_link() && std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
-           return membership_.is_reachable(host) && !hosts.at(host).is_draining;
+  const HostInfo& local = membership_.get_local_host();
+  return !can_serve_viewers(local) && !id.claims.is_link() &&
+         std::ranges::any_of(id.claims.hosts, [&](const HostId& host) {
+           return is_serving_viewers(membership_, host) &&
+                  membership_.get_hosts().at(host).public_url != local.public_url;
          });
 }
 
@@ -313,26 +320,11 @@ std::string ViewingApi::make_link_url(const ViewingId& id, std::string_view name
                      start_ms > 0 ? fmt::format("?start_ms={}", start_ms) : "");
 }
 
-std::vector<std::string> ViewingApi::list_backup_urls(const ViewingId& id) const {
-  constexpr std::size_t backup_count = 2;
-  constexpr std::size_t candidate_count = 16;
-  const HostInfo& local = get_local_host_info(membership_, rpc_);
-  std::set<std::string> public_urls{local.public_url};
-  std::vector<std::string> urls;
-  for (const HostId& host : membership_.rank_hosts(id.key.value, candidate_count)) {
-    const std::string& public_url = membership_.get_hosts().at(host).public_url;
-    if (urls.size() < backup_count && public_urls.insert(public_url).second) {
-      urls.push_back(fmt::format("{}/v1/viewings/{}", public_url, id.text));
-    }
-  }
-  return urls;
-}
-
 std::vector<std::string> ViewingApi::list_base_urls(const ViewingId& id) const {
   std::vector<std::string> urls;
   for (const HostId& host : id.claims.is_link() ? std::vector{homes_.find_home(id)} : id.claims.hosts) {
     if (const auto& hosts = membership_.get_hosts(); hosts.contains(host)) {
-      urls.push_back(fmt::format("{}/v1/viewings/{}", hosts.at(host).public_url, id.text));
+      urls.push_back(make_base_url(hosts.at(host), id));
     }
   }
   return urls;

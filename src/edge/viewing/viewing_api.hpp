@@ -41,9 +41,6 @@ class ViewingApi {
   Task<> wait_for_viewers_to_move() const;
   /// Returns the URL of the file `name` of a plain link that starts at `start_ms`.
   std::string make_link_url(const ViewingId& id, std::string_view name, std::int64_t start_ms) const;
-  /// Returns the link's base URLs at up to two further hosts, to which its player can fail over from this host. Hosts
-  /// that share this host's public URL are left out.
-  std::vector<std::string> list_backup_urls(const ViewingId& id) const;
 
  private:
   void refuse_if_in_minority(const ViewingId& id) const;
@@ -52,7 +49,6 @@ class ViewingApi {
   std::vector<std::string> list_base_urls(const ViewingId& id) const;
 
   EventLoop& loop_;
-  Rpc& rpc_;
   Membership& membership_;
   Catalogue& catalogue_;
   const Secrets& secrets_;

@@ -108,7 +108,8 @@ std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, cons
   }
   if (playhead.statement.generation > viewing->playhead.statement.generation) {
     end_generation(*viewing);
-    viewing->unserved_since = playhead.stated_at;
+    // A link opens long before anybody waits.
+    viewing->unserved_since = id.claims.is_link() ? std::nullopt : std::optional(playhead.stated_at);
   } else if (viewing->playhead.statement.state == PlaybackState::waiting &&
              playhead.statement.state == PlaybackState::playing) {
     // Another host may have served the segment.

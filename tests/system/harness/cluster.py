@@ -1,5 +1,6 @@
 """etcd, and the hosts that share it."""
 
+import base64
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -59,6 +60,11 @@ class Cluster:
 
     def find_host(self, base_url: str) -> Host:
         return next(host for host in self.hosts if base_url.startswith(f"{host.url}/"))
+
+    def find_home(self, viewing_id: str) -> Host:
+        """Return the host that a link's id names after its signature."""
+        claims = base64.urlsafe_b64decode(viewing_id[32:] + "==")
+        return next(host for host in self.hosts if host.address.encode() in claims)
 
     def list_events(self, name: str, /, **fields: Any) -> list[Json]:
         """Return the matching events of all hosts, sorted by time."""

@@ -18,13 +18,18 @@ def read_template(name: str, replacements: dict[str, Any]) -> str:
     return text
 
 
-def start_nginx(environment: Environment, address: str, host: Host) -> Path:
-    """Serve host with TLS at address, and return the path of the self-signed certificate."""
+def start_nginx(environment: Environment, address: str, *hosts: Host, has_tls: bool = True) -> Path:
+    """Serve hosts at address, and return the path of the self-signed certificate."""
     directory = environment.directory
     options = f"-x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:{address.split(':')[0]}"
     certificate = directory / "certificate.pem"
     run_command("openssl", "req", *options.split(), "-keyout", directory / "key.pem", "-out", certificate)
-    site = read_template("nginx.conf", {"443": address, "/etc/ssl/playhead": directory, "127.0.0.1:8080": host.address})
+    replacements = {
+        "443 ssl http2": f"{address} ssl http2" if has_tls else address,
+        "/etc/ssl/playhead": directory,
+        "server 127.0.0.1:8080;": "".join(f"server {host.address};" for host in hosts),
+    }
+    site = read_template("nginx.conf", replacements)
     paths = "".join(f"{kind}_temp_path {directory};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (directory / "nginx.conf").write_text(
         f"daemon off; master_process off; pid {directory}/nginx.pid; events {{}}"

@@ -22,6 +22,7 @@ struct OwnerState {
   std::optional<Error> refusal;
   Duration refusal_delay{};
   std::optional<SegmentIndex> cheapest_seek_point;
+  std::vector<RenditionId> slow_renditions;
   Json preparation_progress;
 };
 
@@ -76,6 +77,7 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
     throw std::logic_error("unexpected call");
   }
   Task<Json> explain_wait(SegmentKey key) override { co_return key; }
+  Task<std::vector<RenditionId>> list_slow_renditions(FilmId /*film*/) override { co_return state_.slow_renditions; }
   Task<Json> describe_film(FilmId /*film*/) override { throw std::logic_error("unexpected call"); }
   Task<Json> prepare_film(FilmId /*film*/, std::vector<RenditionId> /*renditions*/) override {
     co_return state_.preparation_progress;

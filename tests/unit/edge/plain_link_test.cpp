@@ -195,7 +195,8 @@ TEST_F(IsolatedLinkTest, HostWithoutTheRevocationsHoldsAndRedirects) {
   for (const std::string path : {"360p/1.m4s", "gap.vtt", "gap.m4s?audio_index=1", "original/film.mkv"}) {
     const HttpResponse response = wait_for_response(hold_request(path, "Lavf/59", 6s), 1100ms);
     ASSERT_EQ(response.status, 307) << path;
-    EXPECT_EQ(response.headers.at("Location"), path.substr(path.find('/') + 1));
+    EXPECT_EQ(response.headers.at("Location"),
+              path == "360p/1.m4s" ? "1.m4s?redirect_count=1" : path.substr(path.find('/') + 1));
   }
   const auto held = hold_request("360p/1.m4s", "Lavf/59", 2500ms);
   end_isolation();

@@ -1,0 +1,69 @@
+"""Any host serves any viewing and any link, so they outlast a host's failure or retirement."""
+
+import pytest
+
+from harness import make_synthetic_film, send_request, wait_until
+from harness.nginx import start_nginx
+from harness.process import find_free_address
+
+CONFIG = {"encoder.simulated_cost": "sleep"}
+
+
+@pytest.fixture(scope="module")
+def synthetic_film(tmp_path_factory):
+    return make_synthetic_film(tmp_path_factory.mktemp("film") / "short.mkv", duration_s=120, size_bytes=6_000_000)
+
+
+def open_link(host, film_id, **members):
+    return host.call_api("POST", "/v1/viewings", "viewer", json={"film_id": film_id, **members})
+
+
+def read_range(url, begin, end):
+    response = send_request("GET", url, headers={"Range": f"bytes={begin}-{end - 1}"})
+    assert response.status_code == 206
+    return response.content
+
+
+def wait_until_kept(host, film_id):
+    wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["source"]["state"] == "kept", "the kept film")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_links_play_on_behind_nginx_when_their_home_fails(environment, swarm, synthetic_film, fault):
+    address = find_free_address()
+    cluster = environment.start_cluster(config=CONFIG | {"public_url": f"http://{address}"})
+    start_nginx(environment, address, *cluster.hosts, has_tls=False)
+    film_id = cluster.add_film(swarm.torrent_path)
+    wait_until_kept(cluster.hosts[0], film_id)
+    link = open_link(cluster.hosts[0], film_id, plain=True, rendition="360p")
+    file_url = open_link(cluster.hosts[0], film_id, original=True)["file_url"]
+    content = synthetic_film.path.read_bytes()
+
+    def play(indexes):
+        for index in indexes:
+            response = send_request("GET", f"{link['base_urls'][0]}/360p/{index}.m4s")
+            assert response.content == synthetic_film.compute_reference("360p", index)
+            begin = index * 100_000
+            assert read_range(file_url, begin, begin + 1000) == content[begin : begin + 1000]
+
+    play(range(4))
+    getattr(cluster.find_home(link["viewing_id"]), fault)()
+    play(range(50, 54))
+
+
+def test_original_link_is_one_playhead_across_hosts(environment, swarm):
+    cluster = environment.start_cluster(config=CONFIG)
+    film_id = cluster.add_film(swarm.torrent_path)
+    link = open_link(cluster.hosts[0], film_id, original=True)
+    home = cluster.find_host(link["file_url"])
+    for number, host in enumerate(cluster.hosts * 2):
+        begin = 5_000_000 - number * 800_000
+        read_range(link["file_url"].replace(home.url, host.url), begin, begin + 1000)
+
+        def is_stated():
+            last = cluster.list_events("playhead_changed", viewer=link["viewer_key"])[-1]
+            return abs(last["position_s"] - begin / 50_000) < 8
+
+        wait_until(is_stated, f"the statement for offset {begin}")
+    viewings = home.call_api("GET", "/v1/viewings")["viewings"]
+    assert [viewing["host"] for viewing in viewings] == [home.address]
