@@ -56,6 +56,11 @@ class FilmEncoder {
   /// it needs bytes that the other renditions have not read, or has very many cues.
   virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                         EncodeMonitor& monitor) = 0;
+  /// Declares that a scan of the whole film has confirmed the index's video headers, so no keyframe is decoded to
+  /// verify them.
+  virtual void trust_indexed_headers() {}
+  /// Frees the source bytes that are kept for the next segment.
+  virtual void release_source_bytes() {}
   /// Returns a JPEG file, from an image beside the film or from a frame.
   virtual Bytes make_poster(EncodeMonitor& /*monitor*/) {
     throw Error(ErrorCode::unsupported_media, "this back end makes no posters");

@@ -102,29 +102,30 @@ std::vector<Bytes> transcode_frames(const SegmentContext& segment, const Renditi
   return encode_frames(*encoder, decoded.samples, lead_size, frames.size());
 }
 
-/// Returns the data of each of `frames`, which is empty where the film has no intact packet. All are empty if a
-/// timestamp lies between two frames, because only a decoder can shift the sound by a part of one.
-std::vector<Bytes> copy_frames(const SegmentContext& segment, const SourceTrack& track, BlockCache* audio_file,
-                               FrameRange frames) {
-  const AlternateAudioFormat& format = track.alternate.value();
-  const SourceLayout& layout = segment.layout;
-  const auto get_middle_s = [&](std::int64_t number) {
-    return layout.start_s +
-           (static_cast<double>(get_frame_time(format, number)) + format.frame_size / 2.0) / format.sample_rate;
-  };
-  AudioTrackReader reader(segment, track, audio_file);
-  std::vector<Bytes> copies(frames.size());
+struct CopiedFrames {
+  std::vector<Bytes> data;
+  /// The last packet with a stored timestamp that does not follow the next segment's first.
+  Packet last_timed_packet;
+};
+
+/// Takes `frames` from the consecutive `packets`. It takes none if a timestamp lies between two frames, because only a
+/// decoder can shift the sound by a part of one.
+CopiedFrames select_frames(std::vector<Packet> packets, const AVStream& stream, const AlternateAudioFormat& format,
+                           const SourceLayout& layout, FrameRange frames) {
+  CopiedFrames copies{std::vector<Bytes>(frames.size())};
   std::optional<std::int64_t> number;
-  for (Packet& packet : reader.read_packets({get_middle_s(frames.begin), get_middle_s(frames.end - 2)})) {
+  for (Packet& packet : packets) {
     if (const std::optional<double> time_s = get_packet_time_s(*packet); !time_s) {
       number = number ? std::optional(*number + 1) : std::nullopt;
     } else if ((packet->flags & estimated_time_flag) != 0) {
       number = round_to_audio_frame(format, layout, *time_s);
     } else if (number = find_audio_frame_number(format, layout, *time_s); !number) {
-      return std::vector<Bytes>(frames.size());
+      return {std::vector<Bytes>(frames.size())};
+    } else if (*number <= frames.end) {
+      copies.last_timed_packet.reset(av_packet_clone(packet.get()));
     }
-    if (number && frames.contains(*number) && can_copy_audio_packet(format, reader.get_stream(), *packet)) {
-      copies[*number - frames.begin] = share_packet_data(std::move(packet));
+    if (number && frames.contains(*number) && can_copy_audio_packet(format, stream, *packet)) {
+      copies.data[*number - frames.begin] = share_packet_data(std::move(packet));
     }
   }
   return copies;
@@ -157,7 +158,41 @@ Bytes make_alternate_init_segment(const Rendition& rendition, const SourceLayout
   });
 }
 
-Bytes make_alternate_segment(const SegmentContext& segment, const Rendition& rendition, BlockCache* audio_file) {
+std::optional<std::int64_t> AlternateAudioEncoder::find_resume_offset(const SourceTrack& track, SegmentIndex index) {
+  const auto position = track.audio_file ? std::nullopt : resume_positions_.find({track.stream_index, index});
+  return position ? std::optional(position->offset) : std::nullopt;
+}
+
+std::vector<Bytes> AlternateAudioEncoder::copy_frames(const SegmentContext& segment, const SourceTrack& track,
+                                                      BlockCache* audio_file, FrameRange frames) {
+  const AlternateAudioFormat& format = track.alternate.value();
+  const auto get_middle_s = [&](std::int64_t number) {
+    return segment.layout.start_s +
+           (static_cast<double>(get_frame_time(format, number)) + format.frame_size / 2.0) / format.sample_rate;
+  };
+  const TimeWindow window{get_middle_s(frames.begin), get_middle_s(frames.end - 2)};
+  AudioTrackReader reader(segment, track, audio_file);
+  const auto position = audio_file ? std::nullopt : resume_positions_.find({track.stream_index, segment.index});
+  CopiedFrames copies;
+  if (position) {
+    constexpr double maximum_lag_s = 2;
+    segment.demuxer.seek_to_packet(*position);
+    copies = select_frames(read_next_audio_packets(segment.demuxer, track.stream_index, window, maximum_lag_s),
+                           reader.get_stream(), format, segment.layout, frames);
+  }
+  if (!position || std::ranges::any_of(copies.data, &Bytes::empty)) {
+    copies = select_frames(reader.read_packets(window), reader.get_stream(), format, segment.layout, frames);
+  }
+  if (!audio_file && copies.last_timed_packet) {
+    if (const std::optional<PacketPosition> next = segment.demuxer.locate_packet(*copies.last_timed_packet)) {
+      resume_positions_.insert({track.stream_index, segment.index + 1}, *next, 1);
+    }
+  }
+  return std::move(copies.data);
+}
+
+Bytes AlternateAudioEncoder::make_segment(const SegmentContext& segment, const Rendition& rendition,
+                                          BlockCache* audio_file) {
   const SourceTrack& track = segment.layout.get_track(rendition);
   const AlternateAudioFormat& format = track.alternate.value();
   const FrameRange frames{get_first_frame_number(format, segment.timeline, segment.index),

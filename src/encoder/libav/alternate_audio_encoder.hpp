@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/lru_cache.hpp"
 #include "encoder/libav/segment_context.hpp"
 
 namespace playhead {
@@ -12,7 +13,22 @@ namespace playhead {
 
 Bytes make_alternate_init_segment(const Rendition& rendition, const SourceLayout& layout);
 
-/// `audio_file` is null for a track of the film's own file.
-Bytes make_alternate_segment(const SegmentContext& segment, const Rendition& rendition, BlockCache* audio_file);
+/// Makes the segments of one film. It remembers where each copy has ended, which spares the successor reading from the
+/// preceding keyframe, but never changes its bytes.
+class AlternateAudioEncoder {
+ public:
+  /// `audio_file` is null for a track of the film's own file.
+  Bytes make_segment(const SegmentContext& segment, const Rendition& rendition, BlockCache* audio_file);
+  /// Returns where reading for segment `index` of `track` begins, if that is known.
+  std::optional<std::int64_t> find_resume_offset(const SourceTrack& track, SegmentIndex index);
+
+ private:
+  /// Returns the data of each of `frames`, which is empty where the film has no packet that can be copied.
+  std::vector<Bytes> copy_frames(const SegmentContext& segment, const SourceTrack& track, BlockCache* audio_file,
+                                 Interval<std::int64_t> frames);
+
+  /// By stream index and segment.
+  LruCache<std::pair<int, SegmentIndex>, PacketPosition> resume_positions_{remembered_segment_count};
+};
 
 }  // namespace playhead

@@ -5,6 +5,9 @@
 
 namespace playhead {
 
+/// For how many segments of an open film a worker remembers where their packets begin. It exceeds a host's viewers.
+inline constexpr std::size_t remembered_segment_count = 2048;
+
 /// One segment of an open film.
 struct SegmentContext {
   Demuxer& demuxer;

@@ -47,7 +47,7 @@ Packet TimestampRepairer::read_packet() {
   }
   preceding_timestamps_.push_back(packet->pts);
   if (preceding_timestamps_.size() > neighbour_count) {
-    preceding_timestamps_.pop_front();
+    preceding_timestamps_.erase(preceding_timestamps_.begin());
   }
   return packet;
 }
@@ -110,6 +110,7 @@ std::vector<std::int64_t> TimestampRepairer::list_intact_timestamps(TimeWindow w
 }
 
 bool TimestampRepairer::repair_run(AVPacket& first, TimeWindow window) {
+  has_found_damage_ = true;
   std::vector run{&first};
   for (;; run.push_back(lookahead_[run.size() - 1].get())) {
     fill_lookahead(run.size());

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <optional>
+#include <vector>
 
 #include "encoder/backend.hpp"
 #include "encoder/libav/segment_context.hpp"
@@ -12,8 +14,14 @@ namespace playhead {
 /// packets before and after it. A result depends only on the packets from the preceding indexed keyframe on.
 class TimestampRepairer {
  public:
-  /// The arguments must outlive this.
-  TimestampRepairer(const SegmentContext& segment, EncodeMonitor& monitor) : segment_(segment), monitor_(monitor) {}
+  /// `segment` and `monitor` must outlive this. `history` is a result of get_history() for the next packet.
+  TimestampRepairer(const SegmentContext& segment, EncodeMonitor& monitor, std::vector<std::int64_t> history = {})
+      : segment_(segment), monitor_(monitor), preceding_timestamps_(std::move(history)) {}
+
+  /// Returns what lets another repairer continue with the next packet, or nullopt once a time has seemed damaged.
+  std::optional<std::vector<std::int64_t>> get_history() const {
+    return has_found_damage_ ? std::nullopt : std::optional(preceding_timestamps_);
+  }
 
   /// Skips the packets that have no presentation time, or that an edit cuts off. Returns null at the end.
   Packet read_packet();
@@ -38,7 +46,8 @@ class TimestampRepairer {
   EncodeMonitor& monitor_;
   std::deque<Packet> lookahead_;
   /// Of the latest packets, from the latest keyframe on.
-  std::deque<std::int64_t> preceding_timestamps_;
+  std::vector<std::int64_t> preceding_timestamps_;
+  bool has_found_damage_ = false;
 };
 
 }  // namespace playhead

@@ -6,9 +6,7 @@
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/decoder_headers.hpp"
 #include "encoder/libav/mp4_writer.hpp"
-#include "encoder/libav/timestamp_repair.hpp"
 #include "media/container/codec_string.hpp"
-#include "media/container/demux/backward_seek.hpp"
 #include "media/container/hdr_metadata.hpp"
 #include "media/container/index/source_rendition.hpp"
 #include "media/container/video_bitstream.hpp"
@@ -19,11 +17,6 @@ namespace {
 
 /// Matroska rounds times to milliseconds, so a time this close to the frame grid is on it.
 constexpr double grid_tolerance_s = 0.001;
-constexpr std::int64_t maximum_segment_size = 60 << 20;
-/// If a seek point has no packet with the keyframe flag, it begins with the first packet that is this much later.
-constexpr double keyframe_search_duration_s = 0.5;
-/// No frame is shown further than this from its segment, because no keyframe interval is longer than half of it.
-constexpr double maximum_frame_distance_s = 60;
 /// A film whose last frame begins this close to its end gets no filler sample.
 constexpr double maximum_unfilled_duration_s = 0.15;
 
@@ -40,137 +33,6 @@ class HeaderOnlySource final : public SourceReader {
  private:
   std::int64_t size_;
 };
-
-double get_time_s(const SegmentContext& segment, const AVPacket& packet) {
-  return to_source_time_s(packet.pts, segment.demuxer.get_video_stream());
-}
-
-/// Returns the first output frame at or after the presentation time of `packet`.
-std::int64_t get_output_frame(const SegmentContext& segment, const AVPacket& packet) {
-  const SourceLayout& layout = segment.layout;
-  return (layout.get_frame_number(get_time_s(segment, packet)) + layout.frame_step - 1) / layout.frame_step;
-}
-
-bool has_keyframe_flag(const AVPacket& packet) { return (packet.flags & AV_PKT_FLAG_KEY) != 0; }
-
-/// The first packet for which this holds begins `segment` and ends the one before.
-bool reaches_segment(const SegmentContext& segment, const AVPacket& packet) {
-  const auto& [demuxer, layout, timeline, index] = segment;
-  if (!timeline.is_seek_point(index)) {
-    return index < timeline.get_end() && get_output_frame(segment, packet) >= segment.get_frames().begin;
-  }
-  // The timeline was cut at the keyframe's time in the index, rounded to an output frame. Other packets can be shown
-  // between that cut and the keyframe.
-  const double keyframe_time_s = find_seek_point(demuxer.get_keyframes(), segment.get_seek_time_s()).time_s;
-  const double time_s = get_time_s(segment, packet);
-  return has_keyframe_flag(packet) ? layout.get_frame_number(time_s) >= layout.get_frame_number(keyframe_time_s)
-                                   : time_s > keyframe_time_s + keyframe_search_duration_s;
-}
-
-/// Whether `packet` is malformed, or ends in zeros that continue after it, as in a hole of an incomplete download.
-/// Browsers end playback at such a frame.
-bool is_corrupt(const SegmentContext& segment, const VideoBitstream& bitstream, const AVPacket& packet) {
-  constexpr std::int64_t zero_count = 16;
-  const std::string zeros(zero_count, '\0');
-  if (!bitstream.is_well_formed(packet)) {
-    return true;
-  }
-  if (!get_packet_data(packet).ends_with(zeros)) {
-    return false;
-  }
-  BlockCache& source = segment.demuxer.get_source();
-  std::int64_t offset = packet.pos + packet.size;
-  if (segment.demuxer.has_packet_index()) {
-    // No header separates a frame's padding from silent PCM, so the zeros must reach the next frame.
-    const std::span entries = list_index_entries(segment.demuxer.get_video_stream());
-    const auto next = std::ranges::upper_bound(entries, packet.pos, {}, &AVIndexEntry::pos);
-    offset = next == entries.end() ? source.get_size() : next->pos;
-  }
-  return source.read_range({offset, offset + zero_count}) == zeros;
-}
-
-/// Reads the packets that are shown. It sets AV_PKT_FLAG_CORRUPT from a corrupt one up to the next intact keyframe.
-class ShownPacketReader {
- public:
-  ShownPacketReader(const SegmentContext& segment, const VideoBitstream& bitstream, EncodeMonitor& monitor)
-      : segment_(segment), bitstream_(bitstream), repairer_(segment, monitor) {}
-
-  /// Skips the packets that an edit cuts off, and those that precede the first keyframe. Returns null at the end.
-  Packet read_packet() {
-    while (Packet packet = repairer_.read_packet()) {
-      if (segment_.layout.get_frame_number(get_time_s(segment_, *packet)) >= 0) {
-        is_corrupt_ = (is_corrupt_ && !has_keyframe_flag(*packet)) || is_corrupt(segment_, bitstream_, *packet);
-        packet->flags |= is_corrupt_ ? AV_PKT_FLAG_CORRUPT : 0;
-        return packet;
-      }
-    }
-    return nullptr;
-  }
-
- private:
-  const SegmentContext& segment_;
-  const VideoBitstream& bitstream_;
-  TimestampRepairer repairer_;
-  bool is_corrupt_ = false;
-};
-
-bool has_corrupt_flag(const AVPacket& packet) { return (packet.flags & AV_PKT_FLAG_CORRUPT) != 0; }
-
-struct SegmentPackets {
-  std::vector<Packet> packets;
-  /// The first packet after them, or null at the end of the film.
-  Packet next;
-};
-
-/// Returns nullopt if the demuxer may be past the segment's first packet.
-std::optional<SegmentPackets> read_packets(const SegmentContext& segment, bool is_at_start, ShownPacketReader& reader) {
-  const auto& [demuxer, layout, timeline, index] = segment;
-  const SegmentContext next_segment{demuxer, layout, timeline, index + 1};
-  SegmentPackets result;
-  std::int64_t size = 0;
-  bool has_keyframe = is_at_start;
-  while ((result.next = reader.read_packet())) {
-    const AVPacket& packet = *result.next;
-    // No packet before a keyframe is shown after it.
-    has_keyframe |= has_keyframe_flag(packet) &&
-                    (get_output_frame(segment, packet) <= segment.get_frames().begin || timeline.is_seek_point(index));
-    const bool is_past_end = reaches_segment(next_segment, packet);
-    if (result.packets.empty() && !is_past_end && !reaches_segment(segment, packet)) {
-      continue;
-    }
-    if (!has_keyframe) {
-      return std::nullopt;
-    }
-    if (is_past_end) {
-      break;
-    }
-    size += packet.size;
-    if (size > maximum_segment_size) {
-      throw Error(ErrorCode::source_damaged,
-                  fmt::format("segment {} of the source exceeds {} MiB", index, maximum_segment_size >> 20));
-    }
-    result.packets.push_back(std::move(result.next));
-  }
-  return result;
-}
-
-/// Returns the source time at which the frame of `last_time_s` ends, where `next` is the packet after its segment. It
-/// reads the frames that are stored after `next` but shown before it, until one leaves no room for another.
-double find_end_s(const SegmentContext& segment, double last_time_s, Packet next, ShownPacketReader& reader) {
-  const auto& [demuxer, layout, timeline, index] = segment;
-  while (next && has_corrupt_flag(*next) && get_time_s(segment, *next) < last_time_s + maximum_frame_distance_s / 2) {
-    next = reader.read_packet();
-  }
-  double end_s = next ? get_time_s(segment, *next) : layout.start_s + timeline.get_duration_s();
-  for (const double anchor_s = end_s; next && end_s - last_time_s > 1.5 / layout.frames_per_second;) {
-    next = reader.read_packet();
-    if (!next || get_time_s(segment, *next) > anchor_s) {
-      break;
-    }
-    end_s = has_corrupt_flag(*next) ? end_s : std::min(end_s, get_time_s(segment, *next));
-  }
-  return end_s;
-}
 
 /// Returns the film time of `source_time_s` in ticks.
 std::int64_t convert_time(const SegmentContext& segment, double source_time_s) {
@@ -239,20 +101,6 @@ Mp4Sample make_placeholder(const SegmentContext& segment, std::int64_t end_time)
   return {Bytes(std::string(data)), time, std::max(end_time - time, 1L), false, false};
 }
 
-bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets) {
-  if (segment.timeline.is_seek_point(segment.index) &&
-      (packets.empty() || !can_start_at(segment, bitstream, *packets.front()))) {
-    return false;
-  }
-  const RemuxFormat& format = segment.layout.remux_format.value();
-  const std::string configuration = decode_base64(format.configuration);
-  return std::ranges::all_of(packets, [&](const Packet& packet) {
-    return !has_corrupt_flag(*packet) &&
-           (!bitstream.changes_configuration(*packet, configuration) ||
-            probe_picture_format(segment.demuxer.get_video_stream(), *packet) == format.picture);
-  });
-}
-
 void describe_stream(AVStream& output, const AVStream& input, const RemuxFormat& format) {
   const PictureFormat& picture = format.picture;
   const std::string codec_name = format_codec_string(*input.codecpar, picture, 0).value();
@@ -291,28 +139,61 @@ Bytes make_remuxed_init_segment(const MediaIndex& index) {
       [&format](std::string_view entry) { return std::string(entry) + decode_base64(format.hdr_boxes); });
 }
 
-Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor) {
+std::optional<std::int64_t> VideoRemuxer::find_resume_offset(SegmentIndex index) {
+  const std::optional<ResumePoint> point = beginnings_.find(index).value_or(Beginning()).resume_point;
+  return point ? std::optional(point->position.offset) : std::nullopt;
+}
+
+bool VideoRemuxer::is_playable(const SegmentContext& segment, const VideoBitstream& bitstream,
+                               const std::vector<Packet>& packets) {
+  if (segment.timeline.is_seek_point(segment.index) &&
+      (packets.empty() || !can_start_at(segment, bitstream, *packets.front()))) {
+    return false;
+  }
+  const RemuxFormat& format = segment.layout.remux_format.value();
+  const std::string configuration = decode_base64(format.configuration);
+  return std::ranges::all_of(packets, [&](const Packet& packet) {
+    if (has_corrupt_flag(*packet) || !bitstream.changes_configuration(*packet, configuration)) {
+      return !has_corrupt_flag(*packet);
+    }
+    std::vector<std::string> sets;
+    bitstream.collect_parameter_sets(*packet, sets);
+    if (sets != equivalent_sets_ || !has_keyframe_flag(*packet)) {
+      if (probe_picture_format(segment.demuxer.get_video_stream(), *packet) != format.picture) {
+        return false;
+      }
+      equivalent_sets_ = std::move(sets);
+    }
+    return true;
+  });
+}
+
+Bytes VideoRemuxer::remux_segment(const SegmentContext& segment, EncodeMonitor& monitor) {
   const auto& [demuxer, layout, timeline, index] = segment;
   const AVStream& stream = demuxer.get_video_stream();
-  BackwardSeek seek(demuxer, layout, stream, segment.get_seek_time_s());
-  std::optional<SegmentPackets> result;
   const VideoBitstream bitstream(*stream.codecpar);
-  std::optional<ShownPacketReader> reader;
-  while (!(result = read_packets(segment, seek.is_at_start(), reader.emplace(segment, bitstream, monitor)))) {
-    seek.step_back();
+  const Beginning beginning = beginnings_.find(index).value_or(Beginning());
+  auto [packets, end_s, resume_point] = read_source_packets(segment, bitstream, beginning.resume_point, monitor);
+  std::vector<std::string> in_band_sets;
+  for (const Packet& packet : packets) {
+    bitstream.collect_parameter_sets(*packet, in_band_sets);
   }
-  if (timeline.is_seek_point(index) && !result->packets.empty()) {
-    Packet& keyframe = result->packets.front();
+  bool has_indexed_headers = beginning.has_indexed_headers;
+  if (timeline.is_seek_point(index) && !packets.empty()) {
+    Packet& keyframe = packets.front();
+    const StreamHeaders indexed = find_stream_headers(layout.video_headers, keyframe->pos);
     // No other decoder would report that the headers are outdated.
-    keyframe = find_video_headers(demuxer, layout, *keyframe, true).complete_keyframe(*stream.codecpar, *keyframe);
+    const StreamHeaders headers =
+        has_indexed_headers || trusts_indexed_headers_ ? indexed : find_video_headers(demuxer, layout, *keyframe, true);
+    has_indexed_headers = headers == indexed;
+    keyframe = headers.complete_keyframe(*stream.codecpar, *keyframe);
   }
-  const bool is_segment_playable = is_playable(segment, bitstream, result->packets);
+  beginnings_.insert(index + 1, {std::move(resume_point), has_indexed_headers && in_band_sets.empty()}, 1);
+  const bool is_segment_playable = is_playable(segment, bitstream, packets);
   const PictureFormat& picture = layout.remux_format.value().picture;
   std::vector<Mp4Sample> samples;
   std::set<std::int64_t> sample_times;
-  double last_time_s = layout.start_s;
-  for (Packet& packet : result->packets) {
-    last_time_s = std::max(last_time_s, get_time_s(segment, *packet));
+  for (Packet& packet : packets) {
     // Stock players do start at the recovery points that make a segment unplayable for browsers.
     const bool is_sync =
         has_keyframe_flag(*packet) && (!is_segment_playable || can_start_at(segment, bitstream, *packet));
@@ -327,9 +208,6 @@ Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor)
     samples.push_back(
         {relabeled ? Bytes(std::move(*relabeled)) : share_packet_data(std::move(packet)), time, 0, is_sync, is_hidden});
   }
-  const double end_s = samples.empty() && result->next
-                           ? get_time_s(segment, *result->next)
-                           : find_end_s(segment, last_time_s, std::move(result->next), *reader);
   const std::int64_t end_time = convert_time(segment, limit_end_s(segment, end_s));
   assign_durations(samples, end_time);
   const bool is_lost =

@@ -1,21 +1,41 @@
 #pragma once
 
-#include "encoder/backend.hpp"
-#include "encoder/libav/segment_context.hpp"
+#include "core/lru_cache.hpp"
+#include "encoder/libav/source_packets.hpp"
 
 namespace playhead {
 
 // `source_rendition`: the packets of the film's own video in fMP4.
-//
-// In decoding order, a seek point begins with its keyframe, and any other segment with the first packet that is shown
-// at or after its start. So each packet is in exactly one segment. The B-frames that end a segment's time may be in the
-// next segment, with the frame that they depend on.
 
 Bytes make_remuxed_init_segment(const MediaIndex& index);
 
-/// Each frame lasts until the next is shown, so while a picture stands still a segment can have none. The segment is
-/// marked as unplayable if its bitstream shows that a browser would fail on it. Throws ErrorCode::source_damaged if its
-/// timestamps or its size are implausible.
-Bytes remux_video_segment(const SegmentContext& segment, EncodeMonitor& monitor);
+/// Makes the segments of one film. What it learns from each spares the successor reading and decoding, also if other
+/// viewers' segments come between the two, but never changes its bytes.
+class VideoRemuxer {
+ public:
+  /// Each frame lasts until the next is shown, so while a picture stands still a segment can have none. The segment is
+  /// marked as unplayable if its bitstream shows that a browser would fail on it. Throws ErrorCode::source_damaged if
+  /// its timestamps or its size are implausible.
+  Bytes remux_segment(const SegmentContext& segment, EncodeMonitor& monitor);
+  /// Returns where reading for `index` begins, unless that is the preceding keyframe.
+  std::optional<std::int64_t> find_resume_offset(SegmentIndex index);
+  /// See FilmEncoder::trust_indexed_headers().
+  void trust_indexed_headers() { trusts_indexed_headers_ = true; }
+
+ private:
+  /// What a segment's predecessor has shown.
+  struct Beginning {
+    std::optional<ResumePoint> resume_point;
+    /// The parameter sets of the index were in effect at the preceding keyframe, and none has followed.
+    bool has_indexed_headers = false;
+  };
+
+  bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets);
+
+  LruCache<SegmentIndex, Beginning> beginnings_{remembered_segment_count};
+  /// In-band parameter sets that differ from the init segment's, but give the same picture format.
+  std::vector<std::string> equivalent_sets_;
+  bool trusts_indexed_headers_ = false;
+};
 
 }  // namespace playhead

@@ -53,7 +53,7 @@ class X264FilmEncoder final : public FilmEncoder {
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                 EncodeMonitor& monitor) override {
     const ByteRange range = media_.segments.at(index.value).range;
-    // Every segment of a keyframe interval reads from its keyframe on.
+    // A segment of a keyframe interval may read from its keyframe on.
     cache_.retain_range(range);
     const Rendition& own = media_.info.get_rendition(renditions.back());
     if (is_transcoded(own)) {
@@ -61,7 +61,8 @@ class X264FilmEncoder final : public FilmEncoder {
     }
     cache_.set_reads_in_bulk(!is_transcoded(own));
     if (own.kind == RenditionKind::video || (own.kind == RenditionKind::audio && !layout_.get_track(own).file_index)) {
-      cache_.prefetch_range(range.begin, range.size());
+      const std::int64_t begin = find_first_needed_offset(index, renditions);
+      cache_.prefetch_range(begin, range.end - begin);
     }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
@@ -106,7 +107,33 @@ class X264FilmEncoder final : public FilmEncoder {
     return subtitles_.collect_fonts();
   }
 
+  void trust_indexed_headers() override { remuxer_.trust_indexed_headers(); }
+
+  void release_source_bytes() override {
+    cache_.clear();
+    audio_files_.clear();
+  }
+
  private:
+  std::int64_t find_first_needed_offset(SegmentIndex index, const std::vector<RenditionId>& renditions) {
+    const ByteRange range = media_.segments[index.value].range;
+    std::int64_t begin = range.end;
+    for (const RenditionId& id : renditions) {
+      const Rendition& track = media_.info.get_rendition(id);
+      std::optional<std::int64_t> offset;
+      if (track.id == source_rendition) {
+        offset = remuxer_.find_resume_offset(index);
+      } else if (track.is_copied_audio && demuxer_.has_packet_index()) {
+        // The index leads to its packets, which are a small part of the range.
+        offset = range.end;
+      } else if (track.is_copied_audio) {
+        offset = alternate_audio_.find_resume_offset(layout_.get_track(track), index);
+      }
+      begin = std::min(begin, offset.value_or(range.begin));
+    }
+    return begin;
+  }
+
   void require_transcodable_video() const {
     if (!media_.info.transcode_refusal.empty()) {
       throw Error(ErrorCode::unsupported_media, media_.info.transcode_refusal);
@@ -125,11 +152,11 @@ class X264FilmEncoder final : public FilmEncoder {
     }
     std::promise<Bytes> result;
     if (track.is_alternate_audio()) {
-      result.set_value(make_alternate_segment(segment, track, find_audio_file(layout_.get_track(track))));
+      result.set_value(alternate_audio_.make_segment(segment, track, find_audio_file(layout_.get_track(track))));
     } else if (track.kind == RenditionKind::audio) {
       return start_audio_segment(segment, track, find_audio_file(layout_.get_track(track)));
     } else if (track.id == source_rendition) {
-      result.set_value(remux_video_segment(segment, monitor));
+      result.set_value(remuxer_.remux_segment(segment, monitor));
     } else {
       result.set_value(subtitles_.encode_segment(segment.index, track.id, delays_video));
     }
@@ -167,6 +194,8 @@ class X264FilmEncoder final : public FilmEncoder {
   Demuxer demuxer_;
   SubtitleEncoder subtitles_;
   VideoTranscoder transcoder_;
+  VideoRemuxer remuxer_;
+  AlternateAudioEncoder alternate_audio_;
 };
 
 /// Returns a segment of one black frame. x264 writes its version and all its parameters into it.

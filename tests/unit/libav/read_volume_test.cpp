@@ -52,6 +52,33 @@ TEST(KeyframeIntervalTest, ConsecutiveSegmentsReadItOnce) {
   }
 }
 
+TEST(KeyframeIntervalTest, ViewersWhoTakeTurnsReadLittleMoreThanTheirSegmentsOfSource) {
+  const FilmWorkspace workspace;
+  workspace.generate_film({.video_options = "-c:v libx264 -preset superfast -qp 5 -g 300 -sc_threshold 0",
+                           .audio_options = "-c:a ac3",
+                           .video_filter = "noise=alls=9:allf=t",
+                           .duration_s = 25});
+  workspace.run_command("mkvmerge -q -o laced.mkv film.mkv && ffmpeg -v error -i film.mkv -c copy film.mp4");
+  const std::vector renditions{RenditionId("audio-0-source"), source_rendition};
+  for (const char* file_name : {"film.mkv", "laced.mkv", "film.mp4"}) {
+    IndexedFilm film(workspace.get_path(file_name));
+    RecordingReader reader(film.source);
+    const auto encoder = film.backend->open_film(film.media, reader);
+    const SegmentIndex second_point = film.media.info.timeline.get_seek_points().back();
+    EncodeMonitor monitor;
+    std::int64_t requested_size = 0;
+    for (SegmentIndex index; index < second_point; ++index) {
+      for (const SegmentIndex viewed : {index, second_point + index.value}) {
+        EXPECT_TRUE(encoder->encode_segment(viewed, renditions, monitor) ==
+                    film.open_encoder()->encode_segment(viewed, renditions, monitor));
+        requested_size += count_bytes(std::exchange(reader.requested_bytes, {}));
+      }
+    }
+    // Reading each segment from its keyframe would take five times the file.
+    EXPECT_LT(requested_size, 1.7 * static_cast<double>(reader.get_size())) << file_name;
+  }
+}
+
 TEST(AttachmentsTest, IndexingSkipsThem) {
   const FilmWorkspace workspace;
   workspace.generate_film({.duration_s = 3});

@@ -70,6 +70,14 @@ class StreamHeadersTest : public testing::Test {
       }
     }
     EXPECT_THAT(wrong_indexes, testing::IsEmpty());
+    // Playback verifies the headers less often than seeks do.
+    const auto encoder = film.open_encoder();
+    EncodeMonitor monitor;
+    for (SegmentIndex index; index < timeline.get_end(); ++index) {
+      EXPECT_TRUE(encoder->encode_segment(index, {source_rendition}, monitor) ==
+                  film.open_encoder()->encode_segment(index, {source_rendition}, monitor))
+          << index.value;
+    }
   }
 
   FilmWorkspace workspace;

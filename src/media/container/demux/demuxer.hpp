@@ -70,6 +70,10 @@ class Demuxer {
   void seek_to_start();
   /// For Matroska. The next packet is that of the element `block`, with a meaningless timestamp.
   void seek_to_block(ByteRange block) { seeker_->seek_to_block(block); }
+  /// Returns the position of `packet`, which has been read since the last seek, if it is Matroska or the video of MP4.
+  std::optional<PacketPosition> locate_packet(const AVPacket& packet) const { return seeker_->locate_packet(packet); }
+  /// Continues with that packet, or with the first of its lace, and reads none of the bytes before it.
+  void seek_to_packet(const PacketPosition& position) { seeker_->seek_to_packet(position); }
   /// Unless this is set, subtitle packets may be skipped, of which a second can have thousands. While it is set, the
   /// packets of a program stream after a seek are not joined into frames.
   void set_reads_subtitles(bool reads_subtitles) { seeker_->set_reads_subtitles(reads_subtitles); }

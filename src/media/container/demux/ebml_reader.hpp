@@ -22,6 +22,7 @@ enum class EbmlId : std::uint64_t {
   attachments = 0x1941A469,
   file_data = 0x465C,
   cluster = 0x1F43B675,
+  cluster_timestamp = 0xE7,
   simple_block = 0xA3,
   block_group = 0xA0,
   block = 0xA1,

@@ -135,9 +135,8 @@ Overlay hide_attachments(BlockCache& source) {
   return element.size() > void_header_size ? hide_elements(element) : Overlay();
 }
 
-Overlay make_cluster_header(ByteRange block) {
-  // A timestamp that exceeds any negative offset of a block.
-  const std::string timestamp_element = "\xE7\x82\xFF\xFF";
+Overlay make_cluster_header(ByteRange block, std::int64_t timestamp) {
+  const std::string timestamp_element = "\xE7\x88" + encode_integer<8>(timestamp);
   const std::string header =
       encode_cluster_id() + encode_long_size(std::ssize(timestamp_element) + block.size()) + timestamp_element;
   return {block.begin - std::ssize(header), header};

@@ -35,8 +35,9 @@ void seek_to_cluster(FormatInput& input, AVStream& stream, std::int64_t offset, 
 
 /// Hides the fonts and pictures that are attached to the header.
 Overlay hide_attachments(BlockCache& source);
-/// Makes the elements that occupy `block` the only blocks of a cluster.
-Overlay make_cluster_header(ByteRange block);
+/// Makes the elements that occupy `block` the only blocks of a cluster. The default `timestamp` exceeds any negative
+/// offset of a block.
+Overlay make_cluster_header(ByteRange block, std::int64_t timestamp = 0xFFFF);
 /// Hides the blocks of the cluster that occupies `cluster`, except those in about its last `tail_size` bytes.
 Overlay hide_cluster_head(BlockCache& source, ByteRange cluster, std::int64_t tail_size);
 

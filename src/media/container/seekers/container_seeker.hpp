@@ -19,6 +19,15 @@ struct OpenContainer {
   std::int64_t header_end_offset = 0;
 };
 
+/// Where reading can continue with a packet that has been read before.
+struct PacketPosition {
+  /// Of an MP4 sample, or of the element of a Matroska block.
+  std::int64_t offset = 0;
+  /// The decoding time of that sample, or the timestamp of the block's cluster.
+  std::int64_t timestamp = 0;
+  std::int64_t cluster_end_offset = 0;
+};
+
 /// Positions and reads one container format for a Demuxer, which documents the functions. Each format supports either
 /// seek_to_time() or seek_to_offset().
 class ContainerSeeker {
@@ -47,6 +56,8 @@ class ContainerSeeker {
   virtual void seek_to_time(const AVStream& stream, double time_s);
   virtual std::int64_t seek_to_offset(std::int64_t offset, const Overlay& overlay);
   virtual void seek_to_block(ByteRange block);
+  virtual std::optional<PacketPosition> locate_packet(const AVPacket& /*packet*/) const { return std::nullopt; }
+  virtual void seek_to_packet(const PacketPosition& /*position*/) {}
   virtual void set_reads_subtitles(bool /*reads_subtitles*/) {}
   Packet read_packet();
   Packet read_video_packet();

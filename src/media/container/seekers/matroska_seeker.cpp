@@ -1,3 +1,4 @@
+#include "media/container/demux/ebml_reader.hpp"
 #include "media/container/index/matroska_scan.hpp"
 #include "media/container/seekers/container_seeker.hpp"
 
@@ -26,12 +27,43 @@ class MatroskaSeeker final : public ContainerSeeker {
   std::int64_t seek_to_offset(std::int64_t offset, const Overlay& overlay) override {
     offset = find_cluster(get_source(), std::max(offset, start_.offset));
     seek_to_cluster(container_.input, container_.video, offset, overlay);
+    origin_ = overlay.bytes.empty() ? std::optional(PacketPosition{offset, -1, offset}) : std::nullopt;
     return offset;
   }
 
   void seek_to_block(ByteRange block) override {
     const Overlay header = make_cluster_header(block);
     seek_to_cluster(container_.input, container_.video, header.offset, header);
+    origin_ = {block.end, -1, block.end};
+  }
+
+  /// Follows the headers of the elements from `origin_` on, which the demuxer has read.
+  std::optional<PacketPosition> locate_packet(const AVPacket& packet) const override {
+    for (std::optional position = origin_; position && position->offset <= packet.pos;) {
+      const auto [id, content] = read_ebml_header(get_source(), position->offset);
+      const bool is_top_level = position->offset >= position->cluster_end_offset;
+      if (content.begin <= position->offset || content.end > get_source().get_size() ||
+          is_top_level != (id == EbmlId::cluster)) {
+        break;
+      }
+      if (is_top_level) {
+        position = {content.begin, -1, content.end};
+      } else if (content.end > packet.pos) {
+        return position->timestamp >= 0 ? position : std::nullopt;
+      } else {
+        if (id == EbmlId::cluster_timestamp) {
+          position->timestamp = EbmlReader(get_source().read_range({position->offset, content.end})).find_integer(id);
+        }
+        position->offset = content.end;
+      }
+    }
+    return std::nullopt;
+  }
+
+  void seek_to_packet(const PacketPosition& position) override {
+    const Overlay header = make_cluster_header({position.offset, position.cluster_end_offset}, position.timestamp);
+    seek_to_cluster(container_.input, container_.video, header.offset, header);
+    origin_ = position;
   }
 
   void set_reads_subtitles(bool reads_subtitles) override {
@@ -41,6 +73,10 @@ class MatroskaSeeker final : public ContainerSeeker {
       }
     }
   }
+
+ private:
+  /// The element at which the last seek has continued. A timestamp of -1 is unknown.
+  std::optional<PacketPosition> origin_;
 };
 
 }  // namespace

@@ -76,19 +76,36 @@ class Mp4Seeker final : public ContainerSeeker {
   }
 
   void seek_to_time(const AVStream& stream, double time_s) override {
-    for (AVStream* candidate : list_streams(*container_.input.get_format())) {
-      // FFmpeg 7 passes over a change of sample entry in a discarded stream, and never announces it.
-      const bool is_read = candidate == &stream || reconfigurable_streams_.contains(candidate->index);
-      candidate->discard = is_read ? AVDISCARD_DEFAULT : AVDISCARD_ALL;
-    }
-    stream_index_ = stream.index;
+    select_stream(stream);
     const int result = &stream == &container_.video
                            ? container_.input.seek_to_time(stream, find_decoding_time_s(time_s))
                            : container_.input.seek_to_time(stream, time_s, AVSEEK_FLAG_ANY);
     check_libav_call(result, "seek in the container", ErrorCode::source_damaged);
   }
 
+  std::optional<PacketPosition> locate_packet(const AVPacket& packet) const override {
+    return has_plain_video_track_ && packet.stream_index == container_.video.index
+               ? std::optional(PacketPosition{packet.pos, packet.dts})
+               : std::nullopt;
+  }
+
+  void seek_to_packet(const PacketPosition& position) override {
+    select_stream(container_.video);
+    const double time_s = estimate_entry_time_s(container_.video, {.timestamp = position.timestamp});
+    check_libav_call(container_.input.seek_to_time(container_.video, time_s, AVSEEK_FLAG_ANY), "seek in the container",
+                     ErrorCode::source_damaged);
+  }
+
  private:
+  void select_stream(const AVStream& stream) {
+    for (AVStream* candidate : list_streams(*container_.input.get_format())) {
+      // FFmpeg 7 passes over a change of sample entry in a discarded stream, and never announces it.
+      const bool is_read = candidate == &stream || reconfigurable_streams_.contains(candidate->index);
+      candidate->discard = is_read ? AVDISCARD_DEFAULT : AVDISCARD_ALL;
+    }
+    stream_index_ = stream.index;
+  }
+
   /// libavformat seeks as if every keyframe had the composition offset of the first.
   double find_decoding_time_s(double time_s) const {
     const auto entries = list_index_entries(container_.video);
