@@ -12,7 +12,7 @@ from pathlib import Path
 from audit.checker.history import load_history
 from audit.checker.references import References
 from audit.checker.report import make_report
-from audit.client.load import run_load, wait_for_films
+from audit.client.load import run_load
 from audit.client.transport import Transport
 from audit.client.viewing import Fleet
 from audit.host.faults import ENVIRONMENT_FAULTS, MACHINE_WIDE_FAULTS, PROCESS_FAULTS
@@ -37,6 +37,7 @@ def run_service_host(arguments: argparse.Namespace) -> None:
         token=os.environ["PLAYHEAD_TOKEN"],
         films=arguments.films,
         archived_film=arguments.archived_film,
+        trashed_films=arguments.trashed_films,
         download_duration_s=arguments.download_duration_s,
         seed=arguments.seed,
     )
@@ -47,8 +48,7 @@ def run_client(arguments: argparse.Namespace) -> None:
     host_urls = [f"http://{address}" for address in arguments.hosts]
     fleet = Fleet(Transport(Recorder(arguments.output_dir)), host_urls, os.environ["PLAYHEAD_TOKEN"])
     phases = parse_phases(arguments.phases, arguments.start_time)
-    films = wait_for_films(arguments.services_dir)
-    run_load(fleet, films, arguments.viewers, arguments.crowd_size, phases, arguments.seed)
+    run_load(fleet, arguments.services_dir, arguments.viewers, arguments.crowd_size, phases, arguments.seed)
 
 
 def run_host(arguments: argparse.Namespace) -> None:
@@ -105,6 +105,7 @@ def make_parser() -> argparse.ArgumentParser:
     services.add_argument("--host", required=True, metavar="HOST:PORT", help="where the films are added")
     services.add_argument("--films", type=Path, nargs="+", required=True, help="the most popular first")
     services.add_argument("--archived-film", type=Path, required=True, help="loses its swarm after the first phase")
+    services.add_argument("--trashed-films", type=Path, nargs="*", default=[], help="are removed, released and undeleted")
     services.add_argument("--download-duration-s", type=float, default=40, help="of a whole film, at its swarm's rate")
 
     client = commands.add_parser("client", parents=[run], help="run and record the viewers")

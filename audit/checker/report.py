@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import chain
 
 from audit.checker.access import check_revocations, list_requests_after_revocation
 from audit.checker.causes import FAULT_EFFECT_S, Causes
@@ -33,6 +34,7 @@ from audit.checker.placement import check_placement, has_logged_cause, list_stea
 from audit.checker.progress import check_progress, check_track_progress, list_slow_waits
 from audit.checker.references import Expectations, References
 from audit.checker.replies import check_replies, measure_hold_s
+from audit.checker.trash import check_trashed_films, measure_trash_coverage, split_trashed_films
 from audit.checker.upgrade import check_upgrade
 from audit.records import ORIGINAL_FILE, Json
 
@@ -69,18 +71,19 @@ def find_violations(history: History, causes: Causes, expectations: Expectations
 
 def make_report(history: History, references: References) -> Json:
     evidence_by_check = defaultdict(list)
+    history, trash_history = split_trashed_films(history)
     causes = Causes(history)
     file_ranges = [key for _, key in list_served_spans(history) if key.rendition == ORIGINAL_FILE]
     file_ranges += [key for _, key, _ in list_stored_chunks(history)]
     expectations = references.compute_expectations(list_reference_keys(history), file_ranges)
-    for check, evidence in find_violations(history, causes, expectations):
+    for check, evidence in chain(find_violations(history, causes, expectations), check_trashed_films(trash_history)):
         evidence_by_check[check].append(evidence)
     violations = {
         check: {"count": len(evidence), "examples": evidence[:EXAMPLE_COUNT]}
         for check, evidence in evidence_by_check.items()
     }
     return {
-        "coverage": measure_coverage(history, causes),
+        "coverage": measure_coverage(history, causes) | measure_trash_coverage(trash_history),
         "waits": measure_waits(history),
         "slow_wait_causes": Counter(
             max(wait["causes_s"], key=wait["causes_s"].get)

@@ -11,6 +11,7 @@ from audit.client.greedy import run_overload_phases
 from audit.client.library import READ_TIMEOUT_S, poll_source_states, read_whole_file
 from audit.client.member import Member
 from audit.client.stored_segments import refetch_served_segments, run_archive_reader, wait_for_restart
+from audit.client.trash import TrashOperator
 from audit.client.upgrade import run_upgrade_viewer
 from audit.client.viewer import Viewer
 from audit.client.viewing import RETRY_DELAY_S, Fleet
@@ -33,9 +34,9 @@ def wait_for_films(services_directory: Path) -> Json:
     raise TimeoutError(f"{path} lists no films after {SERVICES_TIMEOUT_S} s")
 
 
-def run_load(fleet: Fleet, films: Json, viewer_count: int, crowd_size: int, phases: list[Phase], seed: int) -> None:
+def run_load(fleet: Fleet, services_directory: Path, viewer_count: int, crowd_size: int, phases: list[Phase], seed: int) -> None:
     """The watched films' popularity follows Zipf's law. The crowd and the greedy member watch the first."""
-    recorder = fleet.transport.recorder
+    recorder, films = fleet.transport.recorder, wait_for_films(services_directory)
     recorder.write_record("client", version=FORMAT_VERSION, phases=phases, seed=seed)
     entries = [CatalogueEntry(fleet, film["film"], rank) for rank, film in enumerate(films["watched"])]
     archived_entry = CatalogueEntry(fleet, films["archived"]["film"], 0)
@@ -45,7 +46,7 @@ def run_load(fleet: Fleet, films: Json, viewer_count: int, crowd_size: int, phas
     crowd = [CrowdMember(fleet, entries[0], f"{seed}/crowd/{index}") for index in range(crowd_size)]
     members = [Member(fleet, entries, f"member-{seed}-{index}") for index in range(MEMBER_COUNT)]
     viewing_phases = [phase for phase in phases if phase.name != "restart"]
-    with ThreadPoolExecutor(len(viewers) + crowd_size + MEMBER_COUNT + len(entries) + 2) as pool:
+    with ThreadPoolExecutor(len(viewers) + crowd_size + MEMBER_COUNT + len(entries) + 3) as pool:
         tasks = [pool.submit(viewer.run_phases, viewing_phases) for viewer in viewers]
         tasks += [pool.submit(member.run_phases, viewing_phases) for member in crowd]
         # Earlier releases enforce no revocation.
@@ -53,6 +54,7 @@ def run_load(fleet: Fleet, films: Json, viewer_count: int, crowd_size: int, phas
         tasks += [pool.submit(run_upgrade_viewer, fleet, entry, phases) for entry in entries]
         tasks.append(pool.submit(run_overload_phases, fleet, entries[0], phases, seed))
         tasks.append(pool.submit(run_archive_reader, fleet, archived_entry, phases))
+        tasks.append(pool.submit(TrashOperator(fleet, services_directory, seed).run_phases, phases))
         try:
             watch_library(fleet, [*entries, archived_entry], phases)
         finally:

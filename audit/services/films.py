@@ -8,6 +8,7 @@ from tempfile import TemporaryDirectory
 
 SYNTHETIC_BYTES_PER_S = 10_000
 ARCHIVED_DURATION_S = 30
+TRASHED_DURATION_S = 6
 KEYFRAME_INTERVAL_S = (1, 10)
 CUE_INTERVALS_S = (5, 47)
 # The second audio track is made after the picture, by a remux worker.
@@ -22,6 +23,17 @@ def write_films(directory: Path, bin_directory: Path, duration_s: int, height: i
     write_encoded_film(directory / "release.mkv", duration_s, height)
     write_encoded_film(directory / "second.mp4", duration_s, 480)
     write_encoded_film(directory / "archived.mkv", ARCHIVED_DURATION_S, 480)
+    for name in ("trashed-early", "trashed-late"):
+        write_release(directory / name)
+
+
+def write_release(directory: Path) -> None:
+    """Write a film of three files."""
+    directory.mkdir(exist_ok=True)
+    write_encoded_film(directory / "film.mkv", TRASHED_DURATION_S, 480)
+    (directory / "film.en.srt").write_text(format_cues(TRASHED_DURATION_S, 2))
+    arguments = f"-v error -y -f lavfi -i sine=r=48000:d={TRASHED_DURATION_S} -b:a 96k film.de.ac3"
+    subprocess.check_call(["ffmpeg", *arguments.split()], cwd=directory)
 
 
 def format_cues(duration_s: int, interval_s: int) -> str:

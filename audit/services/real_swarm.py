@@ -5,6 +5,7 @@ import socket
 import struct
 import threading
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -17,8 +18,13 @@ PIECE_SIZE = 2 << 20
 ANNOUNCE_INTERVAL_S = 30
 
 
-def start_real_swarm(stack: ExitStack, film: Path, directory: Path, address: str, bytes_per_s: int) -> bytes:
-    """Seed film until stack closes, at bytes_per_s from each client. Return the torrent."""
+SeederStarter = Callable[[ExitStack, Path, Path, str, int, int], None]
+
+
+def start_real_swarm(
+    stack: ExitStack, film: Path, directory: Path, address: str, bytes_per_s: int, seeders: list[SeederStarter] | None = None
+) -> bytes:
+    """Seed film, a file or directory, until stack closes, at bytes_per_s from each client. Return the torrent."""
     directory.mkdir()
     files = libtorrent.file_storage()
     libtorrent.add_files(files, str(film))
@@ -27,7 +33,7 @@ def start_real_swarm(stack: ExitStack, film: Path, directory: Path, address: str
     torrent_path = directory / "film.torrent"
     torrent_path.write_bytes(libtorrent.bencode(creator.generate()))
     ports = []
-    for start_seeder in (start_libtorrent, start_transmission, start_aria2):
+    for start_seeder in seeders or [start_libtorrent, start_transmission, start_aria2]:
         ports.append(find_free_port(address))
         start_seeder(stack, torrent_path, film.parent.absolute(), address, ports[-1], bytes_per_s)
         wait_for_port(address, ports[-1])

@@ -5,15 +5,18 @@ import random
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from urllib.request import Request, urlopen
 
 from audit.records import FORMAT_VERSION, Recorder
-from audit.schedule import Phase
+from audit.schedule import Phase, list_phases_after_upgrade
 from audit.services.processes import find_free_port, start_process
 from audit.services.real_swarm import start_real_swarm
+from audit.services.trashed_films import is_kept, supply_film
 
 SETUP_TIMEOUT_S = 60
 SIMULATED_SWARM_OPTIONS = "--peers 20 --corrupt-fraction 0.1 --mean-session-s 60 --piece-bytes 262144"
@@ -34,6 +37,8 @@ class ServiceOptions:
     films: list[Path]
     # A short film whose real swarm ends after the first phase.
     archived_film: Path
+    # Directories. The last is added after the last fault, so that every run leaves a whole film to read.
+    trashed_films: list[Path]
     # The time in which a swarm can send its whole film.
     download_duration_s: float
     seed: int
@@ -58,6 +63,19 @@ def run_services(recorder: Recorder, options: ServiceOptions, phases: list[Phase
                 torrents[film] = start_simulated_swarm(swarm_stack, film, directory / film.name, options)
         films = [{"name": film.name, "film": add_film(options, torrent)} for film, torrent in torrents.items()]
         recorder.write_record("films", watched=films[:-1], archived=films[-1])
+        pool = stack.enter_context(ThreadPoolExecutor())
+        supplies = [
+            pool.submit(
+                supply_film,
+                recorder,
+                film,
+                options.swarm_address,
+                (find_addition_time(phases, is_last=film == options.trashed_films[-1]), phases[-1].end),
+                partial(add_film, options),
+                partial(is_kept, options.host_url, options.token),
+            )
+            for film in options.trashed_films
+        ]
         for phase in phases:
             if phase.name == "faults":
                 pause_etcd(recorder, etcd, phase, random.Random(f"{options.seed}/etcd"))
@@ -65,6 +83,14 @@ def run_services(recorder: Recorder, options: ServiceOptions, phases: list[Phase
                 swarms.close()
             recorder.sleep_until(phase.end)
             archive_swarm.close()
+        for supply in supplies:
+            supply.result()
+
+
+def find_addition_time(phases: list[Phase], is_last: bool) -> float:
+    # A fault may end a moment after its phase.
+    fault_ends = [phase.end + 1 for phase in phases if phase.name == "faults" and is_last]
+    return max([list_phases_after_upgrade(phases)[0].start, *fault_ends])
 
 
 def start_etcd(stack: ExitStack, url: str, directory: Path) -> subprocess.Popen[bytes]:

@@ -12,7 +12,6 @@ from harness import Process, find_free_address, get_binary, run_command
 
 PHASES = "active:12,overload:8,quiet:12,faults:30,active:5,restart:120"
 SETUP_DURATION_S = 10
-FILM_COUNT = 3
 SWARM_ADDRESS = "127.1.0.254"
 HOST_CONFIG = f"""
 log_level = "debug"
@@ -42,8 +41,8 @@ def start_audited_host(environment, run_directory, address, run_options, serve_o
     return environment.start_process(Process(command, run_directory / f"{address}.log"))
 
 
-def run_audit(environment, secret_file, directory):
-    """Return the coverage of a run, which must have no violation."""
+def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path):
+    directory = tmp_path / "run"
     directory.mkdir()
     bin_directory, films = get_binary("playhead").parent, directory / "films"
     run_command(*make_audit_command("films", films, "--bin-dir", bin_directory, "--duration-s", 120, "--height", 480))
@@ -55,6 +54,7 @@ def run_audit(environment, secret_file, directory):
 
     options = ["--bin-dir", bin_directory, "--etcd", etcd_url, "--swarm-address", SWARM_ADDRESS, "--host", addresses[0]]
     options += ["--films", films / "synthetic.mkv", films / "release.mkv", "--archived-film", films / "archived.mkv"]
+    options += ["--trashed-films", films / "trashed-early", films / "trashed-late"]
     options += ["--download-duration-s", 5, "--output-dir", directory / "services"]
     services = environment.start_process(
         Process(make_audit_command("services", *run_options, *options), directory / "services.log")
@@ -82,12 +82,7 @@ def run_audit(environment, secret_file, directory):
     assert coverage["compared_chunks"] > 0
     assert coverage["max_workers"] == 3
     assert coverage["faults"].keys() > {"fleet_restart"}
-    return coverage
-
-
-def test_promises_hold_under_load_and_faults(environment, secret_file, tmp_path):
-    coverage = run_audit(environment, secret_file, tmp_path / "first")
-    # Two disk replacements just before the swarms stop can destroy every film, which leaves no file to read.
-    if coverage["destroyed_films"] == FILM_COUNT:
-        coverage = run_audit(environment, secret_file, tmp_path / "second")
-    assert coverage["whole_files_read"] > 0
+    assert coverage["confirmed_film_commands"].keys() >= {"remove", "undelete", "release", "keep"}
+    # The faults may destroy every other film, but trashed-late is added after them.
+    assert coverage["undeleted_films_read"] > 0
+    assert coverage["whole_files_read"] + coverage["destroyed_films"] > 0

@@ -2,6 +2,8 @@
 
 import pytest
 
+from audit.checker.history import History
+from audit.checker.trash import check_trashed_films, split_trashed_films
 from audit.records import compute_digest
 from audit_histories import (
     CHUNK,
@@ -10,6 +12,7 @@ from audit_histories import (
     KEY,
     SEGMENT_FILE,
     list_failed_checks,
+    make_clean_records,
     make_fault,
     make_inventory,
     make_kept_film,
@@ -156,3 +159,27 @@ def test_permitted_behaviour_is_no_violation(planted_records):
 )
 def test_file_of_a_host_that_died_before_its_log_line_counts_as_saved(inventory, is_saved):
     assert ("served_before_saved" not in list_failed_checks([inventory, make_request(2.5)])) == is_saved
+
+
+@pytest.mark.parametrize(
+    "checks, planted_records",
+    [
+        ([], [make_inventory(299, CHUNK_FILE, host="b"), make_record("trashed_film_read", 210, is_complete=True)]),
+        (["intact_segment_removed"], [make_record("source_purged", 100, host="b", reason="expired")]),
+        (["kept_copy_dropped"], [make_record("source_purged", 100, host="b", reason="moved")]),
+        (["kept_film_lost"], [make_inventory(100, host="b")]),
+        (["wrong_source_stored"], [make_inventory(100, CHUNK_FILE._replace(digest="other"), host="b")]),
+        (["wrong_bytes_on_link"], [make_request(100, kind="file", digest="other")]),
+        (
+            ["undeleted_film_unreadable"],
+            [make_inventory(299, CHUNK_FILE, host="b"), make_record("trashed_film_read", 210, is_complete=False)],
+        ),
+    ],
+)
+def test_violations_of_the_trash_are_found(checks, planted_records):
+    film = make_record("trashed_film", 1, file_digest="file", chunk_digests=[CHUNK_FILE.digest])
+    history = History()
+    for record in [*make_clean_records(), film, *make_kept_film(), *planted_records]:
+        history.add_record(record)
+
+    assert [violation.check for violation in check_trashed_films(split_trashed_films(history)[1])] == checks
