@@ -103,7 +103,7 @@ paths:
         "200": *film_reply
         default: *error
     delete:
-      summary: Remove a film, with its source and segments, from every host
+      summary: Remove a film, delete its segments, and move its source to the trash
       security: *admin
       parameters:
         - name: cancel_episodes
@@ -111,6 +111,11 @@ paths:
           description: >
             For a torrent's main film, also ends the addition of its magnet link's episodes. This applies even if the film has been
             removed before, and the reply is `not_found`.
+          schema: {type: boolean, default: false}
+        - &purge
+          name: purge
+          in: query
+          description: Deletes the source at once, also if it is in the trash already. That cannot be undone.
           schema: {type: boolean, default: false}
       responses: &film_change
         "200":
@@ -131,9 +136,55 @@ paths:
       security: *admin
       responses: *film_change
     delete:
-      summary: Take a film out of the library, so that its source may be evicted
+      summary: Take a film out of the library, and move its source to the trash
+      security: *admin
+      parameters: [*purge]
+      responses: *film_change
+
+  /v1/films/{film_id}/undelete:
+    parameters: *film
+    post:
+      summary: Bring a removed film back
+      description: >
+        The film keeps its title and its files, and is indexed again from the trash, or else from its swarm. Nothing
+        changes if the film exists. The reply is `not_found` if it is unknown or has been purged.
       security: *admin
       responses: *film_change
+
+  /v1/removed-films:
+    get:
+      summary: List the films in the trash, the latest first
+      security: *admin
+      parameters:
+        - {name: query, in: query, description: Words of the title., schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 1000}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [films, total_count]
+                properties:
+                  total_count: {type: integer}
+                  films:
+                    type: array
+                    items:
+                      type: object
+                      required: [film_id, title, removed_at_s, expires_at_s, size_bytes, copy_count, source_id]
+                      properties:
+                        film_id: {type: string}
+                        title: {type: string}
+                        removed_at_s: {type: number, description: "Unix time, or 0 if it is unknown."}
+                        expires_at_s:
+                          type: [number, "null"]
+                          description: Null if no operator of this fleet has removed it, so that it stays until one purges it.
+                        size_bytes: {type: integer, description: "Of the source, or 0 if the film was never indexed."}
+                        copy_count: {type: integer, description: The reachable hosts that have all of the source.}
+                        source_id: {type: string}
+        default: *error
 
   /v1/films/{film_id}/videos:
     parameters: *film
@@ -474,6 +525,7 @@ paths:
   /v1/viewings:
     get:
       summary: List who is watching what, in the whole fleet
+      description: "`query` matches names and titles, and also a whole film id or info hash."
       security: *admin
       parameters: [{$ref: "#/components/parameters/Query"}]
       responses:

@@ -33,6 +33,10 @@ class SaveTimes:
         for inventory in history.list_records("inventory"):
             for file in list_inventory_files(inventory):
                 self._inventory_times.setdefault((file.get_key(), file.profile), inventory["time"])
+        self._remux_times: dict[tuple[SegmentKey, str | None], float] = {}
+        for remux in history.list_records("segment_remuxed"):
+            if remux["rendition"].endswith(("source", "-surround")):
+                self._remux_times.setdefault((get_segment_key(remux), remux.get("profile")), remux["time"])
 
     def list_saves(self, record: Json) -> list[Json]:
         """Return the saves of the segment or chunk that record names, in order."""
@@ -42,6 +46,11 @@ class SaveTimes:
     def find_first_time(self, record: Json) -> float:
         inventory_time = self._inventory_times.get((get_segment_key(record), record.get("profile")), math.inf)
         return float(min([inventory_time, *(save["time"] for save in self.list_saves(record))]))
+
+    def find_availability_time(self, request: Json) -> float:
+        """Only `source` and alternate audio may be made from the library for a request, instead of being saved."""
+        remux_time = self._remux_times.get((get_segment_key(request), request.get("profile")), math.inf)
+        return min(self.find_first_time(request), remux_time)
 
     def count_concurrent_saves(self, removal: Json) -> int:
         """Return the number of other hosts whose save may precede removal, although their clocks say otherwise."""
@@ -144,17 +153,9 @@ class Losses:
 
 
 def check_served_after_save(history: History) -> Iterator[Violation]:
-    """Only `source` and alternate audio may instead have been made from the library for a request."""
     saves = SaveTimes(history)
-    remux_times: dict[tuple[SegmentKey, str | None], float] = {}
-    for remux in history.list_records("segment_remuxed"):
-        if remux["rendition"].endswith(("source", "-surround")):
-            remux_times.setdefault((get_segment_key(remux), remux.get("profile")), remux["time"])
     for request in history.list_requests("segment"):
-        if request["status"] not in (200, 206):
-            continue
-        remux_time = remux_times.get((get_segment_key(request), request.get("profile")), math.inf)
-        if min(saves.find_first_time(request), remux_time) > request["time"] + CLOCK_TOLERANCE_S:
+        if request["status"] in (200, 206) and saves.find_availability_time(request) > request["time"] + CLOCK_TOLERANCE_S:
             yield Violation("served_before_saved", request)
 
 

@@ -36,7 +36,7 @@ def check_generations(history: History) -> Iterator[Violation]:
         if request["start"] > superseded_at:
             if is_answered:
                 yield Violation("stale_request_answered", evidence)
-        elif is_answered and saves.find_first_time(request) > superseded_at + CLOCK_TOLERANCE_S:
+        elif is_answered and saves.find_availability_time(request) > superseded_at + CLOCK_TOLERANCE_S:
             yield Violation("held_request_answered", evidence)
         elif request["time"] > superseded_at + REFUSAL_TIMEOUT_S:
             if not history.list_faults(request["start"] - RECONNECTION_TIMEOUT_S, request["time"]):

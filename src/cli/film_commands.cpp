@@ -7,6 +7,7 @@
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/terminal.hpp"
+#include "cli/trash_commands.hpp"
 #include "core/file.hpp"
 #include "core/info_hash.hpp"
 #include "library/library.hpp"
@@ -107,6 +108,10 @@ std::string format_source_state(const SourceStatus& source) {
 }
 
 void list_films(const ApiCommand& command) {
+  if (command.has_argument("--removed")) {
+    print_removed_films(command);
+    return;
+  }
   const Json films = command.fetch_films(command.get_argument("--search"));
   Table table{{"ID", "STATE", "DURATION", "SOURCE", "SIZE", "COPIES", "TITLE"}};
   for (const Json& film : films) {
@@ -125,7 +130,7 @@ void list_films(const ApiCommand& command) {
 /// Sends a request for `film`, and returns the other films of its torrent.
 std::vector<std::string> change_film(const ApiCommand& command, const std::string& method, const std::string& suffix,
                                      const std::string& film) {
-  const bool removes_main_film = method == "DELETE" && suffix.empty() && film == get_info_hash(FilmId(film));
+  const bool removes_main_film = method == "DELETE" && !suffix.starts_with('/') && film == get_info_hash(FilmId(film));
   const Duration timeout = removes_main_film ? main_film_removal_timeout : ApiCommand::default_timeout;
   return command.call_api({method, get_film_path(film) + suffix}, timeout)
       .value("sibling_film_ids", std::vector<std::string>());
@@ -168,15 +173,18 @@ std::set<std::string> change_films(const ApiCommand& command,
 /// An interrupted removal can be repeated: a missing film fails the command only at its end, and with `--all-episodes`
 /// it stands for the remaining films of its torrent.
 void remove_films(const ApiCommand& command) {
+  confirm_removal(command, "Remove");
+  const bool should_purge = command.has_argument("--purge");
   std::set<std::string> found_torrents;
   std::vector<std::string> failures;
   const bool includes_episodes = command.has_argument("--all-episodes");
+  auto removed_episodes = includes_episodes && should_purge ? fetch_removed_episodes(command) : FilmsByTorrent();
   const auto remove_film = [&](const std::string& film) {
     const std::string info_hash = get_info_hash(FilmId(film));
     const bool cancels_episodes = includes_episodes && film == info_hash;
     std::vector<std::string> siblings;
     try {
-      siblings = change_film(command, "DELETE", cancels_episodes ? "?cancel_episodes=true" : "", film);
+      siblings = change_film(command, "DELETE", fmt::format("?cancel_episodes={}&purge={}", cancels_episodes, should_purge), film);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::not_found) {
         throw;
@@ -185,7 +193,7 @@ void remove_films(const ApiCommand& command) {
       if (cancels_episodes || (includes_episodes && !is_torrent_found)) {
         siblings = fetch_sibling_films(command, FilmId(film));
       }
-      if (siblings.empty() && !is_torrent_found) {
+      if (siblings.empty() && !is_torrent_found && !removed_episodes.contains(info_hash)) {
         failures.emplace_back(error.what());
         return siblings;
       }
@@ -194,6 +202,7 @@ void remove_films(const ApiCommand& command) {
     if (includes_episodes) {
       // Indexing continues to add a magnet link's episodes if only the main film has been removed.
       siblings.push_back(info_hash);
+      std::ranges::copy(removed_episodes[info_hash], std::back_inserter(siblings));
     }
     return siblings;
   };
@@ -201,10 +210,29 @@ void remove_films(const ApiCommand& command) {
   if (!failures.empty()) {
     throw Error(ErrorCode::not_found, fmt::format("{}", fmt::join(failures, "; ")));
   }
+  if (!should_purge && ::isatty(STDERR_FILENO) != 0) {
+    fmt::print(stderr, "moved to the trash; `playhead undelete` undoes that, and --purge frees the space now\n");
+  }
+}
+
+/// With `--all-episodes`, a film that is not in the trash stands for the removed films of its torrent.
+void undelete_films(const ApiCommand& command) {
+  auto films = command.get_argument<std::vector<std::string>>("FILM");
+  FilmsByTorrent removed_episodes = command.has_argument("--all-episodes") ? fetch_removed_episodes(command) : FilmsByTorrent();
+  for (const std::string& film : films) {
+    const auto episodes = removed_episodes.find(get_info_hash(FilmId(film)));
+    for (const std::string& id : episodes == removed_episodes.end() ? std::vector{film} : episodes->second) {
+      change_film(command, "POST", "/undelete", id);
+    }
+  }
 }
 
 void release_films(const ApiCommand& command) {
-  change_films(command, std::bind_front(change_film, std::cref(command), "DELETE", "/keep"));
+  const bool should_purge = command.has_argument("--purge");
+  if (should_purge) {
+    confirm_removal(command, "Release");
+  }
+  change_films(command, std::bind_front(change_film, std::cref(command), "DELETE", fmt::format("/keep?purge={}", should_purge)));
 }
 
 /// Fails with the reason for each film that the library does not take.
@@ -369,11 +397,17 @@ CLI::Option* add_film_list(CLI::App& command) {
   return command.add_option("FILM")->description("Film ids")->expected(1, -1)->allow_extra_args();
 }
 
-void add_change_command(CLI::App& app, const std::string& name, const std::string& description,
+CLI::App& add_change_command(CLI::App& app, const std::string& name, const std::string& description,
                         void (*run)(const ApiCommand&)) {
   CLI::App& command = ApiCommand::add_to(app, name, description, run);
   add_film_list(command)->required();
   command.add_flag("--all-episodes")->description("Also every other film of the same torrent");
+  return command;
+}
+
+void add_purge_flags(CLI::App& command) {
+  command.add_flag("--purge")->description("Delete the source at once, also from the trash; this cannot be undone");
+  command.add_flag("-y,--yes")->description("Do not ask for confirmation on a terminal");
 }
 
 }  // namespace
@@ -389,6 +423,7 @@ void add_film_commands(CLI::App& app) {
 
   CLI::App& list = add_json_flag(ApiCommand::add_to(app, "list", "List the films", list_films));
   list.add_option("--search")->description("Only films whose title contains this text")->type_name("TEXT");
+  list.add_flag("--removed")->description("List the removed films that can be undeleted");
 
   CLI::App& videos =
       add_json_flag(ApiCommand::add_to(app, "videos", "List the videos in a film's torrent", list_videos));
@@ -398,9 +433,10 @@ void add_film_commands(CLI::App& app) {
   rename.add_option("FILM")->description("The film id")->required();
   rename.add_option("TITLE")->description("The new title")->required();
 
-  add_change_command(app, "remove", "Remove films, with their source and saved segments", remove_films);
+  add_purge_flags(add_change_command(app, "remove", "Remove films, and move their source to the trash", remove_films));
+  add_change_command(app, "undelete", "Bring removed films back from the trash", undelete_films);
   add_change_command(app, "keep", "Put films into the library, which never evicts their source", keep_films);
-  add_change_command(app, "release", "Take films out of the library; they then play from their swarms", release_films);
+  add_purge_flags(add_change_command(app, "release", "Move the source of films to the trash; they then play from their swarms", release_films));
 
   CLI::App& prepare =
       add_json_flag(ApiCommand::add_to(app, "prepare", "Fetch and encode a film with spare capacity", prepare_film));

@@ -11,6 +11,7 @@
 #include "edge/admin/library_api.hpp"
 #include "edge/admin/preparation_api.hpp"
 #include "edge/admin/status_api.hpp"
+#include "edge/admin/trash_api.hpp"
 #include "edge/links/content_steering.hpp"
 #include "edge/links/file_api.hpp"
 #include "edge/links/link_retry.hpp"
@@ -105,6 +106,8 @@ struct Edge::Parts {
         {"DELETE", "/v1/films/{film_id}/prepare", admin, with_context(&cancel_preparation)},
         {"PUT", "/v1/films/{film_id}/keep", admin, with_context(&keep_or_release_film)},
         {"DELETE", "/v1/films/{film_id}/keep", admin, with_context(&keep_or_release_film)},
+        {"POST", "/v1/films/{film_id}/undelete", admin, with_context(&undelete_film)},
+        {"GET", "/v1/removed-films", admin, with_context(&list_removed_films)},
         {"PUT", "/v1/films/{film_id}/profile", admin, with_context(&set_film_profile)},
         {"GET", "/v1/catalogue", admin, with_context(&export_catalogue)},
         {"POST", "/v1/catalogue", admin, with_context(&restore_catalogue)},

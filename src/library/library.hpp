@@ -106,6 +106,8 @@ class Library {
   virtual std::vector<RemovedFilm> list_removed_films() const { return {}; }
   /// Returns `films` with their `copy_count`.
   virtual Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) { co_return films; }
+  /// Calls Catalogue::undelete_film(), with the torrent of one of the film's copies if the catalogue has lost it.
+  virtual Task<> undelete_film(FilmId /*film*/) { co_return; }
   /// Summarizes the films that this host owns, from memory.
   virtual LibrarySummary summarize_owned_films() const = 0;
 };

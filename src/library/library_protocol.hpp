@@ -74,6 +74,8 @@ inline constexpr RpcMethod<WithPayload<ChunkHeader>, NoMessage> store_chunk_meth
 /// From any host: returns the films of which the callee has at least `size_bytes`, also in its trash.
 inline constexpr RpcMethod<std::vector<CopyQuery>, std::set<FilmId>> find_whole_copies_method{
     "library.find_whole_copies"};
+/// From any host: the payload is the copy's torrent, or empty.
+inline constexpr RpcMethod<CopyKey, WithPayload<NoMessage>> read_torrent_method{"library.read_torrent"};
 
 // To an owner.
 inline constexpr RpcMethod<CopyReport, NoMessage> report_copies_method{"library.report_copies"};

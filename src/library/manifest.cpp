@@ -35,7 +35,7 @@ CopyPins list_copy_pins(const CopyKey& copy, const FilmEntry& entry) {
     }
   }
   result.status = get_pin_status(entry, result.pins);
-  if (may_be_chosen) {
+  if (may_be_chosen && result.status != PinStatus::purged) {
     result.status = std::min(result.status, PinStatus::suspended);
   }
   return result;

@@ -78,8 +78,8 @@ Task<> ManifestKeeper::update_copy(CopyKey copy) {
     const Subscription lock = co_await locks_.lock_film(copy.film);
     if (store_.find_copy(copy) == nullptr) {
       states_.erase(copy);
+      co_return;
     }
-    co_return;
   }
   co_await sync_manifest(copy);
   const auto is_commanded = [](const State& state) { return state.pins.status == PinStatus::purged; };
@@ -184,7 +184,8 @@ void ManifestKeeper::advance_state(const CopyKey& copy, State& state) {
   state.manifest.trash_time = has_stayed ? state.manifest.trash_time + elapsed_time : Duration();
   state.update_timer = {};
   if (is_withdrawn(state.pins.status)) {
-    const Duration delay = std::clamp(trash_retention_ - state.manifest.trash_time, Duration(), trash_save_interval);
+    const Duration retention = state.pins.status == PinStatus::purged ? Duration() : trash_retention_;
+    const Duration delay = std::clamp(retention - state.manifest.trash_time, Duration(), trash_save_interval);
     state.update_timer = context_.loop.schedule(now + delay, [this, copy] { request_update(copy); });
   }
   const SourceStore::Copy* const stored = store_.find_copy(copy);

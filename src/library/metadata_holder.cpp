@@ -23,6 +23,7 @@ MetadataHolder::MetadataHolder(const LibraryContext& context, SegmentStore& segm
       request_metadata(key.track.film);
     }
   };
+  context.rpc.register_method(read_torrent_method, [this](CopyKey copy, const RpcContext&) { return read_torrent(std::move(copy)); });
   subscriptions_.push_back(holder.subscribe(on_film_change));
   subscriptions_.push_back(context.catalogue.subscribe(on_film_change));
   subscriptions_.push_back(segments.subscribe(on_segment_change));
@@ -94,14 +95,40 @@ Task<> MetadataHolder::scrub_torrents() {
 }
 
 Task<std::size_t> MetadataHolder::store_torrent(FilmId film) {
-  // The catalogue keeps on this disk each torrent that this host has loaded.
-  const Bytes metainfo = (co_await context_.catalogue.load_torrent(film)).metainfo;
+  Bytes metainfo;
+  std::exception_ptr failure;
+  try {
+    // The catalogue keeps on this disk each torrent that this host has loaded.
+    metainfo = (co_await context_.catalogue.load_torrent(film)).metainfo;
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  if (metainfo.empty() && !co_await restore_torrent(film) && failure) {
+    std::rethrow_exception(failure);
+  }
   const std::optional<CopyKey> copy = find_pinned_copy(film);
   if (copy && !metainfo.empty() && co_await sources_.read_document(*copy, SourceStore::Document::torrent) != metainfo &&
       find_pinned_copy(film) == copy) {
     co_await sources_.write_document(*copy, SourceStore::Document::torrent, metainfo);
   }
   co_return metainfo.size();
+}
+
+Task<WithPayload<NoMessage>> MetadataHolder::read_torrent(CopyKey copy) {
+  co_return WithPayload<NoMessage>{{}, (co_await sources_.read_document(copy, SourceStore::Document::torrent)).value_or(Bytes())};
+}
+
+Task<bool> MetadataHolder::restore_torrent(FilmId film) {
+  const std::optional<CopyKey> copy = find_pinned_copy(film);
+  const Bytes metainfo = copy ? (co_await read_torrent(*copy)).payload : Bytes();
+  const auto record = context_.catalogue.find_film(film);
+  if (metainfo.empty() || !record || !record->source) {
+    co_return false;
+  }
+  const TorrentDescription torrent{metainfo, "", record->source->file_index, record->source->appended_file_indexes};
+  co_await context_.catalogue.restore_film(film, *context_.catalogue.find_entry(film), torrent);
+  log_info("torrent_restored", {{"film", film}});
+  co_return true;
 }
 
 Task<> MetadataHolder::store_media_index(FilmId film) {

@@ -23,6 +23,9 @@ class MetadataHolder {
   Task<> scrub_torrents();
   /// Makes the catalogue and the film's copy both have its torrent on this disk. Returns the torrent's size.
   Task<std::size_t> store_torrent(FilmId film);
+  /// Gives the catalogue the torrent of the film's copy, if that has one. Returns whether it has.
+  Task<bool> restore_torrent(FilmId film);
+  Task<WithPayload<NoMessage>> read_torrent(CopyKey copy);
   Task<> store_media_index(FilmId film);
 
   const LibraryContext& context_;

@@ -6,6 +6,30 @@
 #include "library/library_protocol.hpp"
 
 namespace playhead {
+namespace {
+
+constexpr Duration torrent_timeout = 10s;
+
+/// Returns the torrent that a copy of the film's restorable addition has.
+Task<std::optional<TorrentDescription>> fetch_copy_torrent(const LibraryContext& context, FilmId film) {
+  const std::shared_ptr<const FilmEntry> entry = context.catalogue.find_entry(film);
+  const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
+  const FilmRecord record = addition != nullptr ? derive_record(film, *addition) : FilmRecord();
+  if (!record.source) {
+    co_return std::nullopt;
+  }
+  const CopyKey copy{film, find_source_id(record).value_or(SourceId())};
+  for (const HostId& host : context.hosts.rank_reachable_storage_hosts(film.value, candidate_host_count)) {
+    const auto reply =
+        co_await context.hosts.try_call(host, read_torrent_method, copy, {torrent_timeout, {}, TrafficClass::bulk});
+    if (reply && !reply->payload.empty()) {
+      co_return TorrentDescription{reply->payload, "", record.source->file_index, record.source->appended_file_indexes};
+    }
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace
 
 std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration trash_retention) {
   std::vector<RemovedFilm> films;
@@ -48,6 +72,10 @@ Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& contex
     }
   }
   co_return films;
+}
+
+Task<> undelete_film(const LibraryContext& context, FilmId film) {
+  co_await context.catalogue.undelete_film(film, co_await fetch_copy_torrent(context, film));
 }
 
 }  // namespace playhead

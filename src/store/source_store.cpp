@@ -160,7 +160,9 @@ Task<> SourceStore::lock_and_write(CopyKey copy, Document document, Bytes conten
     monitor_.report_failure(copy.film);
     throw hide_path(error, key);
   }
-  copies_.try_emplace(copy);
+  if (copies_.try_emplace(copy).second) {
+    change_callbacks_.notify(copy);
+  }
 }
 
 Task<> SourceStore::identify_copy(CopyKey copy) {

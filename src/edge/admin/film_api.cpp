@@ -33,10 +33,6 @@ std::vector<FilmId> list_sibling_films(const Catalogue& catalogue, const FilmId&
   return siblings;
 }
 
-HttpResponse acknowledge_change(const Catalogue& catalogue, const FilmId& film) {
-  return make_json_response({{"film_id", film}, {"sibling_film_ids", list_sibling_films(catalogue, film)}});
-}
-
 /// Throws ErrorCode::hold_timeout while the work continues, and ErrorCode::conflict if the film's source prevents it.
 Task<FilmRecord> wait_for_move_target(FilmApiContext& context, MoveIndexRequest request, ProfileId profile,
                                       std::stop_token stop) {
@@ -92,6 +88,10 @@ Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(FilmApiContext& con
   return fetch_existing_film(context.catalogue, id);
 }
 
+HttpResponse acknowledge_change(const Catalogue& catalogue, const FilmId& film) {
+  return make_json_response({{"film_id", film}, {"sibling_film_ids", list_sibling_films(catalogue, film)}});
+}
+
 RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name) {
   std::vector<RenditionId> choices;
   for (const Rendition& rendition : info.renditions) {
@@ -110,17 +110,20 @@ Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& reques
   const FilmId id(request.path_parameters.at("film_id"));
   request.require_film_access(id);
   const std::shared_ptr<const FilmRecord> film = co_await context.catalogue.fetch_film(id);
-  if (request.get_query("cancel_episodes") == "true") {
-    co_await context.catalogue.remove_film(id, {.ends_episodes = true});
-  } else if (film) {
+  const RemovalOptions options{.should_purge = request.get_query("purge") == "true",
+                               .ends_episodes = request.get_query("cancel_episodes") == "true"};
+  const bool is_found = film || (options.should_purge && context.catalogue.find_entry(id));
+  if (film && !options.ends_episodes) {
     FilmImporter importer(context.loop, context.catalogue, context.segments, context.local_profile);
     co_await importer.complete_episodes(*film);
-    co_await context.catalogue.remove_film(id);
   }
-  if (!film) {
+  if (is_found || options.ends_episodes) {
+    co_await context.catalogue.remove_film(id, options);
+  }
+  if (!is_found) {
     throw make_missing_film_error(id);
   }
-  log_info("film_removed", {{"film", id}, {"operator", request.claims.subject}});
+  log_info("film_removed", {{"film", id}, {"operator", request.claims.subject}, {"is_purged", options.should_purge}});
   co_return acknowledge_change(context.catalogue, id);
 }
 
@@ -134,6 +137,9 @@ Task<HttpResponse> keep_or_release_film(FilmApiContext& context, const ApiReques
   const auto film = co_await fetch_requested_film(context, request);
   co_await context.catalogue.modify_film(
       film->id, [should_keep](FilmRecord& record) { return record.set_keep(should_keep); }, std::nullopt);
+  if (!should_keep && request.get_query("purge") == "true") {
+    co_await context.catalogue.purge_released_pins(film->id);
+  }
   log_info(should_keep ? "film_keep_requested" : "film_released",
            {{"film", film->id}, {"operator", request.claims.subject}});
   co_return acknowledge_change(context.catalogue, film->id);

@@ -36,6 +36,9 @@ Task<std::shared_ptr<const FilmRecord>> wait_for_ready_film(EventLoop& loop, Cat
 /// Returns the film in the request's path. Throws ErrorCode::forbidden or ErrorCode::not_found.
 Task<std::shared_ptr<const FilmRecord>> fetch_requested_film(FilmApiContext& context, const ApiRequest& request);
 
+/// Returns the reply to a command that has changed `film`. It names the other films of its torrent.
+HttpResponse acknowledge_change(const Catalogue& catalogue, const FilmId& film);
+
 /// Throws ErrorCode::bad_request unless `name` is one of the film's video renditions.
 RenditionId parse_video_rendition(const FilmInfo& info, const std::string& name);
 

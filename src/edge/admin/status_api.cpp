@@ -5,6 +5,7 @@
 
 #include "core/failure_policy.hpp"
 #include "core/hash.hpp"
+#include "core/info_hash.hpp"
 #include "core/metrics.hpp"
 #include "edge/local_host.hpp"
 
@@ -103,7 +104,8 @@ HealthReport StatusApi::report_health(const std::optional<std::string>& viewing_
                                       viewing.member.empty() ? "a token without a member name" : viewing.member)});
     }
     const auto film = catalogue_.find_film(viewing.film);
-    if (viewing_query && film && query.matches(fold_searched_text(viewing.member + " " + film->title))) {
+    const bool is_named = viewing_query == viewing.film.value || viewing_query == get_info_hash(viewing.film);
+    if (viewing_query && film && (is_named || query.matches(fold_searched_text(viewing.member + " " + film->title)))) {
       ++report.counts["viewings"];
       report.viewings.push_back(viewing);
     }

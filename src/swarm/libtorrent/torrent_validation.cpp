@@ -113,7 +113,7 @@ void validate_stored_metainfo(const Bytes& metainfo) {
   if (has_invalid_piece_layer(metainfo)) {
     throw Error(ErrorCode::invalid_torrent,
                 "the piece layers of the film's torrent do not match its info hash, so its stored bytes may be another "
-                "film's; remove the film, then add a correct .torrent file or its magnet link");
+                "film's; remove the film with --purge, then add a correct .torrent file or its magnet link");
   }
 }
 

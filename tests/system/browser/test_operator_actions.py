@@ -45,6 +45,7 @@ def test_click_never_reaches_a_row_that_has_moved_under_the_pointer(host, film_i
         "withdrawVoidSignInLink",
         "doubleClickPrepare",
         "showRemovedFilm",
+        "removeUndeleteAndPurgeFilm",
         "showReadmittedMember",
     ],
 )

@@ -5,6 +5,7 @@ import { formatShare } from "../shared/format.js";
 import { useAction, useResource } from "../shared/resource.js";
 import { ActionFailure, isRepeatedClick } from "./action_button.js";
 import { describeSource, getSourceSeverity, type FilmRecord } from "./film_record.js";
+import { removeFilm } from "./removal.js";
 
 /** Each request asks the replica hosts of the film's segments. */
 const PROGRESS_POLL_INTERVAL_MS = 2500;
@@ -93,14 +94,6 @@ export function FilmFacts({ film }: { film: FilmRecord }): JSX.Element {
   );
 }
 
-export async function removeFilm(fleet: FleetClient, filmId: string, title: string): Promise<boolean> {
-  const isConfirmed = confirm(`Remove “${title}”, with its source and saved segments, from every host?`);
-  if (isConfirmed) {
-    await fleet.callApi(getFilmPath(filmId), { method: "DELETE" });
-  }
-  return isConfirmed;
-}
-
 interface FilmActionsProps {
   film: FilmRecord;
   /** What "Prepare" encodes; empty for every rendition. */
@@ -124,7 +117,7 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
       confirmInList(`Keep “${title}”?`) && fleet.callApi(`${path}/keep`, { method: "PUT" });
   } else if (film.state === "ready" && source) {
     actions.Release = async (fleet) =>
-      confirm(`Release “${title}”? Its source can then be evicted, and the film is lost if its swarm has gone.`) &&
+      confirm(`Release “${title}”? Its source moves to the trash. Once it leaves that, the film needs its swarm.`) &&
       fleet.callApi(`${path}/keep`, { method: "DELETE" });
   }
   if (film.state === "ready" && (!preparation || preparation.failure)) {

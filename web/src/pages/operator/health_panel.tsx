@@ -5,8 +5,8 @@ import { useState } from "preact/hooks";
 import { formatCount } from "../shared/format.js";
 import type { Resource } from "../shared/resource.js";
 import { ActionButton, describeFailure } from "./action_button.js";
-import { removeFilm } from "./film_controls.js";
 import { PROBLEM_LABELS, summarizeFleet, summarizeParts, type Health, type Problem } from "./health.js";
+import { removeFilm } from "./removal.js";
 
 const COLLAPSED_PROBLEM_COUNT = 6;
 

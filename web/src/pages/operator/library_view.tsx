@@ -9,8 +9,10 @@ import { FilmActions, FilmFacts } from "./film_controls.js";
 import { FilmPanel } from "./film_panel.js";
 import { describeFilm, type FilmRecord } from "./film_record.js";
 import { Legend } from "./film_timeline.js";
+import { RemovedFilmTable } from "./removed_films.js";
 
 const STATE_SEVERITIES = { ready: "ok", indexing: "info", failed: "warning" };
+const REMOVED_STATE = "removed";
 
 function FilmRow({ film, onChange }: { film: FilmRecord; onChange: () => void }): JSX.Element {
   return (
@@ -28,6 +30,17 @@ function FilmRow({ film, onChange }: { film: FilmRecord; onChange: () => void })
   );
 }
 
+function StateField({ state }: { state: string }): JSX.Element {
+  return (
+    <select aria-label="State" value={state} onChange={(event) => updateFragment({ state: event.currentTarget.value, offset: "" })}>
+      <option value="">All states</option>
+      {[...Object.keys(STATE_SEVERITIES), REMOVED_STATE].map((name) => (
+        <option key={name}>{name}</option>
+      ))}
+    </select>
+  );
+}
+
 function FilmTable({ state }: { state: string }): JSX.Element {
   const filter: Record<string, string> = state ? { state } : {};
   const list = usePagedList<{ films: FilmRecord[]; total_count: number }>("/v1/films", "Search films", 2000, filter);
@@ -35,16 +48,7 @@ function FilmTable({ state }: { state: string }): JSX.Element {
     <>
       <AddFilmForm onAdded={list.reload} />
       <div class="toolbar">
-        <select
-          aria-label="State"
-          value={state}
-          onChange={(event) => updateFragment({ state: event.currentTarget.value, offset: "" })}
-        >
-          <option value="">All states</option>
-          {Object.keys(STATE_SEVERITIES).map((name) => (
-            <option key={name}>{name}</option>
-          ))}
-        </select>
+        <StateField state={state} />
         {list.searchField}
       </div>
       <FailureMessage error={list.error} />
@@ -63,6 +67,10 @@ export function LibraryView(): JSX.Element {
   const fragment = useFragment();
   const filmId = fragment.get("film");
   const showTable = (): void => updateFragment({ film: "" });
+  const state = fragment.get("state") ?? "";
+  if (state === REMOVED_STATE && !filmId) {
+    return <RemovedFilmTable stateField={<StateField state={state} />} />;
+  }
   return filmId ? (
     <>
       <div class="toolbar">
@@ -74,6 +82,6 @@ export function LibraryView(): JSX.Element {
       <FilmPanel key={filmId} filmId={filmId} onRemoved={showTable} />
     </>
   ) : (
-    <FilmTable state={fragment.get("state") ?? ""} />
+    <FilmTable state={state} />
   );
 }

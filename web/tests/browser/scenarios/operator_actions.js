@@ -75,6 +75,30 @@ export async function showRemovedFilm(driver, { film_id }) {
   await driver.page.waitForSelector(".film-panel button", { hidden: true });
 }
 
+export async function removeUndeleteAndPurgeFilm(driver) {
+  const questions = [];
+  driver.page.on("dialog", (dialog) => questions.push(dialog.message()));
+  const removeFilm = async () => {
+    await driver.page.select("[aria-label=State]", "");
+    await driver.press("[aria-label=Library] button::-p-text(Remove)");
+    await driver.waitForText("No film matches");
+    await driver.page.select("[aria-label=State]", "removed");
+    await driver.waitForText("removed", "[aria-label='Removed films']");
+  };
+  await driver.openOperatorPage("library");
+  await driver.waitForText("The fleet is healthy");
+
+  await removeFilm();
+  assert.match(questions[0], /Watching now: bob/);
+  await driver.saveScreenshot("trash");
+  await driver.press("button::-p-text(Undelete)");
+  await driver.waitForText("The trash is empty");
+  await removeFilm();
+  await driver.press("button::-p-text(Purge)");
+  await driver.waitForText("The trash is empty");
+  assert.match(questions.at(-1), /for good/);
+}
+
 export async function showEvictedPreparation(driver) {
   await driver.openOperatorPage("library");
   await driver.waitForText("only 0 of 10 segments saved");

@@ -1,0 +1,125 @@
+"""A removal or release can be undone without the swarm, until its time in the trash ends."""
+
+import json
+import os
+import pty
+import shutil
+import subprocess
+
+import pytest
+
+from harness import get_binary, make_synthetic_film, wait_until
+from harness.commands import get_output, run_on_host
+from harness.disk_faults import list_chunk_files, wait_for_state
+
+CONFIG = {"encoder.simulated_cost": "skip", "cluster.lease_s": 3}
+
+
+@pytest.fixture
+def film(tmp_path):
+    return make_synthetic_film(tmp_path / "film.mkv", duration_s=20, size_bytes=1_500_000)
+
+
+def keep_film(environment, host, film):
+    """Return the film's id. Its swarm has ended."""
+    swarm = environment.start_swarm(film.path, peers=4, throughput_ratio=400)
+    film_id = host.add_film(swarm.torrent_path)
+    wait_for_state(host, film_id, "kept")
+    swarm.kill()
+    return film_id
+
+
+def list_removed_films(host):
+    return json.loads(get_output(run_on_host(host, "list", "--removed", "--json")))
+
+
+def assert_plays(host, film_id, film):
+    wait_for_state(host, film_id, "kept")
+    assert host.open_viewing(film_id, 7).fetch_segment(3) == film.compute_reference("360p", 3)
+
+
+@pytest.mark.parametrize("host_count", [1, 3])
+def test_removed_film_is_listed_and_undeleted_without_its_swarm(environment, film, host_count):
+    hosts = environment.start_cluster(host_count, CONFIG).hosts if host_count > 1 else [environment.start_host(CONFIG)]
+    film_id = keep_film(environment, hosts[0], film)
+    get_output(run_on_host(hosts[0], "rename", film_id, "Amélie"))
+
+    get_output(run_on_host(hosts[0], "remove", film_id))
+    for host in hosts:
+        host.restart()
+    (removed,) = wait_until(lambda: [f for f in list_removed_films(hosts[-1]) if f["copy_count"] == min(host_count, 2)], "copies")
+    assert (removed["film_id"], removed["title"], removed["size_bytes"]) == (film_id, "Amélie", 1_500_000)
+    assert removed["expires_at_s"] - removed["removed_at_s"] == pytest.approx(7 * 86_400)
+    assert "Amélie" in get_output(run_on_host(hosts[-1], "list", "--removed"))
+    get_output(run_on_host(hosts[-1], "undelete", film_id))
+
+    assert_plays(hosts[-1], film_id, film)
+    assert hosts[-1].call_api("GET", f"/v1/films/{film_id}")["title"] == "Amélie"
+    assert not list_removed_films(hosts[-1])
+
+
+def test_one_directory_of_the_library_brings_a_film_back(environment, film):
+    host = environment.start_host(CONFIG)
+    film_id = keep_film(environment, host, film)
+    wait_until(lambda: list(host.data_directory.glob("source-replicas/*/*/torrent")), "the copy's torrent")
+
+    def delete_directories(*names):
+        host.stop()
+        for name in names:
+            shutil.rmtree(host.data_directory / name)
+        host.start()
+
+    delete_directories("catalogue", "torrents", "segments")
+    assert_plays(host, film_id, film)
+
+    get_output(run_on_host(host, "remove", film_id))
+    delete_directories("torrents")
+    get_output(run_on_host(host, "undelete", film_id))
+    assert_plays(host, film_id, film)
+
+
+@pytest.mark.parametrize("commands", [["remove --purge"], ["remove", "remove --purge"], ["release --purge"]])
+def test_purge_deletes_the_source_at_once(environment, film, commands):
+    host = environment.start_host(CONFIG)
+    film_id = keep_film(environment, host, film)
+
+    for command in commands:
+        assert list_chunk_files([host])
+        get_output(run_on_host(host, *command.split(), film_id))
+
+    host.wait_for_event("source_purged", film=film_id, reason="commanded")
+    wait_until(lambda: not list((host.data_directory / "source-replicas").iterdir()), "the copy to go")
+    assert not list_removed_films(host)
+    if "remove" in commands[0]:
+        assert run_on_host(host, "undelete", film_id).returncode == 5
+
+
+def test_trash_expires(environment, film):
+    host = environment.start_host(CONFIG | {"store.trash_retention_s": 1})
+    film_id = keep_film(environment, host, film)
+
+    get_output(run_on_host(host, "remove", film_id))
+
+    host.wait_for_event("source_purged", film=film_id, reason="expired")
+    wait_until(lambda: not list_chunk_files([host]) and not list_removed_films(host), "the film to go")
+
+
+def test_removal_on_a_terminal_names_the_viewers_and_can_be_declined(environment, film):
+    host = environment.start_host(CONFIG)
+    film_id = keep_film(environment, host, film)
+    token = host.call_api("POST", "/v1/tokens", json={"member": "ada"})["token"]
+    headers = {"Authorization": f"Bearer {token}"}
+    host.call_api("POST", "/v1/viewings", None, json={"film_id": film_id, "position_s": 0, "rendition": "360p"}, headers=headers)
+    wait_until(lambda: host.call_api("GET", f"/v1/viewings?query={film_id}")["viewings"], "the viewing to be listed")
+    controller, terminal = pty.openpty()
+    os.write(controller, b"n\n")
+
+    command = [get_binary("playhead"), "remove", film_id, "--server", host.url]
+    environment_variables = os.environ | {"PLAYHEAD_TOKEN": host.make_token("admin")}
+    result = subprocess.run(command, stdin=terminal, stderr=terminal, env=environment_variables, check=False)
+
+    os.close(terminal)
+    assert result.returncode == 1 and b"watching now: ada" in os.read(controller, 4096)
+    os.close(controller)
+    assert host.call_api("GET", f"/v1/films/{film_id}")["state"] == "ready"
+    assert "watching now: ada" in run_on_host(host, "remove", film_id).stderr
