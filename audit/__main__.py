@@ -105,7 +105,9 @@ def make_parser() -> argparse.ArgumentParser:
     services.add_argument("--host", required=True, metavar="HOST:PORT", help="where the films are added")
     services.add_argument("--films", type=Path, nargs="+", required=True, help="the most popular first")
     services.add_argument("--archived-film", type=Path, required=True, help="loses its swarm after the first phase")
-    services.add_argument("--trashed-films", type=Path, nargs="*", default=[], help="are removed, released and undeleted")
+    services.add_argument(
+        "--trashed-films", type=Path, nargs="*", default=[], help="are removed, released and undeleted"
+    )
     services.add_argument("--download-duration-s", type=float, default=40, help="of a whole film, at its swarm's rate")
 
     client = commands.add_parser("client", parents=[run], help="run and record the viewers")

@@ -52,7 +52,12 @@ def check_bytes(history: History, film: Json) -> Iterator[Violation]:
 
 def check_return(history: History, film: Json) -> Iterator[Violation]:
     inventories = {inventory["host"]: inventory for inventory in history.list_records("inventory")}
-    stored_digests = {file.digest for inventory in inventories.values() for file in list_inventory_files(inventory) if file.film == film["film"]}
+    stored_digests = {
+        file.digest
+        for inventory in inventories.values()
+        for file in list_inventory_files(inventory)
+        if file.film == film["film"]
+    }
     for read in history.list_records("trashed_film_read"):
         if read["film"] == film["film"] and not read["is_complete"] and stored_digests >= set(film["chunk_digests"]):
             yield Violation("undeleted_film_unreadable", read)

@@ -34,7 +34,9 @@ def wait_for_films(services_directory: Path) -> Json:
     raise TimeoutError(f"{path} lists no films after {SERVICES_TIMEOUT_S} s")
 
 
-def run_load(fleet: Fleet, services_directory: Path, viewer_count: int, crowd_size: int, phases: list[Phase], seed: int) -> None:
+def run_load(
+    fleet: Fleet, services_directory: Path, viewer_count: int, crowd_size: int, phases: list[Phase], seed: int
+) -> None:
     """The watched films' popularity follows Zipf's law. The crowd and the greedy member watch the first."""
     recorder, films = fleet.transport.recorder, wait_for_films(services_directory)
     recorder.write_record("client", version=FORMAT_VERSION, phases=phases, seed=seed)

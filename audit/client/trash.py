@@ -11,7 +11,12 @@ from audit.records import RECORDS_FILE_NAME, read_records
 from audit.schedule import Phase, list_phases_after_upgrade
 
 # The method and the path below the film's.
-COMMANDS = {"remove": ("DELETE", ""), "undelete": ("POST", "/undelete"), "release": ("DELETE", "/keep"), "keep": ("PUT", "/keep")}
+COMMANDS = {
+    "remove": ("DELETE", ""),
+    "undelete": ("POST", "/undelete"),
+    "release": ("DELETE", "/keep"),
+    "keep": ("PUT", "/keep"),
+}
 CYCLES = (("remove", "undelete"), ("release", "keep"), ("release", "remove", "undelete"))
 MAX_COMMAND_PAUSE_S = 2
 # A fault may have destroyed the film.
@@ -49,7 +54,9 @@ class TrashOperator:
         # No fault has touched the last one.
         for film_id in reversed(self._list_films("swarm_ended")):
             # The first command completes a cycle that a fault has interrupted.
-            is_read = self._run_cycle(film_id, ("undelete", "release", "keep", "remove", "undelete"), deadline, is_final=True)
+            is_read = self._run_cycle(
+                film_id, ("undelete", "release", "keep", "remove", "undelete"), deadline, is_final=True
+            )
             self._recorder.write_record("trashed_film_read", film=film_id, is_complete=is_read)
 
     def _run_cycle(self, film_id: str, commands: tuple[str, ...], deadline: float, is_final: bool = False) -> bool:
@@ -73,7 +80,9 @@ class TrashOperator:
 
     def _read_file(self, film_id: str) -> bool:
         url = f"{self._random.choice(self._fleet.host_urls)}/v1/viewings"
-        opening = self._fleet.call_api("POST", url, {"film_id": film_id, "original": True}, kind="open_link", film=film_id)
+        opening = self._fleet.call_api(
+            "POST", url, {"film_id": film_id, "original": True}, kind="open_link", film=film_id
+        )
         if opening["status"] != 200:
             return False
         file_url = opening["reply"]["file_url"]

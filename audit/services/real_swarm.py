@@ -22,7 +22,12 @@ SeederStarter = Callable[[ExitStack, Path, Path, str, int, int], None]
 
 
 def start_real_swarm(
-    stack: ExitStack, film: Path, directory: Path, address: str, bytes_per_s: int, seeders: list[SeederStarter] | None = None
+    stack: ExitStack,
+    film: Path,
+    directory: Path,
+    address: str,
+    bytes_per_s: int,
+    seeders: list[SeederStarter] | None = None,
 ) -> bytes:
     """Seed film, a file or directory, until stack closes, at bytes_per_s from each client. Return the torrent."""
     directory.mkdir()

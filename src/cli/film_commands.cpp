@@ -184,7 +184,8 @@ void remove_films(const ApiCommand& command) {
     const bool cancels_episodes = includes_episodes && film == info_hash;
     std::vector<std::string> siblings;
     try {
-      siblings = change_film(command, "DELETE", fmt::format("?cancel_episodes={}&purge={}", cancels_episodes, should_purge), film);
+      siblings = change_film(command, "DELETE",
+                             fmt::format("?cancel_episodes={}&purge={}", cancels_episodes, should_purge), film);
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::not_found) {
         throw;
@@ -218,7 +219,8 @@ void remove_films(const ApiCommand& command) {
 /// With `--all-episodes`, a film that is not in the trash stands for the removed films of its torrent.
 void undelete_films(const ApiCommand& command) {
   auto films = command.get_argument<std::vector<std::string>>("FILM");
-  FilmsByTorrent removed_episodes = command.has_argument("--all-episodes") ? fetch_removed_episodes(command) : FilmsByTorrent();
+  FilmsByTorrent removed_episodes =
+      command.has_argument("--all-episodes") ? fetch_removed_episodes(command) : FilmsByTorrent();
   for (const std::string& film : films) {
     const auto episodes = removed_episodes.find(get_info_hash(FilmId(film)));
     for (const std::string& id : episodes == removed_episodes.end() ? std::vector{film} : episodes->second) {
@@ -232,7 +234,8 @@ void release_films(const ApiCommand& command) {
   if (should_purge) {
     confirm_removal(command, "Release");
   }
-  change_films(command, std::bind_front(change_film, std::cref(command), "DELETE", fmt::format("/keep?purge={}", should_purge)));
+  change_films(command,
+               std::bind_front(change_film, std::cref(command), "DELETE", fmt::format("/keep?purge={}", should_purge)));
 }
 
 /// Fails with the reason for each film that the library does not take.
@@ -398,7 +401,7 @@ CLI::Option* add_film_list(CLI::App& command) {
 }
 
 CLI::App& add_change_command(CLI::App& app, const std::string& name, const std::string& description,
-                        void (*run)(const ApiCommand&)) {
+                             void (*run)(const ApiCommand&)) {
   CLI::App& command = ApiCommand::add_to(app, name, description, run);
   add_film_list(command)->required();
   command.add_flag("--all-episodes")->description("Also every other film of the same torrent");
@@ -436,7 +439,8 @@ void add_film_commands(CLI::App& app) {
   add_purge_flags(add_change_command(app, "remove", "Remove films, and move their source to the trash", remove_films));
   add_change_command(app, "undelete", "Bring removed films back from the trash", undelete_films);
   add_change_command(app, "keep", "Put films into the library, which never evicts their source", keep_films);
-  add_purge_flags(add_change_command(app, "release", "Move the source of films to the trash; they then play from their swarms", release_films));
+  add_purge_flags(add_change_command(
+      app, "release", "Move the source of films to the trash; they then play from their swarms", release_films));
 
   CLI::App& prepare =
       add_json_flag(ApiCommand::add_to(app, "prepare", "Fetch and encode a film with spare capacity", prepare_film));

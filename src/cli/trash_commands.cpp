@@ -49,6 +49,7 @@ std::set<std::string> fetch_watchers(const ApiCommand& command) {
 
 std::string describe_watchers(const std::set<std::string>& members) {
   std::vector<std::string> names;
+  names.reserve(members.size());
   for (const std::string& member : members) {
     names.push_back(member.empty() ? "an unnamed member" : remove_control_characters(member));
   }
@@ -62,8 +63,8 @@ std::string describe_watchers(const std::set<std::string>& members) {
 Json fetch_removed_films(const ApiCommand& command, const std::string& query) {
   Json films = Json::array();
   while (true) {
-    const Json page = command.call_api(
-        {.target = fmt::format("/v1/removed-films?limit=1000&offset={}&query={}", films.size(), encode_url_component(query))});
+    const Json page = command.call_api({.target = fmt::format("/v1/removed-films?limit=1000&offset={}&query={}",
+                                                              films.size(), encode_url_component(query))});
     films.insert(films.end(), page.at("films").begin(), page.at("films").end());
     if (page.at("films").empty() || films.size() >= page.at("total_count")) {
       return films;

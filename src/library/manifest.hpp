@@ -22,7 +22,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, entry, trash_time, was
 struct CopyPins {
   /// Those of the additions that have chosen the copy's source. A later join only adds to them.
   std::set<PinId> pins;
-  /// The lowest status of `pins`. Unless that is `purged`, it is `suspended` while a live addition has yet to choose its source.
+  /// The lowest status of `pins`. Unless that is `purged`, it is `suspended` while a live addition has yet to choose
+  /// its source.
   PinStatus status = PinStatus::suspended;
 };
 

@@ -23,7 +23,8 @@ MetadataHolder::MetadataHolder(const LibraryContext& context, SegmentStore& segm
       request_metadata(key.track.film);
     }
   };
-  context.rpc.register_method(read_torrent_method, [this](CopyKey copy, const RpcContext&) { return read_torrent(std::move(copy)); });
+  context.rpc.register_method(read_torrent_method,
+                              [this](CopyKey copy, const RpcContext&) { return read_torrent(std::move(copy)); });
   subscriptions_.push_back(holder.subscribe(on_film_change));
   subscriptions_.push_back(context.catalogue.subscribe(on_film_change));
   subscriptions_.push_back(segments.subscribe(on_segment_change));
@@ -115,7 +116,8 @@ Task<std::size_t> MetadataHolder::store_torrent(FilmId film) {
 }
 
 Task<WithPayload<NoMessage>> MetadataHolder::read_torrent(CopyKey copy) {
-  co_return WithPayload<NoMessage>{{}, (co_await sources_.read_document(copy, SourceStore::Document::torrent)).value_or(Bytes())};
+  co_return WithPayload<NoMessage>{
+      {}, (co_await sources_.read_document(copy, SourceStore::Document::torrent)).value_or(Bytes())};
 }
 
 Task<bool> MetadataHolder::restore_torrent(FilmId film) {

@@ -78,7 +78,8 @@ class SourceStore : private QuotaConsumer {
   Task<> wait_until_loaded() { co_await loaded_.get(); }
   bool is_loaded() const { return loaded_.is_ready(); }
   DiskMonitor& get_disk_monitor() { return monitor_; }
-  /// Calls `on_change` after a document has created a copy, and after a copy has lost or regained chunks by damage, a rescan or an eviction.
+  /// Calls `on_change` after a document has created a copy, and after a copy has lost or regained chunks by damage, a
+  /// rescan or an eviction.
   Subscription subscribe(std::function<void(const CopyKey&)> on_change) {
     return change_callbacks_.subscribe(std::move(on_change));
   }

@@ -47,7 +47,9 @@ def test_removed_film_is_listed_and_undeleted_without_its_swarm(environment, fil
     get_output(run_on_host(hosts[0], "remove", film_id))
     for host in hosts:
         host.restart()
-    (removed,) = wait_until(lambda: [f for f in list_removed_films(hosts[-1]) if f["copy_count"] == min(host_count, 2)], "copies")
+    (removed,) = wait_until(
+        lambda: [f for f in list_removed_films(hosts[-1]) if f["copy_count"] == min(host_count, 2)], "copies"
+    )
     assert (removed["film_id"], removed["title"], removed["size_bytes"]) == (film_id, "Amélie", 1_500_000)
     assert removed["expires_at_s"] - removed["removed_at_s"] == pytest.approx(7 * 86_400)
     assert "Amélie" in get_output(run_on_host(hosts[-1], "list", "--removed"))
@@ -109,7 +111,9 @@ def test_removal_on_a_terminal_names_the_viewers_and_can_be_declined(environment
     film_id = keep_film(environment, host, film)
     token = host.call_api("POST", "/v1/tokens", json={"member": "ada"})["token"]
     headers = {"Authorization": f"Bearer {token}"}
-    host.call_api("POST", "/v1/viewings", None, json={"film_id": film_id, "position_s": 0, "rendition": "360p"}, headers=headers)
+    host.call_api(
+        "POST", "/v1/viewings", None, json={"film_id": film_id, "position_s": 0, "rendition": "360p"}, headers=headers
+    )
     wait_until(lambda: host.call_api("GET", f"/v1/viewings?query={film_id}")["viewings"], "the viewing to be listed")
     controller, terminal = pty.openpty()
     os.write(controller, b"n\n")

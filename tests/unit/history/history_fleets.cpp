@@ -62,7 +62,9 @@ HistoryFleets::Host::Host(HistoryFleets& history_fleets, int machine)
       storage(loop, fleets.get_data_directory(machine), fleets.store_options, disk),
       cluster(loop, *rpc, storage,
               {.id = get_host_id(machine), .profile = profile, .fleet_version = current_fleet_version},
-              fleets.get_data_directory(machine), {.fleet_id = fleet.configured_id, .trash_retention = history_trash_retention}, fleet.etcd.connect_client(loop)),
+              fleets.get_data_directory(machine),
+              {.fleet_id = fleet.configured_id, .trash_retention = history_trash_retention},
+              fleet.etcd.connect_client(loop)),
       manager({{loop, *rpc, cluster.get_host_directory(), catalogue, {.check_interval = history_check_interval}},
                swarm,
                storage.get_segment_store(),
@@ -140,7 +142,9 @@ Task<> HistoryFleets::Host::index_film(std::shared_ptr<const FilmRecord> record)
 }
 
 HistoryFleets::HistoryFleets(std::uint64_t seed)
-    : random_(seed), system(time, ~seed), fleets{std::make_unique<Fleet>(time, seed), std::make_unique<Fleet>(time, seed)} {}
+    : random_(seed),
+      system(time, ~seed),
+      fleets{std::make_unique<Fleet>(time, seed), std::make_unique<Fleet>(time, seed)} {}
 
 void HistoryFleets::start_host(int machine) {
   std::filesystem::create_directories(get_data_directory(machine));

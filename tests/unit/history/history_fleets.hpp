@@ -77,7 +77,9 @@ class HistoryFleets {
   HistoryFleets& operator=(const HistoryFleets&) = delete;
 
   static HostId get_host_id(int machine) { return HostId(fmt::format("host-{}:8080", machine)); }
-  std::filesystem::path get_data_directory(int machine) const { return directory_.get_path() / std::to_string(machine); }
+  std::filesystem::path get_data_directory(int machine) const {
+    return directory_.get_path() / std::to_string(machine);
+  }
   void start_host(int machine);
   /// Returns the hosts of a fleet that have started.
   std::vector<Host*> list_hosts(int fleet_index);

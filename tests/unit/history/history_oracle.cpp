@@ -52,7 +52,7 @@ void HistoryOracle::observe_entry(Host& host, const FilmId& film) {
   }
   for (const auto& [id, addition] : entry->additions) {
     for (const std::string& token : std::views::keys(addition.pins)) {
-      origins_.try_emplace(token, host.fleet_index, PinId(id + "/" + token), fleets_.time.now());
+      origins_.try_emplace(token, host.fleet_index, PinId(fmt::format("{}/{}", id, token)), fleets_.time.now());
       for (Withdrawal* withdrawal : running_withdrawals_) {
         if (withdrawal->fleet_index == host.fleet_index && withdrawal->film == film) {
           withdrawal->tokens.insert(token);
@@ -77,9 +77,7 @@ void HistoryOracle::record_confirmed_removal(Host& host, const FilmId& film, con
   confirmed_removals_.push_back({machine->first, host.fleet_index, film, previous});
 }
 
-void HistoryOracle::record_transfer(int fleet_index) {
-  transfer_times_.at(fleet_index) = fleets_.time.now();
-}
+void HistoryOracle::record_transfer(int fleet_index) { transfer_times_.at(fleet_index) = fleets_.time.now(); }
 
 void HistoryOracle::record_etcd_loss(int fleet_index) {
   for (ConfirmedRemoval& removal : confirmed_removals_) {
@@ -154,13 +152,14 @@ void HistoryOracle::observe_state(Host& owner, const FilmId& film) {
     for (const std::string& token : tokens) {
       const Origin& origin = origins_.at(token);
       const bool is_native = pins.contains(origin.pin) && origin.fleet_index == owner.fleet_index;
-      const bool is_own = is_native || (origin.fleet_index == owner.fleet_index && transfer_times_.at(owner.fleet_index) < origin.time);
+      const bool is_own =
+          is_native || (origin.fleet_index == owner.fleet_index && transfer_times_.at(owner.fleet_index) < origin.time);
       debts_[machine][copy].try_emplace(token, is_own ? std::set{owner.fleet_index} : std::set{0, 1}, is_native);
     }
   }
   ++counts["kept_reports"];
-  const bool may_be_in_trash = std::ranges::all_of(
-      tokens, [&](const std::string& token) { return may_be_withdrawn(film, token, {{0, 1}}); });
+  const bool may_be_in_trash =
+      std::ranges::all_of(tokens, [&](const std::string& token) { return may_be_withdrawn(film, token, {{0, 1}}); });
   // An owner that is cut off may not know that a surplus copy or a removed film is gone.
   if (copy_count < std::min<std::int64_t>(statuses.at(film).copy_count, 2) && !may_be_in_trash) {
     violations.push_back(fmt::format("film {} is reported with {} copies, but {} disks have it with its pins", film,
@@ -276,7 +275,8 @@ std::string HistoryOracle::describe_film_divergence(int fleet_index, const FilmI
   const FilmEntry entry = hosts.empty() ? FilmEntry() : read_entry(hosts.front());
   for (Host* host : hosts) {
     if (Json(read_entry(host)) != Json(entry)) {
-      return fmt::format("the entries of film {} differ at {}: {}. ", film, host->rpc->get_local_host(), dump_json(Json::diff(entry, read_entry(host))));
+      return fmt::format("the entries of film {} differ at {}: {}. ", film, host->rpc->get_local_host(),
+                         dump_json(Json::diff(entry, read_entry(host))));
     }
     const auto is_removed = [](const Addition& addition) { return addition.get_status() > PinStatus::suspended; };
     if (!entry.additions.empty() && std::ranges::all_of(std::views::values(entry.additions), is_removed) &&

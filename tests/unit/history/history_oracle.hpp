@@ -7,8 +7,8 @@ namespace playhead {
 /// Judges a history from the operators' commands, the reported states and the files on the disks.
 ///
 /// It knows a pin or request only by the random token of the command that created it, which no import changes. Once a
-/// fleet has reported a film as kept, each disk that it has counted owes the film's live pins. The disk may lose its copy
-/// only after an operator has withdrawn each of them, or after another disk has taken them over.
+/// fleet has reported a film as kept, each disk that it has counted owes the film's live pins. The disk may lose its
+/// copy only after an operator has withdrawn each of them, or after another disk has taken them over.
 class HistoryOracle {
  public:
   using Host = HistoryFleets::Host;

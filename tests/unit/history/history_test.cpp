@@ -141,9 +141,11 @@ class History : public HistoryFleets {
   }
 
   void rename_film() {
-    run_command("rename", pick(get_history_films()), [title = std::to_string(draw(100))](Host& host, const FilmId& film) {
-      return host.catalogue.modify_film(film, [title](FilmRecord& record) { return record.set_custom_title(title); }, {});
-    });
+    run_command("rename", pick(get_history_films()),
+                [title = std::to_string(draw(100))](Host& host, const FilmId& film) {
+                  return host.catalogue.modify_film(
+                      film, [title](FilmRecord& record) { return record.set_custom_title(title); }, {});
+                });
   }
 
   void undelete_film() {
@@ -357,14 +359,34 @@ class History : public HistoryFleets {
     }
   }
 
-  static constexpr std::array actions{
-      &History::add_torrent,     &History::add_torrent,      &History::add_torrent,       &History::remove_film,
-      &History::remove_film,     &History::remove_film,      &History::release_film,      &History::keep_film,
-      &History::keep_film,       &History::rename_film,      &History::undelete_film,     &History::undelete_film,
-      &History::read_films,      &History::export_catalogue, &History::restore_catalogue, &History::stop_host,
-      &History::restart_hosts,   &History::restart_hosts,    &History::crash_between_writes, &History::replace_disk,
-      &History::replace_disk,    &History::move_disk,        &History::lose_etcd,         &History::lose_etcd,
-      &History::partition_fleet, &History::heal_partitions,  &History::heal_partitions,   &History::shift_clock};
+  static constexpr std::array actions{&History::add_torrent,
+                                      &History::add_torrent,
+                                      &History::add_torrent,
+                                      &History::remove_film,
+                                      &History::remove_film,
+                                      &History::remove_film,
+                                      &History::release_film,
+                                      &History::keep_film,
+                                      &History::keep_film,
+                                      &History::rename_film,
+                                      &History::undelete_film,
+                                      &History::undelete_film,
+                                      &History::read_films,
+                                      &History::export_catalogue,
+                                      &History::restore_catalogue,
+                                      &History::stop_host,
+                                      &History::restart_hosts,
+                                      &History::restart_hosts,
+                                      &History::crash_between_writes,
+                                      &History::replace_disk,
+                                      &History::replace_disk,
+                                      &History::move_disk,
+                                      &History::lose_etcd,
+                                      &History::lose_etcd,
+                                      &History::partition_fleet,
+                                      &History::heal_partitions,
+                                      &History::heal_partitions,
+                                      &History::shift_clock};
 
   TimePoint start_time_ = time.now();
   EventLoop& timer_loop_ = time.add_loop();

@@ -32,7 +32,11 @@ function FilmRow({ film, onChange }: { film: FilmRecord; onChange: () => void })
 
 function StateField({ state }: { state: string }): JSX.Element {
   return (
-    <select aria-label="State" value={state} onChange={(event) => updateFragment({ state: event.currentTarget.value, offset: "" })}>
+    <select
+      aria-label="State"
+      value={state}
+      onChange={(event) => updateFragment({ state: event.currentTarget.value, offset: "" })}
+    >
       <option value="">All states</option>
       {[...Object.keys(STATE_SEVERITIES), REMOVED_STATE].map((name) => (
         <option key={name}>{name}</option>
