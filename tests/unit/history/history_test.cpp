@@ -43,6 +43,7 @@ class History : public HistoryFleets {
     time.advance(1s);
     add_torrent();
     time.advance(5s);
+    const std::vector<Action> actions = choose_actions();
     for (int step = 0; step < step_count && oracle.violations.empty(); ++step) {
       oracle.observe_states();
       (this->*pick(actions))();
@@ -94,7 +95,7 @@ class History : public HistoryFleets {
 
   /// The swarm lives for a few seconds, if at all.
   void add_torrent() {
-    const HistoryTorrent& torrent = get_history_torrents().at(draw(2));
+    const HistoryTorrent& torrent = find_torrent(trace.empty() ? favourite_film_ : pick_film());
     if (trace.empty() || draw(4) > 0) {
       swarms.set_alive(torrent.main_film, true);
       swarm_timers_[torrent.main_film] =
@@ -122,7 +123,7 @@ class History : public HistoryFleets {
   }
 
   void remove_film() {
-    const FilmId film = pick(get_history_films());
+    const FilmId film = pick_film();
     const RemovalOptions options{draw(3) == 0, film == find_torrent(film).main_film && draw(3) == 0};
     run_command(options.should_purge ? "purge" : "remove", film,
                 std::bind_front(&History::withdraw_film, this, true, options));
@@ -130,18 +131,18 @@ class History : public HistoryFleets {
 
   void release_film() {
     const RemovalOptions options{draw(3) == 0};
-    run_command(options.should_purge ? "release_and_purge" : "release", pick(get_history_films()),
+    run_command(options.should_purge ? "release_and_purge" : "release", pick_film(),
                 std::bind_front(&History::withdraw_film, this, false, options));
   }
 
   void keep_film() {
-    run_command("keep", pick(get_history_films()), [](Host& host, const FilmId& film) {
+    run_command("keep", pick_film(), [](Host& host, const FilmId& film) {
       return host.catalogue.modify_film(film, [](FilmRecord& record) { return record.set_keep(true); }, {});
     });
   }
 
   void rename_film() {
-    run_command("rename", pick(get_history_films()),
+    run_command("rename", pick_film(),
                 [title = std::to_string(draw(100))](Host& host, const FilmId& film) {
                   return host.catalogue.modify_film(
                       film, [title](FilmRecord& record) { return record.set_custom_title(title); }, {});
@@ -149,7 +150,7 @@ class History : public HistoryFleets {
   }
 
   void undelete_film() {
-    run_command("undelete", pick(get_history_films()),
+    run_command("undelete", pick_film(),
                 [](Host& host, const FilmId& film) { return host.catalogue.undelete_film(film, std::nullopt); });
   }
 
@@ -189,7 +190,7 @@ class History : public HistoryFleets {
   }
 
   void restore_catalogue() {
-    if (exports_.empty()) {
+    if (exports_.empty() || draw(3) == 0) {
       export_catalogue();
     } else {
       run_command("restore", {}, std::bind_front(&History::restore_entries, this, pick(exports_)));
@@ -268,6 +269,20 @@ class History : public HistoryFleets {
       }
     }
     oracle.record_disk_replacement(machine, is_backup);
+    start_host(machine);
+  }
+
+  /// Only the manifests of the library's copies are left, perhaps in etcd's place too.
+  void lose_catalogue_files() {
+    const int machine = pick_machine();
+    record_action("lose_catalogue_files", std::to_string(machine));
+    kill_host(machine);
+    for (const char* name : {"catalogue", "torrents"}) {
+      fs::remove_all(get_data_directory(machine) / name);
+    }
+    if (draw(2) == 0) {
+      lose_etcd();
+    }
     start_host(machine);
   }
 
@@ -359,35 +374,26 @@ class History : public HistoryFleets {
     }
   }
 
-  static constexpr std::array actions{&History::add_torrent,
-                                      &History::add_torrent,
-                                      &History::add_torrent,
-                                      &History::remove_film,
-                                      &History::remove_film,
-                                      &History::remove_film,
-                                      &History::release_film,
-                                      &History::keep_film,
-                                      &History::keep_film,
-                                      &History::rename_film,
-                                      &History::undelete_film,
-                                      &History::undelete_film,
-                                      &History::read_films,
-                                      &History::export_catalogue,
-                                      &History::restore_catalogue,
-                                      &History::stop_host,
-                                      &History::restart_hosts,
-                                      &History::restart_hosts,
-                                      &History::crash_between_writes,
-                                      &History::replace_disk,
-                                      &History::replace_disk,
-                                      &History::move_disk,
-                                      &History::lose_etcd,
-                                      &History::lose_etcd,
-                                      &History::partition_fleet,
-                                      &History::heal_partitions,
-                                      &History::heal_partitions,
-                                      &History::shift_clock};
+  using Action = void (History::*)();
 
+  /// Each history omits about half of the actions and favours a few, so that rare sequences of those become likely.
+  std::vector<Action> choose_actions() {
+    std::vector<Action> actions{&History::add_torrent, &History::remove_film, &History::restart_hosts};
+    for (const Action action :
+         {&History::add_torrent, &History::remove_film, &History::release_film, &History::keep_film,
+          &History::rename_film, &History::undelete_film, &History::read_films, &History::restore_catalogue,
+          &History::stop_host, &History::crash_between_writes, &History::replace_disk, &History::lose_catalogue_files,
+          &History::move_disk, &History::lose_etcd, &History::partition_fleet, &History::heal_partitions,
+          &History::shift_clock}) {
+      actions.insert(actions.end(), pick(std::array{0, 0, 0, 1, 1, 3}), action);
+    }
+    return actions;
+  }
+
+  /// Most commands of a history concern one film.
+  FilmId pick_film() { return draw(3) > 0 ? favourite_film_ : pick(get_history_films()); }
+
+  FilmId favourite_film_ = pick(get_history_films());
   TimePoint start_time_ = time.now();
   EventLoop& timer_loop_ = time.add_loop();
   std::map<FilmId, Subscription> swarm_timers_;
