@@ -112,7 +112,8 @@ def test_magnet_link_at_another_host_deletes_no_unreadable_torrent(environment):
         shutil.rmtree(other.data_directory / "torrents")
         other.start()
         get_output(run_on_host(other, "add", f"magnet:?xt=urn:btih:{film_id}"))
-        wait_until(lambda: not path.exists() or holder.list_events("film_check_failed"), "the holder's check")
+        events = ("film_check_failed", "torrent_restored")
+        wait_until(lambda: not path.exists() or any(map(holder.list_events, events)), "the holder's check")
         assert path.exists()
 
     for host in (holder, other):
@@ -384,8 +385,15 @@ def test_torrent_that_is_lost_on_a_running_host_makes_its_film_incomplete_until_
     host = environment.start_host(CONFIG)
     (film_id,) = keep_films(environment, host, 1)
     (path,) = (host.data_directory / "torrents").iterdir()
+    (copy_path,) = wait_until(lambda: list(host.data_directory.glob("source-replicas/*/*/torrent")), "the copy's torrent")
+    content = path.read_bytes()
 
     flip_bit(path, -1)
+    wait_until(lambda: path.read_bytes() == content, "the torrent to be restored from the copy")
+    host.pause()
+    flip_bit(copy_path, -1)
+    flip_bit(path, -1)
+    host.resume()
     assert "torrent" in wait_for_state(host, film_id, "incomplete")["reason"]
     flip_bit(path, -1)
     wait_for_state(host, film_id, "kept")

@@ -385,7 +385,8 @@ def test_move_of_several_films_continues_after_one_whose_torrent_is_lost(host, s
     (torrent_path,) = host.data_directory.glob("torrents/*")
     film_id = host.add_film(seed_files("Second", {"Second.mkv": videos[10]}).torrent_path)
     host.stop()
-    torrent_path.unlink()
+    for path in [torrent_path, *host.data_directory.glob(f"source-replicas/{lost_id}/*/torrent")]:
+        path.unlink()
     host.config["encoder.simulated_byte_divisor"] = 2
     host.start()
 
