@@ -155,7 +155,10 @@ class Losses:
 def check_served_after_save(history: History) -> Iterator[Violation]:
     saves = SaveTimes(history)
     for request in history.list_requests("segment"):
-        if request["status"] in (200, 206) and saves.find_availability_time(request) > request["time"] + CLOCK_TOLERANCE_S:
+        if (
+            request["status"] in (200, 206)
+            and saves.find_availability_time(request) > request["time"] + CLOCK_TOLERANCE_S
+        ):
             yield Violation("served_before_saved", request)
 
 

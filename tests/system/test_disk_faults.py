@@ -385,7 +385,9 @@ def test_torrent_that_is_lost_on_a_running_host_makes_its_film_incomplete_until_
     host = environment.start_host(CONFIG)
     (film_id,) = keep_films(environment, host, 1)
     (path,) = (host.data_directory / "torrents").iterdir()
-    (copy_path,) = wait_until(lambda: list(host.data_directory.glob("source-replicas/*/*/torrent")), "the copy's torrent")
+    (copy_path,) = wait_until(
+        lambda: list(host.data_directory.glob("source-replicas/*/*/torrent")), "the copy's torrent"
+    )
     content = path.read_bytes()
 
     flip_bit(path, -1)

@@ -142,11 +142,10 @@ class History : public HistoryFleets {
   }
 
   void rename_film() {
-    run_command("rename", pick_film(),
-                [title = std::to_string(draw(100))](Host& host, const FilmId& film) {
-                  return host.catalogue.modify_film(
-                      film, [title](FilmRecord& record) { return record.set_custom_title(title); }, {});
-                });
+    run_command("rename", pick_film(), [title = std::to_string(draw(100))](Host& host, const FilmId& film) {
+      return host.catalogue.modify_film(film, [title](FilmRecord& record) { return record.set_custom_title(title); },
+                                        {});
+    });
   }
 
   void undelete_film() {
