@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import re
 import shutil
 import signal
@@ -13,7 +14,7 @@ import pytest
 
 from harness import get_binary, make_sample_film, make_synthetic_film, run_command, send_request, wait_until
 from harness.commands import get_output, run_on_host, run_playhead
-from harness.disk_faults import flip_bit, list_chunk_files
+from harness.disk_faults import flip_bit, list_chunk_files, wait_for_state
 from harness.previous_release import RELEASES, RENDITION, SWARM_OPTIONS, start_upgraded_deployment
 from harness.seeders import LibtorrentSeeder, find_free_port, write_torrent
 
@@ -307,6 +308,69 @@ def test_film_plays_at_every_step_of_a_rolling_upgrade(cluster, swarm, synthetic
                 else synthetic_film.compute_reference(RENDITION, index)
             )
     assert len(cluster.list_events("film_moved")) == 1
+
+
+@pytest.mark.skipif("PLAYHEAD_PREVIOUS_BIN_DIR" not in os.environ, reason="it needs the previous release's programs")
+@pytest.mark.parametrize("mover", ["viewer", "previous_release", "this_release"])
+def test_unsaved_segments_play_at_every_step_of_an_upgrade_from_the_previous_release(
+    environment, monkeypatch, swarm, synthetic_film, mover
+):
+    def wait_for_member(name, expected):
+        path = f"/v1/films/{film_id}"
+        wait_until(lambda: all(host.call_api("GET", path)[name] == expected for host in cluster.hosts), name)
+
+    with monkeypatch.context() as patch:
+        patch.setenv("PLAYHEAD_BIN_DIR", os.environ["PLAYHEAD_PREVIOUS_BIN_DIR"])
+        cluster = environment.start_cluster(3, {"owner.run_ahead_s": 32})
+    film_id = cluster.add_film(swarm.torrent_path)
+    old_profile = cluster.hosts[0].call_api("GET", f"/v1/films/{film_id}")["profile"]
+    magnet = {"magnet": f"magnet:?xt=urn:btih:{1:040x}"}
+    for step, upgraded_host in enumerate(cluster.hosts):
+        upgraded_host.command[0] = get_binary("playhead")
+        upgraded_host.config |= NEW_PROFILE
+        upgraded_host.restart()
+        cluster.wait_until_converged()
+        if step == 0:
+            assert upgraded_host.send_request("POST", "/v1/films", json=magnet).status_code == 503
+        if step == 1 and mover != "viewer":
+            (profile,) = {host["profile"] for host in upgraded_host.call_api("GET", "/v1/hosts")["hosts"]} - {
+                old_profile
+            }
+            moving_host = cluster.hosts[-1 if mover == "previous_release" else 0]
+            moving_host.call_api("PUT", f"/v1/films/{film_id}/profile", json={"profile": profile, "force": True})
+            wait_for_member("profile", profile)
+        for number, host in enumerate(cluster.hosts):
+            host.call_api("PATCH", f"/v1/films/{film_id}", json={"title": f"{step} {number}"})
+            wait_for_member("title", f"{step} {number}")
+            index, content = play_position(host, film_id, 60 * (3 * step + number) + 1)
+            is_moved = host.call_api("GET", f"/v1/films/{film_id}")["profile"] != old_profile
+            assert is_moved == (step >= (2 if mover == "viewer" else 1))
+            assert content == (
+                compute_new_reference(synthetic_film, index)
+                if is_moved
+                else synthetic_film.compute_reference(RENDITION, index)
+            )
+
+    wait_until(lambda: cluster.list_events("catalogue_upgrade_finished"), "the deletion of the earlier keys")
+    cluster.hosts[0].call_api("POST", "/v1/films", json=magnet)
+    assert not [event for name in ("catalogue_imported", "defect", "host_lost") for event in cluster.list_events(name)]
+
+
+@pytest.mark.parametrize("release", RELEASES[2:])
+@pytest.mark.parametrize("kind", ["single", "fleet"])
+def test_library_commands_and_revocations_of_an_earlier_release_survive_an_upgrade(environment, kind, release):
+    deployment = start_upgraded_deployment(environment, kind, release)
+    host = deployment.hosts[-1]
+    film_id = deployment.descriptions["dubbed"]["film_id"]
+    assert host.call_api("GET", "/v1/films")["total_count"] == len(deployment.descriptions)
+    assert [entry["member"] for entry in host.call_api("GET", "/v1/revocations")["revocations"]] == ["ada"]
+    wait_for_state(host, film_id, "kept")
+
+    index, content = play_position(host, film_id, 3)
+
+    assert content == deployment.get_film("dubbed").compute_reference(RENDITION, index)
+    film = host.call_api("GET", f"/v1/films/{film_id}")
+    assert film["title"] == "Renamed" and "fr" in {track["language"] for track in film["tracks"]}
 
 
 def test_host_whose_worker_is_upgraded_saves_no_wrong_byte_and_restarts(environment, swarm, synthetic_film):

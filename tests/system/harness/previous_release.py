@@ -1,11 +1,13 @@
 """Data directories that an earlier release wrote.
 
-To write an archive: PLAYHEAD_BIN_DIR=<that release's programs> python3 -m harness.previous_release, in tests/system.
+To write an archive: PLAYHEAD_BIN_DIR=<that release's programs> python3 -m harness.previous_release NAME, in
+tests/system. NAME is the release's entry in RELEASES.
 """
 
 import ctypes
 import json
 import shutil
+import sys
 import tarfile
 import tempfile
 from contextlib import closing
@@ -13,13 +15,16 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .cluster import Cluster, Etcd
-from .commands import get_output, run_on_host, run_playhead
+from .commands import get_output, run_on_host
+from .disk_faults import wait_for_state
 from .environment import Environment
 from .films import Film
 from .host import Host
 from .process import Json, run_command, wait_until
+from .releases import seed_release
 
-RELEASES = ["0.1.0", "0.2.0"]
+# The last is the commit before the catalogue's entries became CRDTs.
+RELEASES = ["0.1.0", "0.2.0", "fd916d25"]
 HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "source.keep": None}
 RENDITION = "360p"
 SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}
@@ -30,6 +35,8 @@ class Deployment:
     """A single host or a fleet of three, with the film "prepared" fully saved and the start of the film "partial".
 
     From release 0.2.0 on, it also has the whole source of the film "unwatched", and no segment of that film.
+    From release 0.3.0 on, it keeps the renamed film "dubbed", which has an audio file, has removed the film
+    "removed", and has revoked the member "ada".
     """
 
     directory: Path
@@ -108,12 +115,27 @@ def add_unwatched_film(environment: Environment, hosts: list[Host], path: Path) 
     return film_id
 
 
+def add_library_films(environment: Environment, host: Host, content_directory: Path) -> dict[str, str]:
+    """Return the id of the film that stays."""
+    files = {"Film.mkv": content_directory / "dubbed.mkv", "Film.fre.ac3": content_directory / "dubbed.ac3"}
+    with seed_release(environment, "Film", {name: path.read_bytes() for name, path in files.items()}) as release:
+        film_id = host.add_film(release.torrent_path)
+        wait_for_state(host, film_id, "kept")
+    get_output(run_on_host(host, "rename", film_id, "Renamed"))
+    removed_id = host.add_film(environment.start_swarm(content_directory / "removed.mkv", **SWARM_OPTIONS).torrent_path)
+    get_output(run_on_host(host, "remove", removed_id))
+    host.call_api("POST", "/v1/revocations", json={"member": "ada"})
+    return {"dubbed": film_id}
+
+
 def fill_deployment(environment: Environment, directory: Path, release: str) -> None:
     cluster = environment.start_cluster(3, HOST_CONFIG) if directory.name == "fleet" else None
     hosts = cluster.hosts if cluster else [environment.start_host(HOST_CONFIG)]
     film_ids = {}
     if release != "0.1.0":
         film_ids["unwatched"] = add_unwatched_film(environment, hosts, directory.parent / "unwatched.mkv")
+    if release not in ("0.1.0", "0.2.0"):
+        film_ids |= add_library_films(environment, hosts[0], directory.parent)
     for host in hosts:
         host.config["owner.prefetch_whole_film"] = False
         host.restart()
@@ -139,19 +161,21 @@ def fill_deployment(environment: Environment, directory: Path, release: str) -> 
     (directory / "export.jsonl").write_text(get_output(run_on_host(hosts[0], "catalogue", "export")))
     for number, host in enumerate(hosts):
         host.stop()
-        shutil.copytree(host.data_directory, directory / f"host-{number}")
+        shutil.copytree(host.data_directory, directory / f"host-{number}", ignore=shutil.ignore_patterns("*-reserve"))
     if cluster:
         run_command("etcdctl", "--endpoints", cluster.etcd.url, "snapshot", "save", directory / "etcd.db")
 
 
-def write_archive() -> None:
-    release = get_output(run_playhead("--version")).strip()
+def write_archive(release: str) -> None:
     with tempfile.TemporaryDirectory() as name, closing(Environment(Path(name))) as environment:
         content = environment.directory / "archive"
         content.mkdir()
         write_film(content / "prepared.mkv", 10)
         write_film(content / "partial.mkv", 160)
         write_film(content / "unwatched.mkv", 20)
+        write_film(content / "dubbed.mkv", 8)
+        write_film(content / "removed.mkv", 6)
+        run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "sine=d=8", "-b:a", "32k", content / "dubbed.ac3")
         for kind in ("single", "fleet"):
             fill_deployment(environment, content / kind, release)
         with tarfile.open(get_archive_path(release), "w:xz") as archive:
@@ -159,4 +183,4 @@ def write_archive() -> None:
 
 
 if __name__ == "__main__":
-    write_archive()
+    write_archive(sys.argv[1])
