@@ -8,13 +8,15 @@
 namespace playhead {
 namespace {
 
-/// From the digest of the caller's whole copy to the digests of the callee's shards, or to null if both are equal.
-using CompareMethod = RpcMethod<std::uint64_t, std::optional<ShardedMap::Digests>>;
+/// From the digest of the caller's whole copy, and whether the callee should join that copy, to the digests of the
+/// callee's shards. They are null if the copies are equal.
+using CompareMethod = RpcMethod<std::pair<std::uint64_t, bool>, std::optional<ShardedMap::Digests>>;
 using ReadShardMethod = RpcMethod<std::size_t, Bytes>;
 constexpr Duration compare_timeout = 1800ms;
 constexpr Duration shard_timeout = 5s;
-constexpr Duration gossip_interval = 1s;
 constexpr std::size_t gossip_peer_count = 2;
+/// The count doubles up to this while no peer answers, so the few survivors of a fleet find each other.
+constexpr std::size_t max_gossip_peer_count = 16;
 /// A relay can miss a write that reuses a revision of a restored etcd, so copies are also compared while etcd works.
 constexpr Duration verification_interval = 1min;
 constexpr std::size_t prefix_page_size = 50;
@@ -35,6 +37,7 @@ std::int64_t draw_index(EventLoop& loop, std::size_t count) {
 ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::string& name, const Topic& topic,
                              Mediator& mediator, std::string_view repair_advice)
     : loop_(context.loop),
+      rpc_(context.rpc),
       hosts_(context.hosts),
       etcd_(context.etcd),
       topic_(topic),
@@ -53,11 +56,17 @@ ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::strin
   }
   relay_.emplace(loop_, context.rpc, *etcd_, topic,
                  [this](const EtcdEntry& deleted) { mark_unpublished(deleted.get_name()); });
-  context.rpc.register_method(
-      CompareMethod{compare_method_name_.c_str()}, [this](std::uint64_t digest, const RpcContext&) {
-        return digest == combine_digests(copy_.get_digests()) ? std::nullopt : std::optional(copy_.get_digests());
-      });
-  context.rpc.register_method(ReadShardMethod{read_method_name_.c_str()}, [this](std::size_t index, const RpcContext&) {
+  rpc_.register_method(CompareMethod{compare_method_name_.c_str()},
+                       [this](std::pair<std::uint64_t, bool> request, const RpcContext& call) {
+                         const auto [digest, offers_copy] = request;
+                         const bool is_equal = digest == combine_digests(copy_.get_digests());
+                         mediator_.handle_caller(call.caller);
+                         if (offers_copy && !is_equal) {
+                           loop_.spawn(copy_from_peer(call.caller, false));
+                         }
+                         return is_equal ? std::nullopt : std::optional(copy_.get_digests());
+                       });
+  rpc_.register_method(ReadShardMethod{read_method_name_.c_str()}, [this](std::size_t index, const RpcContext&) {
     return ShardedMap::encode_shard(copy_.get_shards().at(index));
   });
 }
@@ -92,7 +101,7 @@ void ReplicatedMap::store_value(const std::string& key, std::string value, bool 
   const std::string* current = find_value(key);
   const bool is_changed = current == nullptr || *current != value;
   copy_.set_item(key, {std::move(value), is_published});
-  if (is_published) {
+  if (is_published || !mediator_.should_publish(key)) {
     unpublished_keys_.erase(key);
   } else if (etcd_ != nullptr && unpublished_keys_.insert(key).second) {
     publication_needed_.notify_all();
@@ -108,11 +117,14 @@ void ReplicatedMap::mark_unpublished(const std::string& key) {
   }
 }
 
-void ReplicatedMap::merge_value(const std::string& key, std::string_view value) {
+bool ReplicatedMap::merge_value(const std::string& key, std::string_view value) {
   const std::string* current = find_value(key);
-  if (auto joined = try_join(key, current, value); joined && (current == nullptr || *joined != *current)) {
+  std::optional<std::string> joined = try_join(key, current, value);
+  const bool is_changed = joined && (current == nullptr || *joined != *current);
+  if (is_changed) {
     store_value(key, *std::move(joined), false);
   }
+  return is_changed;
 }
 
 void ReplicatedMap::replace_value(const std::string& key, std::string value) {
@@ -182,10 +194,10 @@ Task<bool> ReplicatedMap::modify_value(std::string key, Planner plan) {
   }
 }
 
-Task<> ReplicatedMap::publish_value(std::string key) {
+Task<> ReplicatedMap::publish_value(std::string key, std::optional<Etcd::KeyRange> deleted_range) {
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): modify_value() owns it while it runs.
   const auto plan = [&]() -> Task<std::optional<Change>> {
-    co_return unpublished_keys_.contains(key) ? std::optional(Change{*find_value(key)}) : std::nullopt;
+    co_return unpublished_keys_.contains(key) ? std::optional(Change{*find_value(key), deleted_range}) : std::nullopt;
   };
   if (co_await modify_value(key, plan)) {
     log_debug("value_published", {{"key", topic_.get_key(key)}});
@@ -233,55 +245,67 @@ Task<> ReplicatedMap::publish_missing_values() {
         co_await publish_value(*std::next(unpublished_keys_.begin(), draw_index(loop_, unpublished_keys_.size())));
       }
       backoff.reset();
+      has_publication_failed_ = false;
       continue;
     } catch (const Error& error) {
       log_debug("value_not_published", {{"topic", topic_.name}, {"reason", error.what()}});
+      has_publication_failed_ = true;
     }
     co_await backoff.wait(loop_);
   }
 }
 
-Task<bool> ReplicatedMap::copy_from_peer(HostId peer) {
-  const TimePoint started_at = loop_.now();
-  const auto reply = co_await hosts_.try_call(peer, CompareMethod{compare_method_name_.c_str()},
-                                              combine_digests(copy_.get_digests()), {compare_timeout});
-  if (!reply) {
-    co_return false;
-  }
-  if (const std::optional<ShardedMap::Digests>& digests = *reply) {
-    const Subscription lock = co_await transfer_mutex_.acquire();
-    for (std::size_t index = 0; index < ShardedMap::shard_count; ++index) {
-      if (digests->at(index) == 0 || digests->at(index) == copy_.get_digests().at(index)) {
-        continue;
-      }
-      const auto shard = co_await hosts_.try_call(peer, ReadShardMethod{read_method_name_.c_str()}, index,
-                                                  {shard_timeout, {}, TrafficClass::bulk});
-      if (!shard) {
-        co_return false;
-      }
-      for (const auto& [key, item] : ShardedMap::decode_shard(shard->view())) {
+Task<> ReplicatedMap::copy_shards(HostId peer, ShardedMap::Digests digests, std::stop_token stop) {
+  Subscription lock;
+  for (std::size_t index = 0; index < ShardedMap::shard_count; ++index) {
+    const auto is_needed = [&] { return digests[index] != 0 && digests[index] != copy_.get_digests()[index]; };
+    if (is_needed() && !lock) {
+      lock = co_await transfer_mutex_.acquire();
+    }
+    if (is_needed()) {
+      const Bytes shard = co_await rpc_.call(peer, ReadShardMethod{read_method_name_.c_str()}, index,
+                                             {shard_timeout, stop, TrafficClass::bulk});
+      for (const auto& [key, item] : ShardedMap::decode_shard(shard.view())) {
         merge_value(key, item.value);
       }
     }
   }
-  peer_confirmed_at_ = std::max(peer_confirmed_at_, started_at);
-  co_return true;
 }
 
-Task<> ReplicatedMap::copy_from_peers(std::size_t peer_count) {
+Task<> ReplicatedMap::copy_from_peer(HostId peer, bool offers_copy) {
+  const TimePoint started_at = loop_.now();
+  const auto reply = co_await hosts_.try_call(peer, CompareMethod{compare_method_name_.c_str()},
+                                              {combine_digests(copy_.get_digests()), offers_copy}, {compare_timeout});
+  if (!reply) {
+    co_return;
+  }
+  try {
+    if (const std::optional<ShardedMap::Digests>& digests = *reply) {
+      const std::stop_source stop;
+      const Subscription on_suspicion = hosts_.stop_when_unreachable(peer, stop);
+      co_await copy_shards(peer, *digests, stop.get_token());
+    }
+    peer_confirmed_at_ = std::max(peer_confirmed_at_, started_at);
+  } catch (const Error& error) {
+    hosts_.report_call_error(peer, error);
+    log_debug("peer_copy_failed", {{"host", peer}, {"topic", topic_.name}, {"reason", error.what()}});
+  }
+}
+
+Task<> ReplicatedMap::copy_from_peers(std::size_t peer_count, bool offers_copy) {
   std::vector<const HostId*> candidates;
   for (const HostId& host : std::views::keys(hosts_.get_hosts())) {
     if (!hosts_.is_local(host) && !hosts_.is_suspected(host)) {
       candidates.push_back(&host);
     }
   }
-  std::vector<Future<bool>> copies;
+  std::vector<Future<>> copies;
   while (copies.size() < peer_count && !candidates.empty()) {
     const auto peer = candidates.begin() + draw_index(loop_, candidates.size());
-    copies.push_back(start_task(loop_, copy_from_peer(**peer)));
+    copies.push_back(start_task(loop_, copy_from_peer(**peer, offers_copy)));
     candidates.erase(peer);
   }
-  for (const Future<bool>& copy : copies) {
+  for (const Future<>& copy : copies) {
     co_await copy.get();
   }
 }
@@ -293,11 +317,16 @@ void ReplicatedMap::start_gossip(std::function<bool()> is_etcd_current) {
 }
 
 Task<> ReplicatedMap::gossip_periodically(std::function<bool()> is_etcd_current) {
-  for (TimePoint verification_time = loop_.now() + verification_interval;;) {
-    co_await loop_.sleep_for(gossip_interval);
-    if (!is_etcd_current() || loop_.now() >= verification_time) {
-      verification_time = loop_.now() + verification_interval;
-      co_await copy_from_peers(gossip_peer_count);
+  std::size_t peer_count = gossip_peer_count;
+  for (TimePoint last_round_at = loop_.now();;) {
+    co_await loop_.sleep_for(topic_.probe_interval);
+    const bool is_due = loop_.now() >= last_round_at + verification_interval;
+    if (is_due || !is_etcd_current() || (has_publication_failed_ && !unpublished_keys_.empty())) {
+      peer_count = is_due || peer_confirmed_at_ >= last_round_at ? gossip_peer_count
+                                                                 : std::min(2 * peer_count, max_gossip_peer_count);
+      last_round_at = loop_.now();
+      // A silent peer must not delay the next round.
+      loop_.spawn(copy_from_peers(peer_count, true));
     }
   }
 }

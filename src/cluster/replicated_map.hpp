@@ -44,6 +44,10 @@ class ReplicatedMap {
                                                    std::string_view received) = 0;
     /// Called after the value of `key` has changed.
     virtual void handle_change(const std::string& key) = 0;
+    /// Returns false for a key that etcd need not have.
+    virtual bool should_publish(const std::string& /*key*/) const { return true; }
+    /// Called when a peer compares its copy with this one.
+    virtual void handle_caller(const HostId& /*caller*/) {}
     /// Called before a batch is applied. If it throws ErrorCode::catalogue_unavailable, the batch is delivered again.
     virtual void inspect_batch(const ChangeBatch& /*batch*/) {}
     /// Called before each attempt to write `key` to etcd. Returns the revisions that other keys must still have.
@@ -68,8 +72,9 @@ class ReplicatedMap {
   /// The time at which the latest comparison began that a peer has answered in full.
   TimePoint get_peer_confirmation_time() const { return peer_confirmed_at_; }
 
-  /// Joins `value` into the copy. It reaches the disk and etcd in the background.
-  void merge_value(const std::string& key, std::string_view value);
+  /// Joins `value` into the copy, and returns whether that has changed it. It reaches the disk and etcd in the
+  /// background.
+  bool merge_value(const std::string& key, std::string_view value);
   /// Like merge_value(), but without a join: for a change of representation that every host makes by itself.
   void replace_value(const std::string& key, std::string value);
   /// Forgets `key` on this host only. Mediator::join_values() must ignore it from then on.
@@ -77,8 +82,8 @@ class ReplicatedMap {
   /// Makes the result of `plan` durable, in etcd or on the disk of a host that runs alone, and then visible. No other
   /// write comes between the state that `plan` reads and this one. Returns whether it has written.
   Task<bool> modify_value(std::string key, Planner plan);
-  /// Returns once etcd has the current value of `key`.
-  Task<> publish_value(std::string key);
+  /// Returns once etcd has the current value of `key`. If that takes a write, it also deletes `deleted_range`.
+  Task<> publish_value(std::string key, std::optional<Etcd::KeyRange> deleted_range = {});
   /// Joins etcd's value into the copy, and returns its revision. Returns 0 on a host that runs alone.
   Task<std::int64_t> refresh_value(std::string key);
   /// The same for the keys that begin with `prefix`.
@@ -86,12 +91,13 @@ class ReplicatedMap {
 
   /// Returns once the copy has all that etcd has. From then on it follows etcd and writes back.
   Task<> follow_etcd();
-  /// Joins the copy of `peer`, and returns whether it has answered every call.
-  Task<bool> copy_from_peer(HostId peer);
-  /// Does that for `peer_count` random hosts, draining ones included.
-  Task<> copy_from_peers(std::size_t peer_count);
-  /// Copies from two peers every second while `is_etcd_current` returns false, so a change reaches n hosts in about
-  /// log3(n) seconds. Otherwise it does that once a minute.
+  /// Joins the shards of `peer` whose `digests` differ from this copy's. Throws the Error of a call.
+  Task<> copy_shards(HostId peer, ShardedMap::Digests digests, std::stop_token stop = {});
+  /// Joins the copies of `peer_count` random hosts, draining ones included. If `offers_copy`, each whose copy differs
+  /// then joins this one.
+  Task<> copy_from_peers(std::size_t peer_count, bool offers_copy = false);
+  /// Exchanges copies with two peers in each Topic::probe_interval while `is_etcd_current` returns false or etcd
+  /// refuses a write-back, so a change reaches n hosts in about log3(n) rounds. Otherwise it does that once a minute.
   void start_gossip(std::function<bool()> is_etcd_current);
 
  private:
@@ -101,9 +107,11 @@ class ReplicatedMap {
   void apply_entry(const EtcdEntry& entry);
   void apply_batch(const ChangeBatch& batch);
   Task<> publish_missing_values();
+  Task<> copy_from_peer(HostId peer, bool offers_copy);
   Task<> gossip_periodically(std::function<bool()> is_etcd_current);
 
   EventLoop& loop_;
+  Rpc& rpc_;
   HostDirectory& hosts_;
   Etcd* etcd_;
   Topic topic_;
@@ -116,6 +124,7 @@ class ReplicatedMap {
   std::set<std::string> unpublished_keys_;
   /// The follower is between the pages of one read, so etcd may have keys that seem unpublished.
   bool is_catching_up_ = true;
+  bool has_publication_failed_ = false;
   Condition publication_needed_{loop_};
   TimePoint confirmed_at_ = TimePoint::min();
   TimePoint peer_confirmed_at_ = TimePoint::min();

@@ -26,6 +26,7 @@ class ShardedMap {
   /// For each shard, a digest of its keys and values; 0 if it is empty.
   using Digests = std::array<std::uint64_t, shard_count>;
 
+  static std::size_t get_shard_index(std::string_view key);
   static std::string get_shard_name(std::string_view name, std::size_t shard_index);
   static Bytes encode_shard(const Shard& shard);
   /// Throws ErrorCode::malformed_message.
@@ -63,7 +64,6 @@ class ShardedMap {
   Task<> scrub_shards();
 
  private:
-  static std::size_t get_shard_index(std::string_view key);
   Task<> write_shard(std::size_t shard_index, Bytes content);
   Task<> save_shard(std::size_t shard_index);
   Task<> save_urgent_shards();

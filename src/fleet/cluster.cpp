@@ -1,7 +1,7 @@
 #include "fleet/cluster.hpp"
 
-#include "catalogue/etcd_revocations.hpp"
 #include "catalogue/film_catalogue.hpp"
+#include "catalogue/replicated_revocations.hpp"
 #include "cluster/membership/etcd_membership.hpp"
 #include "cluster/membership/former_host_poller.hpp"
 #include "cluster/membership/host_placement.hpp"
@@ -15,6 +15,8 @@ namespace {
 constexpr Duration handover_timeout = 5s;
 constexpr Duration flush_timeout = 10s;
 constexpr Duration catch_up_timeout = 30s;
+/// Longer than a poll of any topic.
+constexpr Duration max_confirmation_age = 15s;
 
 /// After `timeout`, logs `timeout_event` and lets `task` continue in the background.
 Task<> wait_at_most(EventLoop& loop, Task<> task, Duration timeout, std::string_view timeout_event) {
@@ -94,14 +96,12 @@ struct Cluster::Parts {
     if (etcd) {
       membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !catalogue.get_films().empty());
       former_host_poller.emplace(rpc, hosts, *membership);
-      etcd_revocations.emplace(loop, rpc, *etcd, hosts, *membership, files);
-      if (hosts.get_fleet_size() == 1 &&
-          (film_map.get_copy().had_damaged_shard() || etcd_revocations->had_damaged_shard())) {
-        // As with a damaged `hosts` file, the only host then waits for etcd, also after another restart.
-        membership->forget_fleet_size();
-      }
-    } else {
-      disk_revocations.emplace(loop, files, false);
+    }
+    revocations.emplace(catalogue.get_context(), etcd ? &*membership : nullptr);
+    if (etcd && hosts.get_fleet_size() == 1 &&
+        (film_map.get_copy().had_damaged_shard() || revocations->get_map().get_copy().had_damaged_shard())) {
+      // As with a damaged `hosts` file, the only host then waits for etcd, also after another restart.
+      membership->forget_fleet_size();
     }
   }
 
@@ -115,16 +115,13 @@ struct Cluster::Parts {
     const auto hosts_read = start_task(loop, membership->follow_hosts());
     // A full etcd registers no host but can be read, which suffices for a host whose disk knows the fleet.
     const bool knows_fleet = hosts.get_hosts().size() > 1 || !membership->get_former_hosts().empty();
-    if (knows_fleet && !membership->get_registration().is_connected()) {
-      co_await follow_catalogue();
-      co_await etcd_revocations->follow_etcd();
+    if (!knows_fleet || membership->get_registration().is_connected()) {
       co_await hosts_read.get();
-      co_return;
     }
-    co_await hosts_read.get();
-    const auto revocations_read = start_task(loop, etcd_revocations->follow_etcd());
+    const auto revocations_read = start_task(loop, revocations->get_map().follow_etcd());
     co_await follow_catalogue();
     co_await revocations_read.get();
+    co_await hosts_read.get();
   }
 
   EventLoop& loop;
@@ -138,8 +135,7 @@ struct Cluster::Parts {
   FleetSegments segments;
   std::optional<EtcdMembership> membership;
   std::optional<FormerHostPoller> former_host_poller;
-  std::optional<EtcdRevocations> etcd_revocations;
-  std::optional<StoredRevocations> disk_revocations;
+  std::optional<ReplicatedRevocations> revocations;
   /// A new registration makes the other replica hosts offer their segments again.
   Subscription space_subscription = storage.subscribe_regained_space([this] {
     if (membership) {
@@ -174,24 +170,27 @@ Task<> Cluster::start() {
     co_await wait_at_most(parts_->loop, parts_->catalogue.copy_from_peers(), catch_up_timeout,
                           "serving_from_snapshots");
   }
-  // The revocations' short polls show an outage sooner than those of the catalogue.
-  parts_->film_map.start_gossip([this] {
-    return parts_->etcd_revocations->has_recent_confirmation() &&
-           parts_->film_map.get_confirmation_time() > parts_->loop.now() - catalogue_topic.poll_duration - 5s;
-  });
-  parts_->etcd_revocations->start_peer_checks(!parts_->catalogue.get_films().empty(),
-                                              std::bind_front(&FilmCatalogue::copy_from_peers, &parts_->catalogue));
+  ReadinessGate& gate = parts_->revocations->get_gate();
+  for (ReplicatedMap* map :
+       {&parts_->film_map, &parts_->revocations->get_map(), &parts_->membership->get_roster_map()}) {
+    // The revocations' short polls show an outage sooner than those of the other topics.
+    map->start_gossip([this, &gate, map] {
+      return gate.has_recent_confirmation() && map->get_confirmation_time() > parts_->loop.now() - max_confirmation_age;
+    });
+  }
+  gate.start(!parts_->catalogue.get_films().empty(),
+             std::bind_front(&FilmCatalogue::copy_from_peers, &parts_->catalogue));
   parts_->segments.get_replicator().start();
 }
 
 void Cluster::start_scrub(Duration interval) {
   EventLoop& loop = parts_->loop;
-  StoredRevocations& revocations = parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations;
   loop.supervise("cluster.scrub_catalogue", [this, &loop, interval] {
     return repeat_periodically(loop, interval, [this] { return parts_->film_map.get_copy().scrub_shards(); });
   });
-  loop.supervise("cluster.scrub_revocations", [&revocations, &loop, interval] {
-    return repeat_periodically(loop, interval, [&revocations] { return revocations.scrub_shards(); });
+  loop.supervise("cluster.scrub_revocations", [this, &loop, interval] {
+    return repeat_periodically(loop, interval,
+                               [this] { return parts_->revocations->get_map().get_copy().scrub_shards(); });
   });
   if (parts_->etcd) {
     loop.supervise("cluster.scrub_membership", [this, &loop, interval] {
@@ -234,7 +233,9 @@ Task<> Cluster::leave() {
   co_await wait_at_most(parts_->loop, parts_->segments.get_replicator().hand_over_segments(), handover_timeout,
                         "segment_handover_incomplete");
   co_await parts_->membership->get_registration().revoke();
-  co_await wait_at_most(parts_->loop, parts_->film_map.get_copy().flush(), flush_timeout, "catalogue_snapshot_failed");
+  for (ReplicatedMap* map : {&parts_->film_map, &parts_->membership->get_roster_map()}) {
+    co_await wait_at_most(parts_->loop, map->get_copy().flush(), flush_timeout, "catalogue_snapshot_failed");
+  }
 }
 
 Membership& Cluster::get_membership() { return parts_->hosts; }
@@ -247,7 +248,7 @@ Catalogue& Cluster::get_catalogue() { return parts_->catalogue; }
 
 FilmCatalogue& Cluster::get_film_catalogue() { return parts_->catalogue; }
 
-Revocations& Cluster::get_revocations() { return parts_->etcd ? *parts_->etcd_revocations : *parts_->disk_revocations; }
+Revocations& Cluster::get_revocations() { return *parts_->revocations; }
 
 SegmentService& Cluster::get_segments() { return parts_->segments; }
 

@@ -1,6 +1,7 @@
 #include "migration/data_directory.hpp"
 
 #include "catalogue/catalogue_replica.hpp"
+#include "catalogue/replicated_revocations.hpp"
 #include "catalogue/torrent_store.hpp"
 #include "migration/legacy_entry.hpp"
 #include "migration/source_chunks.hpp"
@@ -10,6 +11,7 @@ namespace playhead {
 namespace {
 
 constexpr auto legacy_cursor_name = "catalogue/cursor";
+constexpr auto legacy_retirements_name = "retired-hosts";
 
 /// Returns the content of a shard that an earlier release has written: a JSON array.
 std::optional<Json> read_legacy_shard(const StateFiles& files, const std::string& name) {
@@ -60,10 +62,47 @@ void convert_film_shards(Disk& disk, const std::filesystem::path& data_directory
   }
 }
 
+void convert_revocation_shards(const StateFiles& files) {
+  for (std::size_t shard_index = 0; shard_index < ShardedMap::shard_count; ++shard_index) {
+    const std::string name = ShardedMap::get_shard_name(revocation_map_name, shard_index);
+    if (const std::optional<Json> legacy_shard = read_legacy_shard(files, name)) {
+      ShardedMap::Shard shard;
+      for (const Json& revocation : *legacy_shard) {
+        shard[revocation.at("key")].value = dump_json(revocation.get<Revocation>());
+      }
+      files.write_file(name, ShardedMap::encode_shard(shard));
+    }
+  }
+}
+
+void convert_roster(const StateFiles& files) {
+  Json snapshot = files.read_json("hosts").value_or(Json::object());
+  std::map<std::size_t, ShardedMap::Shard> shards;
+  const auto add_entries = [&](const Json& entries, HostState state) {
+    for (const Json& item : entries) {
+      const std::string host = item.at(0);
+      const Register<HostState> entry{std::lround(item.at(1).value("time_s", 0.0) * 1000), state};
+      shards[ShardedMap::get_shard_index(host)][host].value = dump_json(entry);
+    }
+  };
+  if (snapshot.contains("members")) {
+    add_entries(files.read_json(legacy_retirements_name).value_or(Json::array()), HostState::retired);
+    add_entries(snapshot.at("members"), HostState::member);
+    for (const auto& [shard_index, shard] : shards) {
+      files.write_file(ShardedMap::get_shard_name(roster_map_name, shard_index), ShardedMap::encode_shard(shard));
+    }
+    snapshot.erase("members");
+    files.write_json("hosts", snapshot);
+  }
+  files.remove_file(legacy_retirements_name);
+}
+
 }  // namespace
 
 std::filesystem::path convert_data_directory(Disk& disk, const std::filesystem::path& data_directory) {
   convert_film_shards(disk, data_directory);
+  convert_revocation_shards(StateFiles(disk, data_directory));
+  convert_roster(StateFiles(disk, data_directory));
   return data_directory;
 }
 

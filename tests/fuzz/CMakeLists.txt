@@ -28,7 +28,7 @@ playhead_add_fuzzer(worker_message SOURCES encoder/worker_protocol.cpp LIBRARIES
 playhead_add_fuzzer(byte_range SOURCES edge/links/byte_ranges.cpp LIBRARIES playhead_edge)
 playhead_add_fuzzer(release SOURCES media/release/film_files.cpp media/release/release_file.cpp
                     media/release/release_name.cpp media/release/sidecar_files.cpp LIBRARIES playhead_media)
-playhead_add_fuzzer(state_file SOURCES catalogue/stored_revocations.cpp store/checksummed_file.cpp
+playhead_add_fuzzer(state_file SOURCES cluster/sharded_map.cpp store/checksummed_file.cpp
                     LIBRARIES playhead_fleet playhead_test_support)
 
 # All code that reads a film's bytes, instrumented once for the fuzzers below.

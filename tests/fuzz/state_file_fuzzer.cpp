@@ -1,10 +1,10 @@
-#include "catalogue/stored_revocations.hpp"
+#include "cluster/sharded_map.hpp"
 #include "core/file.hpp"
 #include "fuzzer.hpp"
 #include "support/temporary_directory.hpp"
 #include "support/virtual_time.hpp"
 
-/// Reads `input` as a checksummed file, and then as the content of a revocation file with a valid checksum.
+/// Reads `input` as a checksummed file, and then as the content of a replicated map's shard with a valid checksum.
 void playhead::fuzz_input(const std::string& input) {
   static const TemporaryDirectory directory;
   const StateFiles files(get_system_disk(), directory.get_path());
@@ -17,12 +17,7 @@ void playhead::fuzz_input(const std::string& input) {
 
   files.write_file(name, Bytes(input));
   VirtualTime time;
-  try {
-    const StoredRevocations revocations(time.add_loop(), files, true);
-    require_property(revocations.list_member_revocations().size() <= revocations.count_revocations());
-    time.advance(1s);
-  } catch (const Json::exception& exception) {
-    // No release writes such a file, and a host refuses to start with it.
-    throw Error(ErrorCode::internal, exception.what());
-  }
+  const ShardedMap map(time.add_loop(), files, "revocations", "");
+  const ShardedMap::Shard& shard = map.get_shards().front();
+  require_property(ShardedMap::decode_shard(ShardedMap::encode_shard(shard).view()) == shard);
 }

@@ -560,7 +560,7 @@ def test_kept_film_moves_to_a_new_profile_without_vobsub_files_that_gave_it_no_t
     wait_for_state(host, film_id, "kept")
     wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["state"] == "ready", "the new index")
     assert host.open_viewing(film_id, 150).fetch_segment(75)
-    assert len(cluster.list_events("film_moved")) == 1 and not cluster.list_events("catalogue_entry_written_back")
+    assert len(cluster.list_events("film_moved")) == 1
 
 
 @pytest.mark.parametrize("host_count", [1, 3])
@@ -617,7 +617,7 @@ def test_running_host_rewrites_the_state_files_of_an_emptied_data_directory(envi
     patterns = ["catalogue/films-*[0-9]", "catalogue/revocations-*[0-9]"]
     if is_fleet:
         hosts[-1].stop()
-        patterns += ["hosts", "retired-hosts"]
+        patterns += ["hosts", "catalogue/roster-*[0-9]"]
 
     # A write that is pending can restore a file after the first deletion.
     for deletion_index in range(3):

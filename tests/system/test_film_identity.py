@@ -771,9 +771,8 @@ def test_etcd_snapshot_does_not_make_a_retired_host_lost(environment, tmp_path):
 
     replace_etcd_data(cluster, tmp_path / "snapshot")
 
-    wait_until(
-        lambda: survivor.list_events("host_lost") or survivor.list_events("retirement_written_back"), "the roster"
-    )
+    key = f"/playhead/v1/roster/{retired.address}"
+    wait_until(lambda: b"retired" in run_etcdctl(cluster.etcd, "get", key), "the retirement to be written back")
     wait_until_registration_expires(cluster, retired)
     assert not survivor.list_events("host_lost")
 
@@ -790,17 +789,15 @@ def test_host_that_returns_replaces_no_lost_host(environment, seed_files, videos
         source = get_source(survivor, film_id)
         return source if source.get("copy_count") == 1 and source["state"] in ("kept", "degraded") else None
 
-    wait_until(lambda: run_etcdctl(cluster.etcd, "get", f"/playhead/v1/members/{lost.address}"), "the roster entry")
+    wait_until(lambda: run_etcdctl(cluster.etcd, "get", f"/playhead/v1/roster/{lost.address}"), "the roster entry")
     lost.kill()
     wait_until(is_loss_reported, "the loss of the host")
     film_id = wait_until_kept(survivor, add_magnet(survivor, seed_files("Film", {"Film.mkv": videos[8]}).magnet))
     restarted.stop()
     survivor.stop()
-    for name in ("hosts", "retired-hosts"):
-        (survivor.data_directory / name).unlink(missing_ok=True)
+    (survivor.data_directory / "hosts").unlink()
     if not has_roster_entry:
-        # A host of 0.3.0 has no roster entry.
-        run_etcdctl(cluster.etcd, "del", f"/playhead/v1/retired/{restarted.address}")
+        run_etcdctl(cluster.etcd, "del", f"/playhead/v1/roster/{restarted.address}")
     survivor.start()
     wait_until(is_loss_reported, "the roster")
 

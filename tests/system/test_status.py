@@ -5,8 +5,6 @@ import re
 import secrets
 import shutil
 
-import pytest
-
 from harness import Host, make_synthetic_film, wait_until
 from harness.commands import get_output, run_on_host
 
@@ -59,7 +57,6 @@ def test_forgetting_an_unknown_host_fails_and_a_forgotten_one_succeeds(environme
         get_output(run_on_host(survivor, "status", "--forget", killed.address))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="under a new epoch, an absence counts only after a lease")
 def test_host_that_missed_the_loss_of_the_data_of_etcd_reports_a_lost_host_at_its_start(environment):
     cluster = environment.start_cluster(config={"cluster.lease_s": 3})
     survivor, killed, restarted = cluster.hosts

@@ -30,8 +30,8 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
       etcd_(etcd),
       hosts_(hosts),
       files_(std::move(files)),
-      registration_(loop, etcd, hosts, time_to_live),
-      roster_(loop, rpc, etcd, hosts, files_),
+      registration_(loop, etcd, hosts, time_to_live, [this] { return roster_.write_local_state(); }),
+      roster_({loop, rpc, hosts, &etcd, files_}),
       relay_(loop, rpc, etcd, host_topic),
       follower_(loop, rpc, hosts, host_topic, std::bind_front(&EtcdMembership::apply_batch, this)) {
   rpc.register_method(list_hosts_method, [this](NoMessage, const RpcContext&) {
@@ -52,7 +52,6 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
       roster_.replace_host(previous_id, 3 * time_to_live);
       hosts_.mark_new();
     }
-    roster_.set_members(snapshot->value("members", HostRoster::Entries()));
     hosts_.update_hosts(registrations, {});
     for (const HostId& host : snapshot->value("former_hosts", std::vector<HostId>())) {
       record_former_host(host);
@@ -65,14 +64,16 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
       hosts_.record_peak_fleet_size(size, lifetime);
     }
   } else {
+    // An operator who moves a host to another fleet deletes the file.
+    if (!files_.has_file(snapshot_name)) {
+      roster_.clear_entries();
+    }
     hosts_.set_assumed_fleet_size(std::nullopt);
     if (!has_stored_films) {
       hosts_.mark_new();
     }
   }
 }
-
-bool EtcdMembership::has_snapshot(const StateFiles& files) { return files.has_file(snapshot_name); }
 
 void EtcdMembership::forget_fleet_size() {
   hosts_.set_assumed_fleet_size(std::nullopt);
@@ -86,6 +87,7 @@ Task<> EtcdMembership::follow_hosts() {
     is_starting_ = false;
     co_await backoff.wait(loop_);
   }
+  co_await roster_.get_map().follow_etcd();
   co_await follower_.start({});
   is_starting_ = false;
   roster_.start();
@@ -116,7 +118,7 @@ Task<> EtcdMembership::scrub_files() {
     log_warning("hosts_file_damaged", {{"path", files_.get_path(snapshot_name)}});
     request_save();
   }
-  co_await roster_.scrub_retirements();
+  co_await roster_.get_map().get_copy().scrub_shards();
 }
 
 Task<bool> EtcdMembership::discover_relays() {
@@ -153,7 +155,7 @@ std::vector<HostDirectory::Registration> EtcdMembership::read_entries(const std:
     const HostId host(entry.get_name());
     if (const auto info = parse_etcd_value<HostInfo>(entry)) {
       registrations.emplace_back(*info, entry.revision);
-      roster_.handle_registration(*info, entry.revision);
+      roster_.handle_registration(*info);
       departed_hosts_.erase(host);
     } else if (hosts_.get_hosts().contains(host)) {
       departed_hosts_.insert(host);
@@ -166,7 +168,13 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
                                       bool is_absence_certain) {
   std::set<HostId> removed_hosts;
   for (const HostId& host : std::exchange(departed_hosts_, {})) {
-    (is_absence_certain || hosts_.get_hosts().at(host).is_draining ? removed_hosts : departed_hosts_).insert(host);
+    HostInfo info = hosts_.get_hosts().at(host);
+    const HostState state = roster_.find_state(host).value_or(HostState::member);
+    if (state == HostState::retired && !std::exchange(info.is_draining, true)) {
+      // Its registration has come from a snapshot of etcd or of this disk.
+      hosts_.update_hosts({{info, hosts_.get_incarnation(host)}}, {});
+    }
+    (is_absence_certain || info.is_draining || state == HostState::lost ? removed_hosts : departed_hosts_).insert(host);
   }
   hosts_.update_hosts(registrations, removed_hosts);
   std::erase_if(former_hosts_, [this](const HostId& host) { return hosts_.get_hosts().contains(host); });
@@ -224,18 +232,17 @@ Task<> EtcdMembership::save_snapshot() {
       peak_save_timer_ = loop_.schedule(loop_.now() + peak_save_interval, [this] { request_save(); });
     }
     try {
-      co_await run_blocking(loop_, [this, epoch = epoch_, id = hosts_.get_local_host().id, former_hosts = former_hosts_,
-                                    fleet_size, known_size, earlier_sizes, members = roster_.get_members(),
-                                    hosts = std::vector(infos.begin(), infos.end())] {
-        files_.write_json(snapshot_name, {{"epoch", epoch},
-                                          {"local_host", id},
-                                          {"hosts", hosts},
-                                          {"former_hosts", former_hosts},
-                                          {"members", members},
-                                          {"peak_fleet_size", fleet_size},
-                                          {"is_fleet_size_known", known_size > 0},
-                                          {"earlier_fleet_sizes", earlier_sizes}});
-      });
+      co_await run_blocking(
+          loop_, [this, epoch = epoch_, id = hosts_.get_local_host().id, former_hosts = former_hosts_, fleet_size,
+                  known_size, earlier_sizes, hosts = std::vector(infos.begin(), infos.end())] {
+            files_.write_json(snapshot_name, {{"epoch", epoch},
+                                              {"local_host", id},
+                                              {"hosts", hosts},
+                                              {"former_hosts", former_hosts},
+                                              {"peak_fleet_size", fleet_size},
+                                              {"is_fleet_size_known", known_size > 0},
+                                              {"earlier_fleet_sizes", earlier_sizes}});
+          });
       has_snapshot_file_ = true;
       saved_version = version;
       saved_fleet_size_ = known_size;

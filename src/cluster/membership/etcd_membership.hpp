@@ -17,8 +17,6 @@ class EtcdMembership {
   EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, StateFiles files, Duration time_to_live,
                  bool has_stored_films);
 
-  /// Returns whether the `hosts` file exists, even if it is damaged.
-  static bool has_snapshot(const StateFiles& files);
   /// Makes the fleet's size unknown, also in that file, until etcd or another host reports it.
   void forget_fleet_size();
 
@@ -34,10 +32,11 @@ class EtcdMembership {
     departed_hosts_.insert(host.info.id);
     update_directory({}, false);
   }
-  /// Starts to rewrite from memory the files of the hosts and the retirements, if they are missing, unreadable or
+  /// Starts to rewrite from memory the files of the hosts and the roster, if they are missing, unreadable or
   /// damaged.
   Task<> scrub_files();
   HostRegistration& get_registration() { return registration_; }
+  ReplicatedMap& get_roster_map() { return roster_.get_map(); }
 
  private:
   Task<bool> discover_relays();

@@ -1,7 +1,6 @@
 #include "cluster/membership/host_registration.hpp"
 
 #include "cluster/membership/change_follower.hpp"
-#include "cluster/membership/host_roster.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
@@ -17,8 +16,14 @@ prometheus::Gauge& get_connection_gauge() {
 
 }  // namespace
 
-HostRegistration::HostRegistration(EventLoop& loop, Etcd& etcd, const HostDirectory& hosts, Duration time_to_live)
-    : loop_(loop), etcd_(etcd), hosts_(hosts), time_to_live_(time_to_live), mutex_(loop, 1) {}
+HostRegistration::HostRegistration(EventLoop& loop, Etcd& etcd, const HostDirectory& hosts, Duration time_to_live,
+                                   std::function<Task<>()> write_roster_entry)
+    : loop_(loop),
+      etcd_(etcd),
+      hosts_(hosts),
+      time_to_live_(time_to_live),
+      write_roster_entry_(std::move(write_roster_entry)),
+      mutex_(loop, 1) {}
 
 Task<> HostRegistration::start() {
   co_await write_state();
@@ -81,7 +86,7 @@ Task<> HostRegistration::renew_registration() {
       // Without it, the previous release takes this host for one of release 0.3.0, and moves no film to it.
       registration["supports_source_tags"] = true;
       co_await etcd_.write_key({get_host_key(host.id), dump_json(registration), *lease_});
-      co_await etcd_.write_key(make_roster_write(host.id, host.is_draining));
+      co_await write_roster_entry_();
       is_written_ = true;
     }
   } catch (const std::exception& exception) {

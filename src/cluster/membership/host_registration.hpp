@@ -9,7 +9,8 @@ namespace playhead {
 /// Keeps this host's key in etcd under a lease, and writes it again whenever etcd has lost it.
 class HostRegistration {
  public:
-  HostRegistration(EventLoop& loop, Etcd& etcd, const HostDirectory& hosts, Duration time_to_live);
+  HostRegistration(EventLoop& loop, Etcd& etcd, const HostDirectory& hosts, Duration time_to_live,
+                   std::function<Task<>()> write_roster_entry);
 
   /// Returns after the first attempt, and keeps renewing in the background.
   Task<> start();
@@ -33,6 +34,7 @@ class HostRegistration {
   Etcd& etcd_;
   const HostDirectory& hosts_;
   Duration time_to_live_;
+  std::function<Task<>()> write_roster_entry_;
   Semaphore mutex_;
   std::optional<Etcd::LeaseId> lease_;
   bool is_written_ = false;

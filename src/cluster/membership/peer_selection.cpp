@@ -30,17 +30,18 @@ std::vector<HostId> select_peers(const HostDirectory& hosts) {
   return peers;
 }
 
-std::set<HostId> select_substitute_peers(const HostDirectory& hosts) {
+std::set<HostId> select_peers_and_substitutes(const HostDirectory& hosts) {
   const std::vector<HostId> ring = list_ring(hosts);
-  std::set<HostId> substitutes;
+  std::set<HostId> peers;
   for (std::size_t distance = 1; distance < ring.size(); distance = get_next_distance(distance)) {
     const auto peer = ring.begin() + static_cast<std::ptrdiff_t>(distance);
     const auto substitute = std::find_if_not(peer, ring.end(), std::bind_front(&HostDirectory::is_suspected, &hosts));
-    if (substitute != peer && substitute != ring.end()) {
-      substitutes.insert(*substitute);
+    peers.insert(*peer);
+    if (substitute != ring.end()) {
+      peers.insert(*substitute);
     }
   }
-  return substitutes;
+  return peers;
 }
 
 }  // namespace playhead

@@ -147,7 +147,8 @@ TEST_F(CatalogueTest, ReplicaWritesOneShardASecondDuringABulkImport) {
     add_film(0, std::to_string(film));
     time.advance(25ms);
   }
-  EXPECT_THAT(list_file_names(get_data_directory(0) / "catalogue"), testing::SizeIs(testing::Lt(25)));
+  EXPECT_THAT(list_file_names(get_data_directory(0) / "catalogue"),
+              testing::Contains(testing::StartsWith("films-")).Times(testing::Lt(24)));
 
   time.advance(2min);
   etcd.set_available(false);

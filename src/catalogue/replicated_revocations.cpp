@@ -1,0 +1,215 @@
+#include "catalogue/replicated_revocations.hpp"
+
+#include <numeric>
+#include <ranges>
+
+#include "cluster/membership/peer_selection.hpp"
+#include "core/metrics.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr RpcMethod<RevocationDelivery, NoMessage> store_revocations_method{"cluster.store_revocations"};
+/// A revocation outlasts its viewing by this much, because the hosts' clocks differ.
+constexpr std::int64_t expiry_margin_s = 3600;
+constexpr Duration expiry_check_interval = 10min;
+/// More than a shard's part of the 250,000 links that can be revoked at once. The lowest keys are deleted first, so
+/// none of those is deleted, however far ahead the clock is.
+constexpr std::size_t max_expired_count_per_shard = 4500;
+constexpr Duration delivery_timeout = 1800ms;
+/// How long the reply to a revocation that etcd has stored waits for a copy on a peer.
+constexpr Duration published_delivery_timeout = 500ms;
+constexpr Duration publication_timeout = 2s;
+
+/// Returns the lowest key that has not expired.
+std::string get_first_live_key() {
+  return Revocation::make_viewing_key(std::lround(get_unix_time_s()) - expiry_margin_s, "");
+}
+
+Revocation parse_revocation(std::string_view value) { return Json::parse(value).get<Revocation>(); }
+
+prometheus::Gauge& get_revocation_gauge() {
+  static auto& gauge = get_gauge("playhead_revocations", "Revoked members and links that this host knows.");
+  return gauge;
+}
+
+}  // namespace
+
+ReplicatedRevocations::ReplicatedRevocations(const ReplicationContext& context, EtcdMembership* membership)
+    : loop_(context.loop),
+      rpc_(context.rpc),
+      hosts_(context.hosts),
+      map_(context, revocation_map_name, revocation_topic, *this, "revoke the members and links again") {
+  if (membership != nullptr) {
+    gate_.emplace(context, *membership, map_);
+    rpc_.register_method(store_revocations_method, [this](RevocationDelivery delivery, const RpcContext&) {
+      return store_delivery(std::move(delivery));
+    });
+  }
+  trim_shards();
+}
+
+const Revocation* ReplicatedRevocations::find_revocation(const std::string& key) const {
+  const std::string* value = map_.find_value(key);
+  if (value == nullptr) {
+    return nullptr;
+  }
+  const auto [parsed, is_new] = parsed_revocations_.try_emplace(key);
+  if (is_new) {
+    parsed->second = parse_revocation(*value);
+  }
+  return &parsed->second;
+}
+
+std::vector<Revocation> ReplicatedRevocations::list_member_revocations() const {
+  std::vector<Revocation> members;
+  for (const ShardedMap::Shard& shard : map_.get_copy().get_shards()) {
+    for (auto item = shard.lower_bound(Revocation::make_member_key("")); item != shard.end(); ++item) {
+      members.push_back(parse_revocation(item->second.value));
+    }
+  }
+  return members;
+}
+
+std::size_t ReplicatedRevocations::count_revocations() const {
+  const auto& shards = map_.get_copy().get_shards();
+  return std::transform_reduce(shards.begin(), shards.end(), 0UL, std::plus(), std::ranges::size) -
+         std::reduce(expired_counts_.begin(), expired_counts_.end());
+}
+
+Task<> ReplicatedRevocations::wait_until_current() {
+  if (gate_) {
+    co_await gate_->wait_until_current();
+  }
+}
+
+std::optional<std::string> ReplicatedRevocations::join_values(const std::string& key, const std::string* current,
+                                                              std::string_view received) {
+  const Revocation revocation = parse_revocation(received);
+  const std::size_t shard_index = ShardedMap::get_shard_index(key);
+  const bool is_trimmed = expired_counts_[shard_index] >= max_expired_count_per_shard &&
+                          key < map_.get_copy().get_shards()[shard_index].begin()->first;
+  if (revocation.key != key || is_trimmed) {
+    return std::nullopt;
+  }
+  const Revocation known = current != nullptr ? parse_revocation(*current) : revocation;
+  return dump_json(std::ranges::max(
+      revocation, known, {}, [](const Revocation& ranked) { return std::tie(ranked.revoked_at_s, ranked.member); }));
+}
+
+void ReplicatedRevocations::handle_change(const std::string& key) {
+  if (const auto parsed = parsed_revocations_.find(key); parsed != parsed_revocations_.end()) {
+    parsed->second = parse_revocation(*map_.find_value(key));
+  }
+  map_.get_copy().save_item_soon(key);
+  if (!should_publish(key)) {
+    trim_shard(ShardedMap::get_shard_index(key));
+  }
+  get_revocation_gauge().Set(static_cast<double>(count_revocations()));
+}
+
+bool ReplicatedRevocations::should_publish(const std::string& key) const { return key >= get_first_live_key(); }
+
+void ReplicatedRevocations::trim_shard(std::size_t shard_index) {
+  const ShardedMap::Shard& shard = map_.get_copy().get_shards()[shard_index];
+  std::size_t& expired_count = expired_counts_[shard_index];
+  for (expired_count = std::distance(shard.begin(), shard.lower_bound(get_first_live_key()));
+       expired_count > max_expired_count_per_shard; --expired_count) {
+    const std::string key = shard.begin()->first;
+    parsed_revocations_.erase(key);
+    map_.erase_key(key);
+  }
+}
+
+void ReplicatedRevocations::trim_shards() {
+  for (std::size_t shard_index = 0; shard_index < ShardedMap::shard_count; ++shard_index) {
+    trim_shard(shard_index);
+  }
+  get_revocation_gauge().Set(static_cast<double>(count_revocations()));
+  expiry_timer_ = loop_.schedule(loop_.now() + expiry_check_interval, [this] { trim_shards(); });
+}
+
+Task<bool> ReplicatedRevocations::add_revocation(Revocation revocation) {
+  map_.merge_value(revocation.key, dump_json(revocation));
+  const Future<> saved = start_task(loop_, map_.get_copy().save_item(revocation.key));
+  if (!gate_) {
+    co_await saved.get();
+    co_return true;
+  }
+  bool is_published = false;
+  try {
+    co_await start_task(loop_, publish_revocation(revocation.key)).get(loop_.now() + publication_timeout);
+    is_published = true;
+  } catch (const Error& error) {
+    log_warning("revocation_not_published", {{"reason", error.what()}});
+  }
+  // Also after a publication, because etcd and this host may both fail before a watch has delivered it.
+  const bool is_delivered = co_await deliver_to_peers({{revocation}, is_published});
+  try {
+    co_await saved.get();
+  } catch (const std::exception&) {
+    if (!is_published) {
+      throw;
+    }
+  }
+  if (!is_published && !is_delivered && !gate_->is_alone()) {
+    throw Error(ErrorCode::no_quorum,
+                "only this host has the revocation, because neither etcd nor another host has stored it; repeat the "
+                "request at another host");
+  }
+  co_return is_published;
+}
+
+/// Each write also deletes the expired revocations.
+Task<> ReplicatedRevocations::publish_revocation(std::string key) {
+  return map_.publish_value(
+      std::move(key), Etcd::KeyRange{revocation_topic.get_key(""), revocation_topic.get_key(get_first_live_key())});
+}
+
+Task<bool> ReplicatedRevocations::deliver_to_peers(RevocationDelivery delivery) {
+  struct Progress {
+    Condition changed;
+    std::size_t pending_count = 0;
+    bool is_stored = false;
+  };
+  const std::set<HostId> peers = select_peers_and_substitutes(hosts_);
+  const auto progress = std::make_shared<Progress>(Condition(loop_), peers.size());
+  const auto record_result = [](Task<NoMessage> call, std::shared_ptr<Progress> state) -> Task<> {
+    try {
+      co_await std::move(call);
+      state->is_stored = true;
+    } catch (const Error& error) {
+      log_debug("revocation_not_delivered", {{"reason", error.what()}});
+    }
+    --state->pending_count;
+    state->changed.notify_all();
+  };
+  for (const HostId& peer : peers) {
+    loop_.spawn(record_result(rpc_.call(peer, store_revocations_method, delivery, {delivery_timeout}), progress));
+  }
+  const TimePoint deadline = loop_.now() + (delivery.is_published ? published_delivery_timeout : delivery_timeout);
+  while (progress->pending_count > 0 && !(delivery.is_published && progress->is_stored) &&
+         co_await progress->changed.wait(deadline)) {
+  }
+  co_return progress->is_stored;
+}
+
+Task<NoMessage> ReplicatedRevocations::store_delivery(RevocationDelivery delivery) {
+  RevocationDelivery news;
+  std::map<std::size_t, std::string> keys_by_shard;
+  for (const Revocation& revocation : delivery.revocations) {
+    if (map_.merge_value(revocation.key, dump_json(revocation))) {
+      news.revocations.push_back(revocation);
+    }
+    keys_by_shard[ShardedMap::get_shard_index(revocation.key)] = revocation.key;
+  }
+  if (!delivery.is_published && !news.revocations.empty()) {
+    start_task(loop_, deliver_to_peers(std::move(news)));
+  }
+  for (const std::string& key : std::views::values(keys_by_shard)) {
+    co_await map_.get_copy().save_item(key);
+  }
+  co_return NoMessage();
+}
+
+}  // namespace playhead
