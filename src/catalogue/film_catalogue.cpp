@@ -65,14 +65,11 @@ Task<> FilmCatalogue::start() {
 Task<> FilmCatalogue::copy_from_peers() { return map_.copy_from_peers(copied_peer_count); }
 
 Task<std::string> FilmCatalogue::choose_fleet_id() {
-  std::string fleet_id;
-  if (previous_ != nullptr) {
+  std::string fleet_id = options_.fleet_id;
+  if (fleet_id.empty() && previous_ != nullptr) {
     fleet_id = co_await previous_->fetch_fleet_id();
   }
-  if (fleet_id.empty()) {
-    fleet_id = options_.fleet_id.empty() ? encode_hex(generate_random_bytes(8)) : options_.fleet_id;
-  }
-  co_return fleet_id;
+  co_return fleet_id.empty() ? encode_hex(generate_random_bytes(8)) : fleet_id;
 }
 
 std::vector<FilmId> FilmCatalogue::list_removed_films() const {
