@@ -894,6 +894,10 @@ components:
         duration_s: {type: number}
         segment_duration_s: {type: number}
         segment_count: {type: integer}
+        index_state:
+          type: string
+          enum: [sampled, confirmed, corrected]
+          description: The outcome of the scan of the whole file. A correction can change the timeline and the tracks.
         poster_url: {type: string, description: A path on any host.}
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: The highest first.}
         tracks: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: Stereo audio and subtitles.}

@@ -3,7 +3,7 @@
 - **Found by** a tester of the fixes (a model), as a regression of M100.
 - **Symptom:** Untagged English text in Windows-1250 with curly quotation marks showed "Bo¿ena".
 - **Cause:** The quotation marks choose Windows-1252.
-- **Still open:** M100 stays, because without it every apostrophe of such a file in Windows-1252 is wrong. The tester
+- **Fix:** See [the journal](../subtitle-encodings.md). The tester
   also saw wrong encodings, before and after these fixes, for short or repetitive Korean, Japanese, Slovenian, Russian
   and Turkish text. Those were not investigated.
-- **Test:** `TextEncodingTest.EnglishWithCurlyQuotesKeepsAPolishName`, an expected failure.
+- **Test:** `TextEncodingTest.EnglishWithCurlyQuotesKeepsAPolishName`.

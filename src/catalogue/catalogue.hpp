@@ -7,6 +7,7 @@
 #include "cluster/register.hpp"
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
+#include "core/hash.hpp"
 #include "core/segment_key.hpp"
 #include "core/track_profile.hpp"
 #include "media/film_info.hpp"
@@ -111,7 +112,16 @@ struct FilmRecord {
   bool is_new() const { return is_file_undecided || is_source_undecided; }
   std::string get_source_tag() const { return source ? source->tag : ""; }
   /// Returns the TrackKey::profile of all that is made from the film's source.
-  ProfileId get_track_profile() const { return make_track_profile(profile, get_source_tag()); }
+  ProfileId get_track_profile() const { return get_track_profile(profile); }
+  /// The same under another encoder profile.
+  ProfileId get_track_profile(const ProfileId& encoder_profile) const {
+    const ProfileId tagged_profile = make_track_profile(encoder_profile, get_source_tag());
+    return index_corrections.empty()
+               ? tagged_profile
+               : ProfileId(fmt::format("{}~{:016x}", tagged_profile, compute_checksum(index_corrections)));
+  }
+  /// Whether the current index has been checked against the whole source.
+  bool is_scanned() const { return state == FilmState::ready && scanned_profile == profile; }
   TrackKey make_track(const RenditionId& rendition) const { return {id, get_track_profile(), rendition}; }
 
   /// Keeps or releases the film. Returns true, so that Catalogue::modify_film() records the command.

@@ -34,7 +34,8 @@ Task<> move_film_to_profile(Catalogue& catalogue, FilmRecord film, FilmRecord ta
   film.source = target.source ? target.source : film.source;
   bool is_moved = false;
   const auto move = [&](FilmRecord& record) {
-    is_moved = record.profile != target.profile;
+    is_moved = record.profile != target.profile ||
+               (target.is_scanned() && record.index_corrections != target.index_corrections);
     if (!is_moved) {
       return false;
     }
@@ -60,6 +61,8 @@ Task<> move_film_to_profile(Catalogue& catalogue, FilmRecord film, FilmRecord ta
     record.failure = {};
     if (target.state == FilmState::ready) {
       record.source = target.source;
+      record.index_corrections = target.index_corrections;
+      record.scanned_profile = target.scanned_profile;
       drop_unknown_renditions(record);
     }
     return true;
@@ -79,7 +82,10 @@ Task<> move_film_to_profile(Catalogue& catalogue, FilmRecord film, FilmRecord ta
     }
   }
   if (is_moved) {
-    log_info("film_moved", {{"film", film.id}, {"previous_profile", film.profile}, {"profile", target.profile}});
+    log_info("film_moved", {{"film", film.id},
+                            {"previous_profile", film.profile},
+                            {"profile", target.profile},
+                            {"is_index_corrected", !target.index_corrections.empty()}});
   }
 }
 

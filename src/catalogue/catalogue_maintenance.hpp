@@ -10,9 +10,10 @@ void drop_unknown_renditions(FilmRecord& record);
 /// Throws the retryable ErrorCode::not_owner if the film has been moved, indexed or added again between the records.
 void require_same_index(const FilmRecord& actual, const FilmRecord& expected);
 
-/// Gives `film` the profile, state, info and source of `target`, unless it has that profile. The segments of the
-/// previous profile stay until they are evicted. The film's prepared renditions, and `saved_renditions`, are prepared
-/// again. Throws ErrorCode::not_found, and like require_same_index() if `film` is outdated.
+/// Gives `film` the profile, state, info and source of `target`, unless it has that profile, and the index corrections
+/// of a scanned `target`. The segments of the previous index stay until they are evicted. The film's prepared
+/// renditions, and `saved_renditions`, are prepared again. Throws ErrorCode::not_found, and like require_same_index()
+/// if `film` is outdated.
 ///
 /// If `tolerates_outage`, a move that etcd cannot store is made in this host's replica. Its peers copy it, and any of
 /// them writes it to etcd later.

@@ -19,6 +19,7 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
+#include "indexing/film_scanner.hpp"
 #include "migration/data_directory.hpp"
 #include "migration/legacy_catalogue.hpp"
 #include "net/rpc/socket_rpc.hpp"
@@ -290,6 +291,9 @@ class Host {
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_jobs(), config_.coordination);
+  FilmScanner scanner_{
+      {rpc_, membership_, catalogue_, segments_, library_, std::bind_front(&Coordination::has_viewers, &coordination_)},
+      config_.encoder.scan_delay};
   Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), production_.get_servable_segments(),
               library_, indexes_, coordination_.get_owner_client(), secrets_, config_.edge,
               [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },

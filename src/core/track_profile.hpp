@@ -3,7 +3,8 @@
 #include "core/ids.hpp"
 
 // TrackKey::profile is "<encoder profile>" or "<encoder profile>+<source tag>". A film's id can come to mean other
-// files of its torrent, and the tag keeps what is made from different files under different keys.
+// files of its torrent, and the tag keeps what is made from different files under different keys. A film whose index
+// a scan has corrected has the suffix "~<checksum of the corrections>" for the same reason.
 namespace playhead {
 
 inline ProfileId make_track_profile(const ProfileId& encoder_profile, const std::string& source_tag) {
@@ -11,12 +12,13 @@ inline ProfileId make_track_profile(const ProfileId& encoder_profile, const std:
 }
 
 inline ProfileId get_encoder_profile(const ProfileId& track_profile) {
-  return ProfileId(track_profile.value.substr(0, track_profile.value.find('+')));
+  return ProfileId(track_profile.value.substr(0, track_profile.value.find_first_of("+~")));
 }
 
 inline std::string get_source_tag(const ProfileId& track_profile) {
-  const std::size_t separator = track_profile.value.find('+');
-  return separator == std::string::npos ? "" : track_profile.value.substr(separator + 1);
+  const std::string tagged_profile = track_profile.value.substr(0, track_profile.value.find('~'));
+  const std::size_t separator = tagged_profile.find('+');
+  return separator == std::string::npos ? "" : tagged_profile.substr(separator + 1);
 }
 
 }  // namespace playhead

@@ -20,6 +20,7 @@ struct EncoderOptions {
   Duration hang_timeout = 5s;
   /// A worker that has not abandoned a cancelled job after this time is replaced.
   Duration cancel_timeout = 500ms;
+  Duration scan_delay = 1min;
   std::filesystem::path worker_program = get_executable_directory() / "playhead-worker";
 };
 

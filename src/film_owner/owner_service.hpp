@@ -15,6 +15,9 @@ class OwnerService {
   /// Returns the runs of the owned films that are not on another host.
   std::vector<Json> describe_local_runs() const;
   Json describe_films() const;
+  bool has_viewers(const FilmId& film) const {
+    return films_.contains(film) && !films_.at(film).owner->get_playheads().empty();
+  }
   bool empty() const { return films_.empty() && handover_count_ == 0; }
 
  private:

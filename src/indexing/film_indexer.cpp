@@ -12,28 +12,31 @@
 namespace playhead {
 namespace {
 
+constexpr RpcMethod<FilmId, NoMessage> second_attempt_method{"owner.index_after_crashes"};
+constexpr Duration second_attempt_poll_timeout = 10s;
 constexpr Duration rebuild_lifetime = 1min;
 /// A change of membership ranks the fleet for each unindexed film, so changes are batched for this long per film.
 constexpr Duration ranking_delay_per_film = 500us;
 
 }  // namespace
 
-FilmIndexer::FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-                         FilmSourceManager& source_manager, IndexBuilder& builder, const HostId& local_host,
-                         WorkerLauncher& launcher)
-    : loop_(loop),
+FilmIndexer::FilmIndexer(Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+                         FilmSourceManager& source_manager, IndexBuilder& builder, WorkerLauncher& launcher)
+    : loop_(rpc.get_loop()),
+      rpc_(rpc),
       membership_(membership),
       catalogue_(catalogue),
       segments_(segments),
       source_manager_(source_manager),
-      local_host_(local_host),
-      profile_(membership.get_hosts().at(local_host).profile),
+      local_host_(rpc.get_local_host()),
+      profile_(membership.get_local_host().profile),
       launcher_(launcher),
       builder_(builder),
-      queue_(loop, std::bind_front(&FilmIndexer::reconcile_film, this),
+      queue_(loop_, std::bind_front(&FilmIndexer::reconcile_film, this),
              std::bind_front(&is_receiving, std::ref(source_manager))),
       catalogue_subscription_(catalogue.subscribe(std::bind_front(&FilmIndexer::handle_film_change, this))),
       membership_subscription_(membership.subscribe([this] { handle_membership_change(); })) {
+  rpc.register_method(second_attempt_method, std::bind_front(&FilmIndexer::handle_second_attempt, this));
   for (const auto& [film, record] : catalogue.get_films()) {
     handle_film_change(film);
   }
@@ -47,6 +50,40 @@ Task<RenditionBytes> FilmIndexer::rebuild_objects(FilmRecord film, std::stop_tok
     reconcile_film(indexing.film);
   });
   co_return co_await indexing.outputs.get(no_deadline, std::move(stop));
+}
+
+Task<NoMessage> FilmIndexer::handle_second_attempt(FilmId film, RpcContext context) {
+  const std::shared_ptr<const FilmRecord> record = co_await catalogue_.fetch_film(film);
+  if (record && record->state == FilmState::indexing) {
+    require_profile(profile_, record->profile);
+    start_indexing(film).is_second_attempt = true;
+    co_await rebuild_objects(*record, context.stop);
+  }
+  co_return NoMessage();
+}
+
+Task<> FilmIndexer::confirm_crashes(FilmId film, std::stop_token stop) {
+  std::vector<HostId> hosts = rank_profile_hosts(membership_, profile_, film.value, 2);
+  std::erase(hosts, local_host_);
+  while (!hosts.empty()) {
+    try {
+      co_await rpc_.call(hosts.front(), second_attempt_method, film, {second_attempt_poll_timeout, stop});
+      break;
+    } catch (const Error& error) {
+      if (error.get_origin() == FailureOrigin::source) {
+        co_return;
+      }
+      if (error.get_code() != ErrorCode::timeout) {
+        throw;
+      }
+    }
+  }
+  if (!hosts.empty()) {
+    // That host records the film, which cancels this wait.
+    co_await loop_.sleep_for(second_attempt_poll_timeout, stop);
+    throw Error(ErrorCode::not_owner,
+                fmt::format("host {} has indexed film {}, and not recorded it", hosts.front(), film));
+  }
 }
 
 void FilmIndexer::handle_film_change(const FilmId& film) {
@@ -131,7 +168,8 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   if (!record) {
     throw make_missing_film_error(film);
   }
-  FilmRecord outcome{.id = film, .state = FilmState::ready, .profile = profile_};
+  FilmRecord outcome{
+      .id = film, .state = FilmState::ready, .profile = profile_, .index_corrections = record->index_corrections};
   std::optional<MediaIndex> previous_index;
   if (!record->is_new() && record->state != FilmState::ready) {
     previous_index = co_await fetch_previous_index(loop_, segments_, record, {record->previous_profile});
@@ -141,6 +179,7 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   // connected.
   TorrentIndexer indexer(loop_, source_manager_, catalogue_, importer, builder_, *record, torrent,
                          std::move(previous_index));
+  std::optional<Error> failure;
   try {
     const IndexedFilm indexed = co_await indexer.build_index(stop);
     outcome.source = indexer.get_source_choice();
@@ -161,9 +200,16 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     if (is_retryable(error.get_code()) || stop.stop_requested()) {
       throw;
     }
-    indexing.outputs.set_error(error);
-    outcome = {.state = FilmState::failed, .failure = error.to_json()};
-    log_warning("indexing_failed", {{"film", film}, {"reason", error.what()}});
+    failure = error;
+  }
+  if (failure) {
+    if (failure->get_details().contains(crash_count_field) && record->state == FilmState::indexing &&
+        record->profile == profile_ && !indexing.is_second_attempt) {
+      co_await confirm_crashes(film, stop);
+    }
+    indexing.outputs.set_error(*failure);
+    outcome = {.state = FilmState::failed, .failure = failure->to_json()};
+    log_warning("indexing_failed", {{"film", film}, {"reason", failure->what()}});
   }
   outcome.addition_version = record->addition_version;
   co_await record_outcome(film, std::move(outcome), indexer.get_changed_torrent());

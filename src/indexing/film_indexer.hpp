@@ -7,6 +7,7 @@
 #include "indexing/film_importer.hpp"
 #include "indexing/index_builder.hpp"
 #include "indexing/indexing_queue.hpp"
+#include "net/rpc/rpc.hpp"
 #include "replication/segment_service.hpp"
 
 namespace playhead {
@@ -17,9 +18,8 @@ namespace playhead {
 /// profile.
 class FilmIndexer {
  public:
-  FilmIndexer(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-              FilmSourceManager& source_manager, IndexBuilder& builder, const HostId& local_host,
-              WorkerLauncher& launcher);
+  FilmIndexer(Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments,
+              FilmSourceManager& source_manager, IndexBuilder& builder, WorkerLauncher& launcher);
 
   /// Makes and publishes the film's objects again, or joins the work in progress. That work outlasts `stop` by a
   /// minute, so that a retry finds it done.
@@ -34,8 +34,14 @@ class FilmIndexer {
     std::stop_source cancellation;
     /// Set while rebuild_objects() keeps the work alive.
     Subscription rebuild_expiry;
+    /// The film's owner has asked for it after its own workers crashed.
+    bool is_second_attempt = false;
   };
 
+  Task<NoMessage> handle_second_attempt(FilmId film, RpcContext context);
+  /// Has another host index a film on which this host's workers have crashed. Returns only if that fails too, or if the
+  /// profile has no other host.
+  Task<> confirm_crashes(FilmId film, std::stop_token stop);
   void handle_film_change(const FilmId& film);
   void handle_membership_change();
   bool is_indexable(const FilmRecord& film) const;
@@ -51,6 +57,7 @@ class FilmIndexer {
   Task<> record_outcome(FilmId film, FilmRecord outcome, std::optional<TorrentDescription> torrent);
 
   EventLoop& loop_;
+  Rpc& rpc_;
   Membership& membership_;
   Catalogue& catalogue_;
   SegmentService& segments_;

@@ -48,10 +48,10 @@ IndexBuilder::IndexBuilder(EventLoop& loop, SourceService& sources, HostId local
       launcher_(launcher),
       process_permits_(loop, maximum_process_count) {}
 
-Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
+Task<IndexedFilm> IndexBuilder::build_index(FilmId film, IndexRequest request, const SidecarFiles& sidecars,
                                             std::optional<Duration> source_timeout, std::stop_token stop) {
   for (std::size_t failure_count = 0;;) {
-    std::optional<WorkerResult> result = co_await run_verified_job(film, source_size, sidecars, source_timeout, stop);
+    std::optional<WorkerResult> result = co_await run_verified_job(film, request, sidecars, source_timeout, stop);
     if (!result) {
       continue;
     }
@@ -63,13 +63,13 @@ Task<IndexedFilm> IndexBuilder::build_index(FilmId film, std::int64_t source_siz
   }
 }
 
-Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, std::int64_t source_size,
+Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, IndexRequest request,
                                                                  const SidecarFiles& sidecars,
                                                                  std::optional<Duration> source_timeout,
                                                                  std::stop_token stop) {
   std::stop_source stall;
   Subscription stall_timer;
-  SourceStream::Parameters parameters{film, source_size, {}, !launcher_.get_options().verified_reads_only};
+  SourceStream::Parameters parameters{film, request.source_size, {}, !launcher_.get_options().verified_reads_only};
   parameters.on_waiting_change = [&](bool is_waiting) {
     stall_timer =
         is_waiting ? loop_.schedule(loop_.now() + stall_timeout, [&] { stall.request_stop(); }) : Subscription();
@@ -98,8 +98,8 @@ Task<std::optional<WorkerResult>> IndexBuilder::run_verified_job(FilmId film, st
       stall = {};
       const LinkedStopSource stop_or_stall(job_stop.get_token(), stall.get_token());
       try {
-        result = co_await run_process({IndexRequest{source_size}, source, nullptr, load_file, sidecars.sidecars},
-                                      stop_or_stall.get_token());
+        result =
+            co_await run_process({request, source, nullptr, load_file, sidecars.sidecars}, stop_or_stall.get_token());
       } catch (const Error&) {
         if (!stall.stop_requested()) {
           throw;

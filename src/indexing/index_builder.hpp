@@ -29,13 +29,12 @@ class IndexBuilder {
   /// The film's source must be open on this host. Neither the result nor a permanent failure (`unsupported_media`,
   /// `source_damaged`) derives from an unverified byte or from an unhealthy host. If `source_timeout` is set, a read
   /// that waits for longer throws ErrorCode::swarm_unavailable.
-  Task<IndexedFilm> build_index(FilmId film, std::int64_t source_size, const SidecarFiles& sidecars,
+  Task<IndexedFilm> build_index(FilmId film, IndexRequest request, const SidecarFiles& sidecars,
                                 std::optional<Duration> source_timeout, std::stop_token stop);
 
  private:
   /// Returns nullopt if the worker read corrupt bytes.
-  Task<std::optional<WorkerResult>> run_verified_job(FilmId film, std::int64_t source_size,
-                                                     const SidecarFiles& sidecars,
+  Task<std::optional<WorkerResult>> run_verified_job(FilmId film, IndexRequest request, const SidecarFiles& sidecars,
                                                      std::optional<Duration> source_timeout, std::stop_token stop);
   Task<WorkerResult> run_process(WorkerJob job, std::stop_token stop);
 

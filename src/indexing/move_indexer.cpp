@@ -125,8 +125,11 @@ Task<FilmRecord> MoveIndexer::handle_request(MoveIndexRequest request, RpcContex
     co_return *record;
   }
   require_same_index(*record, request.film);
-  const auto [entry, is_new] =
-      jobs_.try_emplace({record->id, request.source_check}, std::make_shared<Job>(request, Future<FilmRecord>(loop_)));
+  if (request.index_corrections.empty()) {
+    request.index_corrections = record->index_corrections;
+  }
+  const auto [entry, is_new] = jobs_.try_emplace({record->id, request.source_check, request.index_corrections},
+                                                 std::make_shared<Job>(request, Future<FilmRecord>(loop_)));
   const std::shared_ptr<Job> job = entry->second;
   const auto remove_job = [this, removed = job.get()] {
     remove_jobs([removed](const Job& other) { return &other == removed; });
@@ -178,7 +181,9 @@ Task<> MoveIndexer::run_job(std::shared_ptr<Job> job) {
 }
 
 Task<FilmRecord> MoveIndexer::index_film(Job& job) {
-  const auto film = std::make_shared<const FilmRecord>(job.request.film);
+  const auto previous_film = std::make_shared<const FilmRecord>(job.request.film);
+  const auto film = std::make_shared<FilmRecord>(job.request.film);
+  film->index_corrections = job.request.index_corrections;
   const std::stop_token stop = job.cancellation.get_token();
   const ProfileId profile = launcher_.get_profile();
   const TorrentDescription torrent = co_await catalogue_.load_torrent(film->id);
@@ -190,7 +195,7 @@ Task<FilmRecord> MoveIndexer::index_film(Job& job) {
   std::optional<MediaIndex> previous_index = co_await fetch_previous_index(loop_, segments_, film, {profile});
   const TorrentIndexer::MoveOptions options{source_timeout, previous_index.has_value()};
   if (!previous_index) {
-    previous_index = co_await fetch_previous_index(loop_, segments_, film, {film->profile});
+    previous_index = co_await fetch_previous_index(loop_, segments_, previous_film, {film->profile});
   }
   FilmImporter importer(loop_, catalogue_, segments_, profile);
   TorrentIndexer indexer(loop_, source_manager_, catalogue_, importer, builder_, *film, torrent,
@@ -206,7 +211,8 @@ Task<FilmRecord> MoveIndexer::index_film(Job& job) {
                     .state = FilmState::ready,
                     .profile = profile,
                     .info = indexed.info,
-                    .source = indexer.get_source_choice()};
+                    .source = indexer.get_source_choice(),
+                    .index_corrections = film->index_corrections};
   // The catalogue keeps every record in memory.
   target.info.timeline.cuts.reset();
   co_await publish_outputs(loop_, segments_, make_media_index_key(film->id, target.get_track_profile()),

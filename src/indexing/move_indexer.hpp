@@ -22,16 +22,18 @@ enum class SourceCheck {
 struct MoveIndexRequest {
   FilmRecord film;
   SourceCheck source_check = SourceCheck::none;
+  /// Unless this is empty, it replaces FilmRecord::index_corrections.
+  std::string index_corrections;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MoveIndexRequest, film, source_check)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveIndexRequest, film, source_check, index_corrections)
 
 /// Has the film's next owner index it under `profile`, and returns the `target` for move_film_to_profile(), or nullopt
 /// if that takes longer than `timeout`. The work continues while the call is repeated.
 Task<std::optional<FilmRecord>> poll_move_target(Rpc& rpc, const Membership& membership, MoveIndexRequest request,
                                                  ProfileId profile, Duration timeout, std::stop_token stop);
 
-/// Indexes ready films of other profiles under this host's profile, and publishes their objects. It never changes the
-/// catalogue, so a film plays as before meanwhile and after a failure.
+/// Indexes ready films under this host's profile, or with new corrections, and publishes their objects. It never
+/// changes the catalogue, so a film plays as before meanwhile and after a failure.
 class MoveIndexer {
  public:
   MoveIndexer(Rpc& rpc, const Membership& membership, Catalogue& catalogue, SegmentService& segments,
@@ -58,8 +60,8 @@ class MoveIndexer {
   FilmSourceManager& source_manager_;
   IndexBuilder& builder_;
   WorkerLauncher& launcher_;
-  /// The jobs whose result no caller has received yet.
-  std::map<std::pair<FilmId, SourceCheck>, std::shared_ptr<Job>> jobs_;
+  /// The jobs whose result no caller has received yet, by film, check and corrections.
+  std::map<std::tuple<FilmId, SourceCheck, std::string>, std::shared_ptr<Job>> jobs_;
   Subscription catalogue_subscription_;
 };
 

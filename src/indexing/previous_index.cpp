@@ -10,7 +10,7 @@ Task<std::optional<MediaIndex>> fetch_previous_index(EventLoop& loop, SegmentSer
                                                      std::vector<ProfileId> profiles) {
   std::erase(profiles, ProfileId());
   for (const ProfileId& profile : profiles) {
-    const SegmentKey key = make_media_index_key(film->id, make_track_profile(profile, film->get_source_tag()));
+    const SegmentKey key = make_media_index_key(film->id, film->get_track_profile(profile));
     // A fetch that throws does not show that the index is lost.
     const std::optional<Bytes> stored = co_await segments.fetch(key, {.is_exhaustive = true});
     try {

@@ -238,7 +238,8 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
     sidecars_ = sidecars.sidecars;
     if (torrent.appended_file_indexes.empty() || !can_change_source(contents)) {
       const auto timeout = move_options_ ? std::optional(move_options_->source_timeout) : std::nullopt;
-      co_return co_await builder_.build_index(film_.id, source_size, sidecars, timeout, stop);
+      co_return co_await builder_.build_index(film_.id, {source_size, film_.index_corrections}, sidecars, timeout,
+                                              stop);
     }
     OptionalFiles audio_files{source_};
     for (const Sidecar& sidecar : sidecars.sidecars) {
@@ -247,7 +248,8 @@ Task<IndexedFilm> TorrentIndexer::index_file(const TorrentContents& contents, co
       }
     }
     const auto build = [&](std::stop_token attempt) {
-      return builder_.build_index(film_.id, source_size, sidecars, std::nullopt, std::move(attempt));
+      return builder_.build_index(film_.id, {source_size, film_.index_corrections}, sidecars, std::nullopt,
+                                  std::move(attempt));
     };
     auto outcome = co_await run_unless_stalled<IndexedFilm>(loop_, build, audio_files, source_, {0, file.size}, stop);
     if (IndexedFilm* indexed = std::get_if<IndexedFilm>(&outcome)) {

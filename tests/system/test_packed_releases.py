@@ -294,12 +294,3 @@ def test_dvd_title_with_a_missing_part_fails_with_its_name(environment, host):
     with seed_release(environment, "DVD", {"VTS_01_1.VOB": b"1" * 4096, "VTS_01_3.VOB": b"3" * 2048}) as release:
         film = host.wait_until_indexed(host.post_torrent(release.torrent_path))
     assert film["state"] == "failed" and "the torrent lacks VTS_01_2.VOB" in str(film)
-
-
-@pytest.mark.xfail(strict=True, reason="indexing reads only samples of a large program stream")
-def test_dvd_track_between_the_samples_is_found(environment, host, tmp_path):
-    inputs = "-copyts -f lavfi -i testsrc2=s=128x72:r=25:d=80 -itsoffset 43 -f lavfi -i sine=r=48000:d=0.7"
-    video = "-c:v mpeg2video -b:v 8M -minrate 8M -maxrate 8M -bufsize 1800k"
-    run_ffmpeg(f"{inputs} {video} -c:a ac3 -b:a 448k -max_interleave_delta 0 -f dvd", tmp_path / "film.vob")
-    film_id = host.add_film(environment.start_swarm(tmp_path / "film.vob").torrent_path)
-    assert len(host.wait_until_indexed(film_id)["tracks"]) == 1

@@ -1,5 +1,6 @@
 """Hosts whose workers cannot start, whose CPU is starved or whose disk fails."""
 
+import math
 import signal
 import struct
 import sys
@@ -134,7 +135,6 @@ def start_two_installed_hosts(environment: Environment) -> Cluster:
     return cluster
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="only a film's owner can index it")
 def test_indexer_crashes_on_one_of_two_hosts_fail_no_film(environment, sample_film):
     cluster = start_two_installed_hosts(environment)
     torrent_path = environment.start_swarm(sample_film.path, throughput_ratio=1000).torrent_path
@@ -143,11 +143,16 @@ def test_indexer_crashes_on_one_of_two_hosts_fail_no_film(environment, sample_fi
     film_id = cluster.hosts[0].post_torrent(torrent_path)
     for host in cluster.hosts:
         host.wait_until_indexed(film_id)
-    owner, other_host = sorted(cluster.hosts, key=lambda host: not host.list_events("indexing_failed"))
+    # The owner gives the film to the other host before it fails itself.
+    other_host, owner = sorted(
+        cluster.hosts,
+        key=lambda host: min((event["time"] for event in host.list_events("indexing_failed")), default=math.inf),
+    )
     other_host.get_worker_path().unlink()
     other_host.get_worker_path().symlink_to(get_binary("playhead-worker"))
 
     assert owner.wait_until_indexed(owner.post_torrent(torrent_path))["state"] == "ready"
+    assert other_host.list_events("film_indexed") and not owner.list_events("film_indexed")
 
 
 @pytest.mark.parametrize("faulty_count", [1, 2])

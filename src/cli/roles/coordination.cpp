@@ -71,6 +71,8 @@ Json Coordination::describe_host() const {
           {"incomplete_prepared_films", roles_->prepared_films.describe_incomplete_films()}};
 }
 
+bool Coordination::has_viewers(const FilmId& film) const { return roles_->owner_service.has_viewers(film); }
+
 Task<> Coordination::drain() {
   EventLoop& loop = roles_->rpc.get_loop();
   const TimePoint deadline = loop.now() + run_lease;

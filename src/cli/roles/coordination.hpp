@@ -30,6 +30,9 @@ class Coordination {
   /// Returns this host's encoder load and the films that it owns.
   Json describe_host() const;
 
+  /// Returns whether this host owns `film` and knows a playhead of it.
+  bool has_viewers(const FilmId& film) const;
+
   /// Moves this host's films and runs to other hosts. Call it once the membership shows this host as draining.
   Task<> drain();
 

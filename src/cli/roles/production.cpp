@@ -1,6 +1,7 @@
 #include "cli/roles/production.hpp"
 
 #include "indexing/indexing_status.hpp"
+#include "indexing/scan_service.hpp"
 #include "indexing/stored_film_indexes.hpp"
 #include "jobs/initial_backfill.hpp"
 #include "jobs/remux_service.hpp"
@@ -22,10 +23,11 @@ struct Production::Parts {
         launcher(loop, options, get_local_profile(rpc, membership)),
         sources(rpc, source_manager),
         builder(loop, sources, rpc.get_local_host(), launcher),
-        indexer(loop, membership, catalogue, segments, source_manager, builder, rpc.get_local_host(), launcher),
+        indexer(rpc, membership, catalogue, segments, source_manager, builder, launcher),
         move_indexer(rpc, membership, catalogue, segments, source_manager, builder, launcher),
         mover(rpc, membership, catalogue, segments),
         indexes(loop, rpc, membership, catalogue, segments, indexer, mover),
+        scans(rpc, catalogue, indexes, source_manager, launcher),
         encoder_pool(loop, data_directory, launcher, ProcessPool::Kind::encoder),
         remux_pool(loop, data_directory, launcher, ProcessPool::Kind::remux),
         queue({loop, sources, indexes, segments, launcher}, encoder_pool, remux_pool),
@@ -47,6 +49,7 @@ struct Production::Parts {
   MoveIndexer move_indexer;
   ProfileMover mover;
   StoredFilmIndexes indexes;
+  ScanService scans;
   ProcessPool encoder_pool;
   ProcessPool remux_pool;
   SegmentJobQueue queue;

@@ -37,6 +37,8 @@ Json describe_film_record(const FilmRecord& film) {
                         {"tracks", Json::array()},
                         {"alternate_audio", film.info.alternate_audio},
                         {"chapters", film.info.chapters}});
+    const char* unchanged_state = film.is_scanned() ? "confirmed" : "sampled";
+    description["index_state"] = film.index_corrections.empty() ? unchanged_state : "corrected";
     description["poster_url"] = fmt::format("/v1/films/{}/poster", film.id);
     const std::map<RenditionId, std::string> labels = make_track_labels(film.info);
     for (const Rendition& rendition : film.info.renditions) {
@@ -215,7 +217,7 @@ Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& re
     // If no host has the film's profile, the owner makes a poster under its own. The film does not move for that.
     const HostId owner = find_film_owner(context.membership, *film);
     const ProfileId profile = context.membership.get_hosts().at(owner).profile;
-    key = make_poster_key(film->id, make_track_profile(profile, film->get_source_tag()));
+    key = make_poster_key(film->id, film->get_track_profile(profile));
     if (profile != film->profile) {
       poster = co_await fetch_poster(context.segments, key, failure);
     }

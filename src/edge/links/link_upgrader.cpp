@@ -25,7 +25,7 @@ Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiReq
     co_await move_if_incomplete(film, *claims.plain_rendition, request.disconnected);
     film = catalogue_.find_film(claims.film);
   }
-  if (!claims.plain_rendition || !film || film->profile == get_encoder_profile(claims.profile)) {
+  if (!claims.plain_rendition || !film || film->get_track_profile() == claims.profile) {
     co_return co_await handler(request);
   }
   const std::string_view target = request.http.target;
@@ -38,7 +38,11 @@ Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiReq
     }
     co_return make_retry_redirect(error, name);
   }
-  claims.profile = make_track_profile(film->profile, get_source_tag(claims.profile));
+  // The handler refuses a link to another source.
+  if (film->get_source_tag() != get_source_tag(claims.profile)) {
+    co_return co_await handler(request);
+  }
+  claims.profile = film->get_track_profile();
   if (claims.plain_rendition != auto_rendition && film->info.find_rendition(*claims.plain_rendition) == nullptr) {
     claims.plain_rendition = film->info.renditions.front().id;
   }

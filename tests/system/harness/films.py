@@ -13,9 +13,10 @@ class Film:
     # The back end for compute_reference: "simulated" or "x264".
     encoder: str
 
-    def compute_reference(self, rendition: str, index: int | None) -> bytes:
+    def compute_reference(self, rendition: str, index: int | None, is_scanned: bool = False) -> bytes:
         """Return the output of `playhead reference`; an index of None selects the init segment."""
         selection = ["--init"] if index is None else ["--index", str(index)]
+        selection += ["--scan"] if is_scanned else []
         options = format_options({"rendition": rendition, "encoder": self.encoder})
         return run_command(get_binary("playhead"), "reference", self.path, *options, *selection)
 

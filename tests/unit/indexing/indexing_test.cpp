@@ -97,7 +97,7 @@ TEST_F(IndexingTest, IndexesAFilmThatWasAddedBeforeTheStartAndThenLeavesItsSwarm
   start_production();
 
   expect_reference_index_saved();
-  EXPECT_THAT(segments.publication_order, testing::ElementsAre("360p", "audio-0", "source", "index"));
+  EXPECT_THAT(segments.publication_order, testing::ElementsAre("360p", "audio-0", "audio-0-source", "source", "index"));
   wait_until([this] { return !is_source_open(); });
   EXPECT_THAT(list_children(), testing::IsEmpty());
 }

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "media/container/index/indexer.hpp"
+#include "media/container/scan/source_scan.hpp"
 #include "sim/film/synthetic_film.hpp"
 #include "support/recording_reader.hpp"
 
@@ -29,6 +30,13 @@ TEST_P(SyntheticIndexTest, RangesCoverEachSegmentFromItsKeyframe) {
       ++index;
     }
   }
+}
+
+TEST_P(SyntheticIndexTest, AScanConfirmsTheIndex) {
+  sim::SyntheticFilm film({.seed = 1, .duration_s = 600, .size_bytes = 30'000'000, .container = GetParam()});
+  const ScanResult result = scan_source(film, build_media_index(film), "");
+  EXPECT_EQ(result.corrections, "");
+  EXPECT_NEAR(result.source_bits_per_second, 350'000, 100'000);
 }
 
 TEST_P(SyntheticIndexTest, ReadsOnlyTheHeaderTheIndexAndTheLastFrame) {

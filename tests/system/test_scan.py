@@ -1,0 +1,91 @@
+"""A kept film is scanned once, and moves only if its sampled index was wrong."""
+
+import shutil
+import time
+
+import pytest
+
+from harness import Film, make_sample_film, run_command, send_request, wait_until
+
+CONFIG = {"encoder.backend": "x264", "encoder.scan_delay_s": 0.5}
+
+
+def get_film(host, film_id):
+    return host.call_api("GET", f"/v1/films/{film_id}")
+
+
+def wait_for_index_state(host, film_id, state):
+    wait_until(lambda: get_film(host, film_id)["index_state"] == state, f"index_state {state}")
+    return get_film(host, film_id)
+
+
+@pytest.fixture(scope="module")
+def sparse_track_film(tmp_path_factory):
+    """A DVD whose only sound, at 43 s, lies between the samples of indexing."""
+    path = tmp_path_factory.mktemp("dvd") / "film.vob"
+    inputs = "-copyts -f lavfi -i testsrc2=s=128x72:r=25:d=80 -itsoffset 43 -f lavfi -i sine=r=48000:d=0.7"
+    video = "-c:v mpeg2video -b:v 8M -minrate 8M -maxrate 8M -bufsize 1800k"
+    run_command("ffmpeg", *f"-v error {inputs} {video} -c:a ac3 -b:a 448k -max_interleave_delta 0 -f dvd".split(), path)
+    return Film(path, "x264")
+
+
+def test_right_index_is_confirmed_without_a_move(environment, tmp_path):
+    film = make_sample_film(tmp_path / "film.mkv", 12, "320x180")
+    host = environment.start_host(CONFIG)
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=1000).torrent_path)
+    viewing = host.open_viewing(film_id, 0, "source")
+
+    description = wait_for_index_state(host, film_id, "confirmed")
+
+    assert viewing.fetch_segment(0) == film.compute_reference("source", 0)
+    bit_count = 8 * sum(len(film.compute_reference("source", index)) for index in range(description["segment_count"]))
+    (source,) = (rendition for rendition in description["renditions"] if rendition["id"] == "source")
+    assert source["bits_per_second"] == pytest.approx(bit_count / description["duration_s"], rel=0.03)
+    host.stop()
+    host.start()
+    time.sleep(4 * CONFIG["encoder.scan_delay_s"])
+    assert len(host.list_events("film_scanned")) == 1 and not host.list_events("film_moved")
+
+
+def test_film_moves_to_its_corrected_index_when_its_viewer_has_left(environment, sparse_track_film):
+    host = environment.start_host(CONFIG | {"encoder.scan_delay_s": 3600})
+    swarm = environment.start_swarm(sparse_track_film.path, throughput_ratio=1000)
+    film_id = host.add_film(swarm.torrent_path)
+    assert get_film(host, film_id)["tracks"] == []
+    link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "rendition": "360p", "plain": True})
+    host.stop()
+    host.config |= CONFIG | {"encoder.scan_delay_s": 2}
+    host.start()
+    viewing = host.open_viewing(film_id, 42)
+
+    def has_corrected_index():
+        viewing.send_statement(state="paused")
+        return len(host.list_events("film_indexed")) == 2
+
+    wait_until(has_corrected_index, "the corrected index")
+    time.sleep(2)
+    assert get_film(host, film_id)["index_state"] == "sampled"
+    assert viewing.fetch_segment(21) == sparse_track_film.compute_reference("360p", 21)
+    viewing.close()
+
+    assert [track["id"] for track in wait_for_index_state(host, film_id, "corrected")["tracks"]] == ["audio-0"]
+    expected = sparse_track_film.compute_reference("audio-0", 21, is_scanned=True)
+    assert host.open_viewing(film_id, 42).fetch_segment(21, "audio-0") == expected
+    assert "audio-0" in send_request("GET", link["playlist_url"]).text
+
+    # A lost index is made again with its corrections, and without another scan.
+    host.stop()
+    shutil.rmtree(host.data_directory / "segments")
+    host.start()
+    assert host.open_viewing(film_id, 42).fetch_segment(21, "audio-0") == expected
+    assert len(host.list_events("film_scanned")) == 1
+
+
+def test_one_host_of_a_fleet_scans_and_all_serve_the_corrected_index(environment, sparse_track_film):
+    cluster = environment.start_cluster(3, CONFIG)
+    film_id = cluster.add_film(environment.start_swarm(sparse_track_film.path, throughput_ratio=1000).torrent_path)
+    expected = sparse_track_film.compute_reference("audio-0", 21, is_scanned=True)
+    for host in cluster.hosts:
+        wait_for_index_state(host, film_id, "corrected")
+        assert host.open_viewing(film_id, 42).fetch_segment(21, "audio-0") == expected
+    assert sum(len(host.list_events("film_scanned")) for host in cluster.hosts) == 1
