@@ -24,6 +24,7 @@ VIEWERS_PER_HOST = 15
 UNSAVED_VIEWER_FRACTION = 0.13
 SMALL_UNIT_TORRENTS = [(256 * KIB, "v1"), (256 * KIB, "v1"), (2 * MIB, "v2"), (4 * MIB, "hybrid")]
 SEEK_BAR_TOLERANCE_S = 15
+SLOW_HOST_FRACTION = 0.02
 H264_FILM_FRACTION = 0.7
 REAL_CLIENT_MIX = {"bursty_fraction": 0.75, "delayed_fraction": 0.2, "tracker_min_interval_s": 300}
 PEER_VARIANT_MIX = {"skipping_fraction": 0.1, "whole_block_fraction": 0.1, "super_seeding_fraction": 0.1}
@@ -381,6 +382,38 @@ def make_evening_overlapping_faults(rng: random.Random, host_count: int) -> Json
     return workload | {"faults": faults}
 
 
+def make_sites(rng: random.Random, host_count: int, viewer_host_count: int | None = None) -> Json:
+    """evening-library in three sites, with the viewers of viewer_host_count hosts."""
+    workload = make_evening_library(rng, viewer_host_count or host_count)
+    workload["hosts"] = {"count": host_count, "site_count": min(3, host_count), "site_rtt_ms": 20}
+    return workload
+
+
+def make_sites_outage(rng: random.Random, host_count: int, loses_power: bool) -> Json:
+    workload = make_sites(rng, host_count)
+    site = rng.randrange(workload["hosts"]["site_count"])
+    return workload | {"faults": [make_action(60, "stop_site", site=site, for_s=90, loses_power=loses_power)]}
+
+
+def make_sites_slow(rng: random.Random, host_count: int) -> Json:
+    """From 60 s on, 2% of the hosts, and at least one, are slow for each cause."""
+    hosts = rng.sample(range(host_count), min(host_count, 3 * max(1, round(host_count * SLOW_HOST_FRACTION))))
+    causes = cycle(["cpu", "disk", "loss"])
+    faults = [make_action(60, "slow_host", host=host, cause=next(causes)) for host in hosts]
+    return make_sites(rng, host_count) | {"faults": faults}
+
+
+def make_sites_restart(rng: random.Random, host_count: int) -> Json:
+    return make_sites(rng, host_count) | {"faults": [make_action(40, "restart_hosts", interval_s=180 / host_count)]}
+
+
+def make_sites_resize(rng: random.Random, host_count: int, fault_type: str) -> Json:
+    """The second half of the hosts starts or stops within 90 s. The viewers are those of the smaller fleet."""
+    hosts = list(range(host_count, 2 * host_count))
+    fault = make_action(50, fault_type, hosts=hosts, interval_s=90 / host_count)
+    return make_sites(rng, 2 * host_count, host_count) | {"faults": [fault]}
+
+
 def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json]]:
     within_budget, over_budget = ["720p", "720p", "480p"], ["480p", "480p", "360p", "480p", "360p"]
     competition = {"throughput_ratio": 16, "seeder_fraction": 1, "upload_slots": 4, "leecher_count": 7}
@@ -413,6 +446,13 @@ def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json
         "evening-release-loss": partial(make_evening_release_loss, host_count=host_count),
         "evening-faults": partial(make_evening_faults, host_count=host_count),
         "evening-faults-overlapping": partial(make_evening_overlapping_faults, host_count=host_count),
+        "sites": partial(make_sites, host_count=host_count),
+        "sites-outage": partial(make_sites_outage, host_count=host_count, loses_power=False),
+        "sites-power-loss": partial(make_sites_outage, host_count=host_count, loses_power=True),
+        "sites-slow": partial(make_sites_slow, host_count=host_count),
+        "sites-restart": partial(make_sites_restart, host_count=host_count),
+        "sites-doubling": partial(make_sites_resize, host_count=(host_count + 1) // 2, fault_type="start_hosts"),
+        "sites-halving": partial(make_sites_resize, host_count=(host_count + 1) // 2, fault_type="stop_hosts"),
     }
 
 
@@ -420,7 +460,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--hosts", type=int, default=6, help="host count of premiere and the evening workloads")
+    parser.add_argument("--hosts", type=int, default=6, help="host count of premiere, evening-* and sites-*")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     for name, generate in list_generators(arguments.hosts).items():

@@ -1,5 +1,6 @@
 # The host finds the worker beside itself and the pages in ../share, so these directories are not configurable.
 install(TARGETS playhead playhead-sim playhead-worker DESTINATION bin)
+install(TARGETS playhead-sim-slow-disk DESTINATION lib/playhead)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/share/playhead DESTINATION share)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/playhead)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/playhead)

@@ -4,3 +4,7 @@ endforeach()
 
 add_executable(playhead-sim main.cpp)
 target_link_libraries(playhead-sim PRIVATE playhead_sim_bench)
+
+add_library(playhead-sim-slow-disk MODULE slow_disk/slow_disk.cpp)
+set_target_properties(playhead-sim-slow-disk PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/playhead)
+add_dependencies(playhead-sim playhead-sim-slow-disk)

@@ -23,7 +23,8 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   FleetOptions fleet = options.fleet;
   fleet.hosts = workload.hosts;
   fleet.log_directory = options.output_directory / "logs";
-  fleet.allows_partitions = std::ranges::count(workload.faults, FaultType::partition, &Fault::type) > 0;
+  fleet.faults = workload.faults;
+  fleet.seed = workload.seed;
   fleet.settings.insert(fleet.settings.begin(), {"log_level=debug", "encoder.backend=simulated"});
   // No host may stay in the swarm of a film without viewers, or fetch from it. That of a kept film would be asked for
   // the bytes that are left out.
@@ -35,6 +36,10 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
     fleet.settings.insert(fleet.settings.begin(),
                           {"encoder.simulated_cost=sleep", "encoder.prestart_workers=false", "http.thread_count=0",
                            fmt::format("encoder.simulated_byte_divisor={}", options.scale->byte_divisor)});
+    // Like every other setting, these are the proxy's defaults, in the run's scale.
+    fleet.optional_settings.insert(fleet.optional_settings.end(),
+        {fmt::format("cluster.repair_bytes_per_second={}", std::max(20'000'000 / options.scale->byte_divisor, 100'000L)),
+         fmt::format("cluster.repair_min_segment_bytes={}", 524'288 / options.scale->byte_divisor)});
   }
   return fleet;
 }
@@ -111,8 +116,8 @@ class Benchmark {
                                                  .seed = workload_.seed,
                                                  .duration_s = workload_.duration_s,
                                                  .warmup_s = workload_.warmup_s,
-                                                 .host_count = workload_.hosts.count,
-                                                 .encoder_budget = workload_.hosts.encoder_budget,
+                                                 .host_count = workload_.hosts.count, .site_count = workload_.hosts.site_count,
+ .encoder_budget = workload_.hosts.encoder_budget,
                                                  .has_store_quota = workload_.hosts.store_quota_bytes.has_value(),
                                                  .is_isolated = options_.fleet.is_isolated,
                                                  .scale = options_.scale,
@@ -184,11 +189,10 @@ class Benchmark {
 
   Task<> add_film(std::size_t film_index, SwarmIndex swarm) {
     const Subscription permit = co_await indexing_limit_.acquire();
-    const std::vector<std::string>& urls = viewers_.host_urls;
-    const std::vector targets = options_.fleet.is_isolated ? urls : std::vector{urls[film_index % urls.size()]};
-    for (const std::string& url : targets) {
+    const std::vector<const FleetHost*> hosts = fleet_.list_initial_hosts();
+    for (const FleetHost* host : options_.fleet.is_isolated ? hosts : std::vector{hosts[film_index % hosts.size()]}) {
       const TimePoint start_time = loop_.now();
-      const FilmId id = co_await fleet_.get_admin_client().add_film(url, swarms_.make_metainfo(swarm));
+      const FilmId id = co_await fleet_.get_admin_client().add_film(host->url, swarms_.make_metainfo(swarm));
       recorder_.record_event("film_ready", {{"film", id}, {"index_s", loop_.now() - start_time}});
     }
     swarms_.set_online(swarm, !workload_.films[film_index].is_kept);
@@ -241,8 +245,10 @@ class Benchmark {
   std::vector<Future<>> start_tasks(TimePoint start_time, TimePoint end_time) {
     std::vector<Future<>> tasks;
     for (const FleetHost* host : local_hosts_) {
-      sampler_->add_host_process(host->index, *host->process->get_pid());
-      tasks.push_back(start_task(loop_, count_messages(*host, end_time)));
+      if (!host->is_initially_absent) {
+        sampler_->add_host_process(host->index, *host->process->get_pid());
+        tasks.push_back(start_task(loop_, count_messages(*host, end_time)));
+      }
     }
     for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
       tasks.push_back(start_task(loop_, faults_->inject_fault(index, start_time)));

@@ -9,7 +9,7 @@ struct BenchmarkOptions {
   std::filesystem::path workload_file;
   std::filesystem::path output_directory;
   std::optional<Scale> scale;
-  /// The workload supplies `hosts` and `allows_partitions`.
+  /// The workload supplies `hosts`, `faults` and `seed`.
   FleetOptions fleet;
 };
 

@@ -13,6 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// That of the kernel's CPU bandwidth control.
+constexpr Duration cpu_period = 100ms;
+
 fs::path get_snapshot_directory(const FleetHost& host) { return host.data_directory.string() + "-old"; }
 
 /// Segment and chunk files are never modified in place, so links to them keep their state.
@@ -34,6 +37,9 @@ bool is_host_fault(const Fault& fault) {
   return !is_swarm_fault(fault) && fault.type != FaultType::partition && fault.type != FaultType::stop_etcd;
 }
 
+/// Each part of a split run applies it, because each relays the calls to its own hosts.
+bool is_packet_loss(const Fault& fault) { return fault.type == FaultType::slow_host && fault.cause == SlowCause::loss; }
+
 /// Changes the file in place, as a failing disk would, after separating it from its other links.
 void flip_byte(const fs::path& path, std::uint64_t random_value) {
   if (fs::hard_link_count(path) > 1) {
@@ -52,7 +58,7 @@ void flip_byte(const fs::path& path, std::uint64_t random_value) {
 }  // namespace
 
 FaultInjector::FaultInjector(Targets targets, const Workload& workload)
-    : targets_(std::move(targets)), faults_(workload.faults), random_(workload.seed) {
+    : targets_(std::move(targets)), hosts_spec_(workload.hosts), faults_(workload.faults), random_(workload.seed) {
   for (const FleetHost* host : targets_.fleet.list_local_hosts()) {
     const auto restores_disk = [host](const Fault& fault) {
       return fault.disk == DiskState::old && fault.host.value_or(host->index) == host->index;
@@ -75,7 +81,10 @@ Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time
   Json fields = {{"type", get_name(fault.type)}, {"fault_index", fault_index}, {"for_s", duration_s}};
   if (is_host_fault(fault)) {
     fields["host_index"] = fault.host ? *fault.host : targets_.find_busiest_host();
-    fields["is_permanent"] = fault.type == FaultType::kill_host && !fault.restart_after_s;
+    fields["is_permanent"] = (fault.type == FaultType::kill_host && !fault.restart_after_s) || fault.type == FaultType::stop_hosts;
+    if (fault.type == FaultType::slow_host) {
+      fields["cause"] = get_name(fault.cause);
+    }
   } else if (fault.type == FaultType::partition) {
     fields["hosts"] = fault.hosts;
   } else if (is_swarm_fault(fault) && targets_.films.find_swarm(fault.film_index)) {
@@ -84,7 +93,7 @@ Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time
   targets_.recorder.record_event("fault", fields);
   if (!is_host_fault(fault)) {
     co_await apply_fleet_fault(fault);
-  } else if (const int host_index = fields.at("host_index"); hosts_[host_index].process) {
+  } else if (const int host_index = fields.at("host_index"); hosts_[host_index].process || is_packet_loss(fault)) {
     co_await apply_host_fault(fault, host_index);
   }
   co_await sleep_until(fault.at_s + duration_s);
@@ -97,10 +106,10 @@ Task<> FaultInjector::apply_fleet_fault(Fault fault) {
   } else if (fault.type == FaultType::partition) {
     const Subscription partition = targets_.fleet.add_partition(fault.hosts);
     co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
-  } else if (auto& etcd = targets_.fleet.get_etcd()) {
-    etcd->kill();
+  } else {
+    std::ranges::for_each(targets_.fleet.get_etcd_members(), &LoggedProcess::kill);
     co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
-    etcd->start();
+    std::ranges::for_each(targets_.fleet.get_etcd_members(), &LoggedProcess::start);
   }
 }
 
@@ -120,6 +129,18 @@ Task<> FaultInjector::apply_host_fault(Fault fault, int host_index) {
     hosts_[host_index].process->set_paused(true);
     co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
     hosts_[host_index].process->set_paused(false);
+  } else if (fault.type == FaultType::stop_site) {
+    co_await stop_site_host(fault, host_index);
+  } else if (fault.type == FaultType::slow_host) {
+    co_await slow_host(fault, host_index);
+  } else if (fault.type == FaultType::restart_hosts || fault.type == FaultType::stop_hosts) {
+    co_await hosts_[host_index].process->terminate(targets_.loop);
+    if (fault.restart_after_s) {
+      co_await targets_.loop.sleep_for(from_seconds(*fault.restart_after_s));
+      start_host(host_index);
+    }
+  } else if (fault.type == FaultType::start_hosts) {
+    start_host(host_index);
   } else if (fault.type == FaultType::kill_encoder) {
     if (const auto encoders = targets_.sampler.list_active_encoders(host_index, Duration::max()); !encoders.empty()) {
       ::kill(encoders.front(), SIGKILL);
@@ -146,8 +167,59 @@ Task<> FaultInjector::kill_host(Fault fault, int host_index) {
   }
   if (fault.restart_after_s) {
     co_await targets_.loop.sleep_for(kill_time + from_seconds(*fault.restart_after_s) - targets_.loop.now());
-    host.process->start();
-    targets_.sampler.add_host_process(host_index, *host.process->get_pid());
+    start_host(host_index);
+  }
+}
+
+void FaultInjector::start_host(int host_index) {
+  LoggedProcess& process = *hosts_[host_index].process;
+  process.start();
+  targets_.sampler.add_host_process(host_index, *process.get_pid());
+}
+
+/// A stopped process is as silent as a site without power or network: it neither answers nor refuses.
+Task<> FaultInjector::stop_site_host(Fault fault, int host_index) {
+  LoggedProcess& process = *hosts_[host_index].process;
+  // The fault of a site's first host includes the site's member of etcd.
+  LoggedProcess* etcd = host_index < hosts_spec_.site_count ? targets_.fleet.find_etcd_member(host_index) : nullptr;
+  const auto set_paused = [&](bool is_paused) {
+    process.set_paused(is_paused);
+    if (etcd != nullptr) {
+      etcd->set_paused(is_paused);
+    }
+  };
+  set_paused(true);
+  co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
+  if (!fault.loses_power) {
+    set_paused(false);
+    co_return;
+  }
+  if (etcd != nullptr) {
+    etcd->kill();
+    etcd->start();
+  }
+  process.kill();
+  start_host(host_index);
+}
+
+Task<> FaultInjector::slow_host(Fault fault, int host_index) {
+  EventLoop& loop = targets_.loop;
+  const TimePoint end_time = loop.now() + from_seconds(fault.for_s);
+  if (fault.cause == SlowCause::disk) {
+    targets_.fleet.set_sync_delay(host_index, from_seconds(fault.sync_delay_s));
+    co_await loop.sleep_for(end_time - loop.now());
+    targets_.fleet.set_sync_delay(host_index, {});
+  } else if (fault.cause == SlowCause::loss) {
+    targets_.fleet.set_loss_probability(host_index, fault.loss_fraction);
+    co_await loop.sleep_for(end_time - loop.now());
+    targets_.fleet.set_loss_probability(host_index, 0);
+  }
+  const Duration run_time = from_seconds(to_seconds(cpu_period) * fault.run_fraction);
+  while (fault.cause == SlowCause::cpu && loop.now() < end_time) {
+    hosts_[host_index].process->set_paused(true);
+    co_await loop.sleep_for(cpu_period - run_time);
+    hosts_[host_index].process->set_paused(false);
+    co_await loop.sleep_for(run_time);
   }
 }
 

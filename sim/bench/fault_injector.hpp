@@ -30,10 +30,14 @@ class FaultInjector {
   Task<> apply_host_fault(Fault fault, int host_index);
   void apply_swarm_fault(const Fault& fault) const;
   Task<> kill_host(Fault fault, int host_index);
+  Task<> stop_site_host(Fault fault, int host_index);
+  Task<> slow_host(Fault fault, int host_index);
+  void start_host(int host_index);
   void corrupt_segments(int host_index, int count);
   void corrupt_source(int host_index, int count);
 
   Targets targets_;
+  HostsSpec hosts_spec_;
   const std::vector<Fault>& faults_;
   const std::vector<FleetHost>& hosts_ = targets_.fleet.get_hosts();
   std::mt19937_64 random_;

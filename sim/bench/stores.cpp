@@ -33,11 +33,13 @@ Presaver::Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder)
     : is_isolated_(is_isolated),
       has_library_(fleet.accepts_setting("store.library_fraction=0.5")),
       recorder_(recorder) {
-  for (const FleetHost& host : fleet.get_hosts()) {
-    host_ids_.push_back(host.id);
-    hosts_[host.id] = &host;
+  std::vector<HostInfo> infos;
+  for (const FleetHost* host : fleet.list_initial_hosts()) {
+    host_ids_.push_back(host->id);
+    hosts_[host->id] = host;
+    infos.push_back({.id = host->id, .site = host->site});
   }
-  rendezvous_ = RendezvousHash(host_ids_);
+  placement_ = HostPlacement(std::move(infos));
 }
 
 void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const {
@@ -82,13 +84,13 @@ ByteSet Presaver::presave_source(const FilmId& film, const Torrent& torrent, con
 }
 
 const FleetHost& Presaver::find_owner(const FilmId& film) const {
-  return *hosts_.at(rendezvous_.rank_hosts(film.value, 1).at(0));
+  return *hosts_.at(placement_.rank_hosts(film.value, 1).at(0));
 }
 
 std::vector<const FleetHost*> Presaver::list_replica_hosts(const SegmentKey& key) const {
   const std::vector<HostId> ids = has_library_ && is_source_track(key.track)
-                                      ? rendezvous_.rank_hosts(key.track.film.value, get_copy_count(host_ids_.size()))
-                                      : find_replica_hosts(rendezvous_, key);
+                                      ? placement_.rank_storage_hosts(key.track.film.value, get_copy_count(host_ids_.size()))
+                                      : placement_.rank_storage_hosts(SegmentShard(key).get_rendezvous_key(), replica_count);
   std::vector<const FleetHost*> replica_hosts;
   for (const HostId& id : is_isolated_ ? host_ids_ : ids) {
     replica_hosts.push_back(hosts_.at(id));

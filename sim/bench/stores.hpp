@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/membership/rendezvous.hpp"
+#include "cluster/membership/host_placement.hpp"
 #include "sim/check/reference_film.hpp"
 #include "sim/fleet/fleet.hpp"
 #include "sim/swarm/torrent.hpp"
@@ -29,7 +29,7 @@ class Presaver {
 
   std::vector<HostId> host_ids_;
   std::map<HostId, const FleetHost*> hosts_;
-  RendezvousHash rendezvous_;
+  HostPlacement placement_;
   bool is_isolated_;
   /// Release 0.2.0 has no library, and places a film's chunks as it does segments.
   bool has_library_;

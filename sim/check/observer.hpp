@@ -54,6 +54,8 @@ std::unique_ptr<Observer> make_encoder_figures();
 std::unique_ptr<Observer> make_resource_figures();
 std::unique_ptr<Observer> make_refusal_figures();
 std::unique_ptr<Observer> make_stall_figures();
+std::unique_ptr<Observer> make_slow_host_figures();
+std::unique_ptr<Observer> make_site_crossing_figures();
 std::unique_ptr<Observer> make_swarm_figures();
 std::unique_ptr<Observer> make_wait_figures();
 /// It adds their causes to the waits of make_wait_figures().

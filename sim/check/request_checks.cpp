@@ -92,7 +92,7 @@ class GenerationCheck : public Observer {
 class HoldCheck : public Observer {
  public:
   void observe(const Event& event, CheckContext& context) override {
-    if (event.name.starts_with("fault") && event.get("type") == "pause_host") {
+    if (event.name.starts_with("fault") && (event.get("type") == "pause_host" || event.get("type") == "stop_site")) {
       paused_until_[event.get_host()] = event.name == "fault" ? infinite_time : event.time;
     } else if (event.name == "part_checked") {
       max_hold_s_ = std::max(max_hold_s_, event.get<double>("max_hold_s"));

@@ -12,6 +12,7 @@ namespace playhead::sim {
 namespace {
 
 constexpr Duration start_timeout = 2min;
+constexpr int max_etcd_member_count = 5;
 
 /// Each address is a random one of 127.254.0.0/16, so no other socket takes its port while the process is down.
 HostPort find_free_address() {
@@ -70,9 +71,8 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
   }
   std::erase_if(options_.optional_settings, [this](const std::string& setting) { return !accepts_setting(setting); });
   admin_.emplace(loop, make_token("admin"));
-  if (options_.allows_partitions) {
-    relay_.emplace();
-  }
+  has_site_labels_ = options_.hosts.site_count > 1 && accepts_setting("cluster.site=site-0");
+  configure_relay();
   options_.split.validate(options_.hosts.count);
   etcd_url_ = options_.hosts.count > 1 && !options_.is_isolated ? configure_etcd() : "";
   if (options_.split.is_enabled() && etcd_url_.empty() && !options_.split.start_time_s) {
@@ -81,6 +81,29 @@ Fleet::Fleet(EventLoop& loop, FleetOptions options)
   std::vector<std::vector<int>> cpu_sets = assign_cpus(options_);
   for (int index = 0; index < options_.hosts.count; ++index) {
     add_host(index, cpu_sets);
+  }
+  if (relay_) {
+    relay_->start();
+  }
+}
+
+bool Fleet::may_become_slow(int host_index, SlowCause cause) const {
+  return std::ranges::any_of(options_.faults, [&](const Fault& fault) {
+    return fault.type == FaultType::slow_host && fault.cause == cause && fault.host.value_or(host_index) == host_index;
+  });
+}
+
+std::filesystem::path Fleet::get_sync_delay_path(int host_index) const {
+  return directory_ / fmt::format("host-{}-sync-delay", host_index);
+}
+
+void Fleet::configure_relay() {
+  const HostsSpec& hosts = options_.hosts;
+  const auto needs_relay = [](const Fault& fault) {
+    return fault.type == FaultType::partition || (fault.type == FaultType::slow_host && fault.cause == SlowCause::loss);
+  };
+  if (hosts.site_rtt_ms > 0 || hosts.link_mbit_s > 0 || std::ranges::any_of(options_.faults, needs_relay)) {
+    relay_.emplace(NetworkRelay::Options{from_seconds(hosts.site_rtt_ms / 1000), hosts.link_mbit_s * 1e6 / 8, options_.seed});
   }
 }
 
@@ -94,21 +117,30 @@ HostPort Fleet::get_bind_address(const HostPort& address) const {
   return {options_.split.is_enabled() ? options_.split.resolve_bind_address() : address.host, address.port};
 }
 
+/// Member i is in site i. With an even number of sites, one more member is outside of them.
 std::string Fleet::configure_etcd() {
   const Split& split = options_.split;
-  const HostPort address =
-      split.is_enabled() ? HostPort{split.client_machines.at(0), split.first_port} : find_free_address();
-  std::string url = "http://" + address.to_string();
-  if (split.runs_etcd()) {
-    const std::string peer_url = "http://" + find_free_address().to_string();
-    etcd_.emplace(ChildOptions{{find_etcd_program(), "--data-dir", directory_ / "etcd", "--listen-client-urls",
-                                "http://" + get_bind_address(address).to_string(), "--advertise-client-urls", url,
-                                "--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url,
-                                "--initial-cluster", "default=" + peer_url}},
-                  options_.log_directory / "etcd.log");
-    etcd_->start();
+  const int member_count = split.is_enabled() ? 1 : std::min(options_.hosts.site_count / 2 * 2 + 1, max_etcd_member_count);
+  std::vector<std::string> peer_urls;
+  std::vector<std::string> members;
+  for (int index = 0; index < member_count; ++index) {
+    members.push_back(fmt::format("member-{}={}", index, peer_urls.emplace_back("http://" + find_free_address().to_string())));
   }
-  return url;
+  std::vector<std::string> urls;
+  for (int index = 0; index < member_count; ++index) {
+    const HostPort address =
+        split.is_enabled() ? HostPort{split.client_machines.at(0), split.first_port} : find_free_address();
+    const std::string& url = urls.emplace_back("http://" + address.to_string());
+    const std::string name = index == 0 ? "etcd" : fmt::format("etcd-{}", index);
+    if (split.runs_etcd()) {
+      etcd_members_.emplace_back(ChildOptions{{find_etcd_program(), "--name", fmt::format("member-{}", index), "--data-dir", directory_ / name, "--listen-client-urls",
+                                "http://" + get_bind_address(address).to_string(), "--advertise-client-urls", url,
+                                "--listen-peer-urls", peer_urls[index], "--initial-advertise-peer-urls", peer_urls[index],
+                                "--initial-cluster", fmt::format("{}", fmt::join(members, ","))}},
+                  options_.log_directory / (name + ".log")).start();
+    }
+  }
+  return fmt::format("{}", fmt::join(urls, ","));
 }
 
 void Fleet::add_host(int index, std::vector<std::vector<int>>& free_cpu_sets) {
@@ -118,13 +150,22 @@ void Fleet::add_host(int index, std::vector<std::vector<int>>& free_cpu_sets) {
   };
   const HostPort address = choose_address(0);
   const HostPort advertised = relay_ ? choose_address(1) : address;
-  FleetHost& host = hosts_.emplace_back(index, "http://" + address.to_string(), HostId(advertised.to_string()),
-                                        directory_ / fmt::format("host-{}", index));
+  const bool relays_viewers = options_.hosts.link_mbit_s > 0 || may_become_slow(index, SlowCause::loss);
+  const int site_index = options_.hosts.get_site_index(index);
+  FleetHost& host = hosts_.emplace_back(index, "http://" + (relays_viewers ? advertised : address).to_string(), HostId(advertised.to_string()),
+                                        directory_ / fmt::format("host-{}", index),
+                                        has_site_labels_ ? fmt::format("site-{}", site_index) : "");
+  host.is_initially_absent = std::ranges::any_of(options_.faults, [index](const Fault& fault) {
+    return fault.type == FaultType::start_hosts && fault.host == index;
+  });
+  if (relay_) {
+    relay_->add_host(host.id, site_index);
+  }
   if (!split.runs_host(index)) {
     return;
   }
   if (relay_) {
-    relay_->add_host(host.id, get_bind_address(advertised), address);
+    relay_->add_listener(host.id, get_bind_address(advertised), address);
   }
   configure_process(host, get_bind_address(address), std::move(free_cpu_sets.back()));
   free_cpu_sets.pop_back();
@@ -148,9 +189,18 @@ void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, std
     settings.insert(settings.end(),
                     {"swarm.dht_bootstrap_nodes=", "swarm.local_discovery=false", "swarm.port_mapping=false"});
   }
+  if (!host.site.empty()) {
+    settings.push_back("cluster.site=" + host.site);
+  }
   settings.insert(settings.end(), options_.optional_settings.begin(), options_.optional_settings.end());
   settings.insert(settings.end(), options_.settings.begin(), options_.settings.end());
   ChildOptions child{.arguments = {options_.playhead_binary, "serve"}, .cpus = std::move(cpus)};
+  if (may_become_slow(host.index, SlowCause::disk)) {
+    const std::filesystem::path library =
+        std::filesystem::canonical(get_executable_directory() / "../lib/playhead/playhead-sim-slow-disk.so");
+    child.arguments.insert(child.arguments.begin(), {"env", "LD_PRELOAD=" + library.string(),
+                           "PLAYHEAD_SIM_SYNC_DELAY_FILE=" + get_sync_delay_path(host.index).string()});
+  }
   for (const std::string& setting : settings) {
     child.arguments.insert(child.arguments.end(), {"--set", setting});
   }
@@ -168,8 +218,27 @@ std::vector<const FleetHost*> Fleet::list_local_hosts() const {
   return local_hosts;
 }
 
+std::vector<const FleetHost*> Fleet::list_initial_hosts() const {
+  std::vector<const FleetHost*> initial_hosts;
+  for (const FleetHost& host : hosts_) {
+    if (!host.is_initially_absent) {
+      initial_hosts.push_back(&host);
+    }
+  }
+  if (initial_hosts.empty()) {
+    throw Error(ErrorCode::bad_request, "$.faults: start_hosts must leave at least one host to run from the start");
+  }
+  return initial_hosts;
+}
+
+LoggedProcess* Fleet::find_etcd_member(int site_index) {
+  const bool is_in_site = !options_.split.is_enabled() && site_index < std::ssize(etcd_members_);
+  return is_in_site ? &etcd_members_[site_index] : nullptr;
+}
+
 Task<> Fleet::start() {
-  const std::vector<const FleetHost*> local_hosts = list_local_hosts();
+  std::vector<const FleetHost*> local_hosts = list_local_hosts();
+  std::erase_if(local_hosts, [](const FleetHost* host) { return host->is_initially_absent; });
   for (const FleetHost* host : local_hosts) {
     host->process->start();
   }
@@ -179,11 +248,12 @@ Task<> Fleet::start() {
   for (const FleetHost* host : local_hosts) {
     co_await wait_for_convergence(*host, deadline);
   }
-  co_await wait_for_convergence(hosts_[split.part_index % hosts_.size()], deadline);
+  const std::vector<const FleetHost*> initial_hosts = list_initial_hosts();
+  co_await wait_for_convergence(*initial_hosts.at(split.part_index % initial_hosts.size()), deadline);
 }
 
 Task<> Fleet::wait_for_convergence(const FleetHost& host, TimePoint deadline) {
-  const double expected_count = options_.is_isolated ? 1 : options_.hosts.count;
+  const double expected_count = options_.is_isolated ? 1 : static_cast<double>(list_initial_hosts().size());
   for (;; co_await loop_.sleep_for(100ms)) {
     const std::optional<double> host_count = co_await admin_->read_metric(host.url, "playhead_cluster_hosts");
     if (host_count == expected_count) {
@@ -198,9 +268,7 @@ Task<> Fleet::wait_for_convergence(const FleetHost& host, TimePoint deadline) {
 }
 
 void Fleet::check_processes() {
-  if (etcd_) {
-    etcd_->check_not_exited();
-  }
+  std::ranges::for_each(etcd_members_, &LoggedProcess::check_not_exited);
   for (const FleetHost* host : list_local_hosts()) {
     host->process->check_not_exited();
   }
@@ -214,7 +282,7 @@ void Fleet::kill() {
   for (const FleetHost* host : list_local_hosts()) {
     host->process->kill();
   }
-  etcd_.reset();
+  etcd_members_.clear();
 }
 
 std::string Fleet::make_token(const std::string& role) const {
@@ -229,6 +297,14 @@ Subscription Fleet::add_partition(const std::vector<int>& host_indexes) {
     ids.insert(hosts_.at(index).id);
   }
   return relay_->add_partition(std::move(ids));
+}
+
+void Fleet::set_loss_probability(int host_index, double probability) {
+  relay_->set_loss_probability(hosts_.at(host_index).id, probability);
+}
+
+void Fleet::set_sync_delay(int host_index, Duration delay) const {
+  write_file(get_sync_delay_path(host_index), std::string(delay / 1ms, ' '));
 }
 
 }  // namespace playhead::sim

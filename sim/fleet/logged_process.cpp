@@ -20,12 +20,25 @@ void LoggedProcess::start() {
     options_.descriptors = {{STDOUT_FILENO, log.get()}, {STDERR_FILENO, log.get()}};
     child_.emplace(options_);
     paused_children_.clear();
+    is_terminating_ = false;
   }
 }
 
 void LoggedProcess::send_signal(int signal) const {
   if (child_) {
     child_->send_signal(signal);
+  }
+}
+
+Task<> LoggedProcess::terminate(EventLoop& loop) {
+  is_terminating_ = true;
+  send_signal(SIGTERM);
+  for (; child_ && is_terminating_; co_await loop.sleep_for(20ms)) {
+    if (const std::optional<ExitStatus> status = child_->poll_exit()) {
+      is_terminating_ = status->is_success();
+      check_not_exited();
+      child_.reset();
+    }
   }
 }
 
@@ -50,7 +63,7 @@ void LoggedProcess::set_paused(bool is_paused) {
 }
 
 void LoggedProcess::check_not_exited() {
-  if (const auto status = child_ ? child_->poll_exit() : std::nullopt) {
+  if (const auto status = child_ && !is_terminating_ ? child_->poll_exit() : std::nullopt) {
     throw Error(ErrorCode::internal, fmt::format("{} ended unexpectedly ({}); see {}", options_.arguments.front(),
                                                  status->to_string(), log_path_.string()));
   }

@@ -15,12 +15,14 @@ class LoggedProcess {
   void send_signal(int signal) const;
   /// Returns once the process has exited.
   void kill() { child_.reset(); }
+  /// Sends SIGTERM, and returns once the process has exited or been killed. Throws unless it succeeds.
+  Task<> terminate(EventLoop& loop);
   /// Sends SIGSTOP or SIGCONT to the process and its children. A child that the process had stopped stays stopped.
   void set_paused(bool is_paused);
 
   std::optional<pid_t> get_pid() const { return child_ ? std::optional(child_->get_pid()) : std::nullopt; }
   const std::filesystem::path& get_log_path() const { return log_path_; }
-  /// Throws if the process has exited without kill().
+  /// Throws if the process has exited without kill() or terminate().
   void check_not_exited();
 
  private:
@@ -28,6 +30,7 @@ class LoggedProcess {
   std::filesystem::path log_path_;
   std::optional<ChildProcess> child_;
   std::vector<pid_t> paused_children_;
+  bool is_terminating_ = false;
 };
 
 }  // namespace playhead::sim

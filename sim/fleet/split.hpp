@@ -26,7 +26,7 @@ struct Split {
   std::string resolve_local_address() const;
   /// Returns the wildcard address, unless the machine's address is a loopback address.
   std::string resolve_bind_address() const;
-  /// `port_offset` is 0 for the host and 1 for its partition relay.
+  /// `port_offset` is 0 for the host and 1 for its network relay.
   HostPort get_host_address(std::size_t host_index, int port_offset) const;
 
   /// Names or IPv4 addresses. The parts are numbered in this order.

@@ -14,6 +14,7 @@ struct RunDescription {
   double duration_s = 0;
   double warmup_s = 0;
   int host_count = 1;
+  int site_count = 1;
   int encoder_budget = 0;
   bool has_store_quota = false;
   bool is_isolated = false;
@@ -23,7 +24,7 @@ struct RunDescription {
   /// The proxy that computes the reference segments; empty for this build.
   std::string reference_binary;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, version, name, seed, duration_s, warmup_s, host_count,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, version, name, seed, duration_s, warmup_s, host_count, site_count,
                                                 encoder_budget, has_store_quota, is_isolated, scale, settings,
                                                 part_count, reference_binary)
 

@@ -24,6 +24,7 @@ struct Scale {
     if (workload.hosts.store_quota_bytes) {
       *workload.hosts.store_quota_bytes /= byte_divisor;
     }
+    workload.hosts.link_mbit_s /= static_cast<double>(byte_divisor);
     return workload;
   }
 };

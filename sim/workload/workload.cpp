@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <map>
+#include <numeric>
 
 #include "core/file.hpp"
 #include "sim/workload/json_node.hpp"
@@ -20,7 +21,9 @@ constexpr std::array action_names =
                                      "probe", "stale_request", "replay_statement", "stray_request"});
 constexpr std::array fault_names =
     std::to_array<std::string_view>({"kill_host", "pause_host", "partition", "kill_encoder", "corrupt_segment",
-                                     "corrupt_source", "stop_etcd", "swarm_throughput", "swarm_exodus"});
+                                     "corrupt_source", "stop_etcd", "swarm_throughput", "swarm_exodus", "stop_site", "slow_host", "restart_hosts", "stop_hosts", "start_hosts"});
+constexpr std::array slow_cause_names = std::to_array<std::string_view>({"cpu", "disk", "loss"});
+constexpr std::array player_names = std::to_array<std::string_view>({"playhead", "stock"});
 
 constexpr double max_time_s = 1e6;
 constexpr double max_seed = 0x1p63;
@@ -61,6 +64,9 @@ HostsSpec read_hosts(JsonNode& node) {
   if (const auto quota = node.find_member("store_quota_bytes")) {
     hosts.store_quota_bytes = quota->get_number<std::int64_t>(1, 1e18);
   }
+  node.read_optional_number("site_count", hosts.site_count, 1, hosts.count);
+  node.read_optional_number("site_rtt_ms", hosts.site_rtt_ms, 0, 10000);
+  node.read_optional_number("link_mbit_s", hosts.link_mbit_s, 1, 1e6);
   return hosts;
 }
 
@@ -173,7 +179,7 @@ class WorkloadReader {
                       .duration_s = node.get_member("duration_s").get_number(0.001, max_time_s),
                       .has_presaved_source = node.read_flag("has_presaved_source"),
                       .hosts = read_object(node.get_member("hosts"), read_hosts)};
-    host_count_ = workload.hosts.count;
+    hosts_ = workload.hosts;
     node.read_optional_number("warmup_s", workload.warmup_s, 0, workload.duration_s);
     if (const auto description = node.find_member("description")) {
       workload.description = description->get_string();
@@ -182,15 +188,17 @@ class WorkloadReader {
     workload.viewers =
         read_objects(node.get_member("viewers"), [&](JsonNode& viewer) { return read_viewer(viewer, workload.films); });
     if (const auto faults = node.find_member("faults")) {
-      for (const Fault& fault : read_objects(*faults, [this](JsonNode& element) { return read_fault(element); })) {
-        workload.faults.insert(std::ranges::upper_bound(workload.faults, fault.at_s, {}, &Fault::at_s), fault);
+      for (const auto& group : read_objects(*faults, [this](JsonNode& element) { return read_faults(element); })) {
+        for (const Fault& fault : group) {
+          workload.faults.insert(std::ranges::upper_bound(workload.faults, fault.at_s, {}, &Fault::at_s), fault);
+        }
       }
     }
     return workload;
   }
 
  private:
-  int read_host_index(const JsonNode& node) const { return node.get_number<int>(0, host_count_ - 1); }
+  int read_host_index(const JsonNode& node) const { return node.get_number<int>(0, hosts_.count - 1); }
 
   std::optional<int> read_fault_host(JsonNode& fault) const {
     const JsonNode host = fault.get_member("host");
@@ -225,6 +233,9 @@ class WorkloadReader {
     ViewerSpec viewer{.id = register_id(node.get_member("id"), viewer_indexes_), .film_index = read_film_index(node)};
     node.read_optional_number("buffer_s", viewer.buffer_s, 0.001, max_time_s);
     viewer.accepts_lower_rendition = node.read_flag("accepts_lower_rendition");
+    if (const auto player = node.find_member("player")) {
+      viewer.is_stock = player_names.at(player->get_choice<std::size_t>(player_names)) == "stock";
+    }
     if (const auto host = node.find_member("entry_host"); host && host->get_value() != "any") {
       viewer.entry_host = read_host_index(*host);
     }
@@ -247,23 +258,81 @@ class WorkloadReader {
     }
   }
 
+  std::vector<int> read_host_indexes(const JsonNode& node) const {
+    return node.parse_elements([this](const JsonNode& host) { return read_host_index(host); });
+  }
+
+  void read_slow_host(JsonNode& node, Fault& fault) const {
+    fault.host = read_fault_host(node);
+    fault.cause = node.get_member("cause").get_choice<SlowCause>(slow_cause_names);
+    if (fault.cause == SlowCause::cpu) {
+      node.read_optional_number("run_fraction", fault.run_fraction, 0.01, 1);
+    } else if (fault.cause == SlowCause::disk) {
+      node.read_optional_number("sync_delay_s", fault.sync_delay_s, 0, 3600);
+    } else {
+      node.read_optional_number("loss_fraction", fault.loss_fraction, 0, 0.9);
+    }
+  }
+
+  std::vector<Fault> read_stop_site(JsonNode& node, Fault fault) const {
+    fault.loses_power = node.read_flag("loses_power");
+    std::vector<Fault> faults;
+    for (int host = node.get_member("site").get_number<int>(0, hosts_.site_count - 1); host < hosts_.count;
+         host += hosts_.site_count) {
+      faults.emplace_back(fault).host = host;
+    }
+    return faults;
+  }
+
+  /// Reads `restart_hosts`, `stop_hosts` or `start_hosts`.
+  std::vector<Fault> read_host_sequence(JsonNode& node, Fault fault) const {
+    std::vector<int> hosts(hosts_.count);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    if (fault.type != FaultType::restart_hosts || node.find_member("hosts")) {
+      hosts = read_host_indexes(node.get_member("hosts"));
+    }
+    if (fault.type == FaultType::restart_hosts) {
+      node.read_optional_number("restart_after_s", fault.restart_after_s.emplace(), 0, max_time_s);
+    }
+    const double interval_s = node.get_member("interval_s").get_number(0, max_time_s);
+    std::vector<Fault> faults;
+    for (const int host : hosts) {
+      faults.emplace_back(fault).host = host;
+      fault.at_s += interval_s;
+    }
+    return faults;
+  }
+
+  std::vector<Fault> read_faults(JsonNode& node) const {
+    using enum FaultType;
+    const Fault fault = read_fault(node);
+    if (fault.type == restart_hosts || fault.type == stop_hosts || fault.type == start_hosts) {
+      return read_host_sequence(node, fault);
+    }
+    return fault.type == stop_site ? read_stop_site(node, fault) : std::vector{fault};
+  }
+
   Fault read_fault(JsonNode& node) const {
     using enum FaultType;
     Fault fault{.at_s = node.get_member("at_s").get_number(0, max_time_s),
                 .type = node.get_member("type").get_choice<FaultType>(fault_names)};
     if (fault.type == pause_host || fault.type == partition || fault.type == stop_etcd) {
       fault.for_s = node.get_member("for_s").get_number(0, max_time_s);
+    } else if (fault.type == stop_site || fault.type == slow_host) {
+      fault.for_s = max_time_s;
+      node.read_optional_number("for_s", fault.for_s, 0, max_time_s);
     }
     if (fault.type == kill_host) {
       read_kill_host(node, fault);
+    } else if (fault.type == slow_host) {
+      read_slow_host(node, fault);
     } else if (fault.type == pause_host || fault.type == kill_encoder) {
       fault.host = read_fault_host(node);
     } else if (fault.type == corrupt_segment || fault.type == corrupt_source) {
       fault.host = read_fault_host(node);
       fault.count = node.get_member("count").get_number<int>(0, 1e9);
     } else if (fault.type == partition) {
-      fault.hosts =
-          node.get_member("hosts").parse_elements([this](const JsonNode& host) { return read_host_index(host); });
+      fault.hosts = read_host_indexes(node.get_member("hosts"));
     } else if (fault.type == swarm_throughput) {
       fault.film_index = read_film_index(node);
       fault.throughput_ratio = node.get_member("throughput_ratio").get_number(0, max_throughput_ratio);
@@ -274,7 +343,7 @@ class WorkloadReader {
     return fault;
   }
 
-  int host_count_ = 0;
+  HostsSpec hosts_;
   IndexById film_indexes_;
   IndexById viewer_indexes_;
 };
@@ -299,6 +368,7 @@ SwarmSpec parse_swarm(const Json& document) { return read_object(JsonNode(docume
 
 std::string_view get_name(ActionType type) { return action_names.at(static_cast<std::size_t>(type)); }
 std::string_view get_name(FaultType type) { return fault_names.at(static_cast<std::size_t>(type)); }
+std::string_view get_name(SlowCause cause) { return slow_cause_names.at(static_cast<std::size_t>(cause)); }
 std::string_view get_name(DiskState state) { return disk_names.at(static_cast<std::size_t>(state)); }
 
 }  // namespace playhead::sim

@@ -125,6 +125,8 @@ struct ViewerSpec {
   std::optional<int> entry_host;
   double buffer_s = 30;
   bool accepts_lower_rendition = false;
+  /// The viewer plays a plain link, as a stock HLS player does.
+  bool is_stock = false;
   /// Sorted by `at_s`.
   std::vector<Action> actions;
 };
@@ -139,11 +141,19 @@ enum class FaultType {
   stop_etcd,
   swarm_throughput,
   swarm_exodus,
+  stop_site,
+  slow_host,
+  restart_hosts,
+  stop_hosts,
+  start_hosts,
 };
+
+enum class SlowCause { cpu, disk, loss };
 
 enum class DiskState { keep, empty, old };
 
-/// Members that `type` does not take keep their initial values.
+/// Members that `type` does not take keep their initial values. A fault of a site or of several hosts, other than a
+/// partition, becomes one Fault for each host.
 struct Fault {
   double at_s = 0;
   FaultType type = FaultType::kill_host;
@@ -158,6 +168,12 @@ struct Fault {
   std::size_t film_index = 0;
   double throughput_ratio = 0;
   double fraction = 0;
+  /// The hosts of a stopped site restart instead of continuing.
+  bool loses_power = false;
+  SlowCause cause = SlowCause::cpu;
+  double run_fraction = 0.05;
+  double sync_delay_s = 2;
+  double loss_fraction = 0.2;
 };
 
 struct HostsSpec {
@@ -165,6 +181,12 @@ struct HostsSpec {
   int cores = 4;
   int encoder_budget = 3;
   std::optional<std::int64_t> store_quota_bytes;
+  int site_count = 1;
+  double site_rtt_ms = 0;
+  /// 0 for no limit.
+  double link_mbit_s = 0;
+
+  int get_site_index(int host_index) const { return host_index % site_count; }
 };
 
 struct Workload {
@@ -193,5 +215,6 @@ SwarmSpec parse_swarm(const Json& document);
 std::string_view get_name(ActionType type);
 std::string_view get_name(FaultType type);
 std::string_view get_name(DiskState state);
+std::string_view get_name(SlowCause cause);
 
 }  // namespace playhead::sim

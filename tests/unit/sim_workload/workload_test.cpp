@@ -67,12 +67,31 @@ TEST(Workload, SortsFaultsByTimeAndKeepsTheOrderOfTies) {
   EXPECT_EQ(faults.at(2).type, FaultType::swarm_exodus);
 }
 
+TEST(Workload, AFaultOfASiteOrOfSeveralHostsBecomesOneForEachHost) {
+  Json document = valid_document;
+  document["hosts"] = {{"count", 5}, {"site_count", 2}};
+  document["faults"] = Json::parse(R"([{"at_s": 1, "type": "stop_site", "site": 1, "for_s": 5},
+                                       {"at_s": 2, "type": "restart_hosts", "hosts": [4, 0], "interval_s": 3},
+                                       {"at_s": 3, "type": "slow_host", "host": 2, "cause": "disk"}])");
+  std::vector<std::tuple<double, std::string_view, int>> faults;
+  for (const Fault& fault : parse_workload(document).faults) {
+    faults.emplace_back(fault.at_s, get_name(fault.type), fault.host.value());
+  }
+  const decltype(faults) expected{
+      {1, "stop_site", 1}, {1, "stop_site", 3}, {2, "restart_hosts", 4}, {3, "slow_host", 2}, {5, "restart_hosts", 0}};
+  EXPECT_EQ(faults, expected);
+  document["faults"][0]["site"] = 2;
+  EXPECT_THAT([&] { parse_workload(document); }, throws_for_path("$.faults[0].site"));
+}
+
 TEST(Workload, NamesThePathOfAnUnknownKeyOrAnInvalidValue) {
   const std::vector<std::tuple<std::string, Json, std::string>> cases{
       {"/sead", 1, "$.sead"},
       {"/warmup_s", 61, "$.warmup_s"},
       {"/hosts", 3, "$.hosts"},
       {"/hosts/count", 1.5, "$.hosts.count"},
+      {"/hosts/site_count", 4, "$.hosts.site_count"},
+      {"/viewers/0/player", "vlc", "$.viewers[0].player"},
       {"/films/1/id", "a", "$.films[1].id"},
       {"/films/0/seed", "1", "$.films[0].seed"},
       {"/films/0/container", "avi", "$.films[0].container"},
