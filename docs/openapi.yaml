@@ -435,6 +435,12 @@ paths:
                     description: At most 48, by waiting viewers and then by viewers.
                     items: {type: object, required: [film, title, playhead_count, waiting_count]}
                   lost_hosts: {type: array, items: {type: string}}
+                  survivable_failures:
+                    type: array
+                    description: >
+                      The losses that every kept film would survive now, the largest first. `counts` has the number of
+                      films that would survive each, such as films_surviving_site.
+                    items: {enum: [site, rack, two_hosts, host]}
         default: *error
 
   /v1/servers:

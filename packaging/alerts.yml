@@ -76,6 +76,13 @@ groups:
           summary: "{{ $labels.instance }} cannot encode"
           description: Its runs move to other hosts. `playhead status` names the cause.
 
+      - alert: PlayheadHostSlow
+        expr: playhead_host_slow == 1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers: {{ $labels.resource }}"
+          description: Its work moves to other hosts. `playhead status` gives the latencies.
+
       - alert: PlayheadSwarmDead
         expr: sum(playhead_swarm_unavailable_films) > 0
         for: 2m

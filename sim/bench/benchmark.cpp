@@ -37,8 +37,10 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
                           {"encoder.simulated_cost=sleep", "encoder.prestart_workers=false", "http.thread_count=0",
                            fmt::format("encoder.simulated_byte_divisor={}", options.scale->byte_divisor)});
     // Like every other setting, these are the proxy's defaults, in the run's scale.
-    fleet.optional_settings.insert(fleet.optional_settings.end(),
-        {fmt::format("cluster.repair_bytes_per_second={}", std::max(20'000'000 / options.scale->byte_divisor, 100'000L)),
+    fleet.optional_settings.insert(
+        fleet.optional_settings.end(),
+        {fmt::format("cluster.repair_bytes_per_second={}",
+                     std::max(20'000'000 / options.scale->byte_divisor, 100'000L)),
          fmt::format("cluster.repair_min_segment_bytes={}", 524'288 / options.scale->byte_divisor)});
   }
   return fleet;
@@ -116,8 +118,9 @@ class Benchmark {
                                                  .seed = workload_.seed,
                                                  .duration_s = workload_.duration_s,
                                                  .warmup_s = workload_.warmup_s,
-                                                 .host_count = workload_.hosts.count, .site_count = workload_.hosts.site_count,
- .encoder_budget = workload_.hosts.encoder_budget,
+                                                 .host_count = workload_.hosts.count,
+                                                 .site_count = workload_.hosts.site_count,
+                                                 .encoder_budget = workload_.hosts.encoder_budget,
                                                  .has_store_quota = workload_.hosts.store_quota_bytes.has_value(),
                                                  .is_isolated = options_.fleet.is_isolated,
                                                  .scale = options_.scale,

@@ -81,7 +81,8 @@ Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time
   Json fields = {{"type", get_name(fault.type)}, {"fault_index", fault_index}, {"for_s", duration_s}};
   if (is_host_fault(fault)) {
     fields["host_index"] = fault.host ? *fault.host : targets_.find_busiest_host();
-    fields["is_permanent"] = (fault.type == FaultType::kill_host && !fault.restart_after_s) || fault.type == FaultType::stop_hosts;
+    fields["is_permanent"] =
+        (fault.type == FaultType::kill_host && !fault.restart_after_s) || fault.type == FaultType::stop_hosts;
     if (fault.type == FaultType::slow_host) {
       fields["cause"] = get_name(fault.cause);
     }

@@ -88,9 +88,10 @@ const FleetHost& Presaver::find_owner(const FilmId& film) const {
 }
 
 std::vector<const FleetHost*> Presaver::list_replica_hosts(const SegmentKey& key) const {
-  const std::vector<HostId> ids = has_library_ && is_source_track(key.track)
-                                      ? placement_.rank_storage_hosts(key.track.film.value, get_copy_count(host_ids_.size()))
-                                      : placement_.rank_storage_hosts(SegmentShard(key).get_rendezvous_key(), replica_count);
+  const std::vector<HostId> ids =
+      has_library_ && is_source_track(key.track)
+          ? placement_.rank_storage_hosts(key.track.film.value, get_copy_count(host_ids_.size()))
+          : placement_.rank_storage_hosts(SegmentShard(key).get_rendezvous_key(), replica_count);
   std::vector<const FleetHost*> replica_hosts;
   for (const HostId& id : is_isolated_ ? host_ids_ : ids) {
     replica_hosts.push_back(hosts_.at(id));

@@ -12,11 +12,12 @@ namespace {
 
 using ObserverFactory = std::unique_ptr<Observer> (*)();
 
-constexpr std::array part_observers{make_bytes_check, make_generation_check, make_hold_check, make_transfer_figures, make_site_crossing_figures};
+constexpr std::array part_observers{make_bytes_check, make_generation_check, make_hold_check, make_transfer_figures,
+                                    make_site_crossing_figures};
 constexpr std::array fleet_observers{make_durability_check, make_placement_check, make_dithering_check,
                                      make_budget_check,     make_encoder_figures, make_resource_figures,
                                      make_refusal_figures,  make_stall_figures,   make_swarm_figures,
-                                     make_wait_figures,     make_progress_check, make_slow_host_figures};
+                                     make_wait_figures,     make_progress_check,  make_slow_host_figures};
 
 /// Passes the events of one history to observers, and collects their results.
 class Checker {

@@ -94,7 +94,8 @@ bool FaultTracker::is_host_unreachable(int source_host, int target_host, Query q
            fault.hosts.contains(source_host) != fault.hosts.contains(target_host);
   };
   const auto stops_host = [&](const Fault& fault) {
-    return (fault.type == "kill_host" || fault.type == "pause_host" || fault.type == "stop_site" || fault.type == "restart_hosts" || fault.type == "stop_hosts") &&
+    return (fault.type == "kill_host" || fault.type == "pause_host" || fault.type == "stop_site" ||
+            fault.type == "restart_hosts" || fault.type == "stop_hosts") &&
            fault.is_active({query.time, fault.is_permanent ? infinite_time : query.recovery_s});
   };
   return has_host_fault(source_host, separates_hosts) || has_host_fault(target_host, separates_hosts) ||

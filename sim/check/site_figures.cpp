@@ -15,7 +15,8 @@ class SlowHostFigures : public Observer {
     } else if (event.name == "host_slow") {
       const auto fault = std::ranges::find_if(faults_, [&](const auto& entry) {
         const Event start(entry.second);
-        return start.get_host() == event.get_host() && event.time <= start.time + start.get<double>("for_s") + report_delay_s;
+        return start.get_host() == event.get_host() &&
+               event.time <= start.time + start.get<double>("for_s") + report_delay_s;
       });
       if (fault == faults_.end()) {
         ++unfounded_count_;

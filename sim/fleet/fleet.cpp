@@ -103,7 +103,8 @@ void Fleet::configure_relay() {
     return fault.type == FaultType::partition || (fault.type == FaultType::slow_host && fault.cause == SlowCause::loss);
   };
   if (hosts.site_rtt_ms > 0 || hosts.link_mbit_s > 0 || std::ranges::any_of(options_.faults, needs_relay)) {
-    relay_.emplace(NetworkRelay::Options{from_seconds(hosts.site_rtt_ms / 1000), hosts.link_mbit_s * 1e6 / 8, options_.seed});
+    relay_.emplace(
+        NetworkRelay::Options{from_seconds(hosts.site_rtt_ms / 1000), hosts.link_mbit_s * 1e6 / 8, options_.seed});
   }
 }
 
@@ -120,11 +121,14 @@ HostPort Fleet::get_bind_address(const HostPort& address) const {
 /// Member i is in site i. With an even number of sites, one more member is outside of them.
 std::string Fleet::configure_etcd() {
   const Split& split = options_.split;
-  const int member_count = split.is_enabled() ? 1 : std::min(options_.hosts.site_count / 2 * 2 + 1, max_etcd_member_count);
+  const int member_count =
+      split.is_enabled() ? 1 : std::min(options_.hosts.site_count / 2 * 2 + 1, max_etcd_member_count);
   std::vector<std::string> peer_urls;
   std::vector<std::string> members;
+  members.reserve(member_count);
   for (int index = 0; index < member_count; ++index) {
-    members.push_back(fmt::format("member-{}={}", index, peer_urls.emplace_back("http://" + find_free_address().to_string())));
+    members.push_back(
+        fmt::format("member-{}={}", index, peer_urls.emplace_back("http://" + find_free_address().to_string())));
   }
   std::vector<std::string> urls;
   for (int index = 0; index < member_count; ++index) {
@@ -133,11 +137,15 @@ std::string Fleet::configure_etcd() {
     const std::string& url = urls.emplace_back("http://" + address.to_string());
     const std::string name = index == 0 ? "etcd" : fmt::format("etcd-{}", index);
     if (split.runs_etcd()) {
-      etcd_members_.emplace_back(ChildOptions{{find_etcd_program(), "--name", fmt::format("member-{}", index), "--data-dir", directory_ / name, "--listen-client-urls",
-                                "http://" + get_bind_address(address).to_string(), "--advertise-client-urls", url,
-                                "--listen-peer-urls", peer_urls[index], "--initial-advertise-peer-urls", peer_urls[index],
-                                "--initial-cluster", fmt::format("{}", fmt::join(members, ","))}},
-                  options_.log_directory / (name + ".log")).start();
+      etcd_members_
+          .emplace_back(
+              ChildOptions{{find_etcd_program(), "--name", fmt::format("member-{}", index), "--data-dir",
+                            directory_ / name, "--listen-client-urls",
+                            "http://" + get_bind_address(address).to_string(), "--advertise-client-urls", url,
+                            "--listen-peer-urls", peer_urls[index], "--initial-advertise-peer-urls", peer_urls[index],
+                            "--initial-cluster", fmt::format("{}", fmt::join(members, ","))}},
+              options_.log_directory / (name + ".log"))
+          .start();
     }
   }
   return fmt::format("{}", fmt::join(urls, ","));
@@ -152,8 +160,8 @@ void Fleet::add_host(int index, std::vector<std::vector<int>>& free_cpu_sets) {
   const HostPort advertised = relay_ ? choose_address(1) : address;
   const bool relays_viewers = options_.hosts.link_mbit_s > 0 || may_become_slow(index, SlowCause::loss);
   const int site_index = options_.hosts.get_site_index(index);
-  FleetHost& host = hosts_.emplace_back(index, "http://" + (relays_viewers ? advertised : address).to_string(), HostId(advertised.to_string()),
-                                        directory_ / fmt::format("host-{}", index),
+  FleetHost& host = hosts_.emplace_back(index, "http://" + (relays_viewers ? advertised : address).to_string(),
+                                        HostId(advertised.to_string()), directory_ / fmt::format("host-{}", index),
                                         has_site_labels_ ? fmt::format("site-{}", site_index) : "");
   host.is_initially_absent = std::ranges::any_of(options_.faults, [index](const Fault& fault) {
     return fault.type == FaultType::start_hosts && fault.host == index;
@@ -198,8 +206,9 @@ void Fleet::configure_process(FleetHost& host, const HostPort& bind_address, std
   if (may_become_slow(host.index, SlowCause::disk)) {
     const std::filesystem::path library =
         std::filesystem::canonical(get_executable_directory() / "../lib/playhead/playhead-sim-slow-disk.so");
-    child.arguments.insert(child.arguments.begin(), {"env", "LD_PRELOAD=" + library.string(),
-                           "PLAYHEAD_SIM_SYNC_DELAY_FILE=" + get_sync_delay_path(host.index).string()});
+    child.arguments.insert(child.arguments.begin(),
+                           {"env", "LD_PRELOAD=" + library.string(),
+                            "PLAYHEAD_SIM_SYNC_DELAY_FILE=" + get_sync_delay_path(host.index).string()});
   }
   for (const std::string& setting : settings) {
     child.arguments.insert(child.arguments.end(), {"--set", setting});

@@ -105,6 +105,8 @@ class NetworkRelay::Relay {
           reader_timer(source.get_executor()),
           writer_timer(source.get_executor()) {}
 
+    bool is_between_hosts() const { return sender != nullptr && receiver != nullptr; }
+
     Socket& source;
     Socket& target;
     Host* sender = nullptr;
@@ -201,7 +203,7 @@ class NetworkRelay::Relay {
   }
 
   Duration get_round_trip(const Stream& stream) const {
-    const bool crosses_sites = stream.sender && stream.receiver && stream.sender->site_index != stream.receiver->site_index;
+    const bool crosses_sites = stream.is_between_hosts() && stream.sender->site_index != stream.receiver->site_index;
     return crosses_sites ? options_.site_round_trip : Duration();
   }
 
@@ -222,16 +224,16 @@ class NetworkRelay::Relay {
     const std::scoped_lock lock(mutex_);
     TimePoint sent_time = now;
     double delivery_probability = 1;
-    for (const auto& [host, idle_time] : {std::pair(stream.sender, &Host::uplink_idle_time),
-                                          std::pair(stream.receiver, &Host::downlink_idle_time)}) {
+    for (const auto& [host, idle_time] :
+         {std::pair(stream.sender, &Host::uplink_idle_time), std::pair(stream.receiver, &Host::downlink_idle_time)}) {
       if (host != nullptr) {
         host->*idle_time = std::max(host->*idle_time, now) + link_time;
         sent_time = std::max(sent_time, host->*idle_time);
         delivery_probability *= 1 - host->loss_probability;
       }
     }
-    const Duration first_timeout =
-        stream.sender && stream.receiver ? host_retransmission_timeout + get_round_trip(stream) : viewer_retransmission_timeout;
+    const Duration first_timeout = stream.is_between_hosts() ? host_retransmission_timeout + get_round_trip(stream)
+                                                             : viewer_retransmission_timeout;
     for (std::size_t offset = 0; delivery_probability < 1 && offset < size; offset += packet_bytes) {
       for (Duration timeout = first_timeout; !std::bernoulli_distribution(delivery_probability)(random_);
            timeout = std::min<Duration>(2 * timeout, 2min)) {
@@ -243,7 +245,7 @@ class NetworkRelay::Relay {
 
   bool is_partitioned(const Stream& stream) {
     const std::scoped_lock lock(mutex_);
-    return stream.sender && stream.receiver && std::ranges::any_of(partitions_, [&](const std::set<HostId>& hosts) {
+    return stream.is_between_hosts() && std::ranges::any_of(partitions_, [&](const std::set<HostId>& hosts) {
              return hosts.contains(stream.sender->id) != hosts.contains(stream.receiver->id);
            });
   }

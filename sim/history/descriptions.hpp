@@ -24,9 +24,9 @@ struct RunDescription {
   /// The proxy that computes the reference segments; empty for this build.
   std::string reference_binary;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, version, name, seed, duration_s, warmup_s, host_count, site_count,
-                                                encoder_budget, has_store_quota, is_isolated, scale, settings,
-                                                part_count, reference_binary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, version, name, seed, duration_s, warmup_s, host_count,
+                                                site_count, encoder_budget, has_store_quota, is_isolated, scale,
+                                                settings, part_count, reference_binary)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UniformRange, minimum, maximum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContentSpec, seed, duration_s, size_bytes, container, keyframe_interval_s,

@@ -19,9 +19,9 @@ constexpr std::array disk_names = std::to_array<std::string_view>({"keep", "empt
 constexpr std::array action_names =
     std::to_array<std::string_view>({"open", "seek", "skip", "switch", "rate", "pause", "resume", "close", "vanish",
                                      "probe", "stale_request", "replay_statement", "stray_request"});
-constexpr std::array fault_names =
-    std::to_array<std::string_view>({"kill_host", "pause_host", "partition", "kill_encoder", "corrupt_segment",
-                                     "corrupt_source", "stop_etcd", "swarm_throughput", "swarm_exodus", "stop_site", "slow_host", "restart_hosts", "stop_hosts", "start_hosts"});
+constexpr std::array fault_names = std::to_array<std::string_view>(
+    {"kill_host", "pause_host", "partition", "kill_encoder", "corrupt_segment", "corrupt_source", "stop_etcd",
+     "swarm_throughput", "swarm_exodus", "stop_site", "slow_host", "restart_hosts", "stop_hosts", "start_hosts"});
 constexpr std::array slow_cause_names = std::to_array<std::string_view>({"cpu", "disk", "loss"});
 constexpr std::array player_names = std::to_array<std::string_view>({"playhead", "stock"});
 

@@ -15,6 +15,7 @@
 #include "cli/roles/coordination.hpp"
 #include "cli/roles/production.hpp"
 #include "cli/secret_file.hpp"
+#include "cluster/membership/slow_host_detector.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
@@ -146,6 +147,7 @@ class Host {
       return storage_.probe_periodically(std::clamp<Duration>(config_.source.check_interval / 4, 5s, 30s),
                                          [this] { health_.report_failure(); });
     });
+    slow_host_detector_.start();
     loop_.supervise("host.return_free_memory", [this] { return return_free_memory(loop_); });
     co_await termination_requested_.get();
     log_info("drain_begun");
@@ -223,6 +225,7 @@ class Host {
     Json description = cluster_.describe_host();
     description.update(coordination_.describe_host());
     description["sickness"] = health_.get_failure() ? Json(health_.get_failure()->what()) : Json();
+    description["slowness"] = slow_host_detector_.describe_slowness();
     return description;
   }
 
@@ -285,6 +288,9 @@ class Host {
                      {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),
                       std::bind_front(&Storage::check_disk, &storage_)},
                      [this] { handle_health_change(); }};
+  SlowHostDetector slow_host_detector_{loop_, rpc_, cluster_.get_host_directory(),
+                                       make_disk_probe(loop_, storage_.get_disk(), directory_),
+                                       std::bind_front(&Cluster::set_slow_resource, &cluster_)};
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ =
       storage_.get_segment_store().get_disk_monitor().subscribe_failures([this] { health_.report_failure(); });

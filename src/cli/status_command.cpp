@@ -23,6 +23,18 @@ std::vector<std::string> format_host(const Json& host) {
           host.at("profile")};
 }
 
+/// `table` has a heading and a row for each of `hosts`. A fleet without labels gets no column.
+void add_location_column(const Json& hosts, Table& table) {
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const std::string site = hosts[index].value("site", "");
+    const std::string rack = hosts[index].value("rack", "");
+    if (!site.empty() || !rack.empty()) {
+      table.at(index + 1).push_back(rack.empty() ? site : fmt::format("{}/{}", site, rack));
+      table.front().resize(table.at(index + 1).size(), "SITE/RACK");
+    }
+  }
+}
+
 /// The fleet's list has only registered hosts.
 Json list_hosts_with_lost_ones(const ApiCommand& command, const Json& health) {
   Json hosts = command.fetch_list("hosts");
@@ -33,7 +45,19 @@ Json list_hosts_with_lost_ones(const ApiCommand& command, const Json& health) {
   return hosts;
 }
 
-void print_library(const Json& counts) {
+std::string describe_survival(const Json& failures) {
+  const auto survives = [&failures](const char* failure) { return std::ranges::count(failures, Json(failure)) > 0; };
+  if (!survives("host")) {
+    return "a kept film may not survive the loss of one host";
+  }
+  const std::string hosts = survives("two_hosts") ? "any two hosts" : "any host";
+  const std::string domain = survives("site") ? "site" : "rack";
+  return "every kept film would survive the loss of " +
+         (survives("rack") ? fmt::format("any {}, or of {}", domain, hosts) : hosts);
+}
+
+void print_library(const Json& health) {
+  const Json& counts = health.at("counts");
   const auto get_count = [&counts](const std::string& name) { return counts.value(name, 0L); };
   std::string line = fmt::format("library: {} of {}", format_bytes(get_count("store_library_reserved_bytes")),
                                  format_bytes(get_count("store_library_limit_bytes")));
@@ -41,6 +65,9 @@ void print_library(const Json& counts) {
     if (const std::int64_t count = get_count(state + "_films"); count > 0) {
       line += fmt::format(", {} {}", count, state);
     }
+  }
+  if (health.contains("survivable_failures") && get_count("kept_films") + get_count("degraded_films") > 0) {
+    line += "; " + describe_survival(health.at("survivable_failures"));
   }
   fmt::print(stderr, "{}\n", line);
 }
@@ -75,10 +102,11 @@ void print_status(const ApiCommand& command) {
   const Json hosts = list_hosts_with_lost_ones(command, health);
   Table table{{"HOST", "STATE", "VIEWERS", "FILMS", "RUNS", "CORES", "STORE", "LIBRARY", "ETCD", "PROFILE"}};
   std::ranges::transform(hosts, std::back_inserter(table), format_host);
+  add_location_column(hosts, table);
   command.has_argument("--json") ? fmt::print("{}\n", dump_json(hosts)) : print_table(table);
   std::ignore = std::fflush(stdout);
   if (!command.has_argument("--json") && health.at("counts").value("films", 0) > 0) {
-    print_library(health.at("counts"));
+    print_library(health);
   }
   print_problems(health);
   if (std::ranges::any_of(health.at("problems"),

@@ -72,8 +72,17 @@ std::vector<HostId> HostSelector::list_hosts(Scope scope) const {
   if (scope == Scope::local) {
     return {local_host};
   }
-  const std::string key = scope == Scope::neighbours ? local_host.value : std::to_string(host_.loop.draw_uniform());
-  return rank_profile_hosts(host_.membership, profile_, key, hosts_per_scope);
+  if (scope == Scope::sample) {
+    return rank_profile_hosts(host_.membership, profile_, std::to_string(host_.loop.draw_uniform()), hosts_per_scope);
+  }
+  const std::string& site = host_.membership.get_local_host().site;
+  std::vector<HostId> neighbours = host_.membership.rank_eligible_hosts(
+      local_host.value, hosts_per_scope,
+      [&](const HostInfo& host) { return host.site == site && host.profile == profile_ && !host.is_impaired(); });
+  // A small site needs the encoders of the others.
+  return neighbours.size() == hosts_per_scope
+             ? std::move(neighbours)
+             : rank_profile_hosts(host_.membership, profile_, local_host.value, hosts_per_scope);
 }
 
 Task<> HostSelector::load_pool() {

@@ -8,7 +8,7 @@
 namespace playhead {
 
 /// Chooses encoder hosts for the runs of one placement pass, asking as few hosts as possible for their load: this host,
-/// then a fixed set of neighbours, to which connections stay open, then a random sample of the fleet.
+/// then a fixed set of neighbours in its site, to which connections stay open, then a random sample of the fleet.
 class HostSelector {
  public:
   HostSelector(const OwnerDependencies& host, const FilmRecord& film)

@@ -13,9 +13,11 @@ std::optional<PlacementCause> find_host_loss(const Membership& membership, const
   if (!is_host_leaving(membership, host)) {
     return std::nullopt;
   }
-  const bool is_unhealthy = membership.get_hosts().at(host).is_sick;
-  return PlacementCause{.name = is_unhealthy ? "fault" : "operator",
-                        .detail = fmt::format("host {} is {}", host, is_unhealthy ? "sick" : "draining")};
+  const HostInfo& info = membership.get_hosts().at(host);
+  if (!info.is_impaired()) {
+    return PlacementCause{.name = "operator", .detail = fmt::format("host {} is draining", host)};
+  }
+  return PlacementCause{.name = "fault", .detail = fmt::format("host {} is {}", host, info.is_sick ? "sick" : "slow")};
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ class RemuxingSegments final : public SegmentService {
   Task<bool> was_evicted(SegmentKey key, HostId provider) override {
     return saved_.was_evicted(std::move(key), std::move(provider));
   }
+  Task<std::int64_t> count_segments_awaiting_copies() override { return saved_.count_segments_awaiting_copies(); }
   Subscription protect_range(TrackKey track, SegmentRange range) override {
     return saved_.protect_range(std::move(track), range);
   }

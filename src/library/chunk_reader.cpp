@@ -39,18 +39,18 @@ Task<Bytes> ChunkReader::read_range(const FilmId& film, const SourceFile& file, 
 
 std::vector<ChunkReader::Holder> ChunkReader::list_holders(const SourceFile& file, const HostCopies& copies,
                                                            SegmentIndex chunk) const {
-  std::vector<Holder> holders;
+  std::vector<HostId> hosts;
   for (const auto& [host, copy] : copies) {
     if (copy.contains(file, chunk) && context_.hosts.is_reachable(host)) {
-      holders.push_back({host, copy.source});
+      hosts.push_back(host);
     }
   }
-  auto first = std::ranges::find(holders, context_.rpc.get_local_host(), &Holder::host);
-  if (first == holders.end() && !holders.empty()) {
-    // The chunks of a film that many hosts read are spread over its holders.
-    first = holders.begin() + chunk.value % std::ssize(holders);
+  // The chunks of a film that many hosts read are spread over its nearest holders.
+  std::ranges::rotate(hosts, hosts.begin() + chunk.value % std::max(std::ssize(hosts), 1L));
+  std::vector<Holder> holders;
+  for (const HostId& host : context_.hosts.sort_by_proximity(std::move(hosts))) {
+    holders.push_back({host, copies.at(host).source});
   }
-  std::ranges::rotate(holders, first);
   return holders;
 }
 

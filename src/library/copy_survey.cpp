@@ -24,8 +24,11 @@ class Surveyor {
     }
   }
 
-  CopySurvey summarize() const {
-    CopySurvey survey{.is_complete = is_complete_};
+  CopySurvey summarize(bool was_kept, std::size_t host_count) const {
+    CopySurvey survey{.host_count = host_count,
+                      .domains = {std::bind_front(&HostDirectory::spread_hosts, &context_.hosts, film_.id.value),
+                                  count_awaited_copies(was_kept, get_copy_count(host_count))},
+                      .is_complete = is_complete_};
     std::vector<HostId> hosts;
     for (const auto& [host, copy] : film_.copies) {
       survey.has_loading_host = survey.has_loading_host || copy.is_loading;
@@ -34,11 +37,27 @@ class Surveyor {
         hosts.push_back(host);
       }
     }
-    survey.ranking = RendezvousHash(hosts).rank_hosts(film_.id.value, hosts.size());
+    survey.ranking = context_.hosts.sort_storage_hosts(film_.id.value, std::move(hosts));
     return survey;
   }
 
  private:
+  /// A host in a site that is silent may be cut off with all of its site, from either side's point of view. So its copy
+  /// is awaited while it is registered, and then while it is held, unless that leaves fewer than two.
+  std::size_t count_awaited_copies(bool was_kept, std::size_t copy_count) const {
+    const auto& registered = context_.hosts.get_hosts();
+    std::size_t held_count = 0;
+    std::size_t silent_count = 0;
+    for (const HostId& host : context_.hosts.rank_with_held_hosts(film_.id.value, copy_count)) {
+      if (!registered.contains(host)) {
+        held_count += held_count + 2 < copy_count ? 1 : 0;
+      } else if (was_kept && !registered.at(host).site.empty() && !film_.copies.contains(host)) {
+        ++silent_count;
+      }
+    }
+    return std::min(held_count + silent_count, copy_count - 1);
+  }
+
   Task<> ask_host(HostId host) {
     HostDirectory& hosts = context_.hosts;
     if (!hosts.get_hosts().contains(host)) {
@@ -81,7 +100,7 @@ class Surveyor {
 Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept,
                                std::size_t host_count) {
   const std::size_t copy_count = get_copy_count(host_count);
-  std::vector<HostId> hosts = context.hosts.rank_hosts(film.id.value, copy_count);
+  std::vector<HostId> hosts = context.hosts.rank_reachable_storage_hosts(film.id.value, copy_count);
   std::ranges::copy(std::views::keys(film.copies), std::back_inserter(hosts));
   std::ranges::copy(std::exchange(film.reporting_hosts, {}), std::back_inserter(hosts));
   film.recent_chunks.clear();
@@ -91,18 +110,18 @@ Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film,
   const auto is_whole = [&] {
     return measure_coverage(film.copies, film.files, context.make_reachability_filter()).copy_count > 0;
   };
-  const CopySurvey first = surveyor.summarize();
-  const std::vector<HostId> targets = plan_placement(film.copies, film.files, first.ranking, host_count).targets;
+  const CopySurvey first = surveyor.summarize(was_kept, host_count);
+  const std::vector<HostId> targets =
+      plan_placement(film.copies, film.files, first.ranking, host_count, first.domains).targets;
   const auto is_poor_choice = [&film](const HostId& host) {
     const HostCopy& copy = film.copies.at(host);
     return !copy.uses_library() && (copy.is_room_claimed || is_nearly_full(copy, film.files));
   };
-  if (targets.size() < copy_count || std::ranges::any_of(targets, is_poor_choice) || (was_kept && !is_whole())) {
-    co_await surveyor.ask_hosts(context.hosts.rank_hosts(film.id.value, candidate_host_count));
+  if (targets.size() < first.get_required_count() || std::ranges::any_of(targets, is_poor_choice) ||
+      (was_kept && !is_whole())) {
+    co_await surveyor.ask_hosts(context.hosts.rank_reachable_storage_hosts(film.id.value, candidate_host_count));
   }
-  CopySurvey survey = surveyor.summarize();
-  survey.host_count = host_count;
-  co_return survey;
+  co_return surveyor.summarize(was_kept, host_count);
 }
 
 }  // namespace playhead

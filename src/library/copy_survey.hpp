@@ -11,9 +11,13 @@ struct CopySurvey {
   std::vector<HostId> ranking;
   /// The size of the fleet, which decides the number of copies.
   std::size_t host_count = 0;
+  DomainRules domains;
   /// Every host that was asked has answered.
   bool is_complete = true;
   bool has_loading_host = false;
+
+  /// Returns the number of copies that the hosts of `ranking` should have.
+  std::size_t get_required_count() const { return get_copy_count(host_count) - domains.awaited_copy_count; }
 };
 
 /// Replaces `film.copies` with the answers of the hosts that are known to hold something and of the first hosts in the

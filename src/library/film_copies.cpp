@@ -32,7 +32,7 @@ Suitability rate_host(const HostCopy& copy, std::span<const SourceFile> files) {
 }
 
 Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,
-                         std::size_t copy_count) {
+                         std::size_t copy_count, const DomainRules& domains) {
   struct Candidate {
     HostId host;
     Suitability suitability;
@@ -49,7 +49,9 @@ Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> f
           {host, suitability, is_scarce ? copy.remaining_bytes + copy.degraded_bytes : 0, candidates.size()});
     }
   }
-  if (std::cmp_less(std::ranges::count(candidates, Suitability::whole, &Candidate::suitability), copy_count)) {
+  // While a host is silent, the start of `ranking` is only temporary.
+  if (domains.awaited_copy_count > 0 ||
+      std::cmp_less(std::ranges::count(candidates, Suitability::whole, &Candidate::suitability), copy_count)) {
     std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
       return std::tuple(candidate.suitability, -candidate.dispensable_bytes, candidate.rank);
     });
@@ -57,11 +59,14 @@ Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> f
     std::erase_if(candidates,
                   [](const Candidate& candidate) { return candidate.suitability == Suitability::scarce_room; });
   }
-  Placement placement;
-  for (const Candidate& target : candidates | std::views::take(copy_count)) {
-    placement.targets.push_back(target.host);
-    placement.is_contested = target.suitability == Suitability::scarce_room && candidates.size() > copy_count;
-  }
+  std::vector<HostId> hosts;
+  std::ranges::transform(candidates, std::back_inserter(hosts), &Candidate::host);
+  Placement placement{domains.spread_hosts(std::move(hosts))};
+  placement.targets.resize(std::min(copy_count, candidates.size()));
+  placement.is_contested =
+      candidates.size() > copy_count && std::ranges::any_of(placement.targets, [&](const HostId& host) {
+        return rate_host(copies.at(host), files) == Suitability::scarce_room;
+      });
   return placement;
 }
 
@@ -188,8 +193,8 @@ std::vector<SourceFile> drop_missing_optional_files(const HostCopies& copies, co
 }
 
 Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,
-                         std::size_t host_count) {
-  const std::size_t copy_count = get_copy_count(host_count);
+                         std::size_t host_count, const DomainRules& domains) {
+  const std::size_t copy_count = get_copy_count(host_count) - domains.awaited_copy_count;
   std::size_t peak_host_count = host_count;
   for (const HostCopy& copy : std::views::values(copies)) {
     peak_host_count = std::max(peak_host_count, copy.peak_host_count);
@@ -199,20 +204,20 @@ Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> f
     return copies.at(host).uses_library() && !copies.at(host).chunks.empty();
   };
   const auto holder_count = static_cast<std::size_t>(std::ranges::count_if(ranking, is_holder));
-  Placement placement =
-      choose_targets(copies, files, ranking, std::clamp(holder_count, copy_count, get_copy_count(peak_host_count)));
-  std::size_t whole_count = 0;
+  Placement placement = choose_targets(copies, files, ranking,
+                                       std::clamp(holder_count, copy_count, get_copy_count(peak_host_count)), domains);
+  const auto is_whole = [&](const HostId& host) { return copies.at(host).is_whole(files); };
+  std::vector<HostId> needed_hosts;
+  std::ranges::copy_if(ranking, std::back_inserter(needed_hosts), is_whole);
+  needed_hosts = domains.spread_hosts(std::move(needed_hosts));
+  needed_hosts.resize(std::min(needed_hosts.size(), get_copy_count(peak_host_count + host_count_margin)));
   for (const HostId& host : ranking) {
     const HostCopy& copy = copies.at(host);
-    const bool is_whole = copy.is_whole(files);
-    if (std::ranges::count(placement.targets, host) == 0 &&
-        (is_whole ? whole_count >= get_copy_count(peak_host_count + host_count_margin)
-                  : copy.is_reserved || !copy.chunks.empty())) {
+    if (std::ranges::count(placement.targets, host) == 0 && std::ranges::count(needed_hosts, host) == 0 &&
+        (is_whole(host) || copy.is_reserved || !copy.chunks.empty())) {
       placement.surplus.push_back(host);
     }
-    whole_count += is_whole ? 1 : 0;
   }
-  const auto is_whole = [&](const HostId& host) { return copies.at(host).is_whole(files); };
   if (placement.targets.size() < copy_count || !std::ranges::all_of(placement.targets, is_whole)) {
     // Until the targets are whole, only a reservation without chunks is of no use.
     std::erase_if(placement.surplus, [&copies](const HostId& host) { return !copies.at(host).chunks.empty(); });

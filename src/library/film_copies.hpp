@@ -114,17 +114,26 @@ struct Placement {
   bool is_contested = false;
 };
 
+/// What the fleet's failure domains add to plan_placement().
+struct DomainRules {
+  /// Membership::spread_hosts() for the film.
+  std::function<std::vector<HostId>(std::vector<HostId>)> spread_hosts = std::identity();
+  /// The number of copies that are on silent hosts, and are not to be replaced yet.
+  std::size_t awaited_copy_count = 0;
+};
+
 /// Places a film on the hosts of `ranking` that have it whole or nearly so, and then on the first with ample room.
 /// Among nearly full hosts it prefers the one whose space other films can use least. A film that has all its copies
-/// moves towards the start of `ranking`, but only onto ample room.
+/// moves towards the start of `ranking`, but only onto ample room. In each case, a host of a further site or rack
+/// comes first.
 ///
 /// `ranking` has hosts of `copies` in the film's rendezvous order, and the fleet has `host_count` hosts.
 ///
-/// A whole copy is surplus only if enough hosts before it in that order have one, for the largest fleet that any of the
-/// hosts remembers. The order is the same in every view of the fleet, so owners that disagree never delete all copies
-/// between them.
+/// A whole copy is surplus only if enough hosts before it in that order, once spread, have one, for the largest fleet
+/// that any of the hosts remembers. The order is the same in every view of the fleet, so owners that disagree never
+/// delete all copies between them.
 Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> files, std::span<const HostId> ranking,
-                         std::size_t host_count);
+                         std::size_t host_count, const DomainRules& domains = {});
 
 /// Returns whether a host is nearly full: beside `files`, it has room for only a few films of their size.
 bool is_nearly_full(const HostCopy& copy, std::span<const SourceFile> files);

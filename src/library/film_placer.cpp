@@ -45,7 +45,7 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   if (survey_.has_loading_host) {
     co_return false;
   }
-  const std::size_t copy_count = get_copy_count(survey_.host_count);
+  const std::size_t copy_count = survey_.get_required_count();
   const auto is_whole = [this](const HostId& host) { return film_.copies.at(host).is_whole(film_.files); };
   const bool needs_repair = was_kept && std::cmp_less(std::ranges::count_if(survey_.ranking, is_whole), copy_count);
   const Placement placement = plan_copies(needs_repair);
@@ -56,7 +56,8 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   // A host that has stopped since the film's last change may only be restarting, which must not make the film fit.
   const std::size_t recent_size =
       context_.hosts.get_largest_fleet_size_since(std::max(film_.change_time, survey_time_ - restart_timeout));
-  if (!is_admitted && placement.targets.size() < std::max(copy_count, get_copy_count(recent_size))) {
+  if (!is_admitted && placement.targets.size() + survey_.domains.awaited_copy_count <
+                          get_copy_count(std::max(survey_.host_count, recent_size))) {
     co_return co_await refuse_film() && survey_.is_complete;
   }
   // All owners reserve in the same order, so that one of the films that compete for the same hosts gets them all.
@@ -92,7 +93,7 @@ Placement FilmPlacer::plan_copies(bool needs_repair) {
   const auto set_deferred = [this](bool is_deferred) {
     film_.placement_state = is_deferred ? PlacementState::deferred : PlacementState::attempted;
   };
-  Placement placement = plan_placement(film_.copies, film_.files, survey_.ranking, survey_.host_count);
+  Placement placement = plan_placement(film_.copies, film_.files, survey_.ranking, survey_.host_count, survey_.domains);
   if (needs_repair) {
     set_deferred(placement.is_contested && film_.claim_time > survey_time_ - contested_repair_delay);
     return placement;
@@ -101,7 +102,7 @@ Placement FilmPlacer::plan_copies(bool needs_repair) {
   for (HostCopy& copy : std::views::values(copies)) {
     copy.has_room = copy.has_room && (copy.is_reserved || !copy.is_room_claimed);
   }
-  Placement unclaimed = plan_placement(copies, film_.files, survey_.ranking, survey_.host_count);
+  Placement unclaimed = plan_placement(copies, film_.files, survey_.ranking, survey_.host_count, survey_.domains);
   set_deferred(unclaimed.targets != placement.targets);
   if (film_.is_deferred()) {
     unclaimed.surplus.clear();

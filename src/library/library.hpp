@@ -47,6 +47,9 @@ struct SourceStatus {
   bool is_at_risk = false;
   /// The film is incomplete or has stalled, and what the library has of it has too few copies. It is not serialized.
   bool is_part_degraded = false;
+  /// Whether whole copies are known to be in two sites, and in two racks. Neither is serialized.
+  bool survives_site_loss = false;
+  bool survives_rack_loss = false;
 
   /// Returns whether the library has no space for the film's missing bytes, whatever the state.
   bool lacks_space() const {
@@ -69,9 +72,11 @@ struct LibrarySummary {
   std::vector<std::pair<FilmId, SourceStatus>> films_at_risk;
   /// The number of films with SourceStatus::is_part_degraded.
   std::int64_t degraded_part_count = 0;
+  /// By "host", "two_hosts", "rack" and "site": the kept and degraded films that would survive any such loss.
+  std::map<std::string, std::int64_t> survivor_counts;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LibrarySummary, film_counts, at_risk_count, degraded_part_count,
-                                                films_at_risk)
+                                                films_at_risk, survivor_counts)
 
 /// A film that Catalogue::undelete_film() can bring back.
 struct RemovedFilm {

@@ -39,6 +39,9 @@ std::string describe_missing_copies(const LibraryContext& context, const Library
   if (!context.hosts.is_fleet_size_known()) {
     return "neither etcd nor another host has told its owner the fleet's size, which determines the number of copies";
   }
+  if (!context.hosts.get_silent_sites().empty() && context.hosts.count_held_copies(film.id.value, copy_count) > 0) {
+    return "a site is silent, and its copy is awaited for cluster.site_repair_delay_s";
+  }
   if (std::cmp_greater_equal(std::ranges::count_if(film.targets, context.make_reachability_filter()), copy_count)) {
     return "the missing copies are being made";
   }
@@ -64,13 +67,33 @@ void add_to_gauges(const SourceStatus& status, int count) {
       .Increment(status.is_at_risk ? count : 0);
 }
 
-Coverage measure_reliable_coverage(const LibraryContext& context, const LibraryFilm& film) {
-  const std::set<PinId> pins = context.list_required_pins(film.id);
-  return measure_coverage(film.copies, film.files, [&](const HostId& host) {
+void count_survivals(const SourceStatus& status, std::map<std::string, std::int64_t>& counts) {
+  if (status.state == SourceState::kept || status.state == SourceState::degraded) {
+    counts["host"] += status.copy_count > 1 ? 1 : 0;
+    counts["two_hosts"] += status.copy_count > 2 ? 1 : 0;
+    counts["rack"] += status.survives_rack_loss ? 1 : 0;
+    counts["site"] += status.survives_site_loss ? 1 : 0;
+  }
+}
+
+HostFilter make_reliability_filter(const LibraryContext& context, const LibraryFilm& film) {
+  return [&context, &film, pins = context.list_required_pins(film.id)](const HostId& host) {
     return context.hosts.is_reachable(host) && !film.copies.at(host).is_disk_failing &&
            film.copies.at(host).has_pins(pins) &&
            (context.hosts.is_local(host) || !context.hosts.get_hosts().at(host).is_draining);
-  });
+  };
+}
+
+/// Returns the number of values of `label` among the reliable hosts with a whole copy. An empty label may be any.
+std::size_t count_domains(const LibraryContext& context, const LibraryFilm& film, const HostFilter& is_reliable,
+                          std::string HostInfo::* label) {
+  std::set<std::string_view> labels;
+  for (const auto& [host, copy] : film.copies) {
+    if (is_reliable(host) && copy.is_whole(film.files)) {
+      labels.insert(context.hosts.get_hosts().at(host).*label);
+    }
+  }
+  return labels.size() - labels.count("");
 }
 
 }  // namespace
@@ -83,7 +106,10 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
                            std::size_t host_count) {
   const std::size_t required_count = get_copy_count(context.hosts.is_fleet_size_known() ? host_count : SIZE_MAX);
   const Coverage coverage = measure_coverage(film.copies, film.files, context.make_reachability_filter());
-  const Coverage reliable = measure_reliable_coverage(context, film);
+  const HostFilter is_reliable = make_reliability_filter(context, film);
+  const Coverage reliable = measure_coverage(film.copies, film.files, is_reliable);
+  const std::size_t site_count = count_domains(context, film, is_reliable, &HostInfo::site);
+  const std::size_t rack_count = std::max(site_count, count_domains(context, film, is_reliable, &HostInfo::rack));
   const std::size_t reliable_count = reliable.copy_count;
   const bool lacks_copies =
       reliable.stored_bytes < coverage.stored_bytes || reliable.partial_copy_count < required_count;
@@ -97,7 +123,9 @@ SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& fil
                         static_cast<std::int64_t>(copy_count),
                         std::move(reason),
                         is_at_risk,
-                        lacks_copies && is_irreplaceable_part(film, record, state)};
+                        lacks_copies && is_irreplaceable_part(film, record, state),
+                        site_count > 1,
+                        rack_count > 1};
   };
   if (!should_keep(context, record)) {
     return make_status(SourceState::not_kept, record.keep ? "it has been released" : "source.keep is off", false);
@@ -174,6 +202,7 @@ LibrarySummary summarize_films(const LibraryFilms& films) {
     // The health report counts a film that is being indexed by itself.
     if (film->status && film->status->reason != not_indexed_reason) {
       ++counts[film->status->state];
+      count_survivals(*film->status, summary.survivor_counts);
       summary.degraded_part_count += film->status->is_part_degraded ? 1 : 0;
       if (film->status->is_at_risk) {
         films_at_risk.push_back(film.get());

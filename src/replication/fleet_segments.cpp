@@ -1,11 +1,26 @@
 #include "replication/fleet_segments.hpp"
 
+#include "cluster/hedged_search.hpp"
+
 namespace playhead {
 namespace {
 
 constexpr Duration list_timeout = 2s;
+/// If this host's disk takes longer for a new segment, a replica host is asked to save it too.
+constexpr Duration save_hedge_delay = 250ms;
+constexpr Duration hedged_save_timeout = 5s;
 /// Release 0.3.0 lacks it.
 constexpr RpcMethod<SegmentKey, bool> was_evicted_method{"segments.was_evicted"};
+
+/// Returns true once `task` has ended, in whichever way, and nullopt on `stop`.
+Task<std::optional<bool>> wait_for_end(Future<> task, std::stop_token stop) {
+  try {
+    co_await task.get(no_deadline, std::move(stop));
+  } catch (const std::exception&) {
+    co_return task.is_ready() ? std::optional(true) : std::nullopt;
+  }
+  co_return true;
+}
 
 }  // namespace
 
@@ -29,12 +44,36 @@ FleetSegments::FleetSegments(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Lo
 
 Task<> FleetSegments::publish(SegmentKey key, Bytes bytes) {
   const ChecksummedBytes segment = co_await run_blocking(loop_, [&] { return attach_checksum(key, bytes); });
-  co_await local_.save_segment(key, segment, SegmentStore::Origin::encoded);
+  const Future<> saved = start_task(loop_, save_new_segment(key, segment));
+  std::vector<SearchAttempt<bool>> attempts{
+      [saved](std::stop_token stop) { return wait_for_end(saved, std::move(stop)); }};
+  for (const HostId& replica : hosts_.sort_by_proximity(hosts_.find_remote_replica_hosts(SegmentShard(key)))) {
+    attempts.emplace_back(std::bind_front(&FleetSegments::save_on_replica, this, replica, key, segment));
+  }
+  co_await search_with_hedging(loop_, std::move(attempts), save_hedge_delay);
+  if (saved.is_ready()) {
+    saved.get_result();
+  }
   // No viewer may want what indexing makes, and an import would fill the memory cache with it.
   if (key.index != init_segment_index) {
     local_.cache_segment(key, segment);
   }
+}
+
+Task<> FleetSegments::save_new_segment(SegmentKey key, ChecksummedBytes segment) {
+  co_await local_.save_segment(key, std::move(segment), SegmentStore::Origin::encoded);
   replicator_.replicate_segment(key);
+}
+
+Task<std::optional<bool>> FleetSegments::save_on_replica(HostId replica, SegmentKey key, ChecksummedBytes segment,
+                                                         std::stop_token stop) {
+  const Subscription availability = replica_.add_unsaved_segment(key, std::move(segment));
+  OfferRequest offer{{{key.track, {}, local_.get_removal_version(key.track.film)}}, true};
+  offer.shards.front().segments.insert(key.index);
+  const auto reply = co_await hosts_.try_call(replica, offer_method, offer,
+                                              {hedged_save_timeout, std::move(stop), TrafficClass::bulk});
+  co_return reply && reply->size() == 1 && reply->front() && reply->front()->contains(key.index) ? std::optional(true)
+                                                                                                 : std::nullopt;
 }
 
 Task<std::optional<Bytes>> FleetSegments::fetch(SegmentKey key, FetchOptions options) {

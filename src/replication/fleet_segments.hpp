@@ -16,6 +16,7 @@ class FleetSegments : public SegmentService {
   Task<> prefetch(SegmentKey key) override;
   Task<SegmentListing> query_replicas(TrackKey track, SegmentRange range, Duration timeout) override;
   Task<bool> was_evicted(SegmentKey key, HostId provider) override;
+  Task<std::int64_t> count_segments_awaiting_copies() override { return replicator_.count_segments_awaiting_copies(); }
   Subscription protect_range(TrackKey track, SegmentRange range) override {
     return protection_.protect_range({std::move(track), range});
   }
@@ -33,6 +34,10 @@ class FleetSegments : public SegmentService {
     std::set<HostId> answered_replicas;
   };
 
+  Task<> save_new_segment(SegmentKey key, ChecksummedBytes segment);
+  /// Returns true once `replica` has saved the segment, and nullopt if it does not.
+  Task<std::optional<bool>> save_on_replica(HostId replica, SegmentKey key, ChecksummedBytes segment,
+                                            std::stop_token stop);
   Task<> query_replica(HostId replica, std::shared_ptr<Listing> listing);
 
   EventLoop& loop_;

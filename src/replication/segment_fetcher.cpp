@@ -39,11 +39,9 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, FetchOptions
   }
   const bool may_be_unreadable = local_.get_store().may_have_segment(key);
   const std::optional<HostId> relay = options.is_exhaustive ? std::nullopt : find_relay(key.track);
-  TransferKey transfer_key{std::move(key), std::move(options.providers), relay};
-  if (options.is_background && !transfers_.contains(transfer_key)) {
-    transfer_key.traffic = TrafficClass::background;
-  }
-  const Transfer& transfer = join_transfer(std::move(transfer_key));
+  const std::optional<HostId> gateway = options.is_exhaustive ? std::nullopt : find_gateway(key, options.providers);
+  const Transfer& transfer =
+      join_transfer({std::move(key), std::move(options.providers), relay, gateway}, options.is_background);
   const Future<OptionalSegment> segment = options.is_exhaustive ? transfer.outcome : transfer.result;
   const std::shared_ptr<const bool> has_failed_source = transfer.has_failed_source;
   OptionalSegment result = co_await segment.get();
@@ -54,16 +52,26 @@ Task<OptionalSegment> SegmentFetcher::fetch_segment(SegmentKey key, FetchOptions
 }
 
 std::optional<HostId> SegmentFetcher::find_relay(const TrackKey& track) const {
-  const std::size_t relay_count = hosts_.get_hosts().size() / hosts_per_relay;
-  if (relay_count < 2 || !hot_films_.contains(track.film)) {
-    return std::nullopt;
-  }
-  const HostId& local_host = hosts_.get_local_host().id;
-  const HostId relay = select_relay(hosts_, local_host, fmt::format("{}/{}", track.film, track.rendition), relay_count);
-  return relay == local_host ? std::nullopt : std::optional(relay);
+  const std::optional<HostId> relay =
+      hot_films_.contains(track.film)
+          ? select_site_relay(hosts_, fmt::format("{}/{}", track.film, track.rendition), hosts_per_relay)
+          : std::nullopt;
+  return relay == hosts_.get_local_host().id ? std::nullopt : relay;
 }
 
-const SegmentFetcher::Transfer& SegmentFetcher::join_transfer(TransferKey transfer_key) {
+std::optional<HostId> SegmentFetcher::find_gateway(const SegmentKey& key, const std::vector<HostId>& providers) const {
+  const auto is_near = [this](const HostId& host) {
+    return hosts_.is_reachable(host) && !hosts_.is_in_other_site(host);
+  };
+  const std::optional<HostId> gateway =
+      std::ranges::any_of(providers, is_near) ? std::nullopt : hosts_.find_site_gateway(SegmentShard(key));
+  return gateway == hosts_.get_local_host().id ? std::nullopt : gateway;
+}
+
+const SegmentFetcher::Transfer& SegmentFetcher::join_transfer(TransferKey transfer_key, bool is_background) {
+  if (is_background && !transfers_.contains(transfer_key)) {
+    transfer_key.traffic = TrafficClass::background;
+  }
   const auto [transfer, is_new] =
       transfers_.try_emplace(std::move(transfer_key), Future<OptionalSegment>(loop_), Future<OptionalSegment>(loop_));
   if (is_new) {
@@ -82,8 +90,12 @@ Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
   if (transfer_key.relay) {
     segment = co_await fetch_through(*transfer_key.relay, transfer_key, {});
   }
-  // A relay that reports a miss has asked the replicas.
-  if (!segment && !transfers_.at(transfer_key).miss_timer) {
+  if (!segment && transfer_key.gateway && !transfers_.at(transfer_key).miss_timer) {
+    std::vector<SearchAttempt<ChecksummedBytes>> attempts{
+        std::bind_front(&SegmentFetcher::fetch_through, this, *transfer_key.gateway, transfer_key),
+        [this, transfer_key](const std::stop_token&) { return search_sources(transfer_key); }};
+    segment = co_await search_with_hedging(loop_, std::move(attempts), max_hedge_delay);
+  } else if (!segment) {
     segment = co_await search_sources(transfer_key);
   }
   if (segment) {
@@ -92,35 +104,77 @@ Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
 }
 
 Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
+  if (const auto transfer = transfers_.find(transfer_key);
+      transfer == transfers_.end() || transfer->second.miss_timer) {
+    co_return std::nullopt;
+  }
   const SegmentKey& key = transfer_key.key;
   std::vector<HostId> sources = transfer_key.providers;
   std::ranges::copy(hosts_.find_replica_hosts(SegmentShard(key)), std::back_inserter(sources));
   std::ranges::copy(replica_.find_providers(key), std::back_inserter(sources));
+  std::erase(sources, hosts_.get_local_host().id);
+  // A replica host may not have a new segment yet, so the providers stay first.
+  const auto first_replica =
+      sources.begin() +
+      std::ranges::count_if(transfer_key.providers, [this](const HostId& host) { return !hosts_.is_local(host); });
+  std::ranges::move(hosts_.sort_by_proximity({first_replica, sources.end()}), first_replica);
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
-  for (std::set seen_hosts{hosts_.get_local_host().id}; const HostId& source : sources) {
+  for (std::set<HostId> seen_hosts; const HostId& source : sources) {
     if (seen_hosts.insert(source).second) {
-      attempts.emplace_back(std::bind_front(&SegmentFetcher::fetch_through, this, source, transfer_key));
+      attempts.emplace_back(std::bind_front(&SegmentFetcher::fetch_from_source, this, source, transfer_key));
     }
   }
+  const bool is_import = !sources.empty() && hosts_.is_in_other_site(sources.front());
+  if (OptionalSegment segment = is_import ? co_await replica_.get_imports().join_import(key) : std::nullopt) {
+    co_return segment;
+  }
+  const std::optional<SiteImports::Import> import =
+      is_import ? std::optional(replica_.get_imports().begin_import(key)) : std::nullopt;
+  Duration& mean_time = is_import ? mean_import_time_ : mean_transfer_time_;
   // Hedging a source that is only busy multiplies its load. A named provider has just shown that it is alive.
-  const Duration hedge_delay = transfer_key.providers.empty()
-                                   ? std::clamp(4 * mean_transfer_time_, min_hedge_delay, max_hedge_delay)
-                                   : max_hedge_delay;
+  const Duration hedge_delay =
+      transfer_key.providers.empty() ? std::clamp(4 * mean_time, min_hedge_delay, max_hedge_delay) : max_hedge_delay;
   const TimePoint start_time = loop_.now();
   const OptionalSegment segment = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
   if (segment) {
-    mean_transfer_time_ += (loop_.now() - start_time - mean_transfer_time_) / 8;
+    mean_time += (loop_.now() - start_time - mean_time) / 8;
+  }
+  if (import) {
+    import->segment.set_value(segment);
   }
   co_return segment;
 }
 
+Task<OptionalSegment> SegmentFetcher::fetch_from_source(HostId source, TransferKey transfer_key, std::stop_token stop) {
+  const SegmentKey key = transfer_key.key;
+  const bool is_import = hosts_.is_in_other_site(source);
+  OptionalSegment segment = co_await fetch_through(std::move(source), std::move(transfer_key), std::move(stop));
+  // A replica host saves its copy when it is offered the segment.
+  if (segment && is_import && hosts_.find_site_gateway(SegmentShard(key)) == hosts_.get_local_host().id &&
+      !hosts_.is_replica_host(SegmentShard(key))) {
+    loop_.spawn(keep_import(key, *segment));
+  }
+  co_return segment;
+}
+
+Task<> SegmentFetcher::keep_import(SegmentKey key, ChecksummedBytes segment) {
+  try {
+    co_await local_.save_segment(key, std::move(segment), SegmentStore::Origin::copy);
+  } catch (const std::runtime_error& error) {
+    log_debug("segment_copy_failed", describe_segment(key, {{"reason", error.what()}}));
+  }
+}
+
 Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop) {
   const RpcCallOptions options{call_timeout, std::move(stop), transfer_key.traffic};
-  Request request{transfer_key.key};
+  Request request{.key = transfer_key.key, .is_background = transfer_key.traffic == TrafficClass::background};
   std::vector<HostId> path{std::move(source)};
   for (std::size_t call_count = 0; !path.empty() && call_count < max_call_count; ++call_count) {
     request.is_redirected = path.size() > 1;
-    request.providers = path.back() == transfer_key.relay ? std::optional(transfer_key.providers) : std::nullopt;
+    request.is_for_gateway = path.back() == transfer_key.gateway;
+    request.providers = request.is_for_gateway || path.back() == transfer_key.relay
+                            ? std::optional(transfer_key.providers)
+                            : std::nullopt;
     const auto reply = co_await hosts_.try_call(path.back(), fetch_method, request, options);
     if (reply && reply->body.redirect) {
       path.push_back(*reply->body.redirect);
@@ -153,11 +207,11 @@ void SegmentFetcher::start_miss_timer(const TransferKey& transfer_key) {
 }
 
 Task<SegmentReply> SegmentFetcher::serve_request(Request request, RpcContext context) {
-  const OptionalSegment segment = co_await (request.providers ? fetch_for_group(request.key, *request.providers)
-                                                              : find_for_request(request, context.stop));
+  const OptionalSegment segment =
+      co_await (request.providers ? fetch_for_group(request) : find_for_request(request, context.stop));
   if (segment) {
     const auto recipient = assign_recipient(request, context.caller);
-    co_return recipient ? SegmentReply{{.redirect = recipient}} : send_segment(request.key, *segment);
+    co_return recipient ? SegmentReply{{.redirect = recipient}} : send_segment(request.key, *segment, context.caller);
   }
   for (const HostId& provider : replica_.find_providers(request.key)) {
     if (provider != context.caller && !request.failed_hosts.contains(provider) && !request.is_redirected) {
@@ -167,12 +221,15 @@ Task<SegmentReply> SegmentFetcher::serve_request(Request request, RpcContext con
   co_return SegmentReply{{.may_be_unreadable = local_.get_store().may_have_segment(request.key)}};
 }
 
-Task<OptionalSegment> SegmentFetcher::fetch_for_group(SegmentKey key, std::vector<HostId> providers) {
+Task<OptionalSegment> SegmentFetcher::fetch_for_group(Request request) {
+  const SegmentKey& key = request.key;
+  const std::vector<HostId>& providers = *request.providers;
   OptionalSegment segment = co_await local_.read_segment(key);
   if (segment || (providers.empty() && recent_misses_.contains(key))) {
     co_return segment;
   }
-  segment = co_await join_transfer({key, std::move(providers)}).result.get();
+  const std::optional<HostId> gateway = request.is_for_gateway ? std::nullopt : find_gateway(key, providers);
+  segment = co_await join_transfer({key, providers, std::nullopt, gateway}, request.is_background).result.get();
   if (!segment) {
     recent_misses_.insert(key);
   }
@@ -198,9 +255,13 @@ std::optional<HostId> SegmentFetcher::assign_recipient(const Request& request, c
   expiry_timer =
       loop_.schedule(loop_.now() + recipient_lifetime, [this, key = request.key] { recipients_.erase(key); });
   std::erase_if(recipients, [&](const HostId& host) { return request.failed_hosts.contains(host); });
+  const auto get_site = [&hosts = hosts_.get_hosts()](const HostId& host) {
+    return hosts.contains(host) ? std::string_view(hosts.at(host).site) : std::string_view();
+  };
   std::vector<HostId> others = recipients;
-  std::erase(others, caller);
-  if (recipients.size() < max_recipient_count || others.empty()) {
+  std::erase_if(others, [&](const HostId& host) { return host == caller || get_site(host) != get_site(caller); });
+  // Another site gets one copy, and spreads it itself.
+  if (others.empty() || (recipients.size() < max_recipient_count && !hosts_.is_in_other_site(caller))) {
     recipients.push_back(caller);
     return std::nullopt;
   }

@@ -13,6 +13,8 @@ namespace playhead {
 ///
 /// In a large fleet the redirects alone would overload the root. So a host that has been redirected fetches the film's
 /// next segments through the relay of its group, and the root and the replicas hear only from the relays.
+///
+/// Trees and relays stay within a site. A segment enters a site through its gateway there, which saves it.
 class SegmentFetcher {
  public:
   SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, LocalSegments& local, SegmentReplica& replica);
@@ -28,8 +30,13 @@ class SegmentFetcher {
     bool is_redirected = false;
     /// Present if the callee is the caller's relay: the providers from which it is to fetch the segment.
     std::optional<std::vector<HostId>> providers;
+    /// With `providers`, the callee is the site's gateway, so it asks no other.
+    bool is_for_gateway = false;
+    /// With `providers`, no viewer is waiting for the segment yet.
+    bool is_background = false;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Request, key, failed_hosts, is_redirected, providers)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Request, key, failed_hosts, is_redirected, providers, is_for_gateway,
+                                                is_background)
   };
 
   static constexpr RpcMethod<Request, SegmentReply> fetch_method{"segments.fetch_segment"};
@@ -49,6 +56,8 @@ class SegmentFetcher {
     std::vector<HostId> providers;
     /// A relay's transfers for its group have none, so relays never wait for each other.
     std::optional<HostId> relay;
+    /// Asked instead of other sites. A gateway's transfers for its site have none.
+    std::optional<HostId> gateway;
     TrafficClass traffic = TrafficClass::bulk;
 
     auto operator<=>(const TransferKey&) const = default;
@@ -63,15 +72,20 @@ class SegmentFetcher {
   };
 
   std::optional<HostId> find_relay(const TrackKey& track) const;
-  const Transfer& join_transfer(TransferKey transfer_key);
+  std::optional<HostId> find_gateway(const SegmentKey& key, const std::vector<HostId>& providers) const;
+  /// A background transfer joins one that a viewer is waiting for, but not the reverse.
+  const Transfer& join_transfer(TransferKey transfer_key, bool is_background);
   Task<> run_transfer(TransferKey transfer_key);
+  /// Returns nullopt at once if a relay or the gateway has reported a miss, because it has asked the replicas.
   Task<OptionalSegment> search_sources(TransferKey transfer_key);
+  Task<OptionalSegment> fetch_from_source(HostId source, TransferKey transfer_key, std::stop_token stop);
+  Task<> keep_import(SegmentKey key, ChecksummedBytes segment);
   /// Asks `source`, follows its redirects, and returns to the previous host after each dead end.
   Task<OptionalSegment> fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop);
   void start_miss_timer(const TransferKey& transfer_key);
 
   Task<SegmentReply> serve_request(Request request, RpcContext context);
-  Task<OptionalSegment> fetch_for_group(SegmentKey key, std::vector<HostId> providers);
+  Task<OptionalSegment> fetch_for_group(Request request);
   Task<OptionalSegment> find_for_request(Request request, std::stop_token stop);
   /// Returns nullopt if `caller` is to get the bytes, and otherwise the recipient that it should ask.
   std::optional<HostId> assign_recipient(const Request& request, const HostId& caller);
@@ -81,8 +95,9 @@ class SegmentFetcher {
   LocalSegments& local_;
   SegmentReplica& replica_;
   std::map<TransferKey, Transfer> transfers_;
-  /// An exponential moving average.
+  /// Exponential moving averages, for searches that begin in this site and in another.
   Duration mean_transfer_time_{};
+  Duration mean_import_time_ = 100ms;
   std::map<SegmentKey, Recipients> recipients_;
   ExpiringSet<FilmId> hot_films_;
   ExpiringSet<SegmentKey> recent_misses_;

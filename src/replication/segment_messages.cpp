@@ -48,8 +48,8 @@ std::vector<SegmentKey> ShardSegments::list_keys() const {
   return keys;
 }
 
-SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment) {
-  log_debug(get_event_name(key, "sent"), describe_segment(key));
+SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment, const HostId& recipient) {
+  log_debug(get_event_name(key, "sent"), describe_segment(key, {{"recipient", recipient}}));
   static TransferCounters counters("sent");
   counters.count_transfer(key, segment.bytes);
   return {{.checksum = segment.checksum}, segment.bytes};

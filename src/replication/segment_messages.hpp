@@ -75,7 +75,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListRequest, track, range, is_st
 inline constexpr RpcMethod<ListRequest, SegmentSet> list_method{"segments.list_saved"};
 
 /// Returns a reply that carries `segment` to another host, and counts the transfer.
-SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment);
+SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment, const HostId& recipient = {});
 /// Returns the segment in `reply`, or nullopt if it has none or its checksum fails.
 Task<OptionalSegment> receive_segment(EventLoop& loop, SegmentKey key, SegmentReply reply);
 

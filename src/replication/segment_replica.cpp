@@ -31,7 +31,7 @@ SegmentReplica::SegmentReplica(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
       sender_mutex_(loop, 1) {
   rpc.register_method(offer_method, std::bind_front(&SegmentReplica::answer_offer, this));
   rpc.register_method(copy_method, [this](const CopyRequest& request, const RpcContext& context) {
-    return serve_copy(request.key, request.is_urgent, context.stop);
+    return serve_copy(request.key, request.is_urgent, context);
   });
   damage_subscription_ = local.get_store().subscribe([this](const SegmentKey& key) {
     if (!accepts_copies(SegmentShard(key))) {
@@ -86,6 +86,11 @@ Task<SegmentSet> SegmentReplica::list_known_segments(TrackKey track, SegmentRang
   // The store comes last, because a provider deletes its copy once the replicas have theirs.
   std::ranges::for_each(co_await local_.get_store().list_segments(track, range), insert_range);
   co_return segments;
+}
+
+Subscription SegmentReplica::add_unsaved_segment(const SegmentKey& key, ChecksummedBytes segment) {
+  return Subscription(
+      [this, entry = unsaved_segments_.emplace(key, std::move(segment))] { unsaved_segments_.erase(entry); });
 }
 
 Task<OfferReply> SegmentReplica::answer_offer(OfferRequest request, RpcContext context) {
@@ -190,14 +195,8 @@ Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is
     co_return false;
   }
   const ScopeExit on_exit([this, entry = running_copies_.insert(key)] { running_copies_.erase(entry); });
-  const auto is_needed = [&] {
-    return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key);
-  };
-  if (is_needed() && hosts_.get_hosts().contains(provider)) {
-    const auto reply =
-        co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, TrafficClass::background});
-    // A reply without a checksum says that the provider has lost the segment.
-    if (!reply || (reply->body.checksum && is_needed() && !co_await save_copy(key, *reply, is_urgent))) {
+  if (needs_copy(key) && hosts_.get_hosts().contains(provider)) {
+    if (!co_await transfer_copy(provider, key, is_urgent)) {
       co_return false;
     }
     if (std::ranges::count(hosts_.find_replica_hosts(SegmentShard(key)), provider) == 0) {
@@ -208,13 +207,37 @@ Task<bool> SegmentReplica::copy_segment(HostId provider, SegmentKey key, bool is
   co_return true;
 }
 
-Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is_urgent) {
-  const OptionalSegment segment = co_await receive_segment(loop_, key, std::move(reply));
-  if (!segment) {
-    co_return false;
+bool SegmentReplica::needs_copy(const SegmentKey& key) const {
+  return accepts_copies(SegmentShard(key)) && !local_.get_store().get_table().contains(key);
+}
+
+Task<bool> SegmentReplica::transfer_copy(HostId provider, SegmentKey key, bool is_urgent) {
+  const bool is_import = hosts_.is_in_other_site(provider);
+  OptionalSegment segment = is_import ? co_await local_.read_segment(key) : std::nullopt;
+  if (is_import && !segment) {
+    segment = co_await imports_.join_import(key);
   }
+  // A viewer's fetch must not wait for a copy that is paced.
+  const std::optional<SiteImports::Import> import =
+      is_import && is_urgent ? std::optional(imports_.begin_import(key)) : std::nullopt;
+  if (!segment) {
+    const auto reply =
+        co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, TrafficClass::background});
+    // A reply without a checksum says that the provider has lost the segment.
+    if (!reply || !reply->body.checksum || !needs_copy(key)) {
+      co_return reply.has_value();
+    }
+    segment = co_await receive_segment(loop_, key, *reply);
+  }
+  if (import) {
+    import->segment.set_value(segment);
+  }
+  co_return segment&& co_await save_copy(key, *segment, is_urgent);
+}
+
+Task<bool> SegmentReplica::save_copy(SegmentKey key, ChecksummedBytes segment, bool is_urgent) {
   try {
-    co_await local_.save_segment(key, *segment, SegmentStore::Origin::copy);
+    co_await local_.save_segment(key, std::move(segment), SegmentStore::Origin::copy);
   } catch (const UnknownVersionError&) {
     co_return true;
   } catch (const std::exception& exception) {
@@ -227,12 +250,16 @@ Task<bool> SegmentReplica::save_copy(SegmentKey key, SegmentReply reply, bool is
   co_return true;
 }
 
-Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, std::stop_token stop) {
+Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, RpcContext context) {
+  const std::stop_token& stop = context.stop;
   if (is_source_track(key.track)) {
     // The previous release reads chunks with this method.
     const auto reply =
         co_await hosts_.try_call(hosts_.get_local_host().id, read_chunk_method, key, {copy_timeout, stop});
     co_return reply.value_or(SegmentReply());
+  }
+  if (const auto unsaved = unsaved_segments_.find(key); unsaved != unsaved_segments_.end()) {
+    co_return send_segment(key, unsaved->second, context.caller);
   }
   const Subscription lock = is_urgent ? Subscription() : co_await sender_mutex_.acquire();
   // Reading the store keeps repair out of the cache.
@@ -241,7 +268,7 @@ Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, st
     const auto size = static_cast<double>(std::max(std::ssize(segment->bytes), repair_rate_.min_segment_bytes));
     co_await loop_.sleep_for(from_seconds(size / static_cast<double>(repair_rate_.bytes_per_second)), stop);
   }
-  co_return segment ? send_segment(key, *segment) : SegmentReply();
+  co_return segment ? send_segment(key, *segment, context.caller) : SegmentReply();
 }
 
 }  // namespace playhead

@@ -2,6 +2,7 @@
 
 #include "cluster/membership/host_directory.hpp"
 #include "replication/local_segments.hpp"
+#include "replication/site_imports.hpp"
 
 namespace playhead {
 
@@ -23,6 +24,9 @@ class SegmentReplica {
   /// Returns the segments of `range` that this host has, or that the providers of its backlog there have.
   Task<SegmentSet> list_known_segments(TrackKey track, SegmentRange range);
   std::size_t get_backlog_shard_count() const { return backlog_.size(); }
+  SiteImports& get_imports() { return imports_; }
+  /// Lets replica hosts copy a segment that this host's disk has yet to take, while the result lives. No fetch sees it.
+  Subscription add_unsaved_segment(const SegmentKey& key, ChecksummedBytes segment);
   /// Calls `on_copy` after a segment has been copied from a provider that is not one of its replicas.
   Subscription subscribe_copies(std::function<void(const SegmentKey&)> on_copy) {
     return copy_callbacks_.subscribe(std::move(on_copy));
@@ -51,11 +55,13 @@ class SegmentReplica {
   void remove_from_backlog(const HostId& provider, const SegmentKey& key);
 
   Task<> repair_backlog();
-  /// Both return false if the copy should be tried again.
+  /// These three return false if the copy should be tried again.
   Task<bool> copy_segment(HostId provider, SegmentKey key, bool is_urgent);
-  Task<bool> save_copy(SegmentKey key, SegmentReply reply, bool is_urgent);
+  Task<bool> transfer_copy(HostId provider, SegmentKey key, bool is_urgent);
+  Task<bool> save_copy(SegmentKey key, ChecksummedBytes segment, bool is_urgent);
+  bool needs_copy(const SegmentKey& key) const;
   /// The provider paces repair, so that its rate holds however many replicas ask at once.
-  Task<SegmentReply> serve_copy(SegmentKey key, bool is_urgent, std::stop_token stop);
+  Task<SegmentReply> serve_copy(SegmentKey key, bool is_urgent, RpcContext context);
 
   EventLoop& loop_;
   HostDirectory& hosts_;
@@ -63,6 +69,8 @@ class SegmentReplica {
   RepairRate repair_rate_;
   std::map<SegmentShard, std::map<HostId, Offer>> backlog_;
   std::multiset<SegmentKey> running_copies_;
+  std::multimap<SegmentKey, ChecksummedBytes> unsaved_segments_;
+  SiteImports imports_{loop_};
   Condition backlog_grown_;
   Semaphore sender_mutex_;
   std::map<HostId, CopyWindow> copy_windows_;

@@ -82,6 +82,17 @@ Task<> SegmentReplicator::hand_over_segments() {
   co_await send_offers(std::move(offers), true);
 }
 
+Task<std::int64_t> SegmentReplicator::count_segments_awaiting_copies() {
+  std::int64_t count = 0;
+  for (const auto& [shard, offer] :
+       co_await send_offers(co_await collect_offers([](const SegmentShard&) { return true; }), false)) {
+    count += std::ranges::count_if(offer.content.list_keys(), [&content = offer](const SegmentKey& key) {
+      return content.count_copies(key.index) < content.replica_count - content.refusal_count;
+    });
+  }
+  co_return count;
+}
+
 Task<> SegmentReplicator::offer_changed_shards() {
   // A failure may have interrupted the previous task between recording an offer and sending it.
   offered_replicas_.clear();
@@ -187,6 +198,8 @@ Task<SegmentReplicator::Offers> SegmentReplicator::send_offers(Offers offers, bo
     for (std::size_t index = 0; index < std::min(answers.size(), replica_offers.size()); ++index) {
       if (answers[index]) {
         replica_offers.at(index)->confirmations.push_back(*answers[index]);
+      } else {
+        ++replica_offers.at(index)->refusal_count;
       }
     }
   }
@@ -210,7 +223,10 @@ Task<OfferReply> SegmentReplicator::call_replica(HostId replica, std::vector<Sha
 }
 
 Task<bool> SegmentReplicator::remove_surplus_replicas(SegmentShard shard, Offer offer, std::int64_t hosts_version) {
-  if (hosts_.is_replica_host(shard) || hosts_.get_local_host().is_draining) {
+  // A gateway keeps its site's copy, and any host keeps the one that a held replica host cannot take.
+  if (hosts_.is_replica_host(shard) || hosts_.get_local_host().is_draining ||
+      hosts_.find_site_gateway(shard) == hosts_.get_local_host().id ||
+      hosts_.count_held_copies(shard.get_rendezvous_key(), replica_count) == 1) {
     co_return offer.confirmations.size() == offer.replica_count;
   }
   const auto is_view_unchanged = [this, hosts_version] { return hosts_.get_version() == hosts_version; };

@@ -20,11 +20,15 @@ class SegmentReplicator {
   void queue_offer(const SegmentKey& key);
   /// Returns once each stored segment that no replica has is copied, or its replicas have declined it.
   Task<> hand_over_segments();
+  /// See SegmentService.
+  Task<std::int64_t> count_segments_awaiting_copies();
 
  private:
   struct Offer {
     ShardSegments content;
     std::size_t replica_count = 0;
+    /// The remote replicas that have declined the offer.
+    std::size_t refusal_count = 0;
     /// The segments of each remote replica that has accepted the offer.
     std::vector<SegmentSet> confirmations;
 

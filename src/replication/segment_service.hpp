@@ -36,8 +36,8 @@ class SegmentService {
  public:
   virtual ~SegmentService() = default;
 
-  /// Returns once `bytes` are durable on this host, and copies them to their replicas in the background. Throws
-  /// ErrorCode::disk_full.
+  /// Returns once `bytes` are durable on this host, or on a replica host if this one's disk is slow. It copies them to
+  /// their replicas in the background. Throws ErrorCode::disk_full.
   virtual Task<> publish(SegmentKey key, Bytes bytes) = 0;
   /// Returns the segment, its checksum verified, from this host, a provider or its replicas; nullopt if no reachable
   /// host has it. Concurrent fetches of a key share one transfer.
@@ -53,6 +53,9 @@ class SegmentService {
 
   /// Returns whether `provider` or a replica host of `key` is known to have evicted it for a lack of space.
   virtual Task<bool> was_evicted(SegmentKey key, HostId provider) = 0;
+
+  /// Offers every stored shard, and returns how many segments are lacking on a replica host that has not declined them.
+  virtual Task<std::int64_t> count_segments_awaiting_copies() = 0;
 
   /// Spares `range` from eviction, here and at its replicas, while the result lives.
   virtual Subscription protect_range(TrackKey track, SegmentRange range) = 0;

@@ -115,6 +115,7 @@ struct FakeSegments final : SegmentService {
     co_return SegmentListing{listed};
   }
   Task<bool> was_evicted(SegmentKey /*key*/, HostId /*provider*/) override { co_return false; }
+  Task<std::int64_t> count_segments_awaiting_copies() override { co_return 0; }
   Subscription protect_range(TrackKey /*track*/, SegmentRange /*range*/) override { return {}; }
 
   bool is_full = false;

@@ -61,15 +61,17 @@ class VirtualNetwork::Endpoint : public RpcDispatcher {
         draw_event(network_.conditions_.loss_probability)) {
       return;
     }
-    receiver->second->schedule_delivery(delivery);
+    const Duration added_delay =
+        network_.get_added_delay_ ? network_.get_added_delay_(get_local_host(), host) : Duration();
+    receiver->second->schedule_delivery(delivery, added_delay);
     if (draw_event(network_.conditions_.duplication_probability)) {
-      receiver->second->schedule_delivery(delivery);
+      receiver->second->schedule_delivery(delivery, added_delay);
     }
   }
 
-  void schedule_delivery(const Delivery& delivery) {
+  void schedule_delivery(const Delivery& delivery, Duration added_delay) {
     const auto timer = delivery_timers_.emplace(delivery_timers_.end());
-    *timer = get_loop().schedule(get_loop().now() + draw_delay(), [this, timer, delivery] {
+    *timer = get_loop().schedule(get_loop().now() + draw_delay() + added_delay, [this, timer, delivery] {
       delivery_timers_.erase(timer);
       delivery(*this);
     });

@@ -103,6 +103,7 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         "PlayheadDiskFailing": {"playhead_store_failing": "1+0x15"},
         "PlayheadDiskFull": {"playhead_store_full": "1+0x15"},
         "PlayheadHostSick": {"playhead_host_sick": "1+0x15"},
+        "PlayheadHostSlow": {'playhead_host_slow{resource="disk"}': "1+0x15"},
         "PlayheadSwarmDead": {"playhead_swarm_unavailable_films": "1+0x15"},
         "PlayheadStalls": {"playhead_stalled_seconds_total": "0+120x15"},
         "PlayheadDefects": {"playhead_defects_total": "0+0x5 1+0x9"},

@@ -22,6 +22,27 @@ constexpr Duration save_interval_per_host = 10ms;
 constexpr Duration peak_save_interval = 1h;
 constexpr Duration maximum_save_retry_delay = 5s;
 
+/// The remaining times count the host's running time, like the other lifetimes in the snapshot.
+Json encode_held_hosts(const std::map<HostId, SiteOutages::HeldHost>& hosts, TimePoint now) {
+  Json entries = Json::array();
+  for (const SiteOutages::HeldHost& host : std::views::values(hosts)) {
+    entries.push_back({{"info", host.info},
+                       {"remaining_s", host.release_time - now},
+                       {"is_in_outage", host.is_in_outage},
+                       {"is_lost", host.is_lost}});
+  }
+  return entries;
+}
+
+std::vector<SiteOutages::HeldHost> decode_held_hosts(const Json& entries, TimePoint now) {
+  std::vector<SiteOutages::HeldHost> hosts;
+  for (const Json& entry : entries) {
+    hosts.push_back({entry.at("info"), now + entry.at("remaining_s").get<Duration>(), entry.at("is_in_outage"),
+                     entry.at("is_lost")});
+  }
+  return hosts;
+}
+
 }  // namespace
 
 EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirectory& hosts, StateFiles files,
@@ -53,6 +74,7 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
       hosts_.mark_new();
     }
     hosts_.update_hosts(registrations, {});
+    hosts_.hold_hosts(decode_held_hosts(snapshot->value("held_hosts", Json::array()), loop.now()));
     for (const HostId& host : snapshot->value("former_hosts", std::vector<HostId>())) {
       record_former_host(host);
     }
@@ -228,17 +250,19 @@ Task<> EtcdMembership::save_snapshot() {
     Duration delay = save_interval_per_host * std::ssize(infos);
     const std::map<std::size_t, Duration> earlier_sizes = hosts_.list_peak_fleet_sizes();
     // Their lifetimes count the host's running time, which no wrong clock shortens.
-    if (!earlier_sizes.empty()) {
+    if (!earlier_sizes.empty() || !hosts_.get_held_hosts().empty()) {
       peak_save_timer_ = loop_.schedule(loop_.now() + peak_save_interval, [this] { request_save(); });
     }
     try {
       co_await run_blocking(
           loop_, [this, epoch = epoch_, id = hosts_.get_local_host().id, former_hosts = former_hosts_, fleet_size,
-                  known_size, earlier_sizes, hosts = std::vector(infos.begin(), infos.end())] {
+                  known_size, earlier_sizes, held_hosts = encode_held_hosts(hosts_.get_held_hosts(), loop_.now()),
+                  hosts = std::vector(infos.begin(), infos.end())] {
             files_.write_json(snapshot_name, {{"epoch", epoch},
                                               {"local_host", id},
                                               {"hosts", hosts},
                                               {"former_hosts", former_hosts},
+                                              {"held_hosts", held_hosts},
                                               {"peak_fleet_size", fleet_size},
                                               {"is_fleet_size_known", known_size > 0},
                                               {"earlier_fleet_sizes", earlier_sizes}});

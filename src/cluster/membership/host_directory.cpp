@@ -87,16 +87,7 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
   for (const HostId& host : removed_hosts) {
     if (!is_local(host)) {
       drained_count += hosts_.contains(host) && hosts_.at(host).is_draining ? 1 : 0;
-      // A host that is known only from the snapshot on disk may have drained while this one was down.
-      if (hosts_.contains(host) && !hosts_.at(host).is_draining && incarnations_.at(host) != 0) {
-        lost_hosts_.insert(host);
-        outages_.hold_host({hosts_.at(host), loop_.now() + SiteOutages::classification_delay});
-        log_warning("host_lost", {{"host", host}});
-        loss_callbacks_.notify(host);
-      }
-      absent_hosts_.insert(host);
-      hosts_.erase(host);
-      incarnations_.erase(host);
+      remove_host(host);
     }
   }
   if (!registrations.empty() || !removed_hosts.empty()) {
@@ -114,6 +105,23 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
     detector_.set_suspected(host, false);
     report_failure(host);
   }
+}
+
+void HostDirectory::remove_host(const HostId& host) {
+  if (hosts_.contains(host) && !hosts_.at(host).is_draining) {
+    // A host that is known only from the snapshot on disk may have drained while this one was down.
+    const bool is_lost = incarnations_.at(host) != 0;
+    outages_.hold_host(
+        {.info = hosts_.at(host), .release_time = loop_.now() + SiteOutages::classification_delay, .is_lost = is_lost});
+    if (is_lost) {
+      lost_hosts_.insert(host);
+      log_warning("host_lost", {{"host", host}});
+      loss_callbacks_.notify(host);
+    }
+  }
+  absent_hosts_.insert(host);
+  hosts_.erase(host);
+  incarnations_.erase(host);
 }
 
 void HostDirectory::record_return(const HostId& host) {
@@ -147,7 +155,7 @@ void HostDirectory::record_lost_host(const HostId& host, std::size_t known_size)
   fleet_size_ = std::max({fleet_size_, known_size, get_peak_fleet_size()});
   update_fleet_size(0);
   publish_lost_host_count();
-  callbacks_.notify();
+  outages_.confirm_loss(host, loop_.now()) ? publish_version() : callbacks_.notify();
 }
 
 void HostDirectory::set_assumed_fleet_size(std::optional<std::size_t> size) {
@@ -227,7 +235,7 @@ std::vector<HostId> HostDirectory::rank_reachable_storage_hosts(std::string_view
 
 std::size_t HostDirectory::count_held_copies(std::string_view key, std::size_t copy_count) const {
   return get_held_hosts().empty() ? 0
-                                  : std::ranges::count_if(active_hosts_.rank_storage_hosts(key, copy_count),
+                                  : std::ranges::count_if(rank_with_held_hosts(key, copy_count),
                                                           std::bind_front(&HostDirectory::is_held, this));
 }
 
@@ -259,6 +267,23 @@ std::vector<HostId> HostDirectory::find_remote_replica_hosts(const SegmentShard&
 
 bool HostDirectory::is_replica_host(const SegmentShard& shard) const {
   return std::ranges::count(find_replica_hosts(shard), rpc_.get_local_host()) > 0;
+}
+
+std::optional<HostId> HostDirectory::find_site_gateway(const SegmentShard& shard) const {
+  if (!are_labels_applied() ||
+      std::ranges::none_of(find_replica_hosts(shard), std::bind_front(&HostDirectory::is_in_other_site, this))) {
+    return std::nullopt;
+  }
+  const std::vector<HostId> gateways = active_hosts_.rank_storage_hosts(
+      shard.get_rendezvous_key(), 1, [this, &site = get_local_host().site](const HostInfo& host) {
+        return host.site == site && !host.is_impaired() && is_usable(host);
+      });
+  return gateways.empty() ? std::nullopt : std::optional(gateways.front());
+}
+
+bool HostDirectory::is_in_other_site(const HostId& host) const {
+  const auto found = hosts_.find(host);
+  return found != hosts_.end() && found->second.site != get_local_host().site;
 }
 
 Subscription HostDirectory::monitor_slow_call(const HostId& host, const std::stop_source& stop) {

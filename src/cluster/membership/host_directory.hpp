@@ -99,6 +99,10 @@ class HostDirectory : public Membership {
   std::vector<HostId> sort_storage_hosts(std::string_view key, std::vector<HostId> hosts) const {
     return active_hosts_.sort_hosts(key, std::move(hosts));
   }
+  /// Like rank_storage_hosts(), with the hosts that SiteOutages holds, which are not registered.
+  std::vector<HostId> rank_with_held_hosts(std::string_view key, std::size_t count) const {
+    return active_hosts_.rank_storage_hosts(key, count);
+  }
   /// Returns how many of the `copy_count` copies of `key` belong on hosts that SiteOutages holds.
   std::size_t count_held_copies(std::string_view key, std::size_t copy_count) const;
   bool are_labels_applied() const { return active_hosts_.are_labels_applied(); }
@@ -108,6 +112,11 @@ class HostDirectory : public Membership {
   std::vector<HostId> find_replica_hosts(const SegmentShard& shard) const;
   std::vector<HostId> find_remote_replica_hosts(const SegmentShard& shard) const;
   bool is_replica_host(const SegmentShard& shard) const;
+  /// Returns the host through which this host's site gets the shard's segments from other sites, and which then keeps
+  /// them. It is the site's replica host if there is one. Returns nullopt if all replica hosts are in this site.
+  std::optional<HostId> find_site_gateway(const SegmentShard& shard) const;
+  /// Returns whether `host` is registered with another site than this host.
+  bool is_in_other_site(const HostId& host) const;
 
   /// Like Rpc::call(), but returns nullopt for any failure, and as soon as the host is suspected. A slow call has
   /// the host monitored, so only a host that answers pings gets all of `options.timeout`.
@@ -135,6 +144,7 @@ class HostDirectory : public Membership {
   std::vector<HostId> rank_registered_hosts(std::string_view key, std::size_t count) const;
   bool is_held(const HostId& host) const { return get_held_hosts().contains(host); }
   bool is_usable(const HostInfo& host) const;
+  void remove_host(const HostId& host);
   void record_return(const HostId& host);
   /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
   Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);

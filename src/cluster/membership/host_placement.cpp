@@ -197,12 +197,21 @@ std::vector<HostId> HostPlacement::sort_hosts(std::string_view key, std::vector<
 }
 
 std::vector<HostId> HostPlacement::spread_hosts(std::string_view key, std::vector<HostId> hosts) const {
+  if (!are_labels_applied()) {
+    return hosts;
+  }
+  std::vector<std::pair<const Group*, HostId>> remaining;
+  remaining.reserve(hosts.size());
+  for (const HostId& host : hosts) {
+    remaining.emplace_back(&find_group(host), host);
+  }
   DomainCounter counter(domains_, hash_rendezvous_key(key));
-  for (auto next = hosts.begin(); are_labels_applied() && next != hosts.end(); ++next) {
-    const auto best = std::ranges::min_element(
-        next, hosts.end(), {}, [&](const HostId& host) { return counter.get_counts(find_group(host)); });
-    counter.add_host(find_group(*best));
-    std::rotate(next, best, std::next(best));
+  for (HostId& host : hosts) {
+    const auto best =
+        std::ranges::min_element(remaining, {}, [&](const auto& entry) { return counter.get_counts(*entry.first); });
+    counter.add_host(*best->first);
+    host = std::move(best->second);
+    remaining.erase(best);
   }
   return hosts;
 }

@@ -14,13 +14,22 @@ void SiteOutages::hold_host(HeldHost host) {
   }
 }
 
+bool SiteOutages::confirm_loss(const HostId& host, TimePoint now) {
+  const auto found = held_hosts_.find(host);
+  if (found == held_hosts_.end() || std::exchange(found->second.is_lost, true)) {
+    return false;
+  }
+  found->second.release_time = now + return_timeout;
+  return true;
+}
+
 void SiteOutages::update_sites(const std::map<HostId, HostInfo>& registered_hosts, TimePoint now) {
   std::erase_if(held_hosts_, [&](const auto& entry) {
     return registered_hosts.contains(entry.first) || entry.second.release_time <= now;
   });
   std::map<std::string, std::int64_t> held_counts;
   for (const HeldHost& host : std::views::values(held_hosts_)) {
-    ++held_counts[host.info.site];
+    held_counts[host.info.site] += host.is_lost ? 1 : 0;
   }
   std::set<std::string> silent_sites;
   for (const auto& [site, held_count] : held_counts) {
@@ -31,7 +40,7 @@ void SiteOutages::update_sites(const std::map<HostId, HostInfo>& registered_host
   for (HeldHost& host : std::views::values(held_hosts_)) {
     if (!silent_sites.contains(host.info.site)) {
       host.release_time = std::min(host.release_time, now + return_timeout);
-    } else if (!std::exchange(host.is_in_outage, true)) {
+    } else if (host.is_lost && !std::exchange(host.is_in_outage, true)) {
       host.release_time = std::max(host.release_time, now + repair_delay_);
     }
   }

@@ -18,6 +18,8 @@ class SiteOutages {
     TimePoint release_time;
     /// Whether the host's site has been silent since the host was lost.
     bool is_in_outage = false;
+    /// False for a host that left while this one was down, and may have been retired. It counts towards no outage.
+    bool is_lost = true;
   };
 
   /// The leases of a site's hosts expire within a third of a lease of each other.
@@ -29,6 +31,9 @@ class SiteOutages {
 
   /// Ignores a host without a site.
   void hold_host(HeldHost host);
+  /// Sets HeldHost::is_lost for a host that was lost while this one was down, and so perhaps with it. It is then held
+  /// for at least `return_timeout`. Returns false if that changes nothing.
+  bool confirm_loss(const HostId& host, TimePoint now);
   void release_host(const HostId& host) { held_hosts_.erase(host); }
   /// Classifies the sites, and releases the hosts that have registered or are due.
   void update_sites(const std::map<HostId, HostInfo>& registered_hosts, TimePoint now);

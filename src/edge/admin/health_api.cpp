@@ -1,5 +1,7 @@
 #include "edge/admin/health_api.hpp"
 
+#include <ranges>
+
 #include "edge/access/access_control.hpp"
 #include "indexing/indexing_status.hpp"
 
@@ -15,6 +17,43 @@ std::int64_t count_unreported_films(const Catalogue& catalogue, HealthReport& re
   const auto was_kept = [](const auto& entry) { return entry.second->was_kept; };
   return std::ranges::count_if(catalogue.get_films(), was_kept) - report.counts["kept_films"] -
          report.counts["degraded_films"] - report.counts["incomplete_films"];
+}
+
+/// Returns the failures that every kept film would survive, the largest first. A film that no owner has reported on
+/// survives none.
+std::vector<std::string> list_survivable_failures(const Catalogue& catalogue, HealthReport& report) {
+  const std::int64_t film_count = report.counts["kept_films"] + report.counts["degraded_films"] +
+                                  report.counts["incomplete_films"] +
+                                  std::max(count_unreported_films(catalogue, report), 0L);
+  std::vector<std::string> failures{"site", "rack", "two_hosts", "host"};
+  std::erase_if(failures, [&](const std::string& failure) {
+    return film_count == 0 || report.counts["films_surviving_" + failure] < film_count;
+  });
+  return failures;
+}
+
+void add_site_problems(const Membership& membership, HealthReport& report) {
+  for (const std::string& site : membership.get_silent_sites()) {
+    report.add_problem(
+        {ProblemKind::site_silent,
+         HostId(site),
+         {},
+         "most of its hosts are lost; their copies are not replaced until cluster.site_repair_delay_s has "
+         "passed or the hosts are forgotten"});
+  }
+  const auto hosts = std::views::values(membership.get_hosts());
+  const bool has_sites = std::ranges::any_of(hosts, [](const HostInfo& host) { return !host.site.empty(); });
+  const bool has_labels = std::ranges::any_of(hosts, &HostInfo::is_labelled);
+  for (const HostInfo& host : hosts) {
+    if (has_sites ? host.site.empty() : has_labels && host.rack.empty()) {
+      report.add_problem(
+          {ProblemKind::host_unlabelled,
+           host.id,
+           {},
+           fmt::format("it has no cluster.{}, which other hosts have, so its copies may share one with others",
+                       has_sites ? "site" : "rack")});
+    }
+  }
 }
 
 }  // namespace
@@ -34,12 +73,14 @@ Task<HttpResponse> HealthApi::get_fleet_health(const ApiRequest& /*request*/) {
                         .problem_count = count});
   }
   add_catalogue_problems(report);
+  add_site_problems(membership_, report);
   report.sort_and_truncate();
   co_await explain_indexing(report.problems);
   Json body = {{"counts", report.counts},
                {"problems", Json::array()},
                {"active_films", Json::array()},
-               {"lost_hosts", report.lost_hosts}};
+               {"lost_hosts", report.lost_hosts},
+               {"survivable_failures", list_survivable_failures(catalogue_, report)}};
   for (const Problem& problem : report.problems) {
     body["problems"].push_back(add_title(problem));
     body["problems"].back().update(

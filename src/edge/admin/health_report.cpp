@@ -17,23 +17,16 @@ struct ProblemDescription {
 
 /// In the order of ProblemKind.
 constexpr auto problem_descriptions = std::to_array<ProblemDescription>({
-    {"etcd_unavailable", Severity::critical},
-    {"host_lost", Severity::critical},
-    {"host_unreachable", Severity::critical},
-    {"disk_failing", Severity::critical},
-    {"disk_full", Severity::critical},
-    {"host_sick", Severity::critical},
-    {"film_starved", Severity::critical},
-    {"viewers_waiting", Severity::warning},
-    {"host_defects", Severity::warning},
-    {"film_failed", Severity::warning},
-    {"film_indexing", Severity::info},
-    {"film_incomplete", Severity::critical},
-    {"film_degraded", Severity::warning},
-    {"film_not_kept", Severity::warning},
-    {"preparation_stalled", Severity::warning},
-    {"preparation_failed", Severity::warning},
-    {"link_shared", Severity::warning},
+    {"etcd_unavailable", Severity::critical},   {"host_lost", Severity::critical},
+    {"host_unreachable", Severity::critical},   {"disk_failing", Severity::critical},
+    {"disk_full", Severity::critical},          {"host_sick", Severity::critical},
+    {"film_starved", Severity::critical},       {"viewers_waiting", Severity::warning},
+    {"host_defects", Severity::warning},        {"film_failed", Severity::warning},
+    {"film_indexing", Severity::info},          {"film_incomplete", Severity::critical},
+    {"film_degraded", Severity::warning},       {"film_not_kept", Severity::warning},
+    {"preparation_stalled", Severity::warning}, {"preparation_failed", Severity::warning},
+    {"link_shared", Severity::warning},         {"host_slow", Severity::warning},
+    {"site_silent", Severity::critical},        {"host_unlabelled", Severity::warning},
 });
 static_assert(problem_descriptions.size() == problem_kind_count);
 
@@ -105,6 +98,9 @@ void assess_library(HealthReport& report, const HostId& owner, const LibrarySumm
   for (const auto& [state, count] : library.film_counts) {
     report.counts[state + "_films"] = count;
   }
+  for (const auto& [failure, count] : library.survivor_counts) {
+    report.counts["films_surviving_" + failure] = count;
+  }
   // The summary lists only some of the films at risk.
   const std::int64_t incomplete_count = report.counts["film_incomplete"] = report.counts["incomplete_films"];
   const std::int64_t degraded_count = report.counts["film_degraded"] = report.counts["degraded_films"];
@@ -158,6 +154,9 @@ HealthReport HealthReport::from_host(const Json& description) {
   if (const Json failure = description.value("sickness", Json()); failure.is_string()) {
     report.add_problem({ProblemKind::host_sick, host, {}, failure});
   }
+  if (const std::string slowness = description.value("slowness", ""); !slowness.empty()) {
+    report.add_problem({ProblemKind::host_slow, host, {}, slowness});
+  }
   if (const std::int64_t count = description.at("defect_count"); count > 0) {
     report.add_problem({ProblemKind::host_defects,
                         host,
@@ -198,8 +197,9 @@ void HealthReport::merge(const HealthReport& other) {
 
 void HealthReport::sort_and_truncate() {
   std::ranges::sort(problems, {}, [](const Problem& problem) {
-    return std::tuple(get_description(problem.kind).severity, problem.kind, -problem.waiting_count,
-                      std::string_view(problem.host.value), std::string_view(problem.film.value));
+    return std::tuple(get_description(problem.kind).severity, problem.kind != ProblemKind::site_silent, problem.kind,
+                      -problem.waiting_count, std::string_view(problem.host.value),
+                      std::string_view(problem.film.value));
   });
   std::map<ProblemKind, std::size_t> kept_counts;
   for (Problem& problem : std::exchange(problems, {})) {

@@ -28,9 +28,12 @@ enum class ProblemKind {
   preparation_stalled,
   preparation_failed,
   link_shared,
+  host_slow,
+  site_silent,
+  host_unlabelled,
 };
 
-inline constexpr std::size_t problem_kind_count = static_cast<std::size_t>(ProblemKind::link_shared) + 1;
+inline constexpr std::size_t problem_kind_count = static_cast<std::size_t>(ProblemKind::host_unlabelled) + 1;
 
 std::string_view get_problem_name(ProblemKind kind);
 /// Returns "critical", "warning" or "info".

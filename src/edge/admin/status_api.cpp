@@ -149,6 +149,8 @@ Json StatusApi::describe_host() const {
   description.update({{"host", host.id},
                       {"public_url", host.public_url},
                       {"profile", host.profile},
+                      {"site", host.site},
+                      {"rack", host.rack},
                       {"is_draining", host.is_draining},
                       {"viewing_count", viewings_.count_attached()},
                       {"held_request_count", count_held_requests()},

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "edge/local_host.hpp"
-
 namespace playhead {
 namespace {
 
@@ -15,6 +13,8 @@ constexpr std::size_t replica_count = 3;
 /// Ranked candidate i is one of the film's first (host count ^ exponent i) hosts.
 constexpr std::array prefix_exponents{0.0, 1.0 / 3, 2.0 / 3};
 constexpr std::size_t candidate_count = prefix_exponents.size() + replica_count - 1;
+/// A sample of this many hosts lacks one of three equal sites once in a million.
+constexpr std::size_t distant_sample_size = 36;
 /// How long the sampled candidates may take if enough others have answered. They usually need a new connection.
 constexpr Duration sampled_candidate_timeout = 300ms;
 constexpr Duration ranked_candidate_timeout = 25ms;
@@ -61,7 +61,7 @@ HostAssigner::HostAssigner(Rpc& rpc, Membership& membership, const Revocations& 
 
 Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   const std::vector<HostId> ranked = draw_ranked_candidates(film);
-  const std::vector<HostId> sampled = sample_candidates(ranked);
+  std::vector<HostId> sampled = sample_candidates(ranked);
   std::vector<HostId> candidates = ranked;
   // This host answers even if it is cut off from all others. It precedes the sampled candidates, or else a host through
   // which every viewer enters would hold every replica.
@@ -69,6 +69,10 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
     append_unique(candidates, rpc_.get_local_host());
   }
   std::ranges::copy(sampled, std::back_inserter(candidates));
+  for (const HostId& host : sample_distant_candidates()) {
+    append_unique(sampled, host);
+    append_unique(candidates, host);
+  }
   const std::uint64_t reservation = random_();
   const ParallelCalls<LoadProbeReply> probes(rpc_, membership_);
   probes.start_calls(candidates, probe_method, reservation);
@@ -98,7 +102,9 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   const auto& fleet = membership_.get_hosts();
   if (candidates.size() > replica_count / 2 && fleet.size() >= replica_count) {
     // The sampled candidates come last, so the replicas of a popular film do not gather on its first hosts.
-    fill_replica_set(assignment.hosts, candidates | std::views::reverse);
+    std::vector<HostId> choices = assignment.hosts;
+    std::ranges::for_each(candidates | std::views::reverse, [&](const HostId& host) { append_unique(choices, host); });
+    fill_replica_set(assignment.hosts, membership_.spread_hosts(std::to_string(reservation), std::move(choices)));
     fill_replica_set(assignment.hosts, fleet | std::views::keys);
   }
   for (const HostId& host : assignment.hosts) {
@@ -107,10 +113,29 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   co_return assignment;
 }
 
+std::vector<HostId> HostAssigner::rank_site_hosts(std::string_view key, std::size_t count) const {
+  return membership_.rank_eligible_hosts(key, count, [&site = membership_.get_local_host().site](const HostInfo& host) {
+    return host.site == site && host.slow_resource.empty();
+  });
+}
+
+std::vector<HostId> HostAssigner::sample_distant_candidates() {
+  const HostInfo& local = membership_.get_local_host();
+  if (!local.is_labelled()) {
+    return {};
+  }
+  const std::string key = std::to_string(random_());
+  std::vector<HostId> hosts = membership_.rank_eligible_hosts(key, distant_sample_size, [&local](const HostInfo& host) {
+    return host.id != local.id && host.slow_resource.empty();
+  });
+  hosts.insert(hosts.begin(), local.id);
+  hosts = membership_.spread_hosts(key, std::move(hosts));
+  return {hosts.begin() + 1, std::ranges::next(hosts.begin(), replica_count, hosts.end())};
+}
+
 std::vector<HostId> HostAssigner::draw_ranked_candidates(const FilmId& film) {
   const std::size_t host_count = membership_.get_hosts().size();
-  std::vector<HostId> hosts =
-      membership_.rank_hosts(film.value, compute_prefix_size(host_count, prefix_exponents.size() - 1));
+  std::vector<HostId> hosts = rank_site_hosts(film.value, compute_prefix_size(host_count, prefix_exponents.size() - 1));
   const std::size_t count = std::min(hosts.size(), prefix_exponents.size());
   for (std::size_t index = 0; index < count; ++index) {
     const std::size_t prefix_size = std::min(hosts.size(), compute_prefix_size(host_count, index));
@@ -124,7 +149,7 @@ std::vector<HostId> HostAssigner::draw_ranked_candidates(const FilmId& film) {
 }
 
 std::vector<HostId> HostAssigner::sample_candidates(const std::vector<HostId>& excluded) {
-  std::vector<HostId> hosts = membership_.rank_hosts(std::to_string(random_()), candidate_count);
+  std::vector<HostId> hosts = rank_site_hosts(std::to_string(random_()), candidate_count);
   std::erase_if(hosts, [&](const HostId& host) { return std::ranges::count(excluded, host) > 0; });
   hosts.resize(std::min({hosts.size(), candidate_count - excluded.size(), replica_count}));
   return hosts;
@@ -137,7 +162,8 @@ LoadProbeReply HostAssigner::answer_probe(std::uint64_t reservation) {
   // Without reservations, all viewers who open before the first of them have attached would be told there is room.
   reservations_.insert(reservation);
   const std::int64_t expected_count = std::max(viewings_.count_attached() + 1, std::ssize(reservations_));
-  return {get_local_host_info(membership_, rpc_).is_draining, std::max(expected_count - target_viewing_count_, 0L),
+  const HostInfo& local = membership_.get_local_host();
+  return {local.is_draining || !local.slow_resource.empty(), std::max(expected_count - target_viewing_count_, 0L),
           viewings_.issue_restate_token()};
 }
 

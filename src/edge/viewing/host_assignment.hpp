@@ -16,6 +16,7 @@ struct HostAssignment {
 };
 
 struct LoadProbeReply {
+  /// Also set by a host that is too slow to serve viewers.
   bool is_draining = false;
   /// The number of viewers above the target if the probing open chooses the host.
   std::int64_t excess_count = 0;
@@ -27,7 +28,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadProbeReply, is_draining, excess_count, re
 ///
 /// The ranked candidates are drawn from ever larger prefixes of the film's rendezvous order, and the sampled ones from
 /// the whole fleet. The first with room is preferred. A film's viewers therefore share few hosts, and a premiere
-/// spreads over all of them.
+/// spreads over all of them. Both kinds are in the site of the host that the viewer has contacted. In a fleet with
+/// labels, further candidates from other sites or racks hold the other replicas, and serve the viewer if they alone
+/// have room.
 class HostAssigner {
  public:
   /// A host has room while it expects at most `target_viewing_count` viewers.
@@ -38,6 +41,9 @@ class HostAssigner {
   Task<HostAssignment> assign_hosts(FilmId film);
 
  private:
+  /// Ranks the hosts of this host's site that are not slow.
+  std::vector<HostId> rank_site_hosts(std::string_view key, std::size_t count) const;
+  std::vector<HostId> sample_distant_candidates();
   std::vector<HostId> draw_ranked_candidates(const FilmId& film);
   std::vector<HostId> sample_candidates(const std::vector<HostId>& excluded);
   LoadProbeReply answer_probe(std::uint64_t reservation);

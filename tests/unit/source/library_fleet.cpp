@@ -73,7 +73,11 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
     : time(fleet.time),
       loop(time.add_loop()),
       rpc(fleet.network.add_host(loop, get_host_id(number))),
-      hosts(loop, *rpc, {.id = get_host_id(number), .profile = profile}),
+      hosts(loop, *rpc,
+            {.id = get_host_id(number),
+             .profile = profile,
+             .site = fleet.site_count == 0 ? "" : std::to_string(number % fleet.site_count)},
+            24h),
       quota(loop, fleet.quota_bytes,
             [this] {
               if (is_space_query_failing) {

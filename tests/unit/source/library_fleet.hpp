@@ -172,7 +172,8 @@ class LibraryFleet {
   std::map<FilmId, ModelTorrent> torrents;
   SharedCatalogue catalogue{torrents};
   std::set<FilmId> removed_films;
-  /// These four apply to the hosts that start later.
+  /// These apply to the hosts that start later. With a `site_count` of 0 they have no labels.
+  int site_count = 0;
   SourceOptions options;
   Duration trash_retention = std::chrono::days(7);
   std::int64_t quota_bytes = 0;

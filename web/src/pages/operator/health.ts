@@ -20,6 +20,8 @@ export interface Health {
   problems: Problem[];
   active_films: { film: string; title: string }[];
   lost_hosts?: string[];
+  /** The largest first. */
+  survivable_failures?: string[];
 }
 
 export interface Summary {
@@ -31,11 +33,14 @@ export interface Summary {
 
 export const PROBLEM_LABELS: Partial<Record<string, string>> = {
   etcd_unavailable: "etcd unavailable",
+  site_silent: "Site silent",
   host_lost: "Host lost",
   host_unreachable: "Host unreachable",
   disk_failing: "Disk failing",
   disk_full: "Disk full",
   host_sick: "Host cannot encode",
+  host_slow: "Host slow",
+  host_unlabelled: "Host without a label",
   film_starved: "Swarm dead",
   film_incomplete: "Film incomplete",
   viewers_waiting: "Viewers waiting",
@@ -62,7 +67,23 @@ export function summarizeFleet({ counts, problems }: Health): Omit<Summary, "lab
     : { value: "The fleet is healthy", severity: "ok" };
 }
 
-export function summarizeParts({ counts, problems }: Health): Summary[] {
+const FAILURE_LABELS: Partial<Record<string, string>> = {
+  site: "Any site",
+  rack: "Any rack",
+  two_hosts: "Any two hosts",
+  host: "Any host",
+};
+
+/** Returns nothing while no film is kept. */
+function summarizeSurvival({ counts, survivable_failures: failures }: Health): Summary[] {
+  if (!failures || !(counts.kept_films || counts.degraded_films)) return [];
+  const value = FAILURE_LABELS[failures.at(0) ?? ""];
+  const detail = value ? "can be lost without losing a film" : "A film has a single copy";
+  return [{ label: "Tolerance", value: value ?? "None", detail, severity: "ok" }];
+}
+
+export function summarizeParts(health: Health): Summary[] {
+  const { counts, problems } = health;
   const getCount = (name: string): number => counts[name] ?? 0;
   const formatNumber = (name: string): string => getCount(name).toLocaleString("en");
   /** `labels` names the counts that replace `normalDetail` unless they are 0. */
@@ -79,6 +100,7 @@ export function summarizeParts({ counts, problems }: Health): Summary[] {
       host_lost: "lost",
       host_unreachable: "unreachable",
       host_sick: "cannot encode",
+      host_slow: "slow",
       draining_hosts: "draining",
     }),
     summarize(
@@ -103,6 +125,7 @@ export function summarizeParts({ counts, problems }: Health): Summary[] {
         film_not_kept: "not kept",
       },
     ),
+    ...summarizeSurvival(health),
     {
       ...summarize("Viewers", formatNumber("viewers"), "None waiting", {
         waiting_viewers: "waiting over 4 s",

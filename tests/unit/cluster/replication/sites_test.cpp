@@ -1,0 +1,170 @@
+#include <numeric>
+#include <ranges>
+
+#include "cluster/membership/host_directory.hpp"
+#include "unit/cluster/site_network.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr int host_count = 12;
+
+struct SiteSegmentsTest : testing::Test, TestFleet {
+  SiteSegmentsTest() { site_count = 3; }
+
+  void publish_segments(int count, int number = 0) {
+    for (int index = 0; index < count; ++index) {
+      publish_segment(number, keys.emplace_back(make_test_key(std::ssize(keys) * SegmentShard::segment_count)));
+    }
+    time.advance(5s);
+  }
+
+  void reset_payload_counts() { std::ranges::fill(std::views::values(payload_counts), 0); }
+
+  int count_payloads() const {
+    const auto counts = std::views::values(payload_counts);
+    return std::accumulate(counts.begin(), counts.end(), 0);
+  }
+
+  std::multiset<int> list_copy_sites(const SegmentKey& key) const {
+    std::multiset<int> sites;
+    std::ranges::for_each(find_copies(key), [&](int number) { sites.insert(number % 3); });
+    return sites;
+  }
+
+  /// Besides the two replica hosts, the third site's gateway may have a copy.
+  void expect_copies_in_distinct_sites() const {
+    for (const SegmentKey& key : keys) {
+      const std::multiset<int> sites = list_copy_sites(key);
+      EXPECT_GE(sites.size(), 2) << key.index.value;
+      EXPECT_EQ(std::ranges::adjacent_find(sites), sites.end()) << key.index.value;
+    }
+  }
+
+  void kill_site(int site) {
+    for (int number = site; number < host_count; number += 3) {
+      kill_host(number);
+    }
+    ASSERT_TRUE(wait_for_host_count(8));
+  }
+
+  std::vector<SegmentKey> keys;
+};
+
+TEST_F(SiteSegmentsTest, ASegmentEntersEachSiteOnceHoweverManyHostsWantItAndWhen) {
+  cluster_options.cache_bytes = 100'000;
+  start_hosts(30);
+  set_site_round_trip(*this, 20ms);
+  for (int index = 0; index < 20; ++index) {
+    // Only host 0 has the segment, and all want it at the moment at which its replica hosts do.
+    const SegmentKey key = make_test_key(index * SegmentShard::segment_count);
+    reset_payload_counts();
+    publish_segment(0, key);
+    std::vector<Future<std::optional<Bytes>>> fetches;
+    for (auto& [number, host] : hosts) {
+      if (number % 3 != 0) {
+        fetches.push_back(start_task(host.loop, host.segments.fetch(key, {{get_host_id(0)}})));
+      }
+    }
+    time.advance(5s);
+    ASSERT_TRUE(std::ranges::all_of(fetches, [](const auto& fetch) { return fetch.get_result().has_value(); }));
+    const auto local_replica_count =
+        std::ranges::count_if(get_host(0).cluster.get_host_directory().find_remote_replica_hosts(SegmentShard(key)),
+                              [](const HostId& host) { return get_host_number(host) % 3 == 0; });
+    EXPECT_EQ(payload_counts[0], 2 + local_replica_count);
+    EXPECT_EQ(list_copy_sites(key).count(1), 1);
+    EXPECT_EQ(list_copy_sites(key).count(2), 1);
+  }
+}
+
+TEST_F(SiteSegmentsTest, ASiteThatHasFetchedASegmentServesItWithoutTheOthers) {
+  cluster_options.cache_bytes = 0;
+  start_hosts(host_count);
+  publish_segments(20, 1);
+  for (const SegmentKey& key : keys) {
+    ASSERT_TRUE(fetch_segment(0, key));
+  }
+  start_host(host_count + 1);
+  time.advance(1min);
+  set_site_round_trip(*this, 200ms);
+  const TimePoint start_time = get_host(0).loop.now();
+  for (const SegmentKey& key : keys) {
+    ASSERT_TRUE(fetch_segment(3, key));
+  }
+  EXPECT_LT(get_host(0).loop.now() - start_time, 200ms);
+}
+
+TEST_F(SiteSegmentsTest, ASilentSiteLosesNoSegmentAndOnlyWhatIsNewIsCopiedWhenItReturns) {
+  start_hosts(host_count);
+  publish_segments(60);
+  expect_copies_in_distinct_sites();
+
+  reset_payload_counts();
+  kill_site(2);
+  time.advance(5min);
+  kill_host(1);
+  start_host(1);
+  time.advance(5min);
+  EXPECT_THAT(get_host(1).membership.get_silent_sites(), testing::ElementsAre("site-2"));
+  EXPECT_EQ(count_payloads(), 0);
+  EXPECT_TRUE(std::ranges::none_of(keys, [this](const SegmentKey& key) { return find_copies(key).empty(); }));
+
+  publish_segments(10);
+  reset_payload_counts();
+  for (int number = 2; number < host_count; number += 3) {
+    start_host(number);
+    time.advance(1min);
+    EXPECT_EQ(get_host(number).cluster.get_host_directory().get_held_hosts().size(), (host_count - 1 - number) / 3);
+  }
+  EXPECT_THAT(get_host(0).membership.get_silent_sites(), testing::IsEmpty());
+  EXPECT_THAT(count_payloads(), testing::AllOf(testing::Gt(0), testing::Le(10)));
+  expect_copies_in_distinct_sites();
+}
+
+TEST_F(SiteSegmentsTest, TheCopiesOfASiteThatStaysSilentAndOfASingleHostAreReplaced) {
+  cluster_options.site_repair_delay = 10min;
+  start_hosts(host_count);
+  publish_segments(40);
+  kill_site(2);
+  time.advance(11min);
+  expect_copies_in_distinct_sites();
+  kill_host(1);
+  time.advance(1min);
+  expect_copies_in_distinct_sites();
+}
+
+TEST_F(SiteSegmentsTest, ADrainingHostCountsTheSegmentsThatItsSuccessorsLack) {
+  cluster_options.repair_bytes_per_second = 500'000;
+  start_hosts(4);
+  publish_segments(20);
+  run_task(0, get_host(0).cluster.begin_drain());
+  EXPECT_GT(run_task(0, get_host(0).segments.count_segments_awaiting_copies()), 0);
+  time.advance(1min);
+  EXPECT_EQ(run_task(0, get_host(0).segments.count_segments_awaiting_copies()), 0);
+  kill_host(0);
+  expect_copies_in_distinct_sites();
+}
+
+TEST_F(SiteSegmentsTest, LabellingARunningFleetKeepsEverySegmentAvailable) {
+  site_count = 0;
+  start_hosts(host_count);
+  publish_segments(60);
+  const auto colocated_count = std::ranges::count_if(
+      keys, [this](const SegmentKey& key) { return *list_copy_sites(key).begin() == *list_copy_sites(key).rbegin(); });
+  ASSERT_GT(colocated_count, 5);
+  reset_payload_counts();
+  site_count = 3;
+  for (int number = 0; number < host_count; ++number) {
+    kill_host(number);
+    start_host(number);
+    time.advance(20s);
+    for (const SegmentKey& key : keys) {
+      ASSERT_GE(find_copies(key).size(), 2) << number;
+    }
+  }
+  expect_copies_in_distinct_sites();
+  EXPECT_LE(count_payloads(), colocated_count * 2);
+}
+
+}  // namespace
+}  // namespace playhead

@@ -1,0 +1,142 @@
+#include <ranges>
+
+#include "library_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr int host_count = 12;
+constexpr int film_count = 12;
+/// Each film has one chunk.
+constexpr std::int64_t film_size = 100'000;
+
+struct SiteLibraryTest : testing::Test, LibraryFleet {
+  void keep_films() {
+    start_hosts(host_count);
+    while (films.size() < film_count) {
+      ASSERT_TRUE(wait_for_state(films.emplace_back(add_film(film_size)), SourceState::kept));
+      torrents.at(films.back()).bytes_per_second = 0;
+    }
+  }
+
+  std::multiset<int> list_sites(const FilmId& film) const {
+    std::multiset<int> sites;
+    std::ranges::for_each(find_copies(list_chunk_keys(film).at(0)), [&](int number) { sites.insert(number % 3); });
+    return sites;
+  }
+
+  std::int64_t count_site_survivors() {
+    std::int64_t count = 0;
+    for (Host& host : std::views::values(hosts)) {
+      count += host.manager.get_library().summarize_owned_films().survivor_counts["site"];
+    }
+    return count;
+  }
+
+  /// Resets the count.
+  std::int64_t take_write_count() {
+    std::int64_t count = 0;
+    for (Host& host : std::views::values(hosts)) {
+      count += std::exchange(host.disk.write_count, 0);
+    }
+    return count;
+  }
+
+  void expect_a_copy_in_each_site() const {
+    for (const FilmId& film : films) {
+      EXPECT_THAT(list_sites(film), testing::ElementsAre(0, 1, 2));
+    }
+  }
+
+  std::vector<FilmId> films;
+};
+
+TEST_F(SiteLibraryTest, ALostSiteLeavesEveryFilmReadableAndNeitherItNorItsReturnCopiesAny) {
+  site_count = 3;
+  keep_films();
+  expect_a_copy_in_each_site();
+  EXPECT_EQ(count_site_survivors(), film_count);
+  take_write_count();
+
+  const std::vector<int> lost_hosts{2, 5, 8, 11};
+  std::ranges::for_each(lost_hosts, [this](int number) { hosts.erase(number); });
+  time.advance(9s);
+  for (const int number : lost_hosts) {
+    std::ranges::for_each(std::views::values(hosts),
+                          [&](Host& host) { host.hosts.update_hosts({}, {get_host_id(number)}); });
+    time.advance(1s);
+  }
+  time.advance(10min);
+  for (const FilmId& film : films) {
+    EXPECT_TRUE(read_film(0, film));
+    EXPECT_THAT(fetch_status(film)->reason, testing::HasSubstr("a site is silent"));
+  }
+  const FilmId new_film = films.emplace_back(add_film(film_size));
+  ASSERT_TRUE(wait_for_state(new_film, SourceState::degraded));
+  time.advance(1min);
+  EXPECT_EQ(take_write_count(), 2);
+
+  for (const int number : lost_hosts) {
+    start_host(number);
+    // It knows the other hosts of its site from its snapshot, and then learns from the roster that they are lost.
+    for (const auto& [id, held] : get_host(0).hosts.get_held_hosts()) {
+      get_host(number).hosts.update_hosts({{held.info}}, {id});
+      get_host(number).hosts.record_lost_host(id, host_count);
+    }
+    time.advance(1min);
+  }
+  time.advance(3min);
+  EXPECT_EQ(take_write_count(), 1);
+  expect_a_copy_in_each_site();
+}
+
+TEST_F(SiteLibraryTest, NeitherSideOfAPartitionBetweenSitesCopiesAFilm) {
+  site_count = 3;
+  keep_films();
+  take_write_count();
+  for (const bool is_blocked : {true, false}) {
+    for (int inside = 0; inside < host_count; inside += 3) {
+      for (int outside = 0; outside < host_count; ++outside) {
+        network.set_link_blocked(get_host_id(inside), get_host_id(outside), is_blocked && outside % 3 != 0);
+        network.set_link_blocked(get_host_id(outside), get_host_id(inside), is_blocked && outside % 3 != 0);
+      }
+    }
+    time.advance(5min);
+    EXPECT_EQ(take_write_count(), 0);
+  }
+}
+
+TEST_F(SiteLibraryTest, ASingleLostHostsCopiesAreReplacedInItsSite) {
+  site_count = 3;
+  keep_films();
+  kill_host(find_copies(list_chunk_keys(films.front()).at(0)).at(0));
+  time.advance(1min);
+  expect_a_copy_in_each_site();
+}
+
+TEST_F(SiteLibraryTest, LabellingARunningFleetSpreadsEveryFilmAndKeepsItsCopiesMeanwhile) {
+  keep_films();
+  EXPECT_EQ(count_site_survivors(), 0);
+  std::int64_t least_move_count = 0;
+  for (const FilmId& film : films) {
+    const std::multiset<int> sites = list_sites(film);
+    least_move_count += 3 - std::ssize(std::set(sites.begin(), sites.end()));
+  }
+  take_write_count();
+  site_count = 3;
+  std::int64_t move_count = 0;
+  for (int number = 0; number < host_count; ++number) {
+    restart_host(number);
+    time.advance(10s);
+    move_count += take_write_count();
+    ASSERT_TRUE(std::ranges::all_of(films, [this](const FilmId& film) { return list_sites(film).size() >= 3; }));
+  }
+  time.advance(5min);
+  expect_a_copy_in_each_site();
+  EXPECT_EQ(count_site_survivors(), film_count);
+  EXPECT_THAT(move_count + take_write_count(),
+              testing::AllOf(testing::Ge(least_move_count), testing::Le(least_move_count * 3 / 2)));
+}
+
+}  // namespace
+}  // namespace playhead
