@@ -74,7 +74,8 @@ void SegmentWaiters::omit_unplanned_companion(const SegmentKey& key) const {
         (placed != nullptr && find_priority(placed->run.demands, key.index, film_.get_encoding_horizon()))) {
       return;
     }
-    if (saved_.has_positions(rendition) && rendition == source_rendition && film_.is_source_unplanned()) {
+    // A viewer who has switched from `source` may still need the other tracks of what it has buffered.
+    if (saved_.has_positions(rendition) && film_.is_source_unplanned()) {
       has_only_video = true;
     } else if (saved_.has_positions(rendition)) {
       saved_.request_listing(rendition, {key.index, key.index + 1});

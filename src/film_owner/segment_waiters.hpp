@@ -31,7 +31,7 @@ class SegmentWaiters {
   /// Throws the reason why `key` will not be saved soon.
   PollReply find_reply(const SegmentKey& key) const;
   /// Gives the unsaved audio or subtitle segment `key` a job of its own, if a watched rendition has only the video
-  /// there or is made on request, and no run is due to complete that segment.
+  /// there or the film's `source` is made on request, and no run is due to complete that segment.
   void omit_unplanned_companion(const SegmentKey& key) const;
   /// Returns whether `poll` is answered.
   bool answer_poll(const SegmentKey& key, const Poll& poll) const;

@@ -60,3 +60,13 @@ def test_film_that_exceeds_its_share_of_the_holders_links_is_saved(environment, 
     unsaved_count = len(holders) - 1
     assert {event["index"] for event in fleet.list_events("segment_remuxed")} == {LAST_INDEX, *range(unsaved_count)}
     assert {event["index"] for event in list_saved_source(fleet)} == set(range(unsaved_count, 6))
+
+
+def test_stereo_audio_is_made_for_buffered_source_after_a_switch(environment, sample_film):
+    host = environment.start_host({"encoder.backend": "x264"})
+    film_id = host.add_film(environment.start_swarm(sample_film.path, throughput_ratio=200).torrent_path)
+    viewing = host.open_viewing(film_id, 40, "360p")
+    wait_until(lambda: viewing.request_segment(0, "source").ok, "the film to be kept")
+    viewing.switch_rendition("source", position_s=10)
+    viewing.switch_rendition("360p", state="playing", needed_from_s=30)
+    assert viewing.fetch_segment(12, "audio-0", 20) == sample_film.compute_reference("audio-0", 12)

@@ -21,7 +21,7 @@ std::optional<Error> find_plan_refusal(const SegmentRequest& request, const Film
   const double position_s = playhead.get_position_s(now);
   const SegmentIndex first =
       info.timeline.find_segment(std::max(playhead.statement.position_s, position_s - heartbeat_tolerance_s)) - 1;
-  if (request.key.index < info.timeline.find_decoding_start(rendition, first) ||
+  if (request.key.index < info.timeline.find_decoding_start(playhead.statement.rendition, first) ||
       request.key.index > info.timeline.find_segment(position_s + hold_window_s)) {
     return Error(ErrorCode::not_planned,
                  fmt::format("segment {} is not saved, and is behind the playhead at {:.1f} s or over {} s ahead of it",
