@@ -93,6 +93,9 @@ in 28 s of a tone. Now each segment fits a line through its stored timestamps, a
 | The standard scale whose frame grid, counted from the track's first frame, holds every timestamp | Under 0.2 rad for four scales. But ordinary audio that a gap had moved off its grid fitted 1001/1000 by chance (2.5 rad), as did Vorbis |
 | The same, if that scale also fits the timestamps at least as well as 1 does | Chosen; all are under 0.2 rad. Any other steady drift gets its measured slope |
 
+Stretched FLAC still had 130 ms of silence in 12 s: its laces last 0.8 s, so a segment has under four stored timestamps. Then the
+timestamps that libavformat estimates within a lace count too, but only for a drift above 1.5%.
+
 A frame of TrueHD lasts 0.83 ms and Vorbis moves in steps of 1.3 ms, so one timestamp in milliseconds does not identify a point of
 the grid, and joins skipped or repeated a millisecond. The rounding errors of the timestamps of 0.18 s lie evenly around the true time,
 so their midrange does. That duration is what the decode for a join covers, so both neighbours compute the same value.

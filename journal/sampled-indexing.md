@@ -46,6 +46,9 @@ every film that is wrong but not kept.
 - Of 16 joined parts, 14 were found even with the scan's offsets. The search looked for another video only before a jump, never after.
 - 1.5 GB of H.264 at a load of 50, three alternating runs: Matroska 1.02 to 1.26 s and 62 MB (`ffmpeg -c copy -f null`: 0.25 to 0.30 s),
   MPEG-TS 2.27 to 2.80 s and 67 MB (0.82 to 1.01 s). Hosts pace a scan to 100 MB/s, a sixth of that, so it was not tuned.
+- On a host, an MPEG-TS film of 1.6 GB took 19 s, 70 MB in the worker and 1.5 s of the host's own CPU time (one run).
+- Of 32 other films in five containers (intact, cut, with 300 random bytes, with holes), seven got corrections: two whose audio moves to
+  other PIDs in mid-GOP (6 s of silence in 10 s before, none after), one with a dropout of 11 s, and four whose hole has removed keyframes.
 
 ## What was deleted, and what stays
 

@@ -54,7 +54,7 @@ def test_film_moves_to_its_corrected_index_when_its_viewer_has_left(environment,
     assert get_film(host, film_id)["tracks"] == []
     link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "rendition": "360p", "plain": True})
     host.stop()
-    host.config |= CONFIG | {"encoder.scan_delay_s": 2}
+    host.config["encoder.scan_delay_s"] = 5
     host.start()
     viewing = host.open_viewing(film_id, 42)
 

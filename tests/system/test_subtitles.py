@@ -104,3 +104,23 @@ def test_picture_that_is_due_soon_precedes_the_fonts(environment, host, tmp_path
     times = {(event["rendition"], event["index"]): event["time"] for event in host.list_events("segment_saved")}
     # The 16 s up to segment 28 are less than a fifth of the fonts' size.
     assert times["source", 28] < (times["source", 20] + times["fonts", -1]) / 2
+
+
+def test_closed_captions_in_the_video_are_a_track_of_viewings_and_links(environment, host, tmp_path):
+    # A pop-on caption, of which each frame carries two bytes with odd parity. Frame 75 shows it.
+    commands = b"\x14\x20\x14\x70Hello!".ljust(150, b"\0") + b"\x14\x2f"
+    data = bytes(byte | (0 if byte.bit_count() % 2 else 0x80) for byte in commands.ljust(400, b"\0"))
+    first_slice = b"\0\0\1\1"
+    source = "-v error -f lavfi -i testsrc2=s=128x72:r=25:d=8 -f mpeg2video -"
+    stream, *pictures = run_command("ffmpeg", *source.split()).split(first_slice)
+    for index, picture in enumerate(pictures):
+        stream += b"\0\0\1\xb2GA94\3\x41\xff\xfc" + data[2 * index : 2 * index + 2] + b"\xff" + first_slice + picture
+    (tmp_path / "film.m2v").write_bytes(stream)
+    run_command("ffmpeg", "-v", "error", "-i", tmp_path / "film.m2v", "-c:v", "libx264", tmp_path / "film.mkv")
+    film_id = host.add_film(environment.start_swarm(tmp_path / "film.mkv", throughput_ratio=50).torrent_path)
+
+    viewing = host.open_viewing(film_id, 4)
+    viewing.fetch_segment(2)
+    assert b"00:00:04.000 --> 00:00:06.000\nHello!" in viewing.fetch_segment(2, "subtitles-cc1")
+    link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "rendition": "360p", "plain": True})
+    assert 'NAME="Closed captions (SDH)"' in send_request("GET", link["playlist_url"]).text

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include <boost/math/statistics/linear_regression.hpp>
@@ -26,6 +27,8 @@ constexpr std::size_t minimum_drift_timestamp_count = 4;
 constexpr double maximum_drift_residual_s = 0.0012;
 /// With shorter frames, too many timestamps are near a point of the frame grid by chance.
 constexpr double minimum_distinct_grid_interval_s = 0.008;
+/// The truncated durations within a lace can imitate a smaller relative drift.
+constexpr double minimum_estimated_drift = 0.015;
 /// Timestamps that deviate further from the samples are damaged.
 constexpr double maximum_time_scale = 1.3;
 /// None, and the conversions between 23.976, 24 and 25 frames per second.
@@ -40,11 +43,11 @@ double get_timestamp_s(const AVFrame& frame) {
   return static_cast<double>(frame.best_effort_timestamp) * av_q2d(frame.time_base);
 }
 
-/// The stored timestamps of consecutive frames, and the duration of the samples before each.
+/// The timestamps of consecutive frames, and the duration of the samples before each.
 struct TimestampSeries {
-  explicit TimestampSeries(std::span<const AudioFrame> frames) {
+  TimestampSeries(std::span<const AudioFrame> frames, bool includes_estimates) {
     for (double counted_time_s = 0; const AudioFrame& audio : frames) {
-      if (audio.has_stored_timestamp && has_timestamp(*audio.frame)) {
+      if ((audio.has_stored_timestamp || includes_estimates) && has_timestamp(*audio.frame)) {
         counted_times_s.push_back(counted_time_s);
         timestamps_s.push_back(get_timestamp_s(*audio.frame));
       }
@@ -72,14 +75,20 @@ struct TimestampSeries {
   std::vector<double> timestamps_s;
 };
 
-/// Returns the slope of the line on which the stored timestamps of `frames` lie, or nullopt if there is none.
+/// Returns the slope of the line on which the timestamps of `frames` lie, or nullopt if there is none.
 std::optional<double> fit_time_scale(std::span<const AudioFrame> frames, std::optional<double> grid_origin_s) {
-  const TimestampSeries series(frames);
+  // A lace of FLAC can last 0.8 s.
+  const bool needs_estimates =
+      std::cmp_less(std::ranges::count(frames, true, &AudioFrame::has_stored_timestamp), minimum_drift_timestamp_count);
+  const TimestampSeries series(frames, needs_estimates);
   if (series.timestamps_s.size() < minimum_drift_timestamp_count) {
     return std::nullopt;
   }
   const double slope =
       boost::math::statistics::simple_ordinary_least_squares(series.counted_times_s, series.timestamps_s).second;
+  if (needs_estimates && std::abs(slope - 1) < minimum_estimated_drift) {
+    return std::nullopt;
+  }
   // The distance from the track's first frame separates scales that the rounded timestamps of one segment do not.
   std::vector<double> exact_scales;
   std::ranges::copy_if(standard_time_scales, std::back_inserter(exact_scales), [&](double scale) {

@@ -106,8 +106,11 @@ TEST_F(DecoderStateTest, FramesShorterThanTwoTimestampUnitsKeepTheirPhaseAtEvery
 }
 
 TEST_F(DecoderStateTest, StretchedAudioIsResampledWithoutAGapOrAPhaseStep) {
-  for (const auto& [codec, numerator, denominator] :
-       {std::tuple("ac3", 25025, 24000), {"aac", 25, 24}, {"ac3", 1001, 1000}, {"eac3", 1000, 1001}}) {
+  for (const auto& [codec, numerator, denominator] : {std::tuple("ac3", 25025, 24000),
+                                                      {"aac", 25, 24},
+                                                      {"flac", 25, 24},
+                                                      {"ac3", 1001, 1000},
+                                                      {"eac3", 1000, 1001}}) {
     const std::string command =
         fmt::format("mkvmerge -q -o film.mkv --sync 1:0,{}/{} film.mp4", numerator, denominator);
     EXPECT_LT(measure_largest_phase_step(workspace, fmt::format("-c:a {} -f matroska", codec), command,
