@@ -127,3 +127,18 @@ request without any history. At first it did, and a review showed that a pause o
 mpv gets an interval segment by segment, and FFmpeg cannot resume a response without a length. The drain stopped the
 remuxer first, so the response was aborted. The host now finishes these responses before it drains, and buffers later ones, whose
 hold ends in a redirect. A crash still costs the rest of the interval in transit.
+
+## What no reply can change
+
+The functions are those of FFmpeg 5.1's `dashdec.c`. Tests that are marked as expected failures show the first, second and fourth.
+
+| Limit | Cause | Why a reply cannot avoid it |
+|---|---|---|
+| Every audio track delays the start | `dash_read_header` opens each representation | That request is also the start of the track's playback, so silence in its place would be heard |
+| mpv's forward seek goes back | `dash_seek` takes the entry that contains the target, whatever the direction | The request is the same as that of a backward seek. With entries of 2 s, a seek to the next one would look like playback and get no keyframe |
+| No picture where `source` is refused | One representation has one init segment, and it never switches | A transcode needs another init segment |
+| VLC at a false keyframe | It drops the frames before its start time as late, and decodes none of them | The pre-roll has to come before that time |
+| VLC after a crash | It does not repeat a response that was cut short | It would show a repeated interval twice, because only libavformat can hide frames |
+
+Kodi starts at `#KODIPROP:StartPercent` and can then rewind, but only if the URL ends in `.m3u`. The same content under
+`master.m3u8` did not play.

@@ -21,7 +21,8 @@ inline const RenditionCost& get_rendition_cost(const RenditionId& rendition) {
                                                               {"720p", 0.55, 2'800'000},
                                                               {"480p", 0.35, 1'400'000},
                                                               {"360p", 0.25, 800'000}});
-  const auto* found = std::ranges::find(costs, rendition.value, &RenditionCost::rendition);
+  const auto* found =
+      std::ranges::find(costs, SubtitledVideo::parse_id(rendition).video.value, &RenditionCost::rendition);
   return found == costs.end() ? costs.back() : *found;
 }
 

@@ -39,7 +39,7 @@ void FilmOwner::stop_planning() {
 }
 
 void FilmOwner::cancel_runs(const PlacementCause& cause) {
-  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+  for (const RenditionId& rendition : saved_.get_planned_renditions()) {
     placement_.replan_rendition(rendition, {}, cause);
   }
   placement_.dispatch_runs();
@@ -189,7 +189,7 @@ void FilmOwner::request_update() {
 void FilmOwner::update_plan() {
   earliest_update_at_ = film_.loop.now() + pause_per_demand * std::ssize(placement_.get_runs());
   const std::map<RenditionId, PlacementCause> causes = demand_.take_causes();
-  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+  for (const RenditionId& rendition : saved_.get_planned_renditions()) {
     if (const auto cause = causes.find(rendition); cause != causes.end()) {
       const std::vector<SegmentDemand> demands = demand_.list_demands(rendition, saved_.get_finished(rendition));
       placement_.replan_rendition(rendition, demands, cause->second);
@@ -239,7 +239,7 @@ Task<> FilmOwner::run_periodic_update() {
     demand_.expire_leases();
     SegmentSet all_positions = demand_.get_playheads().list_positions(original_rendition, film_.loop.now());
     wait_monitor_.check_waits();
-    for (const RenditionId& rendition : saved_.get_video_renditions()) {
+    for (const RenditionId& rendition : saved_.get_planned_renditions()) {
       const SegmentSet positions = demand_.get_playheads().list_positions(rendition, film_.loop.now());
       saved_.protect_positions(rendition, positions);
       for (const SegmentRange position : positions) {

@@ -24,6 +24,11 @@ SavedSegments::SavedSegments(FilmContext& film, LossHandler on_loss) : film_(fil
       default_audio_ = rendition.is_optional() ? default_audio_ : rendition.id;
     }
   }
+  planned_renditions_ = video_renditions_;
+  for (const RenditionId& rendition : film.record->info.list_subtitled_videos()) {
+    planned_renditions_.push_back(rendition);
+    tracks_.try_emplace(rendition);
+  }
   // A host that returns has segments that were listed as missing while it was away.
   membership_subscription_ = film.membership.subscribe([this] {
     for (auto& [rendition, track] : tracks_) {
@@ -33,7 +38,7 @@ SavedSegments::SavedSegments(FilmContext& film, LossHandler on_loss) : film_(fil
 }
 
 std::vector<RenditionId> SavedSegments::list_producing_renditions(const RenditionId& rendition) const {
-  return tracks_.contains(rendition) ? std::vector{rendition} : video_renditions_;
+  return tracks_.contains(rendition) ? std::vector{rendition} : planned_renditions_;
 }
 
 SegmentSet SavedSegments::find_missing(const RenditionId& rendition, SegmentRange range) const {

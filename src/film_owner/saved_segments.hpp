@@ -18,6 +18,8 @@ class SavedSegments {
   SavedSegments(FilmContext& film, LossHandler on_loss);
 
   const std::vector<RenditionId>& get_video_renditions() const { return video_renditions_; }
+  /// Returns those and each SubtitledVideo.
+  const std::vector<RenditionId>& get_planned_renditions() const { return planned_renditions_; }
   /// Returns the video renditions whose runs make `rendition`: itself, or all of them for audio and subtitles.
   std::vector<RenditionId> list_producing_renditions(const RenditionId& rendition) const;
 
@@ -110,6 +112,7 @@ class SavedSegments {
   LossHandler on_loss_;
   Condition block_listed_{film_.loop};
   std::vector<RenditionId> video_renditions_;
+  std::vector<RenditionId> planned_renditions_;
   std::optional<RenditionId> default_audio_;
   std::map<RenditionId, Track> tracks_;
   std::map<RenditionId, CompanionTrack> companions_;

@@ -19,7 +19,7 @@ std::string format_segment_timeline(const Timeline& timeline, const std::vector<
   return text;
 }
 
-std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition, const PlainListing& plain) {
+std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition, std::int64_t bandwidth, const PlainListing& plain) {
   const PlaylistEntries entries = list_entries(timeline, rendition.id, plain);
   const std::string language = find_language_tag(rendition.language);
   const bool is_text = rendition.kind == RenditionKind::subtitles;
@@ -37,7 +37,7 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
       type, language.empty() ? "und" : language, rendition.id,
       is_text ? fmt::format(R"(mimeType="{}")", dash_subtitles_type)
               : fmt::format(R"(mimeType="{}/mp4" codecs="{}")", type, rendition.codecs),
-      get_peak_bit_rate(rendition), is_text ? "" : fmt::format(R"( initialization="{}/init.mp4")", rendition.id),
+      bandwidth, is_text ? "" : fmt::format(R"( initialization="{}/init.mp4")", rendition.id),
       is_text ? dash_subtitles_prefix : entries.name_prefix, entries.first_number, timeline.frame_rate_numerator,
       format_segment_timeline(timeline, entries.boundaries));
 }
@@ -53,9 +53,16 @@ std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video,
       tracks.insert(track.is_default ? tracks.begin() : tracks.end(), alternate != nullptr ? alternate : &track);
     }
   }
-  std::string adaptation_sets = format_adaptation_set(info.timeline, info.get_rendition(video), plain);
+  Rendition picture = info.get_rendition(video);
+  picture.id = video;
+  std::string adaptation_sets = format_adaptation_set(info.timeline, picture, get_peak_bit_rate(picture), plain);
   for (const Rendition* track : tracks) {
-    adaptation_sets += format_adaptation_set(info.timeline, *track, plain);
+    // mpv would prefer a track with a higher bandwidth to the first.
+    std::int64_t bandwidth = 0;
+    for (const Rendition* other : tracks) {
+      bandwidth = std::max(bandwidth, other->kind == track->kind ? get_peak_bit_rate(*other) : 0);
+    }
+    adaptation_sets += format_adaptation_set(info.timeline, *track, bandwidth, plain);
   }
   const SegmentIndex first = list_entries(info.timeline, video, plain).boundaries.front();
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>

@@ -60,9 +60,12 @@ struct Rendition {
   RenditionId stereo_rendition;
   /// The samples of this audio are the film's own. Use is_copy(), which also covers `source_rendition`.
   bool is_copied_audio = false;
+  /// These bitmap subtitles are in the film's own file, so an encoder can draw them; see SubtitledVideo.
+  bool can_be_burnt_in = false;
 
   /// Whether making a segment needs neither a decoder nor an encoder.
   bool is_copy() const { return is_copied_audio || id == source_rendition; }
+  bool is_transcode() const { return kind == RenditionKind::video && id != source_rendition; }
   bool is_alternate_audio() const { return !stereo_rendition.value.empty(); }
 
   /// Whether playback can begin without this track. A video segment is saved with the default audio, but never waits
@@ -75,7 +78,28 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Rendition, id, kind, bits_per_se
                                                 name, is_default, is_forced, is_hearing_impaired, is_visual_impaired,
                                                 is_commentary, is_bitmap, is_styled, peak_bits_per_second,
                                                 is_full_range, video_range, supplemental_codecs, has_recovery_points,
-                                                channel_count, audio_object_count, stereo_rendition, is_copied_audio)
+                                                channel_count, audio_object_count, stereo_rendition, is_copied_audio,
+                                                can_be_burnt_in)
+
+/// A transcode with a subtitle track drawn into its picture. It is planned, encoded and saved like any other under an
+/// id such as "720p-with-subtitles-2", but no record lists it.
+struct SubtitledVideo {
+  static constexpr std::string_view separator = "-with-";
+
+  RenditionId video;
+  /// Empty if the id names no such transcode; `video` is then that id.
+  RenditionId subtitles;
+
+  static SubtitledVideo parse_id(const RenditionId& id) {
+    const std::size_t offset = id.value.find(separator);
+    return offset == std::string::npos ? SubtitledVideo{id}
+                                       : SubtitledVideo{RenditionId(id.value.substr(0, offset)),
+                                                        RenditionId(id.value.substr(offset + separator.size()))};
+  }
+  RenditionId make_id() const {
+    return subtitles.value.empty() ? video : RenditionId(fmt::format("{}{}{}", video, separator, subtitles));
+  }
+};
 
 struct Chapter {
   double start_s = 0;
@@ -99,13 +123,31 @@ struct FilmInfo {
   /// Why the video cannot be transcoded; empty if it can. A film that has `source_rendition` then lists no ladder.
   std::string transcode_refusal;
 
+  /// For the id of a SubtitledVideo, it returns the plain transcode, which differs only in its id.
   const Rendition* find_rendition(const RenditionId& id) const {
     for (const std::vector<Rendition>* list : {&renditions, &alternate_audio}) {
       if (const auto found = std::ranges::find(*list, id, &Rendition::id); found != list->end()) {
         return &*found;
       }
     }
-    return nullptr;
+    const SubtitledVideo parts = SubtitledVideo::parse_id(id);
+    const auto video = std::ranges::find(renditions, parts.video, &Rendition::id);
+    const auto subtitles = std::ranges::find(renditions, parts.subtitles, &Rendition::id);
+    return video != renditions.end() && video->is_transcode() && subtitles != renditions.end() &&
+                   subtitles->can_be_burnt_in
+               ? &*video
+               : nullptr;
+  }
+  std::vector<RenditionId> list_subtitled_videos() const {
+    std::vector<RenditionId> ids;
+    for (const Rendition& subtitles : renditions) {
+      for (const Rendition& video : renditions) {
+        if (subtitles.can_be_burnt_in && video.is_transcode()) {
+          ids.push_back(SubtitledVideo{video.id, subtitles.id}.make_id());
+        }
+      }
+    }
+    return ids;
   }
   const Rendition* find_alternate_audio(const RenditionId& stereo_id) const {
     const auto found = std::ranges::find(alternate_audio, stereo_id, &Rendition::stereo_rendition);

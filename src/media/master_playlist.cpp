@@ -88,8 +88,9 @@ std::string format_picture_attributes(const Rendition& video) {
       video.supplemental_codecs.empty() ? "" : fmt::format(R"(,SUPPLEMENTAL-CODECS="{}")", video.supplemental_codecs));
 }
 
-std::string format_variant(const FilmInfo& info, const Rendition& video, const MediaGroup& audio,
+std::string format_variant(const FilmInfo& info, const RenditionId& id, const MediaGroup& audio,
                            const MediaGroup& subtitles, const Origin& origin) {
+  const Rendition& video = info.get_rendition(id);
   std::int64_t peak_bits_per_second = get_peak_bit_rate(video);
   std::int64_t mean_bits_per_second = video.bits_per_second;
   std::vector<std::string> codecs{video.codecs};
@@ -114,16 +115,17 @@ std::string format_variant(const FilmInfo& info, const Rendition& video, const M
       "#EXT-X-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS=\"{}\",{},FRAME-RATE={:.3f},"
       "CLOSED-CAPTIONS=NONE{}{}\n{}\n",
       peak_bits_per_second, mean_bits_per_second, fmt::join(codecs, ","), format_picture_attributes(video),
-      1 / info.timeline.get_frame_time_s(1), groups, origin.pathway, origin.make_uri(video.id));
+      1 / info.timeline.get_frame_time_s(1), groups, origin.pathway, origin.make_uri(id));
 }
 
-std::string format_keyframe_variant(const Rendition& video, const Origin& origin) {
+std::string format_keyframe_variant(const FilmInfo& info, const RenditionId& id, const Origin& origin) {
+  const Rendition& video = info.get_rendition(id);
   return fmt::format(
       R"(#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH={},AVERAGE-BANDWIDTH={},CODECS="{}",{}{},URI="{}{}keyframes=1")"
       "\n",
       std::llround(peak_keyframe_share * static_cast<double>(get_peak_bit_rate(video))),
       std::llround(mean_keyframe_share * static_cast<double>(video.bits_per_second)), video.codecs,
-      format_picture_attributes(video), origin.pathway, origin.make_uri(video.id), origin.query.empty() ? '?' : '&');
+      format_picture_attributes(video), origin.pathway, origin.make_uri(id), origin.query.empty() ? '?' : '&');
 }
 
 std::string format_variants(const FilmInfo& info, const std::vector<RenditionId>& videos,
@@ -134,7 +136,7 @@ std::string format_variants(const FilmInfo& info, const std::vector<RenditionId>
   for (const MediaGroup& audio : audio_groups) {
     tags += format_media_tags(info, audio, origin);
     for (const RenditionId& id : videos) {
-      variants += format_variant(info, info.get_rendition(id), audio, subtitles, origin);
+      variants += format_variant(info, id, audio, subtitles, origin);
     }
   }
   return tags + format_media_tags(info, subtitles, origin) + variants;
@@ -196,7 +198,7 @@ std::string format_master_playlist(const FilmInfo& info, const LinkOffer& offer)
   }
   for (const Origin& origin : origins) {
     if (offer.keyframe_video) {
-      playlist += format_keyframe_variant(info.get_rendition(*offer.keyframe_video), origin);
+      playlist += format_keyframe_variant(info, *offer.keyframe_video, origin);
     }
     playlist += format_variants(info, offer.videos, audio_groups, subtitles, origin);
   }

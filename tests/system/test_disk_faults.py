@@ -585,7 +585,6 @@ def test_unreadable_poster_gets_a_retryable_error(environment, tmp_path, host_co
             wait_until(lambda: host.send_request("GET", url, "viewer"), "the poster")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the media segments of a link are redirected")
 def test_init_segment_of_a_plain_link_gets_no_refusal_in_a_descriptor_shortage(environment):
     host = environment.start_host(CONFIG | {"cluster.cache_bytes": 0})
     (film_id,) = keep_films(environment, host, 1)

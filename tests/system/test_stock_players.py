@@ -3,13 +3,16 @@
 import re
 import subprocess
 from contextlib import closing
-from urllib.parse import urlsplit
+from urllib.parse import urljoin, urlsplit
 
+import numpy
 import pytest
 
 from adaptive_players import COMMANDS, AdaptivePlayer
-from harness import run_command, send_request, wait_until
+from harness import Film, run_command, send_request, wait_until
 from harness.browser import X264_CONFIG, make_numbered_film
+from harness.commands import get_output, run_on_host
+from harness.films import make_pgs_subtitles
 from harness.viewer_proxy import ViewerProxy
 from stock_players import Vlc
 
@@ -82,3 +85,52 @@ def test_link_carries_a_choice_of_tracks(environment, dense_film):
     manifest = send_request("GET", url, headers={"User-Agent": "Lavf/59"}).text
     assert manifest.index('"audio-1"') < manifest.index('"audio-0"')
     assert send_request("GET", link["playlist_url"] + "?default_audio=subtitles-0").status_code == 404
+
+
+def make_film_with_bitmaps(directory, size, subtitle_language):
+    """It is dark, in Japanese, and has the rectangle of make_pgs_subtitles() from 1 s to 5 s as its default track."""
+    options = f"-f lavfi -i color=0x202020:s={size}:r=24 -f lavfi -i sine -t 8 -g 48 -metadata:s:a language=jpn"
+    run_command("ffmpeg", "-v", "error", *options.split(), directory / "plain.mkv")
+    (directory / "cues.sup").write_bytes(make_pgs_subtitles(end_s=5))
+    options = [directory / "plain.mkv", "--language", f"0:{subtitle_language}", directory / "cues.sup"]
+    run_command("mkvmerge", "-q", "-o", directory / "film.mkv", *options)
+    return directory / "film.mkv"
+
+
+def list_white_boxes(url, width, height):
+    """Return the left, top, right and bottom of each frame's white pixels, or None."""
+    output = run_command("ffmpeg", "-v", "error", "-i", url, *"-map 0:v -f rawvideo -pix_fmt gray -".split())
+    points = [numpy.argwhere(frame > 200) for frame in numpy.frombuffer(output, numpy.uint8).reshape(-1, height, width)]
+    return [(*white.min(0)[::-1], *(white.max(0)[::-1] + 1)) if white.size else None for white in points]
+
+
+@pytest.mark.parametrize(
+    "size, height, box", [("640x360", 360, (160, 280, 480, 320)), ("640x240", 240, (160, 200, 480, 240))]
+)
+def test_default_bitmap_subtitles_of_a_foreign_film_are_burnt_in(environment, tmp_path, size, height, box):
+    path = make_film_with_bitmaps(tmp_path, size, "eng")
+    url = open_link(environment, path)[1]["playlist_url"]
+    assert list_white_boxes(url, 640, height) == [None] * 24 + [box] * 96 + [None] * 72
+    assert list_white_boxes(url + "?default_subtitles=off", 640, height) == [None] * 192
+    rendition = "360p-with-subtitles-0"
+    assert send_request("GET", url).text.endswith(f"\n{rendition}/index.m3u8\n")
+    segment = send_request("GET", urljoin(url, f"{rendition}/1.m4s")).content
+    assert segment == Film(path, "x264").compute_reference(rendition, 1)
+    assert send_request("GET", urljoin(url, "source-with-subtitles-0/1.m4s")).status_code == 404
+
+
+def test_bitmap_subtitles_in_the_spoken_language_are_burnt_in_on_request(environment, tmp_path):
+    host, link = open_link(environment, make_film_with_bitmaps(tmp_path, "1280x720", "jpn"))
+    assert "-with-" not in send_request("GET", link["playlist_url"]).text
+    command = ["link", host.call_api("GET", "/v1/films")["films"][0]["film_id"], "--subtitles"]
+    url = get_output(run_on_host(host, *command, "subtitles-0", "--rendition", "720p")).strip()
+    assert list_white_boxes(url, 1280, 720)[48] == pytest.approx((320, 560, 960, 640), abs=1)
+    assert "one of off, subtitles-0" in run_on_host(host, *command, "subtitles-1").stderr
+    assert "source" in run_on_host(host, *command, "subtitles-0", "--rendition", "source").stderr
+
+
+def test_link_file_gives_kodi_the_whole_film_and_its_position(environment, dense_film):
+    _, link = open_link(environment, dense_film, rendition="360p", position_s=15)
+    lines = send_request("GET", link["m3u_url"], headers={"User-Agent": "Kodi/21.2"}).text.splitlines()
+    assert float(lines[-2].removeprefix("#KODIPROP:StartPercent=")) == pytest.approx(25, abs=0.1)
+    assert lines[-1].endswith("/master.m3u8")

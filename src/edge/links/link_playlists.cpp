@@ -8,6 +8,7 @@
 #include "core/scope_exit.hpp"
 #include "edge/links/byte_ranges.hpp"
 #include "edge/links/stock_players.hpp"
+#include "media/language.hpp"
 #include "media/link_variants.hpp"
 
 namespace playhead {
@@ -48,6 +49,51 @@ RenditionId choose_keyframe_video(const FilmInfo& info, const std::vector<Rendit
     return std::tuple(!is_free, id == source_rendition, video.bits_per_second);
   };
   return std::ranges::min(videos, {}, get_cost);
+}
+
+LinkOffer offer_videos(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed,
+                       const std::set<RenditionId>& omitted) {
+  std::vector<RenditionId> videos = claimed == auto_rendition ? list_link_videos(info) : std::vector{claimed};
+  const auto is_offered = [&](const RenditionId& video) { return !omitted.contains(video); };
+  if (identify_player(request.http).is_libavformat) {
+    const RenditionId video = choose_single_video(info, claimed);
+    return {{is_offered(video) ? video : std::ranges::find_if(info.renditions, is_offered, &Rendition::id)->id}};
+  }
+  std::erase_if(videos, std::not_fn(is_offered));
+  return {videos, choose_keyframe_video(info, videos)};
+}
+
+/// Returns the track that the query names, or else a default track without which the film cannot be followed.
+std::optional<RenditionId> choose_burnt_in_subtitles(const ApiRequest& request, const FilmInfo& info,
+                                                     const RenditionId& claimed) {
+  using enum RenditionKind;
+  const auto find_default = [&](RenditionKind kind) {
+    return std::ranges::find_if(info.renditions,
+                                [=](const Rendition& track) { return track.kind == kind && track.is_default; });
+  };
+  if (claimed == source_rendition || !info.renditions.front().is_transcode()) {
+    return std::nullopt;
+  }
+  if (const std::optional<RenditionId> chosen = find_chosen_track(request, info, "default_subtitles", subtitles)) {
+    const Rendition* track = info.find_rendition(*chosen);
+    return track != nullptr && track->can_be_burnt_in ? chosen : std::nullopt;
+  }
+  const auto track = find_default(subtitles);
+  const auto sound = find_default(audio);
+  if (claimed != auto_rendition || track == info.renditions.end() || !track->can_be_burnt_in ||
+      sound == info.renditions.end()) {
+    return std::nullopt;
+  }
+  const std::optional<RenditionId> chosen_sound = find_chosen_track(request, info, "default_audio", audio);
+  const std::string spoken = find_language_tag(info.get_rendition(chosen_sound.value_or(sound->id)).language);
+  const std::string written = find_language_tag(track->language);
+  const bool has_text = std::ranges::any_of(info.renditions, [&](const Rendition& other) {
+    return other.kind == subtitles && !other.is_bitmap && other.is_forced == track->is_forced &&
+           find_language_tag(other.language) == written;
+  });
+  const auto get_language = [](const std::string& tag) { return tag.substr(0, tag.find('-')); };
+  const bool is_foreign = !spoken.empty() && !written.empty() && get_language(spoken) != get_language(written);
+  return is_foreign && !has_text ? std::optional(track->id) : std::nullopt;
 }
 
 bool accepts_gzip(const HttpHeaders& headers) {
@@ -108,14 +154,22 @@ std::string append_track_choice(const ApiRequest& request, std::string url) {
 
 LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed,
                           const std::set<RenditionId>& omitted) {
-  std::vector<RenditionId> videos = claimed == auto_rendition ? list_link_videos(info) : std::vector{claimed};
-  const auto is_offered = [&](const RenditionId& video) { return !omitted.contains(video); };
-  if (identify_player(request.http).is_libavformat) {
-    const RenditionId video = choose_single_video(info, claimed);
-    return {{is_offered(video) ? video : std::ranges::find_if(info.renditions, is_offered, &Rendition::id)->id}};
+  const std::optional<RenditionId> subtitles = choose_burnt_in_subtitles(request, info, claimed);
+  if (!subtitles) {
+    return offer_videos(request, info, claimed, omitted);
   }
-  std::erase_if(videos, std::not_fn(is_offered));
-  return {videos, choose_keyframe_video(info, videos)};
+  FilmInfo ladder{.renditions = info.renditions};
+  std::erase_if(ladder.renditions, std::not_fn(&Rendition::is_transcode));
+  std::set<RenditionId> omitted_transcodes = omitted;
+  omitted_transcodes.erase(ladder.renditions.back().id);
+  LinkOffer offer = offer_videos(request, ladder, claimed, omitted_transcodes);
+  for (RenditionId& video : offer.videos) {
+    video = SubtitledVideo{video, *subtitles}.make_id();
+  }
+  if (offer.keyframe_video) {
+    offer.keyframe_video = SubtitledVideo{*offer.keyframe_video, *subtitles}.make_id();
+  }
+  return offer;
 }
 
 HttpResponse make_playlist_response(const ApiRequest& request, const std::string& content_type, std::string text) {

@@ -46,8 +46,8 @@ LinkRequest describe_link_request(const FilmInfo& info, const RenditionId& rendi
           .entry_end_s = timeline.get_segment_start_s(entry_end)};
 }
 
-LinkPolicy::LinkPolicy(RenditionId default_video, bool is_adaptive)
-    : playhead_{.rendition = std::move(default_video)}, is_video_known_(!is_adaptive) {}
+LinkPolicy::LinkPolicy(RenditionId default_video, bool has_choice)
+    : playhead_{.rendition = std::move(default_video)}, is_video_known_(!has_choice) {}
 
 LinkPolicy::Ticket LinkPolicy::begin_request(LinkRequest request, TimePoint now) {
   requests_.emplace(++last_ticket_, OpenRequest{std::move(request), now});

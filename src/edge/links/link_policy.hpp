@@ -56,8 +56,9 @@ class LinkPolicy {
  public:
   using Ticket = std::int64_t;
 
-  /// The playhead is in `default_video` if another track is requested first. Unless `is_adaptive`, it stays there.
-  LinkPolicy(RenditionId default_video, bool is_adaptive);
+  /// The playhead is in `default_video` if another track is requested first. With `has_choice`, that request first
+  /// waits for one of the video.
+  LinkPolicy(RenditionId default_video, bool has_choice);
 
   Ticket begin_request(LinkRequest request, TimePoint now);
   /// Call it until the action is not `wait`.
@@ -122,7 +123,7 @@ class LinkPolicy {
 
   Statement playhead_;
   TimePoint stated_at_;
-  /// An adaptive link's rendition is only a default until the first statement.
+  /// If the player has a choice, the rendition is only a default until the first statement.
   bool is_video_known_;
   std::int64_t video_bits_per_second_ = 0;
   /// The playhead has stayed behind at a seek to a saved segment of another rendition, which may be a probe.

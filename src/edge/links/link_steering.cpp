@@ -99,9 +99,11 @@ std::shared_ptr<LinkSteering::Link> LinkSteering::get_link(const SegmentRequest&
     return *link;
   }
   const RenditionId& claimed = *request.id.claims.plain_rendition;
+  const FilmInfo& info = request.film->info;
   const bool is_adaptive = claimed == auto_rendition;
-  auto link = std::make_shared<Link>(
-      LinkPolicy(is_adaptive ? list_link_videos(request.film->info).front() : claimed, is_adaptive), Condition(loop_));
+  const bool has_choice = is_adaptive || std::ranges::any_of(info.renditions, &Rendition::can_be_burnt_in);
+  auto link = std::make_shared<Link>(LinkPolicy(is_adaptive ? list_link_videos(info).front() : claimed, has_choice),
+                                     Condition(loop_));
   links_.insert(request.id.key, link, 1);
   return link;
 }

@@ -269,8 +269,9 @@ Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange 
     if (is_switch_refusal(error, loop_.now(), format.switch_refusal_time)) {
       throw;
     }
-    // The other segments of an interval still decode.
-    if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin) {
+    // The other segments of an interval still decode, which is the best for a player that cannot switch.
+    const bool can_switch = format.switch_refusal_time != no_deadline;
+    if (error.get_code() != ErrorCode::source_damaged || request.key.index == range.begin || can_switch) {
       throw is_retryable(error.get_code()) ? Error(ErrorCode::hold_timeout, redact_host_failure(error).what(),
                                                    {{"reason", get_error_name(error.get_code())}})
                                            : error;
@@ -293,8 +294,22 @@ Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request
   }
 }
 
+bool PlainLinkAdapter::is_in_sought_interval(const SegmentRequest& request) {
+  const SegmentIndex index = request.key.index;
+  const SegmentIndex point = request.film->info.timeline.find_preceding_seek_point(index);
+  const std::optional<SegmentRange> since_seek = read_ranges_.find(request.id.key);
+  if (request.key.track.rendition != source_rendition) {
+    return since_seek && since_seek->begin == point;
+  }
+  const bool continues = since_seek && since_seek->begin <= index && index <= since_seek->end;
+  const SegmentIndex sought = continues ? since_seek->begin : point;
+  read_ranges_.insert(request.id.key, {sought, index + 1}, 1);
+  return sought == point;
+}
+
 Task<Bytes> PlainLinkAdapter::steer_and_deliver(SegmentRequest request, bool is_preview) {
-  const std::optional<Bytes> saved = co_await delivery_.fetch_saved_segment(request, {}, {});
+  const FetchOptions options{.is_viewer_waiting = is_in_sought_interval(request)};
+  const std::optional<Bytes> saved = co_await delivery_.fetch_saved_segment(request, options, {});
   const auto [is_in_time, made] = co_await steering_.steer_request(request, {saved.has_value(), is_preview});
   if (saved || !is_in_time || !made.empty()) {
     co_return saved.value_or(made);

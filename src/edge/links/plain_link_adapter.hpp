@@ -105,6 +105,8 @@ class PlainLinkAdapter {
   Task<Bytes> deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time);
+  /// Returns whether the player probably has nothing to play, as far as this host has seen its requests of `source`.
+  bool is_in_sought_interval(const SegmentRequest& request);
   Task<Bytes> steer_and_deliver(SegmentRequest request, bool is_preview);
 
   EventLoop& loop_;
@@ -113,6 +115,8 @@ class PlainLinkAdapter {
   LinkSteering& steering_;
   IntervalProgress& progress_;
   SourceHistories source_histories_;
+  /// The segments of `source` that each link has requested in sequence since its latest seek.
+  LruCache<ViewerKey, SegmentRange> read_ranges_{20'000};
   /// Each response in progress has a reference.
   std::shared_ptr<const void> response_token_ = std::make_shared<int>();
   bool is_video_held_ = false;

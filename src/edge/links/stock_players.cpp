@@ -31,6 +31,7 @@ PlayerTraits identify_player(const HttpRequest& request) {
   }
   if (user_agent.starts_with("VLC/")) {
     return {.start_method = link_file,
+            .reads_start_from_link_file = true,
             .can_switch = false,
             .follows_redirect_after_seek = false,
             .ends_track_after_refusals = true};
@@ -43,6 +44,7 @@ PlayerTraits identify_player(const HttpRequest& request) {
     return {.is_libavformat = true,
             .needs_dash = is_mpv || is_ffmpeg || user_agent.starts_with("KodifromDebian/"),
             .start_method = shortened_playlists,
+            .reads_start_from_link_file = is_kodi,
             .can_switch = false,
             .is_mpv = is_mpv,
             .resumes_file = !is_ffmpeg};
@@ -56,10 +58,13 @@ PlayerTraits identify_player(const HttpRequest& request) {
   return {.switch_status = user_agent.starts_with("Mozilla/") ? 429 : 503};
 }
 
-std::string format_link_file(std::string title, const std::string& url, double start_s) {
+std::string format_link_file(std::string title, const std::string& url, double start_s, double duration_s) {
   std::string text = fmt::format("#EXTM3U\n#EXTINF:-1,{}\n", replace_control_characters(std::move(title)));
   if (start_s > 0) {
     text += fmt::format("#EXTVLCOPT:start-time={:.3f}\n", start_s);
+  }
+  if (start_s > 0 && duration_s > 0) {
+    text += fmt::format("#KODIPROP:StartPercent={:.5f}\n", 100 * start_s / duration_s);
   }
   return text + url + "\n";
 }

@@ -24,6 +24,8 @@ struct PlayerTraits {
   /// content, but only some builds have that demuxer.
   bool needs_dash = false;
   StartMethod start_method = StartMethod::start_tag;
+  /// VLC and Kodi do, and then get the whole film. Kodi takes only a URL that ends in .m3u for such a file.
+  bool reads_start_from_link_file = false;
   /// It chooses another variant when a segment is refused with `switch_status`.
   bool can_switch = true;
   int switch_status = 503;
@@ -41,8 +43,9 @@ struct PlayerTraits {
 
 PlayerTraits identify_player(const HttpRequest& request);
 
-/// Returns an .m3u file with one entry. `title` cannot add lines to it. Only VLC reads `start_s`.
-std::string format_link_file(std::string title, const std::string& url, double start_s = 0);
+/// Returns an .m3u file with one entry. `title` cannot add lines to it. VLC reads `start_s`, and Kodi does if
+/// `duration_s` is given.
+std::string format_link_file(std::string title, const std::string& url, double start_s = 0, double duration_s = 0);
 HttpResponse make_link_file_response(const std::string& title, std::string link_file);
 
 }  // namespace playhead

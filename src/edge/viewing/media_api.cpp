@@ -1,5 +1,6 @@
 #include "edge/viewing/media_api.hpp"
 
+#include "core/exponential_backoff.hpp"
 #include "edge/links/byte_ranges.hpp"
 #include "edge/links/link_playlists.hpp"
 #include "edge/links/segment_names.hpp"
@@ -23,11 +24,13 @@ const char* get_content_type(RenditionKind kind) {
   return kind == RenditionKind::audio ? "audio/mp4" : "video/mp4";
 }
 
+/// See FilmInfo::find_rendition() for a SubtitledVideo.
 const Rendition& get_requested_rendition(const ApiRequest& request, const ViewingClaims& claims, const FilmInfo& info) {
   const RenditionId id(request.path_parameters.at("rendition"));
   const Rendition* rendition = info.find_rendition(id);
   const RenditionId claimed = claims.plain_rendition.value_or(auto_rendition);
-  if (rendition == nullptr || (rendition->kind == RenditionKind::video && claimed != auto_rendition && claimed != id)) {
+  if (rendition == nullptr ||
+      (rendition->kind == RenditionKind::video && claimed != auto_rendition && claimed != rendition->id)) {
     throw Error(ErrorCode::not_found, fmt::format("the viewing has no rendition '{:.100}'", id));
   }
   return *rendition;
@@ -59,7 +62,8 @@ SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segm
 
 /// Returns the redirect by which a plain link's player continues after `error` for segment `index`, or throws `error`.
 HttpResponse redirect_after_error(const ApiRequest& request, const Error& error, RenditionKind kind,
-                                  SegmentIndex index) {
+                                  const SegmentRequest& segment) {
+  const SegmentIndex index = segment.key.index;
   const bool is_damaged = error.get_code() == ErrorCode::source_damaged;
   if (kind == RenditionKind::audio && is_damaged) {
     // Without the audio, players stall or end the picture too.
@@ -68,7 +72,10 @@ HttpResponse redirect_after_error(const ApiRequest& request, const Error& error,
   if (is_damaged && identify_player(request.http).ends_track_after_refusals) {
     return make_retry_redirect(error, fmt::format("../gap.{}", get_segment_extension(kind)));
   }
-  if (is_probe_refusal(error) || error.get_code() == ErrorCode::over_capacity) {
+  // A transcode conceals damage that cannot be remuxed.
+  const bool has_alternative = is_damaged && segment.key.track.rendition == source_rendition &&
+                               segment.id.claims.plain_rendition == auto_rendition;
+  if (has_alternative || is_probe_refusal(error) || error.get_code() == ErrorCode::over_capacity) {
     HttpResponse response = refuse_request(error);
     response.status = identify_player(request.http).switch_status;
     return response;
@@ -130,12 +137,13 @@ Task<HttpResponse> MediaApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const PlainListing listing =
       make_plain_listing(request, film->info, id.claims.plain_rendition.value_or(RenditionId()));
-  const bool states_start = listing.start_s > 0 && identify_player(request.http).start_method == StartMethod::link_file;
+  const bool states_start = listing.start_s > 0 && identify_player(request.http).reads_start_from_link_file;
   const std::string url = append_track_choice(
       request, viewing_api_.make_link_url(id, "master.m3u8", states_start ? 0 : get_start_ms(request)));
   const std::int64_t start_ms = states_start ? co_await find_playable_start_ms(request, film, listing) : 0;
-  co_return make_link_file_response(film->title,
-                                    format_link_file(film->title, url, static_cast<double>(start_ms) / 1000));
+  co_return make_link_file_response(
+      film->title,
+      format_link_file(film->title, url, static_cast<double>(start_ms) / 1000, film->info.timeline.get_duration_s()));
 }
 
 Task<std::int64_t> MediaApi::find_playable_start_ms(const ApiRequest& request, std::shared_ptr<const FilmRecord> film,
@@ -167,18 +175,29 @@ Task<HttpResponse> MediaApi::get_media_playlist(const ApiRequest& request) {
 }
 
 Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
-  const TimePoint deadline = loop_.now() + hold_timeout_;
+  const PlayerTraits player = identify_player(request.http);
+  const TimePoint deadline = loop_.now() + std::min(hold_timeout_, player.max_hold);
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   if (rendition.kind == RenditionKind::subtitles) {
     throw Error(ErrorCode::not_found, "subtitles have no init segment");
   }
-  const auto loaded =
-      start_task(loop_, indexes_.load_init_segment(film->make_track(rendition.id), request.disconnected));
-  try {
-    co_return make_media_response(request.http, get_content_type(rendition.kind), co_await loaded.get(deadline));
-  } catch (const Error& error) {
-    throw loaded.is_ready() ? error : Error(ErrorCode::hold_timeout, "the init segment is being made again");
+  const TrackKey track = film->make_track(rendition.id);
+  for (ExponentialBackoff backoff(100ms, 1s);; co_await backoff.wait(loop_, request.disconnected)) {
+    const auto loaded = start_task(loop_, indexes_.load_init_segment(track, request.disconnected));
+    try {
+      co_return make_media_response(request.http, get_content_type(rendition.kind), co_await loaded.get(deadline));
+    } catch (const Error& cause) {
+      const Error error =
+          loaded.is_ready() ? cause : Error(ErrorCode::hold_timeout, "the init segment is being made again");
+      // A stock player that is refused an init segment gives up.
+      if (!id.claims.plain_rendition || !is_retryable(error.get_code()) || !player.follows_media_redirects) {
+        throw Error(error);
+      }
+      if (loop_.now() >= deadline) {
+        co_return make_retry_redirect(error, "init.mp4");
+      }
+    }
   }
 }
 
@@ -188,7 +207,8 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   const Generation generation = id.claims.plain_rendition ? first_generation : parse_generation(request);
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);
   const std::string& name = request.path_parameters.at("segment");
-  SegmentRequest segment{id, film, {film->make_track(rendition.id)}, generation, deadline, request.disconnected};
+  SegmentRequest segment{id,         film,     {film->make_track(RenditionId(request.path_parameters.at("rendition")))},
+                         generation, deadline, request.disconnected};
   segment.admit_bytes = request.http.admit_bytes;
   if (id.claims.plain_rendition) {
     co_return co_await get_plain_segment(request, std::move(segment), rendition.kind);
@@ -256,7 +276,7 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
     co_return co_await plain_links_.begin_response(segment,
                                                    make_media_response(request.http, get_content_type(kind), bytes));
   } catch (const Error& error) {
-    co_return redirect_after_error(request, error, kind, segment.key.index);
+    co_return redirect_after_error(request, error, kind, segment);
   }
 }
 

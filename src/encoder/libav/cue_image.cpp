@@ -34,7 +34,8 @@ std::string encode_png(const AVSubtitleRect& rectangle) {
 
 }  // namespace
 
-Json describe_cue_image(const AVSubtitleRect& rectangle, const AVCodecContext& decoder, double picture_aspect_ratio) {
+CueGeometry find_cue_geometry(const AVSubtitleRect& rectangle, const AVCodecContext& decoder,
+                              double picture_aspect_ratio) {
   const int width = decoder.width > 0 ? decoder.width : standard_definition_width;
   // A rectangle that ends below an assumed NTSC canvas belongs to PAL's.
   const int height = decoder.height >= rectangle.y + rectangle.h || (decoder.width > 0 && decoder.height > 0)
@@ -42,9 +43,13 @@ Json describe_cue_image(const AVSubtitleRect& rectangle, const AVCodecContext& d
                          : standard_definition_height;
   const double screen_aspect_ratio = picture_aspect_ratio > 1.5 ? 16.0 / 9 : 4.0 / 3;
   const double y_scale = width == standard_definition_width ? width / screen_aspect_ratio / height : 1;
-  const auto scale_y = [y_scale](int y) { return std::lround(y * y_scale); };
-  return {{"canvas", {width, scale_y(height)}},
-          {"rectangle", {rectangle.x, scale_y(rectangle.y), rectangle.w, scale_y(rectangle.h)}},
+  const auto scale_y = [y_scale](int y) { return static_cast<int>(std::lround(y * y_scale)); };
+  return {width, scale_y(height), rectangle.x, scale_y(rectangle.y), rectangle.w, scale_y(rectangle.h)};
+}
+
+Json describe_cue_image(const AVSubtitleRect& rectangle, const CueGeometry& geometry) {
+  return {{"canvas", {geometry.canvas_width, geometry.canvas_height}},
+          {"rectangle", {geometry.x, geometry.y, geometry.width, geometry.height}},
           {"image", "data:image/png;base64," + encode_base64(encode_png(rectangle))}};
 }
 

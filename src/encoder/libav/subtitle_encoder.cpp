@@ -220,8 +220,10 @@ AssHeader read_ass_header(const AVStream& stream, const Rendition& rendition) {
 }
 
 /// A bitmap subtitle ends at its stated time or when the next one replaces it.
-std::vector<Cue> decode_bitmap_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms,
-                                    double picture_aspect_ratio) {
+void decode_bitmap_cues(AVCodecContext& decoder, const CuePackets& input, Interval<std::int64_t> visible_ms,
+                        const FilmInfo& info,
+                        const std::function<void(Interval<std::int64_t>, const AVSubtitleRect&, CueGeometry)>& on_cue) {
+  const double picture_aspect_ratio = 1.0 * info.renditions.front().width / info.renditions.front().height;
   std::vector<std::pair<Interval<std::int64_t>, Subtitle>> subtitles;
   for (const SharedPacket& packet : input.packets) {
     if (Subtitle subtitle = decode_subtitle(decoder, *packet); subtitle && subtitle->pts != AV_NOPTS_VALUE) {
@@ -235,18 +237,13 @@ std::vector<Cue> decode_bitmap_cues(AVCodecContext& decoder, const CuePackets& i
       subtitles.emplace_back(time_ms.intersect(visible_ms), std::move(subtitle));
     }
   }
-  std::vector<Cue> cues;
   for (const auto& [time_ms, subtitle] : subtitles) {
     for (const AVSubtitleRect* rectangle : std::span(subtitle->rects, time_ms.empty() ? 0 : subtitle->num_rects)) {
       if (rectangle->w > 0 && rectangle->h > 0 && rectangle->data[0] && rectangle->data[1]) {
-        Json description = describe_cue_image(*rectangle, decoder, picture_aspect_ratio);
-        // Players drop a cue whose identifier they have seen.
-        description["start_s"] = static_cast<double>(time_ms.begin) / 1000;
-        cues.push_back({time_ms, dump_json(description)});
+        on_cue(time_ms, *rectangle, find_cue_geometry(*rectangle, decoder, picture_aspect_ratio));
       }
     }
   }
-  return cues;
 }
 
 /// A screen lasts until the next one, which may be in a later segment, so its cue is cut at the ends of `visible_ms`.
@@ -323,15 +320,16 @@ Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& ren
   if (input.packets.empty()) {
     return format_segment({});
   }
-  const CodecContext decoder = allocate_decoder(*input.stream, input.codec);
-  open_codec(*decoder, "sub_charenc_mode=ignore");
-  if (input.codec == AV_CODEC_ID_DVD_SUBTITLE && decoder->height == 0) {
-    decoder->height = get_dvd_height(*demuxer_.get_initial_stream(demuxer_.get_video_stream().index).codecpar,
-                                     layout_.frames_per_second);
-  }
+  const CodecContext decoder = open_decoder(input);
   if (is_bitmap_stream(*input.stream)) {
-    const Rendition& video = info_.renditions.front();
-    return format_segment(decode_bitmap_cues(*decoder, input, visible_ms, 1.0 * video.width / video.height));
+    std::vector<Cue> cues;
+    decode_bitmap_cues(*decoder, input, visible_ms, info_, [&](auto time_ms, const auto& rectangle, auto geometry) {
+      Json image = describe_cue_image(rectangle, geometry);
+      // Players drop a cue whose identifier they have seen.
+      image["start_s"] = static_cast<double>(time_ms.begin) / 1000;
+      cues.push_back({time_ms, dump_json(image)});
+    });
+    return format_segment(cues);
   }
   const std::vector<TextEvent> events = decode_text_events(*decoder, input, visible_ms, description.language);
   if (decoder->codec_id != AV_CODEC_ID_ASS || events.empty()) {
@@ -341,6 +339,30 @@ Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& ren
   const bool has_fonts =
       !header.encoded_fonts.empty() || !layout_.font_file_indexes.empty() || has_attachments(demuxer_);
   return format_segment(translate_events(events, &header, info_.timeline), format_ass_note(events, header, has_fonts));
+}
+
+SubtitleOverlay SubtitleEncoder::make_overlay(SegmentIndex index, const RenditionId& subtitles,
+                                              const Rendition& video) {
+  SubtitleOverlay overlay(video.width, video.height);
+  const CuePackets input =
+      embedded_cues_.read_packets(layout_.tracks.at(subtitles).stream_index, index, maximum_cue_count);
+  if (!input.packets.empty()) {
+    const Interval visible_ms{to_milliseconds(info_.timeline.get_segment_start_s(index)),
+                              to_milliseconds(info_.timeline.get_segment_start_s(index + 1))};
+    decode_bitmap_cues(*open_decoder(input), input, visible_ms, info_,
+                       std::bind_front(&SubtitleOverlay::add_cue, &overlay));
+  }
+  return overlay;
+}
+
+CodecContext SubtitleEncoder::open_decoder(const CuePackets& input) const {
+  CodecContext decoder = allocate_decoder(*input.stream, input.codec);
+  open_codec(*decoder, "sub_charenc_mode=ignore");
+  if (input.codec == AV_CODEC_ID_DVD_SUBTITLE && decoder->height == 0) {
+    decoder->height = get_dvd_height(*demuxer_.get_initial_stream(demuxer_.get_video_stream().index).codecpar,
+                                     layout_.frames_per_second);
+  }
+  return decoder;
 }
 
 Bytes SubtitleEncoder::collect_fonts() {

@@ -41,7 +41,7 @@ CodecContext open_x264_encoder(const Rendition& rendition, const Timeline& timel
 }
 
 VideoEncoder::VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index,
-                           Orientation orientation, QualityLimit limit, EncodeMonitor& monitor)
+                           Orientation orientation, QualityLimit limit, EncodeMonitor& monitor, SubtitleOverlay overlay)
     : rendition_(rendition),
       timeline_(timeline),
       index_(index),
@@ -49,6 +49,7 @@ VideoEncoder::VideoEncoder(const Rendition& rendition, const Timeline& timeline,
       budget_size_(static_cast<double>(rendition.bits_per_second) / 8 * timeline.get_frame_time_s(frames_.size())),
       limit_(limit),
       monitor_(monitor),
+      overlay_(std::move(overlay)),
       converter_(rendition.width, rendition.height, orientation, std::bind_front(&VideoEncoder::queue_frame, this)) {
   tasks_.emplace_back(std::async(std::launch::async, &VideoEncoder::start_encoder, this, limit.minimum_rate_factor));
 }
@@ -104,6 +105,7 @@ void VideoEncoder::queue_frame(std::future<Frame> frame) {
 
 void VideoEncoder::encode_filtered_frame(Frame frame) {
   frame->pts = frames_.begin + filtered_frame_count_++;
+  overlay_.draw_cues(*frame, std::llround(1000 * timeline_.get_frame_time_s(frame->pts)));
   // x264 would keep the source's frame type.
   frame->pict_type = AV_PICTURE_TYPE_NONE;
   submit_frame(frame.get());

@@ -7,6 +7,7 @@
 #include "encoder/libav/frame_converter.hpp"
 #include "encoder/libav/rate_controller.hpp"
 #include "encoder/libav/settings.hpp"
+#include "encoder/libav/subtitle_overlay.hpp"
 #include "media/film_info.hpp"
 
 namespace playhead {
@@ -33,7 +34,7 @@ class VideoEncoder {
  public:
   /// `timeline` must outlive this.
   VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index, Orientation orientation,
-               QualityLimit limit, EncodeMonitor& monitor);
+               QualityLimit limit, EncodeMonitor& monitor, SubtitleOverlay overlay = {});
   VideoEncoder(const VideoEncoder&) = delete;
   VideoEncoder& operator=(const VideoEncoder&) = delete;
 
@@ -57,6 +58,7 @@ class VideoEncoder {
   const double budget_size_;
   const QualityLimit limit_;
   EncodeMonitor& monitor_;
+  const SubtitleOverlay overlay_;
   FrameConverter converter_;
   CodecContext encoder_;
   std::optional<RateController> controller_;

@@ -3,21 +3,22 @@
 namespace playhead {
 
 std::future<Bytes> VideoTranscoder::start_segment(const SegmentContext& segment, const Rendition& rendition,
-                                                  EncodeMonitor& monitor) {
-  auto attempt =
-      std::async(std::launch::async, &VideoEncoder::finish_segment, submit_frames(segment, rendition, {}, monitor));
-  return std::async(std::launch::deferred,
-                    [this, &segment, rendition, &monitor, attempt = std::move(attempt)]() mutable {
-                      EncodedVideo video = attempt.get();
-                      while (video.retry_limit) {
-                        video = submit_frames(segment, rendition, *video.retry_limit, monitor)->finish_segment();
-                      }
-                      return video.segment;
-                    });
+                                                  const SubtitleOverlay& overlay, EncodeMonitor& monitor) {
+  auto attempt = std::async(std::launch::async, &VideoEncoder::finish_segment,
+                            submit_frames(segment, rendition, overlay, {}, monitor));
+  return std::async(
+      std::launch::deferred, [this, &segment, rendition, overlay, &monitor, attempt = std::move(attempt)]() mutable {
+        EncodedVideo video = attempt.get();
+        while (video.retry_limit) {
+          video = submit_frames(segment, rendition, overlay, *video.retry_limit, monitor)->finish_segment();
+        }
+        return video.segment;
+      });
 }
 
 std::unique_ptr<VideoEncoder> VideoTranscoder::submit_frames(const SegmentContext& segment, const Rendition& rendition,
-                                                             QualityLimit limit, EncodeMonitor& monitor) {
+                                                             const SubtitleOverlay& overlay, QualityLimit limit,
+                                                             EncodeMonitor& monitor) {
   if (std::exchange(next_index_, segment.index + 1) != segment.index) {
     decoder_.reset();
   }
@@ -27,7 +28,7 @@ std::unique_ptr<VideoEncoder> VideoTranscoder::submit_frames(const SegmentContex
     try {
       auto encoder =
           std::make_unique<VideoEncoder>(rendition, segment.timeline, segment.index,
-                                         get_orientation(segment.demuxer.get_video_stream()), limit, monitor);
+                                         get_orientation(segment.demuxer.get_video_stream()), limit, monitor, overlay);
       FrameSelector selector(segment, plan, std::move(decoder_), [&encoder] { encoder->report_progress(); });
       for (std::int64_t index = begin; index < end; ++index) {
         encoder->add_frame(selector.select_frame(index - (index - begin) % limit.repeat_count));

@@ -12,11 +12,13 @@ class VideoTranscoder {
  public:
   /// Reads and decodes the segment's video, and returns while x264 finishes the last frames. Getting the result may use
   /// the demuxer again, so `segment` and `monitor` must live until then.
-  std::future<Bytes> start_segment(const SegmentContext& segment, const Rendition& rendition, EncodeMonitor& monitor);
+  std::future<Bytes> start_segment(const SegmentContext& segment, const Rendition& rendition,
+                                   const SubtitleOverlay& overlay, EncodeMonitor& monitor);
 
  private:
   std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
-                                              QualityLimit limit, EncodeMonitor& monitor);
+                                              const SubtitleOverlay& overlay, QualityLimit limit,
+                                              EncodeMonitor& monitor);
 
   /// The decoder that segment `next_index_` may continue.
   std::unique_ptr<VideoDecoder> decoder_;

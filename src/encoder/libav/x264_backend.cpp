@@ -24,11 +24,6 @@ extern "C" {
 namespace playhead {
 namespace {
 
-/// Only such a rendition is made from bytes that are not verified yet.
-bool is_transcoded(const Rendition& rendition) {
-  return rendition.kind == RenditionKind::video && rendition.id != source_rendition;
-}
-
 bool is_among_video(const SourceTrack& track) { return !track.file_index && track.extent.is_interleaved; }
 
 /// Keeps its blocks from segment to segment, because each reads the header again.
@@ -56,10 +51,11 @@ class X264FilmEncoder final : public FilmEncoder {
     // A segment of a keyframe interval may read from its keyframe on.
     cache_.retain_range(range);
     const Rendition& own = media_.info.get_rendition(renditions.back());
-    if (is_transcoded(own)) {
+    if (own.is_transcode()) {
       require_transcodable_video();
     }
-    cache_.set_reads_in_bulk(!is_transcoded(own));
+    // Only a transcode is made from bytes that are not verified yet.
+    cache_.set_reads_in_bulk(!own.is_transcode());
     if (own.kind == RenditionKind::video || (own.kind == RenditionKind::audio && !layout_.get_track(own).file_index)) {
       const std::int64_t begin = find_first_needed_offset(index, renditions);
       cache_.prefetch_range(begin, range.end - begin);
@@ -67,7 +63,8 @@ class X264FilmEncoder final : public FilmEncoder {
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
     // x264 finishes its last frames while the audio waits for the bytes after the video.
-    std::future<Bytes> own_segment = start_track(segment, own, monitor);
+    std::future<Bytes> own_segment =
+        own.is_transcode() ? start_transcode(segment, renditions.back(), monitor) : start_track(segment, own, monitor);
     std::map<RenditionId, std::future<Bytes>> companions;
     // Optional tracks come last, so that they can use the bytes that the default audio has read.
     for (const bool is_optional : {false, true}) {
@@ -86,7 +83,7 @@ class X264FilmEncoder final : public FilmEncoder {
     for (auto& [id, companion] : companions) {
       run_companion_step([&] { outputs.emplace(id, companion.get()); });
     }
-    outputs[own.id] = own_segment.get();
+    outputs[renditions.back()] = own_segment.get();
     return outputs;
   }
 
@@ -140,15 +137,27 @@ class X264FilmEncoder final : public FilmEncoder {
     }
   }
 
+  void require_continuous_timestamps(const SegmentContext& segment) {
+    require_no_missed_jump(demuxer_, layout_, segment.get_seek_time_s(),
+                           layout_.get_segment_window(segment.timeline, segment.index));
+  }
+
+  /// Like start_track(). `id` may name a SubtitledVideo.
+  std::future<Bytes> start_transcode(const SegmentContext& segment, const RenditionId& id, EncodeMonitor& monitor) {
+    require_continuous_timestamps(segment);
+    const Rendition& video = media_.info.get_rendition(id);
+    const RenditionId subtitles = SubtitledVideo::parse_id(id).subtitles;
+    return transcoder_.start_segment(
+        segment, video,
+        subtitles.value.empty() ? SubtitleOverlay() : subtitles_.make_overlay(segment.index, subtitles, video),
+        monitor);
+  }
+
   /// Reads the source before it returns. Video and audio are then encoded side by side.
   std::future<Bytes> start_track(const SegmentContext& segment, const Rendition& track, EncodeMonitor& monitor,
                                  bool delays_video = false) {
-    if (is_transcoded(track) || (track.kind == RenditionKind::audio && is_among_video(layout_.get_track(track)))) {
-      require_no_missed_jump(demuxer_, layout_, segment.get_seek_time_s(),
-                             layout_.get_segment_window(segment.timeline, segment.index));
-    }
-    if (is_transcoded(track)) {
-      return transcoder_.start_segment(segment, track, monitor);
+    if (track.kind == RenditionKind::audio && is_among_video(layout_.get_track(track))) {
+      require_continuous_timestamps(segment);
     }
     std::promise<Bytes> result;
     if (track.is_alternate_audio()) {

@@ -164,7 +164,7 @@ Bytes compute_reference(Backend& backend, SourceReader& source, const RenditionI
     throw Error(ErrorCode::not_found, fmt::format("the film has no rendition {}", rendition));
   }
   if (index == init_segment_index && found->kind != RenditionKind::subtitles) {
-    return backend.make_init_segments(media).at(rendition);
+    return backend.make_init_segments(media).at(found->id);
   }
   if (index.value < 0 || index.value >= std::ssize(media.segments)) {
     throw Error(ErrorCode::not_found,

@@ -32,9 +32,11 @@ def test_browser_without_any_hls_is_told_so(host, film_id):
 def test_page_gives_links_that_start_where_it_says(environment, host, release_film, device):
     film_id = host.add_film(environment.start_swarm(release_film).torrent_path)
     links = run_scenario(
-        "devices.getLinksForTv", host, film_id, device=device, position_s=78, choices=["source", "360p"]
+        "devices.getLinksForTv", host, film_id, device=device, position_s=78, choices=["file", "source", "360p"]
     )
     assert [link["file"].splitlines()[-1] for link in links] == [link["url"] for link in links]
+    adaptive = links.pop(0)
+    assert send_request("GET", adaptive["url"]).text.count("#EXT-X-STREAM-INF") > 1
     own_file, source, transcode = links
     assert send_request("GET", own_file["url"]).content == release_film.read_bytes()
     stated_times_s = [60 + int(re.search(r"starts at 1:(\d\d)", link["text"])[1]) for link in links]

@@ -2,7 +2,6 @@
 
 import re
 import shlex
-import struct
 import time
 import unicodedata
 
@@ -10,6 +9,7 @@ import pytest
 
 from harness import run_command, send_request, wait_until
 from harness.browser import DEVICES, X264_CONFIG, get_host_pids, make_numbered_film, run_scenario
+from harness.films import make_pgs_subtitles
 from harness.seeders import write_torrent
 
 on_each_device = pytest.mark.parametrize("device", DEVICES)
@@ -65,25 +65,6 @@ def test_tracks_can_be_told_apart_and_forced_subtitles_are_on(environment, host,
     run_command("ffmpeg", "-v", "error", "-i", numbered, "-i", tmp_path / "forced.srt", *options.split(), path)
     film_id = host.add_film(environment.start_swarm(path).torrent_path)
     run_scenario("member.distinguishTracks", host, film_id, device=device)
-
-
-def make_pgs_subtitles(end_s):
-    """Return a white rectangle of 320x40 at (160, 280) on a canvas of 640x360, from 1 s to end_s."""
-
-    def make_display_set(time_s, segments):
-        segments = [*segments, (0x80, b"")]
-        return b"".join(
-            struct.pack(">2sIIBH", b"PG", time_s * 90_000, 0, kind, len(body)) + body for kind, body in segments
-        )
-
-    composition = struct.pack(">HHBH", 640, 360, 0x10, 0)
-    rows = struct.pack(">BHBH", 0, 0xC000 | 320, 1, 0) * 40
-    visible = [
-        (0x16, composition + struct.pack(">BBBBHBBHH", 0x80, 0, 0, 1, 0, 0, 0, 160, 280)),
-        (0x14, bytes([0, 0, 1, 235, 128, 128, 255])),
-        (0x15, struct.pack(">HBBBHHH", 0, 0, 0xC0, 0, len(rows) + 4, 320, 40) + rows),
-    ]
-    return make_display_set(1, visible) + make_display_set(end_s, [(0x16, composition + bytes(4))])
 
 
 @on_each_device

@@ -1,5 +1,6 @@
 """Source files and their reference segments."""
 
+import struct
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -36,3 +37,22 @@ def make_sample_film(path: Path, duration_s: float = 60, size: str = "854x480") 
     )
     run_command("ffmpeg", *arguments.split(), path)
     return Film(path, "x264")
+
+
+def make_pgs_subtitles(end_s: int) -> bytes:
+    """Return a white rectangle of 320x40 at (160, 280) on a canvas of 640x360, from 1 s to end_s."""
+
+    def make_display_set(time_s: int, segments: list[tuple[int, bytes]]) -> bytes:
+        segments = [*segments, (0x80, b"")]
+        return b"".join(
+            struct.pack(">2sIIBH", b"PG", time_s * 90_000, 0, kind, len(body)) + body for kind, body in segments
+        )
+
+    composition = struct.pack(">HHBH", 640, 360, 0x10, 0)
+    rows = struct.pack(">BHBH", 0, 0xC000 | 320, 1, 0) * 40
+    visible = [
+        (0x16, composition + struct.pack(">BBBBHBBHH", 0x80, 0, 0, 1, 0, 0, 0, 160, 280)),
+        (0x14, bytes([0, 0, 1, 235, 128, 128, 255])),
+        (0x15, struct.pack(">HBBBHHH", 0, 0, 0xC0, 0, len(rows) + 4, 320, 40) + rows),
+    ]
+    return make_display_set(1, visible) + make_display_set(end_s, [(0x16, composition + bytes(4))])

@@ -160,6 +160,14 @@ TEST_F(AdaptiveLinkTest, RenditionWithoutCapacityIsRefusedSoThatThePlayerSwitche
   EXPECT_EQ(fetch_path("1080p/100.m4s", {{"user-agent", "Lavf/59"}}).status, 307);
 }
 
+TEST_F(AdaptiveLinkTest, DamagedSourceIsRefusedSoThatThePlayerSwitches) {
+  update_film([](FilmRecord& film) { film.info.renditions.push_back({.id = source_rendition}); });
+  cluster.time.advance(1s);
+  owner.refusal = Error(ErrorCode::source_damaged, "a frame has an implausible timestamp");
+  EXPECT_EQ(fetch_path("source/100.m4s").status, 503);
+  EXPECT_EQ(fetch_path("360p/100.m4s").status, 422);
+}
+
 TEST_F(AdaptiveLinkTest, PlaylistIsCompressedForAPlayerThatAcceptsIt) {
   const HttpResponse compressed = fetch_path("360p/index.m3u8", {{"accept-encoding", "deflate, gzip"}});
   EXPECT_EQ(compressed.headers.at("Content-Encoding"), "gzip");

@@ -1,4 +1,4 @@
-import { getRetryDelayMs, PlayheadError, sleepFor, type Track } from "./api.js";
+import { getRetryDelayMs, PlayheadError, rankRenditions, sleepFor, type Track } from "./api.js";
 import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
 import { isHostAnswering } from "./fleet_client.js";
 import { closeViewing, getServerUrl, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
@@ -8,6 +8,8 @@ import { isWebKit } from "./webkit.js";
 const MAX_FAILURE_COUNT = 3;
 /** A link that has played for less than this before its error has failed too. */
 const MIN_PLAYING_DURATION_MS = 10_000;
+/** The quality that lets the browser switch, and the rendition of such a link. */
+const ADAPTIVE = "auto";
 const HOST_CHECK_INTERVAL_MS = 500;
 /** The link names its start position too, but a seek may have followed, and not every browser reads it. */
 const START_TOLERANCE_S = 0.5;
@@ -15,7 +17,7 @@ const START_TOLERANCE_S = 0.5;
 /** TypeScript's DOM library lacks this member, which only Safari enables. */
 type VideoWithAudioTracks = HTMLVideoElement & { audioTracks?: EventTarget & Iterable<{ enabled: boolean }> };
 
-/** Plays a plain link with the browser's own HLS player. Another rendition or host needs another link. */
+/** Plays a plain link with the browser's own HLS player. A chosen quality or another host needs another link. */
 export class NativeEngine implements Engine {
   readonly #context: EngineContext;
   #rendition: string;
@@ -33,10 +35,10 @@ export class NativeEngine implements Engine {
   #refusal?: PlayheadError;
 
   constructor(context: EngineContext) {
-    const { playhead, selector, signal } = context;
+    const { playhead, signal } = context;
     const video: VideoWithAudioTracks = context.video;
     this.#context = context;
-    this.#rendition = selector.selectRendition(undefined, 0, performance.now());
+    this.#rendition = this.#selectRendition();
     const addListener = (target: EventTarget | undefined, name: string, listener: () => void): void =>
       target?.addEventListener(name, listener, { signal });
     addListener(video, "loadedmetadata", () => {
@@ -64,7 +66,13 @@ export class NativeEngine implements Engine {
   }
 
   getStatus(): EngineStatus {
-    return { rendition: this.#rendition, displayedRendition: this.#rendition, refusal: this.#refusal };
+    const { film, video, selector } = this.#context;
+    // The browser tells only the picture's size.
+    const shown = rankRenditions(film).find(({ id, height }) =>
+      this.#rendition === ADAPTIVE ? height === video.videoHeight : id === this.#rendition,
+    );
+    const rendition = shown?.id ?? selector.selectRendition(undefined, 0, performance.now());
+    return { rendition, displayedRendition: rendition, refusal: this.#refusal };
   }
 
   getBaseUrl(): string | undefined {
@@ -103,13 +111,18 @@ export class NativeEngine implements Engine {
       this.#adoptEarlySeek();
     }
     this.#wasPaused = video.error ? this.#wasPaused : video.paused;
-    const rendition = this.#context.selector.selectRendition(undefined, 0, performance.now());
+    const rendition = this.#selectRendition();
     if (rendition !== this.#rendition || (this.#link && this.#listedAudioTrack !== this.#findAudioTrackToList())) {
       this.#rendition = rendition;
       void this.#openLink();
     } else if (this.#context.playhead.getState() === "waiting") {
       void this.#checkHost();
     }
+  }
+
+  #selectRendition(): string {
+    const { selector } = this.#context;
+    return selector.quality === ADAPTIVE ? ADAPTIVE : selector.selectRendition(undefined, 0, performance.now());
   }
 
   #adoptEarlySeek(): void {

@@ -28,7 +28,7 @@ Tracks list_embedded_tracks(const Demuxer& demuxer) {
         (properties & (AV_CODEC_PROP_TEXT_SUB | AV_CODEC_PROP_BITMAP_SUB)) != 0) {
       Rendition track = describe_stream(demuxer.get_source(), demuxer.get_format(), *stream);
       track.is_default = (stream->disposition & AV_DISPOSITION_DEFAULT) != 0;
-      track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
+      track.can_be_burnt_in = track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
       track.is_styled = codec == AV_CODEC_ID_ASS;
       tracks.emplace_back(track, SourceTrack{stream->index});
     }

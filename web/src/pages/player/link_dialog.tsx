@@ -11,8 +11,9 @@ import { SessionContext } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
 import { describeError, nameRendition } from "./messages.js";
 
-/** The choice of the film's own file. Every other is a rendition id. */
+/** The choice of the film's own file. Every other is the `rendition` of a plain link. */
 const OWN_FILE = "file";
+const ADAPTIVE = "auto";
 
 interface Link {
   url: string;
@@ -115,7 +116,7 @@ interface LinkDialogProps {
 export function LinkDialog({ film, positionS, tracks, onClose }: LinkDialogProps): JSX.Element {
   const dialog = useRef<HTMLDialogElement>(null);
   const field = useRef<HTMLInputElement>(null);
-  const [choice, setChoice] = useState(OWN_FILE);
+  const [choice, setChoice] = useState(ADAPTIVE);
   const [copiedUrl, setCopiedUrl] = useState<string>();
   const { link, error } = useLink(film, positionS, choice, tracks);
   useEffect(() => dialog.current?.showModal(), []);
@@ -131,6 +132,7 @@ export function LinkDialog({ film, positionS, tracks, onClose }: LinkDialogProps
       <select aria-label="Kind of link" value={choice} onChange={(event) => setChoice(event.currentTarget.value)}>
         <option value={OWN_FILE}>Own file: VLC, mpv, Kodi</option>
         <optgroup label="For a TV, an Apple device or a slow connection">
+          <option value={ADAPTIVE}>Stream: automatic quality</option>
           {rankRenditions(film).map(({ id, bits_per_second }) => (
             <option key={id} value={id}>
               Stream: {nameRendition(id)} · {formatBitRate(bits_per_second)}
