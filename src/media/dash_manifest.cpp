@@ -19,7 +19,8 @@ std::string format_segment_timeline(const Timeline& timeline, const std::vector<
   return text;
 }
 
-std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition, std::int64_t bandwidth, const PlainListing& plain) {
+std::string format_adaptation_set(const Timeline& timeline, const Rendition& rendition, std::int64_t bandwidth,
+                                  const PlainListing& plain) {
   const PlaylistEntries entries = list_entries(timeline, rendition.id, plain);
   const std::string language = find_language_tag(rendition.language);
   const bool is_text = rendition.kind == RenditionKind::subtitles;
