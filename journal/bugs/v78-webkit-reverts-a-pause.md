@@ -17,3 +17,4 @@
   it. These counts are too small to show whether the fix changes its rate.
 - **Review:** A second reader (a model) found that the test's expected failure also covered a hang at the start and a missing `seeking`
   event. Both now fail it.
+- **Later:** A pause during a seek is [deferred](../overloaded-browsers.md), and the test has no expected failure.

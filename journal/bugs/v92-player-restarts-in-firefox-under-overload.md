@@ -1,4 +1,4 @@
-# V92: the player restarts playback in Firefox on an overloaded machine (open)
+# V92: the player restarts playback in Firefox on an overloaded machine
 
 - **Found by** `test_picture_moves_or_film_ends_after_each_action`, once, at a load average near 100.
 - **Symptom:** After a seek and changes of the subtitle and audio tracks, the player opened a new viewing and loaded the
@@ -8,6 +8,6 @@
 - **Attempts to reproduce it:** 41 walks on four loaded cores reported no restart. Three of them ended early, at the heaviest load,
   because no segment arrived for 40 s. Nor did 660 seeks with changes of the audio track, with stopped swarms, delayed requests, or
   the browser's processes suspended for up to 1.2 s.
-- **Fix:** None. A page cannot tell a decoder without CPU from one that has hung, and a longer timeout delays every real recovery.
+- **Fix:** The timeout follows [the speed of a second decoder](../overloaded-browsers.md).
 - **Test:** The walk remains required to pass, and now lists the media events before a restart.
-  `test_firefox_needs_no_restart_after_its_decoder_is_suspended` in `tests/system/browser/test_embedding.py` is expected to fail.
+  `test_firefox_needs_no_restart_after_its_decoder_is_suspended` in `tests/system/browser/test_embedding.py` failed before the fix.

@@ -1,6 +1,5 @@
 """The library in another site: the video element's own API, slow links and outages, in three browsers."""
 
-import queue
 from contextlib import closing
 
 import psutil
@@ -163,12 +162,9 @@ def test_webkit_continues_at_the_position_and_rate_of_a_wait(host, film_id, open
 
 
 @pytest.mark.parametrize("should_resume", [False, True])
-def test_webkit_applies_a_pause_during_a_seek(host, film_id, open_page, request, should_resume):
+def test_webkit_applies_a_pause_during_a_seek(host, film_id, open_page, should_resume):
     page = open_page(host, film_id, "webkit")
     page.run_script("await startPlayer({quality: 'source'}); await waitForPlayback(0)")
-    # A page that hangs before its first seek fails the test.
-    reason = "without compositing, WebKitGTK can deadlock at a seek"
-    request.applymarker(pytest.mark.xfail(raises=queue.Empty, strict=False, reason=reason))
     for _ in range(3):
         is_paused, target_s = page.run_script(
             f"""await waitUntil(({{positionS, bufferedEndS}}) => bufferedEndS > positionS + 8);
@@ -188,7 +184,19 @@ def test_webkit_applies_a_pause_during_a_seek(host, film_id, open_page, request,
     assert page.run_script("return describePlayer()")["loadCount"] == 1
 
 
-@pytest.mark.xfail(raises=queue.Empty, strict=False, reason="without compositing, WebKitGTK can deadlock at a seek")
+def test_webkit_plays_on_after_a_pause_and_a_play_during_a_seek(host, film_id, open_page):
+    page = open_page(host, film_id, "webkit")
+    page.run_script("await startPlayer({quality: 'source'}); await waitForPlayback(0)")
+    for target_s in 2 * list(range(2, 17)):
+        page.run_script(
+            f"""video.currentTime = {target_s};
+            await new Promise((resolve) => video.addEventListener("seeking", resolve, {{once: true}}));
+            video.pause();
+            startPlayback();
+            await waitForPlayback({target_s - 0.3});"""
+        )
+
+
 def test_webkit_ends_the_film_when_current_time_is_set_to_the_duration(host, film_id, open_page):
     position_s = open_page(host, film_id, "webkit").run_script(
         """await startPlayer({quality: "360p", positionS: 20});
@@ -202,7 +210,6 @@ def test_webkit_ends_the_film_when_current_time_is_set_to_the_duration(host, fil
     assert position_s == pytest.approx(120, abs=0.1)
 
 
-@pytest.mark.xfail(strict=False, reason="without compositing, WebKitGTK deadlocks if a flush races with a repaint")
 def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page):
     page = open_page(host, film_id, "webkit")
     page.run_script('await startPlayer({quality: "source"}); await waitForPlayback(0);')
@@ -224,7 +231,6 @@ def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page):
         )
 
 
-@pytest.mark.xfail(strict=False, reason="a decoder that gets no CPU for 6 s looks like one that has failed")
 def test_firefox_needs_no_restart_after_its_decoder_is_suspended(environment, host, film_id, open_page):
     page = open_page(host, film_id, "firefox-esr")
     page.run_script(
@@ -238,6 +244,21 @@ def test_firefox_needs_no_restart_after_its_decoder_is_suspended(environment, ho
     page.run_script("player.seek(20); player.selectAudioTrack('audio-1'); await sleepFor(9)")
     decoder.resume()
     assert page.run_script("await waitForPlayback(20); return describePlayer()")["loadCount"] == 1
+
+
+@pytest.mark.parametrize("browser", ["chromium", "firefox-esr"])
+def test_player_restarts_if_only_its_own_video_makes_no_progress(host, film_id, open_page, browser):
+    """A restart at the longest timeout would take 30 s."""
+    duration_s = open_page(host, film_id, browser).run_script(
+        """await startPlayer({quality: "source"});
+        await waitForPlayback(0);
+        await waitUntil(({bufferedEndS}) => bufferedEndS > 25);
+        Object.defineProperty(video, "currentTime", {value: video.currentTime, writable: true});
+        const startMs = performance.now();
+        await waitUntil(() => describePlayer().loadCount === 2);
+        return (performance.now() - startMs) / 1000;"""
+    )
+    assert 5 < duration_s < 30
 
 
 def test_webkit_starts_with_selected_subtitles(host, film_id, open_page):

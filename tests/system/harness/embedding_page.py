@@ -45,7 +45,7 @@ def start_webkit_display(environment: Environment) -> list[str]:
         Process(["Xvfb", "-displayfd", "1", "-nolisten", "tcp"], directory / "xvfb.log")
     )
     number = wait_until(lambda: [line for line in display.read_log().splitlines() if line.isdigit()], "a display")[0]
-    variables = [f"HOME={directory}", f"XDG_RUNTIME_DIR={directory}", "WEBKIT_DISABLE_COMPOSITING_MODE=1"]
+    variables = [f"HOME={directory}", f"XDG_RUNTIME_DIR={directory}"]
     return ["env", *variables, f"DISPLAY=:{number}"]
 
 

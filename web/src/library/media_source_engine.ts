@@ -15,7 +15,7 @@ import { Timeline } from "./timeline.js";
 import { LAST_FRAME_OFFSET_S } from "./video_playhead.js";
 import { Viewing, type Playhead, type Transfer } from "./viewing.js";
 import { fetchWaitStatus, type OpenReply } from "./viewing_api.js";
-import { isWebKit, repeatRevertedPauses, WaitCorrector } from "./webkit.js";
+import { deferPausesDuringSeeks, isWebKit, WaitCorrector } from "./webkit.js";
 
 /** A switch that has not taken over within this time is abandoned once the buffer has shrunk to the length below. */
 const ABANDON_SWITCH_DELAY_MS = 2500;
@@ -89,7 +89,7 @@ export class MediaSourceEngine implements Engine {
     video.addEventListener("error", reportMediaError, { signal });
     showBitmapSubtitles(video, signal);
     if (isWebKit()) {
-      repeatRevertedPauses(video, signal);
+      deferPausesDuringSeeks(video, signal);
     }
     // The timers of a hidden tab are throttled or suspended, so its viewing may have expired.
     document.addEventListener("visibilitychange", () => document.hidden || void this.#viewing.statePlayhead(), {

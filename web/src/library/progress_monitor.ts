@@ -1,10 +1,15 @@
 import { PlayheadError } from "./api.js";
+import { DecoderProbe } from "./decoder_probe.js";
 import type { MediaPipeline } from "./media_pipeline.js";
 import { EMPTY_BUFFER_S, type VideoPlayhead } from "./video_playhead.js";
 import { isWebKit, resumePausedPipeline } from "./webkit.js";
 
 /** A browser that has its media and still shows no new frame for this long has failed. Pre-roll takes seconds. */
 const STUCK_TIMEOUT_MS = 6000;
+/** The timeout grows by this multiple of a DecoderProbe's duration, up to the maximum. */
+const PROBE_DURATION_FACTOR = 10;
+const MAX_STUCK_TIMEOUT_MS = 30_000;
+const PROBE_DELAY_MS = 3000;
 /** WebKit gets another play() once the position has not changed for this long. */
 const RESUME_DELAY_MS = 400;
 /** A longer time between two updates means that the page was suspended. */
@@ -20,6 +25,7 @@ export class ProgressMonitor {
   readonly #onFailure: (error: PlayheadError) => void;
   #previous = { positionS: NaN, timeMs: 0 };
   #stuckDurationMs = 0;
+  #probe?: DecoderProbe;
   #gapTimer?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -42,7 +48,10 @@ export class ProgressMonitor {
     const elapsedMs = Math.min(timeMs - this.#previous.timeMs, MAX_UPDATE_INTERVAL_MS);
     this.#stuckDurationMs = isStuck && !document.hidden ? this.#stuckDurationMs + elapsedMs : 0;
     this.#previous = { positionS, timeMs };
-    if (this.#stuckDurationMs > STUCK_TIMEOUT_MS / Math.min(video.playbackRate || 1, 1)) {
+    this.#updateProbe();
+    const probeDurationMs = this.#probe?.getDurationMs() ?? 0;
+    const timeoutMs = Math.min(STUCK_TIMEOUT_MS + PROBE_DURATION_FACTOR * probeDurationMs, MAX_STUCK_TIMEOUT_MS);
+    if (this.#stuckDurationMs > timeoutMs / Math.min(video.playbackRate || 1, 1)) {
       const message = `the browser does not play the loaded media at ${positionS.toFixed(1)} s`;
       this.#onFailure(PlayheadError.createFatal("playback_failed", message));
     } else {
@@ -55,6 +64,17 @@ export class ProgressMonitor {
 
   stop(): void {
     clearTimeout(this.#gapTimer);
+    this.#probe?.stop();
+  }
+
+  /** WebKit on a phone loads no video that the user has not started, so its probe would never end. */
+  #updateProbe(): void {
+    if (this.#stuckDurationMs === 0) {
+      this.#probe?.stop();
+      this.#probe = undefined;
+    } else if (this.#stuckDurationMs > PROBE_DELAY_MS && !isWebKit()) {
+      this.#probe ??= new DecoderProbe();
+    }
   }
 
   /**
@@ -62,7 +82,7 @@ export class ProgressMonitor {
    * a frame that has been replaced. Chromium plays the sound on through a gap in the video, so the skip is timed.
    */
   #skipGap(): void {
-    this.stop();
+    clearTimeout(this.#gapTimer);
     const { buffered } = this.#video;
     const { positionS, rate } = this.#playhead.getPosition();
     const starts = Array.from({ length: buffered.length }, (_, index) => buffered.start(index));

@@ -32,17 +32,40 @@ export class WaitCorrector {
 }
 
 /**
- * While its pipeline prerolls after a seek, it reverts pause() at once, but still pauses the pipeline afterwards. A second
- * call takes effect, so the video element's pause() makes one until `signal` aborts.
+ * While its pipeline prerolls after a seek, it reverts pause() at once, and pauses the pipeline afterwards, even if play()
+ * has followed. So until `signal` aborts, a pause during a seek takes effect at its end, and is only reported before.
+ * A preroll can outlast its seek; a reverted call is then repeated.
  */
-export function repeatRevertedPauses(video: HTMLVideoElement, signal: AbortSignal): void {
-  video.pause = (): void => {
-    HTMLMediaElement.prototype.pause.call(video);
-    if (!video.paused) {
-      HTMLMediaElement.prototype.pause.call(video);
+export function deferPausesDuringSeeks(video: HTMLVideoElement, signal: AbortSignal): void {
+  const { prototype } = HTMLMediaElement;
+  let isPausePending = false;
+  const isPipelinePaused = (): boolean => Reflect.get(prototype, "paused", video);
+  const applyPause = (): void => {
+    isPausePending = false;
+    prototype.pause.call(video);
+    if (!isPipelinePaused()) {
+      prototype.pause.call(video);
     }
   };
-  signal.addEventListener("abort", () => Reflect.deleteProperty(video, "pause"));
+  const setPausePending = (isPending: boolean): void => {
+    if (isPausePending !== isPending) {
+      isPausePending = isPending;
+      setTimeout(() => video.dispatchEvent(new Event(isPending ? "pause" : "play")));
+    }
+  };
+  video.pause = (): void => (video.seeking && !isPipelinePaused() ? setPausePending(true) : applyPause());
+  video.play = (): Promise<void> => {
+    setPausePending(false);
+    return prototype.play.call(video);
+  };
+  Object.defineProperty(video, "paused", { configurable: true, get: () => isPausePending || isPipelinePaused() });
+  video.addEventListener("seeked", () => isPausePending && !video.seeking && applyPause(), { signal });
+  signal.addEventListener("abort", () => {
+    ["pause", "play", "paused"].forEach((name) => Reflect.deleteProperty(video, name));
+    if (isPausePending) {
+      applyPause();
+    }
+  });
 }
 
 /** After a pause and a play() during one preroll, its pipeline is paused while the video element is not. */
