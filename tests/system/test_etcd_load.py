@@ -87,4 +87,4 @@ def test_relay_replaces_a_silent_watch_after_an_overwrite(environment, proxy, co
     del proxy.interceptors["/v3/watch"]
     writer.call_api("PATCH", f"/v1/films/{film_id}", json={"title": "New title"})
     wait_until(lambda: "New title" in reader.send_request("GET", "/v1/films").text, "the title at the second host")
-    assert reader.list_events("etcd_watch_stalled", topic="films")
+    assert reader.list_events("etcd_watch_stalled", topic="catalogue")
