@@ -345,9 +345,7 @@ paths:
                     items:
                       type: object
                       properties:
-                        entry_version: {type: integer, description: "Orders the entries of one film, so that a restore replaces no later one."}
-                        origin: {type: string, description: "Distinguishes the entry from those of other fleets."}
-                        observed_versions: {type: object, description: "For each other origin, the latest version that a removal covers."}
+                        entry: {type: object, description: "The film's replicated state with its fleet's id, which a restore joins into the catalogue."}
                   failures: {type: array, items: {type: string}}
                   next: {type: [string, "null"]}
         default: *error
@@ -364,7 +362,7 @@ paths:
                 type: object
                 required: [film_id, restored, is_removed]
                 properties:
-                  {film_id: {type: string}, restored: {type: boolean}, is_removed: {type: boolean}, is_removal_skipped: {type: boolean}}
+                  {film_id: {type: string}, restored: {type: boolean}, is_removed: {type: boolean}}
         default: *error
 
   /v1/hosts:

@@ -69,9 +69,18 @@ std::shared_ptr<const FilmRecord> CatalogueReplica::find_film(const FilmId& film
   return found == films_.end() ? nullptr : found->second;
 }
 
-FilmEntry CatalogueReplica::read_entry(const FilmId& film) const {
+std::shared_ptr<const FilmEntry> CatalogueReplica::read_entry(const FilmId& film) const {
   const std::string* value = map_.find_value(film.value);
-  return value == nullptr ? FilmEntry{fleet_id_} : import_entry(parse_entry(*value), fleet_id_);
+  if (value == nullptr) {
+    return std::make_shared<FilmEntry>(fleet_id_);
+  }
+  if (const auto parsed = parsed_entries_.find(film); parsed && (*parsed)->fleet_id == fleet_id_) {
+    return *parsed;
+  }
+  const auto entry = std::make_shared<const FilmEntry>(import_entry(parse_entry(*value), fleet_id_));
+  parsed_entries_.erase(film);
+  parsed_entries_.insert(film, entry, 1);
+  return entry;
 }
 
 CommandId CatalogueReplica::make_command_id() {
@@ -104,7 +113,7 @@ Task<> CatalogueReplica::import_entries() {
   int import_count = 0;
   while (std::exchange(has_foreign_entries_, false)) {
     for (const std::string& key : map_.list_keys()) {
-      if (std::string value = dump_json(read_entry(FilmId(key))); value != *map_.find_value(key)) {
+      if (std::string value = dump_json(*read_entry(FilmId(key))); value != *map_.find_value(key)) {
         map_.replace_value(key, std::move(value));
         if (++import_count % imports_per_iteration == 0) {
           co_await loop_.sleep_for(1ms);
@@ -145,7 +154,8 @@ void CatalogueReplica::handle_change(const std::string& key) {
   const FilmId film(key);
   const std::shared_ptr<const FilmRecord> previous = find_film(film);
   const bool was_removed = is_removed(film);
-  update_record(film, read_entry(film));
+  parsed_entries_.erase(film);
+  update_record(film, *read_entry(film));
   const std::shared_ptr<const FilmRecord> next = find_film(film);
   if (etcd_ != nullptr && (previous ? is_urgent_change(*previous, next.get()) : was_removed)) {
     map_.get_copy().save_item_soon(key);

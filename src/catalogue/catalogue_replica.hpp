@@ -2,6 +2,7 @@
 
 #include "catalogue/entry_commands.hpp"
 #include "cluster/replicated_map.hpp"
+#include "core/lru_cache.hpp"
 
 namespace playhead {
 
@@ -36,7 +37,7 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   const std::set<FilmId>& get_removed_films() const { return removed_films_; }
   bool is_removed(const FilmId& film) const { return removed_films_.contains(film); }
   /// Returns an entry without additions if the film is unknown.
-  FilmEntry read_entry(const FilmId& film) const;
+  std::shared_ptr<const FilmEntry> read_entry(const FilmId& film) const;
   /// Empty on a host that has an empty disk and has reached neither etcd nor a peer.
   const std::string& get_fleet_id() const { return fleet_id_; }
   CommandId make_command_id();
@@ -75,6 +76,8 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   bool has_foreign_entries_ = false;
   Semaphore import_mutex_{loop_, 1};
   HybridClock clock_;
+  /// A parsed entry takes about ten times the memory of its text, so only those in recent use are kept.
+  mutable LruCache<FilmId, std::shared_ptr<const FilmEntry>> parsed_entries_{256};
   Catalogue::Films films_;
   Catalogue::FilmsByTitle films_by_title_;
   std::set<FilmId> removed_films_;

@@ -54,6 +54,14 @@ std::string select_source_key(const Addition& addition) {
   return addition.indexes.empty() ? "" : std::ranges::min_element(addition.indexes, {}, get_rank)->first;
 }
 
+/// Throws Json::exception if they are no object.
+const Json::object_t& get_index_members(const Addition& addition) {
+  static const Json::object_t no_members;
+  return addition.indexes.empty()
+             ? no_members
+             : addition.indexes.at(select_source_key(addition)).members.value.get_ref<const Json::object_t&>();
+}
+
 std::string make_source_key(const SourceChoice& source) {
   const Json files = {source.file_index, source.appended_file_indexes, source.size, source.tag};
   return fmt::format("{:016x}", compute_checksum(dump_json(files)));
@@ -96,14 +104,21 @@ void validate_record(const FilmRecord& record) {
 }
 
 FilmRecord derive_record(const FilmId& film, const Addition& addition) {
+  const Json::object_t& index = get_index_members(addition);
+  // `info` is most of an entry, so it is not copied.
   Json members = Json::object();
-  if (!addition.indexes.empty()) {
-    members.update(addition.indexes.at(select_source_key(addition)).members.value);
+  for (const auto& [name, value] : index) {
+    if (name != "info") {
+      members[name] = value;
+    }
   }
   for (const Register<Json>& group : std::views::values(addition.groups)) {
     members.update(group.value);
   }
   auto record = members.get<FilmRecord>();
+  if (index.contains("info")) {
+    index.at("info").get_to(record.info);
+  }
   record.id = film;
   record.addition_version = addition.added_at;
   record.keep = false;
@@ -140,6 +155,11 @@ std::shared_ptr<const FilmRecord> derive_record(const FilmId& film, const FilmEn
                           .to_json();
   }
   return record;
+}
+
+std::optional<SourceChoice> find_source_choice(const Addition& addition) {
+  const Json::object_t& index = get_index_members(addition);
+  return index.contains("source") ? index.at("source").get<std::optional<SourceChoice>>() : std::nullopt;
 }
 
 Addition make_addition(const FilmRecord& record, Timestamp timestamp) {

@@ -22,6 +22,9 @@ std::shared_ptr<const FilmRecord> derive_record(const FilmId& film, const FilmEn
 /// The same for any addition, also a removed one.
 FilmRecord derive_record(const FilmId& film, const Addition& addition);
 
+/// Returns that record's `source`, at a small part of the cost.
+std::optional<SourceChoice> find_source_choice(const Addition& addition);
+
 /// Returns an addition with the members of `record`, and no request, pin or torrent.
 Addition make_addition(const FilmRecord& record, Timestamp timestamp);
 /// Makes `digest` the addition's torrent, in place of those of `included_digests`.

@@ -37,7 +37,7 @@ FilmCatalogue::FilmCatalogue(const ReplicationContext& context, CatalogueOptions
       replica_(context, {std::bind_front(&FilmCatalogue::choose_fleet_id, this),
                          std::bind_front(&FilmCatalogue::save_torrent_again, this)}),
       torrents_(context, replica_, options_.trash_retention,
-                std::bind_front(&FilmCatalogue::merge_concurrent_torrents, this)) {}
+                std::bind_front(&FilmCatalogue::merge_stored_torrent, this)) {}
 
 Task<> FilmCatalogue::start() {
   for (ExponentialBackoff backoff(250ms, 2s);; co_await backoff.wait(loop_)) {
@@ -77,7 +77,7 @@ std::vector<FilmId> FilmCatalogue::list_removed_films() const {
 }
 
 std::shared_ptr<const FilmEntry> FilmCatalogue::find_entry(const FilmId& film) const {
-  return map_.find_value(film.value) == nullptr ? nullptr : std::make_shared<FilmEntry>(replica_.read_entry(film));
+  return map_.find_value(film.value) == nullptr ? nullptr : replica_.read_entry(film);
 }
 
 Task<> FilmCatalogue::refresh_entry(FilmId film) {
@@ -131,8 +131,8 @@ Task<std::shared_ptr<const FilmRecord>> FilmCatalogue::fetch_film(FilmId film) {
 
 Task<TorrentDescription> FilmCatalogue::load_torrent(FilmId film) {
   while (const std::shared_ptr<const FilmRecord> record = co_await fetch_film(film)) {
-    const FilmEntry entry = replica_.read_entry(film);
-    std::optional<TorrentDescription> torrent = co_await torrents_.load_torrent(film, *entry.find_current_addition());
+    const auto entry = replica_.read_entry(film);
+    std::optional<TorrentDescription> torrent = co_await torrents_.load_torrent(film, *entry->find_current_addition());
     // The caller pairs the result with the film's current record.
     if (record != find_film(film)) {
       continue;
@@ -146,8 +146,8 @@ Task<TorrentDescription> FilmCatalogue::load_torrent(FilmId film) {
 }
 
 bool FilmCatalogue::is_magnet_fallback(const FilmId& film, const TorrentDescription& torrent) const {
-  const FilmEntry entry = replica_.read_entry(film);
-  const Addition* addition = entry.find_current_addition();
+  const auto entry = replica_.read_entry(film);
+  const Addition* addition = entry->find_current_addition();
   return addition != nullptr && torrent.metainfo.empty() &&
          std::ranges::count(addition->list_current_torrents(), EncodedTorrent(film, torrent).digest) == 0;
 }
@@ -170,23 +170,24 @@ Task<> FilmCatalogue::merge_foreign_entry(FilmId film, FilmEntry entry) {
 }
 
 Task<> FilmCatalogue::save_torrent_again(FilmId film) {
-  const FilmEntry entry = replica_.read_entry(film);
-  if (const Addition* addition = entry.find_current_addition()) {
+  const auto entry = replica_.read_entry(film);
+  if (const Addition* addition = entry->find_current_addition()) {
     if (const std::optional<EncodedTorrent> torrent = co_await torrents_.load_stored_torrent(film, *addition)) {
-      co_await torrents_.get_store().save_torrent(film, *torrent, entry.get_latest_timestamp());
+      co_await torrents_.get_store().save_torrent(film, *torrent, entry->get_latest_timestamp(),
+                                                  TorrentStore::Purpose::write_back);
     }
   }
 }
 
 Task<std::optional<FilmCatalogue::Edit>> FilmCatalogue::prepare_edit(FilmId film, Editor editor) {
-  Edit edit{film, replica_.read_entry(film), replica_.make_command_id()};
+  Edit edit{film, *replica_.read_entry(film), replica_.make_command_id()};
   const Timestamp read_timestamp = edit.entry.get_latest_timestamp();
   if (!co_await editor(edit)) {
     co_return std::nullopt;
   }
   // A concurrent write that deletes this torrent from etcd also changes the entry's revision, so the edit is repeated.
   if (edit.torrent) {
-    co_await torrents_.get_store().save_torrent(film, *edit.torrent, read_timestamp, edit.is_new_film);
+    co_await torrents_.get_store().save_torrent(film, *edit.torrent, read_timestamp, edit.torrent_purpose);
   }
   co_return edit;
 }
@@ -207,13 +208,13 @@ Task<bool> FilmCatalogue::edit_entry(FilmId film, EditKind kind, Editor editor) 
     }
   }
   co_return co_await map_.modify_value(film.value, [&]() -> Task<std::optional<ReplicatedMap::Change>> {
-    const FilmEntry previous = replica_.read_entry(film);
+    const auto previous = replica_.read_entry(film);
     const std::optional<Edit> edit = co_await prepare_edit(film, editor);
     if (!edit) {
       co_return std::nullopt;
     }
     ReplicatedMap::Change change{.value = dump_json(edit->entry), .expected_revisions = edit->expected_revisions};
-    if (const std::optional<std::string> digest = find_obsolete_torrent(previous, edit->entry)) {
+    if (const std::optional<std::string> digest = find_obsolete_torrent(*previous, edit->entry)) {
       change.deleted_range = TorrentStore::get_etcd_range(*digest);
     }
     co_return change;

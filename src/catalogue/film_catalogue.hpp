@@ -71,8 +71,7 @@ class FilmCatalogue : public Catalogue {
     CommandId command;
     /// Saved before the entry is written.
     std::optional<EncodedTorrent> torrent;
-    /// See TorrentStore::save_torrent().
-    bool is_new_film = false;
+    TorrentStore::Purpose torrent_purpose = TorrentStore::Purpose::change;
     KeyRevisions expected_revisions;
   };
   /// Changes the edit, and returns whether to write it. It may be called several times.
@@ -83,14 +82,14 @@ class FilmCatalogue : public Catalogue {
   /// Returns whether it has written.
   Task<bool> edit_entry(FilmId film, EditKind kind, Editor editor);
   Task<std::optional<Edit>> prepare_edit(FilmId film, Editor editor);
-  /// Makes `torrent` that of the current addition, in place of its latest one.
-  Task<> replace_torrent(Edit& edit, TorrentDescription torrent);
+  /// Makes `torrent` the latest one of the current addition, in place of those of `included_digests`.
+  Task<> replace_torrent(Edit& edit, TorrentDescription torrent, std::vector<std::string> included_digests);
 
   Task<bool> edit_addition(const FilmRecord& record, const TorrentDescription& torrent, Edit& edit);
   /// Returns whether a removal has ended the request that adds `episode`.
   Task<bool> is_request_withdrawn(const FilmRecord& episode, Edit& edit);
   Task<bool> edit_restoration(const FilmEntry& restored, const std::optional<TorrentDescription>& torrent, Edit& edit);
-  Task<> merge_concurrent_torrents(FilmId film);
+  Task<> merge_stored_torrent(FilmId film, std::string digest);
   Task<std::string> choose_fleet_id();
   Task<> save_torrent_again(FilmId film);
   Task<> refresh_entry(FilmId film);

@@ -4,7 +4,6 @@
 #include "core/hash.hpp"
 #include "core/info_hash.hpp"
 #include "store/file_names.hpp"
-#include "swarm/torrent_editing.hpp"
 #include "swarm/torrent_validation.hpp"
 
 // The members of FilmCatalogue that change entries.
@@ -16,13 +15,13 @@ constexpr std::size_t reserve_size = 1 << 20;
 
 }  // namespace
 
-Task<> FilmCatalogue::replace_torrent(Edit& edit, TorrentDescription torrent) {
+Task<> FilmCatalogue::replace_torrent(Edit& edit, TorrentDescription torrent,
+                                      std::vector<std::string> included_digests) {
   edit.torrent = co_await run_blocking(loop_, [&] { return EncodedTorrent(edit.film, torrent); });
   Addition& addition = *edit.entry.find_current_addition();
-  std::vector<std::string> digests = sort_current_torrents(addition);
-  digests.resize(std::min<std::size_t>(digests.size(), 1));
-  if (digests != std::vector{edit.torrent->digest}) {
-    set_torrent(addition, edit.torrent->digest, digests, edit.command.timestamp);
+  std::erase(included_digests, edit.torrent->digest);
+  if (!included_digests.empty() || addition.list_current_torrents() != std::vector{edit.torrent->digest}) {
+    set_torrent(addition, edit.torrent->digest, included_digests, edit.command.timestamp);
   }
 }
 
@@ -39,8 +38,8 @@ Task<bool> FilmCatalogue::is_request_withdrawn(const FilmRecord& episode, Edit& 
     if (main_film != episode.id.value) {
       edit.expected_revisions[catalogue_topic.get_key(main_film)] = revision;
     }
-    const FilmEntry main_entry = replica_.read_entry(FilmId(main_film));
-    if (std::ranges::any_of(std::views::values(main_entry.additions), [&](const Addition& addition) {
+    const auto main_entry = replica_.read_entry(FilmId(main_film));
+    if (std::ranges::any_of(std::views::values(main_entry->additions), [&](const Addition& addition) {
           return addition.are_episodes_removed && !addition.is_live() && addition.added_at >= episode.addition_version;
         })) {
       co_return true;
@@ -66,8 +65,8 @@ Task<bool> FilmCatalogue::edit_addition(const FilmRecord& record, const TorrentD
   if (!known) {
     Addition& addition = apply_addition(edit.entry, record, edit.command);
     addition.added_at = is_episode_of_earlier_request ? record.addition_version : addition.added_at;
-    edit.is_new_film = true;
-    co_await replace_torrent(edit, torrent);
+    edit.torrent_purpose = TorrentStore::Purpose::new_film;
+    co_await replace_torrent(edit, torrent, {});
     co_return true;
   }
   const Addition& addition = *edit.entry.find_current_addition();
@@ -75,7 +74,7 @@ Task<bool> FilmCatalogue::edit_addition(const FilmRecord& record, const TorrentD
   if (const auto stored = co_await torrents_.load_stored_torrent(record.id, addition)) {
     co_await run_blocking(loop_, [&] { validate_stored_metainfo(stored->decode().metainfo); });
   }
-  const std::optional<TorrentDescription> merged = co_await torrents_.merge_torrent(record.id, addition, torrent);
+  const auto [merged, included_digests] = co_await torrents_.merge_torrent(record.id, addition, torrent);
   FilmRecord next = *known;
   if (next.has_pending_episodes) {
     next.pending_selections.insert(record.pending_selections.begin(), record.pending_selections.end());
@@ -96,7 +95,7 @@ Task<bool> FilmCatalogue::edit_addition(const FilmRecord& record, const TorrentD
   if (!is_episode_of_earlier_request) {
     apply_addition(edit.entry, record, edit.command);
   }
-  co_await replace_torrent(edit, merged.value_or(torrent));
+  co_await replace_torrent(edit, merged.value_or(torrent), included_digests);
   co_return true;
 }
 
@@ -114,38 +113,32 @@ Task<> FilmCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)> 
     }
     if (torrent) {
       const Addition& addition = *edit.entry.find_current_addition();
-      TorrentDescription merged = (co_await torrents_.merge_torrent(film, addition, *torrent)).value_or(*torrent);
-      merged.file_index = torrent->file_index;
-      merged.appended_file_indexes = torrent->appended_file_indexes;
-      co_await replace_torrent(edit, std::move(merged));
+      auto [merged, included_digests] = co_await torrents_.merge_torrent(film, addition, *torrent);
+      merged = merged.value_or(*torrent);
+      merged->file_index = torrent->file_index;
+      merged->appended_file_indexes = torrent->appended_file_indexes;
+      co_await replace_torrent(edit, *std::move(merged), included_digests);
     }
     apply_modification(edit.entry, next, edit.command);
     co_return true;
   });
 }
 
-Task<> FilmCatalogue::merge_concurrent_torrents(FilmId film) {
+Task<> FilmCatalogue::merge_stored_torrent(FilmId film, std::string digest) {
   co_await edit_entry(film, EditKind::other, [&](Edit& edit) -> Task<bool> {
-    const std::vector<std::string> digests = list_unmerged_torrents(edit.entry);
-    if (digests.empty()) {
+    if (std::ranges::count(list_unmerged_torrents(edit.entry), digest) == 0) {
       co_return false;
     }
-    Addition& addition = *edit.entry.find_current_addition();
-    std::optional<TorrentDescription> merged = co_await torrents_.load_torrent(film, addition);
-    for (const std::string& digest : digests) {
-      const std::optional<EncodedTorrent> other = co_await torrents_.get_store().load_torrent(film, digest);
-      if (other && merged) {
-        merged = co_await run_blocking(loop_, [&] { return merge_torrents(*merged, other->decode()); });
-      } else if (other) {
-        merged = co_await torrents_.merge_torrent(film, addition, other->decode());
-      }
-      // An unreachable torrent is given up only if it can add no more than trackers.
-      if (!merged || (!other && merged->metainfo.empty())) {
-        throw make_lost_torrent_error(film);
-      }
+    MergedTorrent merged;
+    if (const std::optional<EncodedTorrent> stored = co_await torrents_.get_store().load_torrent(film, digest)) {
+      merged = co_await torrents_.merge_torrent(film, *edit.entry.find_current_addition(), stored->decode());
     }
-    co_await replace_torrent(edit, *merged);
-    set_torrent(addition, edit.torrent->digest, digests, edit.command.timestamp);
+    // Without the latest torrent, the two would only change places.
+    if (!merged.torrent || merged.included_digests.empty() || merged.included_digests.front() == digest) {
+      throw make_lost_torrent_error(film);
+    }
+    merged.included_digests.push_back(digest);
+    co_await replace_torrent(edit, *merged.torrent, merged.included_digests);
     co_return true;
   });
 }
@@ -215,16 +208,14 @@ Task<> FilmCatalogue::undelete_film(FilmId film, std::optional<TorrentDescriptio
     }
     apply_undeletion(edit.entry, edit.command);
     const Addition& addition = *edit.entry.find_current_addition();
-    std::optional<TorrentDescription> restored;
-    if (torrent) {
-      restored = (co_await torrents_.merge_torrent(film, addition, *torrent)).value_or(*torrent);
-    } else {
-      restored = co_await torrents_.load_torrent(film, addition);
+    if (!torrent) {
+      torrent = co_await torrents_.load_torrent(film, addition);
     }
-    if (!restored) {
+    if (!torrent) {
       throw make_lost_torrent_error(film);
     }
-    co_await replace_torrent(edit, *std::move(restored));
+    const auto [merged, included_digests] = co_await torrents_.merge_torrent(film, addition, *torrent);
+    co_await replace_torrent(edit, merged.value_or(*torrent), included_digests);
     co_return true;
   });
 }
@@ -255,12 +246,12 @@ Task<bool> FilmCatalogue::edit_restoration(const FilmEntry& restored, const std:
   if (const Addition* addition = edit.entry.find_current_addition(); addition != nullptr && torrent) {
     const std::optional<EncodedTorrent> stored = co_await torrents_.load_stored_torrent(edit.film, *addition);
     if (!stored || (!torrent->metainfo.empty() && stored->decode().metainfo.empty())) {
-      const std::optional<TorrentDescription> merged = co_await torrents_.merge_torrent(edit.film, *addition, *torrent);
+      const auto [merged, included_digests] = co_await torrents_.merge_torrent(edit.film, *addition, *torrent);
       const auto exported = derive_record(edit.film, restored);
       if (!merged && !(exported && has_same_source(*exported, derive_record(edit.film, *addition)))) {
         throw make_lost_torrent_error(edit.film);
       }
-      co_await replace_torrent(edit, merged.value_or(*torrent));
+      co_await replace_torrent(edit, merged.value_or(*torrent), included_digests);
     }
   }
   const ShardedMap::Item* item = map_.get_copy().find_item(edit.film.value);

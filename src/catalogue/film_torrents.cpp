@@ -44,10 +44,10 @@ std::optional<TorrentDescription> reconstruct_torrent(const FilmRecord& record, 
   return std::nullopt;
 }
 
-void apply_source_choice(std::optional<TorrentDescription>& torrent, const FilmRecord& record) {
-  if (torrent && record.source) {
-    torrent->file_index = record.source->file_index;
-    torrent->appended_file_indexes = record.source->appended_file_indexes;
+void apply_source_choice(std::optional<TorrentDescription>& torrent, const std::optional<SourceChoice>& source) {
+  if (torrent && source) {
+    torrent->file_index = source->file_index;
+    torrent->appended_file_indexes = source->appended_file_indexes;
   }
 }
 
@@ -80,14 +80,14 @@ std::vector<std::string> list_unmerged_torrents(const FilmEntry& entry) {
 }
 
 FilmTorrents::FilmTorrents(const ReplicationContext& context, CatalogueReplica& replica, Duration trash_retention,
-                           std::function<Task<>(FilmId)> merge_concurrent_torrents)
+                           MergeHandler merge_stored_torrent)
     : loop_(context.loop),
       hosts_(context.hosts),
       has_etcd_(context.etcd != nullptr),
       replica_(replica),
       store_(loop_, context.rpc, hosts_, context.etcd, context.files),
       trash_retention_(trash_retention),
-      merge_concurrent_torrents_(std::move(merge_concurrent_torrents)),
+      merge_stored_torrent_(std::move(merge_stored_torrent)),
       replica_subscription_(replica.subscribe(std::bind_front(&FilmTorrents::handle_change, this))) {
   context.rpc.register_method(offer_method, [this](const std::vector<FilmId>& films, const RpcContext&) {
     std::ranges::for_each(films, std::bind_front(&FilmTorrents::request_check, this));
@@ -104,32 +104,31 @@ void FilmTorrents::start() {
   }
 }
 
-Task<std::optional<EncodedTorrent>> FilmTorrents::load_stored_torrent(FilmId film, Addition addition) {
+Task<std::optional<EncodedTorrent>> FilmTorrents::load_stored_torrent(FilmId film, const Addition& addition) {
   for (const std::string& digest : sort_current_torrents(addition)) {
     if (auto torrent = co_await store_.load_torrent(film, digest)) {
       co_return torrent;
     }
     // Without FilmRecord::source, an earlier torrent could name other files.
-    if (!derive_record(film, addition).source) {
+    if (!find_source_choice(addition)) {
       break;
     }
   }
   co_return std::nullopt;
 }
 
-Task<std::optional<TorrentDescription>> FilmTorrents::load_torrent(FilmId film, Addition addition) {
+Task<std::optional<TorrentDescription>> FilmTorrents::load_torrent(FilmId film, const Addition& addition) {
   std::optional<TorrentDescription> torrent;
   if (const std::optional<EncodedTorrent> stored = co_await load_stored_torrent(film, addition)) {
     torrent = stored->decode();
   } else {
     torrent = co_await store_.load_magnet(get_latest_digest(addition));
   }
-  apply_source_choice(torrent, derive_record(film, addition));
+  apply_source_choice(torrent, find_source_choice(addition));
   co_return torrent;
 }
 
-Task<std::optional<TorrentDescription>> FilmTorrents::merge_torrent(FilmId film, Addition addition,
-                                                                    TorrentDescription added) {
+Task<MergedTorrent> FilmTorrents::merge_torrent(FilmId film, const Addition& addition, TorrentDescription added) {
   const FilmRecord record = derive_record(film, addition);
   const std::string digest = get_latest_digest(addition);
   std::optional<EncodedTorrent> stored = co_await load_stored_torrent(film, addition);
@@ -153,14 +152,14 @@ Task<std::optional<TorrentDescription>> FilmTorrents::merge_torrent(FilmId film,
     } else {
       merged = reconstruct_torrent(record, digest, added);
     }
-    apply_source_choice(merged, record);
+    apply_source_choice(merged, record.source);
     if (!read_failure.empty() && (!merged || EncodedTorrent(film, *merged).digest != digest)) {
       throw Error(ErrorCode::catalogue_unavailable,
                   fmt::format("the torrent of film {} cannot be read ({}), so it is not replaced; try again, or delete "
                               "torrents/{} from the data directory",
                               film, read_failure, digest));
     }
-    return merged;
+    return MergedTorrent{merged, stored ? std::vector{stored->digest} : std::vector<std::string>()};
   });
 }
 
@@ -180,6 +179,7 @@ void FilmTorrents::request_check(const FilmId& film) {
 }
 
 Task<> FilmTorrents::check_films() {
+  co_await store_.list_files();
   for (ExponentialBackoff backoff(1s, 30s);;) {
     while (unchecked_films_.empty()) {
       co_await check_needed_.wait();
@@ -206,14 +206,20 @@ Task<> FilmTorrents::check_films() {
 }
 
 Task<> FilmTorrents::check_film(FilmId film) {
-  if (!replica_.find_film(film) || !hosts_.is_likely_owner(film)) {
+  const auto stored = store_.get_stored_torrents().find(film);
+  const bool is_stored = stored != store_.get_stored_torrents().end();
+  const bool is_likely_owner = has_etcd_ && hosts_.is_likely_owner(film);
+  if (!replica_.find_film(film) || (!is_stored && !is_likely_owner)) {
     co_return;
   }
-  const FilmEntry entry = replica_.read_entry(film);
-  const Addition& addition = *entry.find_current_addition();
-  if (!list_unmerged_torrents(entry).empty()) {
-    co_await merge_concurrent_torrents_(film);
-  } else if (has_etcd_ && !co_await load_stored_torrent(film, addition)) {
+  const auto entry = replica_.read_entry(film);
+  for (const std::string& digest : list_unmerged_torrents(*entry)) {
+    if (is_stored && stored->second.contains(digest)) {
+      // That changes the entry, which is then checked again.
+      co_return co_await merge_stored_torrent_(film, digest);
+    }
+  }
+  if (is_likely_owner && !co_await load_stored_torrent(film, *entry->find_current_addition())) {
     throw Error(ErrorCode::catalogue_unavailable, "no copy of the torrent is reachable");
   }
 }
@@ -275,12 +281,15 @@ Task<> FilmTorrents::sweep_periodically() {
 }
 
 Task<> FilmTorrents::remove_obsolete_torrents(FilmId film) {
-  const FilmEntry entry = replica_.read_entry(film);
+  const auto entry = replica_.read_entry(film);
+  if (!list_unmerged_torrents(*entry).empty()) {
+    request_check(film);
+  }
   const double expired_until_s = get_unix_time_s() - to_seconds(trash_retention_);
   std::set<std::string> named_digests;
   std::set<std::string> needed_digests;
   bool has_trash = false;
-  for (const Addition& addition : std::views::values(entry.additions)) {
+  for (const Addition& addition : std::views::values(entry->additions)) {
     const PinStatus status = addition.get_status();
     // A holder of the film's source has the torrent in its manifest too, so this clock decides no loss of a film.
     const bool is_in_trash =
@@ -295,7 +304,7 @@ Task<> FilmTorrents::remove_obsolete_torrents(FilmId film) {
   // While the film has a torrent, one that its entry does not name may be that of a write in progress.
   const auto is_obsolete = [&](const std::string& digest) {
     return !needed_digests.contains(digest) &&
-           (named_digests.contains(digest) || (needed_digests.empty() && !entry.additions.empty()));
+           (named_digests.contains(digest) || (needed_digests.empty() && !entry->additions.empty()));
   };
   try {
     if (const auto stored = store_.get_stored_torrents().find(film);
@@ -304,7 +313,7 @@ Task<> FilmTorrents::remove_obsolete_torrents(FilmId film) {
       // After a crash, the entry on this disk must not name a deleted torrent.
       co_await replica_.get_map().get_copy().save_item(film.value);
     }
-    co_await store_.remove_files(film, is_obsolete, entry.get_latest_timestamp());
+    co_await store_.remove_files(film, is_obsolete, entry->get_latest_timestamp());
     if (!has_trash) {
       sweep_candidates_.erase(film);
     }

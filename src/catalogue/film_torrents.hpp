@@ -5,32 +5,40 @@
 
 namespace playhead {
 
+struct MergedTorrent {
+  /// Absent if the film's torrent is lost with its choice of files.
+  std::optional<TorrentDescription> torrent;
+  /// The stored torrents that it includes. One that was unreachable stays current, until a host that has it merges it.
+  std::vector<std::string> included_digests;
+};
+
 /// The torrents that the catalogue's entries name: it finds and merges them, keeps each on its film's likely owners,
 /// and deletes those that no entry needs any more.
 class FilmTorrents {
  public:
-  /// A removed film's torrent stays for `trash_retention`. `merge_concurrent_torrents` gets each film of this host
-  /// whose entry has torrents that list_unmerged_torrents() returns.
+  /// A removed film's torrent stays for `trash_retention`. `merge_stored_torrent` gets each torrent on this disk that
+  /// list_unmerged_torrents() returns, as its film and its digest.
+  using MergeHandler = std::function<Task<>(FilmId, std::string)>;
   FilmTorrents(const ReplicationContext& context, CatalogueReplica& replica, Duration trash_retention,
-               std::function<Task<>(FilmId)> merge_concurrent_torrents);
+               MergeHandler merge_stored_torrent);
 
   TorrentStore& get_store() { return store_; }
   /// Starts the copies and the deletions. A stale replica would cause wrong ones, so it must be current.
   void start();
 
-  /// Returns the latest torrent of `addition` that is reachable.
-  Task<std::optional<EncodedTorrent>> load_stored_torrent(FilmId film, Addition addition);
+  /// Returns the latest torrent of `addition` that is reachable. Here and below, `addition` must outlive the call.
+  Task<std::optional<EncodedTorrent>> load_stored_torrent(FilmId film, const Addition& addition);
   /// Like load_stored_torrent(), with the addition's choice of files. Falls back to the magnet link in etcd.
-  Task<std::optional<TorrentDescription>> load_torrent(FilmId film, Addition addition);
-  /// Returns the torrent of `addition` with what `added` brings, or nullopt if it is lost with its choice of files.
+  Task<std::optional<TorrentDescription>> load_torrent(FilmId film, const Addition& addition);
+  /// Returns the torrent of `addition` with what `added` brings.
   /// Throws ErrorCode::catalogue_unavailable if the result would replace a file that is only unreadable.
-  Task<std::optional<TorrentDescription>> merge_torrent(FilmId film, Addition addition, TorrentDescription added);
+  Task<MergedTorrent> merge_torrent(FilmId film, const Addition& addition, TorrentDescription added);
 
  private:
   void handle_change(const FilmId& film);
   void request_check(const FilmId& film);
   Task<> check_films();
-  /// Copies the film's torrent to this host, if it is a likely owner.
+  /// Copies the film's torrent to this host, if it is a likely owner, and merges those that it has.
   Task<> check_film(FilmId film);
   /// Tells the likely owners of each film whose torrent this host has to check it, once for each of their starts. A
   /// change of membership so costs a host one ranking for each of its own torrents, not for each film.
@@ -46,7 +54,7 @@ class FilmTorrents {
   CatalogueReplica& replica_;
   TorrentStore store_;
   Duration trash_retention_;
-  std::function<Task<>(FilmId)> merge_concurrent_torrents_;
+  MergeHandler merge_stored_torrent_;
   bool is_started_ = false;
   std::set<FilmId> unchecked_films_;
   /// For each film, the likely owners that have had its offer, each with its incarnation.

@@ -101,21 +101,23 @@ TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd
   }
 }
 
-Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp, bool is_new_film) {
+Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp, Purpose purpose) {
   if (!etcd_) {
     co_return co_await write_to_disk(std::move(torrent), entry_timestamp);
   }
   const bool is_public = co_await run_blocking(loop_, [&] { return !may_hold_credentials(torrent.decode()); });
   if (is_public && torrent.bytes.size() <= maximum_etcd_torrent_size) {
     co_await etcd_->write_key({get_chunk_key(torrent.digest, 0), std::string(torrent.bytes.view())});
-    co_await save_on_hosts(film, torrent, entry_timestamp, 0);
+    if (purpose != Purpose::write_back) {
+      co_await save_on_hosts(film, torrent, entry_timestamp, 0);
+    }
     co_return;
   }
   // An earlier release may have stored the whole torrent in etcd.
   Etcd::Write write{.key = get_magnet_key(torrent.digest), .deleted_range = get_chunk_range(torrent.digest)};
   write.value = co_await run_blocking(loop_, [&] { return encode_fallback(film, torrent.decode()); });
   const std::size_t lost_count =
-      is_new_film && write.value.empty() ? hosts_.get_fleet_size() - hosts_.get_hosts().size() : 0;
+      purpose == Purpose::new_film && write.value.empty() ? hosts_.get_fleet_size() - hosts_.get_hosts().size() : 0;
   const std::size_t host_count = hosts_.rank_storage_hosts(film.value, confirmed_copy_count).size() + lost_count;
   co_await save_on_hosts(film, torrent, entry_timestamp, std::min(host_count, confirmed_copy_count));
   co_await etcd_->write_key(std::move(write));

@@ -28,13 +28,20 @@ struct EncodedTorrent {
 /// default quota suffices. It has no private torrent, and no URL that may hold a passkey.
 class TorrentStore {
  public:
+  enum class Purpose {
+    /// The last host of a fleet that has lost the others suffices only with a magnet link in etcd.
+    new_film,
+    change,
+    /// etcd has lost the film's entry. A torrent that fits in etcd is not sent to the likely owners again.
+    write_back,
+  };
+
   /// `etcd` is null for a host that runs alone.
   TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd* etcd, StateFiles files);
 
   /// Returns once the torrent is durable: in etcd, on two hosts, or on the only one. `entry_timestamp` is the latest
-  /// one in the film's current entry. Throws ErrorCode::catalogue_unavailable or ErrorCode::disk_full. If
-  /// `is_new_film`, the last host of a fleet that has lost the others suffices only with a magnet link in etcd.
-  Task<> save_torrent(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp, bool is_new_film = false);
+  /// one in the film's current entry. Throws ErrorCode::catalogue_unavailable or ErrorCode::disk_full.
+  Task<> save_torrent(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp, Purpose purpose);
   /// Returns the torrent from this disk, other hosts or etcd, and keeps it on this disk.
   Task<std::optional<EncodedTorrent>> load_torrent(FilmId film, std::string digest);
   /// Returns nullopt if the file is missing or damaged. Throws std::system_error if it cannot be read.

@@ -239,19 +239,28 @@ Task<> ReplicatedMap::publish_missing_values() {
     }
     const double fleet_delay_s = to_seconds(publication_delay_per_host * std::ssize(hosts_.get_hosts()));
     co_await loop_.sleep_for(from_seconds(fleet_delay_s * loop_.draw_uniform()));
-    try {
-      for (int count = 0; count < publications_per_round && !unpublished_keys_.empty() && !is_catching_up_; ++count) {
-        // Hosts that choose at random rarely choose the same key, and no failing key blocks the others.
-        co_await publish_value(*std::next(unpublished_keys_.begin(), draw_index(loop_, unpublished_keys_.size())));
-      }
-      backoff.reset();
-      has_publication_failed_ = false;
-      continue;
-    } catch (const Error& error) {
-      log_debug("value_not_published", {{"topic", topic_.name}, {"reason", error.what()}});
-      has_publication_failed_ = true;
+    std::vector<Future<>> writes;
+    // Hosts that choose at random rarely choose the same keys, and no failing key blocks the others.
+    const std::size_t round_count = (unpublished_keys_.size() + publications_per_round - 1) / publications_per_round;
+    for (auto key = std::next(unpublished_keys_.begin(), draw_index(loop_, round_count) * publications_per_round);
+         key != unpublished_keys_.end() && std::ssize(writes) < publications_per_round && !is_catching_up_; ++key) {
+      writes.push_back(start_task(loop_, publish_value(*key)));
     }
-    co_await backoff.wait(loop_);
+    bool has_failed = false;
+    for (const Future<>& write : writes) {
+      try {
+        co_await write.get();
+      } catch (const Error& error) {
+        log_debug("value_not_published", {{"topic", topic_.name}, {"reason", error.what()}});
+        has_failed = true;
+      }
+    }
+    has_publication_failed_ = has_failed;
+    if (has_failed) {
+      co_await backoff.wait(loop_);
+    } else {
+      backoff.reset();
+    }
   }
 }
 

@@ -54,14 +54,9 @@ Task<> ChangeFollower::poll_relays() {
       }
     } catch (const Error& error) {
       log_debug("relay_failed", {{"topic", topic_.name}, {"host", relay}, {"reason", error.what()}});
-      if (error.get_code() == ErrorCode::protocol_mismatch) {
-        // The relay runs a release without this topic. The next change of the fleet selects a relay again.
-        relay = rpc_.get_local_host();
-      } else {
-        ++failure_count_;
-        if (error.get_code() != ErrorCode::catalogue_unavailable) {
-          hosts_.report_failure(relay);
-        }
+      ++failure_count_;
+      if (error.get_code() != ErrorCode::catalogue_unavailable) {
+        hosts_.report_failure(relay);
       }
       delay = backoff.take_delay(loop_);
     }
@@ -90,7 +85,10 @@ HostId ChangeFollower::select_relay() const {
   }
   std::vector<std::pair<std::uint64_t, const HostId*>> candidates;
   for (const auto& [host, info] : hosts_.get_hosts()) {
-    candidates.emplace_back(get_relay_rank(host), &host);
+    // The previous release lacks some topics, so upgraded hosts have relays of their own.
+    if (info.fleet_version >= hosts_.get_local_host().fleet_version) {
+      candidates.emplace_back(get_relay_rank(host), &host);
+    }
   }
   // Further hosts become relays only when a whole group is suspected, so an overload sends few of them to etcd. The
   // loop ends at the latest with the group of this host.

@@ -24,7 +24,7 @@ from .process import Json, run_command, wait_until
 from .releases import seed_release
 
 # The last is the commit before the catalogue's entries became CRDTs.
-RELEASES = ["0.1.0", "0.2.0", "fd916d25"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "fd916d25"]
 HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "source.keep": None}
 RENDITION = "360p"
 SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}

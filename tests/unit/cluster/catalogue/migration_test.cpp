@@ -198,5 +198,27 @@ TEST_F(MigrationTest, BothReleasesSeeEachOthersChangesWhileOtherCommandsWait) {
   remove_film(0, "film");
 }
 
+TEST_F(MigrationTest, UpgradedHostsPollNoRelayOfThePreviousRelease) {
+  constexpr int previous_host_count = 20;
+  fleet_version = 0;
+  start_hosts(previous_host_count);
+  fleet_version = current_fleet_version;
+  start_hosts(previous_host_count + 4);
+  time.advance(15s);
+  int poll_count = 0;
+  for (int number = 0; number < previous_host_count; ++number) {
+    get_host(number).rpc->register_method(
+        catalogue_topic.poll_method, [&](const ChangeCursor&, const RpcContext& context) -> EncodedChangeBatch {
+          poll_count += get_host(0).membership.get_hosts().at(context.caller).fleet_version;
+          throw Error(ErrorCode::catalogue_unavailable, "the previous release lacks this topic");
+        });
+  }
+
+  time.advance(15s);
+
+  EXPECT_EQ(poll_count, 0);
+  hosts.clear();
+}
+
 }  // namespace
 }  // namespace playhead

@@ -213,6 +213,23 @@ TEST_F(TorrentStoreTest, AddingAKnownFilmAddsItsNewTrackers) {
   EXPECT_EQ(etcd.count_keys("torrents/"), 1);
 }
 
+TEST_F(TorrentStoreTest, MagnetLinkReplacesNoTorrentThatOnlyAStoppedHostHas) {
+  start_hosts(1);
+  const TorrentDescription torrent = make_test_torrent("film", 100, "http://tracker.test/" + passkey + "/announce");
+  add_torrent(0, torrent);
+  time.advance(5s);
+  kill_host(0);
+  time.advance(15s);
+  start_host(1);
+  add_torrent(1, {.magnet = "magnet:?xt=urn:btih:" + identify_torrent({torrent.metainfo}).value});
+
+  start_host(0);
+  time.advance(2min);
+
+  EXPECT_THAT(load_torrent(1).metainfo.view(), HasSubstr(passkey));
+  EXPECT_EQ(list_file_names(get_data_directory(0) / "torrents").size(), 1);
+}
+
 TEST_F(TorrentStoreTest, TorrentWithAPasskeyNeedsASecondHostUntilALostOneIsForgotten) {
   start_hosts(2);
   time.advance(15s);

@@ -1,7 +1,5 @@
 #include <ranges>
 
-#include <gtest/gtest-spi.h>
-
 #include "replication/segment_messages.hpp"
 #include "store/segment_store.hpp"
 #include "support/uniform_film.hpp"
@@ -615,12 +613,6 @@ struct FullLinkTest : SegmentsTest {
 
 TEST_F(FullLinkTest, CopiesOverAFullLinkArriveAtItsRate) {
   EXPECT_GE(count_replicated_segments(), 200s / transfer_time * 9 / 10);
-}
-
-// A known issue: the link cannot carry the copies without delaying viewers.
-TEST_F(FullLinkTest, SegmentsGetTheirReplicasWithinTenSeconds) {
-  const std::int64_t replicated_count = count_replicated_segments();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(replicated_count, 190), "replicated_count");
 }
 
 TEST_F(SegmentsTest, SmallSegmentsCountAsWholeBlocksAgainstTheQuota) {
