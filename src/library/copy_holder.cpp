@@ -140,8 +140,7 @@ Task<HostCopy> CopyHolder::reserve_copy(CopyQuery query) {
   if (record && !store_.is_purging(copy) && space_.reserve(copy, query.size_bytes)) {
     claims_.prolong_wait();
     // The manifest precedes the first chunk.
-    if (co_await manifests_.sync_manifest(copy, std::exchange(query.entry, std::nullopt)) &&
-        co_await manifests_.set_demoted(copy, false)) {
+    if (co_await manifests_.admit_copy(copy, std::exchange(query.entry, std::nullopt))) {
       change_callbacks_.notify(copy.film);
     } else {
       space_.cancel_reservation(copy.film);
@@ -182,8 +181,8 @@ Task<HostCopy> CopyHolder::release_copy(FilmId film) {
     space_.cancel_reservation(film);
     reservation_file_.request_save();
     // The copy of a film that an operator has released is in the trash.
-    if (record->keep != false && store_.find_copy(copy) != nullptr) {
-      co_await manifests_.set_demoted(copy, true);
+    if (record->keep != false) {
+      co_await manifests_.demote_copy(copy);
     }
   }
   co_return co_await describe_copy({film});

@@ -18,6 +18,14 @@ bool has_whole_source(const SourceStore::Copy& stored, const SourceChoice& sourc
   return HostCopy{.chunks = stored.chunks}.is_whole({&file, 1});
 }
 
+void join_offered_entry(const std::optional<FilmEntry>& offered, Manifest& manifest) {
+  if (offered && manifest.entry.additions.empty()) {
+    manifest.entry = *offered;
+  } else if (offered && offered->fleet_id == manifest.entry.fleet_id) {
+    manifest.entry = join_entries(std::move(manifest.entry), *offered);
+  }
+}
+
 }  // namespace
 
 ManifestKeeper::ManifestKeeper(const LibraryContext& context, SourceStore& store, Duration trash_retention,
@@ -34,6 +42,7 @@ ManifestKeeper::ManifestKeeper(const LibraryContext& context, SourceStore& store
 void ManifestKeeper::start() {
   is_started_ = true;
   context_.loop.supervise("library.update_manifests", [this] { return run_updates(); });
+  context_.loop.supervise("library.scrub_manifests", [this] { return scrub_manifests(); });
 }
 
 void ManifestKeeper::handle_film_change(const FilmId& film) {
@@ -73,6 +82,33 @@ Task<> ManifestKeeper::run_updates() {
   }
 }
 
+Task<> ManifestKeeper::scrub_manifests() {
+  while (true) {
+    co_await context_.loop.sleep_for(context_.options.check_interval);
+    const auto copies = std::views::keys(states_);
+    for (const CopyKey& copy : std::vector(copies.begin(), copies.end())) {
+      co_await verify_manifest(copy);
+    }
+  }
+}
+
+Task<> ManifestKeeper::verify_manifest(CopyKey copy) {
+  const Subscription lock = co_await locks_.lock_film(copy.film);
+  std::optional<Bytes> content;
+  try {
+    content = co_await store_.read_document(copy, SourceStore::Document::manifest);
+  } catch (const std::runtime_error& error) {
+    log_warning("manifest_unreadable", {{"film", copy.film}, {"reason", error.what()}});
+    co_return;
+  }
+  if (const auto state = states_.find(copy); state != states_.end() && content != state->second.synced_content) {
+    state->second.synced_content = {};
+    state->second.synced_pins.clear();
+    state->second.is_synced = false;
+    request_update(copy);
+  }
+}
+
 Task<> ManifestKeeper::update_copy(CopyKey copy) {
   if (store_.find_copy(copy) == nullptr) {
     const Subscription lock = co_await locks_.lock_film(copy.film);
@@ -94,23 +130,28 @@ Task<> ManifestKeeper::update_copy(CopyKey copy) {
 }
 
 Task<bool> ManifestKeeper::sync_manifest(CopyKey copy, std::optional<FilmEntry> offered) {
-  return change_manifest(std::move(copy), [offered = std::move(offered)](Manifest& manifest) {
-    if (offered && manifest.entry.additions.empty()) {
-      manifest.entry = *offered;
-    } else if (offered && offered->fleet_id == manifest.entry.fleet_id) {
-      manifest.entry = join_entries(std::move(manifest.entry), *offered);
-    }
-  });
+  return change_manifest(std::move(copy), std::bind_front(join_offered_entry, std::move(offered)));
 }
 
-Task<bool> ManifestKeeper::set_demoted(CopyKey copy, bool is_demoted) {
-  return change_manifest(std::move(copy), [is_demoted](Manifest& manifest) {
-    manifest.is_demoted = is_demoted && (manifest.is_demoted || !manifest.was_whole);
-  });
+Task<bool> ManifestKeeper::admit_copy(CopyKey copy, std::optional<FilmEntry> offered) {
+  const auto admit = [offered = std::move(offered)](Manifest& manifest) {
+    join_offered_entry(offered, manifest);
+    manifest.is_demoted = false;
+  };
+  return change_manifest(std::move(copy), admit, true);
 }
 
-Task<bool> ManifestKeeper::change_manifest(CopyKey copy, std::function<void(Manifest&)> change) {
+Task<bool> ManifestKeeper::demote_copy(CopyKey copy) {
+  return change_manifest(std::move(copy),
+                         [](Manifest& manifest) { manifest.is_demoted = manifest.is_demoted || !manifest.was_whole; });
+}
+
+Task<bool> ManifestKeeper::change_manifest(CopyKey copy, std::function<void(Manifest&)> change, bool may_create) {
   const Subscription lock = co_await locks_.lock_film(copy.film);
+  if (!may_create && store_.find_copy(copy) == nullptr) {
+    // It has been purged or identified while this call has waited.
+    co_return false;
+  }
   try {
     co_await load_manifest(copy);
     State& state = states_.at(copy);
@@ -128,7 +169,7 @@ Task<bool> ManifestKeeper::change_manifest(CopyKey copy, std::function<void(Mani
       on_change_(copy.film);
     }
     co_return true;
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     log_warning("manifest_not_synced", {{"film", copy.film}, {"reason", error.what()}});
   }
   if (const auto state = states_.find(copy); state != states_.end()) {

@@ -20,17 +20,19 @@ class ManifestKeeper {
   /// Call it once the catalogue is current. Nothing expires before.
   void start();
 
-  /// Joins the catalogue's entry and `offered`, if that is of this fleet, into the manifest of `copy`, which it creates
-  /// if necessary. Returns whether the manifest on disk is current.
+  /// Joins the catalogue's entry and `offered`, if that is of this fleet, into the manifest of `copy`. Returns whether
+  /// the manifest on disk is current; false if the store lacks the copy.
   Task<bool> sync_manifest(CopyKey copy, std::optional<FilmEntry> offered = std::nullopt);
+  /// Like sync_manifest(), but creates a missing copy, and takes a demoted one back from the cache.
+  Task<bool> admit_copy(CopyKey copy, std::optional<FilmEntry> offered);
   /// Returns whether sync_manifest() without `offered` would do nothing.
   bool is_synced(const CopyKey& copy) const { return states_.contains(copy) && states_.at(copy).is_synced; }
   /// Returns the pins that the manifest on disk has.
   std::set<PinId> get_synced_pins(const CopyKey& copy) const {
     return states_.contains(copy) ? states_.at(copy).synced_pins : std::set<PinId>();
   }
-  /// Moves a copy to the cache, unless it has been whole, or back. Returns like sync_manifest().
-  Task<bool> set_demoted(CopyKey copy, bool is_demoted);
+  /// Moves a copy to the cache, unless it has been whole. Returns like sync_manifest().
+  Task<bool> demote_copy(CopyKey copy);
   /// See SourceStore::identify_copy().
   Task<> identify_copy(CopyKey copy);
 
@@ -56,9 +58,12 @@ class ManifestKeeper {
   void handle_film_change(const FilmId& film);
   void request_update(const CopyKey& copy);
   Task<> run_updates();
+  /// Reads each manifest periodically, and writes a missing or damaged one again.
+  Task<> scrub_manifests();
+  Task<> verify_manifest(CopyKey copy);
   /// Syncs the manifest, and purges the copy if its time in the trash has ended.
   Task<> update_copy(CopyKey copy);
-  Task<bool> change_manifest(CopyKey copy, std::function<void(Manifest&)> change);
+  Task<bool> change_manifest(CopyKey copy, std::function<void(Manifest&)> change, bool may_create = false);
   /// The caller holds the film's lock. It throws if the manifest exists and cannot be read.
   Task<> load_manifest(CopyKey copy);
   void join_catalogue_entry(const CopyKey& copy, Manifest& manifest) const;

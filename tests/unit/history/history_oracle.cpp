@@ -43,6 +43,18 @@ std::vector<SourceFile> list_files(const CopyKey& copy) {
   return files.at(copy);
 }
 
+/// Returns the pins that the manifest of `copy` has for its source, also those that no report has counted.
+HistoryOracle::Tokens list_synced_tokens(const SourceFiles& files, const CopyKey& copy) {
+  const std::optional<Bytes> manifest = files.read_document(copy, SourceFiles::Document::manifest);
+  Json additions = Json::array();
+  for (const Json& addition : manifest ? Json::parse(manifest->view()).at("entry").at("additions") : Json()) {
+    if (dump_json(addition.at("indexes")).find(dump_json(find_source(copy).tag)) != std::string::npos) {
+      additions.push_back(addition);
+    }
+  }
+  return list_pin_tokens({{"additions", additions}});
+}
+
 }  // namespace
 
 void HistoryOracle::observe_entry(Host& host, const FilmId& film) {
@@ -225,6 +237,9 @@ void HistoryOracle::check_removal(int machine, const fs::path& path) {
     };
     if (debts.empty() || std::ranges::none_of(list_files(copy), is_destroyed)) {
       continue;
+    }
+    for (const std::string& token : list_synced_tokens(files, copy)) {
+      debts.try_emplace(token, std::set{0, 1});
     }
     std::set<std::string> reasons;
     for (const auto& [token, debt] : debts) {

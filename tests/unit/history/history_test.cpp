@@ -26,10 +26,10 @@ class History : public HistoryFleets {
     for (int index = 0; index < 2; ++index) {
       fleets.at(index)->configured_id = draw(3) > 0 ? fmt::format("fleet-{}", index) : "";
     }
-    if (draw(4) == 0) {
-      // Each library holds two films of the three.
+    if (draw(3) == 0) {
+      // Each library holds one or two films of the three.
       store_options.quota_bytes = 8'000'000;
-      store_options.library_fraction = 0.001;
+      store_options.library_fraction = pick(std::array{0.0005, 0.001});
     }
   }
   ~History() {
@@ -95,7 +95,7 @@ class History : public HistoryFleets {
 
   /// The swarm lives for a few seconds, if at all.
   void add_torrent() {
-    const HistoryTorrent& torrent = find_torrent(trace.empty() ? favourite_film_ : pick_film());
+    const HistoryTorrent& torrent = trace.empty() ? find_torrent(favourite_film_) : get_history_torrents().at(draw(2));
     if (trace.empty() || draw(4) > 0) {
       swarms.set_alive(torrent.main_film, true);
       swarm_timers_[torrent.main_film] =

@@ -176,6 +176,17 @@ TEST_F(TrashTest, DamagedManifestCostsNoChunkAndIsWrittenAgain) {
   EXPECT_TRUE(SourceFiles(get_data_directory(0)).read_document(get_copy_key(film), SourceStore::Document::manifest));
 }
 
+TEST_F(TrashTest, RunningHostWritesALostManifestAgain) {
+  start_hosts(1);
+  const FilmId film = keep_film();
+
+  fs::remove(get_manifest_path(0, film));
+  time.advance(options.check_interval);
+
+  EXPECT_TRUE(fs::exists(get_manifest_path(0, film)));
+  EXPECT_EQ(get_state(film), kept);
+}
+
 TEST_F(TrashTest, CopyWhoseManifestCannotBeReadIsNotPurged) {
   start_hosts(1);
   const FilmId film = keep_film();
@@ -204,6 +215,25 @@ TEST_F(TrashTest, CopyOfAnEarlierReleaseGetsItsSourceIdAndItsManifest) {
   EXPECT_THAT(count_copies(film), Pair(1, 1));
   EXPECT_TRUE(fs::exists(get_manifest_path(0, film)));
   EXPECT_EQ(get_host(0).disk.write_count, 0);
+  EXPECT_EQ(get_host(0).sources.get_copies().size(), 1);
+}
+
+TEST_F(TrashTest, OwnerCannotDemoteAWholeCopyOfWhichTheCatalogueHasForgottenThatItWasKept) {
+  set_library_capacity(1);
+  start_hosts(1);
+  const FilmId film = keep_film();
+  options.keep = false;
+
+  restart_host(0, [&] {
+    FilmRecord record = *catalogue.find_film(film);
+    record.was_kept = false;
+    catalogue.put_film(record);
+  });
+  time.advance(1min);
+  save_segments(0, 2 * quota_bytes);
+
+  EXPECT_EQ(get_state(film), not_kept);
+  EXPECT_THAT(count_copies(film), Pair(1, 1));
 }
 
 }  // namespace
