@@ -29,3 +29,37 @@ appended, so serving the right bytes after a change of an entry *required* a del
 | When the trash gives way | At the reservation; or at the first chunk | The first chunk. Admission is all or nothing, so a reservation may be cancelled a moment later, and a film whose swarm is dead never sends a byte. Either would have purged trash for nothing |
 | Whether repair may take the trash's space | Only new films; or also the repair of kept ones | Both, but a host with free space comes first, and a copy never moves onto trash. Otherwise `release`, the documented remedy for a full fleet, would do nothing for a week |
 | Memory | An entry for each chunk, as for segments; or runs of chunks | Runs. A chunk's size follows from its directory's name, so a scan needs no `stat` either |
+
+## Measurements
+
+One host with a film of 80 GB (80,000 sparse chunks) and a rescan every 5 s, three alternating runs on a machine with a load of 150:
+
+| | Before | Now |
+|---|---|---|
+| CPU time of the start | 0.70 to 0.79 s | 0.12 to 0.16 s |
+| CPU time of four rescans | 2.38 to 2.54 s | 0.51 to 0.55 s |
+| Resident memory; 29 MB without the film | 163 to 182 MB | 58 to 68 MB |
+
+The remaining 30 MB are the freed names of one directory listing in the allocator's arenas, not the list of chunks.
+
+Three hosts of the previous release, with three films of one file and three of three files and no swarm, were upgraded one by one.
+At each step every host served the end of every film, and a wiped library was refilled from the other release, in both
+directions. A single host was also killed at each of the first renames and syncs of its conversion (18 kills), and then served
+every film.
+
+## What went wrong
+
+- **A queued sync recreated a purged directory.** `release --purge` left a manifest and a torrent behind, and the rename of an
+  unidentified copy left an empty one. I first made the new directory purge itself again, which failed once more on a race.
+  The fix is that only a reservation creates a copy.
+- **The write barrier was doing more than its comment said.** Without it, a host that was killed just after a second `add`
+  started with an entry that lacked the film's source. Merging the manifest into the catalogue restores that, and more.
+- **A film that failed for wrong piece layers** would have got its bad chunks back from the trash, since its source id is the
+  same. Its message now asks for `remove --purge`, and a purge is not postponed by a new addition.
+
+## Promises that changed
+
+- A released film's source was the first thing that the cache evicted. It now stays in the trash, within the library's space.
+- A removal freed its space at once. That now takes `--purge`.
+- A torrent that was lost from `torrents/` made its film incomplete. The copy's own torrent now replaces it.
+- Parts of a film that did not fit are evicted a whole copy at a time, not by chunk, and a reader no longer protects them.

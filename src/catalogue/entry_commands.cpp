@@ -200,6 +200,9 @@ void apply_modification(FilmEntry& entry, const FilmRecord& next, const CommandI
     return;
   }
   if (*next.keep) {
+    // A pin ends with its addition, which a removal that has not read the pin must therefore not end.
+    current.import_count = 0;
+    current.requests.try_emplace(command.token);
     current.pins[command.token].is_explicit = true;
     return;
   }

@@ -132,7 +132,8 @@ Task<> FailureDetector::probe_host(HostId host) {
       co_await recovery_.wait(start_time + ping_interval * interval_count);
     }
   }
-  unlisted_since_.erase(host);
+  // Its vote ends. Otherwise the verdict would outlast the last probe that could reverse it.
+  record_registration(host, true);
   unregistered_peers_.erase(host);
   probes_.erase(host);
 }

@@ -111,7 +111,7 @@ RC_GTEST_FIXTURE_PROP(FilmEntryTest, EveryCommandIsAnInflation, ()) {
 
 TEST_F(FilmEntryTest, RemovalWithdrawsOnlyTheRequestsThatItHasRead) {
   const FilmEntry removed = remove(added);
-  EXPECT_EQ(derive_record(film, join_entries(removed, set_keep(added, true))), nullptr);
+  EXPECT_EQ(derive_record(film, join_entries(removed, set_keep(added, false))), nullptr);
   EXPECT_EQ(get_pin_status(removed, pins), PinStatus::withdrawn);
   EXPECT_EQ(get_pin_status(join_entries(removed, add(added)), pins), PinStatus::live);
   EXPECT_EQ(derive_record(film, join_entries(removed, add({"fleet"}, "Second")))->title, "Second");
@@ -125,6 +125,13 @@ TEST_F(FilmEntryTest, ReleaseLeavesAConcurrentPin) {
   EXPECT_EQ(get_pin_status(released, pins), PinStatus::withdrawn);
   EXPECT_EQ(derive_record(film, join_entries(kept, released))->keep, true);
   EXPECT_EQ(get_pin_status(join_entries(kept, released), list_live_pins(kept)), PinStatus::live);
+}
+
+TEST_F(FilmEntryTest, RemovalLeavesAConcurrentPin) {
+  const FilmEntry original = add({"fleet"});
+  const FilmEntry kept = modify(original, [](FilmRecord& record) { record.set_keep(true); });
+
+  EXPECT_EQ(get_pin_status(join_entries(kept, remove(original)), list_live_pins(kept)), PinStatus::live);
 }
 
 TEST_F(FilmEntryTest, UndeletionRestoresTheTitleAndTheFilesUnlessTheFilmIsPurged) {
