@@ -340,8 +340,9 @@ std::string HistoryOracle::describe_copy_divergence(int machine, const CopyKey& 
   const SourceStatus status = statuses.contains(copy.film) ? statuses.at(copy.film) : SourceStatus();
   const bool lacks_hosts = status.state == SourceState::degraded && status.reason.starts_with("fewer than");
   if (record->state != FilmState::ready || (status.state != SourceState::kept && !lacks_hosts)) {
-    return fmt::format("film {} is {} at machine {}, and its owner {} reports {}. ", copy.film, dump_json(record->state),
-                       machine, find_film_owner(host.cluster.get_membership(), *record), dump_json(statuses));
+    return fmt::format("film {} is {} at machine {}, and its owner {} reports {}. ", copy.film,
+                       dump_json(record->state), machine, find_film_owner(host.cluster.get_membership(), *record),
+                       dump_json(statuses));
   }
   const Bytes bytes = fleets_.time.run_task(host.loop, host.manager.read_stored(copy.film, {0, INT32_MAX}, {}));
   if (bytes.empty()) {
