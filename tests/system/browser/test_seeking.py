@@ -33,7 +33,7 @@ def test_exact_seek_shows_the_frame_of_its_position(host, film_id, quality):
 def test_seek_in_the_source_requests_its_video_first(host, film_id):
     """The first request gets the connection that has left slow start."""
     requests = run_scenario("seeking.listSeekRequests", host, film_id, quality="Original")
-    assert requests == ["source", "playhead", "audio-0"]
+    assert requests == ["source", "playhead", "audio-0-source"]
 
 
 def test_source_plays_by_default_and_switches_do_not_freeze(host, film_id):

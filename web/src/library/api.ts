@@ -11,6 +11,20 @@ export interface VideoRendition {
   height: number;
   bits_per_second: number;
   is_full_range?: boolean;
+  video_range?: "SDR" | "PQ" | "HLG";
+  /** Seek points of this H.264 video are not IDR pictures. */
+  has_recovery_points?: boolean;
+}
+
+/** The film's own frames of an audio track, or a 5.1 transcode of it. */
+export interface AlternateAudio {
+  id: string;
+  /** The id of the track. */
+  stereo_rendition: string;
+  codecs: string;
+  bits_per_second: number;
+  channel_count: number;
+  is_copied_audio: boolean;
 }
 
 export interface Track {
@@ -44,6 +58,7 @@ export interface ReadyFilm {
   /** The transcodes from the highest quality to the lowest, and then `source` if the film has it. */
   renditions: VideoRendition[];
   tracks: Track[];
+  alternate_audio?: AlternateAudio[];
   chapters: Chapter[];
   segment_count: number;
 }
@@ -105,7 +120,7 @@ export const PROFILE_CHANGED = "profile_changed";
 /** The values of `reason` with which an operator has ended a viewing. */
 export const REVOCATION_REASONS = ["member_revoked", "link_revoked"];
 
-/** An error reply of the proxy, or one of the library's: `network_error`, `playback_failed`, `unsupported_browser`. */
+/** An error reply of the proxy, or one of the library's: `network_error`, `playback_failed`, `unsupported_browser`, `unsupported_video`. */
 export class PlayheadError extends Error {
   override readonly name = "PlayheadError";
   readonly code: string;

@@ -1,4 +1,4 @@
-import type { Bytes, PlayheadError, ReadyFilm, SeekRange } from "./api.js";
+import type { AlternateAudio, Bytes, PlayheadError, ReadyFilm, SeekRange } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 import type { QualitySelector } from "./quality.js";
 import type { VideoPlayhead } from "./video_playhead.js";
@@ -33,6 +33,8 @@ export interface EngineStatus {
   rendition: string;
   /** The rendition of the picture on screen. */
   displayedRendition: string;
+  /** The rendition of the audio track that is being loaded, if the library chooses it. */
+  audioRendition?: string;
   /** The latest retryable error since a segment arrived. It is the reason for the state `waiting`. */
   refusal?: PlayheadError;
   /** Set while silence replaces damaged audio, and for a few seconds after damaged video has been skipped. */
@@ -42,6 +44,8 @@ export interface EngineStatus {
 export interface EngineContext {
   video: HTMLVideoElement;
   film: ReadyFilm;
+  /** Those of the film's that have not failed in this browser. */
+  alternateAudio: AlternateAudio[];
   fleet: FleetClient;
   playhead: VideoPlayhead;
   selector: QualitySelector;

@@ -1,4 +1,5 @@
-import { PlayheadError, type ReadyFilm } from "./api.js";
+import { PlayheadError, type AlternateAudio, type ReadyFilm } from "./api.js";
+import { formatMimeType, getMediaSourceClass, STEREO_CODECS } from "./capabilities.js";
 import type { EngineStatus } from "./engine.js";
 import { SegmentLoader, type LoaderOwner } from "./segment_loader.js";
 import { createSilentSegment } from "./silence.js";
@@ -8,7 +9,6 @@ import type { VideoPlayhead } from "./video_playhead.js";
 import type { Viewing } from "./viewing.js";
 import { isWebKit } from "./webkit.js";
 
-const AUDIO_TYPE = 'audio/mp4; codecs="mp4a.40.2"';
 const FORWARD_BUFFER_S = 30;
 /** Applies while a ManagedMediaSource asks for a pause in loading, which saves power. */
 const PAUSED_STREAMING_BUFFER_S = 10;
@@ -16,23 +16,6 @@ const PAUSED_STREAMING_BUFFER_S = 10;
 const START_BUFFER_S = 2;
 /** A skipped segment is reported for this long after its end. */
 const SKIP_REPORT_S = 4;
-
-/** An iPhone has only the managed kind, which TypeScript's DOM library lacks. */
-export function getMediaSourceClass(): typeof MediaSource | undefined {
-  const scope = globalThis as Partial<Record<"MediaSource" | "ManagedMediaSource", typeof MediaSource>>;
-  return scope.MediaSource ?? scope.ManagedMediaSource;
-}
-
-/** Returns whether one source buffer can take both codecs. Without changeType(), only their profiles may differ. */
-export function canSwitchCodecs(left: string, right: string): boolean {
-  // An iPhone has only the managed kind, which has changeType().
-  const hasChangeType = typeof SourceBuffer === "undefined" || "changeType" in SourceBuffer.prototype;
-  return hasChangeType || left.split(".")[0] === right.split(".")[0];
-}
-
-export function formatVideoType(codecs: string): string {
-  return `video/mp4; codecs="${codecs}"`;
-}
 
 /** Resolves once the media source is open. It is detached when `signal` aborts. */
 export function attachMediaSource(video: HTMLVideoElement, signal: AbortSignal): Promise<MediaSource> {
@@ -57,6 +40,8 @@ export interface MediaPipelineOptions extends Pick<LoaderOwner, "onProgress" | "
   viewing: Viewing;
   rendition: string;
   audioTrack?: string;
+  /** Returns the rendition in which to play `audioTrack`. */
+  selectAudioRendition: (audioTrack: string) => string;
   estimateBitsPerSecond: () => number;
 }
 
@@ -80,8 +65,21 @@ export class MediaPipeline {
     // Audio that ran ahead would take the link from the picture.
     const isAudioNeeded = (index: number): boolean =>
       this.#isWithinBuffer(index) && index <= Math.max(this.video.run.endIndex, this.#findPlayheadIndex());
-    this.audio =
-      audioTrack === undefined ? undefined : this.#createLoader(audioTrack, isAudioNeeded, createSilentSegment);
+    if (audioTrack !== undefined) {
+      const selected = options.selectAudioRendition(audioTrack);
+      // The first frame needs silence at time 0.
+      const audioRendition = this.startsFromFirstFrame && !this.hasSilence(selected) ? audioTrack : selected;
+      this.audio = this.#createLoader(audioRendition, isAudioNeeded, (startS, endS, initSegment) => {
+        const id = this.audio?.rendition ?? audioRendition;
+        const channelCount = this.#findAlternate(id)?.channel_count ?? 2;
+        return this.hasSilence(id) ? createSilentSegment(startS, endS, initSegment, channelCount) : new Uint8Array();
+      });
+    }
+  }
+
+  /** Returns whether the library can make silence for the audio rendition `id`, which it cannot for AC-3. */
+  hasSilence(id: string): boolean {
+    return (this.#findAlternate(id)?.codecs ?? STEREO_CODECS) === STEREO_CODECS;
   }
 
   /** Returns whether the browser has been given all that it needs to play from `positionS`, or accepts no more. */
@@ -143,6 +141,10 @@ export class MediaPipeline {
     this.#listLoaders().forEach((loader) => loader.stop());
   }
 
+  #findAlternate(id: string): AlternateAudio | undefined {
+    return this.#options.film.alternate_audio?.find((audio) => audio.id === id);
+  }
+
   #listLoaders(): SegmentLoader[] {
     return this.audio ? [this.video, this.audio] : [this.video];
   }
@@ -165,7 +167,8 @@ export class MediaPipeline {
     const { mediaSource, film, timeline, playhead, viewing, onProgress, onSourceRefused, onFailure } = this.#options;
     const getMimeType = (id: string): string => {
       const codecs = film.renditions.find((video) => video.id === id)?.codecs;
-      return codecs === undefined ? AUDIO_TYPE : formatVideoType(codecs);
+      const audioCodecs = this.#findAlternate(id)?.codecs ?? STEREO_CODECS;
+      return codecs === undefined ? formatMimeType("audio", audioCodecs) : formatMimeType("video", codecs);
     };
     const reportError = (error: unknown): void =>
       onFailure(PlayheadError.createFatal("playback_failed", `the source buffer failed: ${String(error)}`));

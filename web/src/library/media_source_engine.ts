@@ -1,5 +1,6 @@
 import { PlayheadError, SOURCE_RENDITION, type ReadyFilm, type SeekRange } from "./api.js";
 import { showBitmapSubtitles } from "./bitmap_subtitles.js";
+import { selectAudioRendition } from "./capabilities.js";
 import {
   SOURCE_UNSUPPORTED,
   type Engine,
@@ -107,6 +108,7 @@ export class MediaSourceEngine implements Engine {
     return {
       rendition: this.#rendition,
       displayedRendition: displayed ?? this.#rendition,
+      audioRendition: this.#media?.pipeline.audio?.rendition,
       refusal: this.#refusal,
       damage: this.#media?.pipeline.getDamage(),
     };
@@ -137,7 +139,7 @@ export class MediaSourceEngine implements Engine {
   selectTracks({ audioTrack, subtitleTrack }: TrackSelection): void {
     if (audioTrack !== undefined && audioTrack !== this.#audioTrack) {
       this.#audioTrack = audioTrack;
-      this.#media?.pipeline.audio?.restart(audioTrack);
+      this.#restartAudio();
       const { playhead } = this.#context;
       if (isWebKit() && playhead.startPositionS === undefined) {
         // Otherwise the next switch freezes the picture for as long as the film has played.
@@ -170,6 +172,11 @@ export class MediaSourceEngine implements Engine {
       // WebKitGTK leaves a gap for a long frame before reordered ones, and never completes that append.
       this.#context.onFailure(PlayheadError.createFatal(SOURCE_UNSUPPORTED, "the browser drops frames of the source"));
       return;
+    }
+    const audio = this.#media?.pipeline.audio;
+    if (audio?.damagedIndexes.size && !this.#media?.pipeline.hasSilence(audio.rendition)) {
+      this.#context.alternateAudio = [];
+      this.#restartAudio();
     }
     if (this.#media) {
       this.#media.pipeline.update();
@@ -224,14 +231,16 @@ export class MediaSourceEngine implements Engine {
       }
       const timeline = new Timeline(reply.timeline);
       this.#isKept = reply.is_kept ?? false;
+      const rendition = this.#selectStartRendition(timeline);
       const pipeline = new MediaPipeline({
         mediaSource,
         film,
         timeline,
         playhead,
         viewing: this.#viewing,
-        rendition: this.#selectStartRendition(timeline),
+        rendition,
         audioTrack: this.#audioTrack,
+        selectAudioRendition: (audioTrack) => this.#selectAudioRendition(audioTrack, rendition),
         estimateBitsPerSecond: () => selector.estimateBitsPerSecond(this.#rendition),
         onProgress: () => {
           this.#refusal = undefined;
@@ -258,6 +267,24 @@ export class MediaSourceEngine implements Engine {
     return selector.selectStartRendition(((positionS - keyframeS) * sourceBitsPerSecond) / 8, performance.now());
   }
 
+  #selectAudioRendition(audioTrack: string, videoRendition: string): string {
+    const { alternateAudio, selector } = this.#context;
+    return selectAudioRendition(
+      alternateAudio,
+      audioTrack,
+      videoRendition,
+      selector.estimateBitsPerSecond(videoRendition),
+    );
+  }
+
+  /** The audio changes its rendition only here, because a change while it plays would be audible. */
+  #restartAudio(): void {
+    if (this.#media && this.#audioTrack !== undefined) {
+      const { video, audio } = this.#media.pipeline;
+      audio?.restart(this.#selectAudioRendition(this.#audioTrack, video.rendition));
+    }
+  }
+
   #handleSeek(): void {
     const { playhead, onChange } = this.#context;
     if (this.#media) {
@@ -270,7 +297,7 @@ export class MediaSourceEngine implements Engine {
         video.switchRendition(undefined);
       }
       if (audio && !audio.reaches(positionS)) {
-        audio.restart(audio.rendition);
+        this.#restartAudio();
       }
       this.#rendition = video.rendition;
     }

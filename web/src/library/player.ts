@@ -12,6 +12,7 @@ import {
   type VideoRendition,
   type WaitStatus,
 } from "./api.js";
+import { canShowRendition, getMediaSourceClass } from "./capabilities.js";
 import {
   SOURCE_UNSUPPORTED,
   type AssRendererFactory,
@@ -20,7 +21,6 @@ import {
   type TrackSelection,
 } from "./engine.js";
 import { FleetClient, getFilmPath, type TokenSource } from "./fleet_client.js";
-import { canSwitchCodecs, formatVideoType, getMediaSourceClass } from "./media_pipeline.js";
 import { MediaSourceEngine } from "./media_source_engine.js";
 import { NativeEngine } from "./native_engine.js";
 import { QualitySelector } from "./quality.js";
@@ -99,6 +99,7 @@ export class Player extends EventTarget {
   readonly #createAssRenderer?: AssRendererFactory;
   #isNative = !getMediaSourceClass();
   readonly #failedRenditions = new Set<string>();
+  readonly #failedAudioRenditions = new Set<string>();
   #restartedAtMs = -Infinity;
   #session: Session;
   #tracks: TrackSelection;
@@ -107,7 +108,8 @@ export class Player extends EventTarget {
   #failure?: PlayheadError;
 
   /**
-   * Throws a PlayheadError with the code `unsupported_browser` if there is neither a media source nor native HLS.
+   * Throws a PlayheadError with the code `unsupported_browser` if there is neither a media source nor native HLS,
+   * and with `unsupported_video` if the film has only `source` and the browser cannot show that.
    * Playhead's own pages pass their `fleet`, and so share what each learns about the hosts.
    */
   constructor(
@@ -252,13 +254,14 @@ export class Player extends EventTarget {
 
   #createSession(quality: string, positionS: number, range?: SeekRange): Session {
     const [video, film, closing] = [this.#video, this.#film, new AbortController()];
-    const renditions = rankRenditions(film).filter((rendition) => this.#canDecode(rendition));
+    const renditions = this.#listRenditions();
     const selector = new QualitySelector(renditions);
     selector.quality = renditions.some(({ id }) => id === quality) ? quality : "auto";
     const playhead = new VideoPlayhead(video, film.duration_s, positionS, range);
     const engine = new (this.#isNative ? NativeEngine : MediaSourceEngine)({
       video,
       film,
+      alternateAudio: (film.alternate_audio ?? []).filter(({ id }) => !this.#failedAudioRenditions.has(id)),
       fleet: this.#fleet,
       playhead,
       selector,
@@ -293,15 +296,19 @@ export class Player extends EventTarget {
     this.#update();
   }
 
-  /** Every supported browser claims to decode the transcodes. */
-  #canDecode({ id, codecs, is_full_range }: VideoRendition): boolean {
-    const type = formatVideoType(codecs);
-    const isSupported = this.#isNative
-      ? this.#video.canPlayType(type)
-      : getMediaSourceClass()?.isTypeSupported(type) && canSwitchCodecs(codecs, this.#film.renditions[0].codecs);
-    // Firefox clips the full range as if it were the limited one, and no API reveals that.
-    const hasWrongColors = is_full_range && navigator.userAgent.includes("Firefox/");
-    return (id !== SOURCE_RENDITION || (Boolean(isSupported) && !hasWrongColors)) && !this.#failedRenditions.has(id);
+  #listRenditions(): VideoRendition[] {
+    const renditions = rankRenditions(this.#film).filter(
+      (rendition) =>
+        canShowRendition(this.#film, rendition, this.#isNative ? this.#video : undefined) &&
+        !this.#failedRenditions.has(rendition.id),
+    );
+    if (renditions.length === 0) {
+      throw PlayheadError.createFatal(
+        "unsupported_video",
+        "the film has no transcodes, and the browser cannot show its source",
+      );
+    }
+    return renditions;
   }
 
   #listTracks(): Track[] {
@@ -324,10 +331,14 @@ export class Player extends EventTarget {
   }
 
   async #handleFailure(error: PlayheadError): Promise<void> {
-    const { rendition, displayedRendition } = this.#session.engine.getStatus();
+    const { rendition, displayedRendition, audioRendition } = this.#session.engine.getStatus();
     // A decode error pauses the video element.
     const before = { paused: this.#video.paused && !this.#video.error, playbackRate: this.#video.playbackRate };
     this.#closeSession();
+    if (error.code === "playback_failed" && audioRendition !== undefined) {
+      // Copied frames reach the browser unchecked, and it does not tell which track has failed.
+      this.#failedAudioRenditions.add(audioRendition);
+    }
     try {
       if (error.body.reason === PROFILE_CHANGED) {
         await this.#reloadFilm();

@@ -28,7 +28,7 @@ export interface LoaderOwner {
   /** Returns how many bytes of a segment arrive within `durationS`. */
   estimateByteCount: (durationS: number) => number;
   /** Returns a segment that stands in for missing media. Without it, a damaged segment leaves a gap. */
-  createFiller?: (startS: number, endS: number) => Bytes;
+  createFiller?: (startS: number, endS: number, initSegment: Bytes) => Bytes;
   /** Called when a segment has been appended, or a takeover has been given up. */
   onProgress: () => void;
   /** Called when `source` cannot be shown at the segment that is needed next. Loading waits for another rendition. */
@@ -176,12 +176,14 @@ export class SegmentLoader {
       downloads.shift() ?? new SegmentDownload(this.#viewing, rendition, endIndex, run.byteCount, signal);
     const initSegment = this.#viewing.fetchInitSegment(rendition);
     if (this.#owner.createFiller && this.#streamRendition === undefined) {
-      this.#beginStream(rendition, await initSegment, signal);
-      this.#appendLeadIn(this.#owner.createFiller);
+      const leadInBytes = await initSegment;
+      this.#beginStream(rendition, leadInBytes, signal);
+      this.#appendLeadIn(this.#owner.createFiller, leadInBytes);
     }
     await this.#waitUntilPlayable(download, endIndex);
     // A browser shows nothing until each track has its init segment, also if that track's first segment is damaged.
-    this.#beginStream(rendition, await initSegment, signal);
+    const initBytes = await initSegment;
+    this.#beginStream(rendition, initBytes, signal);
     await download.waitUntil(() => {
       const chunks = download.chunks.splice(0);
       const isJoined = chunks.length > 1 && isWebKit();
@@ -198,7 +200,11 @@ export class SegmentLoader {
       this.damagedIndexes.add(endIndex);
       if (this.#owner.createFiller) {
         this.#appendBytes(
-          this.#owner.createFiller(this.#timeline.getStartS(endIndex), this.#timeline.getStartS(endIndex + 1)),
+          this.#owner.createFiller(
+            this.#timeline.getStartS(endIndex),
+            this.#timeline.getStartS(endIndex + 1),
+            initBytes,
+          ),
         );
       }
     }
@@ -209,14 +215,14 @@ export class SegmentLoader {
   }
 
   /** A browser decodes no video until the audio has a frame at the playhead, and the real one queues behind the video. */
-  #appendLeadIn(createFiller: NonNullable<LoaderOwner["createFiller"]>): void {
+  #appendLeadIn(createFiller: NonNullable<LoaderOwner["createFiller"]>, initSegment: Bytes): void {
     const { positionS } = this.#owner.getPosition();
     if (this.#owner.needsFirstFrame()) {
-      this.#buffer.append(0, createFiller(0, EMPTY_BUFFER_S));
+      this.#buffer.append(0, createFiller(0, EMPTY_BUFFER_S, initSegment));
     }
     // A frame after the film's end would lengthen the film.
     if (positionS + LEAD_IN_S < this.#timeline.getStartS(this.#timeline.segmentCount)) {
-      this.#buffer.append(positionS, createFiller(positionS, positionS + LEAD_IN_S));
+      this.#buffer.append(positionS, createFiller(positionS, positionS + LEAD_IN_S, initSegment));
     }
   }
 

@@ -1,10 +1,14 @@
 import { concatenateBytes, type Bytes } from "./api.js";
 
-/** Every audio rendition is AAC-LC stereo at this rate, which is also its timescale. */
-const SAMPLE_RATE = 48_000;
 const FRAME_SAMPLE_COUNT = 1024;
-/** A channel pair element without spectral data. */
-const SILENT_FRAME = new Uint8Array([0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c]);
+/** Frames of AAC-LC without spectral data, in hexadecimal, by channel count. */
+const SILENT_FRAMES: Record<number, string> = {
+  1: "01182007",
+  2: "211004608c1c",
+  6: "011820010880230460231004608c0c230000e0",
+};
+/** From the type of an `mdhd` box of version 0. */
+const TIMESCALE_OFFSET = 16;
 // ISO/IEC 14496-12, sections 8.8.7, 8.8.8 and 8.8.12.
 const HAS_DEFAULT_DURATION_AND_SIZE = 0x18;
 const DEFAULT_BASE_IS_MOOF = 0x20000;
@@ -23,9 +27,17 @@ function encodeBox(type: string, ...parts: Bytes[]): Bytes {
   return concatenateBytes([encodeWords(BOX_HEADER_SIZE + content.length), new TextEncoder().encode(type), content]);
 }
 
-/** Returns a silent audio segment for the video segment from `startS` to `endS`. */
-export function createSilentSegment(startS: number, endS: number): Bytes {
-  const [firstFrame, endFrame] = [startS, endS].map((timeS) => Math.floor((timeS * SAMPLE_RATE) / FRAME_SAMPLE_COUNT));
+/** The timescale of an audio rendition is its sample rate. */
+function readSampleRate(initSegment: Bytes): number {
+  const offset = new TextDecoder("latin1").decode(initSegment).indexOf("mdhd") + TIMESCALE_OFFSET;
+  return new DataView(initSegment.buffer, initSegment.byteOffset).getUint32(offset);
+}
+
+/** Returns a silent segment of AAC with `initSegment` and `channelCount`, for the video segment from `startS` to `endS`. */
+export function createSilentSegment(startS: number, endS: number, initSegment: Bytes, channelCount: number): Bytes {
+  const sampleRate = readSampleRate(initSegment);
+  const frame = Uint8Array.from(SILENT_FRAMES[channelCount].match(/../g) ?? [], (digits) => parseInt(digits, 16));
+  const [firstFrame, endFrame] = [startS, endS].map((timeS) => Math.floor((timeS * sampleRate) / FRAME_SAMPLE_COUNT));
   const [time, frameCount] = [firstFrame * FRAME_SAMPLE_COUNT, endFrame - firstFrame];
   const flags = DEFAULT_BASE_IS_MOOF | HAS_DEFAULT_DURATION_AND_SIZE;
   const encodeHeader = (dataOffset: number): Bytes =>
@@ -34,11 +46,11 @@ export function createSilentSegment(startS: number, endS: number): Bytes {
       encodeBox("mfhd", encodeWords(0, 1)),
       encodeBox(
         "traf",
-        encodeBox("tfhd", encodeWords(flags, 1, FRAME_SAMPLE_COUNT, SILENT_FRAME.length)),
+        encodeBox("tfhd", encodeWords(flags, 1, FRAME_SAMPLE_COUNT, frame.length)),
         encodeBox("tfdt", encodeWords(VERSION_1, Math.floor(time / 2 ** 32), time % 2 ** 32)),
         encodeBox("trun", encodeWords(HAS_DATA_OFFSET, frameCount, dataOffset)),
       ),
     );
-  const frames = Array.from({ length: frameCount }, () => SILENT_FRAME);
+  const frames = Array.from({ length: frameCount }, () => frame);
   return concatenateBytes([encodeHeader(encodeHeader(0).length + BOX_HEADER_SIZE), encodeBox("mdat", ...frames)]);
 }

@@ -34,6 +34,7 @@ const ERROR_TEXTS: Partial<Record<string, string>> = {
   unsupported_media: "The club's copy of this film cannot be played.",
   invalid_torrent: "The club's copy of this film cannot be played.",
   source_damaged: "The club's copy of this film is damaged.",
+  unsupported_video: "This browser cannot show this film’s Dolby Vision. Use “Play on another device”.",
   unsupported_browser: "This browser cannot play films. Update it, or use “Play on another device”.",
   playback_failed: "This browser could not play the film.",
 };

@@ -65,7 +65,7 @@ export async function seekBeforeFirstPicture(driver) {
   const refusal = { error: "hold_timeout", retryable: true, message: "not ready" };
   await driver.mockReplies(/(p|source)\/0\.m4s/, 503, () => refusal);
   const audioSegment = driver.page.waitForResponse(
-    (response) => response.ok() && response.url().includes("audio-0/0."),
+    (response) => response.ok() && response.url().includes("audio-0-source/0."),
   );
   await driver.openFilmPage();
   await audioSegment;
@@ -100,7 +100,7 @@ export async function skipDamagedSegments(driver, { duration_s }) {
 /** The segments of `rendition` from 20 to 100 s are damaged, which is more than the buffer holds. */
 export async function playThroughLongDamage(driver, { rendition, message, resume_s }) {
   const refusal = { error: "source_damaged", retryable: false, message: "damaged" };
-  await driver.mockReplies(new RegExp(`${rendition}/[1-4]\\d\\.m4s`), 422, () => refusal);
+  await driver.mockReplies(new RegExp(`${rendition}(-source)?/[1-4]\\d\\.m4s`), 422, () => refusal);
   await driver.openFilm("360p");
   await driver.seekExactly(19);
   await driver.waitForText(message);
