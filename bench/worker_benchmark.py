@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Time the worker's part of seeks, with this script in the place of its host and the film in memory.
+"""Time the worker's part of seeks and of playback, with this script in the place of its host and the film in memory.
 
 Several workers are timed alternately on the same positions. Each has the film's bytes at hand.
 """
@@ -20,12 +20,16 @@ from enum import IntEnum
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 FRAME_HEADER = struct.Struct("=IIII")
 CHANNEL_DESCRIPTOR = 3
 SHARED_MEMORY_DESCRIPTOR = 5
 PROTOCOL_VERSION = 4
 # As in src/encoder/shared_payloads.hpp.
 REGION_SIZE, PAYLOAD_OFFSET = 16 << 20, 64
+VIEWER_COUNT, PLAYED_SEGMENT_COUNT = 30, 30
+FFMPEG_DURATION_S = 600
 
 
 class MessageType(IntEnum):
@@ -97,10 +101,12 @@ class Worker:
             elif message_type == MessageType.DONE:
                 return outputs
 
-    def make_segment(self, index: int, renditions: list[str], should_reopen: bool = False) -> dict[str, bytes]:
-        key = {"track": {"film": "film", "profile": "", "rendition": renditions[-1]}, "index": index}
+    def make_segment(
+        self, index: int, renditions: list[str], should_reopen: bool = False, film: str = "film", is_scanned: bool = False
+    ) -> dict[str, bytes]:
+        key = {"track": {"film": film, "profile": "", "rendition": renditions[-1]}, "index": index}
         return self.run_job(
-            {"key": key, "renditions": renditions, "run_id": "", "discard_previous_state": should_reopen}
+            {"key": key, "renditions": renditions, "run_id": "", "discard_previous_state": should_reopen, "is_scanned": is_scanned}
         )
 
     def time_segment_ms(self, index: int, renditions: list[str], should_reopen: bool = False) -> float:
@@ -118,9 +124,12 @@ class Subject:
 
     def __init__(self, program: str, film: mmap.mmap, rendition: str) -> None:
         indexer = Worker(program, "index", film)
-        index = indexer.run_job(len(film))["index"]
+        index = indexer.run_job({"source_size": len(film), "corrections": ""})["index"]
         indexer.stop()
-        cuts = json.loads(index[: index.index(b"\n")])["cuts"]
+        header = json.loads(index[: index.index(b"\n")])
+        cuts, timeline = header["cuts"], header["info"]["timeline"]
+        self.frame_duration_s = timeline["frame_rate_denominator"] / timeline["frame_rate_numerator"]
+        self.audio_rendition = next((track["id"] for track in header["info"]["alternate_audio"]), "audio-0")
         self.program, self.first_frames, self.seek_points = program, cuts["first_frames"], cuts["seek_points"]
         self.rendition = rendition
         self.worker = Worker(program, "remux" if rendition == "source" else "encode", film, index)
@@ -131,7 +140,7 @@ class Subject:
     def time_seeks(self, frame: int) -> None:
         target = bisect.bisect_right(self.first_frames, frame) - 1
         point = self.seek_points[bisect.bisect_right(self.seek_points, target) - 1]
-        both = ["audio-0", self.rendition]
+        both = [self.audio_rendition if self.rendition == "source" else "audio-0", self.rendition]
         jobs_by_name = {
             "seek point with audio": [(point, both, False)],
             "the same, film not open": [(point, both, True)],
@@ -146,10 +155,35 @@ class Subject:
             self.durations_ms.setdefault(name, []).append(sum(self.worker.time_segment_ms(*job) for job in jobs))
             self.read_counts.setdefault(name, []).append(self.worker.read_count)
 
+    def measure_playback(self, generator: random.Random, film_count: int, is_scanned: bool) -> float:
+        """Return the core-seconds per film second of viewers of `source` who take turns, in film_count open films."""
+        points = [point for point in self.seek_points if point + PLAYED_SEGMENT_COUNT < len(self.first_frames)]
+        starts = generator.sample(points, min(VIEWER_COUNT, len(points)))
+        process = psutil.Process(self.worker.process.pid)
+        initial_cpu_s = sum(process.cpu_times()[:2])
+        for offset in range(PLAYED_SEGMENT_COUNT):
+            for viewer, start in enumerate(starts):
+                film = f"film-{is_scanned}-{viewer % film_count}"
+                self.worker.make_segment(start + offset, [self.audio_rendition, "source"], False, film, is_scanned)
+        frame_count = sum(self.first_frames[start + PLAYED_SEGMENT_COUNT] - self.first_frames[start] for start in starts)
+        return float((sum(process.cpu_times()[:2]) - initial_cpu_s) / (frame_count * self.frame_duration_s))
+
+
+def measure_ffmpeg_copy(film: Path) -> float:
+    """Return the core-seconds per film second of one continuous remux to fMP4, without the cost of FFmpeg's start."""
+
+    def measure_cpu_s(duration_s: int) -> float:
+        options = f"-t {duration_s} -map 0:v:0 -map 0:a:0 -c copy -movflags frag_keyframe+delay_moov -f mp4 -".split()
+        initial_cpu_s = sum(os.times()[2:4])
+        subprocess.run(["ffmpeg", "-v", "error", "-i", film, *options], stdout=subprocess.DEVNULL, check=True)
+        return sum(os.times()[2:4]) - initial_cpu_s
+
+    return (measure_cpu_s(FFMPEG_DURATION_S + 1) - measure_cpu_s(1)) / FFMPEG_DURATION_S
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("film", type=Path, help="a film that has the source rendition and audio")
+    parser.add_argument("film", type=Path, help="a film of over 10 minutes that has the source rendition and audio")
     parser.add_argument("programs", nargs="+", help="playhead-worker programs")
     parser.add_argument("--rendition", default="source")
     parser.add_argument("--seek-count", type=int, default=300)
@@ -163,9 +197,14 @@ def main() -> None:
         frame = generator.randrange(subjects[0].first_frames[-2])
         for subject in subjects:
             subject.time_seeks(frame)
+    print(f"ffmpeg -c copy: {measure_ffmpeg_copy(arguments.film):.4f} core-seconds per film second")
     for subject in subjects:
-        subject.worker.stop()
         print(subject.program)
+        for film_count, is_scanned in [(1, False), (1, True), (VIEWER_COUNT, True)] * (arguments.rendition == "source"):
+            cost = subject.measure_playback(generator, film_count, is_scanned)
+            memory_mb = psutil.Process(subject.worker.process.pid).memory_info().rss / 1e6
+            print(f"  playback, {film_count=}, {is_scanned=}: {cost:.4f} core-seconds per film second, {memory_mb:.0f} MB")
+        subject.worker.stop()
         for name, values in subject.durations_ms.items():
             p50_ms, p99_ms = statistics.median(values), statistics.quantiles(values, n=100)[98]
             read_count = statistics.mean(subject.read_counts[name])

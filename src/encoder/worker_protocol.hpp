@@ -80,8 +80,10 @@ struct EncodeRequest {
   std::string run_id;
   /// The worker must first close the film of its previous job, whose state may derive from corrupt bytes.
   bool discard_previous_state = false;
+  /// A scan of the whole film has confirmed its index.
+  bool is_scanned = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EncodeRequest, key, renditions, run_id, discard_previous_state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EncodeRequest, key, renditions, run_id, discard_previous_state, is_scanned)
 
 /// Frames messages on a stream socket. Partial transfers are kept, so a caller may stop waiting at any time. One thread
 /// may send while another receives.

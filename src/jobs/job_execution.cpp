@@ -209,7 +209,7 @@ Task<WorkerResult> JobExecution::run_worker() {
   if (!is_successor_ && is_video()) {
     source_->prefetch(expected_range_);
   }
-  EncodeRequest request{key, request_.companions, request_.run_id, !inherit_worker_state()};
+  EncodeRequest request{key, request_.companions, request_.run_id, !inherit_worker_state(), request_.is_scanned};
   request.renditions.push_back(key.track.rendition);
   WorkerJob job{request, source_, media_};
   if (request_.load_file) {

@@ -29,6 +29,8 @@ struct SegmentJob {
   bool has_crashed = false;
   /// If false, the outputs are only returned; see SegmentJobQueue::make_unsaved_segments().
   bool is_saved = true;
+  /// As in EncodeRequest.
+  bool is_scanned = false;
 };
 
 /// The film's audio and subtitle tracks whose segments a video job has not saved. Each needs a job of its own.

@@ -32,19 +32,25 @@ auto run_within_heap_limit(const auto& job, const std::function<void()>& discard
 /// The films of a worker's latest jobs.
 class OpenFilms {
  public:
-  OpenFilms(HostConnection& host, Backend& backend, std::size_t capacity)
-      : host_(host), backend_(backend), films_(capacity) {}
+  OpenFilms(HostConnection& host, Backend& backend, OpenFilmLimits limits)
+      : host_(host), backend_(backend), heap_limit_(limits.heap_size), films_(limits.film_count) {}
 
   FilmEncoder& prepare_encoder(const EncodeRequest& request) {
     const SourceKey id(request.key.track.film, request.key.track.profile);
     if (const SourceKey previous_id = std::exchange(previous_id_, id); request.discard_previous_state) {
       films_.erase(previous_id);
+    } else if (const auto previous = previous_id == id ? std::nullopt : films_.find(previous_id)) {
+      (*previous)->encoder->release_source_bytes();
     }
     auto film = films_.find(id).value_or(nullptr);
     if (!film) {
+      close_films_above_heap_limit();
       ++opened_count_;
       film = std::make_shared<OpenFilm>(host_, backend_);
       films_.insert(id, film, 1);
+    }
+    if (request.is_scanned) {
+      film->encoder->trust_indexed_headers();
     }
     return *film->encoder;
   }
@@ -74,8 +80,19 @@ class OpenFilms {
     std::unique_ptr<FilmEncoder> encoder;
   };
 
+  void close_films_above_heap_limit() {
+    for (auto& [id, film] : films_.list_entries()) {
+      if (get_used_heap_size() <= heap_limit_) {
+        break;
+      }
+      film.reset();
+      films_.erase(id);
+    }
+  }
+
   HostConnection& host_;
   Backend& backend_;
+  std::size_t heap_limit_;
   LruCache<SourceKey, std::shared_ptr<OpenFilm>> films_;
   SourceKey previous_id_;
   std::size_t opened_count_ = 0;
@@ -95,8 +112,8 @@ std::unique_ptr<Backend> make_backend(const BackendOptions& options) {
   return options.name == "simulated" ? make_simulated_backend(options) : make_x264_backend();
 }
 
-void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::size_t open_film_count) {
-  OpenFilms films(host, backend, open_film_count);
+void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, OpenFilmLimits limits) {
+  OpenFilms films(host, backend, limits);
   while (true) {
     const auto request = host.receive_job().get<EncodeRequest>();
     const auto log_event = [&](std::string_view event, Json fields) {

@@ -6,9 +6,15 @@ namespace playhead {
 
 std::unique_ptr<Backend> make_backend(const BackendOptions& options);
 
+/// Before a worker opens a film, it closes the least recently used ones until both limits hold.
+struct OpenFilmLimits {
+  std::size_t film_count = 0;
+  std::size_t heap_size = 0;
+};
+
 /// Makes one segment or film resource after another until the host disconnects, and then throws. `slot` is for logs.
 /// The films of the latest jobs stay open.
-[[noreturn]] void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, std::size_t open_film_count);
+[[noreturn]] void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, OpenFilmLimits limits);
 
 /// Indexes one film. The outputs are its init segments and, as `media_index_rendition`, its serialized index.
 void serve_index_job(HostConnection& host, Backend& backend);

@@ -107,15 +107,16 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
 
 void add_host_commands(CLI::App& app, Arguments& arguments) {
   const auto add_pool_command = [&](const std::string& name, const std::string& description,
-                                    std::size_t open_film_count) {
+                                    OpenFilmLimits limits) {
     add_sandboxed_command(app, name, description, arguments,
-                          [&arguments, open_film_count](HostConnection& host, Backend& backend) {
-                            serve_segment_jobs(host, backend, arguments.slot, open_film_count);
+                          [&arguments, limits](HostConnection& host, Backend& backend) {
+                            serve_segment_jobs(host, backend, arguments.slot, limits);
                           })
         ->add_option("--slot", arguments.slot, "The slot of the pool, for logs");
   };
-  add_pool_command("encode", "Encode segments", 3);
-  add_pool_command("remux", "Make the segments that need no video encoder", 8);
+  add_pool_command("encode", "Encode segments", {3, maximum_heap_size});
+  // Its viewers take turns, and may each watch another film.
+  add_pool_command("remux", "Make the segments that need no video encoder", {256, 384 << 20});
   add_sandboxed_command(app, "index", "Index one film", arguments, serve_index_job);
   add_sandboxed_command(app, "scan", "Check one film's index against its whole source", arguments, serve_scan_job);
   add_sandboxed_command(app, "check", "Test the sandbox, the codecs and the CPU", arguments, serve_check);

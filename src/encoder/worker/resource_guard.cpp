@@ -18,6 +18,11 @@ std::atomic<bool> has_heap_limit_failure = false;
 
 }  // namespace
 
+std::size_t get_used_heap_size() {
+  const struct mallinfo2 heap = ::mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
 void enable_resource_guard(bool prints_error) {
   is_error_printed = prints_error;
   is_guard_enabled = true;
@@ -39,8 +44,7 @@ namespace {
 
 void* check_allocation(void* address, std::size_t size) {
   if (address == nullptr && size > 0 && is_guard_enabled) {
-    const struct mallinfo2 heap = ::mallinfo2();
-    if (size < maximum_heap_size && heap.uordblks + heap.hblkhd + size < maximum_heap_size) {
+    if (size < maximum_heap_size && get_used_heap_size() + size < maximum_heap_size) {
       exit_for_resource_shortage();
     }
     has_heap_limit_failure = true;

@@ -10,6 +10,8 @@ namespace playhead {
 /// A failure with this much heap in use is attributed to the film. The rest of the sandbox's limit holds thread stacks.
 inline constexpr std::size_t maximum_heap_size = std::size_t{3584} << 20;
 
+std::size_t get_used_heap_size();
+
 /// From now on, a failed allocation or thread creation calls exit_for_resource_shortage(), unless the allocation would
 /// exceed `maximum_heap_size`. If `prints_error`, that exit writes its cause to stderr.
 void enable_resource_guard(bool prints_error);

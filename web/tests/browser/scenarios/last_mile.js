@@ -20,7 +20,7 @@ function installRecorder() {
     const { name, startTime, requestStart, responseStart, responseEnd, responseStatus, encodedBodySize } = entry;
     const path = name.replace(/.*\/[\w.-]{40,}|\?.*/g, "");
     addTrace(`${path} (${encodedBodySize} bytes)`, startTime, requestStart, responseStart, responseEnd);
-    if (/(p|source)\/\d+\.m4s/.test(name) && responseStatus === 200 && startTime > window.action.timeMs) {
+    if (/(p|\/source)\/\d+\.m4s/.test(name) && responseStatus === 200 && startTime > window.action.timeMs) {
       window.action.segment ??= { startTime, responseStart, responseEnd };
     }
   };

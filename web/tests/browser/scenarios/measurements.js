@@ -56,7 +56,7 @@ async function readSeekTimes(frameRate) {
   const frames = window.presentedFrames.filter(({ mediaTime }) => Math.abs(mediaTime - window.targetS) < 3);
   const requests = performance.getEntriesByType("resource").filter(({ startTime }) => startTime >= window.clickedAtMs);
   const segments = requests.filter(
-    ({ name, responseStatus }) => /(p|source)\/\d+\.m4s/.test(name) && responseStatus === 200,
+    ({ name, responseStatus }) => /(p|\/source)\/\d+\.m4s/.test(name) && responseStatus === 200,
   );
   const playlist = await (await fetch(segments.at(-1).name.replace(/\d+\.m4s.*/, "index.m3u8"))).text();
   let endS = 0;

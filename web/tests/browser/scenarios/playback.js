@@ -63,7 +63,7 @@ export async function ignoreLateInitSegment(driver, { duration_s }) {
 /** The first audio segment arrives, and the viewer seeks before the first video segment does. */
 export async function seekBeforeFirstPicture(driver) {
   const refusal = { error: "hold_timeout", retryable: true, message: "not ready" };
-  await driver.mockReplies(/(p|source)\/0\.m4s/, 503, () => refusal);
+  await driver.mockReplies(/(p|\/source)\/0\.m4s/, 503, () => refusal);
   const audioSegment = driver.page.waitForResponse(
     (response) => response.ok() && response.url().includes("audio-0-source/0."),
   );

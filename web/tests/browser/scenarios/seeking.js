@@ -272,7 +272,7 @@ export async function startWithTranscode(driver) {
   await driver.limitBandwidth(8e6);
   await driver.openFilm("Auto");
   await driver.waitForText("Original", ".rendition");
-  const segment = driver.page.waitForResponse((response) => /(p|source)\/[4-9]\d\.m4s/.test(response.url()));
+  const segment = driver.page.waitForResponse((response) => /(p|\/source)\/[4-9]\d\.m4s/.test(response.url()));
   await driver.seekExactly(79);
   assert.match((await segment).url(), /0p\//);
   await driver.waitForPlayback(79);
