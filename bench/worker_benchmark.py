@@ -109,9 +109,10 @@ class Worker:
             {"key": key, "renditions": renditions, "run_id": "", "discard_previous_state": should_reopen, "is_scanned": is_scanned}
         )
 
-    def time_segment_ms(self, index: int, renditions: list[str], should_reopen: bool = False) -> float:
+    def time_segment_ms(self, *arguments: Any) -> float:
+        """arguments are those of make_segment."""
         start_time = time.perf_counter()
-        self.make_segment(index, renditions, should_reopen)
+        self.make_segment(*arguments)
         return 1000 * (time.perf_counter() - start_time)
 
     def stop(self) -> None:
@@ -141,9 +142,10 @@ class Subject:
         target = bisect.bisect_right(self.first_frames, frame) - 1
         point = self.seek_points[bisect.bisect_right(self.seek_points, target) - 1]
         both = [self.audio_rendition if self.rendition == "source" else "audio-0", self.rendition]
-        jobs_by_name = {
+        jobs_by_name: dict[str, list[tuple[Any, ...]]] = {
             "seek point with audio": [(point, both, False)],
             "the same, film not open": [(point, both, True)],
+            "the same, film scanned": [(point, both, False, "scanned", True)],
             "seek point alone": [(point, [self.rendition], False)],
             "exact seek": [(index, ["source"], False) for index in range(point, target) if self.rendition == "source"]
             + [(target, both, False)],

@@ -90,11 +90,9 @@ and only Firefox avoids it.
 
 ## What qualifies
 
-Only the first frame is decoded, since any other would cost indexing another piece. HDR is left out because the playlist would need
-`VIDEO-RANGE` and a switch to the tone-mapped ladder would be visible.
-
-`BANDWIDTH` must bound every segment, but Matroska's index gives only the size of a keyframe interval. The bound assumes
-that its shortest segment holds all of it, which is up to 7.5 times the mean. An estimate would be closer and sometimes wrong.
+Only the first frame is decoded, since any other would cost indexing another piece. HDR was at first left out, because the playlist
+needs `VIDEO-RANGE` and a switch to the tone-mapped ladder is visible. `BANDWIDTH` was at first a bound that assumed that the shortest
+segment of a keyframe interval holds all of it, which is up to 7.5 times the mean. [Both have changed](hdr-and-surround.md).
 
 ## The worker's time
 
@@ -135,3 +133,32 @@ for Matroska and 65 ms for MP4, where libavformat builds its index of every samp
 Its log calls were a tenth of that profile, but removing the log callback gained nothing measurable (63 ms before, 67 ms after, 300
 each). With the AAC encoder on a thread of its own, a seek point with audio took 21 instead of 18 ms on these contended cores, and 57 instead of 40 ms at p99.
 The two builds differ in more than that thread.
+
+## Many viewers in one worker
+
+Keeping the blocks of the current keyframe interval helps one viewer. With viewers who take turns, every segment was read and demuxed
+from its keyframe again, and every seek point decoded its keyframe to verify the index's parameter sets.
+
+| Option | Verdict |
+|---|---|
+| An index of every packet, as nginx-vod-module has for MP4 | Matroska needs a read of the whole file for it, so films that are not kept would need a second path |
+| Make a whole keyframe interval in one job, and cache it | 10 MB for each viewer |
+| Remember where the next segment begins | Chosen: an offset, a cluster's timestamp and the last 24 timestamps. Nothing is remembered after damage, so the bytes stay those of a fresh worker |
+
+For the decode, I considered a truncated keyframe. HEVC decodes garbage without an error, so only a complete frame shows wrong
+headers. Trusting the headers would bring back the bug of parameter sets that are sent once. Two sound inferences remain: an interval
+without parameter sets leaves the headers as they were, and the scan of a kept film has checked them all.
+
+8 Mbit/s with copied AC-3, keyframes 4 s apart, 20 to 30 viewers, on a loaded machine:
+
+| Change, each on top of the one before | Core-seconds per film second | Bytes read per byte made |
+|---|---|---|
+| Copied audio | 0.0082 | 2.34 |
+| Resuming, and the first inference (not timed apart) | 0.0017 | 1.30 |
+| Shared memory with the host | 0.0012 | |
+| The scan's inference | 0.0006 | |
+| `ffmpeg -c copy` | 0.0004 to 0.0006 | |
+
+The scan's inference takes a seek point from 24 to 2 ms. Opening a film is not cheaper than before. A worker instead keeps up to 256
+open, within 384 MiB of heap, and drops the source bytes of all but the current one. Thirty MP4 files of 15 minutes took 4 MB each, so
+only about a dozen of two hours fit; beyond that each job opens its film, and only an MP4 reader of our own would help.
