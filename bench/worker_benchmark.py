@@ -102,11 +102,22 @@ class Worker:
                 return outputs
 
     def make_segment(
-        self, index: int, renditions: list[str], should_reopen: bool = False, film: str = "film", is_scanned: bool = False
+        self,
+        index: int,
+        renditions: list[str],
+        should_reopen: bool = False,
+        film: str = "film",
+        is_scanned: bool = False,
     ) -> dict[str, bytes]:
         key = {"track": {"film": film, "profile": "", "rendition": renditions[-1]}, "index": index}
         return self.run_job(
-            {"key": key, "renditions": renditions, "run_id": "", "discard_previous_state": should_reopen, "is_scanned": is_scanned}
+            {
+                "key": key,
+                "renditions": renditions,
+                "run_id": "",
+                "discard_previous_state": should_reopen,
+                "is_scanned": is_scanned,
+            }
         )
 
     def time_segment_ms(self, *arguments: Any) -> float:
@@ -167,7 +178,9 @@ class Subject:
             for viewer, start in enumerate(starts):
                 film = f"film-{is_scanned}-{viewer % film_count}"
                 self.worker.make_segment(start + offset, [self.audio_rendition, "source"], False, film, is_scanned)
-        frame_count = sum(self.first_frames[start + PLAYED_SEGMENT_COUNT] - self.first_frames[start] for start in starts)
+        frame_count = sum(
+            self.first_frames[start + PLAYED_SEGMENT_COUNT] - self.first_frames[start] for start in starts
+        )
         return float((sum(process.cpu_times()[:2]) - initial_cpu_s) / (frame_count * self.frame_duration_s))
 
 
@@ -205,7 +218,9 @@ def main() -> None:
         for film_count, is_scanned in [(1, False), (1, True), (VIEWER_COUNT, True)] * (arguments.rendition == "source"):
             cost = subject.measure_playback(generator, film_count, is_scanned)
             memory_mb = psutil.Process(subject.worker.process.pid).memory_info().rss / 1e6
-            print(f"  playback, {film_count=}, {is_scanned=}: {cost:.4f} core-seconds per film second, {memory_mb:.0f} MB")
+            print(
+                f"  playback, {film_count=}, {is_scanned=}: {cost:.4f} core-seconds per film second, {memory_mb:.0f} MB"
+            )
         subject.worker.stop()
         for name, values in subject.durations_ms.items():
             p50_ms, p99_ms = statistics.median(values), statistics.quantiles(values, n=100)[98]

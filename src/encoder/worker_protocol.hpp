@@ -83,7 +83,8 @@ struct EncodeRequest {
   /// A scan of the whole film has confirmed its index.
   bool is_scanned = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EncodeRequest, key, renditions, run_id, discard_previous_state, is_scanned)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EncodeRequest, key, renditions, run_id, discard_previous_state,
+                                                is_scanned)
 
 /// Frames messages on a stream socket. Partial transfers are kept, so a caller may stop waiting at any time. One thread
 /// may send while another receives.

@@ -73,7 +73,7 @@ Task<Bytes> RemuxService::handle_request(UnsavedSegmentRequest request, RpcConte
 void RemuxService::start_job(const FilmRecord& film, const UnsavedSegmentRequest& request) {
   SegmentJob job{.key = request.key,
                  .priority = {request.is_viewer_waiting ? Urgency::waiting : Urgency::playback, rpc_.get_loop().now()},
- .is_scanned = film.is_scanned()};
+                 .is_scanned = film.is_scanned()};
   std::vector keys{job.key};
   for (const Rendition& track : film.info.alternate_audio) {
     if (const SegmentKey key{film.make_track(track.id), job.key.index};

@@ -31,7 +31,9 @@ def link(environment, hdr_film):
 
 
 def report_with_mpv(link, *options):
-    fields = "video-params/gamma video-params/primaries video-params/sig-peak audio-codec-name audio-params/channel-count"
+    fields = (
+        "video-params/gamma video-params/primaries video-params/sig-peak audio-codec-name audio-params/channel-count"
+    )
     message = "REPORT " + " ".join(f"${{={field}}}" for field in fields.split())
     common_options = "--no-config --no-ytdl --vo=null --ao=null --frames=12 --quiet".split()
     output = run_command("mpv", *common_options, f"--term-playing-msg={message}", *options, link).decode()

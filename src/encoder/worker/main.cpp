@@ -106,8 +106,7 @@ void add_reference_command(CLI::App& app, Arguments& arguments) {
 }
 
 void add_host_commands(CLI::App& app, Arguments& arguments) {
-  const auto add_pool_command = [&](const std::string& name, const std::string& description,
-                                    OpenFilmLimits limits) {
+  const auto add_pool_command = [&](const std::string& name, const std::string& description, OpenFilmLimits limits) {
     add_sandboxed_command(app, name, description, arguments,
                           [&arguments, limits](HostConnection& host, Backend& backend) {
                             serve_segment_jobs(host, backend, arguments.slot, limits);
