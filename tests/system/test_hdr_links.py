@@ -42,8 +42,9 @@ def report_with_mpv(link, *options):
     return transfer, primaries, round(203 * float(peak)), codec, int(channel_count)
 
 
-def test_mpv_reports_hdr_and_six_channels_over_hls(link):
-    assert report_with_mpv(link, "--user-agent=hls-player") == ("pq", "bt.2020", 1000, "eac3", 6)
+@pytest.mark.parametrize("user_agent", ["libmpv", "hls-player"], ids=["dash", "hls"])
+def test_mpv_reports_hdr_and_six_channels(link, user_agent):
+    assert report_with_mpv(link, f"--user-agent={user_agent}") == ("pq", "bt.2020", 1000, "eac3", 6)
 
 
 def test_mpv_gets_dts_as_six_channels_of_ac3(link):
