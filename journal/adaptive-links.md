@@ -35,6 +35,10 @@ The delay is bounded by half of the estimated buffer beyond 6 s, so a wrong gues
 clock starts when the second entry is requested, and it excludes the two entries that may be in transit. Shaka is the reason
 for two.
 
+A probe was first followed after one entry's time without a request. The simulator's stock viewer, which often loads two entries
+every 4 s, then had 28 probes start an encoder in `stray-probes`. The silence now lasts two entries. That costs a player which
+discards its buffer at a manual switch 2 s more; if the segment is saved, it costs nothing.
+
 The main defence against hopping needs no delay. An encoder runs 40 s ahead, so the rendition that a player has left has saved
 segments, and those do not pull the playhead back for 10 s. Each visit of the encoder builds a lead for the next hops.
 

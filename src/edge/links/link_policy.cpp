@@ -10,10 +10,11 @@ using enum LinkDecision::Action;
 
 /// Requests that a player makes together arrive within this time.
 constexpr Duration concurrency_window = 250ms;
-/// The jitter of a player that requests one entry per entry's duration.
+/// A player with a full buffer requests one or two entries at a time, up to this much later than they are due.
 constexpr Duration cadence_jitter = 500ms;
-/// Below the time after which Apple's player is reported to give up on a request.
 constexpr Duration max_switch_delay = 3s;
+/// For a request that may be a probe. It is below the hold of Apple's player.
+constexpr Duration max_duplicate_delay = 4500ms;
 /// The buffer that a switch keeps for the encoder's first segment and its transfer.
 constexpr double switch_reserve_s = 6;
 /// The time for which an encoder stays with a rendition while the player hops.
@@ -181,7 +182,7 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
   TimePoint time = request.received_at + concurrency_window;
   if (relation == Relation::duplicate) {
     // A player that only probes requests its next entry by then.
-    time = std::max(time, latest_->requested_at + from_seconds(latest_->end_s - latest_->start_s) + cadence_jitter);
+    time = std::max(time, latest_->requested_at + 2 * from_seconds(latest_->end_s - latest_->start_s) + cadence_jitter);
   }
   // A lower rendition is never delayed for this, because the connection may have slowed down.
   if (const auto departure = departure_times_.find(request.rendition);
@@ -189,7 +190,7 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
     time = std::max(time, departure->second + min_dwell_time);
   }
   const double buffer_s = received_end_s_ - playback_.get_position_s(request.received_at);
-  const Duration max_delay = std::min(max_switch_delay, from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
+  const Duration max_delay = std::min(relation == Relation::duplicate ? max_duplicate_delay : max_switch_delay, from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
   time = std::min(time, request.received_at + max_delay);
   // If a held request of the player's own rendition has just been answered, its successor may be on its way.
   return relation == Relation::duplicate && video_hold_ended_at_ > request.received_at + concurrency_window

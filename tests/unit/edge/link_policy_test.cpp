@@ -225,6 +225,16 @@ TEST_F(LinkPolicyTest, ProbeOfReceivedFilmTimeIsRefusedAndStartsNoEncoder) {
   EXPECT_THAT(started_renditions, ElementsAre("720p"));
 }
 
+TEST_F(LinkPolicyTest, ProbeBetweenTwoBurstsOfRequestsIsRefused) {
+  play_segments("720p", 40);
+  advance_time(2s);
+  const Request& probe = begin_request("1080p", 30);
+  advance_time(2s);
+  play_segments("720p", 2);
+  EXPECT_EQ(probe.action, refuse);
+  EXPECT_THAT(started_renditions, ElementsAre("720p"));
+}
+
 TEST_F(LinkPolicyTest, ProbeThatJustPrecedesThePlayersOwnRequestIsRefused) {
   play_segments("720p", 40);
   const Request& probe = begin_request("1080p", 40);
@@ -246,9 +256,9 @@ TEST_F(LinkPolicyTest, SavedProbeAnywhereMovesNothing) {
   EXPECT_THAT(started_renditions, ElementsAre("720p"));
 }
 
-TEST_F(LinkPolicyTest, PlayerThatReplacesItsBufferIsServedWithinThreeSeconds) {
+TEST_F(LinkPolicyTest, PlayerThatReplacesItsBufferIsDelayedOnce) {
   play_segments("360p", 40);
-  EXPECT_LE(fetch_segment("1080p", 28).delay, 3s);
+  EXPECT_LE(fetch_segment("1080p", 28).delay, 4500ms);
   EXPECT_EQ(fetch_segment("1080p", 29).delay, Duration());
 }
 
