@@ -190,7 +190,8 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
     time = std::max(time, departure->second + min_dwell_time);
   }
   const double buffer_s = received_end_s_ - playback_.get_position_s(request.received_at);
-  const Duration max_delay = std::min(relation == Relation::duplicate ? max_duplicate_delay : max_switch_delay, from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
+  const Duration max_delay = std::min(relation == Relation::duplicate ? max_duplicate_delay : max_switch_delay,
+                                      from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
   time = std::min(time, request.received_at + max_delay);
   // If a held request of the player's own rendition has just been answered, its successor may be on its way.
   return relation == Relation::duplicate && video_hold_ended_at_ > request.received_at + concurrency_window

@@ -47,7 +47,8 @@ struct LinkDecision {
 /// - The link has one playhead in one rendition, so it never needs two encoders.
 /// - The playhead never leaves a segment for which a request is held, so each reposition yields a segment or follows a
 ///   disconnection.
-/// - A request in another rendition waits for at most 4.5 s, and for at most half of the buffer beyond a reserve, before
+/// - A request in another rendition waits for at most 4.5 s, and for at most half of the buffer beyond a reserve,
+/// before
 ///   the playhead follows it. If the player goes on in its own rendition meanwhile, the request is refused as a probe.
 /// - A request for a saved segment is served at once.
 ///
