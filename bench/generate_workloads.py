@@ -461,10 +461,13 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--hosts", type=int, default=6, help="host count of premiere, evening-* and sites-*")
+    parser.add_argument("--stock", action="store_true", help="give every second viewer a stock player")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     for name, generate in list_generators(arguments.hosts).items():
         workload = {"name": name, "seed": arguments.seed, **generate(random.Random(arguments.seed))}
+        for viewer in workload["viewers"][1::2] if arguments.stock else []:
+            viewer["player"] = "stock"
         (arguments.output_directory / f"{name}.json").write_text(json.dumps(workload) + "\n")
 
 

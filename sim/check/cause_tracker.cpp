@@ -6,6 +6,9 @@ namespace playhead::sim {
 namespace {
 
 constexpr double expiry_s = 60;
+/// A stock player that has requested nothing for this long has paused, left or stalled. A host may conclude that until
+/// the buffer that it assumes would have run out.
+constexpr Interval<double> inferred_stop_age_s{3, 22};
 
 bool is_expiry_age(double age_s) { return age_s >= expiry_s - 1 && age_s <= expiry_s + max_recovery_s; }
 
@@ -100,8 +103,18 @@ bool CauseTracker::has_waiting_viewer(const TrackKey& track) const {
 
 bool CauseTracker::has_changed_statement(const TrackKey& track, double time, double window_s) const {
   const auto film = films_.find(track.film);
-  return film != films_.end() && film->second.change_times.contains(track.rendition) &&
-         time - film->second.change_times.at(track.rendition) <= window_s;
+  if (film == films_.end()) {
+    return false;
+  }
+  const auto has_stopped = [&](const Viewing& viewing) {
+    const Json& statement = viewing.changed_statement;
+    const double age_s = time - viewing.last_statement_time;
+    return statement.contains("is_inferred") && statement.at("rendition") == track.rendition.value &&
+           age_s > inferred_stop_age_s.begin && age_s <= inferred_stop_age_s.end + window_s;
+  };
+  return (film->second.change_times.contains(track.rendition) &&
+          time - film->second.change_times.at(track.rendition) <= window_s) ||
+         std::ranges::any_of(film->second.viewings | std::views::values, has_stopped);
 }
 
 bool CauseTracker::Viewing::is_expiring(double time) const {

@@ -16,7 +16,7 @@ class CauseTracker {
   void observe(const Event& event);
 
   /// Returns whether a viewer of `track` opened, closed, changed its statement or switched to another rendition in the
-  /// `window_s` before `time`.
+  /// `window_s` before `time`. A stock player's statements are its requests for playback, and their end.
   bool has_changed_statement(const TrackKey& track, double time, double window_s) const;
   bool has_expiry(const FilmId& film, double time) const;
   /// Returns whether a viewer of `track` has stated that it waits or switches.

@@ -115,7 +115,9 @@ class HoldCheck : public Observer {
  private:
   static bool is_final_refusal(const Event& request) {
     const int status = request.get<int>("status");
-    return status >= 300 && status != 503 && !request.is_refusal("viewing_closed");
+    // A link ends a hold with a redirect to the same URL.
+    const bool is_retry_redirect = status == 307 && request.fields.contains("error");
+    return status >= 300 && status != 503 && !is_retry_redirect && !request.is_refusal("viewing_closed");
   }
 
   std::map<int, double> paused_until_;

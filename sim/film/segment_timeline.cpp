@@ -28,7 +28,7 @@ SegmentIndex SegmentTimeline::find_seek_point(SegmentIndex index) const {
   return index;
 }
 
-bool SegmentTimeline::matches_playlist(std::string_view playlist) const {
+bool SegmentTimeline::matches_playlist(std::string_view playlist, bool has_intervals) const {
   constexpr std::string_view tag = "#EXTINF:";
   std::vector<std::int32_t> first_frames{0};
   double end_s = 0;
@@ -44,7 +44,12 @@ bool SegmentTimeline::matches_playlist(std::string_view playlist) const {
     end_s += duration_s;
     first_frames.push_back(static_cast<std::int32_t>(std::lround(end_s * frames_per_second_)));
   }
-  return first_frames == first_frames_;
+  const auto begins_interval = [this](std::int32_t frame) {
+    const auto found = std::ranges::lower_bound(first_frames_, frame);
+    return found != first_frames_.end() && *found == frame && is_seek_point(SegmentIndex(found - first_frames_.begin()));
+  };
+  return has_intervals ? first_frames.back() == first_frames_.back() && std::ranges::all_of(first_frames, begins_interval)
+                       : first_frames == first_frames_;
 }
 
 }  // namespace playhead::sim

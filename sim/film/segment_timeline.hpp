@@ -31,8 +31,8 @@ class SegmentTimeline {
   /// Returns the last seek point at or before `index`.
   SegmentIndex find_seek_point(SegmentIndex index) const;
   /// Returns whether the #EXTINF durations of a media playlist are those of this timeline, to the nearest frame, and
-  /// each segment that it marks as a seek point is one.
-  bool matches_playlist(std::string_view playlist) const;
+  /// each segment that it marks as a seek point is one. With `has_intervals`, its entries instead begin at seek points.
+  bool matches_playlist(std::string_view playlist, bool has_intervals = false) const;
 
  private:
   double frames_per_second_ = 1;

@@ -1,6 +1,8 @@
 #include "sim/viewer/player.hpp"
 
 #include "core/hash.hpp"
+#include "sim/viewer/link_client.hpp"
+#include "sim/viewer/viewing_client.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -21,10 +23,24 @@ std::ptrdiff_t get_quality_rank(const RenditionId& rendition) {
 }  // namespace
 
 Player::Player(ViewerContext& context, const ViewerSpec& spec, std::uint64_t seed)
-    : context_(context),
-      spec_(spec),
-      random_(compute_checksum(spec.id, seed)),
-      client_(context, spec, random_, [this] { return describe_playhead(); }) {}
+    : context_(context), spec_(spec), random_(compute_checksum(spec.id, seed)) {}
+
+std::unique_ptr<PlayerClient> Player::make_client() {
+  const auto describe = [this] { return describe_playhead(); };
+  if (spec_.is_stock) {
+    return std::make_unique<LinkClient>(context_, spec_, random_, describe,
+                                        std::bind_front(&Player::record_selection, this));
+  }
+  return std::make_unique<ViewingClient>(context_, spec_, random_, describe);
+}
+
+void Player::record_selection(const RenditionId& rendition) {
+  const bool has_changed = rendition != get_fetched_rendition();
+  selected_rendition_ = rendition;
+  if (has_changed) {
+    observe_awaited_segment();
+  }
+}
 
 Task<> Player::perform_actions(TimePoint start_time) {
   for (const Action& action : spec_.actions) {
@@ -45,7 +61,7 @@ void Player::perform_action(const Action& action) {
       stop(true);
       is_open_ = true;
       rendition_ = requested_rendition_ = action.rendition;
-      client_.open(action.tolerance_s);
+      client_->open(action.tolerance_s);
       seek(action.position_s, action);
       break;
     case ActionType::seek:
@@ -74,17 +90,17 @@ void Player::perform_action(const Action& action) {
       break;
     case ActionType::probe:
       for (const RenditionId& rendition : action.renditions) {
-        client_.probe_rendition(rendition, action.depth, current_index_);
+        client_->probe_rendition(rendition, action.depth, current_index_);
       }
       break;
     case ActionType::stale_request:
-      client_.send_stale_requests(rendition_, current_index_);
+      client_->send_stale_requests(rendition_, current_index_);
       break;
     case ActionType::replay_statement:
-      client_.replay_statement();
+      client_->replay_statement();
       break;
     case ActionType::stray_request:
-      client_.send_stray_request(rendition_, film_.timeline.find_segment(action.position_s));
+      client_->send_stray_request(get_fetched_rendition(), film_.timeline.find_segment(action.position_s));
       break;
   }
 }
@@ -106,7 +122,7 @@ void Player::stop(bool tells_host) {
   segment_end_timer_ = {};
   heartbeat_timer_ = {};
   fallback_end_timer_ = {};
-  client_.stop(tells_host);
+  client_->stop(tells_host);
 }
 
 void Player::seek(double position_s, const Action& action) {
@@ -127,7 +143,8 @@ void Player::set_position(double position_s) {
 void Player::switch_rendition(const Action& action) {
   rendition_ = requested_rendition_ = action.rendition;
   fallback_end_timer_ = {};
-  SegmentIndex takeover = current_index_;
+  // A stock player keeps its buffer.
+  SegmentIndex takeover = spec_.is_stock ? get_buffer_end() : current_index_;
   while (takeover < get_buffer_end() && (film_.timeline.get_segment_start_s(takeover) < position_s_ + switch_lead_s ||
                                          find_first_needed_segment(takeover) != takeover)) {
     ++takeover;
@@ -136,7 +153,7 @@ void Player::switch_rendition(const Action& action) {
   needed_from_s_ = film_.timeline.get_segment_start_s(takeover);
   begin_wait(action);
   restart_fetching(action);
-  client_.probe_rendition(rendition_, ProbeDepth::init, {});
+  client_->probe_rendition(rendition_, ProbeDepth::init, {});
 }
 
 SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
@@ -145,10 +162,11 @@ SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
 
 void Player::begin_wait(const Action& action) {
   finish_wait(false);
+  selected_rendition_.reset();
   if (get_buffer_end().value < film_.timeline.get_segment_count()) {
     wait_.emplace(context_.loop, Json{{"kind", get_name(action.type)},
                                       {"start_time", get_unix_time_s()},
-                                      {"has_tolerance", action.tolerance_s > 0}});
+                                      {"has_tolerance", action.tolerance_s > 0 && !spec_.is_stock}});
     observe_awaited_segment();
     if (action.tolerance_s > 0) {
       wait_->fields["best_floor_s"] = context_.find_best_floor_s(
@@ -162,7 +180,7 @@ void Player::fall_back(const std::vector<RenditionId>& offered) {
     return std::ranges::count(offered, name, &RenditionId::value) > 0 && name != rendition_.value &&
            (name != source_rendition_name || film_.has_source_rendition);
   });
-  if (spec_.accepts_lower_rendition && best != rendition_names.end()) {
+  if ((spec_.accepts_lower_rendition || spec_.is_stock) && best != rendition_names.end()) {
     append_rendition(RenditionId(std::string(*best)));
     fallback_end_timer_ = context_.loop.schedule(context_.loop.now() + fallback_duration, [this] {
       if (rendition_ != requested_rendition_) {
@@ -174,7 +192,7 @@ void Player::fall_back(const std::vector<RenditionId>& offered) {
 
 void Player::append_rendition(const RenditionId& rendition) {
   rendition_ = rendition;
-  client_.probe_rendition(rendition_, ProbeDepth::init, {});
+  client_->probe_rendition(rendition_, ProbeDepth::init, {});
   if (is_choosing_start_) {
     return;
   }
@@ -197,7 +215,7 @@ void Player::restart_fetching(const Action& action) {
 void Player::observe_awaited_segment() {
   if (wait_) {
     observe_download(*wait_);
-    wait_->describe_swarm = context_.observe_swarm(spec_.film_index, rendition_, get_buffer_end());
+    wait_->describe_swarm = context_.observe_swarm(spec_.film_index, get_fetched_rendition(), get_buffer_end());
   }
   if (stall_) {
     observe_download(*stall_);
@@ -207,7 +225,7 @@ void Player::observe_awaited_segment() {
 void Player::observe_download(Interruption& interruption) {
   const SegmentIndex index = get_buffer_end();
   const SegmentIndex first_index = find_first_needed_segment(index);
-  interruption.fields.update({{"rendition", rendition_}, {"first_index", first_index}, {"index", index}});
+  interruption.fields.update({{"rendition", get_fetched_rendition()}, {"first_index", first_index}, {"index", index}});
   interruption.download.start_sampling(context_.make_download_probe(spec_.film_index, {first_index, index + 1}));
 }
 
@@ -225,8 +243,8 @@ void Player::record_interruption(std::string_view event, std::optional<Interrupt
 Task<> Player::choose_start(const Action& action, std::stop_token stop) {
   const bool is_open = action.type == ActionType::open;
   const double position_s =
-      co_await (is_open ? client_.wait_for_opened_position(stop)
-                        : client_.query_seek_point(rendition_, position_s_, action.tolerance_s, stop));
+      co_await (is_open ? client_->wait_for_opened_position(stop)
+                        : client_->query_seek_point(rendition_, position_s_, action.tolerance_s, stop));
   if (stop.stop_requested()) {
     co_return;
   }
@@ -251,7 +269,7 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
   }
   for (SegmentIndex index = find_first_needed_segment(get_buffer_end());
        !stop.stop_requested() && index < get_buffer_end(); ++index) {
-    co_await client_.fetch_segment(rendition_, index, on_offer, stop);
+    co_await client_->fetch_segment(rendition_, index, on_offer, stop);
   }
   while (!stop.stop_requested() && get_buffer_end().value < film_.timeline.get_segment_count()) {
     if (!wait_ && !buffer_.empty() &&
@@ -259,10 +277,11 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
       co_await buffer_drained_.wait(no_deadline, stop);
       continue;
     }
-    co_await client_.fetch_segment(rendition_, get_buffer_end(), on_offer, stop);
+    co_await client_->fetch_segment(rendition_, get_buffer_end(), on_offer, stop);
     update_position();
     finish_wait(true);
-    buffer_.push_back({rendition_, get_quality_rank(rendition_) > get_quality_rank(requested_rendition_)});
+    const RenditionId& fetched = get_fetched_rendition();
+    buffer_.push_back({fetched, get_quality_rank(fetched) > get_quality_rank(requested_rendition_)});
     if (buffer_.size() == 1) {
       finish_stall();
       position_s_ = film_.timeline.get_segment_start_s(current_index_);
@@ -331,7 +350,7 @@ void Player::begin_stall() {
 
 void Player::state_playhead(bool raises_generation, double position_error_s) {
   position_error_s_ = position_error_s;
-  client_.state_playhead(raises_generation);
+  client_->state_playhead(raises_generation);
   schedule_heartbeat();
 }
 

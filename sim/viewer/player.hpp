@@ -1,9 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <random>
 
 #include "sim/viewer/download_sampler.hpp"
-#include "sim/viewer/viewing_client.hpp"
+#include "sim/viewer/player_client.hpp"
 
 namespace playhead::sim {
 
@@ -17,7 +18,7 @@ class Player {
   /// Stops all traffic, after closing the viewing if `tells_host`, and records what was in progress.
   void stop(bool tells_host);
   /// Returns the host that the viewer is using, or -1.
-  int get_host_index() const { return client_.get_host_index(); }
+  int get_host_index() const { return client_->get_host_index(); }
 
  private:
   /// A wait or a stall.
@@ -35,6 +36,10 @@ class Player {
     bool is_fallback = false;
   };
 
+  std::unique_ptr<PlayerClient> make_client();
+  void record_selection(const RenditionId& rendition);
+  /// A stock player may fetch a lower rendition than `rendition_`.
+  const RenditionId& get_fetched_rendition() const { return selected_rendition_ ? *selected_rendition_ : rendition_; }
   void perform_action(const Action& action);
   void seek(double position_s, const Action& action);
   void set_position(double position_s);
@@ -74,7 +79,7 @@ class Player {
   const ViewerSpec& spec_;
   const ViewedFilm& film_ = context_.films[spec_.film_index];
   std::mt19937_64 random_;
-  ViewingClient client_;
+  std::unique_ptr<PlayerClient> client_ = make_client();
 
   bool is_open_ = false;
   bool is_paused_ = false;
@@ -88,6 +93,8 @@ class Player {
   RenditionId rendition_;
   /// It differs from `rendition_` after a fallback.
   RenditionId requested_rendition_;
+  /// That of a stock player's latest request.
+  std::optional<RenditionId> selected_rendition_;
   std::optional<double> needed_from_s_;
   SegmentIndex current_index_;
   /// From `current_index_` on.

@@ -1,17 +1,11 @@
 #include "sim/viewer/viewing_client.hpp"
 
-#include "core/hash.hpp"
 #include "core/linked_stop_source.hpp"
-#include "core/segment_key.hpp"
 
 namespace playhead::sim {
 namespace {
 
 constexpr Duration statement_timeout = 1s;
-constexpr Duration segment_timeout = 10s;
-/// A request that the player has given up stays open this long, so that the checker sees a hold of over 15 s.
-constexpr Duration observation_timeout = 16s;
-constexpr Duration retry_delay = 250ms;
 /// A viewing is replaced when all its hosts have failed and none has succeeded for this long.
 constexpr Duration reopen_timeout = 2s;
 
@@ -19,7 +13,7 @@ constexpr Duration reopen_timeout = 2s;
 
 ViewingClient::ViewingClient(ViewerContext& context, const ViewerSpec& spec, std::mt19937_64& random,
                              std::function<Statement()> describe_playhead)
-    : context_(context), spec_(spec), random_(random), describe_playhead_(std::move(describe_playhead)) {
+    : PlayerClient(context, spec), random_(random), describe_playhead_(std::move(describe_playhead)) {
   context.loop.spawn(maintain_viewing());
 }
 
@@ -110,11 +104,7 @@ Task<bool> ViewingClient::open_viewing() {
               .base_urls = reply.body.at("base_urls"),
               .opened_position_s = statement.position_s,
               .generation = reply.body.at("generation").get<Generation>()};
-  std::vector<int> host_indexes;
-  std::ranges::transform(viewing_->base_urls, std::back_inserter(host_indexes),
-                         std::bind_front(&ViewingClient::find_host_index, this));
-  context_.recorder.record_event("opened",
-                                 {{"viewer_id", spec_.id}, {"viewer", viewing_->key}, {"hosts", host_indexes}});
+  record_opening(viewing_->base_urls);
   record_statement(Statement{
       .generation = viewing_->generation, .position_s = statement.position_s, .rendition = statement.rendition});
   if (has_pending_seek_) {
@@ -151,12 +141,6 @@ Task<bool> ViewingClient::send_statement() {
   co_return !viewing_ || reply.is_success ||
       (reply.error == "restate_required" ? restate_token.empty()
                                          : viewing_->failure_count < viewing_->base_urls.size());
-}
-
-void ViewingClient::record_statement(const Json& statement) {
-  Json fields = {{"viewer_id", spec_.id}, {"viewer", viewing_->key}, {"film", film_}};
-  fields.update(statement);
-  context_.recorder.record_event("statement", std::move(fields));
 }
 
 void ViewingClient::handle_reply(const Reply& reply, bool is_statement) {
@@ -203,8 +187,7 @@ void ViewingClient::abandon_viewing(bool tells_host) {
 
 void ViewingClient::abort_requests() { std::exchange(host_changed_, {}).request_stop(); }
 
-Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index,
-                                    std::function<void(const std::vector<RenditionId>&)> on_offer,
+Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer,
                                     std::stop_token stop) {
   EventLoop& loop = context_.loop;
   while (true) {
@@ -233,15 +216,7 @@ void ViewingClient::probe_rendition(const RenditionId& rendition, ProbeDepth dep
   if (!viewing_) {
     return;
   }
-  const auto request_file = [&](std::string_view name, Json fields) {
-    const std::string url = fmt::format("{}/{}/{}", viewing_->get_base_url(), rendition, name);
-    fields["rendition"] = rendition;
-    start_task(context_.loop, send_request({.target = url}, std::move(fields), observation_timeout));
-  };
-  request_file("index.m3u8", {{"kind", "playlist"}});
-  if (depth >= ProbeDepth::init) {
-    request_file("init.mp4", {{"kind", "init"}, {"index", init_segment_index}});
-  }
+  request_headers(viewing_->get_base_url(), rendition, depth);
   if (depth >= ProbeDepth::segment) {
     start_task(context_.loop,
                request_segment(viewing_->get_base_url(), rendition, index, viewing_->generation, "probe"));
@@ -284,45 +259,6 @@ Task<ViewingClient::Reply> ViewingClient::request_segment(const std::string& bas
                        {"index", index},
                        {"generation", generation}},
                       observation_timeout, std::move(stop));
-}
-
-Task<ViewingClient::Reply> ViewingClient::send_request(HttpRequest request, Json fields, Duration timeout,
-                                                       std::stop_token stop) {
-  fields.update({{"viewer_id", spec_.id},
-                 {"film", film_},
-                 {"host_index", find_host_index(request.target)},
-                 {"sent_time", get_unix_time_s()},
-                 {"status", 0}});
-  fields.emplace("viewer", viewing_ ? viewing_->key : "");
-  if (!request.body.empty()) {
-    request.headers["Content-Type"] = "application/json";
-  }
-  Reply reply{.body = Json::object()};
-  try {
-    const HttpResponse response = co_await context_.http.send(std::move(request), timeout, std::move(stop));
-    fields["status"] = response.status;
-    reply.is_success = response.status / 100 == 2;
-    if (reply.is_success && fields.contains("index")) {
-      fields["checksum"] = compute_checksum(response.body.view());
-    } else if (reply.is_success && fields.at("kind") == "playlist") {
-      fields["matches_timeline"] = timeline_.matches_playlist(response.body.view());
-    } else if (Json body = Json::parse(response.body.view(), nullptr, false); body.is_object()) {
-      reply.body = std::move(body);
-      reply.error = reply.body.value("error", "");
-    }
-  } catch (const Error& error) {
-    reply.error = get_error_name(error.get_code());
-  }
-  if (!reply.error.empty()) {
-    fields["error"] = reply.error;
-  }
-  context_.recorder.record_event("request", std::move(fields));
-  co_return reply;
-}
-
-int ViewingClient::find_host_index(std::string_view url) const {
-  const std::string_view origin = url.substr(0, url.find("/v1/"));
-  return static_cast<int>(std::ranges::find(context_.host_urls, origin) - context_.host_urls.begin());
 }
 
 }  // namespace playhead::sim

@@ -29,8 +29,13 @@ std::vector<ReachableRange> list_reachable_ranges(const ViewerSpec& viewer, doub
     const double end_s = action + 1 == viewer.actions.end() ? duration_s : action[1].at_s;
     positions_s.end += std::max(0.0, end_s - action->at_s) * speed;
     if (!rendition.value.empty()) {
-      ranges.push_back(
-          {rendition, {positions_s.begin, positions_s.end + std::max(viewer.buffer_s, planning_horizon_s * speed)}});
+      const Interval<double> range_s{positions_s.begin,
+                                     positions_s.end + std::max(viewer.buffer_s, planning_horizon_s * speed)};
+      for (const std::string_view name : rendition_names) {
+        if (viewer.is_stock || name == rendition.value) {
+          ranges.push_back({RenditionId(std::string(name)), range_s});
+        }
+      }
     }
   }
   return ranges;

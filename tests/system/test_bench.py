@@ -134,6 +134,23 @@ def test_kept_film_plays_without_its_swarm_after_approximate_skips(tmp_path):
     assert summary["unserved_count"] == summary["swarm"]["downloaded_bytes"] == 0
 
 
+def test_stock_viewer_seeks_and_switches_on_an_adaptive_link(tmp_path):
+    film = make_release_film(is_kept=True, duration_s=2000, size_bytes=1_000_000_000)
+    actions = [
+        {"at_s": 0, "type": "open", "position_s": 900, "rendition": "480p"},
+        {"at_s": 5, "type": "seek", "position_s": 1500},
+        {"at_s": 9, "type": "probe", "renditions": ["720p"], "depth": "init"},
+        {"at_s": 10, "type": "switch", "rendition": "360p"},
+    ]
+    summary = run_one_viewer(
+        tmp_path, film, [], viewers=[{"id": "viewer", "film": "film", "player": "stock", "actions": actions}]
+    )
+
+    assert summary["waits"]["open"]["count"] == 1 and summary["waits"]["all"]["count"] == 2
+    assert summary["checked_segment_count"] > 10
+    assert '"kind":"statement"' not in (tmp_path / "output/history.jsonl").read_text()
+
+
 def test_refused_viewer_moves_to_a_lower_rendition(tmp_path):
     viewers = [
         {

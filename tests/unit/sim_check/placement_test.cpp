@@ -41,6 +41,21 @@ TEST_F(PlacementTest, AHeartbeatIsNoCause) {
   expect_violation("the logged cause did not occur");
 }
 
+TEST_F(PlacementTest, AStockPlayersSilenceIsACauseOnlyUntilItsBufferHasRunOut) {
+  add_statement(10, {{"position_s", 40}, {"is_inferred", true}});
+  add_placement(25, {{"cause", "statement"}});
+  add_placement(40, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, AStockPlayersSteadyRequestsAreNoCause) {
+  for (int time = 10; time <= 20; time += 2) {
+    add_statement(time, {{"position_s", 30 + time}, {"is_inferred", true}});
+  }
+  add_placement(20.1, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(PlacementTest, AStatementOverOneSecondFromTheClockedPositionIsACause) {
   add_statement(20, {{"position_s", 21.1}});
   add_placement(20.1, {{"cause", "statement"}});
