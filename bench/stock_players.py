@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import subprocess
 import time
@@ -78,7 +79,7 @@ class Vlc:
         self._process = subprocess.Popen(
             f"{launcher} vlc {options}".split(),
             stdin=subprocess.PIPE,
-            stdout=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
         )
@@ -90,6 +91,13 @@ class Vlc:
 
     def seek(self, position_s: float) -> None:
         self._run_until_picture(f"seek {round(position_s)}")
+
+    def get_position_s(self) -> float | None:
+        """Return whole seconds, or None if nothing is playing."""
+        print("get_time", file=self._process.stdin, flush=True)
+        replies = (re.fullmatch(r"(?:> )+(\d*)\s*", line) for line in self._process.stdout or [])
+        seconds = next(reply[1] for reply in replies if reply)
+        return float(seconds) if seconds else None
 
     def close(self) -> None:
         self._process.kill()

@@ -398,6 +398,28 @@ paths:
         "200": {$ref: "#/components/responses/Object"}
         default: *error
 
+  /v1/hosts/{host}/retire:
+    post:
+      summary: Start a host's retirement, and read its progress
+      description: Repeat it until `is_complete`. The last reachable host that is not draining gets `conflict`.
+      security: *admin
+      parameters: [{name: host, in: path, required: true, schema: {type: string}, example: "10.0.0.9:8080"}]
+      responses:
+        "200":
+          description: What still depends on the host.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  is_complete: {type: boolean}
+                  viewer_count: {type: integer}
+                  owned_film_count: {type: integer}
+                  run_count: {type: integer}
+                  uncopied_film_count: {type: integer}
+                  uncopied_segment_count: {type: integer}
+        default: *error
+
   /v1/health:
     get:
       summary: Read the health of the whole fleet
@@ -696,6 +718,16 @@ paths:
         - {name: audio, in: query, description: The only audio track that an HLS playlist lists., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
+        default: *error
+
+  /v1/viewings/{viewing_id}/steering.json:
+    parameters: *viewing
+    get:
+      summary: Get the HLS content steering manifest that a link's master playlist names
+      parameters:
+        - {name: hosts, in: query, required: true, description: The host of each pathway., schema: {type: string}, example: "10.0.0.7:8080,10.0.0.8:8080"}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
         default: *error
 
   /v1/viewings/{viewing_id}/gap.vtt:

@@ -21,6 +21,7 @@ void add_link_command(CLI::App& app);
 /// Registers viewers and revoke.
 void add_access_commands(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_retire_command(CLI::App& app);
 /// Registers catalogue.
 void add_fleet_commands(CLI::App& app);
 

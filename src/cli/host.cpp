@@ -304,7 +304,8 @@ class Host {
               library_, indexes_, coordination_.get_owner_client(), secrets_, config_.edge,
               [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
               std::bind_front(&FilmSourceManager::read_stored, &source_manager_),
-              StateFiles(storage_.get_disk(), config_.data_directory)}};
+              StateFiles(storage_.get_disk(), config_.data_directory),
+              std::bind_front(&Cluster::begin_drain, &cluster_)}};
 };
 
 [[noreturn]] void restart_program(const Config& config) {

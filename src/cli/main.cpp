@@ -31,6 +31,7 @@ int run_command(int argc, char** argv) {
   add_link_command(app);
   add_access_commands(app);
   add_status_command(app);
+  add_retire_command(app);
   add_fleet_commands(app);
   try {
     app.parse(argc, argv);

@@ -10,6 +10,7 @@
 #include "edge/admin/import_pacer.hpp"
 #include "edge/admin/library_api.hpp"
 #include "edge/admin/preparation_api.hpp"
+#include "edge/admin/retirement_api.hpp"
 #include "edge/admin/status_api.hpp"
 #include "edge/admin/trash_api.hpp"
 #include "edge/links/content_steering.hpp"
@@ -113,6 +114,7 @@ struct Edge::Parts {
         {"POST", "/v1/catalogue", admin, with_context(&restore_catalogue)},
         {"GET", "/v1/hosts", admin, bind_front(&StatusApi::list_hosts, &status_api)},
         {"DELETE", "/v1/hosts/{host}", admin, bind_front(&HealthApi::forget_host, &health_api)},
+        {"POST", "/v1/hosts/{host}/retire", admin, bind_front(&RetirementApi::retire_host, &retirement_api)},
         {"GET", "/v1/health", admin, bind_front(&HealthApi::get_fleet_health, &health_api)},
         {"GET", "/v1/films/{film_id}/saved", admin, bind_front(&HealthApi::list_saved_segments, &health_api)},
         {"GET", "/v1/servers", viewer, bind_front(&StatusApi::list_servers, &status_api)},
@@ -123,6 +125,11 @@ struct Edge::Parts {
         {"GET", "/{page}", anonymous, get_page},
         {"GET", "/assets/{file}", anonymous, get_page},
     };
+    for (Route& route : routes) {
+      if (route.path.starts_with(viewing + "/")) {
+        route.handler = bind_front(&RetirementApi::track_and_handle, &retirement_api, std::move(route.handler));
+      }
+    }
     return routes;
   }
 
@@ -158,6 +165,8 @@ struct Edge::Parts {
                        viewings, access,          host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
                        std::bind_front(&StatusApi::report_health, &status_api)};
+  RetirementApi retirement_api{rpc,          host.membership,  host.segments,
+                               host.library, host.begin_drain, host.describe_roles};
   ImportPacer import_pacer{host.loop, viewings, host.options.hold_timeout};
   Router router{access, list_routes()};
 };

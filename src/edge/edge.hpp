@@ -36,6 +36,8 @@ struct EdgeDependencies {
   std::function<Task<Bytes>(FilmId, ByteRange, std::stop_token)> read_stored;
   /// Without it, a restart forgets the closed viewings and the responses that it cuts short.
   std::optional<StateFiles> state_files;
+  /// See RetirementApi.
+  std::function<Task<>()> begin_drain;
   /// See ViewingApi.
   std::function<std::string(std::size_t)> generate_bytes = &generate_random_bytes;
 };

@@ -9,6 +9,8 @@ constexpr Duration preparation_lease = 60s;
 /// Each part of a preparation is a run, which another idle host can take. All read the source from the owner.
 constexpr std::int64_t maximum_preparation_part_count = 4;
 constexpr std::int64_t minimum_preparation_part_size = 64;
+/// A sequence number from here on is a Unix time in microseconds, as in the statements of a link.
+constexpr std::int64_t minimum_clocked_sequence = 1'000'000'000'000'000;
 /// A check visits every playhead.
 constexpr Duration expiry_check_interval = 2s;
 /// Orders preparation after the speculative demands of paused viewers, whose deadlines are real times.
@@ -111,9 +113,12 @@ std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition
   return demands;
 }
 
-bool FilmDemand::NewestPlayhead::is_withdrawn_by(const PlayheadBatch& batch, const Statement& statement) const {
-  return batch.edge == edge && playhead.statement.is_newer_than(statement) &&
-         TimePoint(std::chrono::milliseconds(batch.token.time_ms)) > received_at;
+bool FilmDemand::NewestPlayhead::is_withdrawn_by(const PlayheadBatch& batch, const Playhead& next) const {
+  if (!playhead.statement.is_newer_than(next.statement)) {
+    return false;
+  }
+  return batch.edge == edge ? TimePoint(std::chrono::milliseconds(batch.token.time_ms)) > received_at
+                            : next.statement.sequence >= minimum_clocked_sequence && next.stated_at > received_at;
 }
 
 void FilmDemand::renew_playhead(const PlayheadBatch& batch, const ViewerKey& viewer, Playhead playhead) {
@@ -122,11 +127,13 @@ void FilmDemand::renew_playhead(const PlayheadBatch& batch, const ViewerKey& vie
   Lease& lease = entry->second;
   lease.expires_at = now + playhead_lease;
   lease.edges.insert(batch.edge);
-  if (lease.is_closed) {
+  if (lease.is_closed || (batch.edge == lease.withdrawn.edge && batch.edge != lease.newest.edge &&
+                          playhead.statement.sequence == lease.withdrawn.playhead.statement.sequence)) {
     return;
   }
-  const bool is_withdrawn = lease.newest.is_withdrawn_by(batch, playhead.statement);
+  const bool is_withdrawn = lease.newest.is_withdrawn_by(batch, playhead);
   if (is_withdrawn) {
+    lease.withdrawn = lease.newest;
     playhead.was_established |= lease.newest.playhead.is_established();
     record_cause(playheads_.erase_playhead(viewer), {"statement", viewer});
   }

@@ -36,9 +36,9 @@ class FilmDemand {
     HostId edge;
     TimePoint received_at;
 
-    /// Returns whether `batch` has an older `statement`, although `edge` sent it later. The edge has then lost the
-    /// viewing and numbers its statements anew, which for a link happens by a clock that may have been set back.
-    bool is_withdrawn_by(const PlayheadBatch& batch, const Statement& statement) const;
+    /// Returns whether `batch` has a lower-numbered statement that was made later. A link's statements are numbered by
+    /// its home's clock, which may have been set back before a restart, or be behind that of the previous home.
+    bool is_withdrawn_by(const PlayheadBatch& batch, const Playhead& next) const;
   };
 
   struct Lease {
@@ -46,6 +46,8 @@ class FilmDemand {
     std::set<HostId> edges;
     bool is_closed = false;
     NewestPlayhead newest;
+    /// Its edge may still renew it.
+    NewestPlayhead withdrawn;
   };
 
   void renew_playhead(const PlayheadBatch& batch, const ViewerKey& viewer, Playhead playhead);

@@ -85,8 +85,8 @@ def test_operation_conforms_to_the_specification(host, swarm, film_id, viewing, 
             "/v1/catalogue": {"json": host.call_api("GET", "/v1/catalogue")["entries"][0]},
         }.get(path, {})
     response = host.send_request(method, target, get_required_role(method, path), **options)
-    # The simulated encoder makes no poster, and the film has no styled subtitles.
-    assert response.status_code == (404 if path.endswith(("/poster", "/fonts")) else 200), response.text
+    # The simulated encoder makes no poster, the fleet lacks the example's host, and the film has no styled subtitles.
+    assert response.status_code == (404 if path.endswith(("/poster", "/fonts", "/retire")) else 200), response.text
     validate_response(method, path, response)
 
 

@@ -127,8 +127,17 @@ Task<LinkDecision> LinkSteering::wait_for_decision(const SegmentRequest& request
 void LinkSteering::restart_idle_timer(const ViewingId& id, Link& link) {
   if (const std::optional<TimePoint> idle_time = link.policy.find_idle_time()) {
     link.idle_timer = loop_.schedule(*idle_time, [this, id, &link] {
-      if (const auto viewing = viewings_.find_viewing(id.key); viewing && !viewings_.is_closed(id.key)) {
-        infer_statement(viewings_, loop_, id, link.policy.pause_playhead(loop_.now()));
+      const auto viewing = viewings_.find_viewing(id.key);
+      if (!viewing || viewings_.is_closed(id.key)) {
+        return;
+      }
+      const Statement paused = link.policy.pause_playhead(loop_.now());
+      if (homes_.is_local_home(id)) {
+        infer_statement(viewings_, loop_, id, paused);
+      } else {
+        // The player is not idle; its requests go to another home.
+        viewing->is_attached = false;
+        viewings_.stop_forwarding(*viewing);
       }
     });
   }

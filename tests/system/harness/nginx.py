@@ -27,7 +27,7 @@ def start_nginx(environment: Environment, address: str, *hosts: Host, has_tls: b
     replacements = {
         "443 ssl http2": f"{address} ssl http2" if has_tls else address,
         "/etc/ssl/playhead": directory,
-        "server 127.0.0.1:8080;": "".join(f"server {host.address};" for host in hosts),
+        "server 127.0.0.1:8080 ": "fail_timeout=30s; ".join(f"server {host.address} " for host in hosts),
     }
     site = read_template("nginx.conf", replacements)
     paths = "".join(f"{kind}_temp_path {directory};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))

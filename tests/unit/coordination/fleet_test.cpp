@@ -258,6 +258,25 @@ TEST_F(FleetTest, SecondEdgeWithAnOlderStatementCausesNoDithering) {
   EXPECT_EQ(get_host(owner).coordination.describe_host()["films"][0]["playhead_count"], 3);
 }
 
+TEST_F(FleetTest, NewHomeOfALinkSteersAlthoughItsClockIsBehind) {
+  start_hosts(host_count);
+  const auto state_position = [this](int host, std::int64_t unix_time_s, double position_s) {
+    const Statement statement{.generation = Generation(1),
+                              .sequence = unix_time_s * 1'000'000,
+                              .position_s = position_s,
+                              .rendition = RenditionId("720p")};
+    get_host(host).coordination.get_owner_client().set_playhead(FilmId("film"), ViewerKey("link"),
+                                                                {statement, cluster.time.now()});
+  };
+  state_position(0, 1'800'003'600, 0);
+  advance_time(1s);
+  const TimePoint seek_at = cluster.time.now();
+  state_position(1, 1'800'000'001, 5000);
+  advance_time(60s);
+  EXPECT_THAT(encoders.list_starts(seek_at), SizeIs(1));
+  EXPECT_GE(encoders.begun_segments.back().key.index, SegmentIndex(2500));
+}
+
 TEST_F(FleetTest, RestartedEdgeSteersWithLowerSequenceNumbers) {
   start_hosts(host_count);
   edge = (find_owner() + 1) % host_count;

@@ -49,6 +49,7 @@ EdgeFleet::Host::Host(EdgeFleet& fleet, TestFleet::Host& base)
             {},
             {},
             {},
+            {},
             [&fleet](std::size_t size) { return compute_sha256(std::to_string(fleet.random_())).substr(0, size); }}) {}
 
 void EdgeFleet::start_hosts(int count) {

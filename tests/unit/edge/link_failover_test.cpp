@@ -93,6 +93,20 @@ TEST_F(LinkFailoverTest, HomeThatReturnsSupersedesItsSuccessor) {
   EXPECT_TRUE(owner.statements.back().is_newer_than(of_successor));
 }
 
+TEST_F(LinkFailoverTest, FormerHomeDoesNotPauseThePlayhead) {
+  ASSERT_EQ(read_segment(home, 10), "ok");
+  ASSERT_EQ(read_segment(home, 11), "ok");
+  cluster.run_task(home, cluster.get_host(home).cluster.begin_drain());
+  for (int index = 12; index < 30; ++index) {
+    ASSERT_EQ(read_segment(home, index), "ok");
+    cluster.time.advance(1900ms);
+  }
+  EXPECT_THAT(owner.statements,
+              testing::Each(testing::AnyOf(testing::Field(&Statement::sequence, 0),
+                                           testing::Field(&Statement::state, testing::Ne(PlaybackState::paused)))));
+  EXPECT_THAT(owner.released_viewers, ElementsAre(link.key));
+}
+
 TEST_F(LinkFailoverTest, MasterPlaylistNamesTheOtherHostsAndASteeringServerAmongThem) {
   const HttpResponse response = wait_for_response(start_request(home, {"GET", link.path + "/master.m3u8"}));
   for (const int host : others) {

@@ -9,6 +9,8 @@ const SCRIPTS = { "hls.js": "hls.js/dist/hls.min.js", shaka: "shaka-player/dist/
 
 /** Runs in the page. */
 async function startPlayer(name, url, bufferS) {
+  // With only a loopback interface Chromium is offline, and hls.js waits for the network instead of failing over.
+  Object.defineProperty(navigator, "onLine", { value: true });
   const video = document.body.appendChild(document.createElement("video"));
   Object.assign(video, { muted: true, autoplay: true, width: 160 });
   const reportError = (error) => window.printSample({ error });
