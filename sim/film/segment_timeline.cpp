@@ -46,10 +46,12 @@ bool SegmentTimeline::matches_playlist(std::string_view playlist, bool has_inter
   }
   const auto begins_interval = [this](std::int32_t frame) {
     const auto found = std::ranges::lower_bound(first_frames_, frame);
-    return found != first_frames_.end() && *found == frame && is_seek_point(SegmentIndex(found - first_frames_.begin()));
+    return found != first_frames_.end() && *found == frame &&
+           is_seek_point(SegmentIndex(found - first_frames_.begin()));
   };
-  return has_intervals ? first_frames.back() == first_frames_.back() && std::ranges::all_of(first_frames, begins_interval)
-                       : first_frames == first_frames_;
+  return has_intervals
+             ? first_frames.back() == first_frames_.back() && std::ranges::all_of(first_frames, begins_interval)
+             : first_frames == first_frames_;
 }
 
 }  // namespace playhead::sim

@@ -50,7 +50,8 @@ Task<PlayerClient::Reply> PlayerClient::send_request(HttpRequest request, Json f
     if (reply.is_success && fields.contains("index")) {
       fields["checksum"] = compute_checksum(response.body.view());
     } else if (reply.is_success && fields.at("kind") == "playlist") {
-      fields["matches_timeline"] = timeline_.matches_playlist(response.body.view(), spec_.is_stock && fields.at("rendition") == source_rendition_name);
+      fields["matches_timeline"] = timeline_.matches_playlist(
+          response.body.view(), spec_.is_stock && fields.at("rendition") == source_rendition_name);
     } else if (reply.is_success && fields.at("kind") == "master") {
       reply.text = response.body.view();
     } else if (Json body = Json::parse(response.body.view(), nullptr, false); body.is_object()) {
