@@ -121,7 +121,8 @@ Task<std::vector<Endpoint>> Resolver::resolve(HostAndPort name, std::stop_token 
     }
   }
   if (endpoints.empty()) {
-    filter_.check_endpoint(normalize_endpoint(addresses.front(), name.port));
+    // This throws the reason, unless the local port that the filter found in use has been released meanwhile.
+    filter_.check_endpoint(endpoints.emplace_back(normalize_endpoint(addresses.front(), name.port)));
   }
   co_return endpoints;
 }
