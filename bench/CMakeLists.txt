@@ -11,3 +11,7 @@ target_link_libraries(scheduler-model PRIVATE playhead_sim_swarm playhead_swarm_
 add_executable(rpc-benchmark rpc_benchmark.cpp)
 set_target_properties(rpc-benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 target_link_libraries(rpc-benchmark PRIVATE playhead_net)
+
+add_executable(placement-benchmark placement_benchmark.cpp)
+set_target_properties(placement-benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(placement-benchmark PRIVATE playhead_cluster)

@@ -11,7 +11,7 @@ namespace playhead {
 namespace {
 
 /// Labels that applied earlier would move copies to hosts that later labels disqualify.
-constexpr std::size_t hosts_per_unlabelled_host = 10;
+constexpr std::size_t hosts_per_unlabelled_host = 50;
 /// A domain is distinct for all keys if its largest sibling has at most this many times its hosts.
 constexpr double max_domain_size_ratio = 10;
 

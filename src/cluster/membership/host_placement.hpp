@@ -16,7 +16,7 @@ void check_domain_label(const std::string& label);
 /// fewest, and there by a rendezvous hash that is weighted by the hosts' quotas. So a longer ranking extends a shorter
 /// one, and new labels move only the copies that share a failure domain.
 ///
-/// Labels and weights apply once at most a tenth of the hosts, or one, lack a label. Until then the storage order is
+/// Labels and weights apply once at most 2 in 100 of the hosts, or one, lack a label. Until then the storage order is
 /// the plain rendezvous order. A domain with under a tenth of the hosts of its largest sibling is a domain of its own
 /// for a proportional share of the keys, and part of that sibling for the others, which bounds its hosts' load.
 class HostPlacement {

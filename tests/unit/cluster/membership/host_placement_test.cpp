@@ -59,7 +59,7 @@ TEST(HostPlacementTest, AFleetWithoutEnoughLabelsIgnoresLabelsAndQuotas) {
   std::vector<HostId> ids;
   std::ranges::transform(hosts, std::back_inserter(ids), &HostInfo::id);
   const RendezvousHash rendezvous(ids);
-  for (const std::size_t unlabelled_count : {30, 4}) {
+  for (const std::size_t unlabelled_count : {30, 2}) {
     const HostPlacement placement(remove_labels(hosts, unlabelled_count));
     for (int number = 0; number < 500; ++number) {
       const std::string key = std::to_string(number);
@@ -67,7 +67,7 @@ TEST(HostPlacementTest, AFleetWithoutEnoughLabelsIgnoresLabelsAndQuotas) {
       ASSERT_EQ(placement.spread_hosts(key, placement.sort_hosts(key, ids)), rendezvous.rank_hosts(key, 30));
     }
   }
-  EXPECT_TRUE(HostPlacement(remove_labels(hosts, 3)).are_labels_applied());
+  EXPECT_TRUE(HostPlacement(remove_labels(hosts, 1)).are_labels_applied());
 }
 
 TEST(HostPlacementTest, CopiesSpanSitesAndThenRacks) {
@@ -83,7 +83,7 @@ TEST(HostPlacementTest, CopiesSpanSitesAndThenRacks) {
 }
 
 TEST(HostPlacementTest, SpreadingTheSortedEligibleHostsGivesTheirStorageOrder) {
-  std::vector<HostInfo> hosts = remove_labels(make_hosts({25, 9, 1}, 4), 2);
+  std::vector<HostInfo> hosts = remove_labels(make_hosts({25, 9, 1}, 4), 1);
   std::vector<HostId> eligible;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     hosts[index].quota_bytes = 500 * static_cast<std::int64_t>(index % 4);

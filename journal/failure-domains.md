@@ -1,0 +1,86 @@
+# Sites and racks
+
+## The problem
+
+Placement was a plain rendezvous hash. With three sites, that puts all three copies of 1/27 of the films in the site that fails, both
+replicas of 1/9 of the segments, and a majority of the hosts of 7/27 of the viewings. When the site's leases expired, the others would
+also copy a third of all data, and copy it back on its return.
+
+## The order
+
+Requirements: a fleet without labels must place as before, labelling must move little, every host must compute the order from the
+registrations alone, and a longer ranking must extend a shorter one, because the library falls back to later hosts when a disk is full.
+
+The chosen order keeps the flat rendezvous scores, weights them by quota, and takes next the best host of the least used site and rack.
+CRUSH descends a hierarchy instead: it draws a site, then a rack, then a host. Garage solves a flow problem once for each change, and
+stores the table.
+
+3,000 hosts in racks of 40, three copies of 100,000 keys, so 100 copies a host and a deviation of 0.100 from chance alone. Ours is
+`build/bench/placement-benchmark`. CRUSH is `crushtool --test` 16.2.15 with straw2 buckets and `chooseleaf firstn 0 type site`; its time includes
+printing each mapping. One run each, on a busy machine, in CPU time.
+
+| | Playhead | CRUSH |
+|---|---|---|
+| Equal sites: deviation; fullest host over its share | 0.101; 1.39 | 0.100; 1.41 |
+| A quarter of the disks four times as large | 0.120; 1.57 | 0.119; 1.45 |
+| Sites of 1,500, 1,000 and 500 hosts | 0.482; 2.44 | 0.482; 2.51 |
+| New copies per key when 30 hosts of one rack leave (least 0.030) | 0.030 | 0.077 |
+| The same when a flat fleet is labelled at once (least 0.889) | 0.891 | 2.971 (10,000 keys) |
+| CPU time per key, with labels; without | 11 µs; 6 µs | 11 µs; 304 µs |
+
+Balance is the same. CRUSH moves more because a change of a rack's weight also moves keys between the other racks, and because a new hierarchy draws everything anew.
+
+Garage was not run, because it cannot hold this fleet: its source has 256 partitions and a one-byte node index, so at most 256
+nodes. With 768 copies of partitions, 2,232 of 3,000 hosts would be empty anyway. Its table needs a versioned layout that an operator
+applies, while our hosts must keep placing when etcd is down.
+
+With as many sites as copies, no order can balance unequal sites: each holds one copy of everything. CRUSH overloads the small site, and so do we until
+its disks are full; the library then falls back to another site, and `status` stops promising that every film survives a site.
+
+### Wrong first versions
+
+- **Applying each label as it arrives.** A copy then moves to an unlabelled host that is later labelled with the same site, and moves again. Hosts
+  of the previous release also ignore labels. So labels apply late. With a threshold of 90%, labelling site by site, with the repair complete after every 30 hosts,
+  made 1.378 new copies per key; with 98% it makes 0.973. Requiring all would let one new host without a label undo the spread.
+- **Treating every label as a domain.** The first host of a second site, or one with a typo, got a replica of every shard: 6,000 of 6,000 keys in the test.
+  A domain under a tenth of its largest sibling is now distinct for only a share of the keys. The first fix merged the site but not its rack, which was then promoted
+  instead, with the same 6,000.
+- **One order for work and data.** The owner would follow disk sizes, and hosts that disagree about labels would disagree about owners. Work keeps the plain order.
+
+Ownership used to sort all hosts for each film whose first host had another profile or was sick. It now filters while it ranks.
+
+## A silent site
+
+| Option | Verdict |
+|---|---|
+| Repair at once, paced | A third of all data is copied, the other sites fill by half, and the return deletes it again |
+| Pause all repair while a site is silent | Other hosts' losses go unrepaired, and the first hosts to return become the targets for the whole site |
+| **Keep the lost hosts in the order** | Nothing moves in either direction, and other losses are repaired. Ceph's `mon_osd_down_out_subtree_limit` has the same purpose |
+
+In virtual time, with 12 hosts: no segment and no chunk is copied during an outage of ten minutes, and the return, one host a minute, copies only what is new.
+The tests found two faults in the first version:
+
+- A returning host knew the rest of its site only from its snapshot, took those hosts for retired, and as an owner copied their films to itself: 6 copies
+  instead of 1. Such hosts are now held once the roster confirms their loss.
+- Across a partition, each side had "enough" copies, and so went on to rebalance towards its own first hosts: 12 copies of 12 films. A film with an awaited copy no longer moves.
+
+## Segments between sites
+
+| Option | Copies on disk | Crossings of a segment |
+|---|---|---|
+| Two replicas, fetched directly | 2 | One for every edge of the third site, each time its memory cache has lost the segment |
+| A replica in each site | 3 | 2, even if nobody watches it there. A third less fits into the cache, so more waits are cold |
+| **Two replicas, and a gateway that keeps what its site fetches** | 2, or 3 if it is watched there | One for each site that has a replica or a viewer |
+
+The price is a round trip between sites for the first viewer of a saved segment in the third site. The second option would save that, and was not built.
+
+A new segment is wanted by its replica host and by that site's viewers at the same moment, so the copy and the fetch share one transfer (`SiteImports`).
+
+The generation check needed no change. Its read needs the faster of two sites, and runs beside the fetch. Only the second read, after a hold, is in series.
+
+## A crash on the way
+
+In the first run of 99 hosts on one machine, two hosts died with a segmentation fault in the swarm's thread. The kernel's log gave the address, in `HttpFetcher::fetch`, and
+the instruction, a read of a port through a null pointer: the list of endpoints was empty. The resolver filtered the addresses, and if none was left asked the
+filter again, expecting it to throw the reason. But the filter's verdict on a local port depends on which sockets are open at that moment. The resolver now
+returns the endpoint that has passed. No test reproduces the race.

@@ -1,0 +1,55 @@
+"""A fleet in three sites, with a member of etcd in each, under the faults of sites and of slow hosts."""
+
+import json
+
+from harness.process import get_binary, run_command
+
+
+def run_workload(directory, duration_s, faults):
+    """Return the summary and the events of a run without violations, in which viewers seek in kept films."""
+    swarm = {"peer_count": 20, "throughput_ratio": 20}
+    films = [
+        {
+            "id": f"film-{index}",
+            "seed": index,
+            "duration_s": 600,
+            "size_bytes": 200_000_000,
+            "is_kept": True,
+            "swarm": swarm,
+        }
+        for index in range(3)
+    ]
+    viewers = []
+    for index in range(3):
+        seeks = [{"at_s": at_s, "type": "seek", "position_s": 10 * at_s} for at_s in range(8, duration_s - 7, 8)]
+        actions = [{"at_s": 0, "type": "open", "position_s": 0, "rendition": "360p"}, *seeks]
+        viewers.append({"id": f"viewer-{index}", "film": f"film-{index}", "entry_host": index, "actions": actions})
+    hosts = {"count": 6, "site_count": 3, "site_rtt_ms": 20, "link_mbit_s": 10000}
+    workload = {"name": "sites", "seed": 1, "duration_s": duration_s, "hosts": hosts, "films": films}
+    path, output_directory = directory / "workload.json", directory / "output"
+    path.write_text(json.dumps(workload | {"viewers": viewers, "faults": faults}))
+    run_command(
+        get_binary("playhead-sim"), "bench", path, "--scaled", "--work-dir", directory, "--output-dir", output_directory
+    )
+    summary = json.loads((output_directory / "summary.json").read_text())
+    assert summary["unserved_count"] == 0
+    events = [json.loads(line) for line in (output_directory / "history.jsonl").read_text().splitlines()]
+    return summary, events
+
+
+def test_kept_films_play_and_etcd_works_while_a_site_is_silent(tmp_path):
+    summary, events = run_workload(tmp_path, 36, [{"at_s": 2, "type": "stop_site", "site": 1}])
+    # Only etcd's remaining members can let the leases expire, and renew those of the other hosts.
+    reports = {event["host_index"]: event["sites"] for event in events if event["event"] == "silent_sites_changed"}
+    assert reports == {index: ["site-1"] for index in (0, 2, 3, 5)}
+    assert summary["site_crossings"]["per_segment_and_site"] < 1.5
+
+
+def test_host_with_a_slow_disk_says_so_during_a_rolling_restart(tmp_path):
+    faults = [
+        {"at_s": 2, "type": "slow_host", "host": 0, "cause": "disk", "sync_delay_s": 4},
+        {"at_s": 3, "type": "restart_hosts", "hosts": [1, 2], "interval_s": 8},
+    ]
+    summary, events = run_workload(tmp_path, 32, faults)
+    assert summary["slow_hosts"][0]["reported_resource"] == "disk"
+    assert {event["host_index"] for event in events if event["event"] == "drain_finished"} == {1, 2}
