@@ -120,13 +120,13 @@ virtual time.
 
 | Lines, with headers | Before | After |
 |---|---|---|
-| `src/catalogue` | 3,812 | 3,226 |
+| `src/catalogue` | 3,812 | 3,282 |
 | The roster | 439 | 298 |
-| `ReplicatedMap`, `ShardedMap` and `Register`, which all three use | | 844 |
+| `ReplicatedMap`, `ShardedMap` and `Register`, which all three use | | 853 |
 | `src/migration`; 190 of it is the export, which was in the catalogue | | 590 |
 
 The estimate had been 900 lines fewer in all. The ordering rules did go, but the estimate left out the trash's commands, the
-import, the fleet id, and the write path of the rolling upgrade. The whole is about 700 lines larger.
+import, the fleet id, and the write path of the rolling upgrade. The whole is about 800 lines larger.
 
 ## Promises and cases that changed
 
