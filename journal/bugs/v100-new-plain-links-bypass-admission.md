@@ -1,6 +1,6 @@
 # V100: New plain links bypass admission
 
-This stays open.
+This describes release 0.3.0. [Admitting links as new viewers](../link-admission.md) has the fix.
 
 - **Found by:** the core tester (a model)
 - **Symptom:** On a swarm of 2.3 times the bitrate, three new links passed a viewer who had been refused before them, and the viewer

@@ -1,6 +1,6 @@
 # V106: An original link that plays from the file's start bypasses admission
 
-This stays open.
+This describes release 0.3.0. [Admitting links as new viewers](../link-admission.md) has the fix.
 
 - **Found by:** the developer of links (a model), as the cost of V103 and V105
 - **Symptom:** On a full swarm, a new link's request from offset 0 is served, and competes with the viewers who play.

@@ -34,7 +34,7 @@ bool SegmentTimeline::matches_playlist(std::string_view playlist, bool has_inter
   double end_s = 0;
   for (std::size_t offset = playlist.find(tag); offset != std::string_view::npos; offset = playlist.find(tag)) {
     const SegmentIndex index(std::ssize(first_frames) - 1);
-    if (playlist.substr(0, offset).find("#EXT-X-PLAYHEAD-SEEK-POINT") != std::string_view::npos &&
+    if (!has_intervals && playlist.substr(0, offset).find("#EXT-X-PLAYHEAD-SEEK-POINT") != std::string_view::npos &&
         !is_seek_point(index)) {
       return false;
     }

@@ -3,6 +3,7 @@
 import array
 import json
 import os
+import re
 import select
 import signal
 import socket
@@ -219,6 +220,24 @@ def test_player_loses_no_frame_when_a_hold_times_out(environment, host, large_fi
         wait_until(lambda: "hold_timeout" in host.send_request("GET", "/metrics").text, "a hold to time out")
         swarm.resume()
     assert len(frames.result()) == (DURATION_S - 50) * FRAME_RATE
+
+
+@pytest.mark.parametrize("play", PLAYERS)
+def test_player_loses_no_frame_in_a_wait_beyond_its_limit_of_redirects(environment, large_film, tmp_path, play):
+    host = environment.start_host({"encoder.backend": "x264", "edge.hold_timeout_s": 0.5})
+    swarm = environment.start_swarm(large_film.path)
+    film_id = host.add_film(swarm.torrent_path)
+    swarm.pause()
+
+    def count_expired_holds():
+        count = re.search(r'code="hold_timeout"} (\d+)', host.send_request("GET", "/metrics").text)
+        return int(count[1]) if count else 0
+
+    with ThreadPoolExecutor() as pool:
+        frames = pool.submit(play, open_link(host, film_id), 70, tmp_path)
+        wait_until(lambda: count_expired_holds() > 20, "20 holds to time out")
+        swarm.resume()
+    assert len(frames.result()) == (DURATION_S - 70) * FRAME_RATE
 
 
 @pytest.mark.parametrize("play", PLAYERS)

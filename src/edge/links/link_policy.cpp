@@ -20,6 +20,9 @@ constexpr double switch_reserve_s = 6;
 /// The time for which an encoder stays with a rendition while the player hops.
 constexpr Duration min_dwell_time = 10s;
 constexpr Duration idle_margin = 2s;
+/// A jump was a stray request if the player continues its previous stream within this time.
+constexpr Duration max_stray_duration = 5s;
+constexpr Duration suspicion_duration = 10s;
 /// By how much the estimated position may be ahead of the player's.
 constexpr double position_error_s = 4;
 
@@ -60,7 +63,13 @@ LinkDecision LinkPolicy::decide_request(Ticket ticket, TimePoint now) {
   if (!is_video_known_ && !request.is_video && !request.is_saved && now < request.received_at + concurrency_window) {
     return {wait, request.received_at + concurrency_window};
   }
-  const Relation relation = request.is_video ? classify_request(request, now) : Relation::seek;
+  Relation relation = request.is_video ? classify_request(request, now) : Relation::seek;
+  const bool is_suspect = request.is_video && relation == Relation::seek && request.received_at < suspicious_until_;
+  relation = is_suspect ? Relation::duplicate : relation;
+  if (is_suspect && latest_->ticket > ticket) {
+    suspicious_until_ = now + suspicion_duration;
+    return {refuse};
+  }
   const bool is_other_video = request.is_video && request.rendition != playhead_.rendition;
   if (request.is_saved && relation == Relation::duplicate) {
     return {};
@@ -216,7 +225,7 @@ void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
     const bool extends =
         entry.start_s < latest_->end_s && latest_->start_s > entry.start_s && entry.end_s > latest_->end_s;
     report_ += playback_.record_request(extends ? latest_->end_s : entry.start_s, now);
-  } else {
+  } else if (!resume_departed_stream(entry, now)) {
     received_end_s_ = entry.start_s;
     playback_.record_seek(entry.start_s, now);
   }
@@ -224,6 +233,25 @@ void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
     video_bits_per_second_ = request.bits_per_second;
   }
   latest_ = std::move(entry);
+}
+
+bool LinkPolicy::resume_departed_stream(Entry& entry, TimePoint now) {
+  if (!departure_ || now > departure_->time + max_stray_duration) {
+    departure_ = latest_ ? std::optional(Departure{*latest_, received_end_s_, playback_, now}) : std::nullopt;
+    return false;
+  }
+  if (entry.rendition != departure_->entry.rendition || entry.start_s != departure_->entry.end_s) {
+    return false;
+  }
+  entry.streak += departure_->entry.streak;
+  received_end_s_ = departure_->received_end_s;
+  playback_ = departure_->playback;
+  departure_.reset();
+  if (const std::optional<TimePoint> previous = std::exchange(resumed_at_, now);
+      previous && now < *previous + suspicion_duration) {
+    suspicious_until_ = now + suspicion_duration;
+  }
+  return true;
 }
 
 void LinkPolicy::switch_rendition(const LinkRequest& request, TimePoint now) {

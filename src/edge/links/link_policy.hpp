@@ -107,6 +107,14 @@ class LinkPolicy {
   };
 
   std::optional<Statement> accept_request(Ticket ticket, Relation relation, TimePoint now);
+  /// The stream that the player has left by its latest jump.
+  struct Departure {
+    Entry entry;
+    double received_end_s = 0;
+    PlaybackEstimator playback;
+    TimePoint time;
+  };
+
   Relation classify_request(const OpenRequest& request, TimePoint now) const;
   /// Returns a decision unless the unsaved segment of `ticket` may take the playhead to another rendition now.
   std::optional<LinkDecision> delay_switch(Ticket ticket, Relation relation, TimePoint now) const;
@@ -114,6 +122,8 @@ class LinkPolicy {
   /// Returns whether the playhead follows a player that reads saved segments of another rendition.
   bool has_settled(TimePoint now) const;
   void record_entry(Ticket ticket, Relation relation, TimePoint now);
+  /// Records the jump to `entry`, and returns whether it only returns from a stray request.
+  bool resume_departed_stream(Entry& entry, TimePoint now);
   void switch_rendition(const LinkRequest& request, TimePoint now);
   Statement move_playhead(const LinkRequest& request, bool is_sequential, TimePoint now);
   bool has_held_request() const;
@@ -140,6 +150,11 @@ class LinkPolicy {
   double received_end_s_ = 0;
   PlaybackEstimator playback_;
   PlaybackReport report_;
+
+  std::optional<Departure> departure_;
+  std::optional<TimePoint> resumed_at_;
+  /// After two stray requests, a jump is treated like a probe until then.
+  TimePoint suspicious_until_ = TimePoint::min();
 };
 
 }  // namespace playhead

@@ -245,6 +245,24 @@ TEST_F(LinkPolicyTest, ProbeThatJustPrecedesThePlayersOwnRequestIsRefused) {
   EXPECT_THAT(started_renditions, ElementsAre("720p"));
 }
 
+TEST_F(LinkPolicyTest, RepeatedStrayRequestsStopMovingThePlayheadAndALaterSeekIsServedAtOnce) {
+  for (int index = 0; index < 15; ++index) {
+    fetch_segment("720p", index);
+  }
+  for (int round = 0; round < 10; ++round) {
+    const Request& stray = begin_request("720p", 500 + 10 * round);
+    advance_time(2s);
+    fetch_segment("720p", 15 + round);
+    advance_time(tick);
+    EXPECT_EQ(stray.action, round < 2 ? serve : refuse) << round;
+  }
+  for (int index = 25; index < 31; ++index) {
+    advance_time(2s);
+    fetch_segment("720p", index);
+  }
+  EXPECT_EQ(begin_request("720p", 900).action, serve);
+}
+
 TEST_F(LinkPolicyTest, SavedProbeAnywhereMovesNothing) {
   play_segments("720p", 40);
   for (const int index : {0, 35, 42, 900}) {

@@ -26,7 +26,7 @@ TEST_F(SegmentTimelineTest, MatchesOnlyAPlaylistWithTheSameBoundaries) {
 }
 
 TEST_F(SegmentTimelineTest, IntervalsBeginAtSeekPointsAndCoverTheFilm) {
-  EXPECT_TRUE(timeline.matches_playlist("#EXTINF:5,\n#EXTINF:2,\n", true));
+  EXPECT_TRUE(timeline.matches_playlist("#EXTINF:5,\n#EXT-X-PLAYHEAD-SEEK-POINT\n#EXTINF:2,\n", true));
   EXPECT_FALSE(timeline.matches_playlist("#EXTINF:2.5,\n#EXTINF:4.5,\n", true));
   EXPECT_FALSE(timeline.matches_playlist("#EXTINF:5,\n", true));
 }
