@@ -133,13 +133,15 @@ def write_film(path: Path, kind: str, duration_s: int) -> None:
     audio.unlink()
 
 
-def keep_film(environment: Environment, film: Path) -> tuple[Host, Stream]:
+def keep_film(environment: Environment, film: Path, should_scan: bool) -> tuple[Host, Stream]:
     swarm = environment.start_swarm(film, throughput_ratio=200, piece_bytes=2 << 20)
     config = {"encoder.backend": "x264", "log_level": "info", "source.keep": None, "source.bytes_per_second": 10**9}
-    host = environment.start_host(config)
+    host = environment.start_host(config | ({"encoder.scan_delay_s": 0} if should_scan else {}))
     film_id = host.add_film(swarm.torrent_path)
     wait_until(lambda: host.list_events("source_replicated"), "the film to be kept", timeout_s=600)
     swarm.kill()
+    if should_scan:
+        wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["index_state"] != "sampled", "the scan", 600)
     viewing = host.open_viewing(film_id, rendition="source")
     playlist = viewing.request_path("source/index.m3u8").text
     has_copied_audio = viewing.request_path("audio-0-source/init.mp4").ok
@@ -217,13 +219,14 @@ def main() -> None:
     parser.add_argument("--viewer-count", type=int, default=0)
     parser.add_argument("--ramp-s", type=float, default=40, help="the viewers arrive during this time")
     parser.add_argument("--duration-s", type=float, default=30, help="then all play for this time")
+    parser.add_argument("--scan", action="store_true", help="wait until the host has scanned the film")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     if not options.film.exists():
         write_film(options.film, options.kind, options.film_duration_s)
     with tempfile.TemporaryDirectory() as directory, closing(Environment(Path(directory))) as environment:
         os.sched_setaffinity(0, options.server_cores)
-        host, stream = keep_film(environment, options.film)
+        host, stream = keep_film(environment, options.film, options.scan)
         os.sched_setaffinity(0, options.client_cores)
         print("tracks:", *stream.tracks, flush=True)
         if options.seek_count:

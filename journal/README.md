@@ -1,0 +1,110 @@
+# The journal
+
+Each file records one design decision: the problem, the options with their numbers, and what went wrong. The figures are those of
+their time; [the manual](../README.md#documentation) has the current ones. [bugs/](bugs/) has the causes of earlier bugs and the costs of their fixes.
+
+## Stored data
+
+- [The catalogue as one join](catalogue-join.md)
+- [The source store and the trash](source-store.md)
+- [A library beside the cache](library-and-cache.md)
+- [Keeping the source in the fleet](source-replicas.md)
+- [Where stored data is deleted](deletions.md)
+- [The disk quota](disk-quota.md)
+- [Where torrents are stored](torrent-storage.md)
+- [A catalogue of 10,000 films](large-catalogue.md)
+- [Upgrades](upgrades.md)
+- [Revocation](revocation.md)
+
+## The fleet
+
+- [Membership and the catalogue through relays](membership-and-catalogue.md)
+- [What the hosts assume about etcd](etcd-client.md)
+- [Sites and racks](failure-domains.md)
+- [Slow hosts](slow-hosts.md)
+- [Telling a sick host from a damaged film](sick-hosts.md)
+- [Segment homes](segment-homes.md)
+- [The slowest waits under faults](partitions.md)
+- [The fleet's health](fleet-health.md)
+- [Growing the fleet](scaling.md)
+- [A busy link](busy-link.md)
+- [Encrypting the calls between hosts](host-encryption.md)
+- [One event loop, and one transport for one host or many](event-loop-and-transport.md)
+- [Splitting the roles, typed calls and task supervision](roles-and-supervision.md)
+
+## Planning and encoders
+
+- [Runs that do not depend on the clock](run-planning.md)
+- [Run states and the order of admission](run-states.md)
+- [Isolated hosts, an owner alone, or pooled encoders](pooled-encoders.md)
+- [Scheduling slots by least laxity](least-laxity.md)
+- [What a host can encode](capacity.md)
+- [Admission and turns under overload](overload.md)
+- [A fair share of the encoders](fair-share.md)
+- [One queue for all segment jobs](job-queue.md)
+- [Worker processes](worker-processes.md)
+- [Encoding ahead of verification](unverified-reads.md)
+- [Reproducible video and the x264 settings](x264-settings.md)
+- [The tail of an ordinary evening](concurrent-waits.md)
+- [Leads about waits that were no defects](planner-leads.md)
+
+## Media
+
+- [Indexing and seeking a container through a swarm](container-index.md)
+- [What samples of a file cannot show](sampled-indexing.md)
+- [Cutting the timeline at keyframes, and choosing seek points](keyframe-timeline.md)
+- [The source rendition](source-rendition.md)
+- [Making `source` on request](source-on-request.md)
+- [HDR and surround sound without transcoding](hdr-and-surround.md)
+- [Audio segments that join without a click](audio-joins.md)
+- [Films that FFmpeg plays and we did not](irregular-films.md)
+- [Keeping subtitles off the picture's path](optional-tracks.md)
+- [The encoding of subtitles that are not Unicode](subtitle-encodings.md)
+- [Burnt-in subtitles](burnt-in-subtitles.md)
+- [Choosing a torrent's films](choice-of-file.md)
+- [Films of several files](packed-releases.md)
+
+## Swarms
+
+- [Choosing the requests to the swarm](swarm-scheduler.md)
+- [Scheduling for real clients](bursty-peers.md)
+- [What spare throughput fetches](prefetch-order.md)
+- [Who owns a peer connection](swarm-connections.md)
+- [Finding corrupt peers in a v1 piece](swarm-corrupt-peers.md)
+- [What the host tells peers, and gives them](reciprocation.md)
+- [Dead addresses, NAT and VPNs](dead-addresses.md)
+- [Refusals in a swarm without a complete copy](incomplete-swarms.md)
+
+## Viewers and links
+
+- [The generation register](generation-register.md)
+- [Serving saved segments](warm-path.md)
+- [The proxy's CPU with many viewers](proxy-cpu.md)
+- [Slow readers](slow-readers.md)
+- [Requests that fail](failed-requests.md)
+- [From a click to the picture](last-mile.md)
+- [The last mile's tail: the first transcoded segment, and the browser's connections](last-mile-tail.md)
+- [How the player library uses hls.js](player-library.md)
+- [Switching quality in the player](player-quality-switch.md)
+- [Browsers on an overloaded machine](overloaded-browsers.md)
+- [Presses, pasted links and messages in the pages](page-input.md)
+- [Plain links](plain-links.md)
+- [Adaptive links](adaptive-links.md)
+- [Any host serves any link](link-failover.md)
+- [Admitting links as new viewers](link-admission.md)
+- [A link to the film's own file](original-file.md)
+
+## Measuring and checking
+
+- [The simulated swarm](simulated-swarm.md)
+- [A benchmark against real clients](real-swarm-benchmark.md)
+- [Checking a run from outside](checker.md)
+- [Fault runs with the stricter checker](fault-runs.md)
+- [Faults that the workload did not inject](machine-outages.md)
+- [Why a scaled run has a longer tail](scaled-runs.md)
+- [The independent audit](independent-review.md)
+- [What the audit could not see](audit-coverage.md)
+- [Sanitizers and fuzzing](sanitizers-and-fuzzing.md)
+- [Checking a release beyond CI](release-checks.md)
+- [What the bug fixes cost together](cost-of-fixes.md)
+- [Figures of releases 0.1.0 and 0.2.0](earlier-figures.md)
