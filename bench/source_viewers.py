@@ -141,7 +141,8 @@ def keep_film(environment: Environment, film: Path, should_scan: bool) -> tuple[
     wait_until(lambda: host.list_events("source_replicated"), "the film to be kept", timeout_s=600)
     swarm.kill()
     if should_scan:
-        wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["index_state"] != "sampled", "the scan", 600)
+        path = f"/v1/films/{film_id}"
+        wait_until(lambda: str(host.call_api("GET", path)["index_state"]) != "sampled", "the scan", 600)
     viewing = host.open_viewing(film_id, rendition="source")
     playlist = viewing.request_path("source/index.m3u8").text
     has_copied_audio = viewing.request_path("audio-0-source/init.mp4").ok
