@@ -21,7 +21,8 @@
 namespace playhead::sim {
 namespace {
 
-constexpr std::size_t listeners_per_thread = 25;
+/// A relay thread that waits for a CPU delays every call to its hosts, so each has little to do.
+constexpr std::size_t listeners_per_thread = 3;
 constexpr std::size_t packet_bytes = 1448;
 constexpr std::size_t max_chunk_bytes = 65536;
 /// Like TCP's window, it limits what one direction of a connection has in flight.
