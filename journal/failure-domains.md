@@ -84,3 +84,10 @@ In the first run of 99 hosts on one machine, two hosts died with a segmentation 
 the instruction, a read of a port through a null pointer: the list of endpoints was empty. The resolver filtered the addresses, and if none was left asked the
 filter again, expecting it to throw the reason. But the filter's verdict on a local port depends on which sockets are open at that moment. The resolver now
 returns the endpoint that has passed. No test reproduces the race.
+
+## Runs on one machine
+
+[The figures](../docs/sites.md#measurements) are from 24 hosts. With 99, the simulator's relay needs more than 20,000 descriptors, so that run must be split into parts on loopback addresses.
+
+Three runs of 24 hosts at a load average of 200 to 300 collapsed before their faults began, with most waits unserved. The relay then had one thread, which needs 0.3 core and
+whose fair share was about 0.13, and each call that timed out opened a new connection. At a load of 100 the same workload had no violation. The relay now has a thread for every three hosts.
