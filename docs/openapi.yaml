@@ -586,7 +586,9 @@ paths:
                 position_s: {type: number, minimum: 0, default: 0}
                 min_s: {type: number, description: "With `max_s`, the range of an approximate start; see seek-point."}
                 max_s: {type: number}
-                rendition: {type: string, description: A video rendition. The default is the highest of the ladder.}
+                rendition:
+                  type: string
+                  description: A video rendition; the highest of the ladder by default. A plain link also takes `auto`, its default.
                 plain: {type: boolean, default: false, description: Opens a plain link that needs no statements.}
                 original:
                   type: boolean
@@ -712,10 +714,16 @@ paths:
     parameters: *viewing
     get:
       summary: Read the multivariant playlist
-      description: In a plain link, FFmpeg and mpv get a DASH manifest of the same segments.
+      description: In a plain link, FFmpeg, mpv and Debian's Kodi get a DASH manifest of the same segments.
       parameters:
         - &start {name: start_ms, in: query, description: Where playback starts., schema: {type: integer, minimum: 0}}
-        - {name: audio, in: query, description: The only audio track that an HLS playlist lists., schema: {type: string}}
+        - &only_audio {name: audio, in: query, description: The only audio track that is listed., schema: {type: string}}
+        - &link_audio {name: default_audio, in: query, description: The default audio track., schema: {type: string}}
+        - &link_subtitles
+          name: default_subtitles
+          in: query
+          description: The default subtitle track, or `off`. A plain link burns a bitmap track into its transcodes.
+          schema: {type: string}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: *error
@@ -765,7 +773,7 @@ paths:
     parameters: *viewing
     get:
       summary: Download a plain link as an .m3u file
-      parameters: [*start]
+      parameters: [*start, *only_audio, *link_audio, *link_subtitles]
       responses:
         "200": {description: The film's title and the link., content: {audio/x-mpegurl: {}}}
         default: *error
@@ -798,6 +806,8 @@ paths:
     parameters: &rendition [{$ref: "#/components/parameters/ViewingId"}, {$ref: "#/components/parameters/Rendition"}]
     get:
       summary: Read a media playlist
+      parameters:
+        - {name: keyframes, in: query, description: Asks for a plain link's I-frame playlist., schema: {type: integer, enum: [1]}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: *error
@@ -824,6 +834,7 @@ paths:
             The index, counted from 0, and `.m4s`, or `.vtt` for subtitles. In a plain link, `source` has whole keyframe
             intervals, as `interval-N.m4s`, which may redirect to `interval-M-N.m4s` with the pre-roll from interval M.
             For FFmpeg and mpv it may be `interval-M-N-from-S.m4s`, whose segments before S are decoded but not shown.
+            `keyframe-N.m4s` has only the first frame of segment N, and `cues-N.m4s` has subtitles in Matroska, for DASH.
           schema: {type: string}
           example: 0.m4s
         - name: generation

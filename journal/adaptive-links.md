@@ -62,3 +62,23 @@ Links' statements went from `playing` to `waiting` at every cold seek, and never
 the wrong things: 4.5 s of 96 s. The end of a response's transfer would be the best evidence, but the socket's buffer and any
 reverse proxy hide it. The time of the next request does not depend on either. Its weakness is that a pause looks like one
 slow transfer, hence the rule of two late neighbours.
+
+In the benchmark the estimate was 8.67 s for a freeze of 8.6 s, and 1.1, 2.7, 2.6, 2.9 and 1.4 s for 1.6, 2.4, 2.1, 5.4 and 2.2 s.
+It reported nothing for Shaka, and up to 1.1 s for GStreamer, which did not freeze: it buffers for longer before it starts than the
+estimate assumes.
+
+## Results
+
+In virtual time, with an encoder at three times real time, a player that changes between two renditions every one, two or three
+segments for 600 s makes 300, 150 or 100 hops. With a buffer of 10 s the encoder started 21, 51 and 35 times, and with 30 s 29, 51
+and 35 times. No run stalled.
+
+[The benchmark](../docs/adaptive-links.md#freezes) ran at load averages of 66 to 280, so x264 often had less than real time at 1080p.
+The aim of at most 1 s more than nginx held for Shaka and GStreamer, and not for hls.js:
+
+- With three runs on four cores it froze in every run. It went up to 1080p with a few seconds of buffer, and the encoder changed 6 to
+  18 times. A likely cause, not confirmed: saved segments of a lower rung raise its estimate, and the next rung is cold.
+- With one run at a time it froze once in four, for 8.6 s. The cause is unknown, because the benchmark keeps no request log.
+
+GStreamer fills its buffer before it starts, at the speed of the encoder, and takes each hold for the connection's rate. Starting every
+kept film on `source` might avoid both, but its first keyframe interval takes 7 s at 12 Mbit/s.

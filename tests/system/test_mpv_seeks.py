@@ -17,8 +17,14 @@ end)
 """
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the demuxer seeks to the keyframe before the target")
-def test_forward_seek_beyond_the_cache_advances_in_source(environment, tmp_path):
+KEYFRAME_SEEK = pytest.param(
+    "--hr-seek=absolute",
+    marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="the demuxer seeks to the keyframe before the target"),
+)
+
+
+@pytest.mark.parametrize("option", [KEYFRAME_SEEK, "--hr-seek=yes"])
+def test_forward_seek_beyond_the_cache_advances_in_source(environment, tmp_path, option):
     host = environment.start_host(X264_CONFIG)
     film = make_numbered_film(tmp_path / "film.mkv", 30, "640x360", "-c:v libx264 -preset ultrafast -g 240")
     film_id = host.add_film(environment.start_swarm(film, throughput_ratio=50).torrent_path)
@@ -27,7 +33,7 @@ def test_forward_seek_beyond_the_cache_advances_in_source(environment, tmp_path)
     command = ["mpv", "--no-config", "--no-ytdl", "--quiet", "--vo=null", "--ao=null", "--pause", "--cache-secs=2"]
 
     output = subprocess.check_output(
-        [*command, f"--script={tmp_path / 'seek.lua'}", link["playlist_url"]], text=True, timeout=120
+        [*command, option, f"--script={tmp_path / 'seek.lua'}", link["playlist_url"]], text=True, timeout=120
     )
 
     _, position_s = map(float, re.findall(r"position_s=(\S+)", output))

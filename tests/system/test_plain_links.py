@@ -404,8 +404,13 @@ def test_picture_continues_after_the_end_of_a_truncated_audio_file(environment, 
     assert len(sound) / 8000 == pytest.approx(24, abs=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="a request does not tell a probe of a track from its playback")
-def test_dub_that_the_swarm_lacks_does_not_block_the_start(environment, host, tmp_path):
+ALL_TRACKS = pytest.param(
+    "", marks=pytest.mark.xfail(strict=True, reason="a request does not tell a probe of a track from its playback")
+)
+
+
+@pytest.mark.parametrize("query", [ALL_TRACKS, "&audio=audio-0"])
+def test_dub_that_the_swarm_lacks_does_not_block_the_start(environment, host, tmp_path, query):
     path, dub_path = make_source_film(tmp_path / "Film.mkv", 120, "-g 48 -c:a mp2"), tmp_path / "Film.de.mka"
     run_command("ffmpeg", *"-v error -f lavfi -i anoisesrc=d=120:r=48000 -c:a ac3 -b:a 640k".split(), dub_path)
     with seed_release(environment, "release", {each.name: each.read_bytes() for each in (path, dub_path)}) as release:
@@ -421,7 +426,7 @@ def test_dub_that_the_swarm_lacks_does_not_block_the_start(environment, host, tm
             "-v",
             "error",
             "-i",
-            link + "?start_ms=62100",
+            link + "?start_ms=62100" + query,
             *"-frames:v 1 -f null -".split(),
         ]
         subprocess.run(command, check=True, timeout=25)
