@@ -19,7 +19,9 @@ end)
 
 KEYFRAME_SEEK = pytest.param(
     "--hr-seek=absolute",
-    marks=pytest.mark.xfail(strict=False, raises=AssertionError, reason="the demuxer seeks to the keyframe before the target"),
+    marks=pytest.mark.xfail(
+        strict=False, raises=AssertionError, reason="the demuxer seeks to the keyframe before the target"
+    ),
 )
 
 
