@@ -39,6 +39,28 @@ SegmentSet list_chunks(const fs::path& directory, SourceFiles::FilmListing& list
   return chunks;
 }
 
+void add_copy(const fs::path& directory, const SourceId& source, SourceFiles::FilmListing& listing,
+              const std::function<void()>& on_progress) {
+  for (const std::string& name : try_list_file_names(directory, listing.errors)) {
+    if (name.ends_with(temporary_file_extension)) {
+      listing.temporary_files.push_back(directory / name);
+      continue;
+    }
+    CopyChunks& chunks = listing.copies[source];
+    if (SegmentSet listed = name.starts_with("file-") ? list_chunks(directory / name, listing) : SegmentSet();
+        !listed.empty()) {
+      chunks.emplace(name, std::move(listed));
+    }
+    if (on_progress) {
+      on_progress();
+    }
+  }
+  if (!listing.copies.contains(source)) {
+    // A crash has interrupted the write of the first manifest.
+    listing.temporary_files.push_back(directory);
+  }
+}
+
 }  // namespace
 
 fs::path SourceFiles::get_path(const CopyKey& copy) const { return data_directory_ / get_relative_path(copy); }
@@ -54,16 +76,7 @@ SourceFiles::FilmListing SourceFiles::list_film(const FilmId& film, const std::f
     listing.has_release_marker = listing.has_release_marker || profile == release_marker_name;
     if (const TrackKey track{film, ProfileId(profile)}; is_source_track(track)) {
       const CopyKey copy = get_copy_key(track);
-      CopyChunks& chunks = listing.copies[copy.source];
-      for (const std::string& name : try_list_file_names(get_path(copy), listing.errors)) {
-        if (SegmentSet listed = name.starts_with("file-") ? list_chunks(get_path(copy) / name, listing) : SegmentSet();
-            !listed.empty()) {
-          chunks.emplace(name, std::move(listed));
-        }
-        if (on_progress) {
-          on_progress();
-        }
-      }
+      add_copy(get_path(copy), copy.source, listing, on_progress);
     }
   }
   return listing;

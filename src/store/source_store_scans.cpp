@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include <unistd.h>
-
 #include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "store/scrub.hpp"
@@ -70,7 +68,11 @@ Task<> SourceStore::load_film(FilmId film) {
   }
   SourceFiles::FilmListing listing = co_await list_film(film);
   for (const std::filesystem::path& path : listing.temporary_files) {
-    co_await monitor_.get_operations().run_watched([&path] { ::unlink(path.c_str()); });
+    co_await monitor_.get_operations().run_watched([&path] {
+      // It fails for a directory that is not empty.
+      std::error_code error;
+      std::filesystem::remove(path, error);
+    });
   }
   for (auto& [source, chunks] : listing.copies) {
     const std::int64_t size_bytes = sum_chunk_sizes(chunks);

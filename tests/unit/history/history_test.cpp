@@ -237,8 +237,12 @@ class History : public HistoryFleets {
       time.advance(1s);
       oracle.observe_states();
     }
-    kill_host(machine);
-    start_host(machine);
+    if (draw(3) == 0) {
+      move_machine(machine);
+    } else {
+      kill_host(machine);
+      start_host(machine);
+    }
   }
 
   fs::path get_backup_directory(int machine) const { return get_data_directory(machine).concat("-backup"); }
@@ -285,8 +289,9 @@ class History : public HistoryFleets {
     start_host(machine);
   }
 
-  void move_disk() {
-    const int machine = pick_machine();
+  void move_disk() { move_machine(pick_machine()); }
+
+  void move_machine(int machine) {
     record_action("move_disk", fmt::format("{} to fleet {}", machine, 1 - fleet_indexes.at(machine)));
     kill_host(machine);
     fleet_indexes.at(machine) = 1 - fleet_indexes.at(machine);

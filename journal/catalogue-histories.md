@@ -1,0 +1,60 @@
+# Checking the catalogue with seeded histories
+
+## The problem
+
+The catalogue had 76 handwritten orders of events, each added after a bug, and the fault runs never removed or released a film.
+A bounded model of the new design found no violation, but it had no crashes, no choice of files, and none of the real code.
+
+## Options
+
+| Option | Cost of one history | Verdict |
+|---|---|---|
+| The pure join and the purge rule, with a modelled transport | Not built; probably under 1 ms | It would repeat the bounded model. Only the second of the four bugs below lies in that code |
+| Real `Cluster`, `Storage` and library in virtual time, on real directories | 0.1 s of CPU time in a memory file system | Chosen. The profile is flat: JSON, allocation and `epoll_wait` lead with a few percent each |
+
+The linker redirects `generate_random_bytes` and the wall clock, so a seed replays exactly and the product needs no test seam.
+
+## The oracle
+
+It must not ask the code under test whether a deletion was right. It knows a pin only by the random token of its command, which an
+import does not change, and it tracks in which fleets an operator may have withdrawn that token. A disk *owes* a pin once its
+fleet has reported the film as kept, and owes whatever its manifest has synced. Each unlink of a chunk needs, for every owed pin, a
+withdrawal that is a retention period old, or a purge or a shortage of space in the disk's own fleet; or else two other disks
+with the same pins.
+
+It makes three allowances. A report is not judged for 28 s after a disk has left, since the owner may still count it. A surplus
+copy may go for 10 s after another disk has left. A confirmed removal may be lost if both etcd and the host that confirmed it
+have lost their state.
+
+## Findings
+
+| Rate | History | Cause and fix |
+|---|---|---|
+| 3 in 8,200 | etcd is restored, and a write reuses a revision before the relays reconnect | Other hosts never got that write. Hosts now compare their copies once a minute even while etcd answers |
+| 3 in 1,600 | An operator keeps a film, and a removal that has not read that pin arrives, also from another fleet on a moved disk | A pin ended with its addition, so the confirmed `keep` was destroyed. `keep` now also adds a request. A unit test had asserted the opposite result |
+| 1 in 2,400 | A host is cut off from etcd while its only peer is new | The host learnt that it was unregistered, and its last probe ended without withdrawing that vote. It never ranked itself again, so a film had no owner |
+| 1 in 1,200 | A crash between a copy's directory and its first manifest, and then a purge | The empty directory had no pins, so it stayed for ever. A start now removes it |
+
+The second appeared only after the oracle had been strengthened to kill a mutant, after 9,000 histories had passed without it.
+
+## Removing a safeguard
+
+Each row is one change to the source. The count is the number of histories before the first failure.
+
+| Without | Histories | First violation |
+|---|---|---|
+| The retention period | 1 | An unlink |
+| The rule that *every* pin must be withdrawn | 1 | An unlink |
+| The rule that a surplus copy needs enough others | 1 | An unlink |
+| The appended files in the source id | 1 | Wrong bytes |
+| The reader's comparison of source ids | 25 | Wrong bytes |
+| The sync of a pin before its copy counts | 33 | A false report of `kept` |
+| The merge of manifests into the catalogue | 81 | No convergence |
+| New ids at an import | 447 | An unlink |
+| The restart of the trash's timer at a new pin | 1,349 | An unlink |
+| The transfer of a surplus copy's pins | 468 in one series of seeds, none in 1,500 of another | An unlink |
+| The join of the manifest with the catalogue's entry, in place of a copy | **None in 1,500** | The merge at a start already puts all that the manifest has into the catalogue |
+| The weaker status of another fleet's removal | **None in over 2,000** | It needs a removal, a move and a shortage of space within 40 s. Unit tests cover it |
+
+Uniform actions killed only seven of these in 600 histories each. Each history now omits about half of the actions, triples a
+few and aims most commands at one film, and one action deletes a host's catalogue files.
