@@ -78,6 +78,11 @@ def find_serving_host(cluster: Cluster, nginx: Process | None, viewing_id: str) 
     return next((host for host in cluster.hosts if host.address in addresses), cluster.find_home(viewing_id))
 
 
+def list_404_counters(hosts: list[Host]) -> list[str]:
+    lines = "".join(host.send_request("GET", "/metrics").text for host in hosts).splitlines()
+    return [line for line in lines if 'code="not_found"' in line]
+
+
 def retire_and_kill(host: Host, result: dict[str, Any]) -> None:
     start_time = time.monotonic()
     if run_on_host(host, "retire", host.address).returncode == 0:
@@ -113,11 +118,13 @@ def run_once(film: Path, player_name: str, setup: str, kind: str, fault: str) ->
         with open_player(player_name, link.get("file_url") or link["playlist_url"], environment.directory) as get_s:
             time.sleep(PLAYBACK_BEFORE_FAULT_S)
             host = find_serving_host(cluster, nginx, link["viewing_id"])
+            others = [other for other in cluster.hosts if other is not host]
+            # A browser has requested its page's icon by now.
+            earlier_counters = list_404_counters(others)
             actions = {"kill": host.kill, "hang": host.pause, "retire": lambda: retire_and_kill(host, result)}
             Thread(target=actions[fault], daemon=True).start()
             result |= measure_progress(get_s)
-        metrics = "".join(other.send_request("GET", "/metrics").text for other in cluster.hosts if other is not host)
-        result |= {"has_404": 'code="not_found"' in metrics, "load": round(os.getloadavg()[0])}
+        result |= {"has_404": list_404_counters(others) != earlier_counters, "load": round(os.getloadavg()[0])}
         print(json.dumps(result), flush=True)
 
 

@@ -67,3 +67,8 @@ page aborts a statement after a second, so it would have sent the page to a hung
 
 Draining already moved films, runs and copies, but only for the seconds before the process exited. `retire` drains without exiting, and
 counts what is left. It does not refuse a link's requests to push the player away: a TV that cannot fail over would lose its film.
+
+## Wrong turns in the measurements
+
+hls.js seemed to freeze for good after a kill. The benchmark's network namespace has only loopback, so Chromium reported itself offline, and hls.js waited for the
+network instead of failing over. With nginx's default `fail_timeout` of 10 s, Kodi lost 22 s of 45 to a hung host, which nginx kept trying again; with 30 s, 4.5 s, about as much as its clock lost after a kill.

@@ -22,7 +22,8 @@ constexpr Duration min_dwell_time = 10s;
 constexpr Duration idle_margin = 2s;
 /// A jump was a stray request if the player continues its previous stream within this time.
 constexpr Duration max_stray_duration = 5s;
-constexpr Duration suspicion_duration = 10s;
+/// Two stray requests within this time make further jumps suspect.
+constexpr Duration stray_memory_duration = 10s;
 /// By how much the estimated position may be ahead of the player's.
 constexpr double position_error_s = 4;
 
@@ -64,11 +65,14 @@ LinkDecision LinkPolicy::decide_request(Ticket ticket, TimePoint now) {
     return {wait, request.received_at + concurrency_window};
   }
   Relation relation = request.is_video ? classify_request(request, now) : Relation::seek;
-  const bool is_suspect = request.is_video && relation == Relation::seek && request.received_at < suspicious_until_;
-  relation = is_suspect ? Relation::duplicate : relation;
-  if (is_suspect && latest_->ticket > ticket) {
-    suspicious_until_ = now + suspicion_duration;
-    return {refuse};
+  if (request.is_suspect || (request.is_video && relation == Relation::seek && is_suspect_jump(request))) {
+    request.is_suspect = has_suspect_request_ = true;
+    relation = Relation::duplicate;
+    if (latest_->ticket > ticket) {
+      return {refuse};
+    }
+  } else if (relation == Relation::continuation && std::exchange(has_suspect_request_, false)) {
+    suspicious_until_ = now + max_stray_duration;
   }
   const bool is_other_video = request.is_video && request.rendition != playhead_.rendition;
   if (request.is_saved && relation == Relation::duplicate) {
@@ -198,7 +202,9 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
       departure != departure_times_.end() && request.bits_per_second > video_bits_per_second_) {
     time = std::max(time, departure->second + min_dwell_time);
   }
-  const double buffer_s = received_end_s_ - playback_.get_position_s(request.received_at);
+  const double buffer_s = request.is_suspect && departure_
+                              ? departure_->received_end_s - departure_->playback.get_position_s(request.received_at)
+                              : received_end_s_ - playback_.get_position_s(request.received_at);
   const Duration max_delay = std::min(relation == Relation::duplicate ? max_duplicate_delay : max_switch_delay,
                                       from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
   time = std::min(time, request.received_at + max_delay);
@@ -235,6 +241,16 @@ void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
   latest_ = std::move(entry);
 }
 
+bool LinkPolicy::is_suspect_jump(const OpenRequest& request) const {
+  // A player that seeks back into its buffer requests nothing there.
+  const bool is_in_departed_buffer =
+      departure_ && request.received_at <= departure_->time + max_stray_duration &&
+      request.rendition != departure_->entry.rendition && request.entry_end_s <= departure_->received_end_s &&
+      request.entry_end_s > departure_->playback.get_position_s(request.received_at) - position_error_s;
+  return request.received_at < suspicious_until_ ||
+         (is_in_departed_buffer && resumed_at_ && request.received_at < *resumed_at_ + stray_memory_duration);
+}
+
 bool LinkPolicy::resume_departed_stream(Entry& entry, TimePoint now) {
   if (!departure_ || now > departure_->time + max_stray_duration) {
     departure_ = latest_ ? std::optional(Departure{*latest_, received_end_s_, playback_, now}) : std::nullopt;
@@ -248,8 +264,8 @@ bool LinkPolicy::resume_departed_stream(Entry& entry, TimePoint now) {
   playback_ = departure_->playback;
   departure_.reset();
   if (const std::optional<TimePoint> previous = std::exchange(resumed_at_, now);
-      previous && now < *previous + suspicion_duration) {
-    suspicious_until_ = now + suspicion_duration;
+      previous && now < *previous + stray_memory_duration) {
+    suspicious_until_ = now + max_stray_duration;
   }
   return true;
 }

@@ -94,6 +94,8 @@ class LinkPolicy {
     TimePoint received_at;
     /// Its segment is unsaved, and the playhead covers it.
     bool is_held = false;
+    /// It looks like a seek, and is treated like a probe.
+    bool is_suspect = false;
   };
 
   struct Entry {
@@ -122,6 +124,7 @@ class LinkPolicy {
   /// Returns whether the playhead follows a player that reads saved segments of another rendition.
   bool has_settled(TimePoint now) const;
   void record_entry(Ticket ticket, Relation relation, TimePoint now);
+  bool is_suspect_jump(const OpenRequest& request) const;
   /// Records the jump to `entry`, and returns whether it only returns from a stray request.
   bool resume_departed_stream(Entry& entry, TimePoint now);
   void switch_rendition(const LinkRequest& request, TimePoint now);
@@ -153,6 +156,8 @@ class LinkPolicy {
 
   std::optional<Departure> departure_;
   std::optional<TimePoint> resumed_at_;
+  /// Whether a suspect request has arrived since the stream last continued.
+  bool has_suspect_request_ = false;
   /// After two stray requests, a jump is treated like a probe until then.
   TimePoint suspicious_until_ = TimePoint::min();
 };

@@ -263,6 +263,19 @@ TEST_F(LinkPolicyTest, RepeatedStrayRequestsStopMovingThePlayheadAndALaterSeekIs
   EXPECT_EQ(begin_request("720p", 900).action, serve);
 }
 
+TEST_F(LinkPolicyTest, ProbesBetweenSavedStrayRequestsStartNoEncoder) {
+  play_segments("720p", 20);
+  for (int round = 0; round < 20; ++round) {
+    saved.emplace(RenditionId("720p"), SegmentIndex(500 + round));
+    begin_request("720p", 500 + round);
+    if (round % 6 == 1) {
+      begin_request("1080p", next_index - 10);
+    }
+    play_segment("720p");
+  }
+  EXPECT_THAT(started_renditions, testing::Each("720p"));
+}
+
 TEST_F(LinkPolicyTest, SavedProbeAnywhereMovesNothing) {
   play_segments("720p", 40);
   for (const int index : {0, 35, 42, 900}) {
