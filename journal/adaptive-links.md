@@ -74,6 +74,7 @@ segments for 600 s makes 300, 150 or 100 hops. With a buffer of 10 s the encoder
 and 35 times. No run stalled.
 
 [The benchmark](../docs/adaptive-links.md#freezes) ran at load averages of 66 to 280, so x264 often had less than real time at 1080p.
+With the previous release's default link, hls.js froze for 23.3 s and Shaka for 20.5 s (one run each, two at once).
 The aim of at most 1 s more than nginx held for Shaka and GStreamer, and not for hls.js:
 
 - With three runs on four cores it froze in every run. It went up to 1080p with a few seconds of buffer, and the encoder changed 6 to
