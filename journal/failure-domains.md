@@ -64,6 +64,9 @@ The tests found two faults in the first version:
   instead of 1. Such hosts are now held once the roster confirms their loss.
 - Across a partition, each side had "enough" copies, and so went on to rebalance towards its own first hosts: 12 copies of 12 films. A film with an awaited copy no longer moves.
 
+A simulated outage of 24 hosts found a third: 16 of 65 films began a replacement copy before the leases had expired. The simulator's films are stored only in part, and the rule
+for silent hosts covered only films that had been whole. It now covers every film with a reservation.
+
 ## Segments between sites
 
 | Option | Copies on disk | Crossings of a segment |

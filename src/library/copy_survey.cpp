@@ -46,12 +46,13 @@ class Surveyor {
   /// is awaited while it is registered, and then while it is held, unless that leaves fewer than two.
   std::size_t count_awaited_copies(bool was_kept, std::size_t copy_count) const {
     const auto& registered = context_.hosts.get_hosts();
+    const bool is_admitted = was_kept || std::ranges::any_of(std::views::values(film_.copies), &HostCopy::is_reserved);
     std::size_t held_count = 0;
     std::size_t silent_count = 0;
     for (const HostId& host : context_.hosts.rank_with_held_hosts(film_.id.value, copy_count)) {
       if (!registered.contains(host)) {
         held_count += held_count + 2 < copy_count ? 1 : 0;
-      } else if (was_kept && !registered.at(host).site.empty() && !film_.copies.contains(host)) {
+      } else if (is_admitted && !registered.at(host).site.empty() && !film_.copies.contains(host)) {
         ++silent_count;
       }
     }

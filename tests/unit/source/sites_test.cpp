@@ -106,6 +106,21 @@ TEST_F(SiteLibraryTest, NeitherSideOfAPartitionBetweenSitesCopiesAFilm) {
   }
 }
 
+TEST_F(SiteLibraryTest, APartlyFetchedFilmIsNotCopiedEitherWhileAHostIsSilent) {
+  site_count = 3;
+  start_hosts(host_count);
+  const FilmId film = make_torrent(20'000'000);
+  torrents.at(film).bytes_per_second = 500'000;
+  add_film(film);
+  const SegmentKey first_chunk = list_chunk_keys(film).at(0);
+  ASSERT_TRUE(time.advance_until([&] { return find_copies(first_chunk).size() == 3; }, 30s));
+  std::vector<int> holders = find_copies(first_chunk);
+  std::erase(holders, rank_hosts(film).front());
+  set_isolated(holders.front(), true);
+  time.advance(20s);
+  EXPECT_EQ(find_copies(first_chunk).size(), 3);
+}
+
 TEST_F(SiteLibraryTest, ASingleLostHostsCopiesAreReplacedInItsSite) {
   site_count = 3;
   keep_films();
