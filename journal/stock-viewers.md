@@ -1,0 +1,31 @@
+# Stock viewers in the simulator
+
+## Problem
+
+The checker takes its causes from the viewers' statements, and a stock player makes none. Taking the host's inferred statements instead
+would excuse every mistake of the inference. So the simulated player records its own requests for playback as statements, and its probes as nothing.
+A silence of 3 to 22 s is a cause too, because a host can notice a pause only by it. That is more lenient than for our own player.
+
+Its connection is modelled by the rendition that the workload names, and adds no delay. A real limit would have added 1.2 s of transfer to each wait,
+and made the two players incomparable.
+
+## What the runs found
+
+Seed 47001, scaled, half of the viewers stock, one run each.
+
+| Change | `stray-probes` | `dithering` |
+|---|---|---|
+| At first | 28 violations | 325 violations, 66 repositions |
+| A probe waits for two entries' silence; after two stray requests, a jump waits like a probe for 10 s | 0 | 373 violations, 73 repositions |
+| Saved stray requests renew that; a probe of the buffer that a jump has left is no seek | Not run | 1 violation, 1 reposition |
+| The suspicion lasts 5 s | 0 | 0 violations, 1 reposition |
+
+A player with a full buffer often fetches two segments every 4 s, so one entry's silence did not show that a probe was a switch.
+
+No host can tell the first stray request from a seek, and a seek must not wait. So the policy learns from returns to the previous stream. It needs two, because a
+viewer who seeks and at once goes back makes one. The remaining violation of the third row was the price: a real seek 12 s after the last stray request waited 3.8 s.
+A real seek while stray requests go on still does.
+
+Two failures were the simulator's. `evening-library` starved stock viewers for minutes, because the benchmark stores only the source that the
+named rendition lacks. And it compared a link's playlist of keyframe intervals with the segments' timeline. One `seek-storm` run of each player
+was discarded because the shared machine's disk stopped responding: 128 violations with stock viewers, and 226 without.
