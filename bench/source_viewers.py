@@ -136,7 +136,7 @@ def write_film(path: Path, kind: str, duration_s: int) -> None:
 def keep_film(environment: Environment, film: Path, should_scan: bool) -> tuple[Host, Stream]:
     swarm = environment.start_swarm(film, throughput_ratio=200, piece_bytes=2 << 20)
     config = {"encoder.backend": "x264", "log_level": "info", "source.keep": None, "source.bytes_per_second": 10**9}
-    host = environment.start_host(config | ({"encoder.scan_delay_s": 0} if should_scan else {}))
+    host = environment.start_host(config | ({"encoder.scan_delay_s": 1} if should_scan else {}))
     film_id = host.add_film(swarm.torrent_path)
     wait_until(lambda: host.list_events("source_replicated"), "the film to be kept", timeout_s=600)
     swarm.kill()
