@@ -26,6 +26,42 @@ diagnoses those. For that, and for edges of the previous release, a poll for an 
 
 To the edge it is a `SegmentService` in which those segments always exist, so links, ranges and the generation check did not change.
 
+## What each change gains
+
+`bench/source_viewers.py`, 100 viewers of a 1080p film at 8 Mbit/s, on a machine with a load of 30 to 90; one run each. Core-seconds per
+film second:
+
+| | Proxy | Workers |
+|---|---|---|
+| Planned and saved, with stereo audio (fd916d25) | 0.0094 | 0.0224 |
+| On request, with stereo audio | 0.0088 | 0.0250 |
+| On request, video only | 0.0035 to 0.0038 | 0.0080 |
+| Payloads through shared memory, reads of 1 MiB | 0.0034 | 0.0077 |
+| No joining of chunks, no scheduling for a short block | 0.0032 | 0.0081 |
+| With copied AC-3 as the video's companion | 0.0034 | 0.0081 |
+| The worker continues where its last segment ended (500 viewers, idle machine) | 0.0026 to 0.0030 | 0.0021 to 0.0024 |
+
+Not saving gains nothing while the audio is encoded. Shared memory was expected to halve the proxy's cost and gained about 4%, within the
+noise: the time was in reading each keyframe interval several times, and in thread wake-ups and small allocations, not in the socket's copies.
+
+## Both designs at 500 viewers
+
+Four idle EPYC cores, three alternating runs, 500 viewers who arrive within 30 s in one film of 37 minutes that has not been scanned.
+
+| | fd916d25 | On request |
+|---|---|---|
+| Viewers who stalled | 0, 0, 216 | 0, 0, 43 |
+| p99 of a segment with its audio (17,000 each) | 2.06, 1.75, 3.20 s | 0.73, 0.49, 2.22 s |
+| Core-seconds per film second | 0.0040, 0.0040, 0.0048 | 0.0049, 0.0047, 0.0054 |
+| The proxy's memory | 650 to 672 MiB | 364 to 379 MiB |
+| Saved files | 3,528 | 9 |
+
+The film is so short that viewers replay each stretch ten times, so fd916d25 makes a tenth of what it serves. That is its best case,
+and shows where saving wins: from about eight plays of a segment on. On request, the cost does not depend on reuse.
+
+The event loop takes over half of the proxy's time, so it is the next limit. The floor is about 0.001: one read, one checksum, the
+worker's 0.0006 and one send.
+
 ## What changes for the promises
 
 "No segment is served before it is saved" now reads "or logged as made on request", for `source` and alternate audio only. Both
@@ -35,4 +71,6 @@ checkers require that log line. The bytes are still compared with the reference.
 
 - A holder asked the film's owner where its own copy was. After the owner was killed, the surviving holder refused, and the test
   found the segment saved. A host now reads its own copy from its record and its store alone.
+- Stereo audio had come with the runs of `source`. Without them, the lead-in of an exact seek was refused, and a viewer who had just switched to a
+  transcode waited in vain for the audio of what it had buffered. The owner now makes any polled track of such a film that no run is due to make.
 - `co_return` moved a `shared_ptr` that a scope guard still used.

@@ -34,8 +34,12 @@ class SaveTimes:
             for file in list_inventory_files(inventory):
                 self._inventory_times.setdefault((file.get_key(), file.profile), inventory["time"])
         self._remux_times: dict[tuple[SegmentKey, str | None], float] = {}
+        holders = {(save["host"], save["film"]) for save in history.list_records("source_chunk_saved")}
+        for inventory in history.list_records("inventory"):
+            files = list_inventory_files(inventory)
+            holders |= {(inventory["host"], file.film) for file in files if is_chunk(file.get_key())}
         for remux in history.list_records("segment_remuxed"):
-            if remux["rendition"].endswith(("source", "-surround")):
+            if remux["rendition"].endswith(("source", "-surround")) and (remux["host"], remux["film"]) in holders:
                 self._remux_times.setdefault((get_segment_key(remux), remux.get("profile")), remux["time"])
 
     def list_saves(self, record: Json) -> list[Json]:
@@ -48,7 +52,7 @@ class SaveTimes:
         return float(min([inventory_time, *(save["time"] for save in self.list_saves(record))]))
 
     def find_availability_time(self, request: Json) -> float:
-        """Only `source` and alternate audio may be made from the library for a request, instead of being saved."""
+        """Only `source` and alternate audio may be made for a request instead, by a host with the film's chunks."""
         remux_time = self._remux_times.get((get_segment_key(request), request.get("profile")), math.inf)
         return min(self.find_first_time(request), remux_time)
 

@@ -183,3 +183,13 @@ def test_violations_of_the_trash_are_found(checks, planted_records):
         history.add_record(record)
 
     assert [violation.check for violation in check_trashed_films(split_trashed_films(history)[1])] == checks
+
+
+@pytest.mark.parametrize("remux_host, is_allowed", [("b", True), ("a", False)])
+def test_only_a_holder_may_make_source_without_saving_it(remux_host, is_allowed):
+    records = [
+        make_inventory(1, CHUNK_FILE, host="b"),
+        make_record("segment_remuxed", 2, host=remux_host, rendition="source"),
+        make_request(2.5, rendition="source"),
+    ]
+    assert ("served_before_saved" not in list_failed_checks(records)) == is_allowed
