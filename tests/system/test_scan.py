@@ -2,10 +2,12 @@
 
 import shutil
 import time
+from urllib.parse import urljoin
 
 import pytest
 
 from harness import Film, make_sample_film, run_command, send_request, wait_until
+from test_plain_links import make_film_with_false_keyframes
 
 CONFIG = {"encoder.backend": "x264", "encoder.scan_delay_s": 0.5}
 
@@ -89,3 +91,54 @@ def test_one_host_of_a_fleet_scans_and_all_serve_the_corrected_index(environment
         wait_for_index_state(host, film_id, "corrected")
         assert host.open_viewing(film_id, 42).fetch_segment(21, "audio-0") == expected
     assert sum(len(host.list_events("film_scanned")) for host in cluster.hosts) == 1
+
+
+def make_late_caption_film(directory):
+    """Write 60 s of H.264 with one CC2 caption at 30 s, which only the scan finds."""
+    commands = (bytes(1500) + b"\x1c\x20\x1c\x20\x1c\x70Hola\x1c\x2f").ljust(3000, b"\0")
+    data = bytes(byte | (0 if byte.bit_count() % 2 else 0x80) for byte in commands)
+    first_slice = b"\0\0\1\1"
+    source = "-v error -f lavfi -i testsrc2=s=128x72:r=25:d=60 -f mpeg2video -"
+    stream, *pictures = run_command("ffmpeg", *source.split()).split(first_slice)
+    for index, picture in enumerate(pictures):
+        stream += b"\0\0\1\xb2GA94\3\x41\xff\xfc" + data[2 * index : 2 * index + 2] + b"\xff" + first_slice + picture
+    (directory / "film.m2v").write_bytes(stream)
+    options = "-f lavfi -i sine=d=60 -c:v libx264 -preset veryfast -g 50".split()
+    run_command("ffmpeg", "-v", "error", "-i", directory / "film.m2v", *options, directory / "film.mkv")
+    return Film(directory / "film.mkv", "x264")
+
+
+def list_playlist_urls(url):
+    lines = send_request("GET", url).text.splitlines()
+    return [urljoin(url, line) for line in lines if line and not line.startswith("#")]
+
+
+def open_link_before_correction(environment, film):
+    """Return the segment URLs that a 360p link listed before the scan corrected the index of film."""
+    host = environment.start_host(CONFIG | {"encoder.scan_delay_s": 3600})
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=1000).torrent_path)
+    link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "rendition": "360p", "plain": True})
+    segment_urls = list_playlist_urls(list_playlist_urls(link["playlist_url"])[0])
+    assert send_request("GET", segment_urls[0]).status_code == 200
+    # The restart drops the link's playhead, as a pause of 60 s does.
+    host.stop()
+    host.config |= CONFIG
+    host.start()
+    wait_for_index_state(host, film_id, "corrected")
+    return segment_urls
+
+
+def test_paused_link_continues_after_a_correction_that_adds_a_track(environment, tmp_path):
+    film = make_late_caption_film(tmp_path)
+    segment_urls = open_link_before_correction(environment, film)
+    for index in (1, 20):
+        response = send_request("GET", segment_urls[index])
+        assert response.status_code == 200, response.text
+        assert response.content == film.compute_reference("360p", index)
+
+
+def test_paused_link_is_closed_by_a_correction_that_changes_the_timeline(environment, tmp_path):
+    make_film_with_false_keyframes(tmp_path / "film.mp4")
+    segment_urls = open_link_before_correction(environment, Film(tmp_path / "film.mp4", "x264"))
+    response = send_request("GET", segment_urls[1])
+    assert response.status_code == 410 and "profile_changed" in response.text

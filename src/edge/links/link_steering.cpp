@@ -2,6 +2,7 @@
 
 #include "core/scope_exit.hpp"
 #include "edge/links/inferred_statement.hpp"
+#include "edge/links/link_compatibility.hpp"
 #include "edge/viewing/playback_metrics.hpp"
 #include "media/link_variants.hpp"
 
@@ -49,7 +50,8 @@ Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, 
 
 Task<LinkSteering::Outcome> LinkSteering::steer_reported_request(HomeCall call, ReportedRequest reported) {
   std::shared_ptr<const FilmRecord> film = catalogue_.find_film(call.id.claims.film);
-  if (!film || film->state != FilmState::ready || film->get_track_profile() != call.id.claims.profile) {
+  if (!film || film->state != FilmState::ready ||
+      !co_await is_index_compatible(indexes_, film, call.id.claims, call.stop)) {
     throw Error(ErrorCode::catalogue_unavailable, "the link's home has another version of the film's record");
   }
   film = co_await indexes_.load_timeline(film, std::max(call.deadline, loop_.now() + timeline_timeout), call.stop);
