@@ -34,6 +34,10 @@ change. A lost index is made again from samples in a second, without reading 80 
 The move is the profile move, with its rule for prepared renditions. It ends viewings, so it waits until the owner knows no playhead. A
 film that always has one would stay wrong for every new viewer, hence the limit of 6 hours.
 
+The owner forgets a link's playhead 60 s into a pause, and a stock player cannot reopen after `viewing_closed`. So even a new caption track
+ended a paused link. The edge now compares the link's index with the corrected one, and serves the link from the latter if the timeline and
+the listed renditions are the same. With another timeline, the player's segment numbers would mean other times, so that link still ends.
+
 `playhead reference` scans only with `--scan`. As the default it would read the whole file for each segment, and would disagree with
 every film that is wrong but not kept.
 
@@ -50,13 +54,13 @@ every film that is wrong but not kept.
 - Of 32 other films in five containers (intact, cut, with 300 random bytes, with holes), seven got corrections: two whose audio moves to
   other PIDs in mid-GOP (6 s of silence in 10 s before, none after), one with a dropout of 11 s, and four whose hole has removed keyframes.
 
-## What was deleted, and what stays
+## The heuristics stay
 
-The probes for the audio phase and for the deviation from the median bit rate are gone. Indexing an ordinary MPEG-TS film of 11 minutes
-and 1.6 GB with a varying bit rate read 21.8 MB in 42 pieces of 4 MiB, and now reads 7.0 MB in 10. The price is that the first viewers of a
-film with a small jump get it wrong until the film is kept.
+Deleting the probes for the audio phase and for the deviation from the median bit rate was tried and reverted. With them, indexing an
+ordinary MPEG-TS film of 11 minutes and 1.6 GB with a varying bit rate read 21.8 MB in 42 pieces of 4 MiB; without them, 7.0 MB in 10.
+But a film with a small jump, which had been right from the start, was then wrong until it was kept, and for good if it never was.
 
-The other heuristics stay, because a film that does not fit the library is never scanned, and they cost an ordinary film nothing or
+The other heuristics stay too, because a film that does not fit the library is never scanned, and they cost an ordinary film nothing or
 decide what its first viewers see: the search for headers after a decoding error, the refusal inside a missed forward jump, the 16 samples
 of a DVD, and reading small files whole.
 

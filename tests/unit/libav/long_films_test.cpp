@@ -122,7 +122,6 @@ TEST_F(LongFilmTest, ASmallBackwardJumpLosesNoFrame) {
       "for part in '0 100' '1 134'; do set -- $part; "
       "ffmpeg -v error -i part$1.mkv -c copy -bsf:v dump_extra -output_ts_offset $2 -f mpegts - >> film; done");
   IndexedFilm film(workspace.get_path("film"));
-  film.scan_and_correct();
   EXPECT_EQ(film.media.info.timeline.frame_count, duration_s * frame_rate);
   EXPECT_LT(measure_indexing_share(film), 0.3);
   for (const int time_s : {34, 36, 38, 40}) {
@@ -236,6 +235,8 @@ class HiddenJumpTest : public LongFilmTest {
 };
 
 TEST_F(HiddenJumpTest, AForwardJumpIsReportedInPlaceOfAHeldPictureAndSilence) {
+  // Audio frames of 2.5 ms are too short for their phase to show the jump.
+  workspace.run_command("ffmpeg -v error -i a.mkv -c:v copy -c:a libopus -frame_duration 2.5 b.mkv && mv b.mkv a.mkv");
   write_film(11, 22'500'000);
   IndexedFilm film(workspace.get_path("film"));
   expect_segment(film, 66);
@@ -258,7 +259,21 @@ TEST_F(HiddenJumpTest, WithoutAudioAGapIsAStillPicture) {
   EXPECT_EQ(workspace.decode_barcodes(film.join_segments({segment}, video_rendition)).at(0), 543);
 }
 
+TEST_F(HiddenJumpTest, AJumpThatShiftsTheAudioFramesLosesNoFrame) {
+  for (const auto& [jump_s, uneven_rate] : {std::pair(-2, 3'000'000), {11, 22'500'000}}) {
+    std::filesystem::remove(workspace.get_path("film"));
+    write_film(jump_s, uneven_rate);
+    IndexedFilm film(workspace.get_path("film"));
+    EXPECT_EQ(film.media.info.timeline.frame_count, duration_s * frame_rate);
+    EXPECT_LT(measure_indexing_share(film), 0.3);
+    expect_segment(film, 66);
+    expect_segment(film, 68);
+  }
+}
+
 TEST_F(HiddenJumpTest, AfterAScanAJumpInEitherDirectionLosesNoFrame) {
+  // Audio frames of 2.5 ms are too short for their phase to show the jump.
+  workspace.run_command("ffmpeg -v error -i a.mkv -c:v copy -c:a libopus -frame_duration 2.5 b.mkv && mv b.mkv a.mkv");
   for (const auto& [jump_s, uneven_rate] : {std::pair(-2, 3'000'000), {11, 22'500'000}}) {
     std::filesystem::remove(workspace.get_path("film"));
     write_film(jump_s, uneven_rate);

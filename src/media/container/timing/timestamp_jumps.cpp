@@ -22,6 +22,19 @@ constexpr std::size_t minimum_head_frame_count = 6;
 constexpr double maximum_rate_ratio = 2.5;
 /// Bounds the work on a file whose timestamps are noise.
 constexpr std::size_t maximum_probe_count = 20'000;
+/// Without a suspect interval, a round bisects those whose durations are furthest from what their sizes imply at the
+/// median bit rate. A jump keeps its whole deviation in one half, so it stays in front.
+constexpr std::size_t speculative_interval_count = 2;
+constexpr double minimum_deviation_s = 1.5;
+/// Those rounds have a budget, which each jump renews: one probe for this size of the file, up to this count.
+constexpr std::int64_t size_per_speculative_probe = 6 << 20;
+constexpr std::int64_t maximum_speculative_probe_count = 20;
+/// Continuous audio frames stay on one grid of times, and most jumps shift its phase by more than a rounding error.
+constexpr double phase_tolerance_s = 0.0015;
+/// The budget for bisecting the intervals with such a shift, which each jump renews. A gap in the sound has one too.
+constexpr std::int64_t maximum_phase_probe_count = 24;
+/// A probe reads up to this duration of video to find an audio packet.
+constexpr double maximum_probe_duration_s = 1;
 /// A forward jump is followed by this many frames in quick succession, unlike a slide or a damaged timestamp.
 constexpr std::ptrdiff_t confirming_frame_count = 4;
 constexpr double maximum_confirming_duration_s = 3;
@@ -96,7 +109,16 @@ class JumpSearch {
         last_record_(tail.select_stream(demuxer.get_video_stream().index).back()),
         frame_duration_s_(frame_duration_s),
         head_seconds_per_byte_(measure_seconds_per_byte(read_first_video_records(demuxer))),
-        tail_seconds_per_byte_(measure_seconds_per_byte(tail.select_stream(demuxer.get_video_stream().index))) {}
+        tail_seconds_per_byte_(measure_seconds_per_byte(tail.select_stream(demuxer.get_video_stream().index))) {
+    for (const PacketRecord& record : tail.records) {
+      if (const double rate = demuxer.get_initial_stream(record.stream_index).codecpar->sample_rate;
+          rate * record.duration_s >= 1 && record.stream_index <= audio_index_.value_or(record.stream_index)) {
+        audio_index_ = record.stream_index;
+        audio_frame_duration_s_ = std::round(rate * record.duration_s) / rate;
+        audio_times_s_[last_record_.offset] = record.time_s;
+      }
+    }
+  }
 
   std::vector<TimestampJump> find_jumps(const SourceLayout& layout) {
     std::vector<std::int64_t> offsets(initial_interval_count);
@@ -112,7 +134,16 @@ class JumpSearch {
     }
     while (probes_.size() < maximum_probe_count) {
       probe_offsets(std::exchange(offsets, {}));
-      const std::vector<ByteRange> suspects = list_suspect_intervals();
+      std::vector<ByteRange> suspects = list_suspect_intervals();
+      if (suspects.empty() && audio_index_ && phase_probe_count_ < maximum_phase_probe_count) {
+        suspects = list_shifted_intervals();
+        phase_probe_count_ += std::ssize(suspects);
+      }
+      if (suspects.empty() && speculative_probe_count_ < std::min(last_record_.offset / size_per_speculative_probe,
+                                                                  maximum_speculative_probe_count)) {
+        suspects = list_deviating_intervals();
+        speculative_probe_count_ += std::ssize(suspects);
+      }
       if (suspects.empty()) {
         break;
       }
@@ -145,6 +176,7 @@ class JumpSearch {
     double size = 0;
     double duration_s = 0;
     bool is_scanned = false;
+    bool has_jump = false;
   };
 
   /// The probes of one call download together.
@@ -175,7 +207,8 @@ class JumpSearch {
         intervals.push_back({{left->first, right->first},
                              static_cast<double>(last.offset - first.offset),
                              duration_s,
-                             left->second.is_scanned});
+                             left->second.is_scanned,
+                             steps_.upper_bound(first.offset) != steps_.upper_bound(last.offset)});
       }
     }
     return intervals;
@@ -216,6 +249,72 @@ class JumpSearch {
     return suspects;
   }
 
+  /// Returns the time of the first audio packet after the probe at `offset`, if there is one nearby.
+  std::optional<double> read_audio_time_s(std::int64_t offset) {
+    const auto [entry, is_new] = audio_times_s_.try_emplace(offset);
+    if (is_new) {
+      const PacketRecord& video = probes_.at(offset).record;
+      read_sample_at(demuxer_, offset, [&, &time_s = entry->second](const PacketSample& partial) {
+        const PacketRecord& record = partial.records.back();
+        time_s = record.stream_index == audio_index_ ? std::optional(record.time_s) : std::nullopt;
+        return time_s || (record.stream_index == video.stream_index &&
+                          std::abs(record.time_s - video.time_s) > maximum_probe_duration_s);
+      });
+    }
+    return entry->second;
+  }
+
+  /// `intervals` are consecutive.
+  bool has_phase_shift(std::span<const ProbeInterval> intervals) {
+    const std::optional<double> first_s = read_audio_time_s(intervals.front().offsets.begin);
+    const std::optional<double> last_s = read_audio_time_s(intervals.back().offsets.end);
+    return first_s && last_s &&
+           std::abs(std::remainder(*last_s - *first_s, audio_frame_duration_s_)) > phase_tolerance_s;
+  }
+
+  /// Returns an interval in which the phase of the audio shifts from each part between the scanned ones that has one.
+  std::vector<ByteRange> list_shifted_intervals() {
+    const std::vector<ProbeInterval> intervals = list_intervals();
+    std::vector<ByteRange> shifted;
+    for (auto begin = intervals.begin(); begin != intervals.end();) {
+      const auto end = std::ranges::find_if(begin, intervals.end(), [](const ProbeInterval& interval) {
+        return interval.has_jump || interval.is_scanned;
+      });
+      std::span part(begin, end);
+      while (part.size() > 1 && has_phase_shift(part)) {
+        const std::span first_half = part.first(part.size() / 2);
+        part = has_phase_shift(first_half) ? first_half : part.subspan(first_half.size());
+      }
+      if (part.size() == 1 && has_phase_shift(part)) {
+        shifted.push_back(part.front().offsets);
+      }
+      begin = std::ranges::next(end, 1, intervals.end());
+    }
+    return shifted;
+  }
+
+  std::vector<ByteRange> list_deviating_intervals() const {
+    std::vector<ProbeInterval> intervals = list_intervals();
+    std::ranges::sort(intervals, {}, [](const ProbeInterval& interval) { return interval.duration_s / interval.size; });
+    double seconds_per_byte = 0;
+    for (double size = 0; const ProbeInterval& interval : intervals) {
+      if (2 * std::exchange(size, size + interval.size) <= static_cast<double>(last_record_.offset)) {
+        seconds_per_byte = interval.duration_s / interval.size;
+      }
+    }
+    const auto get_deviation_s = [=](const ProbeInterval& interval) {
+      return interval.is_scanned ? 0 : std::abs(interval.duration_s - interval.size * seconds_per_byte);
+    };
+    std::ranges::sort(intervals, std::greater(), get_deviation_s);
+    std::vector<ByteRange> deviating;
+    for (const ProbeInterval& interval : intervals) {
+      if (deviating.size() < speculative_interval_count && get_deviation_s(interval) > minimum_deviation_s) {
+        deviating.push_back(interval.offsets);
+      }
+    }
+    return deviating;
+  }
+
   void scan_interval(ByteRange interval) {
     probes_.at(interval.begin).is_scanned = true;
     scan_frames(interval.begin, probes_.at(interval.begin).record.offset, probes_.at(interval.end).record.offset);
@@ -253,6 +352,7 @@ class JumpSearch {
                                      !has_conflicting_times(video[index + 1], frame_duration_s_);
         const double begin_s = is_time_damaged ? next.decoding_time_s : next.time_s;
         steps_[next.offset] = {{begin_s, next.offset}, end_s - begin_s};
+        speculative_probe_count_ = phase_probe_count_ = 0;
       }
       first = index;
     }
@@ -263,6 +363,13 @@ class JumpSearch {
   const double frame_duration_s_;
   const double head_seconds_per_byte_;
   const double tail_seconds_per_byte_;
+  /// The first audio stream that the end of the file has.
+  std::optional<int> audio_index_;
+  double audio_frame_duration_s_ = 0;
+  /// The results of read_audio_time_s().
+  std::map<std::int64_t, std::optional<double>> audio_times_s_;
+  std::int64_t phase_probe_count_ = 0;
+  std::int64_t speculative_probe_count_ = 0;
   std::map<std::int64_t, Probe> probes_;
   /// By offset, with the stored time and the shift of that jump alone.
   std::map<std::int64_t, TimestampJump> steps_;

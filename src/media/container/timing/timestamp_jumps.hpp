@@ -8,7 +8,7 @@ namespace playhead {
 /// or forward by more than 10 s, as they do between joined recordings. `demuxer` must not correct any jump yet.
 ///
 /// It probes a few offsets, and then bisects each interval whose duration is negative or does not fit the bit rate of
-/// a neighbor. A jump that is smaller than the effect of the varying bit
+/// a neighbor, and a few that fit the median bit rate worst. A jump that is smaller than the effect of the varying bit
 /// rate on those durations goes unnoticed, unless the parts or the corrections of `layout` locate it.
 std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const SourceLayout& layout, const PacketSample& tail,
                                                 double frame_duration_s);
