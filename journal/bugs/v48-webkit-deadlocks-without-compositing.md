@@ -6,6 +6,6 @@
   lock in GStreamer's base library: once in a flush, and once in WebKit's own bus handler. Both came before the seek of
   `WaitCorrector`.
 - **Fix:** None is possible in a page: a script cannot tell when a repaint is pending, and every seek flushes. Users have compositing
-  unless they turn it off, so the tests now have it too ([measurements](../overloaded-browsers.md)).
+  unless they turn it off, so the tests have it too, except for one non-strict xfail ([measurements](../overloaded-browsers.md)).
 - **Test:** `test_webkit_runs_scripts_after_many_seeks` in `tests/system/browser/test_embedding.py`. It never showed the deadlock in 2,640
   seeks without compositing.

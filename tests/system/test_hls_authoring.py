@@ -9,12 +9,14 @@ import pytest
 from harness import make_sample_film, run_command, send_request
 
 HEADERS = {"User-Agent": "AppleCoreMedia/1.0.0.22A3354 (iPhone; U; CPU OS 18_0 like Mac OS X; en_us)"}
+MAX_RETRY_COUNT = 30
 
 
 def fetch_content(url, content_type):
-    response = send_request("GET", url, headers=HEADERS, allow_redirects=False)
-    if response.status_code == 503:
-        return fetch_content(url, content_type)
+    for _ in range(MAX_RETRY_COUNT + 1):
+        response = send_request("GET", url, headers=HEADERS, allow_redirects=False)
+        if response.status_code != 503:
+            break
     assert (response.status_code, response.headers["Content-Type"].split(";")[0]) == (200, content_type)
     return response.content
 

@@ -249,8 +249,12 @@ def test_link_file_starts_at_its_position(host, film_id, tmp_path, play):
     assert send_request("GET", link.replace("master.m3u8", "film.m3u")).text == link_file
     assert f"#EXT-X-START:TIME-OFFSET={SEEK_TARGET_S}.000" in send_request("GET", link).text
     assert len(play(link, 0, tmp_path)) == (DURATION_S - SEEK_TARGET_S) * FRAME_RATE
-    if play is not play_with_vlc:
-        assert len(play(link, 4, tmp_path)) == (DURATION_S - SEEK_TARGET_S - 4) * FRAME_RATE
+    start_s = 4
+    if play is play_with_vlc:
+        # VLC gets an .m3u file whose start-time overrides --start-time, and whose URL spans the whole film.
+        link = send_request("GET", link, headers={"User-Agent": "VLC/3.0"}).text.splitlines()[-1]
+        start_s += SEEK_TARGET_S
+    assert len(play(link, start_s, tmp_path)) == (DURATION_S - SEEK_TARGET_S - 4) * FRAME_RATE
 
 
 @pytest.mark.parametrize("play", PLAYERS)

@@ -1,5 +1,6 @@
 """Subtitles beside a film, and tracks whose bytes the picture does not need."""
 
+import time
 
 import pytest
 
@@ -84,6 +85,22 @@ def test_picture_does_not_wait_for_a_cue_that_began_before_the_seek(environment,
         segment = viewing.fetch_segment(20, "subtitles-0")
         assert b"Long cue" in segment and segment == film.compute_reference("subtitles-0", 20)
     assert len(host.list_encoders()) == 1
+
+
+def test_earlier_cue_follows_the_picture_within_two_pieces(environment, host, tmp_path):
+    piece_size = 2 << 20
+    rate_options = f"-b:v {piece_size} -maxrate {piece_size} -bufsize 400k -x264-params nal-hrd=cbr:scenecut=0"
+    (tmp_path / "cues.srt").write_text("1\n00:01:23,000 --> 00:01:35,000\nLong cue\n")
+    inputs = f"-v error -f lavfi -i testsrc2=s=128x72:r=24:d=180 -i {tmp_path}/cues.srt -max_interleave_delta 0"
+    run_command("ffmpeg", *f"{inputs} -c:v libx264 -g 48 {rate_options} -c:s srt".split(), tmp_path / "film.mkv")
+    swarm = environment.start_swarm(tmp_path / "film.mkv", throughput_ratio=2, piece_bytes=piece_size)
+    viewing = host.open_viewing(host.add_film(swarm.torrent_path), 92)
+    viewing.fetch_segment(46)
+    picture_time = time.monotonic()
+    viewing.send_statement(state="playing")
+    assert b"Long cue" in viewing.fetch_segment(46, "subtitles-0")
+    # The picture's next piece precedes the cue's. Each downloads in 4 s, so a third would exceed the bound.
+    assert time.monotonic() - picture_time < 12
 
 
 def test_picture_that_is_due_soon_precedes_the_fonts(environment, host, tmp_path):

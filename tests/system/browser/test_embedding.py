@@ -8,7 +8,7 @@ import pytest
 from harness import find_free_address, run_command, wait_until
 from harness.browser import X264_CONFIG, make_numbered_film
 from harness.commands import get_output, run_on_host
-from harness.embedding_page import BROWSERS
+from harness.embedding_page import BROWSERS, SCRIPT_TIMEOUT_S
 from harness.viewer_proxy import ViewerProxy
 
 on_each_browser = pytest.mark.parametrize("browser", BROWSERS)
@@ -210,9 +210,21 @@ def test_webkit_ends_the_film_when_current_time_is_set_to_the_duration(host, fil
     assert position_s == pytest.approx(120, abs=0.1)
 
 
-def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page):
+WITHOUT_COMPOSITING = pytest.param(
+    False,
+    marks=pytest.mark.xfail(strict=False, reason="without compositing, WebKitGTK can deadlock at a seek"),
+)
+
+
+@pytest.mark.parametrize("has_compositing", [True, WITHOUT_COMPOSITING])
+def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page, monkeypatch, has_compositing):
+    if not has_compositing:
+        monkeypatch.setenv("WEBKIT_DISABLE_COMPOSITING_MODE", "1")
     page = open_page(host, film_id, "webkit")
-    page.run_script('await startPlayer({quality: "source"}); await waitForPlayback(0);')
+    page.run_script(
+        'await startPlayer({quality: "source"}); await waitForPlayback(0);',
+        timeout_s=SCRIPT_TIMEOUT_S if has_compositing else 30,
+    )
     for _ in range(10):
         page.run_script(
             """// While a script runs, the video sink waits for its repaint.
@@ -227,7 +239,7 @@ def test_webkit_runs_scripts_after_many_seeks(host, film_id, open_page):
                 await sleepFor(0.2);
             }
             clearInterval(timer);""",
-            timeout_s=30,
+            timeout_s=30 if has_compositing else 15,
         )
 
 

@@ -1,3 +1,4 @@
+#include <map>
 #include <ranges>
 
 #include <gmock/gmock.h>
@@ -60,11 +61,24 @@ TEST_P(SourceRenditionTest, HoldsEachSourceFrameOnceAtItsTimeAndDecodesFromEvery
   const auto encoder = film.open_encoder();
   EncodeMonitor monitor;
   std::vector<RenditionBytes> segments;
+  struct KeyframeInterval {
+    double bit_count = 0;
+    double duration_s = 0;
+  };
+  std::map<SegmentIndex, KeyframeInterval> intervals;
   for (SegmentIndex index; index < timeline.get_end(); ++index) {
     segments.push_back(encoder->encode_segment(index, {audio_rendition, source_rendition}, monitor));
     const Bytes& bytes = segments.back().at(source_rendition);
     EXPECT_TRUE(film.open_encoder()->encode_segment(index, {source_rendition}, monitor).at(source_rendition) == bytes);
     EXPECT_FALSE(is_marked_unplayable(bytes));
+    KeyframeInterval& interval = intervals[timeline.find_preceding_seek_point(index)];
+    interval.bit_count += 8 * static_cast<double>(bytes.size());
+    interval.duration_s += timeline.get_segment_duration_s(index);
+  }
+  for (const auto& [seek_point, interval] : intervals) {
+    EXPECT_LE(interval.bit_count / std::max(interval.duration_s, 1.0),
+              1.1 * static_cast<double>(rendition->peak_bits_per_second))
+        << "keyframe interval at segment " << seek_point.value;
   }
   const std::string joined = film.join_segments(segments, source_rendition);
   const std::vector<int> barcodes = workspace.decode_source_barcodes(GetParam().recipe.file_name, "null");
