@@ -63,6 +63,10 @@ The detector used to count only pings. It now takes any reply as a sign of life,
 than its second of silence, up to 3 s. On an idle network that adds 50 ms to a detection. Requests *from* a host do not
 count, because behind a one-way partition they keep arriving from a host that hears nothing.
 
+A host reports a one-way link after 3 s of pings from a host that answers none. Gaps of up to 3 s used to count as one series, so a
+host that was paused repeatedly for 2 s was told of such a link, and suspected a healthy peer. A gap of 1.5 s now starts a new series.
+The cost is that a host that pings less often than that is not told.
+
 ## Turns that stopped under load
 
 `evening-cold-source` with links of 300 Mbit/s still had 35 starved waits and 6 P4 violations, and stalled 9.2%. Half of the frozen

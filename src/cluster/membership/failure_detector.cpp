@@ -16,6 +16,9 @@ constexpr Duration unregistration_delay = 2s;
 /// A link works one way only if pings arrive for this long from a host that answers none. It exceeds
 /// `recovery_timeout`, which a ping may take that was sent just before the end of a partition.
 constexpr Duration one_way_timeout = 3s;
+/// A longer gap between received pings restarts `one_way_timeout`, because the caller may have been paused. It is below
+/// `recovery_timeout` minus a round trip, the shortest pause that leaves a ping of this host unanswered.
+constexpr Duration max_ping_gap = 1500ms;
 constexpr Duration ping_interval = 250ms;
 constexpr Duration first_ping_timeout = 700ms;
 /// The silence after which a host is suspected is this plus `tolerated_round_trip_count` mean round trips.
@@ -55,8 +58,11 @@ Json FailureDetector::answer_ping(const HostId& caller) {
   }
   std::ignore = monitor_host(caller);
   Probe& probe = *probes_.at(caller);
-  if (std::exchange(probe.last_ping_received_at, loop_.now()) < loop_.now() - one_way_timeout) {
+  const TimePoint previous_ping_time = std::exchange(probe.last_ping_received_at, loop_.now());
+  if (previous_ping_time < loop_.now() - max_ping_gap) {
     probe.first_ping_received_at = loop_.now();
+  }
+  if (previous_ping_time < loop_.now() - one_way_timeout) {
     last_recovery_time_ = loop_.now();
     recovery_.notify_all();
   }

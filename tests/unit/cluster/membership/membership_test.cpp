@@ -1,5 +1,5 @@
-
 #include "cluster/membership/change_follower.hpp"
+#include "core/metrics.hpp"
 #include "support/power_loss_disk.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
@@ -129,9 +129,15 @@ TEST_F(MembershipTest, ReportedHostIsSuspectedOnlyIfItDoesNotAnswer) {
   EXPECT_TRUE(wait_for_reachability(0, 2, true, 3s));
   time.advance(1s);
   const std::int64_t message_count = network.get_message_count();
-  // Hosts compare their replicated maps a minute after their start.
+  const prometheus::Counter& ping_counter =
+      get_counter("playhead_rpc_calls_total", "Calls that this host has served.", {{"method", "cluster.ping_host"}});
+  const double ping_count = ping_counter.Value();
+  ASSERT_GT(ping_count, 0);
   time.advance(45s);
   EXPECT_EQ(network.get_message_count(), message_count);
+  // Hosts compare their replicated maps a minute after their start, so only pings are counted from here on.
+  time.advance(15s);
+  EXPECT_EQ(ping_counter.Value(), ping_count);
 }
 
 TEST_F(MembershipTest, AllSuspicionsEndSoonAfterAPartitionHeals) {
@@ -163,8 +169,6 @@ TEST_F(MembershipTest, RestartedHostIsReachableAsSoonAsItIsReady) {
 TEST_F(MembershipTest, HostThatWasPausedSuspectsNobody) {
   network.set_conditions({.minimum_delay = 100ms, .maximum_delay = 200ms});
   start_hosts(2);
-  // A call of the other host's start would make that host suspect this one, and report a one-way link.
-  time.advance(10s);
   const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
   for (Duration running_time = 10ms; running_time < 900ms; running_time += 70ms) {
     time.set_paused(get_host(0).loop, true);
@@ -172,6 +176,33 @@ TEST_F(MembershipTest, HostThatWasPausedSuspectsNobody) {
     time.set_paused(get_host(0).loop, false);
     ASSERT_FALSE(wait_for_reachability(0, 1, false, running_time));
   }
+}
+
+TEST_F(MembershipTest, HostThatWasPausedIsToldOfNoOneWayLinkByAHostThatSuspectsIt) {
+  network.set_conditions({.minimum_delay = 100ms, .maximum_delay = 200ms});
+  start_hosts(2);
+  const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
+  const Subscription reverse_monitoring = get_host(1).membership.monitor_host(get_host_id(0));
+  for (const Duration pause_duration : {1800ms, 2000ms, 2300ms, 2600ms}) {
+    for (Duration running_time = 10ms; running_time < 900ms; running_time += 30ms) {
+      time.set_paused(get_host(0).loop, true);
+      time.advance(pause_duration);
+      time.set_paused(get_host(0).loop, false);
+      ASSERT_FALSE(wait_for_reachability(0, 1, false, running_time));
+    }
+  }
+}
+
+TEST_F(MembershipTest, HostThatWasPausedStillDetectsAOneWayLink) {
+  start_hosts(2);
+  const Subscription monitoring = get_host(0).membership.monitor_host(get_host_id(1));
+  network.set_calls_blocked(get_host_id(1), true);
+  get_host(1).membership.report_failure(get_host_id(0));
+  time.advance(1s);
+  time.set_paused(get_host(0).loop, true);
+  time.advance(2s);
+  time.set_paused(get_host(0).loop, false);
+  EXPECT_TRUE(wait_for_reachability(0, 1, false, 4s));
 }
 
 TEST_F(MembershipTest, NobodyIsDroppedWhenEtcdReturnsWithExpiredLeases) {
