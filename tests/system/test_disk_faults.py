@@ -561,6 +561,7 @@ def test_kept_film_moves_to_a_new_profile_without_vobsub_files_that_gave_it_no_t
     wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}")["state"] == "ready", "the new index")
     assert host.open_viewing(film_id, 150).fetch_segment(75)
     assert len(cluster.list_events("film_moved")) == 1
+    assert not cluster.list_events("value_published", key=f"catalogue/{film_id}")
 
 
 @pytest.mark.parametrize("host_count", [1, 3])

@@ -1,6 +1,8 @@
 #include <random>
 #include <thread>
 
+#include <gtest/gtest-spi.h>
+
 #include "catalogue_fixture.hpp"
 
 // Losses and snapshots of etcd, moved hosts and foreign exports.
@@ -97,6 +99,23 @@ TEST_P(DataLossTest, SnapshotUndoesNoCommandAndNoAdditionThatFollowsARemoval) {
   EXPECT_THAT(list_films(0), ElementsAre("film"));
 }
 
+TEST_P(DataLossTest, ReleaseAtAStaleHostOverridesAnEarlierKeep) {
+  start_with_film(2);
+  const auto restore_etcd = etcd.save_snapshot();
+  kill_host(1);
+  modify_film(0, [](FilmRecord& record) { record.set_keep(true); });
+  stop_hosts();
+  restore_etcd();
+  start_and_settle(1);
+  modify_film(1, [](FilmRecord& record) { record.set_keep(false); });
+
+  start_and_settle(0);
+
+  expect_convergence();
+  // Expected to fail: a release marks only the pins that it has read.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(0).keep, false), "keep");
+}
+
 TEST_P(DataLossTest, ConcurrentTrackersAreMerged) {
   start_with_film(1);
   const auto restore_etcd = etcd.save_snapshot();
@@ -114,6 +133,62 @@ TEST_P(DataLossTest, ConcurrentTrackersAreMerged) {
   expect_convergence();
   EXPECT_THAT(std::string(run_task(1, get_host(1).catalogue.load_torrent(film)).metainfo.view()),
               testing::AllOf(testing::HasSubstr("first.test"), testing::HasSubstr("second.test")));
+}
+
+TEST_P(DataLossTest, RestoredFilmThatAnotherFleetAddedAgainUndoesNoCommand) {
+  start_with_film(1);
+  rename_film(0, "Custom");
+  // Additions that have not seen each other are ordered by the real clock.
+  std::this_thread::sleep_for(20ms);
+  add_film_after_data_loss(1);
+  remove_film(1, "film");
+  add_film(1, "film");
+  time.advance(5s);
+  etcd.erase_data();
+  restore_film(1, export_film(1));
+
+  start_and_settle(0);
+
+  expect_convergence();
+  if (cluster_options.fleet_id.empty()) {
+    // Expected to fail: the data loss has made a new fleet, whose entry hides the imported one.
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(0).title, "Custom"), "title");
+  } else {
+    EXPECT_EQ(get_record(0).title, "Custom");
+  }
+}
+
+TEST_P(DataLossTest, RestartedHostWritesItsRemovalOverAFilmOfAnotherOrigin) {
+  start_with_film(1);
+  const auto restore_etcd = etcd.save_snapshot();
+  add_film_after_data_loss(1);
+  remove_film(1, "film");
+  stop_hosts();
+  restore_etcd();
+
+  start_and_settle(1);
+
+  expect_convergence();
+  // Expected to fail: a removal marks only the additions that it has read.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_films(1), IsEmpty()), "list_films");
+}
+
+TEST_P(DataLossTest, JoiningHostReleasesNoFilmOfAnotherOrigin) {
+  start_with_film(1);
+  const auto restore_etcd = etcd.save_snapshot();
+  // Additions that have not seen each other are ordered by the real clock.
+  std::this_thread::sleep_for(20ms);
+  add_film_after_data_loss(1);
+  modify_film(1, [](FilmRecord& record) { record.set_keep(false); });
+  stop_hosts();
+  restore_etcd();
+  std::filesystem::remove(get_data_directory(1) / "hosts");
+
+  start_and_settle(1);
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_EQ(get_record(0).keep, true);
 }
 
 INSTANTIATE_TEST_SUITE_P(FleetIds, DataLossTest, testing::Values("", "club"));
@@ -242,7 +317,7 @@ TEST_F(ForeignStateTest, JoiningSingleHostUndoesNoRemovalAndKeepsItsOwnPin) {
 
 struct RandomCommandTest : ConfiguredFleetIdTest, testing::WithParamInterface<int> {};
 
-TEST_P(RandomCommandTest, LastCommandOfEachKindSurvivesSnapshotsLossesAndStaleHosts) {
+TEST_P(RandomCommandTest, LastRenameSurvivesSnapshotsLossesAndStaleHosts) {
   std::mt19937 random(GetParam());
   start_with_film(3);
   auto restore_etcd = etcd.save_snapshot();
@@ -276,6 +351,73 @@ TEST_P(RandomCommandTest, LastCommandOfEachKindSurvivesSnapshotsLossesAndStaleHo
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomCommandTest, testing::Range(0, 10));
+
+/// The parameters are `cluster.fleet_id` and the seed.
+struct RandomSnapshotTest : CatalogueFixture, testing::WithParamInterface<std::tuple<std::string, int>> {
+  RandomSnapshotTest() { cluster_options.fleet_id = std::get<0>(GetParam()); }
+};
+
+TEST_P(RandomSnapshotTest, LastCommandOfEachKindSurvivesSnapshotsAndStaleHosts) {
+  std::mt19937 generator(static_cast<unsigned>(std::get<1>(GetParam())));
+  start_with_film(3);
+  auto restore_etcd = etcd.save_snapshot();
+  bool is_removed = false;
+  std::string expected_title = "Title";
+  std::optional<bool> expected_keep = true;
+  for (int round = 0; round < 6; ++round) {
+    // One host writes alone, and is stale if it has missed the previous round.
+    const auto number = static_cast<int>(generator() % 3);
+    hosts.clear();
+    restore_etcd();
+    start_and_settle(number);
+    // Hosts that have not seen each other's writes order them by the real clock.
+    std::this_thread::sleep_for(3ms);
+    const std::shared_ptr<const FilmRecord> record = get_host(number).catalogue.find_film(film);
+    const auto operation = generator() % 5;
+    if (!record) {
+      add_film(number, "film");
+      is_removed = false;
+      expected_title = "Title";
+      expected_keep.reset();
+    } else if (operation == 0) {
+      remove_film(number, "film");
+      is_removed = true;
+    } else if (operation == 1) {
+      expected_title = std::to_string(round);
+      rename_film(number, expected_title);
+    } else if (operation == 2) {
+      expected_keep = !record->keep.value_or(false);
+      modify_film(number, [&](FilmRecord& current) { current.keep = expected_keep; });
+    } else {
+      modify_film(number, [](FilmRecord& current) { current.was_kept = !current.was_kept; });
+    }
+    if (generator() % 3 == 0) {
+      restore_etcd = etcd.save_snapshot();
+    }
+    // A command for a film that has since been removed or added again has no defined outcome, so all hosts learn of
+    // these.
+    if (!record || operation == 0) {
+      start_hosts(3);
+    }
+    time.advance(20s);
+  }
+
+  start_hosts(3);
+
+  expect_convergence();
+  for (int number = 0; number < 3; ++number) {
+    const std::shared_ptr<const FilmRecord> record = get_host(number).catalogue.find_film(film);
+    ASSERT_EQ(record == nullptr, is_removed);
+    if (record) {
+      EXPECT_EQ(record->title, expected_title);
+      EXPECT_EQ(record->keep, expected_keep);
+      EXPECT_EQ(Json(*record), Json(get_record(0)));
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSnapshotTest,
+                         testing::Combine(testing::Values("", "club"), testing::Range(0, 10)));
 
 }  // namespace
 }  // namespace playhead
