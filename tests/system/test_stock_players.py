@@ -134,3 +134,31 @@ def test_link_file_gives_kodi_the_whole_film_and_its_position(environment, dense
     lines = send_request("GET", link["m3u_url"], headers={"User-Agent": "Kodi/21.2"}).text.splitlines()
     assert float(lines[-2].removeprefix("#KODIPROP:StartPercent=")) == pytest.approx(25, abs=0.1)
     assert lines[-1].endswith("/master.m3u8")
+
+
+CHROMIUM_HEADERS = {"User-Agent": "Mozilla/5.0 (X11; Linux x86_64) Chrome/140.0.0.0 Safari/537.36"}
+NATIVE_CHROMIUM_HEADERS = CHROMIUM_HEADERS | {"Accept-Encoding": "identity;q=1, *;q=0"}
+
+
+@pytest.mark.parametrize(
+    "video_options, expected_script_videos, expected_native_videos",
+    [
+        ("-c:v libx264", {"source"}, {"source"}),
+        ("-c:v libx264 -x264-params open-gop=1:scenecut=0:bframes=3:b-adapt=0", {"360p"}, {"360p"}),
+        ("-c:v libvpx-vp9 -deadline realtime", {"source", "360p"}, {"360p"}),
+    ],
+    ids=["closed_gop", "open_gop", "vp9"],
+)
+def test_link_omits_the_copies_on_which_chromium_fails(
+    environment, tmp_path, video_options, expected_script_videos, expected_native_videos
+):
+    inputs = "-v error -f lavfi -i testsrc2=s=192x108:r=24:d=8 -f lavfi -i sine=d=8:r=48000"
+    run_command("ffmpeg", *f"{inputs} {video_options} -g 50 -c:a aac".split(), tmp_path / "film.mkv")
+    url = open_link(environment, tmp_path / "film.mkv")[1]["playlist_url"]
+
+    def list_renditions(headers):
+        return set(re.findall(r"([\w-]+)/index\.m3u8", send_request("GET", url, headers=headers).text))
+
+    assert list_renditions({}) >= {"source", "audio-0-source"}
+    assert list_renditions(CHROMIUM_HEADERS) == expected_script_videos | {"audio-0"}
+    assert list_renditions(NATIVE_CHROMIUM_HEADERS) == expected_native_videos | {"audio-0"}

@@ -142,6 +142,21 @@ FilmInfo apply_track_choice(const ApiRequest& request, FilmInfo info) {
   return info;
 }
 
+FilmInfo omit_unplayable_renditions(const PlayerTraits& player, FilmInfo info, const RenditionId& claimed) {
+  if (claimed == auto_rendition && info.renditions.front().is_transcode()) {
+    std::erase_if(info.renditions, [&](const Rendition& video) {
+      return video.id == source_rendition && ((player.is_chromium && video.has_recovery_points) ||
+                                              (player.needs_single_video_codec && !video.codecs.starts_with("avc")));
+    });
+  }
+  if (player.is_chromium) {
+    // The stereo transcode has the same channels, and conceals damaged frames.
+    std::erase_if(info.alternate_audio,
+                  [](const Rendition& track) { return track.channel_count <= 2 && track.codecs.starts_with("mp4a"); });
+  }
+  return info;
+}
+
 std::string append_track_choice(const ApiRequest& request, std::string url) {
   for (const char* parameter : {"audio", "default_audio", "default_subtitles"}) {
     if (const auto found = request.target.query.find(parameter); found != request.target.query.end()) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "edge/api_request.hpp"
+#include "edge/links/stock_players.hpp"
 #include "media/master_playlist.hpp"
 #include "media/playlist.hpp"
 
@@ -18,6 +19,10 @@ PlainListing make_plain_listing(const ApiRequest& request, const FilmInfo& info,
 /// Returns `info` with the tracks that the query chooses: `default_audio` and `default_subtitles` move the default, and
 /// `audio` omits the other audio tracks. Throws ErrorCode::not_found for a track that the film lacks.
 FilmInfo apply_track_choice(const ApiRequest& request, FilmInfo info);
+
+/// Returns `info` without the copied renditions on which `player` can fail and that a transcode can replace in a link
+/// with the rendition `claimed`.
+FilmInfo omit_unplayable_renditions(const PlayerTraits& player, FilmInfo info, const RenditionId& claimed);
 
 /// Returns `url` with the parameters that apply_track_choice() reads.
 std::string append_track_choice(const ApiRequest& request, std::string url);

@@ -49,13 +49,13 @@ PlayerTraits identify_player(const HttpRequest& request) {
             .is_mpv = is_mpv,
             .resumes_file = !is_ffmpeg};
   }
+  const bool is_chromium = user_agent.find("Chrome/") != std::string_view::npos;
   // A script, such as hls.js, cannot set Accept-Encoding.
-  if (user_agent.find("Chrome/") != std::string_view::npos &&
-      get_header(request.headers, "accept-encoding").ends_with("identity;q=1, *;q=0")) {
-    return {.start_method = shortened_playlists};
+  if (is_chromium && get_header(request.headers, "accept-encoding").ends_with("identity;q=1, *;q=0")) {
+    return {.start_method = shortened_playlists, .is_chromium = true, .needs_single_video_codec = true};
   }
   // hls.js retries a 503 for half a minute before it switches.
-  return {.switch_status = user_agent.starts_with("Mozilla/") ? 429 : 503};
+  return {.switch_status = user_agent.starts_with("Mozilla/") ? 429 : 503, .is_chromium = is_chromium};
 }
 
 std::string format_link_file(std::string title, const std::string& url, double start_s, double duration_s) {

@@ -38,6 +38,10 @@ struct PlayerTraits {
   bool ends_track_after_refusals = false;
   /// By default, libavformat ends a file where its response is cut short. mpv enables its option `reconnect`.
   bool resumes_file = true;
+  /// Chromium's decoders cannot start at a recovery point, and end playback at a damaged AAC frame.
+  bool is_chromium = false;
+  /// Chromium's own HLS player switches between variants with different video codecs, and then fails.
+  bool needs_single_video_codec = false;
   Duration max_hold = Duration::max();
 };
 

@@ -111,8 +111,9 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
     plain_links_.record_opening(id);
   }
   const RenditionId& claimed = *id.claims.plain_rendition;
+  const FilmInfo playable = omit_unplayable_renditions(player, film->info, claimed);
   LinkOffer offer = make_link_offer(
-      request, film->info, claimed,
+      request, playable, claimed,
       claimed == auto_rendition ? co_await rendition_filter_.list_unsustainable(film) : std::set<RenditionId>());
   if (player.can_switch) {
     offer.pathways = content_steering_.list_pathways(id);
@@ -126,7 +127,7 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   if (begins_later) {
     offer.start_ms = co_await find_playable_start_ms(request, film, listing);
   }
-  std::string playlist = format_master_playlist(apply_track_choice(request, film->info), offer);
+  std::string playlist = format_master_playlist(apply_track_choice(request, playable), offer);
   if (listing.start_s > 0 && !begins_later) {
     playlist += fmt::format("#EXT-X-START:TIME-OFFSET={:.3f},PRECISE=YES\n", listing.start_s);
   }
