@@ -191,7 +191,9 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
   std::set<HostId> removed_hosts;
   for (const HostId& host : std::exchange(departed_hosts_, {})) {
     HostInfo info = hosts_.get_hosts().at(host);
-    const HostState state = roster_.find_state(host).value_or(HostState::member);
+    // The roster does not know yet of a host that has returned without etcd, whose incarnation is negative.
+    const HostState state =
+        hosts_.get_incarnation(host) < 0 ? HostState::member : roster_.find_state(host).value_or(HostState::member);
     if (state == HostState::retired && !std::exchange(info.is_draining, true)) {
       // Its registration has come from a snapshot of etcd or of this disk.
       hosts_.update_hosts({{info, hosts_.get_incarnation(host)}}, {});
