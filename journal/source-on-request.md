@@ -59,6 +59,12 @@ Four idle EPYC cores, three alternating runs, 500 viewers who arrive within 30 s
 The film is so short that viewers replay each stretch ten times, so fd916d25 makes a tenth of what it serves. That is its best case,
 and shows where saving wins: from about eight plays of a segment on. On request, the cost does not depend on reuse.
 
+Once the film has been scanned, its workers take 0.0017 to 0.0019, and no viewer stalled in three runs.
+
+A seek in 2160p HDR misses the goal of 30 ms at p99, with 33 to 35 ms over a median of 12. In the 1080p film, the ten slowest sampled
+seeks all had an index that is a multiple of 16, which is where the benchmark's appended clips begin, and their jobs took 16 to 27 ms of CPU
+time instead of 2. What the worker does there has not been traced; those keyframes have parameter sets of their own.
+
 The event loop takes over half of the proxy's time, so it is the next limit. The floor is about 0.001: one read, one checksum, the
 worker's 0.0006 and one send.
 
