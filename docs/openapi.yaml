@@ -147,7 +147,8 @@ paths:
       summary: Bring a removed film back
       description: >
         The film keeps its title and its files, and is indexed again from the trash, or else from its swarm. Nothing
-        changes if the film exists. The reply is `not_found` if it is unknown or has been purged.
+        changes if the film exists. The reply is `not_found` if it is unknown, has been purged, or has expired and no
+        reachable host has it.
       security: *admin
       responses: *film_change
 

@@ -56,6 +56,14 @@ every film.
   started with an entry that lacked the film's source. Merging the manifest into the catalogue restores that, and more.
 - **A film that failed for wrong piece layers** would have got its bad chunks back from the trash, since its source id is the
   same. Its message now asks for `remove --purge`, and a purge is not postponed by a new addition.
+- **The listed expiry and the holder's timer had different starts.** The list counted from the removal, and the holder from an
+  earlier release. The timer now restarts when `removed_at` changes, which a holder that was down also sees.
+- **An import lowered `purged` to `withdrawn_elsewhere`**, so that another fleet cannot delete a copy, and thereby listed purged films
+  again. A register now records the purge for the list and `undelete` only.
+- **A magnet link could not use the trash**, because indexing asked the dead swarm for the metainfo. `add` now takes it from the removed addition.
+- **`retire` counted only the copies of listed films**, and so missed a pinned copy of a hidden one.
+- **Holders that were paused across the expiry purged an undeleted film**: their timers fired before their replicas caught up.
+  An expiry now refreshes the entry first.
 
 ## Promises that changed
 

@@ -4,6 +4,7 @@
 #include "core/hash.hpp"
 #include "core/info_hash.hpp"
 #include "store/file_names.hpp"
+#include "swarm/torrent_editing.hpp"
 #include "swarm/torrent_validation.hpp"
 
 // The members of FilmCatalogue that change entries.
@@ -12,6 +13,30 @@ namespace {
 
 constexpr auto reserve_name = "removal-reserve";
 constexpr std::size_t reserve_size = 1 << 20;
+
+/// Returns `request` with the metainfo of the film in the trash, if `request` is a magnet link. Its swarm may be dead,
+/// and indexing cannot read the trash without the metainfo.
+Task<TorrentDescription> add_trash_metainfo(EventLoop& loop, FilmTorrents& torrents, FilmId film,
+                                            const FilmEntry& entry, TorrentDescription request) {
+  const Addition* const removed = entry.find_restorable_addition();
+  const auto has_source = [](const Addition& addition) { return find_source_choice(addition).has_value(); };
+  if (!request.metainfo.empty() || removed == nullptr ||
+      std::ranges::none_of(std::views::values(entry.additions), has_source)) {
+    co_return request;
+  }
+  try {
+    if (const std::optional<EncodedTorrent> stored = co_await torrents.load_stored_torrent(film, *removed)) {
+      request = co_await run_blocking(loop, [&] {
+        const TorrentDescription torrent = stored->decode();
+        validate_stored_metainfo(torrent.metainfo);
+        return merge_torrents(request, torrent);
+      });
+    }
+  } catch (const Error& error) {
+    log_warning("trash_metainfo_unusable", {{"film", film}, {"reason", error.what()}});
+  }
+  co_return request;
+}
 
 }  // namespace
 
@@ -63,10 +88,11 @@ Task<bool> FilmCatalogue::edit_addition(const FilmRecord& record, const TorrentD
   }
   const std::shared_ptr<const FilmRecord> known = derive_record(record.id, edit.entry);
   if (!known) {
+    TorrentDescription completed = co_await add_trash_metainfo(loop_, torrents_, record.id, edit.entry, torrent);
     Addition& addition = apply_addition(edit.entry, record, edit.command);
     addition.added_at = is_episode_of_earlier_request ? record.addition_version : addition.added_at;
     edit.torrent_purpose = TorrentStore::Purpose::new_film;
-    co_await replace_torrent(edit, torrent, {});
+    co_await replace_torrent(edit, std::move(completed), {});
     co_return true;
   }
   const Addition& addition = *edit.entry.find_current_addition();

@@ -8,6 +8,17 @@
 namespace playhead {
 namespace {
 
+/// An empty register of Addition::groups, which import_entry() writes at the `removed_at` of a purged addition. It
+/// records the purge without authorizing a holder to delete its copy.
+constexpr auto imported_purge_group = "imported_purge";
+
+bool is_purged(const Addition& addition) {
+  const auto purge = addition.groups.find(imported_purge_group);
+  return addition.get_status() == PinStatus::purged ||
+         (addition.get_status() > PinStatus::suspended && purge != addition.groups.end() &&
+          purge->second.written_at >= addition.removed_at);
+}
+
 std::string compute_id(const Json& content) { return encode_hex(compute_sha256(dump_json(content)).substr(0, 8)); }
 
 std::string import_addition_id(const std::string& id, const std::string& previous_fleet_id,
@@ -127,7 +138,7 @@ const Addition* FilmEntry::find_restorable_addition() const {
     return std::tuple(addition.removed_at, -addition.import_count, -addition.added_at);
   };
   for (const Addition& addition : std::views::values(additions)) {
-    if (addition.get_status() != PinStatus::purged && !addition.indexes.empty() &&
+    if (!is_purged(addition) && !addition.indexes.empty() &&
         (latest == nullptr || get_rank(addition) > get_rank(*latest))) {
       latest = &addition;
     }
@@ -168,6 +179,9 @@ FilmEntry import_entry(FilmEntry entry, const std::string& fleet_id) {
   FilmEntry imported{fleet_id};
   for (auto& [id, addition] : entry.additions) {
     ++addition.import_count;
+    if (addition.get_status() == PinStatus::purged) {
+      addition.groups[imported_purge_group] = {addition.removed_at, Json::object()};
+    }
     std::ranges::for_each(std::views::values(addition.requests), demote);
     std::ranges::for_each(std::views::values(addition.pins), demote, &Pin::release);
     imported.additions[import_addition_id(id, entry.fleet_id, fleet_id)] = std::move(addition);

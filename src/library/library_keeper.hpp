@@ -38,7 +38,9 @@ class LibraryKeeper final : public Library {
   Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) override {
     return playhead::count_removed_copies(context_, std::move(films));
   }
-  Task<> undelete_film(FilmId film) override { return playhead::undelete_film(context_, std::move(film)); }
+  Task<> undelete_film(FilmId film) override {
+    return playhead::undelete_film(context_, std::move(film), trash_retention_);
+  }
   LibrarySummary summarize_owned_films() const override;
 
   /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.

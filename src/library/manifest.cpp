@@ -27,6 +27,7 @@ CopyPins list_copy_pins(const CopyKey& copy, const FilmEntry& entry) {
   bool may_be_chosen = false;
   for (const auto& [id, addition] : entry.additions) {
     if (copy.source.value.empty() || has_source(addition, copy)) {
+      result.removed_at = std::max(result.removed_at, addition.removed_at);
       for (const std::string& key : std::views::keys(addition.pins)) {
         result.pins.emplace(fmt::format("{}/{}", id, key));
       }

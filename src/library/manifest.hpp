@@ -10,7 +10,7 @@ namespace playhead {
 struct Manifest {
   /// The join of all entries of the film that the holder has seen.
   FilmEntry entry;
-  /// The holder's running time since the last of the copy's pins was withdrawn.
+  /// The holder's running time since the latest release or removal that has withdrawn the copy's pins.
   Duration trash_time{};
   /// The library has had the whole source, so a shortage of space does not demote the copy.
   bool was_whole = false;
@@ -25,6 +25,8 @@ struct CopyPins {
   /// The lowest status of `pins`. Unless that is `purged`, it is `suspended` while a live addition has yet to choose
   /// its source.
   PinStatus status = PinStatus::suspended;
+  /// The latest Addition::removed_at of those additions.
+  Timestamp removed_at = 0;
 };
 
 /// An unidentified copy has the pins of all additions.

@@ -10,6 +10,7 @@ namespace {
 /// A restart loses at most this much of a copy's time in the trash.
 constexpr Duration trash_save_interval = 1h;
 constexpr Duration retry_delay = 5s;
+constexpr Duration expiry_retry_delay = 10s;
 
 bool is_withdrawn(PinStatus status) { return status > PinStatus::suspended; }
 
@@ -119,13 +120,27 @@ Task<> ManifestKeeper::update_copy(CopyKey copy) {
   }
   co_await sync_manifest(copy);
   const auto is_commanded = [](const State& state) { return state.pins.status == PinStatus::purged; };
-  const auto is_expired = [this](const State& state) {
-    return is_withdrawn(state.pins.status) && state.manifest.trash_time >= trash_retention_;
-  };
   if (states_.contains(copy) && is_commanded(states_.at(copy))) {
     co_await purge_copy(copy, PurgeReason::commanded, is_commanded);
   } else if (states_.contains(copy) && is_expired(states_.at(copy))) {
-    co_await purge_copy(copy, PurgeReason::expired, is_expired);
+    // A slow lookup must not delay the other manifests.
+    context_.loop.spawn(expire_copy(copy));
+  }
+}
+
+bool ManifestKeeper::is_expired(const State& state) const {
+  return is_withdrawn(state.pins.status) && state.manifest.trash_time >= trash_retention_;
+}
+
+Task<> ManifestKeeper::expire_copy(CopyKey copy) {
+  try {
+    // fetch_film() refreshes only the entry of a removed film. An empty modification refreshes that of a released one.
+    if (co_await context_.catalogue.fetch_film(copy.film)) {
+      co_await context_.catalogue.modify_film(copy.film, [](FilmRecord& /*record*/) { return false; }, std::nullopt);
+    }
+    co_await purge_copy(copy, PurgeReason::expired, std::bind_front(&ManifestKeeper::is_expired, this));
+  } catch (const std::runtime_error& error) {
+    log_warning("trash_expiry_postponed", {{"film", copy.film}, {"reason", error.what()}});
   }
 }
 
@@ -219,14 +234,16 @@ void ManifestKeeper::advance_state(const CopyKey& copy, State& state) {
   join_catalogue_entry(copy, state.manifest);
   const CopyPins previous = std::exchange(state.pins, list_copy_pins(copy, state.manifest.entry));
   const Duration elapsed_time = now - std::exchange(state.update_time, now);
-  // The film may have been undeleted and removed again since the last join.
-  const bool has_stayed =
-      is_withdrawn(previous.status) && is_withdrawn(state.pins.status) && previous.pins == state.pins.pins;
+  // The film may have been undeleted and removed again since the last join, or removed after its release.
+  const bool has_stayed = is_withdrawn(previous.status) && is_withdrawn(state.pins.status) &&
+                          previous.pins == state.pins.pins && previous.removed_at == state.pins.removed_at;
   state.manifest.trash_time = has_stayed ? state.manifest.trash_time + elapsed_time : Duration();
   state.update_timer = {};
   if (is_withdrawn(state.pins.status)) {
-    const Duration retention = state.pins.status == PinStatus::purged ? Duration() : trash_retention_;
-    const Duration delay = std::clamp(retention - state.manifest.trash_time, Duration(), trash_save_interval);
+    const Duration remaining_time =
+        is_expired(state) ? expiry_retry_delay : trash_retention_ - state.manifest.trash_time;
+    const Duration delay =
+        state.pins.status == PinStatus::purged ? Duration() : std::min(remaining_time, trash_save_interval);
     state.update_timer = context_.loop.schedule(now + delay, [this, copy] { request_update(copy); });
   }
   const SourceStore::Copy* const stored = store_.find_copy(copy);

@@ -63,6 +63,10 @@ class ManifestKeeper {
   Task<> verify_manifest(CopyKey copy);
   /// Syncs the manifest, and purges the copy if its time in the trash has ended.
   Task<> update_copy(CopyKey copy);
+  bool is_expired(const State& state) const;
+  /// Refreshes the film's entry, and purges `copy` if it is still expired. A host that has been paused or partitioned
+  /// may have missed an `undelete` or a `keep`.
+  Task<> expire_copy(CopyKey copy);
   Task<bool> change_manifest(CopyKey copy, std::function<void(Manifest&)> change, bool may_create = false);
   /// The caller holds the film's lock. It throws if the manifest exists and cannot be read.
   Task<> load_manifest(CopyKey copy);

@@ -10,6 +10,42 @@ namespace {
 
 constexpr Duration torrent_timeout = 10s;
 
+double get_removal_time_s(const Addition& addition) { return static_cast<double>(addition.removed_at) / 1000; }
+
+/// See RemovedFilm::expires_at_s.
+std::optional<double> find_expiry_time_s(const Addition& addition, Duration trash_retention) {
+  return addition.get_status() <= PinStatus::suspended
+             ? std::nullopt
+             : std::optional(get_removal_time_s(addition) + to_seconds(trash_retention));
+}
+
+bool is_expired(const Addition& addition, Duration trash_retention) {
+  const std::optional<double> expires_at_s = find_expiry_time_s(addition, trash_retention);
+  return expires_at_s && *expires_at_s <= get_unix_time_s();
+}
+
+/// The ranking of a film's hosts omits these, but their trash stays on them.
+std::vector<HostId> list_draining_hosts(const HostDirectory& directory) {
+  std::vector<HostId> hosts;
+  for (const auto& [host, info] : directory.get_hosts()) {
+    if (info.is_draining && directory.is_reachable(host)) {
+      hosts.push_back(host);
+    }
+  }
+  return hosts;
+}
+
+std::vector<HostId> list_possible_holders(const HostDirectory& directory, const FilmId& film,
+                                          const std::vector<HostId>& draining_hosts) {
+  std::vector<HostId> hosts = directory.rank_reachable_storage_hosts(film.value, candidate_host_count);
+  for (const HostId& host : draining_hosts) {
+    if (std::ranges::count(hosts, host) == 0) {
+      hosts.push_back(host);
+    }
+  }
+  return hosts;
+}
+
 /// Returns the torrent that a copy of the film's restorable addition has.
 Task<std::optional<TorrentDescription>> fetch_copy_torrent(const LibraryContext& context, FilmId film) {
   const std::shared_ptr<const FilmEntry> entry = context.catalogue.find_entry(film);
@@ -19,7 +55,7 @@ Task<std::optional<TorrentDescription>> fetch_copy_torrent(const LibraryContext&
     co_return std::nullopt;
   }
   const CopyKey copy{film, find_source_id(record).value_or(SourceId())};
-  for (const HostId& host : context.hosts.rank_reachable_storage_hosts(film.value, candidate_host_count)) {
+  for (const HostId& host : list_possible_holders(context.hosts, film, list_draining_hosts(context.hosts))) {
     const auto reply =
         co_await context.hosts.try_call(host, read_torrent_method, copy, {torrent_timeout, {}, TrafficClass::bulk});
     if (reply && !reply->payload.empty()) {
@@ -36,16 +72,11 @@ std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration
   for (const FilmId& film : catalogue.list_removed_films()) {
     const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);
     const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
-    if (addition == nullptr) {
-      continue;
-    }
-    const double removed_at_s = static_cast<double>(addition->removed_at) / 1000;
-    const bool is_held = addition->get_status() <= PinStatus::suspended;
-    if (const double expires_at_s = removed_at_s + to_seconds(trash_retention);
-        is_held || expires_at_s > get_unix_time_s()) {
+    if (addition != nullptr && !is_expired(*addition, trash_retention)) {
       const FilmRecord record = derive_record(film, *addition);
-      films.push_back({film, record.title, removed_at_s, is_held ? std::nullopt : std::optional(expires_at_s),
-                       record.source ? record.source->size : 0, 0, find_source_id(record).value_or(SourceId())});
+      films.push_back({film, record.title, get_removal_time_s(*addition),
+                       find_expiry_time_s(*addition, trash_retention), record.source ? record.source->size : 0, 0,
+                       find_source_id(record).value_or(SourceId())});
     }
   }
   std::ranges::sort(films, {}, [](const RemovedFilm& film) { return std::pair(-film.removed_at_s, film.film_id); });
@@ -54,8 +85,9 @@ std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration
 
 Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& context, std::vector<RemovedFilm> films) {
   std::map<HostId, std::vector<CopyQuery>> queries;
+  const std::vector<HostId> draining_hosts = list_draining_hosts(context.hosts);
   for (const RemovedFilm& film : films) {
-    for (const HostId& host : context.hosts.rank_reachable_storage_hosts(film.film_id.value, candidate_host_count)) {
+    for (const HostId& host : list_possible_holders(context.hosts, film.film_id, draining_hosts)) {
       queries[host].push_back({film.film_id, film.size_bytes, film.source_id});
     }
   }
@@ -74,8 +106,17 @@ Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& contex
   co_return films;
 }
 
-Task<> undelete_film(const LibraryContext& context, FilmId film) {
-  co_await context.catalogue.undelete_film(film, co_await fetch_copy_torrent(context, film));
+Task<> undelete_film(const LibraryContext& context, FilmId film, Duration trash_retention) {
+  std::optional<TorrentDescription> torrent = co_await fetch_copy_torrent(context, film);
+  // A holder that has been down keeps its copy after the listed expiry.
+  if (!torrent && !co_await context.catalogue.fetch_film(film)) {
+    const std::shared_ptr<const FilmEntry> entry = context.catalogue.find_entry(film);
+    const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
+    if (addition != nullptr && is_expired(*addition, trash_retention)) {
+      throw Error(ErrorCode::not_found, fmt::format("film {} has expired from the trash; add its torrent", film));
+    }
+  }
+  co_await context.catalogue.undelete_film(film, std::move(torrent));
 }
 
 }  // namespace playhead

@@ -34,6 +34,22 @@ Task<bool> has_enough_copies(const LibraryContext& context, std::shared_ptr<cons
   co_return std::cmp_greater_equal(std::ranges::count_if(location->copies, is_replacement), copy_count);
 }
 
+/// For a copy that is not the source of a listed film. It has no owner, so repair does not replicate it.
+Task<bool> has_other_holder(const LibraryContext& context, CopyKey copy, std::int64_t size_bytes) {
+  const std::vector<CopyQuery> queries{{copy.film, size_bytes, copy.source}};
+  for (const HostId& host : context.hosts.rank_reachable_storage_hosts(copy.film.value, candidate_host_count)) {
+    const auto info = context.hosts.get_hosts().find(host);
+    if (context.hosts.is_local(host) || info == context.hosts.get_hosts().end() || info->second.is_draining) {
+      continue;
+    }
+    const auto films = co_await context.hosts.try_call(host, find_whole_copies_method, queries, {library_call_timeout});
+    if (films && films->contains(copy.film)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<std::int64_t> count_films_awaiting_copies(const LibraryContext& context, SourceStore& store) {
@@ -43,10 +59,14 @@ Task<std::int64_t> count_films_awaiting_copies(const LibraryContext& context, So
   const std::size_t copy_count = std::max<std::size_t>(get_copy_count(remaining_count), 1);
   std::vector<Future<bool>> results;
   for (const auto& [copy, stored] : store.get_copies()) {
+    if (stored.retention != Retention::pinned || stored.size_bytes == 0) {
+      continue;
+    }
     const std::shared_ptr<const FilmRecord> record = context.catalogue.find_film(copy.film);
-    if (record && stored.retention == Retention::pinned && stored.size_bytes > 0 &&
-        (copy.source.value.empty() || find_source_id(*record).value_or(copy.source) == copy.source)) {
+    if (record && (copy.source.value.empty() || find_source_id(*record).value_or(copy.source) == copy.source)) {
       results.push_back(start_task(context.loop, has_enough_copies(context, record, stored.chunks, copy_count)));
+    } else {
+      results.push_back(start_task(context.loop, has_other_holder(context, copy, stored.size_bytes)));
     }
   }
   std::int64_t awaiting_count = 0;

@@ -345,7 +345,8 @@ def test_revisions_order_the_removals_and_the_addition_of_an_earlier_release(env
     (host,) = cluster.hosts
     film_id = host.add_film(pack.torrent_path)
     film_ids = sorted(film["film_id"] for film in host.call_api("GET", "/v1/films")["films"])
-    run_checked(host, "remove", film_id, "--all-episodes")
+    # Without --purge, the magnet link would get its metainfo from the trash before the host stops.
+    run_checked(host, "remove", film_id, "--all-episodes", "--purge")
     host.restart()
     pack.seeder.pause()
     add_magnet(host, pack.magnet)

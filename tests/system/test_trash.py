@@ -11,6 +11,7 @@ import pytest
 from harness import get_binary, make_synthetic_film, wait_until
 from harness.commands import get_output, run_on_host
 from harness.disk_faults import list_chunk_files, wait_for_state
+from harness.releases import seed_release
 
 CONFIG = {"encoder.simulated_cost": "skip", "cluster.lease_s": 3}
 
@@ -60,6 +61,19 @@ def test_removed_film_is_listed_and_undeleted_without_its_swarm(environment, fil
     assert not list_removed_films(hosts[-1])
 
 
+def test_magnet_link_of_a_removed_film_is_added_from_the_trash_without_its_swarm(environment, film):
+    host = environment.start_host(CONFIG)
+    with seed_release(environment, "Film", {"Film.mkv": film.path.read_bytes()}) as release:
+        film_id = host.call_api("POST", "/v1/films", json={"magnet": release.magnet})["film_id"]
+        wait_for_state(host, film_id, "kept")
+    release.seeder.kill()
+
+    for command in (["add", release.magnet], ["undelete", film_id]):
+        get_output(run_on_host(host, "remove", film_id))
+        get_output(run_on_host(host, *command))
+        assert_plays(host, film_id, film)
+
+
 def test_one_directory_of_the_library_brings_a_film_back(environment, film):
     host = environment.start_host(CONFIG)
     film_id = keep_film(environment, host, film)
@@ -96,6 +110,39 @@ def test_purge_deletes_the_source_at_once(environment, film, commands):
         assert run_on_host(host, "undelete", film_id).returncode == 5
 
 
+@pytest.mark.skipif("PLAYHEAD_PREVIOUS_BIN_DIR" not in os.environ, reason="it needs the previous release's programs")
+def test_purge_that_is_refused_during_an_upgrade_does_not_release_the_film(environment, monkeypatch, film):
+    with monkeypatch.context() as patch:
+        patch.setenv("PLAYHEAD_BIN_DIR", os.environ["PLAYHEAD_PREVIOUS_BIN_DIR"])
+        cluster = environment.start_cluster(2, CONFIG)
+    host = cluster.hosts[0]
+    film_id = keep_film(environment, host, film)
+    host.command[0] = get_binary("playhead")
+    host.restart()
+    cluster.wait_until_converged()
+
+    assert run_on_host(host, "release", "--purge", film_id).returncode == 3
+
+    # A restart discards the state that the owner has derived before the command.
+    for restarted_host in cluster.hosts:
+        restarted_host.restart()
+    assert wait_for_state(host, film_id, "kept", "not_kept")["state"] == "kept"
+
+
+def test_trash_of_retiring_hosts_is_counted(environment, film):
+    hosts = environment.start_cluster(3, CONFIG).hosts
+    film_id = keep_film(environment, hosts[0], film)
+    (remaining_host,) = [host for host in hosts if not list_chunk_files([host])]
+    get_output(run_on_host(remaining_host, "remove", film_id))
+    wait_until(lambda: all(list_removed_films(host) for host in hosts), "the removal to reach every host")
+
+    for host in hosts:
+        if host is not remaining_host:
+            get_output(run_on_host(remaining_host, "retire", host.address))
+
+    wait_until(lambda: list_removed_films(remaining_host)[0]["copy_count"] == 2, "both copies to be counted")
+
+
 def test_trash_expires(environment, film):
     host = environment.start_host(CONFIG | {"store.trash_retention_s": 1})
     film_id = keep_film(environment, host, film)
@@ -104,6 +151,8 @@ def test_trash_expires(environment, film):
 
     host.wait_for_event("source_purged", film=film_id, reason="expired")
     wait_until(lambda: not list_chunk_files([host]) and not list_removed_films(host), "the film to go")
+    result = run_on_host(host, "undelete", film_id)
+    assert result.returncode == 5 and "expired" in result.stderr
 
 
 def test_removal_on_a_terminal_names_the_viewers_and_can_be_declined(environment, film):

@@ -135,9 +135,14 @@ Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& 
 Task<HttpResponse> keep_or_release_film(FilmApiContext& context, const ApiRequest& request) {
   const bool should_keep = request.http.method == "PUT";
   const auto film = co_await fetch_requested_film(context, request);
+  const bool should_purge = !should_keep && request.get_query("purge") == "true";
+  if (should_purge) {
+    // During a rolling upgrade the catalogue accepts a release and refuses a purge, so it must refuse first.
+    co_await context.catalogue.purge_released_pins(film->id);
+  }
   co_await context.catalogue.modify_film(
       film->id, [should_keep](FilmRecord& record) { return record.set_keep(should_keep); }, std::nullopt);
-  if (!should_keep && request.get_query("purge") == "true") {
+  if (should_purge) {
     co_await context.catalogue.purge_released_pins(film->id);
   }
   log_info(should_keep ? "film_keep_requested" : "film_released",

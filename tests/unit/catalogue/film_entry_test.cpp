@@ -167,6 +167,17 @@ TEST_F(FilmEntryTest, RemovalInACopyOfTheFleetNamesNoPinOfTheOriginal) {
   EXPECT_EQ(get_pin_status(returned, {pin}), PinStatus::withdrawn_elsewhere);
 }
 
+TEST_F(FilmEntryTest, PurgedAdditionIsNotRestorableAfterAnImport) {
+  const FilmEntry purged = import_entry(remove(added, PinStatus::purged), "second");
+  EXPECT_EQ(purged.find_restorable_addition(), nullptr);
+  EXPECT_EQ(import_entry(purged, "third").find_restorable_addition(), nullptr);
+  EXPECT_NE(import_entry(remove(added), "second").find_restorable_addition(), nullptr);
+
+  // The purge has not read this request.
+  const FilmEntry concurrent = join_entries(purged, import_entry(add(added), "second"));
+  EXPECT_NE(remove(concurrent).find_restorable_addition(), nullptr);
+}
+
 TEST_F(FilmEntryTest, NativeRemovalHidesAnImportedFilmAndLeavesItPinned) {
   const FilmEntry imported = import_entry(add({"other"}), "fleet");
   const FilmEntry joined = join_entries(remove(added), imported);

@@ -58,8 +58,22 @@ void SharedCatalogue::erase_film(const FilmId& film, PinStatus status) {
   change_entry(film, [status](FilmEntry& entry, const CommandId& command) { apply_removal(entry, status, command); });
 }
 
+void SharedCatalogue::require_availability() const {
+  if (is_unavailable) {
+    throw Error(ErrorCode::catalogue_unavailable, "is_unavailable is set");
+  }
+}
+
+Task<std::shared_ptr<const FilmRecord>> SharedCatalogue::fetch_film(FilmId film) {
+  if (!find_film(film)) {
+    require_availability();
+  }
+  co_return find_film(film);
+}
+
 Task<> SharedCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)> modify,
                                     std::optional<TorrentDescription> /*torrent*/) {
+  require_availability();
   if (!films_.contains(film)) {
     throw make_missing_film_error(film);
   }

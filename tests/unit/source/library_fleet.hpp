@@ -22,7 +22,7 @@ class SharedCatalogue final : public Catalogue {
   void change_entry(const FilmId& film, const std::function<void(FilmEntry&, const CommandId&)>& apply);
 
   const Films& get_films() const override { return films_; }
-  Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override { co_return find_film(film); }
+  Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
   std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const override {
     return entries_.contains(film) ? entries_.at(film) : nullptr;
   }
@@ -51,7 +51,12 @@ class SharedCatalogue final : public Catalogue {
     throw std::logic_error("unexpected call");
   }
 
+  /// While it is set, the calls that would read etcd throw ErrorCode::catalogue_unavailable.
+  bool is_unavailable = false;
+
  private:
+  void require_availability() const;
+
   const std::map<FilmId, ModelTorrent>& torrents_;
   Films films_;
   std::map<FilmId, std::shared_ptr<const FilmEntry>> entries_;

@@ -75,6 +75,59 @@ TEST_F(TrashTest, UndeletedFilmIsKeptWithoutItsSwarmAndGetsANewPeriodAtItsNextRe
   EXPECT_THAT(count_copies(film), Pair(0, 0));
 }
 
+TEST_F(TrashTest, RemovalOfAReleasedFilmRestartsTheRetentionPeriodAlsoOnAHostThatWasDown) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  set_keep(film, false);
+  time.advance(days(6));
+
+  restart_host(1, [&] { remove_film(film); });
+
+  time.advance(days(7) - 1min);
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+  time.advance(2min);
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
+TEST_F(TrashTest, DrainingHostIsNeededWhileItIsTheOnlyHolderOfAPinnedCopyOfAnUnlistedFilm) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  // The entry after a removal by the previous release.
+  catalogue.change_entry(film, [](FilmEntry& entry, const CommandId& command) {
+    entry.find_current_addition()->requests.begin()->second = {PinStatus::suspended, command.timestamp};
+  });
+  ASSERT_EQ(catalogue.find_film(film), nullptr);
+  get_host(0).hosts.mark_draining();
+  const auto count_films = [&] {
+    time.advance(2s);
+    return time.run_task(get_host(0).loop, get_host(0).manager.get_library().count_films_awaiting_copies());
+  };
+  EXPECT_EQ(count_films(), 0);
+
+  restart_host(1, [&] { fs::remove_all(get_data_directory(1) / "source-replicas"); });
+  EXPECT_EQ(count_films(), 1);
+
+  catalogue.erase_film(film);
+  EXPECT_EQ(count_films(), 0);
+}
+
+TEST_F(TrashTest, CopyExpiresOnlyAfterItsHolderHasRefreshedTheEntry) {
+  trash_retention = 1min;
+  start_hosts(1);
+  const std::array films{keep_film(), keep_film()};
+  remove_film(films[0]);
+  set_keep(films[1], false);
+  catalogue.is_unavailable = true;
+
+  time.advance(5min);
+  EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
+  EXPECT_THAT(count_copies(films[1]), Pair(1, 1));
+
+  catalogue.is_unavailable = false;
+  time.advance(1min);
+  EXPECT_TRUE(fs::is_empty(get_data_directory(0) / "source-replicas"));
+}
+
 TEST_F(TrashTest, PurgeSkipsTheRetentionPeriodAlsoOnAHostThatWasDown) {
   start_hosts(2);
   const FilmId film = keep_film();
