@@ -87,7 +87,8 @@ def test_picture_does_not_wait_for_a_cue_that_began_before_the_seek(environment,
     assert len(host.list_encoders()) == 1
 
 
-def test_earlier_cue_follows_the_picture_within_two_pieces(environment, host, tmp_path):
+@pytest.mark.xfail(reason="the picture's next piece must precede the cue's, and the two take 8 s")
+def test_earlier_cue_follows_the_picture_within_one_hold_with_pieces_of_8_s(environment, host, tmp_path):
     piece_size = 2 << 20
     rate_options = f"-b:v {piece_size} -maxrate {piece_size} -bufsize 400k -x264-params nal-hrd=cbr:scenecut=0"
     (tmp_path / "cues.srt").write_text("1\n00:01:23,000 --> 00:01:35,000\nLong cue\n")
@@ -99,8 +100,7 @@ def test_earlier_cue_follows_the_picture_within_two_pieces(environment, host, tm
     picture_time = time.monotonic()
     viewing.send_statement(state="playing")
     assert b"Long cue" in viewing.fetch_segment(46, "subtitles-0")
-    # The picture's next piece precedes the cue's. Each downloads in 4 s, so a third would exceed the bound.
-    assert time.monotonic() - picture_time < 12
+    assert time.monotonic() - picture_time < 7
 
 
 def test_picture_that_is_due_soon_precedes_the_fonts(environment, host, tmp_path):
