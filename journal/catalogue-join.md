@@ -45,6 +45,23 @@ with the others. But a trial fleet's tombstone then names the original's film as
 the same imported id as the export did. So a restore into a fleet without an entry adds a request and a pin of its own. The price:
 without `cluster.fleet_id`, an old export restored on an empty host beats a stopped host's removal.
 
+**A foreign mark conflicts with a live one.** Two imports from one fleet give an addition the same id, so a second moved host or an
+export brought the old fleet's later removal to a film that the new fleet kept. The import only weakened the mark to
+`withdrawn_elsewhere`, and every copy expired. The history checker had accepted either fleet's operator for a moved copy.
+
+| Option | Verdict |
+|---|---|
+| Every import adopts | After a loss of etcd without `cluster.fleet_id`, one stale host would undo a removal |
+| Every imported removal only suspends | That loss would leave the whole trash without an expiry |
+| A flag in the holder's manifest | `list --removed` would show an expiry that does not happen, and then omit the copy |
+| **`live` and `withdrawn_elsewhere` are incomparable** | Chosen. They join to `suspended` for a request. For a pin, `live` wins |
+
+A pinned copy's manifest has the live mark, so no foreign mark lets it expire, and a copy that was in the trash still expires. A
+fleet whose id is a name cannot be the result of a loss of etcd, so there an import also adds a request with a derived id, and the
+film stays listed. The price: after such a loss, a film whose removal one host had missed stays in the trash until it is purged,
+and a release that one host had missed is undone. The first version let an old export cancel the trash's expiry too; an export
+holds no copy, so a restore now omits such marks.
+
 **Any host writes back, at random.** Write-back by each film's likely owner needs a ranking per film and fails if only another
 host has the state. Each host instead picks random unpublished keys after a random delay that grows with the fleet.
 

@@ -11,6 +11,32 @@
 namespace playhead {
 namespace {
 
+/// Erases the requests and pins of an `imported` export that `current` has as withdrawn_elsewhere. Their live marks
+/// protect no copy, and a join with them would cancel the expiry of the trash.
+void erase_outdated_marks(FilmEntry& imported, const FilmEntry& current) {
+  for (auto& [id, addition] : imported.additions) {
+    const auto known = current.additions.find(id);
+    if (known == current.additions.end()) {
+      continue;
+    }
+    // import_entry() has added this request. It applies only together with another live one.
+    auto import_request = addition.requests.extract(id);
+    for (const auto& [key, request] : known->second.requests) {
+      if (request.status == PinStatus::withdrawn_elsewhere) {
+        addition.requests.erase(key);
+      }
+    }
+    for (const auto& [key, pin] : known->second.pins) {
+      if (pin.release.status == PinStatus::withdrawn_elsewhere) {
+        addition.pins.erase(key);
+      }
+    }
+    if (addition.is_live()) {
+      addition.requests.insert(std::move(import_request));
+    }
+  }
+}
+
 constexpr auto reserve_name = "removal-reserve";
 constexpr std::size_t reserve_size = 1 << 20;
 
@@ -260,7 +286,10 @@ Task<bool> FilmCatalogue::edit_restoration(const FilmEntry& restored, const std:
   const std::string previous = dump_json(edit.entry);
   const bool is_foreign = restored.fleet_id != edit.entry.fleet_id;
   const bool is_unknown = edit.entry.additions.empty();
-  const FilmEntry imported = import_entry(restored, edit.entry.fleet_id);
+  FilmEntry imported = import_entry(restored, edit.entry.fleet_id);
+  if (is_foreign) {
+    erase_outdated_marks(imported, edit.entry);
+  }
   const auto is_known = [&](const std::string& id) { return edit.entry.additions.contains(id); };
   // Another fleet's entry says nothing about a film for which this fleet has a history of its own.
   if (!is_foreign || is_unknown || std::ranges::any_of(std::views::keys(imported.additions), is_known)) {

@@ -26,6 +26,23 @@ std::string import_addition_id(const std::string& id, const std::string& previou
   return previous_fleet_id == fleet_id ? id : compute_id({previous_fleet_id, fleet_id, id});
 }
 
+/// The join of a request's `withdrawn_elsewhere` with a lower status. It outranks every converted state, and its
+/// version is exact as a JSON number.
+constexpr Mark conflicting_request{PinStatus::suspended, (Timestamp{1} << 53) - 1};
+
+/// Returns whether `fleet_id` has the format of FilmCatalogue::choose_fleet_id()'s random ids. Only such a fleet can
+/// be the result of a loss of etcd's data.
+bool is_generated_fleet_id(std::string_view fleet_id) {
+  return fleet_id.size() == 16 && fleet_id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
+/// The hosts of one fleet order a converted request by its version, so it does not count.
+bool has_unconverted_live_request(const Addition& addition) {
+  return std::ranges::any_of(std::views::values(addition.requests), [](const Mark& request) {
+    return request.status == PinStatus::live && request.converted_version == 0;
+  });
+}
+
 /// Returns the addition's id and the key in Addition::pins.
 std::pair<std::string, std::string> split_pin_id(const PinId& pin) {
   const std::size_t separator = pin.value.find('/');
@@ -70,6 +87,11 @@ void from_json(const Json& input, FilmEntry& entry) {
 }
 
 void Mark::join(const Mark& other) {
+  // Another fleet's removal may hide a film that this fleet has seen live, but must not let its copies expire.
+  if (status != other.status && std::max(status, other.status) == PinStatus::withdrawn_elsewhere) {
+    *this = conflicting_request;
+    return;
+  }
   // A command outranks every converted state. Of two converted states with one version, the live one wins.
   const auto get_rank = [](const Mark& mark) {
     return std::tuple(std::max(mark.status, PinStatus::suspended), mark.converted_version,
@@ -79,7 +101,13 @@ void Mark::join(const Mark& other) {
 }
 
 void Pin::join(const Pin& other) {
-  release.join(other.release);
+  // Another fleet's release ranks below every other state, so it ends no pin that this fleet has seen live.
+  if (release.status == other.release.status ||
+      std::max(release.status, other.release.status) != PinStatus::withdrawn_elsewhere) {
+    release.join(other.release);
+  } else if (release.status == PinStatus::withdrawn_elsewhere) {
+    release = other.release;
+  }
   is_explicit = is_explicit || other.is_explicit;
 }
 
@@ -184,7 +212,12 @@ FilmEntry import_entry(FilmEntry entry, const std::string& fleet_id) {
     }
     std::ranges::for_each(std::views::values(addition.requests), demote);
     std::ranges::for_each(std::views::values(addition.pins), demote, &Pin::release);
-    imported.additions[import_addition_id(id, entry.fleet_id, fleet_id)] = std::move(addition);
+    const std::string imported_id = import_addition_id(id, entry.fleet_id, fleet_id);
+    if (!is_generated_fleet_id(fleet_id) && has_unconverted_live_request(addition)) {
+      // Every host derives the same request, and no removal of the previous fleet names it.
+      addition.requests.try_emplace(imported_id);
+    }
+    imported.additions[imported_id] = std::move(addition);
   }
   return imported;
 }

@@ -185,6 +185,37 @@ TEST_F(FilmEntryTest, NativeRemovalHidesAnImportedFilmAndLeavesItPinned) {
   EXPECT_EQ(get_pin_status(joined, list_live_pins(imported)), PinStatus::live);
 }
 
+TEST_F(FilmEntryTest, ForeignRemovalLeavesAnImportedFilmListedInAFleetWithAConfiguredId) {
+  const FilmEntry imported = import_entry(added, "second");
+  const FilmEntry joined = join_entries(imported, import_entry(remove(added, PinStatus::purged), "second"));
+  EXPECT_NE(derive_record(film, joined), nullptr);
+  EXPECT_EQ(get_pin_status(joined, list_live_pins(imported)), PinStatus::live);
+  EXPECT_EQ(get_pin_status(join_entries(remove(joined), imported), list_live_pins(imported)), PinStatus::withdrawn);
+}
+
+TEST_F(FilmEntryTest, ForeignRemovalOnlySuspendsAnImportedFilmInAFleetWithAGeneratedId) {
+  const std::string fleet_id = "0123456789abcdef";
+  const FilmEntry imported = import_entry(added, fleet_id);
+  const std::set<PinId> imported_pins = list_live_pins(imported);
+  const FilmEntry removed = import_entry(remove(added, PinStatus::purged), fleet_id);
+  const FilmEntry joined = join_entries(imported, removed);
+  EXPECT_EQ(derive_record(film, joined), nullptr);
+  EXPECT_NE(joined.find_restorable_addition(), nullptr);
+  EXPECT_EQ(get_pin_status(joined, imported_pins), PinStatus::suspended);
+  EXPECT_EQ(get_pin_status(join_entries(joined, removed), imported_pins), PinStatus::suspended);
+  EXPECT_EQ(get_pin_status(remove(joined, PinStatus::purged), imported_pins), PinStatus::purged);
+  // A copy that was in the trash before the import still expires.
+  EXPECT_EQ(get_pin_status(join_entries(removed, removed), imported_pins), PinStatus::withdrawn_elsewhere);
+}
+
+TEST_F(FilmEntryTest, ForeignReleaseLeavesAnImportedPinLive) {
+  const FilmEntry imported = import_entry(added, "second");
+  const FilmEntry joined = join_entries(imported, import_entry(set_keep(added, false), "second"));
+  EXPECT_EQ(get_pin_status(joined, list_live_pins(imported)), PinStatus::live);
+  EXPECT_EQ(get_pin_status(join_entries(set_keep(joined, false), imported), list_live_pins(imported)),
+            PinStatus::withdrawn);
+}
+
 TEST_F(FilmEntryTest, MissingEntryWithdrawsNoPin) { EXPECT_EQ(get_pin_status({"fleet"}, pins), PinStatus::suspended); }
 
 }  // namespace

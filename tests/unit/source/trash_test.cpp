@@ -174,17 +174,18 @@ TEST_F(TrashTest, HostWithFreeSpaceIsPreferredToOneWithTrash) {
   EXPECT_THAT(count_copies(removed), Pair(2, 2));
 }
 
-TEST_F(TrashTest, FilmThatAnotherFleetHasRemovedDoesNotGiveWay) {
+TEST_F(TrashTest, PinnedCopyThatAnotherFleetHasRemovedIsNeitherReclaimedNorExpired) {
   set_library_capacity(1);
   start_hosts(1);
   const FilmId removed = keep_film();
   remove_film(removed, PinStatus::withdrawn_elsewhere);
 
   const FilmId added = add_film(film_size);
-  time.advance(days(6));
+  time.advance(days(8));
   EXPECT_EQ(get_state(added), not_kept);
   EXPECT_THAT(count_copies(removed), Pair(1, 1));
-  time.advance(days(2));
+  remove_film(removed, PinStatus::purged);
+  time.advance(days(1));
   EXPECT_EQ(get_state(added), kept);
 }
 
