@@ -125,10 +125,22 @@ std::vector<Packet> read_first_packets(Demuxer& demuxer, const SourceLayout& lay
     return read_audio_packets(demuxer, layout, track, window.begin_s, window);
   }
   constexpr double maximum_lag_s = 20;
-  // Only a Matroska muxer stretches a track, and an MPEG muxer stores the next packets far later.
-  window.end_s = demuxer.has_framed_packets() ? window.end_s : window.begin_s;
   demuxer.seek_to_offset(track.extent.first.offset);
-  return read_next_audio_packets(demuxer, track.stream_index, window, maximum_lag_s);
+  if (demuxer.has_framed_packets()) {
+    return read_next_audio_packets(demuxer, track.stream_index, window, maximum_lag_s);
+  }
+  // Only a Matroska muxer stretches a track, and an MPEG muxer can store the second packet far later.
+  std::vector<Packet> packets;
+  while (Packet packet = demuxer.read_packet()) {
+    if (get_packet_time_s(*packet) > window.end_s + maximum_lag_s) {
+      break;
+    }
+    if (packet->stream_index == track.stream_index && packet->size > 0) {
+      packets.push_back(std::move(packet));
+      break;
+    }
+  }
+  return packets;
 }
 
 std::optional<Alternate> describe_embedded_alternate(Demuxer& demuxer, const Rendition& stereo,
