@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from urllib.parse import urljoin
@@ -112,8 +113,14 @@ def test_magnet_link_at_another_host_deletes_no_unreadable_torrent(environment):
         shutil.rmtree(other.data_directory / "torrents")
         other.start()
         get_output(run_on_host(other, "add", f"magnet:?xt=urn:btih:{film_id}"))
-        events = ("film_check_failed", "torrent_restored")
-        wait_until(lambda: not path.exists() or any(map(holder.list_events, events)), "the holder's check")
+        add_time = time.time()
+
+        def has_holder_checked():
+            # If the other host restores the torrent, only the holder's sweep of obsolete torrents reads the file.
+            has_swept = any(event["time"] > add_time + 3 for event in holder.list_events("store_operation_failed"))
+            return has_swept or any(map(holder.list_events, ("film_check_failed", "torrent_restored")))
+
+        wait_until(lambda: not path.exists() or has_holder_checked(), "the holder's check")
         assert path.exists()
 
     for host in (holder, other):
