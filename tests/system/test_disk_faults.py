@@ -116,9 +116,10 @@ def test_magnet_link_at_another_host_deletes_no_unreadable_torrent(environment):
         add_time = time.time()
 
         def has_holder_checked():
-            # If the other host restores the torrent, only the holder's sweep of obsolete torrents reads the file.
-            has_swept = any(event["time"] > add_time + 3 for event in holder.list_events("store_operation_failed"))
-            return has_swept or any(map(holder.list_events, ("film_check_failed", "torrent_restored")))
+            # If the other host restores the torrent, the holder logs only its failed reads of the file.
+            has_read = any(event["time"] > add_time for event in holder.list_events("store_operation_failed"))
+            has_checked = has_read or any(map(holder.list_events, ("film_check_failed", "torrent_restored")))
+            return has_checked and time.time() > add_time + 3
 
         wait_until(lambda: not path.exists() or has_holder_checked(), "the holder's check")
         assert path.exists()
