@@ -154,7 +154,7 @@ class Benchmark {
     if (!split_.is_enabled() || fleet_.get_etcd_url().empty()) {
       co_return get_unix_time_s();
     }
-    co_return co_await PartBarrier(loop_, split_, fleet_.get_etcd_url()).wait_for_parts(std::move(step));
+    co_return co_await PartBarrier(loop_, split_).wait_for_parts(std::move(step));
   }
 
   Task<> start_fleet() {
@@ -348,12 +348,14 @@ class Benchmark {
   FilmLibrary films_{workload_, split_, {scale_.byte_divisor, reference_binary_}, recorder_};
   SwarmNetwork& swarms_ = films_.get_swarms();
   Semaphore indexing_limit_{loop_, std::min(max_concurrent_index_count, 2 * fleet_.get_hosts().size())};
-  ViewerEnvironment viewers_{.recorder = recorder_,
-                             .films = films_.get_viewed_films(),
-                             .viewer_token = fleet_.make_token("viewer"),
-                             .find_best_floor_s = std::bind_front(&FilmLibrary::find_best_floor_s, &films_),
-                             .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_),
-                             .make_download_probe = std::bind_front(&FilmLibrary::make_download_probe, &films_)};
+  ViewerEnvironment viewers_{
+      .recorder = recorder_,
+      .films = films_.get_viewed_films(),
+      .list_deployed_hosts = [this] { return workload_.list_deployed_hosts(get_unix_time_s() - start_time_s_); },
+      .viewer_token = fleet_.make_token("viewer"),
+      .find_best_floor_s = std::bind_front(&FilmLibrary::find_best_floor_s, &films_),
+      .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_),
+      .make_download_probe = std::bind_front(&FilmLibrary::make_download_probe, &films_)};
   std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;

@@ -37,8 +37,10 @@ bool is_host_fault(const Fault& fault) {
   return !is_swarm_fault(fault) && fault.type != FaultType::partition && fault.type != FaultType::stop_etcd;
 }
 
-/// Each part of a split run applies it, because each relays the calls to its own hosts.
-bool is_packet_loss(const Fault& fault) { return fault.type == FaultType::slow_host && fault.cause == SlowCause::loss; }
+/// Each part of a split run relays the calls to its own hosts, and one runs the sites' members of etcd.
+bool concerns_all_parts(const Fault& fault) {
+  return fault.type == FaultType::stop_site || (fault.type == FaultType::slow_host && fault.cause == SlowCause::loss);
+}
 
 /// Changes the file in place, as a failing disk would, after separating it from its other links.
 void flip_byte(const fs::path& path, std::uint64_t random_value) {
@@ -94,8 +96,11 @@ Task<> FaultInjector::inject_fault(std::size_t fault_index, TimePoint start_time
   targets_.recorder.record_event("fault", fields);
   if (!is_host_fault(fault)) {
     co_await apply_fleet_fault(fault);
-  } else if (const int host_index = fields.at("host_index"); hosts_[host_index].process || is_packet_loss(fault)) {
+  } else if (const int host_index = fields.at("host_index"); hosts_[host_index].process || concerns_all_parts(fault)) {
     co_await apply_host_fault(fault, host_index);
+  } else {
+    // Only the host's own part knows when the fault ends.
+    co_return;
   }
   co_await sleep_until(fault.at_s + duration_s);
   targets_.recorder.record_event("fault_ended", fields);
@@ -180,27 +185,23 @@ void FaultInjector::start_host(int host_index) {
 
 /// A stopped process is as silent as a site without power or network: it neither answers nor refuses.
 Task<> FaultInjector::stop_site_host(Fault fault, int host_index) {
-  LoggedProcess& process = *hosts_[host_index].process;
+  LoggedProcess* host = hosts_[host_index].process.get();
   // The fault of a site's first host includes the site's member of etcd.
   LoggedProcess* etcd = host_index < hosts_spec_.site_count ? targets_.fleet.find_etcd_member(host_index) : nullptr;
-  const auto set_paused = [&](bool is_paused) {
-    process.set_paused(is_paused);
-    if (etcd != nullptr) {
-      etcd->set_paused(is_paused);
-    }
-  };
-  set_paused(true);
+  std::vector<LoggedProcess*> processes{host, etcd};
+  std::erase(processes, nullptr);
+  for (LoggedProcess* process : processes) {
+    process->set_paused(true);
+  }
   co_await targets_.loop.sleep_for(from_seconds(fault.for_s));
-  if (!fault.loses_power) {
-    set_paused(false);
-    co_return;
+  for (LoggedProcess* process : processes) {
+    if (fault.loses_power) {
+      process->kill();
+      process == host ? start_host(host_index) : process->start();
+    } else {
+      process->set_paused(false);
+    }
   }
-  if (etcd != nullptr) {
-    etcd->kill();
-    etcd->start();
-  }
-  process.kill();
-  start_host(host_index);
 }
 
 Task<> FaultInjector::slow_host(Fault fault, int host_index) {

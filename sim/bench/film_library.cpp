@@ -25,8 +25,7 @@ SwarmNetworkOptions make_swarm_options(const Split& split) {
     options.bind_address = split.resolve_bind_address();
     options.advertise_address = split.resolve_local_address();
     options.clients_share_addresses = true;
-    // etcd takes the first port.
-    options.ports = {split.first_port + 1, split.last_port + 1};
+    options.ports = {split.first_port + max_etcd_member_count, split.last_port + 1};
   }
   return options;
 }

@@ -15,10 +15,12 @@ constexpr double notice_s = 4;
 
 }  // namespace
 
-PartBarrier::PartBarrier(EventLoop& loop, const Split& split, const std::string& etcd_url)
+PartBarrier::PartBarrier(EventLoop& loop, const Split& split)
     : loop_(loop),
       split_(split),
-      etcd_(make_etcd_client(loop, {.endpoints = {etcd_url}, .key_prefix = "/playhead-sim/"}, 0)) {}
+      etcd_(make_etcd_client(
+          loop, {.endpoints = {"http://" + split.get_etcd_address(0).to_string()}, .key_prefix = "/playhead-sim/"},
+          0)) {}
 
 Task<double> PartBarrier::wait_for_parts(std::string step) {
   const auto all_parts = std::views::iota(0, split_.get_part_count());

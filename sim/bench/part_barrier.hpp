@@ -8,7 +8,7 @@ namespace playhead::sim {
 /// Lets the parts of a split run wait for each other, through the fleet's etcd.
 class PartBarrier {
  public:
-  PartBarrier(EventLoop& loop, const Split& split, const std::string& etcd_url);
+  PartBarrier(EventLoop& loop, const Split& split);
 
   /// Waits until every part has reached `step`, and returns a Unix time shortly after that, the same in each part.
   /// Throws ErrorCode::timeout, naming the missing parts.

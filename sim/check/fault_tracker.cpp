@@ -3,6 +3,11 @@
 namespace playhead::sim {
 
 void FaultTracker::observe(const Event& event) {
+  if (const std::optional<int> host_index = find_symptomatic_host(event)) {
+    for (Fault* fault : faults_by_host_[*host_index]) {
+      fault->symptom_time = std::min(fault->symptom_time, event.time);
+    }
+  }
   if (event.name == "fault") {
     record_fault(event);
   } else if (event.name == "fault_ended") {
@@ -24,6 +29,14 @@ void FaultTracker::observe(const Event& event) {
   } else if (event.is_request("open") && !event.is_success()) {
     viewer_hosts_[event.get("viewer_id")].insert(event.get_host());
   }
+}
+
+std::optional<int> FaultTracker::find_symptomatic_host(const Event& event) const {
+  if (event.name == "host_suspicion_changed") {
+    return find_host_index(event.get("host"));
+  }
+  const bool is_symptom = event.name == "host_slow" || event.name == "worker_failed" || event.is_refusal("timeout");
+  return is_symptom ? std::optional(event.get_host()) : std::nullopt;
 }
 
 void FaultTracker::record_fault(const Event& event) {
@@ -54,7 +67,7 @@ void FaultTracker::end_ownerships(std::vector<Ownership>& ownerships, const Even
   }
 }
 
-void FaultTracker::index_fault(const Fault& fault) {
+void FaultTracker::index_fault(Fault& fault) {
   faults_by_film_[fault.film].insert(&fault);
   for (const int host_index : fault.hosts) {
     faults_by_host_[host_index].insert(&fault);
@@ -100,6 +113,12 @@ bool FaultTracker::is_host_unreachable(int source_host, int target_host, Query q
   };
   return has_host_fault(source_host, separates_hosts) || has_host_fault(target_host, separates_hosts) ||
          has_host_fault(target_host, stops_host);
+}
+
+bool FaultTracker::is_host_draining(int host_index, Query query) const {
+  return has_host_fault(host_index, [query](const Fault& fault) {
+    return (fault.type == "restart_hosts" || fault.type == "stop_hosts") && fault.is_active(query);
+  });
 }
 
 std::optional<int> FaultTracker::find_owner(const FilmId& film) const {

@@ -12,6 +12,7 @@ inline constexpr double infinite_time = std::numeric_limits<double>::infinity();
 
 /// Knows which hosts, films and viewings each injected fault touches. An etcd outage touches none, because etcd is on
 /// no viewer's path. A corrupted segment touches none either: it matters only once the segment has no intact copy.
+/// A slow host is a cause of changes only after the history has shown a symptom of it.
 class FaultTracker {
  public:
   /// A time, and for how long after its end a fault still counts.
@@ -32,6 +33,9 @@ class FaultTracker {
   /// Returns whether `target_host` is dead, paused or on the other side of a partition, as seen from `source_host`.
   bool is_host_unreachable(int source_host, int target_host, Query query) const;
 
+  /// Returns whether the host is draining because of an injected SIGTERM, or was at most `recovery_s` ago.
+  bool is_host_draining(int host_index, Query query) const;
+
   /// Returns the host that most recently became the film's owner.
   std::optional<int> find_owner(const FilmId& film) const;
   std::optional<int> find_host_index(const std::string& host_id) const;
@@ -39,10 +43,16 @@ class FaultTracker {
  private:
   /// The end of a fault is recorded after the action that ends it.
   static constexpr double end_margin_s = 2;
+  /// A viewer records a failed request after the effects that its timeout has had on a host.
+  static constexpr double symptom_margin_s = 0.25;
 
   struct Fault {
     bool is_active(Query query) const {
       return start_time <= query.time && query.time <= end_time + query.recovery_s &&
+             (query.adaptation_s == infinite_time || is_in_transition(query));
+    }
+    bool is_in_transition(Query query) const {
+      return (type != "slow_host" || symptom_time <= query.time + symptom_margin_s) &&
              (query.time <= start_time + query.adaptation_s || query.time >= end_time - end_margin_s);
     }
 
@@ -53,6 +63,8 @@ class FaultTracker {
     bool is_permanent = false;
     double start_time = 0;
     double end_time = infinite_time;
+    /// When the history first showed an effect on the fault's host.
+    double symptom_time = infinite_time;
   };
   struct Ownership {
     int host_index = 0;
@@ -60,14 +72,16 @@ class FaultTracker {
   };
 
   void record_fault(const Event& event);
-  void index_fault(const Fault& fault);
+  void index_fault(Fault& fault);
+  /// Returns the host that `event` shows to be slow, silent or failing.
+  std::optional<int> find_symptomatic_host(const Event& event) const;
   bool has_host_fault(int host_index, const std::function<bool(const Fault&)>& predicate) const;
   static void end_ownerships(std::vector<Ownership>& ownerships, const Event& event);
 
   /// By "fault_index", because each part of a split run records every fault.
   std::map<int, Fault> faults_;
   std::deque<Fault> machine_outages_;
-  std::map<int, std::set<const Fault*>> faults_by_host_;
+  std::map<int, std::set<Fault*>> faults_by_host_;
   std::map<FilmId, std::set<const Fault*>> faults_by_film_;
   std::map<FilmId, std::vector<Ownership>> ownerships_;
   std::map<std::string, std::set<int>> viewer_hosts_;

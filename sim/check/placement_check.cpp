@@ -219,6 +219,11 @@ class PlacementCheck : public Observer {
     if (is_film_touched(change.get_film(), change.time, context)) {
       return true;
     }
+    if (change.get("cause") == "operator") {
+      const auto assigned = assigned_hosts_.find(change.get("run_id"));
+      return change.get("action") == "moved" && assigned != assigned_hosts_.end() && assigned->second &&
+             context.faults.is_host_draining(*assigned->second, {change.time, plan_delay_s});
+    }
     if (change.get("cause") == "fault") {
       return change.fields.contains("lost_index") ? change.get<bool>("is_new_loss") : is_run_touched(change, context);
     }

@@ -12,7 +12,6 @@ namespace playhead::sim {
 namespace {
 
 constexpr Duration start_timeout = 2min;
-constexpr int max_etcd_member_count = 5;
 
 /// Each address is a random one of 127.254.0.0/16, so no other socket takes its port while the process is down.
 HostPort find_free_address() {
@@ -121,8 +120,7 @@ HostPort Fleet::get_bind_address(const HostPort& address) const {
 /// Member i is in site i. With an even number of sites, one more member is outside of them.
 std::string Fleet::configure_etcd() {
   const Split& split = options_.split;
-  const int member_count =
-      split.is_enabled() ? 1 : std::min(options_.hosts.site_count / 2 * 2 + 1, max_etcd_member_count);
+  const int member_count = std::min(options_.hosts.site_count / 2 * 2 + 1, max_etcd_member_count);
   std::vector<std::string> peer_urls;
   std::vector<std::string> members;
   members.reserve(member_count);
@@ -132,8 +130,7 @@ std::string Fleet::configure_etcd() {
   }
   std::vector<std::string> urls;
   for (int index = 0; index < member_count; ++index) {
-    const HostPort address =
-        split.is_enabled() ? HostPort{split.client_machines.at(0), split.first_port} : find_free_address();
+    const HostPort address = split.is_enabled() ? split.get_etcd_address(index) : find_free_address();
     const std::string& url = urls.emplace_back("http://" + address.to_string());
     const std::string name = index == 0 ? "etcd" : fmt::format("etcd-{}", index);
     if (split.runs_etcd()) {
@@ -241,8 +238,7 @@ std::vector<const FleetHost*> Fleet::list_initial_hosts() const {
 }
 
 LoggedProcess* Fleet::find_etcd_member(int site_index) {
-  const bool is_in_site = !options_.split.is_enabled() && site_index < std::ssize(etcd_members_);
-  return is_in_site ? &etcd_members_[site_index] : nullptr;
+  return site_index < std::ssize(etcd_members_) ? &etcd_members_[site_index] : nullptr;
 }
 
 Task<> Fleet::start() {

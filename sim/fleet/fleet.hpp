@@ -68,7 +68,7 @@ class Fleet {
   std::vector<const FleetHost*> list_initial_hosts() const;
   /// Empty for a single host, for isolated hosts, and if another part of a split run has etcd.
   std::deque<LoggedProcess>& get_etcd_members() { return etcd_members_; }
-  /// Returns null if the site has no member.
+  /// Returns null if the site has no member, or another part of a split run has etcd.
   LoggedProcess* find_etcd_member(int site_index);
   /// The members' URLs, separated by commas. Empty for a single host and for isolated hosts.
   const std::string& get_etcd_url() const { return etcd_url_; }

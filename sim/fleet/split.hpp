@@ -6,6 +6,9 @@
 
 namespace playhead::sim {
 
+/// The members listen on the first ports of the first client machine.
+inline constexpr int max_etcd_member_count = 5;
+
 /// How a run is divided into parts, one per machine. Each part derives its share, and
 /// every host's address, from these values and the workload. Without machines, one part runs everything.
 struct Split {
@@ -26,6 +29,9 @@ struct Split {
   std::string resolve_local_address() const;
   /// Returns the wildcard address, unless the machine's address is a loopback address.
   std::string resolve_bind_address() const;
+  HostPort get_etcd_address(int member_index) const {
+    return {client_machines.at(0), static_cast<std::uint16_t>(first_port + member_index)};
+  }
   /// `port_offset` is 0 for the host and 1 for its network relay.
   HostPort get_host_address(std::size_t host_index, int port_offset) const;
 

@@ -59,13 +59,11 @@ Task<> LinkClient::open_link(std::stop_token stop) {
 }
 
 Task<std::optional<LinkClient::Link>> LinkClient::request_link(std::stop_token stop) {
-  const std::size_t host_index = std::exchange(entry_host_, {}).value_or(random_() % context_.host_urls.size());
   const Json body = {
       {"film_id", film_}, {"position_s", describe_playhead_().position_s}, {"plain", true}, {"rendition", "auto"}};
   const HttpHeaders headers{{"Authorization", "Bearer " + context_.viewer_token}};
-  const Reply opened =
-      co_await send_request({"POST", context_.host_urls[host_index] + "/v1/viewings", headers, body.dump()},
-                            {{"kind", "link"}}, open_timeout, stop);
+  const Reply opened = co_await send_request({"POST", select_entry_url(random_) + "/v1/viewings", headers, body.dump()},
+                                             {{"kind", "link"}}, open_timeout, stop);
   if (!opened.is_success) {
     co_return std::nullopt;
   }

@@ -61,7 +61,6 @@ class LinkClient final : public PlayerClient {
   std::mt19937_64& random_;
   std::function<Statement()> describe_playhead_;
   std::function<void(const RenditionId&)> on_selection_;
-  std::optional<int> entry_host_ = spec_.entry_host;
   std::optional<Link> link_;
   Condition opened_{context_.loop};
   std::stop_source stopped_;

@@ -162,6 +162,7 @@ SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
 
 void Player::begin_wait(const Action& action) {
   finish_wait(false);
+  peak_buffer_s_ = 0;
   selected_rendition_.reset();
   if (get_buffer_end().value < film_.timeline.get_segment_count()) {
     wait_.emplace(context_.loop, Json{{"kind", get_name(action.type)},
@@ -288,6 +289,7 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
       state_playhead(false);
       schedule_segment_end();
     }
+    peak_buffer_s_ = std::max(peak_buffer_s_, film_.timeline.get_segment_start_s(get_buffer_end()) - position_s_);
   }
 }
 
@@ -343,6 +345,7 @@ void Player::begin_stall() {
   if (has_underrun_ && buffer_.empty() && !is_paused_) {
     stall_.emplace(context_.loop, Json{{"start_time", get_unix_time_s()},
                                        {"is_switching", wait_.has_value()},
+                                       {"peak_buffer_s", std::exchange(peak_buffer_s_, 0)},
                                        {"is_presaved", film_.is_presaved(rendition_, current_index_)}});
     observe_download(*stall_);
   }

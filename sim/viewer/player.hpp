@@ -99,6 +99,8 @@ class Player {
   SegmentIndex current_index_;
   /// From `current_index_` on.
   std::deque<BufferedSegment> buffer_;
+  /// The most that has been buffered since the last seek, switch or stall.
+  double peak_buffer_s_ = 0;
 
   std::optional<Interruption> wait_;
   std::optional<Interruption> stall_;

@@ -68,6 +68,11 @@ Task<PlayerClient::Reply> PlayerClient::send_request(HttpRequest request, Json f
   co_return reply;
 }
 
+const std::string& PlayerClient::select_entry_url(std::mt19937_64& random) {
+  const std::vector<int> hosts = context_.list_deployed_hosts();
+  return context_.host_urls.at(std::exchange(entry_host_, {}).value_or(hosts.at(random() % hosts.size())));
+}
+
 int PlayerClient::find_host_index(std::string_view url) const {
   const std::string_view origin = url.substr(0, url.find("/v1/"));
   return static_cast<int>(std::ranges::find(context_.host_urls, origin) - context_.host_urls.begin());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <random>
+
 #include "core/future.hpp"
 #include "core/statement.hpp"
 #include "sim/viewer/viewer_context.hpp"
@@ -60,6 +62,8 @@ class PlayerClient {
   /// Requests the media playlist, and the init segment unless `depth` is ProbeDepth::playlist, in the background.
   void request_headers(const std::string& base_url, const RenditionId& rendition, ProbeDepth depth);
   Task<Reply> send_request(HttpRequest request, Json fields, Duration timeout, std::stop_token stop = {});
+  /// Returns the URL of the host at which to open: the viewer's `entry_host` the first time, and then a random one.
+  const std::string& select_entry_url(std::mt19937_64& random);
   int find_host_index(std::string_view url) const;
   void record_opening(const std::vector<std::string>& base_urls) const;
   void record_statement(const Json& statement) const;
@@ -68,6 +72,9 @@ class PlayerClient {
   const ViewerSpec& spec_;
   const FilmId& film_ = context_.films[spec_.film_index].id;
   const SegmentTimeline& timeline_ = context_.films[spec_.film_index].timeline;
+
+ private:
+  std::optional<int> entry_host_ = spec_.entry_host;
 };
 
 }  // namespace playhead::sim

@@ -23,6 +23,8 @@ struct ViewerEnvironment {
   Recorder& recorder;
   const std::vector<ViewedFilm>& films;
   std::vector<std::string> host_urls;
+  /// Returns the indexes of the hosts that a load balancer would list now. It does not notice failures.
+  std::function<std::vector<int>()> list_deployed_hosts;
   std::string viewer_token;
   /// Returns the least floor among the seek points from `begin` to `end` seconds, if there is one and the swarm is
   /// local.

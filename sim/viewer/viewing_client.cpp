@@ -76,7 +76,6 @@ Task<> ViewingClient::maintain_viewing() {
 
 /// Returns whether the next attempt may follow at once.
 Task<bool> ViewingClient::open_viewing() {
-  const std::size_t host_index = std::exchange(entry_host_, {}).value_or(random_() % context_.host_urls.size());
   Statement statement = describe_playhead_();
   has_pending_seek_ = false;
   has_pending_statement_ = statement.state != PlaybackState::waiting;
@@ -92,9 +91,8 @@ Task<bool> ViewingClient::open_viewing() {
   context_.recorder.record_event("open",
                                  {{"viewer_id", spec_.id}, {"film", film_}, {"rendition", statement.rendition}});
   // The film is indexed, so nothing holds this request, and it counts as the viewing's first statement.
-  const Reply reply =
-      co_await send_request({"POST", context_.host_urls[host_index] + "/v1/viewings", headers, body.dump()},
-                            {{"kind", "open"}}, statement_timeout, host_changed_.get_token());
+  const Reply reply = co_await send_request({"POST", select_entry_url(random_) + "/v1/viewings", headers, body.dump()},
+                                            {{"kind", "open"}}, statement_timeout, host_changed_.get_token());
   if (!reply.is_success) {
     co_return reply.error == "timeout";
   }

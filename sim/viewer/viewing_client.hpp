@@ -61,7 +61,6 @@ class ViewingClient final : public PlayerClient {
 
   std::mt19937_64& random_;
   std::function<Statement()> describe_playhead_;
-  std::optional<int> entry_host_ = spec_.entry_host;
   std::optional<Viewing> viewing_;
   double open_tolerance_s_ = 0;
   bool is_active_ = false;

@@ -350,6 +350,18 @@ class WorkloadReader {
 
 }  // namespace
 
+std::vector<int> Workload::list_deployed_hosts(double time_s) const {
+  std::vector<int> all_hosts(hosts.count);
+  std::iota(all_hosts.begin(), all_hosts.end(), 0);
+  std::vector<int> deployed_hosts = all_hosts;
+  for (const Fault& fault : faults) {
+    if (fault.type == (time_s < fault.at_s ? FaultType::start_hosts : FaultType::stop_hosts)) {
+      std::erase(deployed_hosts, fault.host);
+    }
+  }
+  return deployed_hosts.empty() ? all_hosts : deployed_hosts;
+}
+
 Workload load_workload(const std::filesystem::path& path) {
   try {
     return parse_workload(Json::parse(read_file(path)));

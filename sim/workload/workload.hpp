@@ -190,6 +190,10 @@ struct HostsSpec {
 };
 
 struct Workload {
+  /// Returns the indexes of the hosts, without those that are yet to start at `time_s` or have been stopped for good.
+  /// If that leaves none, it returns all.
+  std::vector<int> list_deployed_hosts(double time_s) const;
+
   std::string name;
   std::string description;
   std::uint64_t seed = 0;

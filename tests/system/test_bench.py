@@ -8,7 +8,8 @@ import time
 import psutil
 import pytest
 
-from harness.process import find_free_address, get_binary, run_command
+from harness.process import find_free_address, get_binary
+from harness.simulator import run_simulator
 
 SIMULATOR = get_binary("playhead-sim")
 
@@ -72,17 +73,17 @@ def assert_complete_run(output_directory):
 
 def test_run_with_every_action_and_fault_can_be_checked_again_and_pooled(bench_command, tmp_path):
     output_directory = tmp_path / "output"
-    run_command(*bench_command, "--output-dir", output_directory)
+    run_simulator(*bench_command[1:], "--output-dir", output_directory)
     assert_complete_run(output_directory)
     assert not any((tmp_path / "work").iterdir())
 
     copy_directory = tmp_path / "copy"
     copy_directory.mkdir()
     (output_directory / "history.jsonl").rename(copy_directory / "history.jsonl")
-    run_command(SIMULATOR, "check", copy_directory)
+    run_simulator("check", copy_directory)
     assert (copy_directory / "summary.json").read_text() == (output_directory / "summary.json").read_text()
 
-    pooled = json.loads(run_command(SIMULATOR, "pool", output_directory, copy_directory, "--from-s", "9", "--json"))
+    pooled = json.loads(run_simulator("pool", output_directory, copy_directory, "--from-s", "9", "--json"))
     assert pooled["waits"]["all"]["count"] == 8
 
 
@@ -97,9 +98,7 @@ def run_one_viewer(directory, film, actions, options=(), **fields):
     workload = {"name": "release", "seed": 1, "duration_s": 16, "hosts": {"count": 1}, "films": [film], **fields}
     path, output_directory = directory / "workload.json", directory / "output"
     path.write_text(json.dumps({"viewers": viewers} | workload))
-    run_command(
-        SIMULATOR, "bench", path, "--scaled", "--work-dir", directory, "--output-dir", output_directory, *options
-    )
+    run_simulator("bench", path, "--scaled", "--work-dir", directory, "--output-dir", output_directory, *options)
     return json.loads((output_directory / "summary.json").read_text())
 
 
@@ -210,7 +209,7 @@ def start_parts(bench_command, tmp_path, host_machine_count):
 def merge_parts(parts, tmp_path):
     errors = [part.communicate()[1] for part in parts]
     assert {part.returncode for part in parts} == {0}, errors
-    run_command(SIMULATOR, "merge", *sorted(tmp_path.glob("part-*")), "--output-dir", tmp_path / "merged")
+    run_simulator("merge", *sorted(tmp_path.glob("part-*")), "--output-dir", tmp_path / "merged")
     assert_complete_run(tmp_path / "merged")
     return json.loads((tmp_path / "merged/summary.json").read_text())
 

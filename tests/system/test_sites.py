@@ -2,7 +2,7 @@
 
 import json
 
-from harness.process import get_binary, run_command
+from harness.simulator import run_simulator
 
 
 def run_workload(directory, duration_s, faults):
@@ -28,9 +28,9 @@ def run_workload(directory, duration_s, faults):
     workload = {"name": "sites", "seed": 1, "duration_s": duration_s, "hosts": hosts, "films": films}
     path, output_directory = directory / "workload.json", directory / "output"
     path.write_text(json.dumps(workload | {"viewers": viewers, "faults": faults}))
-    run_command(
-        get_binary("playhead-sim"), "bench", path, "--scaled", "--work-dir", directory, "--output-dir", output_directory
-    )
+    # As by default, workers start before the viewers do. On a busy machine a start takes seconds.
+    options = ["--scaled", "--set", "encoder.prestart_workers=true", "--work-dir", directory]
+    run_simulator("bench", path, *options, "--output-dir", output_directory)
     summary = json.loads((output_directory / "summary.json").read_text())
     assert summary["unserved_count"] == 0
     events = [json.loads(line) for line in (output_directory / "history.jsonl").read_text().splitlines()]

@@ -125,6 +125,47 @@ TEST_F(FaultScopeTest, OnlyAFaultOfARunsHostExcusesItsMove) {
   expect_excuse_by_host(1, "the logged cause did not occur");
 }
 
+TEST_F(FaultScopeTest, OnlyTheDrainOfARunsHostIsAnOperatorsCauseOfItsMove) {
+  add_placement(20, {{"cause", "operator"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  add_fault(19, 2, "restart_hosts", {{"host_index", 3}});
+  add_fault(19, 2, "pause_host", {{"host_index", 1}});
+  add_fault(10, 2, "restart_hosts", {{"host_index", 1}});
+  expect_violation("the logged cause did not occur");
+
+  add_fault(19, 2, "restart_hosts", {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_placement(20.5, {{"cause", "operator"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, ADrainIsNoCauseOfACancellation) {
+  add_fault(19, 2, "stop_hosts", {{"host_index", 1}});
+  add_placement(20, {{"cause", "operator"}, {"action", "cancelled"}, {"run_id", "b"}, {"host", "host-1"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, ASlowHostIsACauseOnlyAfterItsOwnSymptom) {
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "disk"}});
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  add_event(5, "host_slow", {{"host_index", 1}, {"resource", "disk"}});
+  add_event(15, "host_slow", {{"host_index", 3}, {"resource", "disk"}});
+  add_event(21, "host_slow", {{"host_index", 1}, {"resource", "disk"}});
+  expect_violation("the logged cause did not occur");
+
+  add_event(19, "host_suspicion_changed", {{"host", "host-1"}, {"is_suspected", true}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, AReportOfSlownessWithoutAFaultIsNoCause) {
+  add_event(19, "host_slow", {{"host_index", 1}, {"resource", "disk"}});
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  expect_violation("the logged cause did not occur");
+
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "disk"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
 TEST_F(FaultScopeTest, OnlyAFaultOfAViewingsHostExcusesItsEarlyExpiry) {
   add_placement(32, {{"cause", "expiry"}});
   add_fault(19, 0, "kill_host", {{"host_index", 1}});
