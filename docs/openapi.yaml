@@ -91,14 +91,24 @@ paths:
           {description: The film., content: {application/json: {schema: {$ref: "#/components/schemas/Film"}}}}
         default: *error
     patch:
-      summary: Change a film's title
+      summary: Change a film's title and metadata
+      description: The body is a JSON merge patch, in which null removes a member. An unknown member is refused.
       security: *admin
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [title], properties: {title: {type: string, description: 1 to 200 characters.}}}
-            example: {title: Amélie}
+            schema:
+              type: object
+              properties:
+                title: {type: string, description: 1 to 200 characters.}
+                year: {type: [integer, "null"], minimum: 1850, maximum: 2200}
+                synopsis: {type: [string, "null"], description: "Up to 2,000 bytes."}
+                external_ids: {type: [object, "null"], description: Up to 8., additionalProperties: {type: [string, "null"]}}
+                series: {type: [string, "null"], description: Up to 200 bytes.}
+                season: {type: [integer, "null"], minimum: 0, maximum: 9999}
+                episode: {type: [integer, "null"], minimum: 0, maximum: 9999}
+            example: {title: Amélie, year: 2001, external_ids: {imdb: tt0211915}}
       responses:
         "200": *film_reply
         default: *error
@@ -909,6 +919,15 @@ components:
         film_id: {type: string}
         state: {enum: [indexing, ready, failed]}
         title: {type: string}
+        year: {type: integer, description: "Like the next five members, it is absent if it is unknown."}
+        synopsis: {type: string}
+        external_ids:
+          type: object
+          description: By provider, such as imdb, tmdb and tvdb. An episode has the ids of its series.
+          additionalProperties: {type: string}
+        series: {type: string}
+        season: {type: integer}
+        episode: {type: integer}
         profile: {type: string}
         failure: {$ref: "#/components/schemas/Error"}
         preparation:
@@ -947,6 +966,15 @@ components:
           enum: [sampled, confirmed, corrected]
           description: The outcome of the scan of the whole file. A correction can change the timeline and the tracks.
         poster_url: {type: string, description: A path on any host.}
+        release:
+          type: object
+          description: What distinguishes the releases of one film. A member is empty if it is unknown.
+          required: [resolution, hdr, sound, label]
+          properties:
+            resolution: {type: string, description: Such as 2160p.}
+            hdr: {enum: ["", HDR10, HLG, Dolby Vision]}
+            sound: {type: string, description: "The best that a player can receive: Stereo, a layout such as 5.1, or Atmos."}
+            label: {type: string, description: The three together.}
         renditions: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: The highest first.}
         tracks: {type: array, items: {$ref: "#/components/schemas/Rendition"}, description: Stereo audio and subtitles.}
         alternate_audio:

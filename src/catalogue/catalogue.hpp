@@ -11,6 +11,7 @@
 #include "core/segment_key.hpp"
 #include "core/track_profile.hpp"
 #include "media/film_info.hpp"
+#include "media/release/film_metadata.hpp"
 #include "swarm/torrent_description.hpp"
 
 namespace playhead {
@@ -105,6 +106,12 @@ struct FilmRecord {
   std::string index_corrections;
   /// The profile under which that scan last finished.
   ProfileId scanned_profile;
+  /// Absent while `title` states all that is known; see get_film_metadata().
+  std::optional<FilmMetadata> metadata;
+  /// Names the image with which an operator has replaced the poster; empty if there is none.
+  std::string poster_digest;
+  /// Identifies the content of a video that was uploaded, and so has no swarm. Empty for any other film.
+  std::string upload_digest;
   /// Not stored. A command raises its count, so that it counts as a change even if it sets the current value.
   int title_command_count = 0;
   int keep_command_count = 0;
@@ -149,11 +156,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, pr
                                                 was_stalled, kept_optional_files, has_abandoned_optional_files, source,
                                                 is_source_undecided, has_pending_episodes, pending_selections,
                                                 addition_version, removal_version, info_hashes, previous_profile,
-                                                expected_film_size, index_corrections, scanned_profile)
+                                                expected_film_size, index_corrections, scanned_profile, metadata,
+                                                poster_digest, upload_digest)
 
 struct TitleOrder {
   bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {
-    return std::tie(left->title, left->id) < std::tie(right->title, right->id);
+    const std::weak_ordering order = compare_titles(left->title, right->title);
+    return std::is_neq(order) ? std::is_lt(order) : left->id < right->id;
   }
 };
 

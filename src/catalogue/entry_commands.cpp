@@ -16,9 +16,10 @@ using MemberNames = std::vector<std::string_view>;
 const std::map<std::string, MemberNames> record_groups{
     {"default_title", {"title"}},
     {"library", {"was_kept", "was_stalled", "kept_optional_files", "has_abandoned_optional_files"}},
+    {"metadata", {"metadata", "poster_digest"}},
     {"operator_title", {"title", "has_custom_title"}},
     {"preparation", {"preparation", "prepared_renditions"}},
-    {"torrent", {"has_pending_episodes", "pending_selections", "info_hashes"}},
+    {"torrent", {"has_pending_episodes", "pending_selections", "info_hashes", "upload_digest"}},
 };
 const MemberNames index_members{"state",
                                 "profile",

@@ -2,6 +2,7 @@
 
 #include "core/future.hpp"
 #include "core/scope_exit.hpp"
+#include "media/release/film_metadata.hpp"
 #include "net/http/http_client.hpp"
 #include "net/url.hpp"
 
@@ -55,7 +56,9 @@ Json ApiCommand::fetch_films(const std::string& query) const {
     films.insert(films.end(), page.begin(), page.end());
   }
   std::ranges::sort(films.get_ref<Json::array_t&>(), [](const Json& left, const Json& right) {
-    return std::tie(left.at("title"), left.at("film_id")) < std::tie(right.at("title"), right.at("film_id"));
+    const std::weak_ordering order =
+        compare_titles(left.at("title").get_ref<const std::string&>(), right.at("title").get_ref<const std::string&>());
+    return std::is_neq(order) ? std::is_lt(order) : left.at("film_id") < right.at("film_id");
   });
   return films;
 }

@@ -97,7 +97,7 @@ struct Edge::Parts {
         {"GET", "/v1/films/{film_id}", viewer, with_context(&get_film)},
         {"GET", "/v1/films/{film_id}/poster", viewer, with_context(&get_film_poster)},
         {"GET", "/v1/films/{film_id}/videos", admin, with_context(&list_film_videos)},
-        {"PATCH", "/v1/films/{film_id}", admin, with_context(&rename_film)},
+        {"PATCH", "/v1/films/{film_id}", admin, with_context(&edit_film)},
         {"POST", "/v1/films", admin,
          bind_front(&ImportPacer::handle_in_turn, &import_pacer, AccessControl::Handler(with_context(&add_film)))},
         {"DELETE", "/v1/films/{film_id}", admin, with_context(&remove_film)},

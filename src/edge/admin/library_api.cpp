@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalogue/film_metadata_view.hpp"
 #include "coordination/ownership.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
@@ -11,6 +12,8 @@
 #include "indexing/move_indexer.hpp"
 #include "jobs/job_protocol.hpp"
 #include "media/language.hpp"
+#include "media/release/metadata_patch.hpp"
+#include "media/release/release_format.hpp"
 #include "media/track_labels.hpp"
 #include "swarm/torrent_validation.hpp"
 
@@ -23,6 +26,7 @@ constexpr std::int64_t max_title_character_count = 200;
 
 Json describe_film_record(const FilmRecord& film) {
   Json description = {{"film_id", film.id}, {"state", film.state}, {"title", film.title}, {"profile", film.profile}};
+  description.update(get_film_metadata(film));
   if (film.preparation) {
     description["preparation"] = {{"renditions", film.preparation->renditions}, {"failure", film.preparation->failure}};
   }
@@ -36,7 +40,8 @@ Json describe_film_record(const FilmRecord& film) {
                         {"renditions", Json::array()},
                         {"tracks", Json::array()},
                         {"alternate_audio", film.info.alternate_audio},
-                        {"chapters", film.info.chapters}});
+                        {"chapters", film.info.chapters},
+                        {"release", describe_release(film.info)}});
     const char* unchanged_state = film.is_scanned() ? "confirmed" : "sampled";
     description["index_state"] = film.index_corrections.empty() ? unchanged_state : "corrected";
     description["poster_url"] = fmt::format("/v1/films/{}/poster", film.id);
@@ -117,6 +122,16 @@ std::string_view fold_title(FilmApiContext& context, const std::string& title) {
   return entry->second;
 }
 
+std::string parse_title(const RequestBody& body) {
+  std::string title = make_label(body.get_string("title"), SIZE_MAX);
+  const auto is_first_byte = [](char byte) { return (static_cast<unsigned char>(byte) & 0xC0U) != 0x80; };
+  if (const auto count = std::ranges::count_if(title, is_first_byte); count == 0 || count > max_title_character_count) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("title has {} characters; it must have 1 to {}", count, max_title_character_count));
+  }
+  return title;
+}
+
 FilmImporter make_importer(const FilmApiContext& context) {
   return {context.loop, context.catalogue, context.segments, context.local_profile};
 }
@@ -188,16 +203,27 @@ Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) 
   co_return make_json_response((co_await describe_films(context, request.claims.role, films)).front());
 }
 
-Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request) {
-  const std::string title = make_label(RequestBody(request.http.body).get_string("title"), SIZE_MAX);
-  const auto is_first_byte = [](char byte) { return (static_cast<unsigned char>(byte) & 0xC0U) != 0x80; };
-  if (const auto count = std::ranges::count_if(title, is_first_byte); count == 0 || count > max_title_character_count) {
-    throw Error(ErrorCode::bad_request,
-                fmt::format("title has {} characters; it must have 1 to {}", count, max_title_character_count));
-  }
-  const auto set_title = [&title](FilmRecord& record) { return record.set_custom_title(title); };
+Task<HttpResponse> edit_film(FilmApiContext& context, const ApiRequest& request) {
+  const RequestBody body(request.http.body);
+  Json patch = body.get_json();
+  const bool has_title = patch.erase("title") > 0 || patch.empty();
+  const std::string title = has_title ? parse_title(body) : "";
+  const auto edit = [&](FilmRecord& record) {
+    FilmMetadata metadata = get_film_metadata(record);
+    if (has_title) {
+      // What the new title does not state is preserved.
+      Json members = metadata;
+      members.update(parse_title_metadata(title));
+      members.get_to(metadata);
+      record.set_custom_title(title);
+    }
+    if (metadata = apply_metadata_patch(metadata, patch); !patch.empty() || metadata != get_film_metadata(record)) {
+      record.metadata = std::move(metadata);
+    }
+    return true;
+  };
   const auto film = co_await fetch_requested_film(context, request);
-  co_await context.catalogue.modify_film(film->id, set_title, std::nullopt);
+  co_await context.catalogue.modify_film(film->id, edit, std::nullopt);
   co_return co_await get_film(context, request);
 }
 

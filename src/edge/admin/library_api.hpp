@@ -8,7 +8,7 @@ namespace playhead {
 Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request);
-Task<HttpResponse> rename_film(FilmApiContext& context, const ApiRequest& request);
+Task<HttpResponse> edit_film(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& request);
 Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request);
 
