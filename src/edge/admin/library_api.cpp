@@ -57,31 +57,6 @@ Json describe_film_record(const FilmRecord& film) {
   return description;
 }
 
-Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::shared_ptr<const FilmRecord>> films) {
-  const auto ids = std::views::transform(films, &FilmRecord::id);
-  const auto fetching_sources =
-      start_task(context.loop, context.library.fetch_statuses(role == Role::admin ? std::vector(ids.begin(), ids.end())
-                                                                                  : std::vector<FilmId>()));
-  const auto statuses = co_await fetch_indexing_statuses(context.rpc, context.membership, films);
-  const std::map<FilmId, SourceStatus> sources = co_await fetching_sources.get();
-  Json descriptions = Json::array();
-  for (const auto& film : films) {
-    descriptions.push_back(describe_film_record(*film));
-    if (role == Role::admin) {
-      descriptions.back().update({{"source", sources.contains(film->id) ? Json(sources.at(film->id)) : Json()},
-                                  {"prepared_renditions", film->prepared_renditions}});
-    }
-    if (statuses.contains(film->id)) {
-      descriptions.back()["indexing"] = statuses.at(film->id);
-      if (role != Role::admin) {
-        // It names trackers and private addresses.
-        descriptions.back()["indexing"]["detail"] = "";
-      }
-    }
-  }
-  co_return descriptions;
-}
-
 TorrentDescription parse_torrent_description(const EdgeOptions& options, const ApiRequest& request) {
   const std::string& content = request.http.body;
   if (std::ssize(content) > options.max_torrent_bytes) {
@@ -165,6 +140,31 @@ Task<std::optional<Bytes>> fetch_poster(SegmentService& segments, SegmentKey key
 }
 
 }  // namespace
+
+Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::shared_ptr<const FilmRecord>> films) {
+  const auto ids = std::views::transform(films, &FilmRecord::id);
+  const auto fetching_sources =
+      start_task(context.loop, context.library.fetch_statuses(role == Role::admin ? std::vector(ids.begin(), ids.end())
+                                                                                  : std::vector<FilmId>()));
+  const auto statuses = co_await fetch_indexing_statuses(context.rpc, context.membership, films);
+  const std::map<FilmId, SourceStatus> sources = co_await fetching_sources.get();
+  Json descriptions = Json::array();
+  for (const auto& film : films) {
+    descriptions.push_back(describe_film_record(*film));
+    if (role == Role::admin) {
+      descriptions.back().update({{"source", sources.contains(film->id) ? Json(sources.at(film->id)) : Json()},
+                                  {"prepared_renditions", film->prepared_renditions}});
+    }
+    if (statuses.contains(film->id)) {
+      descriptions.back()["indexing"] = statuses.at(film->id);
+      if (role != Role::admin) {
+        // It names trackers and private addresses.
+        descriptions.back()["indexing"]["detail"] = "";
+      }
+    }
+  }
+  co_return descriptions;
+}
 
 Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) {
   FilmImporter importer = make_importer(context);
