@@ -10,6 +10,7 @@ import argparse
 import json
 import os
 import re
+import shutil
 import tempfile
 import time
 from collections.abc import Iterator
@@ -70,10 +71,29 @@ def start_nginx(environment: Environment, root: Path) -> str:
     return f"http://{address}/master.m3u8"
 
 
-def measure_playback(player_name: str, url: str, phases_s: list[float]) -> dict[str, Any]:
+class TracingProxy(ViewerProxy):
+    """Adds a round trip to each request, and records the time of each request and response header."""
+
+    def __init__(self, target_address: str) -> None:
+        super().__init__(target_address)
+        self.trace: list[tuple[float, str]] = []
+        self.on_request = self._delay_request
+
+    def delay_response(self, block: bytes) -> None:
+        if block.startswith(b"HTTP/1.1 "):
+            fields = re.findall(rb"(?im)^HTTP/1.1 \d+|^content-length: \d+|hold;dur=\d+", block[:1000])
+            self.trace.append((time.monotonic(), "    " + b" ".join(fields).decode()))
+        super().delay_response(block)
+
+    def _delay_request(self, block: bytes) -> None:
+        if path := re.match(rb"GET \S*?([^/ ]*/[^/ ]*) ", block):
+            self.trace.append((time.monotonic(), path[1][-40:].decode()))
+        time.sleep(ROUND_TRIP_S)
+
+
+def measure_playback(player_name: str, url: str, phases_s: list[float], trace_path: Path) -> dict[str, Any]:
     address = urlsplit(url)
-    with closing(ViewerProxy(address.netloc)) as proxy:
-        proxy.on_request = lambda _block: time.sleep(ROUND_TRIP_S)
+    with closing(TracingProxy(address.netloc)) as proxy:
         proxy.bytes_per_second = FAST_MBIT_PER_S * 1e6 / 8
         with closing(AdaptivePlayer(player_name, proxy.url + address.path)) as player:
             start_s = player.wait_until_playing()
@@ -81,6 +101,8 @@ def measure_playback(player_name: str, url: str, phases_s: list[float]) -> dict[
                 proxy.bytes_per_second = mbit_per_s * 1e6 / 8
                 time.sleep(duration_s)
             freezes_s = [round(freeze_s, 2) for freeze_s in player.list_freezes_s()]
+            trace = sorted(proxy.trace + player.describe_freezes())
+            trace_path.write_text("".join(f"{time_s - trace[0][0]:7.2f} {text}\n" for time_s, text in trace))
             return {
                 "start_s": start_s,
                 "freezes_s": freezes_s,
@@ -100,22 +122,24 @@ def describe_host(host: Host) -> dict[str, Any]:
     }
 
 
-def run_once(options: argparse.Namespace, film: Path, player_name: str, server: str) -> dict[str, Any]:
+def run_once(options: argparse.Namespace, film: Path, player_name: str, server: str, run_index: int) -> dict[str, Any]:
+    trace_path = options.directory / f"{player_name}-{server}-{run_index}.trace"
     with make_environment() as environment:
         if server == "nginx":
             url = start_nginx(environment, film.with_suffix(".hls"))
-            result = measure_playback(player_name, url, options.phases_s)
+            result = measure_playback(player_name, url, options.phases_s, trace_path)
         else:
             host, url = start_playhead(environment, film)
-            result = measure_playback(player_name, url, options.phases_s) | describe_host(host)
-    result = {"player": player_name, "server": server, "load": round(os.getloadavg()[0])} | result
+            result = measure_playback(player_name, url, options.phases_s, trace_path) | describe_host(host)
+            shutil.copy(host.log_path, trace_path.with_suffix(".log"))
+    result = {"player": player_name, "server": server, "run": run_index, "load": round(os.getloadavg()[0])} | result
     print(json.dumps(result), flush=True)
     return result
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("directory", type=Path, help="keeps the film and the files for nginx between invocations")
+    parser.add_argument("directory", type=Path, help="keeps the film, the files for nginx, and each run's trace")
     parser.add_argument("--run-count", type=int, default=20)
     parser.add_argument("--job-count", type=int, default=1, help="concurrent runs; each needs up to three cores")
     parser.add_argument("--players", nargs="+", choices=COMMANDS, default=list(COMMANDS))
@@ -128,7 +152,8 @@ def main() -> None:
             copy_playlist(start_playhead(environment, film)[1], film.with_suffix(".hls") / "master.m3u8")
     cases = [(player, server) for player in options.players for server in options.servers]
     with ThreadPoolExecutor(options.job_count) as pool:
-        results = list(pool.map(lambda case: run_once(options, film, *case), cases * options.run_count))
+        jobs = [(*case, run_index) for run_index in range(options.run_count) for case in cases]
+        results = list(pool.map(lambda job: run_once(options, film, *job), jobs))
     for case in cases:
         runs = [result for result in results if (result["player"], result["server"]) == case]
         print(*case, "frozen_s", describe_samples(sum(run["freezes_s"]) for run in runs), end=" ")

@@ -52,6 +52,14 @@ class AdaptivePlayer:
         times = [sample[0] for sample in self._samples[1:]] + [time.monotonic()]
         return [end - begin for begin, end in itertools.pairwise(times) if end - begin > MIN_FREEZE_S]
 
+    def describe_freezes(self) -> list[tuple[float, str]]:
+        """Return the monotonic time and a description of the start of playback and of each freeze that has ended."""
+        return [(self._samples[1][0], "PLAYING")] + [
+            (begin[0], f"FROZEN at {begin[1]:.1f} s for {end[0] - begin[0]:.1f} s")
+            for begin, end in itertools.pairwise(self._samples[1:])
+            if end[0] - begin[0] > MIN_FREEZE_S
+        ]
+
     def list_heights(self) -> list[tuple[float, int]]:
         """Return the position and the picture's height at the start and at each change."""
         runs = itertools.groupby(self._samples, lambda sample: sample[2])

@@ -90,10 +90,10 @@ def retire_and_kill(host: Host, result: dict[str, Any]) -> None:
         host.kill()
 
 
-def measure_progress(get_position_s: Callable[[], float | None]) -> dict[str, float]:
+def measure_progress(get_position_s: Callable[[], float | None], duration_s: float) -> dict[str, float]:
     """Return the time that the position lost against the clock, its longest standstill, and its longest jump."""
     changes = [(time.monotonic(), get_position_s() or 0)]
-    while (now := time.monotonic()) < changes[0][0] + PLAYBACK_AFTER_FAULT_S:
+    while (now := time.monotonic()) < changes[0][0] + duration_s:
         if (position_s := get_position_s()) not in (None, changes[-1][1]):
             changes.append((now, position_s or 0))
         time.sleep(SAMPLE_INTERVAL_S)
@@ -123,7 +123,7 @@ def run_once(film: Path, player_name: str, setup: str, kind: str, fault: str) ->
             earlier_counters = list_404_counters(others)
             actions = {"kill": host.kill, "hang": host.pause, "retire": lambda: retire_and_kill(host, result)}
             Thread(target=actions[fault], daemon=True).start()
-            result |= measure_progress(get_s)
+            result |= measure_progress(get_s, PLAYBACK_AFTER_FAULT_S)
         result |= {"has_404": list_404_counters(others) != earlier_counters, "load": round(os.getloadavg()[0])}
         print(json.dumps(result), flush=True)
 

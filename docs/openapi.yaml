@@ -845,6 +845,8 @@ paths:
             The index, counted from 0, and `.m4s`, or `.vtt` for subtitles. In a plain link, `source` has whole keyframe
             intervals, as `interval-N.m4s`, which may redirect to `interval-M-N.m4s` with the pre-roll from interval M.
             For FFmpeg and mpv it may be `interval-M-N-from-S.m4s`, whose segments before S are decoded but not shown.
+            After the film has moved to another profile, a link's requests redirect to a successor id, where the name
+            may be `span-FIRST-LAST.m4s`.
             `keyframe-N.m4s` has only the first frame of segment N, and `cues-N.m4s` has subtitles in Matroska, for DASH.
           schema: {type: string}
           example: 0.m4s

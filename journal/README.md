@@ -91,6 +91,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Plain links](plain-links.md)
 - [Adaptive links](adaptive-links.md)
 - [Any host serves any link](link-failover.md)
+- [Links across a profile move](link-translation.md)
 - [Admitting links as new viewers](link-admission.md)
 - [A link to the film's own file](original-file.md)
 

@@ -67,26 +67,29 @@ struct Edge::Parts {
     const auto with_upgrade = [this](auto handler) {
       return bind_front(&LinkUpgrader::upgrade_or_handle, &link_upgrader, bind_front(handler, &media_api));
     };
+    const auto with_move = [this](auto handler) {
+      return bind_front(&LinkUpgrader::move_and_upgrade_or_handle, &link_upgrader, bind_front(handler, &media_api));
+    };
     const auto get_page = bind_front(&get_web_file, std::ref(host.loop), std::cref(host.options));
     const std::string viewing = "/v1/viewings/{viewing_id}";
     std::vector<Route> routes{
         {"GET", viewing + "/master.m3u8", anonymous,
          bind_front(&ContentSteering::redirect_or_handle, &steering,
-                    AccessControl::Handler(with_upgrade(&MediaApi::get_master_playlist)))},
+                    AccessControl::Handler(with_move(&MediaApi::get_master_playlist)))},
         {"GET", viewing + "/steering.json", anonymous, bind_front(&ContentSteering::get_steering_manifest, &steering)},
         {"GET", file_path, anonymous, bind_front(&FileApi::get_file, &file_api)},
         {"GET", viewing + "/original.m3u", anonymous, bind_front(&FileApi::get_link_file, &file_api)},
-        {"GET", viewing + "/{rendition}/index.m3u8", anonymous, bind_front(&MediaApi::get_media_playlist, &media_api)},
-        {"GET", viewing + "/{rendition}/init.mp4", anonymous, bind_front(&MediaApi::get_init_segment, &media_api)},
-        {"GET", segment_path, anonymous, bind_front(&MediaApi::get_segment, &media_api)},
-        {"GET", viewing + "/gap.vtt", anonymous, bind_front(&MediaApi::get_subtitle_gap, &media_api)},
-        {"GET", viewing + "/gap.m4s", anonymous, bind_front(&MediaApi::get_media_gap, &media_api)},
+        {"GET", viewing + "/{rendition}/index.m3u8", anonymous, with_upgrade(&MediaApi::get_media_playlist)},
+        {"GET", viewing + "/{rendition}/init.mp4", anonymous, with_upgrade(&MediaApi::get_init_segment)},
+        {"GET", segment_path, anonymous, with_upgrade(&MediaApi::get_segment)},
+        {"GET", viewing + "/gap.vtt", anonymous, with_upgrade(&MediaApi::get_subtitle_gap)},
+        {"GET", viewing + "/gap.m4s", anonymous, with_upgrade(&MediaApi::get_media_gap)},
         {"GET", viewing + "/fonts", anonymous,
          bind_front(&get_viewing_fonts, std::ref(film_context), std::cref(viewing_api))},
-        {"GET", viewing + "/film.m3u", anonymous, with_upgrade(&MediaApi::get_link_file)},
+        {"GET", viewing + "/film.m3u", anonymous, with_move(&MediaApi::get_link_file)},
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
-        {"GET", viewing + "/status", anonymous, bind_front(&MediaApi::explain_wait, &media_api)},
+        {"GET", viewing + "/status", anonymous, with_upgrade(&MediaApi::explain_wait)},
         {"DELETE", viewing, anonymous, bind_front(&AccessApi::delete_viewing, &access_api)},
         {"POST", "/v1/viewings", viewer, bind_front(&FileApi::open_viewing, &file_api)},
         {"GET", "/v1/viewings", admin, bind_front(&HealthApi::list_viewings, &health_api)},

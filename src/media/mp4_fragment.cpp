@@ -121,6 +121,37 @@ std::string extract_first_sample(std::string_view bytes, std::int64_t duration) 
   return encode_fragment_header(read_field(sequence_number_offset), decoding_time, {&run, 1}, data.size()).append(data);
 }
 
+std::string extract_parameter_sets(std::string_view init_segment) {
+  // ISO/IEC 14496-15, section 5.3.2.1: the count of SPS follows the box type and five bytes.
+  constexpr std::size_t count_offset = 9;
+  std::string units;
+  std::string_view rest = init_segment.substr(std::min(init_segment.find("avcC"), init_segment.size()));
+  rest.remove_prefix(std::min(count_offset, rest.size()));
+  for (const int count_mask : {0x1F, 0xFF}) {
+    int count = rest.empty() ? 0 : parse_integer<1>(rest) & count_mask;
+    for (rest.remove_prefix(rest.empty() ? 0 : 1); count > 0 && rest.size() >= 2; --count) {
+      const std::string_view unit = rest.substr(2, parse_integer<2>(rest));
+      units += encode_integer<4>(unit.size()).append(unit);
+      rest.remove_prefix(2 + unit.size());
+    }
+  }
+  return units;
+}
+
+std::string prepend_to_first_sample(std::string_view bytes, std::string_view data) {
+  std::string result(bytes);
+  const std::size_t data_offset = find_sample_data_offset(bytes);
+  if (data_offset == bytes.size() || data_offset < first_run_offset + run_header_size + box_header_size) {
+    return result;
+  }
+  const bool has_durations = (parse_integer<4>(bytes, first_run_offset + box_header_size) & duration_field) != 0;
+  const std::size_t sample_size_offset = first_run_offset + run_header_size + (has_durations ? 4 : 0);
+  for (const std::size_t offset : {sample_size_offset, data_offset - box_header_size}) {
+    result.replace(offset, 4, encode_integer<4>(parse_integer<4>(bytes, offset) + data.size()));
+  }
+  return result.insert(data_offset, data);
+}
+
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time) {
   if (bytes.size() < first_run_offset || bytes.compare(4, 4, "moof") != 0) {
     return;

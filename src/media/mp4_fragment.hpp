@@ -46,6 +46,13 @@ std::size_t find_sample_data_offset(std::string_view bytes);
 /// is a fragment without samples unless encode_fragment_header() has written the first `moof` box.
 std::string extract_first_sample(std::string_view bytes, std::int64_t duration);
 
+/// Returns the SPS and PPS in the `avcC` box of `init_segment`, each after a 4-byte size. Any input is valid.
+std::string extract_parameter_sets(std::string_view init_segment);
+
+/// Returns `bytes` with `data` in front of its first sample. Its first fragment must have one run, and a header from
+/// encode_fragment_header(). Any other input is valid too.
+std::string prepend_to_first_sample(std::string_view bytes, std::string_view data);
+
 /// Gives every sample of the first fragment in `bytes`, whose header encode_fragment_header() has written, the
 /// `decoding_time` and no duration. Any other input is valid too.
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time);

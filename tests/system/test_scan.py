@@ -1,5 +1,6 @@
 """A kept film is scanned once, and moves only if its sampled index was wrong."""
 
+import re
 import shutil
 import time
 from urllib.parse import urljoin
@@ -7,7 +8,7 @@ from urllib.parse import urljoin
 import pytest
 
 from harness import Film, make_sample_film, run_command, send_request, wait_until
-from test_plain_links import make_film_with_false_keyframes
+from test_plain_links import decode_frames, make_film_with_false_keyframes
 
 CONFIG = {"encoder.backend": "x264", "encoder.scan_delay_s": 0.5}
 
@@ -137,8 +138,43 @@ def test_paused_link_continues_after_a_correction_that_adds_a_track(environment,
         assert response.content == film.compute_reference("360p", index)
 
 
-def test_paused_link_is_closed_by_a_correction_that_changes_the_timeline(environment, tmp_path):
-    make_film_with_false_keyframes(tmp_path / "film.mp4")
-    segment_urls = open_link_before_correction(environment, Film(tmp_path / "film.mp4", "x264"))
-    response = send_request("GET", segment_urls[1])
-    assert response.status_code == 410 and "profile_changed" in response.text
+def test_paused_link_plays_every_frame_after_a_correction_that_changes_the_timeline(environment, tmp_path):
+    source_frames = make_film_with_false_keyframes(tmp_path / "film.mp4")
+    host = environment.start_host(CONFIG | {"encoder.scan_delay_s": 3600})
+    film_id = host.add_film(environment.start_swarm(tmp_path / "film.mp4", throughput_ratio=1000).torrent_path)
+    link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "plain": True})["playlist_url"]
+    urls = {rendition: urljoin(link, f"{rendition}/index.m3u8") for rendition in ("360p", "source", "audio-0")}
+    playlists = {rendition: send_request("GET", url).text for rendition, url in urls.items()}
+    host.stop()
+    host.config |= CONFIG
+    host.start()
+    wait_for_index_state(host, film_id, "corrected")
+
+    def decode_playlist(rendition, playlist):
+        path = tmp_path / "saved.m3u8"
+        path.write_text(re.sub(r"[\w-]+\.(m4s|mp4)", lambda name: urljoin(urls[rendition], name[0]), playlist))
+        options = "-fps_mode passthrough -f framecrc -".split()
+        output = run_command("ffmpeg", "-v", "error", "-protocol_whitelist", "file,http,tcp", "-i", path, *options)
+        return [line.split(",")[5] for line in output.decode().splitlines() if line.startswith("0,")]
+
+    assert decode_playlist("source", playlists["source"]) == source_frames
+    for rendition in ("360p", "audio-0"):
+        corrected = send_request("GET", urls[rendition])
+        assert corrected.text != playlists[rendition]
+        frames = decode_playlist(rendition, playlists[rendition])
+        urls[rendition] = corrected.url
+        assert frames == decode_playlist(rendition, corrected.text) and len(frames) >= len(source_frames)
+
+
+def test_span_of_a_transcode_decodes_with_another_init_segment(environment, tmp_path):
+    film = make_sample_film(tmp_path / "film.mkv", 6, "854x480")
+    host = environment.start_host(CONFIG)
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=1000).torrent_path)
+    link = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "plain": True})["playlist_url"]
+
+    def decode_files(*names):
+        (tmp_path / "a.mp4").write_bytes(b"".join(send_request("GET", urljoin(link, name)).content for name in names))
+        return decode_frames(tmp_path / "a.mp4")
+
+    expected = decode_files("360p/init.mp4", "360p/1.m4s", "360p/2.m4s")
+    assert expected and decode_files("480p/init.mp4", "360p/span-1-2.m4s") == expected

@@ -260,7 +260,26 @@ def test_plain_link_from_before_an_upgrade_leads_to_the_new_profile(host, film_i
     assert playlist.text.startswith("#EXTM3U") and playlist.url != link
     segment = send_request("GET", urljoin(playlist.url, f"{RENDITION}/100.m4s"))
     assert segment.content == compute_new_reference(synthetic_film, 100)
-    assert send_request("GET", urljoin(link, f"{RENDITION}/100.m4s")).status_code == 410
+    redirected = send_request("GET", urljoin(link, f"{RENDITION}/100.m4s"))
+    assert redirected.url.startswith(urljoin(playlist.url, RENDITION)) and redirected.content == segment.content
+
+
+@pytest.mark.parametrize("user_agent", ["Mozilla/5.0", "AppleCoreMedia/1.0.0.22A3354"])
+def test_playing_link_continues_when_its_unsaved_segment_moves_the_film(host, film_id, synthetic_film, user_agent):
+    body = {"film_id": film_id, "rendition": RENDITION, "plain": True}
+    link = host.call_api("POST", "/v1/viewings", "viewer", json=body)["playlist_url"]
+    first_url, unsaved_url = (urljoin(link, f"{RENDITION}/{index}.m4s") for index in (0, 100))
+    assert send_request("GET", first_url).content == synthetic_film.compute_reference(RENDITION, 0)
+    host.config |= NEW_PROFILE
+    host.restart()
+
+    def fetch_segment(url):
+        response = send_request("GET", url, headers={"User-Agent": user_agent})
+        return [] if response.status_code == 503 else [response]
+
+    for url, index in ((unsaved_url, 100), (first_url, 0)):
+        (response,) = wait_until(lambda: fetch_segment(url), "a final response")
+        assert response.url != url and response.content == compute_new_reference(synthetic_film, index)
 
 
 def test_held_request_ends_with_a_documented_status_when_its_film_is_moved(environment, swarm):

@@ -170,8 +170,8 @@ Task<> AccessControl::revoke_postdated_tokens() {
 
 Task<HttpResponse> AccessControl::handle_viewing_request(const Handler& handler, ApiRequest& request) {
   const std::string& text = request.path_parameters.at("viewing_id");
-  const auto viewing = viewings_.find_viewing(compute_viewer_key(text));
-  const ViewingId& id = request.viewing.emplace(viewing ? viewing->id : verify_viewing_id(secrets_, text));
+  const ViewingId* known = viewings_.find_id(text);
+  const ViewingId& id = request.viewing.emplace(known != nullptr ? *known : verify_viewing_id(secrets_, text));
   attribute_request(request.http, id.claims.member);
   // Closing is idempotent, and needs no access.
   if (request.http.method == "DELETE") {

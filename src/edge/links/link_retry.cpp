@@ -1,5 +1,6 @@
 #include "edge/links/link_retry.hpp"
 
+#include "edge/links/link_upgrader.hpp"
 #include "edge/links/stock_players.hpp"
 #include "edge/viewing/media_api.hpp"
 
@@ -38,10 +39,11 @@ Task<> wait_before_retry(EventLoop& loop, AccessControl& access, Duration delay,
 }
 
 /// Follows a redirect to another segment on the player's behalf, and turns one to the same URL into its refusal.
+/// One to the link's successor is passed on, because that has other bytes.
 Task<HttpResponse> dispatch_without_redirects(const Router& router, HttpRequest request, std::stop_token disconnected) {
   for (;;) {
     HttpResponse response = co_await router.dispatch_request(request, disconnected);
-    if (response.status != 307) {
+    if (response.status != 307 || is_successor_location(response.headers.at("Location"))) {
       co_return response;
     }
     const std::string_view path = get_path(request.target);

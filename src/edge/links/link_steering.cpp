@@ -2,7 +2,6 @@
 
 #include "core/scope_exit.hpp"
 #include "edge/links/inferred_statement.hpp"
-#include "edge/links/link_compatibility.hpp"
 #include "edge/viewing/playback_metrics.hpp"
 #include "media/link_variants.hpp"
 
@@ -37,6 +36,10 @@ LinkSteering::LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& i
       report_request_(homes, "link.report_request", std::bind_front(&LinkSteering::steer_reported_request, this)) {}
 
 Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts facts) {
+  if (const auto film = catalogue_.find_film(request.film->id);
+      !facts.is_saved && film && film->get_track_profile() != request.key.track.profile) {
+    throw make_profile_change_error();
+  }
   if (homes_.is_local_home(request.id)) {
     co_return co_await steer_locally(std::move(request), facts);
   }
@@ -50,8 +53,7 @@ Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, 
 
 Task<LinkSteering::Outcome> LinkSteering::steer_reported_request(HomeCall call, ReportedRequest reported) {
   std::shared_ptr<const FilmRecord> film = catalogue_.find_film(call.id.claims.film);
-  if (!film || film->state != FilmState::ready ||
-      !co_await is_index_compatible(indexes_, film, call.id.claims, call.stop)) {
+  if (!film || film->state != FilmState::ready || film->get_track_profile() != call.id.claims.profile) {
     throw Error(ErrorCode::catalogue_unavailable, "the link's home has another version of the film's record");
   }
   film = co_await indexes_.load_timeline(film, std::max(call.deadline, loop_.now() + timeline_timeout), call.stop);

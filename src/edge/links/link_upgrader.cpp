@@ -2,6 +2,7 @@
 
 #include "coordination/ownership.hpp"
 #include "edge/admin/film_api.hpp"
+#include "edge/links/stock_players.hpp"
 #include "edge/viewing/media_api.hpp"
 #include "media/link_variants.hpp"
 #include "planner/original_file.hpp"
@@ -9,46 +10,117 @@
 namespace playhead {
 namespace {
 
-/// Together they stay below the time for which players wait for a playlist.
 constexpr Duration move_timeout = 3s;
-constexpr Duration indexing_timeout = 4s;
+constexpr Duration index_timeout = 4s;
+
+bool has_playlists(const ViewingClaims& claims) {
+  return claims.is_link() && claims.plain_rendition != original_rendition;
+}
+
+std::string get_last_name(const ApiRequest& request) {
+  const std::string_view target = request.http.target;
+  return std::string(target.substr(target.rfind('/', target.find('?')) + 1));
+}
 
 }  // namespace
 
 Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiRequest& request) {
-  ViewingClaims claims = ViewingApi::authenticate_viewing(request).claims;
-  if (claims.plain_rendition == original_rendition) {
-    co_return co_await handler(request);
-  }
-  std::shared_ptr<const FilmRecord> film = catalogue_.find_film(claims.film);
-  if (claims.plain_rendition && film && film->get_track_profile() == claims.profile) {
-    co_await move_if_incomplete(film, *claims.plain_rendition, request.disconnected);
-    film = catalogue_.find_film(claims.film);
-  }
-  if (!claims.plain_rendition || !film || film->get_track_profile() == claims.profile) {
-    co_return co_await handler(request);
-  }
-  const std::string_view target = request.http.target;
-  const std::string name(target.substr(target.rfind('/', target.find('?')) + 1));
   try {
-    film = co_await wait_for_ready_film(loop_, catalogue_, claims.film, indexing_timeout, request.disconnected);
+    co_return co_await handler(request);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::hold_timeout) {
+    if (!is_profile_change(error) || !has_playlists(request.viewing.value().claims)) {
       throw;
     }
-    co_return make_retry_redirect(error, name);
   }
-  // The handler refuses a link to another source.
-  if (film->get_source_tag() != get_source_tag(claims.profile)) {
-    co_return co_await handler(request);
+  try {
+    co_return co_await redirect_to_successor(request);
+  } catch (const Error& error) {
+    if (!is_retryable(error.get_code())) {
+      throw;
+    }
+    co_return make_retry_redirect(error, get_last_name(request));
   }
+}
+
+Task<HttpResponse> LinkUpgrader::move_and_upgrade_or_handle(Handler handler, const ApiRequest& request) {
+  const ViewingClaims claims = ViewingApi::authenticate_viewing(request).claims;
+  if (const auto film = catalogue_.find_film(claims.film);
+      has_playlists(claims) && film && film->get_track_profile() == claims.profile) {
+    co_await move_if_incomplete(film, *claims.plain_rendition, request.disconnected);
+  }
+  co_return co_await upgrade_or_handle(std::move(handler), request);
+}
+
+Task<HttpResponse> LinkUpgrader::redirect_to_successor(const ApiRequest& request) {
+  const ViewingId& id = request.viewing.value();
+  const auto film =
+      co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, index_timeout, request.disconnected);
+  ViewingClaims claims = id.claims;
   claims.profile = film->get_track_profile();
+  claims.inherited_key = id.key;
   if (claims.plain_rendition != auto_rendition && film->info.find_rendition(*claims.plain_rendition) == nullptr) {
     claims.plain_rendition = film->info.renditions.front().id;
   }
-  co_return HttpResponse{307,
-                         {{"Location", fmt::format("../{}/{}", sign_viewing_id(secrets_, claims).text, name)},
-                          {"Cache-Control", "no-store"}}};
+  if (get_source_tag(claims.profile) != get_source_tag(id.claims.profile)) {
+    throw make_profile_change_error();
+  }
+  const std::string successor = sign_viewing_id(secrets_, claims).text;
+  std::string location = fmt::format("../{}/{}", successor, get_last_name(request));
+  if (request.path_parameters.contains("rendition")) {
+    location = fmt::format("../../{}/{}", successor, co_await translate_track_path(request, film));
+  }
+  co_return HttpResponse{307, {{"Location", location}, {"Cache-Control", "no-store"}}};
+}
+
+Task<std::string> LinkUpgrader::translate_track_path(const ApiRequest& request,
+                                                     std::shared_ptr<const FilmRecord> film) {
+  const ViewingClaims& claims = request.viewing.value().claims;
+  const RenditionId rendition(request.path_parameters.at("rendition"));
+  const std::shared_ptr<const FilmInfo> previous = co_await load_previous_info(claims, request.disconnected);
+  const std::optional<RenditionId> successor = translate_rendition(*previous, film->info, rendition);
+  const auto segment = request.path_parameters.find("segment");
+  if (!successor) {
+    if (segment != request.path_parameters.end() && segment->second.ends_with(".vtt")) {
+      co_return "gap.vtt";
+    }
+    throw make_profile_change_error();
+  }
+  if (segment == request.path_parameters.end()) {
+    co_return fmt::format("{}/{}", *successor, get_last_name(request));
+  }
+  film = co_await indexes_.load_timeline(film, loop_.now() + index_timeout, request.disconnected);
+  const bool needs_parameter_sets =
+      film->info.get_rendition(*successor).is_transcode() &&
+      !co_await has_same_init_segment({film->id, claims.profile, rendition}, film->make_track(*successor));
+  const std::tuple key(request.viewing.value().key, claims.profile, film->make_track(*successor));
+  TranslationCursor cursor = cursors_.find(key).value_or(TranslationCursor());
+  const TranslationOptions options{needs_parameter_sets, !identify_player(request.http).can_switch};
+  const std::string path =
+      translate_segment_path(*previous, film->info.timeline, rendition, *successor, segment->second, options, cursor);
+  cursors_.insert(key, cursor, 1);
+  co_return path;
+}
+
+Task<std::shared_ptr<const FilmInfo>> LinkUpgrader::load_previous_info(ViewingClaims claims, std::stop_token stop) {
+  const SegmentKey key = make_media_index_key(claims.film, claims.profile);
+  if (const auto cached = previous_infos_.find(key)) {
+    co_return *cached;
+  }
+  try {
+    const auto index = co_await indexes_.load_media_index(claims.film, claims.profile, std::move(stop));
+    const auto info = std::make_shared<const FilmInfo>(index->info);
+    previous_infos_.insert(key, info, 1);
+    co_return info;
+  } catch (const Error& error) {
+    // ErrorCode::not_found means that the index has been evicted.
+    throw error.get_code() == ErrorCode::not_found ? make_profile_change_error() : error;
+  }
+}
+
+Task<bool> LinkUpgrader::has_same_init_segment(TrackKey previous, TrackKey current) {
+  const std::optional<Bytes> previous_init = co_await segments_.fetch({std::move(previous), init_segment_index}, {});
+  const std::optional<Bytes> current_init = co_await segments_.fetch({std::move(current), init_segment_index}, {});
+  co_return previous_init && current_init && previous_init->view() == current_init->view();
 }
 
 Task<> LinkUpgrader::move_if_incomplete(std::shared_ptr<const FilmRecord> film, RenditionId rendition,

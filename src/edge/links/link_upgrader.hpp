@@ -1,5 +1,6 @@
 #pragma once
 
+#include "edge/links/link_translation.hpp"
 #include "edge/router.hpp"
 #include "edge/viewing/viewing_api.hpp"
 #include "indexing/film_indexes.hpp"
@@ -7,8 +8,11 @@
 
 namespace playhead {
 
-/// Keeps plain links working when their film moves to another profile. A player that has a link's playlists must not
-/// get the other profile's segments, so the link leads to a new viewing only where a player begins.
+/// Keeps plain links working when their film moves to another track profile, also in mid-playback.
+///
+/// A link's id names the profile, so the bytes under a URL never change. Each request of an outdated link is redirected
+/// to its successor: an id with the current profile and the same ViewerKey, and so the same home, playhead and
+/// admission. See journal/link-translation.md.
 class LinkUpgrader {
  public:
   using Handler = decltype(Route::handler);
@@ -22,12 +26,18 @@ class LinkUpgrader {
         indexes_(indexes),
         secrets_(secrets) {}
 
-  /// Redirects the request of an outdated link to its successor, and passes any other to `handler`.
+  /// Redirects the request of a link that is outdated, or becomes so while it is held. Passes any other to `handler`.
   Task<HttpResponse> upgrade_or_handle(Handler handler, const ApiRequest& request);
+  /// The same for a request with which a player begins. A film that would move during playback moves now.
+  Task<HttpResponse> move_and_upgrade_or_handle(Handler handler, const ApiRequest& request);
 
  private:
-  /// A stock player cannot reopen by itself, so a film that would move during playback moves before it.
   Task<> move_if_incomplete(std::shared_ptr<const FilmRecord> film, RenditionId rendition, std::stop_token stop);
+  Task<HttpResponse> redirect_to_successor(const ApiRequest& request);
+  /// Returns what replaces the part of the request's path after the viewing id.
+  Task<std::string> translate_track_path(const ApiRequest& request, std::shared_ptr<const FilmRecord> film);
+  Task<std::shared_ptr<const FilmInfo>> load_previous_info(ViewingClaims claims, std::stop_token stop);
+  Task<bool> has_same_init_segment(TrackKey previous, TrackKey current);
 
   EventLoop& loop_;
   Membership& membership_;
@@ -35,6 +45,12 @@ class LinkUpgrader {
   SegmentService& segments_;
   FilmIndexes& indexes_;
   const Secrets& secrets_;
+  LruCache<SegmentKey, std::shared_ptr<const FilmInfo>> previous_infos_{1024};
+  /// By link, previous profile and current track.
+  LruCache<std::tuple<ViewerKey, ProfileId, TrackKey>, TranslationCursor> cursors_{20'000};
 };
+
+/// Returns whether `location` is that of a redirect from a track of a link to its successor.
+inline bool is_successor_location(std::string_view location) { return location.starts_with("../../"); }
 
 }  // namespace playhead

@@ -1,6 +1,7 @@
 #include "edge/links/padded_wait.hpp"
 
 #include "edge/api_request.hpp"
+#include "edge/links/link_upgrader.hpp"
 #include "edge/links/stock_players.hpp"
 
 namespace playhead {
@@ -36,10 +37,10 @@ std::int64_t get_redirect_count(std::string_view target) {
                                           : parse_unsigned(target.substr(offset + count_parameter.size())).value_or(0);
 }
 
-/// `location` is relative, and begins with at most one "../".
+/// `location` is a relative path.
 std::string resolve_location(std::string_view target, std::string_view location) {
   std::string_view directory = get_path(target).substr(0, get_path(target).rfind('/'));
-  if (location.starts_with("../")) {
+  while (location.starts_with("../")) {
     location.remove_prefix(3);
     directory = directory.substr(0, directory.rfind('/'));
   }
@@ -78,7 +79,8 @@ Task<HttpResponse> dispatch_with_padding(EventLoop& loop, RequestDispatcher disp
   const std::int64_t redirect_count = get_redirect_count(request.target);
   std::string& location = response.headers.at("Location");
   if (redirect_count < *redirect_limit) {
-    if (get_path(resolve_location(request.target, location)) == get_path(request.target)) {
+    if (is_successor_location(location) ||
+        get_path(resolve_location(request.target, location)) == get_path(request.target)) {
       location = fmt::format("{}{}{}", get_path(location), count_parameter, redirect_count + 1);
     }
     co_return response;

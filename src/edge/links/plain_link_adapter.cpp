@@ -19,7 +19,10 @@ bool is_switch_refusal(const Error& error, TimePoint now, TimePoint switch_refus
                                      !error.get_details().value("available_renditions", Json()).empty());
 }
 
-Bytes format_segment(const SegmentRequest& request, const Bytes& stored, SourceFormat format) {
+Bytes format_segment(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
+  if (!format.parameter_sets.empty()) {
+    return Bytes(prepend_to_first_sample(stored.view(), format.parameter_sets));
+  }
   Bytes segment = format.needs_positive_offsets ? select_positive_offsets(stored) : stored;
   if (!format.hidden.contains(request.key.index)) {
     return segment;
@@ -187,7 +190,8 @@ void PlainLinkAdapter::record_response(const SegmentRequest& request, SegmentRan
   }
 }
 
-Subscription PlainLinkAdapter::track_progress(const SegmentRequest& request, SegmentRange range, SourceFormat format) {
+Subscription PlainLinkAdapter::track_progress(const SegmentRequest& request, SegmentRange range,
+                                              const SourceFormat& format) {
   if (!format.needs_positive_offsets) {
     return {};
   }

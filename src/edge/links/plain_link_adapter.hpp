@@ -24,6 +24,8 @@ struct SourceFormat {
   bool fills_damaged_audio = false;
   /// From then on, ErrorCode::over_capacity is passed on if another rendition is available.
   TimePoint switch_refusal_time = no_deadline;
+  /// NAL units that precede the first sample of each segment of a transcode, for a player with another init segment.
+  std::string parameter_sets;
 };
 
 /// What must precede the keyframe interval that a player has requested.
@@ -99,7 +101,7 @@ class PlainLinkAdapter {
   Task<> write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write);
   void record_response(const SegmentRequest& request, SegmentRange range);
   /// Until the result is destroyed, an end of this process leaves `range` to the next one.
-  Subscription track_progress(const SegmentRequest& request, SegmentRange range, SourceFormat format);
+  Subscription track_progress(const SegmentRequest& request, SegmentRange range, const SourceFormat& format);
   /// Call this before any byte of the requested segment is written. `end` is that of the response.
   Task<> begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format);
   Task<Bytes> deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format);

@@ -9,6 +9,12 @@ namespace {
 constexpr std::string_view first_shown_separator = "-from-";
 
 SegmentRange parse_segment_range(const std::string& name, const Timeline& timeline, RenditionKind kind) {
+  if (const std::size_t dash = name.find('-', span_name_prefix.size());
+      name.starts_with(span_name_prefix) && dash != std::string::npos) {
+    const SegmentIndex last = parse_segment_name(name.substr(dash + 1), timeline.get_segment_count(), kind);
+    const std::string first = name.substr(span_name_prefix.size(), dash - span_name_prefix.size());
+    return {parse_segment_name(first + ".m4s", last.value + 1, kind), last + 1};
+  }
   if (kind == RenditionKind::audio && name.starts_with(audio_preroll_prefix)) {
     const SegmentIndex last =
         parse_segment_name(name.substr(audio_preroll_prefix.size()), timeline.get_segment_count(), kind);
@@ -54,6 +60,10 @@ PlainSegmentName parse_plain_segment_name(const std::string& name, const Timelin
   const SegmentRange range = parse_segment_range(name.substr(0, offset) + ".m4s", timeline, kind);
   return {range,
           {range.begin, parse_segment_name(name.substr(offset + first_shown_separator.size()), range.end.value, kind)}};
+}
+
+std::string format_span_name(SegmentRange range, RenditionKind kind) {
+  return fmt::format("{}{}-{}.{}", span_name_prefix, range.begin, range.end - 1, get_segment_extension(kind));
 }
 
 std::string format_preroll_name(const Timeline& timeline, Preroll preroll, SegmentIndex point) {

@@ -54,8 +54,8 @@ Task<std::optional<RpcMessage>> LinkHomes::call_remote_home(const ViewingId& id,
 }
 
 ViewingId LinkHomes::decode_id(const std::string& text) const {
-  const auto viewing = viewings_.find_viewing(compute_viewer_key(text));
-  return viewing ? viewing->id : decode_viewing_id(text);
+  const ViewingId* known = viewings_.find_id(text);
+  return known != nullptr ? *known : decode_viewing_id(text);
 }
 
 }  // namespace playhead

@@ -52,7 +52,9 @@ SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segm
                            TimePoint now) {
   const PlayerTraits player = identify_player(request.http);
   const RenditionKind kind = segment.film->info.get_rendition(segment.key.track.rendition).kind;
-  const bool is_interval = request.path_parameters.at("segment").starts_with(interval_name_prefix);
+  const std::string& text = request.path_parameters.at("segment");
+  const bool is_interval = text.starts_with(interval_name_prefix) ||
+                           (text.starts_with(span_name_prefix) && segment.key.track.rendition == source_rendition);
   const bool can_switch = segment.id.claims.plain_rendition == auto_rendition && player.can_switch;
   return {.needs_positive_offsets = kind == RenditionKind::video && is_interval && player.is_libavformat,
           .hidden = name.hidden,
@@ -235,7 +237,13 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
     }
     const PlayerTraits player = identify_player(request.http);
     const auto [range, hidden] = parse_plain_segment_name(name, timeline, kind);
-    const SourceFormat format = choose_format(request, segment, {range, hidden}, loop_.now());
+    if (kind == RenditionKind::subtitles && range.size() > 1) {
+      co_return co_await get_subtitle_span(request, segment, range);
+    }
+    SourceFormat format = choose_format(request, segment, {range, hidden}, loop_.now());
+    if (name.starts_with(span_name_prefix)) {
+      format.parameter_sets = co_await load_parameter_sets(segment);
+    }
     if (!hidden.empty() && (!format.needs_positive_offsets || segment.key.track.rendition != source_rendition)) {
       throw Error(ErrorCode::not_found, fmt::format("'{:.100}' exists only in source for FFmpeg and mpv", name));
     }
@@ -246,7 +254,7 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
         co_return make_temporary_redirect(format_preroll_name(timeline, preroll, range.begin));
       }
     }
-    if (kind == RenditionKind::audio) {
+    if (kind == RenditionKind::audio && !name.starts_with(span_name_prefix)) {
       segment.key.index = range.end - 1;
       // libavformat seeks each track by itself, and mpv's keyframe seek would play the picture without sound until
       // then.
@@ -279,6 +287,23 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
   } catch (const Error& error) {
     co_return redirect_after_error(request, error, kind, segment);
   }
+}
+
+Task<std::string> MediaApi::load_parameter_sets(SegmentRequest segment) {
+  if (!segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
+    co_return "";
+  }
+  co_return extract_parameter_sets(
+      (co_await indexes_.load_init_segment(segment.key.track, segment.disconnected)).view());
+}
+
+Task<HttpResponse> MediaApi::get_subtitle_span(const ApiRequest& request, SegmentRequest segment, SegmentRange range) {
+  std::string text(empty_webvtt_segment);
+  for (segment.key.index = range.begin; segment.key.index < range.end; ++segment.key.index) {
+    const Bytes part = co_await plain_links_.deliver_segment(segment, {});
+    text += part.view().substr(std::min(part.size(), empty_webvtt_segment.size()));
+  }
+  co_return make_media_response(request.http, get_content_type(RenditionKind::subtitles), Bytes(std::move(text)));
 }
 
 Task<HttpResponse> MediaApi::get_dash_subtitles(const ApiRequest& request, SegmentRequest segment) {

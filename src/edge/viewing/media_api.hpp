@@ -45,6 +45,9 @@ class MediaApi {
 
  private:
   Task<HttpResponse> get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind);
+  /// Returns those of the requested transcode as NAL units, and nothing for any other rendition.
+  Task<std::string> load_parameter_sets(SegmentRequest segment);
+  Task<HttpResponse> get_subtitle_span(const ApiRequest& request, SegmentRequest segment, SegmentRange range);
   Task<HttpResponse> get_dash_subtitles(const ApiRequest& request, SegmentRequest segment);
   /// An entry of an I-frame playlist.
   Task<HttpResponse> get_keyframe(const ApiRequest& request, SegmentRequest segment);

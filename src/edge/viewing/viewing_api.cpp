@@ -3,7 +3,6 @@
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "edge/admin/film_api.hpp"
-#include "edge/links/link_compatibility.hpp"
 #include "media/link_variants.hpp"
 #include "planner/original_file.hpp"
 
@@ -146,12 +145,9 @@ Task<ViewedFilm> ViewingApi::resolve_viewing_locally(const ApiRequest& request, 
   if (film->get_source_tag() != get_source_tag(id.claims.profile)) {
     throw Error(ErrorCode::not_found, "the viewing's film has been removed, and its id now names other files");
   }
-  if (!is_for_original && !co_await is_index_compatible(indexes_, film, id.claims, request.disconnected)) {
-    throw Error(ErrorCode::viewing_closed, "the film has moved to another encoder profile; open a new viewing",
-                {{"reason", "profile_changed"}});
+  if (!is_for_original && film->get_track_profile() != id.claims.profile) {
+    throw make_profile_change_error();
   }
-  // Segment keys use the current index, also for a link that predates a correction.
-  id.claims.profile = film->get_track_profile();
   co_return ViewedFilm{std::move(id), std::move(film)};
 }
 

@@ -15,11 +15,17 @@ constexpr std::string_view signature_purpose = "viewing-id-v1";
 constexpr std::size_t signature_length = 32;
 constexpr std::size_t viewer_key_size = 16;
 constexpr std::size_t nonce_digest_size = 12;
+constexpr const char* profile_change_reason = "profile_changed";
 
 /// New claims go at the end: hosts of an earlier release ignore them, and their ids get the default values.
 auto tie_claims(ViewingClaims& claims) {
   return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.member, claims.plain_rendition,
-                  claims.expires_at_s, claims.member_name, claims.token_issued_at_s);
+                  claims.expires_at_s, claims.member_name, claims.token_issued_at_s, claims.inherited_key);
+}
+
+ViewingId make_viewing_id(const std::string& text, ViewingClaims claims) {
+  ViewerKey key = claims.inherited_key.value.empty() ? compute_viewer_key(text) : claims.inherited_key;
+  return {text, std::move(key), std::move(claims)};
 }
 
 }  // namespace
@@ -38,7 +44,7 @@ ViewingId sign_viewing_id(const Secrets& secrets, ViewingClaims claims) {
   Json::to_msgpack(tie_claims(claims), packed);
   const std::string content = encode_base64url(packed);
   const std::string text = secrets.sign(signature_purpose, content) + content;
-  return {text, compute_viewer_key(text), std::move(claims)};
+  return make_viewing_id(text, std::move(claims));
 }
 
 bool is_viewing_id_signed(const Secrets& secrets, const std::string& text) {
@@ -56,12 +62,23 @@ ViewingId verify_viewing_id(const Secrets& secrets, const std::string& text) {
 ViewingId decode_viewing_id(const std::string& text) {
   const std::string content = text.substr(signature_length);
   Json values = Json::from_msgpack(jwt::base64_uri_decode(content.data(), content.size()));
-  ViewingId id{text, compute_viewer_key(text)};
-  for (const Json defaults = tie_claims(id.claims); values.size() < defaults.size();) {
+  ViewingClaims claims;
+  for (const Json defaults = tie_claims(claims); values.size() < defaults.size();) {
     values.push_back(defaults[values.size()]);
   }
-  unpack_array(values, tie_claims(id.claims));
-  return id;
+  unpack_array(values, tie_claims(claims));
+  return make_viewing_id(text, std::move(claims));
+}
+
+Error make_profile_change_error() {
+  return {ErrorCode::viewing_closed,
+          "the film has moved to another encoder profile; open a new viewing",
+          {{"reason", profile_change_reason}}};
+}
+
+bool is_profile_change(const Error& error) {
+  return error.get_code() == ErrorCode::viewing_closed && error.get_details().contains("reason") &&
+         error.get_details().at("reason") == profile_change_reason;
 }
 
 }  // namespace playhead

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/error.hpp"
 #include "core/ids.hpp"
 #include "net/secrets.hpp"
 #include "planner/account_id.hpp"
@@ -25,6 +26,8 @@ struct ViewingClaims {
   std::string member_name;
   /// See TokenClaims::issued_at_s.
   double token_issued_at_s = 0;
+  /// For the successor of a link whose film has moved to another profile, that link's key; otherwise empty.
+  ViewerKey inherited_key;
 
   bool is_link() const { return plain_rendition.has_value(); }
 };
@@ -36,8 +39,9 @@ struct ViewingId {
   ViewingClaims claims;
 };
 
+/// Returns the key of an id that has no ViewingClaims::inherited_key.
 ViewerKey compute_viewer_key(std::string_view id_text);
-/// Returns the Revocation::key of a viewing. Unlike its ViewerKey, that stays when a link moves to another profile.
+/// Returns the Revocation::key of a viewing. It stays when a link moves to another profile.
 std::string make_revocation_key(const ViewingClaims& claims);
 
 ViewingId sign_viewing_id(const Secrets& secrets, ViewingClaims claims);
@@ -46,5 +50,9 @@ bool is_viewing_id_signed(const Secrets& secrets, const std::string& text);
 ViewingId verify_viewing_id(const Secrets& secrets, const std::string& text);
 /// Decodes an id that came from an authenticated host.
 ViewingId decode_viewing_id(const std::string& text);
+
+/// Returns the refusal of a viewing whose ViewingClaims::profile is no longer its film's.
+Error make_profile_change_error();
+bool is_profile_change(const Error& error);
 
 }  // namespace playhead

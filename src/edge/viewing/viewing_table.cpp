@@ -46,6 +46,12 @@ std::shared_ptr<Viewing> ViewingTable::find_viewing(const ViewerKey& key) const 
   return found == viewings_.end() ? nullptr : found->second;
 }
 
+const ViewingId* ViewingTable::find_id(const std::string& text) const {
+  const auto viewing = find_viewing(compute_viewer_key(text));
+  // A link's successor has the same key.
+  return viewing && viewing->id.text == text ? &viewing->id : nullptr;
+}
+
 bool ViewingTable::is_closed(const ViewerKey& key) const {
   const auto viewing = find_viewing(key);
   return viewing ? viewing->is_closed : closed_keys_.find(key).has_value();

@@ -53,6 +53,8 @@ class ViewingTable {
 
   /// Returns null if this host has no replica.
   std::shared_ptr<Viewing> find_viewing(const ViewerKey& key) const;
+  /// Returns the id of the replica that was created with `text`, which saves its verification, or nullptr.
+  const ViewingId* find_id(const std::string& text) const;
   bool is_closed(const ViewerKey& key) const;
   /// Each key with the result of is_closed_by_minority().
   using ClosedKeys = std::vector<std::pair<ViewerKey, bool>>;

@@ -1,0 +1,73 @@
+#include "edge/links/link_translation.hpp"
+
+#include <utility>
+
+#include "edge/links/segment_names.hpp"
+#include "media/dash_subtitles.hpp"
+#include "media/mp4_fragment.hpp"
+#include "media/playlist.hpp"
+#include "media/playlist_entries.hpp"
+
+namespace playhead {
+namespace {
+
+bool has_same_segments(const Timeline& left, const Timeline& right) {
+  // Timeline::operator== compares the addresses of the cuts.
+  return Json(left) == Json(right) && (left.cuts && right.cuts ? *left.cuts == *right.cuts : left.cuts == right.cuts);
+}
+
+/// The last segment of `previous` covers whatever `current` has after it.
+SegmentRange find_covering_range(const Timeline& previous, SegmentRange range, const Timeline& current) {
+  const SegmentIndex first = current.find_segment(previous.get_segment_start_s(range.begin));
+  const double last_frame_s = previous.get_frame_time_s(previous.get_first_frame(range.end) - 1);
+  return {first, range.end == previous.get_end() ? current.get_end() : current.find_segment(last_frame_s) + 1};
+}
+
+}  // namespace
+
+std::optional<RenditionId> translate_rendition(const FilmInfo& previous, const FilmInfo& current,
+                                               const RenditionId& rendition) {
+  const Rendition& track = previous.get_rendition(rendition);
+  const Rendition* successor = current.find_rendition(rendition);
+  if (track.kind != RenditionKind::video) {
+    const bool has_same_format =
+        successor != nullptr && std::tie(successor->kind, successor->codecs, successor->channel_count) ==
+                                    std::tie(track.kind, track.codecs, track.channel_count);
+    return has_same_format ? std::optional(rendition) : std::nullopt;
+  }
+  const Rendition& video = successor != nullptr ? *successor : current.renditions.front();
+  constexpr std::size_t codec_name_size = 3;
+  if (!video.codecs.starts_with(track.codecs.substr(0, codec_name_size)) ||
+      get_video_timescale(previous.timeline) != get_video_timescale(current.timeline)) {
+    return std::nullopt;
+  }
+  return successor != nullptr ? rendition : video.id;
+}
+
+std::string translate_segment_path(const FilmInfo& previous, const Timeline& current, const RenditionId& rendition,
+                                   const RenditionId& successor, const std::string& name, TranslationOptions options,
+                                   TranslationCursor& cursor) {
+  const Timeline& timeline = previous.timeline;
+  const RenditionKind kind = previous.get_rendition(rendition).kind;
+  for (const std::string_view prefix : {keyframe_name_prefix, dash_subtitles_prefix}) {
+    if (name.starts_with(prefix)) {
+      const SegmentIndex index = parse_segment_name(name.substr(prefix.size()), timeline.get_segment_count(), kind);
+      const double middle_s = timeline.get_segment_start_s(index) + timeline.get_segment_duration_s(index) / 2;
+      return fmt::format("{}/{}{}{}", successor, prefix,
+                         current.find_decoding_start(successor, current.find_segment(middle_s)),
+                         name.substr(name.find('.')));
+    }
+  }
+  const SegmentRange range = parse_plain_segment_name(name, timeline, kind).range;
+  if (!options.needs_parameter_sets && has_same_segments(timeline, current)) {
+    return fmt::format("{}/{}", successor, name);
+  }
+  SegmentRange span = find_covering_range(timeline, range, current);
+  const TranslationCursor last = std::exchange(cursor, {range.end, span.end});
+  const bool continues = last.previous_end == range.begin && (last.current_end < span.end || options.prefers_gap);
+  span.begin = continues ? last.current_end : current.find_decoding_start(successor, span.begin);
+  return span.empty() ? fmt::format("gap.{}", get_segment_extension(kind))
+                      : fmt::format("{}/{}", successor, format_span_name(span, kind));
+}
+
+}  // namespace playhead

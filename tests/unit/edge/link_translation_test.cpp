@@ -1,0 +1,88 @@
+#include "edge/links/link_translation.hpp"
+
+#include <gtest/gtest.h>
+
+#include "edge/viewing/viewing_id.hpp"
+
+namespace playhead {
+namespace {
+
+const RenditionId low("360p");
+const RenditionId high("1080p");
+const RenditionId audio("audio-0");
+
+/// The film has 1 frame per second.
+FilmInfo make_film(std::int64_t frame_count, TimelineCuts cuts) {
+  FilmInfo info{.timeline = {.frame_rate_numerator = 1, .frame_count = frame_count},
+                .renditions = {{.id = high, .codecs = "avc1.640028"},
+                               {.id = low, .codecs = "avc1.64001e"},
+                               {.id = source_rendition, .codecs = "hvc1.1.6.L120"},
+                               {.id = audio, .kind = RenditionKind::audio, .codecs = "mp4a.40.2"}}};
+  info.timeline.set_cuts(std::move(cuts));
+  return info;
+}
+
+struct LinkTranslationTest : testing::Test {
+  std::string translate_name(const RenditionId& rendition, const std::string& name) {
+    const std::string path =
+        translate_segment_path(previous, current.timeline, rendition, rendition, name, options, cursor);
+    return path.substr(path.find('/') + 1);
+  }
+
+  TranslationOptions options;
+  TranslationCursor cursor;
+  FilmInfo previous = make_film(10, {{0, 2, 4, 6, 8}, {SegmentIndex(0), SegmentIndex(2), SegmentIndex(4)}});
+  FilmInfo current = make_film(14, {{0, 3, 5, 8, 10, 12}, {SegmentIndex(0), SegmentIndex(3)}});
+};
+
+TEST_F(LinkTranslationTest, NameCoversTheSameFilmTimeFromADecodingStart) {
+  EXPECT_EQ(translate_name(low, "1.m4s"), "span-0-1.m4s");
+  EXPECT_EQ(translate_name(audio, "3.m4s"), "span-2-2.m4s");
+  EXPECT_EQ(translate_name(source_rendition, "interval-1.m4s"), "span-0-2.m4s");
+  EXPECT_EQ(translate_name(source_rendition, "keyframe-4.m4s"), "keyframe-3.m4s");
+  EXPECT_THROW(translate_name(low, "5.m4s"), Error);
+}
+
+TEST_F(LinkTranslationTest, ConsecutiveEntriesRepeatASegmentOnlyIfTheyHaveNoOther) {
+  EXPECT_EQ(translate_name(low, "0.m4s"), "span-0-0.m4s");
+  EXPECT_EQ(translate_name(low, "1.m4s"), "span-1-1.m4s");
+  EXPECT_EQ(translate_name(low, "2.m4s"), "span-2-2.m4s");
+  EXPECT_EQ(translate_name(low, "3.m4s"), "span-2-2.m4s");
+  options.prefers_gap = true;
+  EXPECT_EQ(translate_name(low, "2.m4s"), "span-1-2.m4s");
+  EXPECT_EQ(translate_name(low, "3.m4s"), "gap.m4s");
+}
+
+TEST_F(LinkTranslationTest, LastEntryReachesTheEndOfALongerFilm) {
+  EXPECT_EQ(translate_name(low, "4.m4s"), "span-3-5.m4s");
+}
+
+TEST_F(LinkTranslationTest, EntryBeyondAShorterFilmIsItsLastSegment) {
+  std::swap(previous, current);
+  EXPECT_EQ(translate_name(low, "4.m4s"), "span-4-4.m4s");
+}
+
+TEST_F(LinkTranslationTest, NameStaysUnlessTheCutsOrTheParameterSetsDiffer) {
+  current = previous;
+  EXPECT_EQ(translate_name(source_rendition, "interval-1.m4s"), "interval-1.m4s");
+  options.needs_parameter_sets = true;
+  EXPECT_EQ(translate_name(low, "1.m4s"), "span-1-1.m4s");
+}
+
+TEST_F(LinkTranslationTest, OnlyARenditionOfTheSameCodecReplacesALostOne) {
+  current.renditions = {current.renditions[1]};
+  EXPECT_EQ(translate_rendition(previous, current, high), low);
+  EXPECT_EQ(translate_rendition(previous, current, source_rendition), std::nullopt);
+  EXPECT_EQ(translate_rendition(previous, current, audio), std::nullopt);
+}
+
+TEST(LinkSuccessorTest, KeepsTheViewerKey) {
+  const Secrets secrets({"secret"});
+  const ViewingId link = sign_viewing_id(secrets, {.nonce = "a", .profile = ProfileId("old")});
+  const ViewingId successor =
+      sign_viewing_id(secrets, {.nonce = "a", .profile = ProfileId("new"), .inherited_key = link.key});
+  EXPECT_EQ(verify_viewing_id(secrets, successor.text).key, link.key);
+}
+
+}  // namespace
+}  // namespace playhead
