@@ -64,7 +64,7 @@ RpcMessage RpcCodec<RunAssignments>::encode(const RunAssignments& assignments, T
     runs.push_back(Json::array({tie_run(run), std::move(demands)}));
   }
   return {.body = Json::array({tie_assignments(assignments), std::move(runs), tie_source_state(assignments.plan),
-                               assignments.plan.trial_indexes})};
+                               assignments.plan.trial_indexes, assignments.plan.unprepared})};
 }
 
 RunAssignments RpcCodec<RunAssignments>::decode(const RpcMessage& message, TimePoint now) {
@@ -72,6 +72,10 @@ RunAssignments RpcCodec<RunAssignments>::decode(const RpcMessage& message, TimeP
   unpack_array(message.body.at(0), tie_assignments(assignments));
   unpack_array(message.body.at(2), tie_source_state(assignments.plan));
   message.body.at(3).get_to(assignments.plan.trial_indexes);
+  // The previous release does not send it.
+  if (message.body.size() > 4) {
+    message.body.at(4).get_to(assignments.plan.unprepared);
+  }
   for (const Json& fields : message.body.at(1)) {
     Run& run = assignments.plan.runs.emplace_back();
     unpack_array(fields.at(0), tie_run(run));

@@ -114,6 +114,9 @@ struct HostPlan {
   /// The segments that keep crashing one other host's encoders. This host tries each even if it has no room for the
   /// run.
   std::map<RunId, SegmentIndex> trial_indexes;
+  /// The unsaved segments of the transcodes that are being prepared. A preparation's job makes all of them that have
+  /// its index.
+  std::map<RenditionId, SegmentSet> unprepared;
 
   bool operator==(const HostPlan&) const = default;
 };
@@ -168,8 +171,10 @@ struct SegmentReport {
   Json failure;
   /// The audio and subtitle tracks whose segments are not saved with it.
   std::vector<RenditionId> omitted;
+  /// The further transcodes whose segments are saved with it.
+  std::vector<RenditionId> other_transcodes;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SegmentReport, key, host, failure, omitted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SegmentReport, key, host, failure, omitted, other_transcodes)
 
 /// Where an encoder is working.
 struct RunLocation {

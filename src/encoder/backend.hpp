@@ -52,6 +52,8 @@ class FilmEncoder {
   /// Returns segment `index` of the last of `renditions`, and of its companions, which are audio or subtitles. Throws
   /// ErrorCode::source_damaged if the last cannot be made, or the exception that the SourceReader or `monitor` threw.
   ///
+  /// If the last is a transcode, the others may include further transcodes. They share its decoding, and its failure.
+  ///
   /// A companion is omitted if it fails. An optional track, unless it is a copy, also is if it would delay a video: if
   /// it needs bytes that the other renditions have not read, or has very many cues.
   virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,

@@ -150,6 +150,7 @@ std::vector<RunId> EncoderHost::replace_runs(HostedFilm& film, RunAssignments as
     runner_.record_cause(loop_.now());
   }
   film.missing = std::move(assignments.plan.missing);
+  film.unprepared = std::move(assignments.plan.unprepared);
   film.unfetched = std::move(assignments.plan.unfetched);
   film.is_source_uncertain = assignments.plan.is_source_uncertain;
   film.is_swarm_unavailable = assignments.plan.is_swarm_unavailable;

@@ -1,5 +1,7 @@
 #include "encoder_host/hosted_film.hpp"
 
+#include "planner/preparation_plan.hpp"
+
 namespace playhead {
 
 HostedRun* HostedFilm::find_run(const SegmentKey& key) {
@@ -32,6 +34,17 @@ std::optional<SegmentKey> HostedFilm::find_next_segment(const Run& run) const {
     }
   }
   return std::nullopt;
+}
+
+std::vector<RenditionId> HostedFilm::list_other_transcodes(const SegmentWork& work) const {
+  std::vector<RenditionId> renditions;
+  for (const auto& [rendition, segments] : unprepared) {
+    if (is_preparation(work.priority) && rendition != work.key.track.rendition && segments.contains(work.key.index) &&
+        !begun_.contains({record->make_track(rendition), work.key.index})) {
+      renditions.push_back(rendition);
+    }
+  }
+  return renditions;
 }
 
 bool HostedFilm::lacks_source(const HostedRun& run, SegmentIndex index, Urgency urgency) const {

@@ -6,6 +6,7 @@
 #include "coordination/protocol.hpp"
 #include "core/future.hpp"
 #include "planner/accepted_run.hpp"
+#include "planner/host_snapshot.hpp"
 
 namespace playhead {
 
@@ -56,6 +57,7 @@ class HostedFilm {
   std::map<RunId, HostedRun> runs;
   /// See HostPlan.
   std::map<RenditionId, SegmentSet> missing;
+  std::map<RenditionId, SegmentSet> unprepared;
   SegmentSet unfetched;
   bool is_source_uncertain = false;
   bool is_swarm_unavailable = false;
@@ -75,6 +77,9 @@ class HostedFilm {
   std::optional<SegmentIndex> find_cursor(const Run& run) const;
   /// Returns the first missing segment of `run` that has not been begun.
   std::optional<SegmentKey> find_next_segment(const Run& run) const;
+
+  /// Returns the further transcodes that the job for `work` makes. Only a preparation has any.
+  std::vector<RenditionId> list_other_transcodes(const SegmentWork& work) const;
 
   /// Returns whether a job of `run` for segment `index` is known to block on the swarm.
   bool lacks_source(const HostedRun& run, SegmentIndex index, Urgency urgency) const;

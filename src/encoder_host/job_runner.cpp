@@ -249,9 +249,13 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   }
   const SegmentWork& work = *std::ranges::find(snapshot.runs, assignment.run, &RunSnapshot::id)->next;
   HostedFilm* film = &films_.at(work.key.track.film);
-  const SegmentJob job{work.key, list_audio_and_subtitle_renditions(film->record->info), film->owner, work.priority,
-                       assignment.run.value};
-  slot.is_repositioned = std::exchange(slot.state.last_key, work.key) != SegmentKey{work.key.track, work.key.index - 1};
+  SegmentJob job{work.key, list_audio_and_subtitle_renditions(film->record->info), film->owner, work.priority,
+                 assignment.run.value};
+  job.other_transcodes = film->list_other_transcodes(work);
+  // The other transcodes' CPU time would count as that of the reposition.
+  slot.is_repositioned =
+      std::exchange(slot.state.last_key, work.key) != SegmentKey{work.key.track, work.key.index - 1} &&
+      job.other_transcodes.empty();
   slot.state.last_busy_time = loop_.now();
   slot.is_busy = true;
   film->mark_begun(work.key);
@@ -343,14 +347,15 @@ Task<> JobRunner::finish_job(SegmentKey key, StartedJob started) {
     failure = handle_failure(*film, key, Error::from_exception(exception));
     is_finished = failure && failure->get_code() == ErrorCode::source_damaged;
   }
-  jobs_.erase(key);
+  std::vector<RenditionId> other_transcodes = std::move(jobs_.extract(key).mapped().job.other_transcodes);
+  std::erase_if(other_transcodes, [&](const RenditionId& id) { return failure || std::erase(omitted, id) > 0; });
   if (!is_finished) {
     film->mark_failed(key);
     request_scheduling();
   }
   if (is_finished || failure) {
-    const auto acknowledged =
-        co_await report_result(*film, {key, rpc_.get_local_host(), failure ? failure->to_json() : Json(), omitted});
+    const auto acknowledged = co_await report_result(
+        *film, {key, rpc_.get_local_host(), failure ? failure->to_json() : Json(), omitted, other_transcodes});
     if (is_finished) {
       film->mark_reported(key, acknowledged);
     }

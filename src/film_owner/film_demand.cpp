@@ -6,15 +6,10 @@ namespace playhead {
 namespace {
 
 constexpr Duration preparation_lease = 60s;
-/// Each part of a preparation is a run, which another idle host can take. All read the source from the owner.
-constexpr std::int64_t maximum_preparation_part_count = 4;
-constexpr std::int64_t minimum_preparation_part_size = 64;
 /// A sequence number from here on is a Unix time in microseconds, as in the statements of a link.
 constexpr std::int64_t minimum_clocked_sequence = 1'000'000'000'000'000;
 /// A check visits every playhead.
 constexpr Duration expiry_check_interval = 2s;
-/// Orders preparation after the speculative demands of paused viewers, whose deadlines are real times.
-constexpr TimePoint preparation_order = TimePoint(Duration::max() / 4);
 
 }  // namespace
 
@@ -40,9 +35,8 @@ void FilmDemand::apply_batch(const PlayheadBatch& batch) {
 void FilmDemand::renew_preparation(const RenditionId& rendition) {
   if (preparations_.empty()) {
     const std::int64_t host_count = film_.options.pool_encoders ? std::ssize(film_.membership.get_hosts()) : 1;
-    preparation_part_count_ =
-        std::clamp(std::min(host_count, film_.timeline.get_segment_count() / minimum_preparation_part_size), 1L,
-                   maximum_preparation_part_count);
+    preparation_.ranges = divide_preparation(film_.timeline.get_end(), host_count);
+    preparation_.concurrency = preparation_.ranges.size();
   }
   if (preparations_.insert_or_assign(rendition, film_.loop.now() + preparation_lease).second) {
     record_cause({rendition}, {.name = "operator", .detail = "preparation was requested"});
@@ -91,24 +85,32 @@ std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
   if (std::exchange(has_loss_, false)) {
     playheads_.drop_passed_segments(film_.loop.now());
   }
+  advance_preparation();
   return std::exchange(causes_, {});
 }
 
-std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition, const SegmentSet& saved) const {
+void FilmDemand::advance_preparation() {
+  preparation_.renditions.clear();
+  std::ranges::copy_if(saved_.get_video_renditions(), std::back_inserter(preparation_.renditions),
+                       [this](const RenditionId& rendition) { return preparations_.contains(rendition); });
+  PreparedRanges ranges = plan_preparation(preparation_, std::bind_front(&SavedSegments::get_finished, &saved_));
+  for (const RenditionId& rendition : saved_.get_video_renditions()) {
+    if (ranges[rendition] != prepared_ranges_[rendition]) {
+      causes_.try_emplace(rendition, PlacementCause{.name = "operator", .detail = "preparation has advanced"});
+    }
+  }
+  prepared_ranges_ = std::move(ranges);
+}
+
+std::vector<SegmentDemand> FilmDemand::list_demands(const RenditionId& rendition) const {
   std::vector<SegmentDemand> demands;
   if (rendition != source_rendition || !is_source_unplanned_) {
-    demands = playheads_.list_demands(rendition, saved);
+    demands = playheads_.list_demands(rendition, saved_.get_finished(rendition));
   }
-  const auto get_part_start = [this](std::int64_t part) {
-    return SegmentIndex(film_.timeline.get_segment_count() * part / preparation_part_count_);
-  };
-  for (std::int64_t part = 0; preparations_.contains(rendition) && part < preparation_part_count_; ++part) {
-    demands.push_back({{get_part_start(part), get_part_start(part + 1)},
-                       Urgency::speculative,
-                       preparation_order,
-                       1,
-                       false,
-                       film_.timeline});
+  if (const auto prepared = prepared_ranges_.find(rendition); prepared != prepared_ranges_.end()) {
+    for (const SegmentRange range : prepared->second) {
+      demands.push_back({range, Urgency::speculative, preparation_order, 1, false, film_.timeline});
+    }
   }
   return demands;
 }

@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "film_owner/run_placement.hpp"
+#include "planner/preparation_plan.hpp"
 
 namespace playhead {
 
@@ -10,7 +11,8 @@ namespace playhead {
 /// remembers why each rendition's demands have changed since they were last planned.
 class FilmDemand {
  public:
-  explicit FilmDemand(FilmContext& film) : film_(film), playheads_(film.timeline, film.options.run_ahead) {}
+  FilmDemand(FilmContext& film, const SavedSegments& saved)
+      : film_(film), saved_(saved), playheads_(film.timeline, film.options.run_ahead) {}
 
   void apply_batch(const PlayheadBatch& batch);
   /// Demands all of `rendition` with spare capacity, for a minute.
@@ -23,7 +25,9 @@ class FilmDemand {
   /// Returns the renditions that have changed since the last call, each with its last cause.
   std::map<RenditionId, PlacementCause> take_causes();
   bool has_causes() const { return !causes_.empty(); }
-  std::vector<SegmentDemand> list_demands(const RenditionId& rendition, const SegmentSet& saved) const;
+  std::vector<SegmentDemand> list_demands(const RenditionId& rendition) const;
+  /// Has no renditions unless the film is being prepared.
+  const PreparationTask& get_preparation() const { return preparation_; }
 
   const PlayheadTable& get_playheads() const { return playheads_; }
   bool empty() const { return playheads_.empty() && preparations_.empty(); }
@@ -51,16 +55,20 @@ class FilmDemand {
   };
 
   void renew_playhead(const PlayheadBatch& batch, const ViewerKey& viewer, Playhead playhead);
+  /// Updates `prepared_ranges_`, and records a cause for each rendition whose ranges change.
+  void advance_preparation();
   void record_cause(const std::vector<RenditionId>& renditions, const PlacementCause& cause);
 
   FilmContext& film_;
+  const SavedSegments& saved_;
   PlayheadTable playheads_;
   std::unordered_map<ViewerKey, Lease> leases_;
   TimePoint next_expiry_check_;
   /// When the preparation of each rendition expires.
   std::map<RenditionId, TimePoint> preparations_;
-  /// The number of runs into which the preparation of a rendition is divided.
-  std::int64_t preparation_part_count_ = 1;
+  PreparationTask preparation_;
+  /// The part of `preparation_` that is demanded.
+  PreparedRanges prepared_ranges_;
   std::map<RenditionId, PlacementCause> causes_;
   /// Whether one of `causes_` is a loss.
   bool has_loss_ = false;

@@ -42,7 +42,7 @@ void FilmOwner::cancel_runs(const PlacementCause& cause) {
   for (const RenditionId& rendition : saved_.get_planned_renditions()) {
     placement_.replan_rendition(rendition, {}, cause);
   }
-  placement_.dispatch_runs();
+  placement_.dispatch_runs({});
   download_.close_source();
 }
 
@@ -113,6 +113,9 @@ PlanVersion FilmOwner::report_segment(const SegmentReport& report) {
   check_profile(report.key);
   if (report.failure.is_null()) {
     crashes_.erase(report.key);
+    for (const RenditionId& rendition : report.other_transcodes) {
+      saved_.record_saved({film_.make_track(rendition), report.key.index}, report.host, report.omitted);
+    }
     dispatcher_.record_saved_segment(report.key, report.host, report.omitted);
     placement_.record_finished_job(report.key, report.host);
   } else if (const Error error = Error::from_json(report.failure); error.get_code() == ErrorCode::source_damaged) {
@@ -191,7 +194,7 @@ void FilmOwner::update_plan() {
   const std::map<RenditionId, PlacementCause> causes = demand_.take_causes();
   for (const RenditionId& rendition : saved_.get_planned_renditions()) {
     if (const auto cause = causes.find(rendition); cause != causes.end()) {
-      const std::vector<SegmentDemand> demands = demand_.list_demands(rendition, saved_.get_finished(rendition));
+      const std::vector<SegmentDemand> demands = demand_.list_demands(rendition);
       placement_.replan_rendition(rendition, demands, cause->second);
       // The first segment of a new position can be saved before the next periodic update.
       saved_.protect_positions(rendition, demand_.get_playheads().list_positions(rendition, film_.loop.now()));
@@ -206,7 +209,7 @@ void FilmOwner::update_plan() {
   }
   if (download_.is_open()) {
     download_.set_run_demands(placement_.get_runs(), saved_, readers_.list_byte_demands());
-    placement_.dispatch_runs();
+    placement_.dispatch_runs(demand_.get_preparation().renditions);
     dispatcher_.update_run_jobs();
   }
   waiters_.answer_polls();

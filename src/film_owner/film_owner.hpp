@@ -62,8 +62,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   Task<> run_periodic_update();
 
   FilmContext film_;
-  FilmDemand demand_{film_};
   SavedSegments saved_{film_, std::bind_front(&FilmOwner::handle_loss, this)};
+  FilmDemand demand_{film_, saved_};
   RunPlacement placement_{
       film_,
       saved_,

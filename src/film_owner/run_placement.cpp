@@ -36,14 +36,14 @@ void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<cons
   table_.replan_rendition(rendition, demands, cause);
 }
 
-void RunPlacement::dispatch_runs() {
+void RunPlacement::dispatch_runs(const std::vector<RenditionId>& prepared) {
   release_lost_hosts();
   end_finished_trials();
   replace_throttled_runs();
   admitter_.admit_due_runs();
   admitter_.share_swarm();
   table_.check_invariants();
-  send_assignments();
+  send_assignments(prepared);
 }
 
 void RunPlacement::adopt_runs(const RunHandover& handover) {
@@ -130,7 +130,7 @@ void RunPlacement::replace_throttled_runs() {
   }
 }
 
-void RunPlacement::send_assignments() {
+void RunPlacement::send_assignments(const std::vector<RenditionId>& prepared) {
   std::map<HostId, HostPlan> plans;
   for (PlacedRun& placed : table_.get_runs()) {
     if (const HostChoice* choice = placed.status.find_host_choice()) {
@@ -138,6 +138,11 @@ void RunPlacement::send_assignments() {
       HostPlan& plan = plans[choice->host];
       const SegmentIndex fetched_end = placed.yields_swarm ? admission_.find_fetched_end(placed.run) : SegmentIndex();
       admission_.add_to_plan(placed.get_effective_run(fetched_end), plan);
+      for (const RenditionId& rendition : prepared | std::views::filter(needs_encoder)) {
+        for (const SegmentRange range : saved_.find_missing(rendition, placed.run.range)) {
+          plan.unprepared[rendition].insert(range);
+        }
+      }
       if (choice->remote_shares) {
         plan.remote_shares[placed.run.id] = *choice->remote_shares;
       }

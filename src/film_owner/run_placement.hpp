@@ -22,8 +22,9 @@ class RunPlacement {
   void record_loss(const RenditionId& rendition, const std::vector<SegmentIndex>& indexes) {
     table_.record_loss(rendition, indexes);
   }
-  /// Sends each host its runs, and admits or refuses the runs that have become due.
-  void dispatch_runs();
+  /// Sends each host its runs, and admits or refuses the runs that have become due. `prepared` are the renditions that
+  /// are being prepared.
+  void dispatch_runs(const std::vector<RenditionId>& prepared);
 
   /// Runs that begin at the locations of `handover` continue on the same encoders.
   void adopt_runs(const RunHandover& handover);
@@ -46,7 +47,7 @@ class RunPlacement {
   void release_lost_hosts();
   void end_finished_trials();
   void replace_throttled_runs();
-  void send_assignments();
+  void send_assignments(const std::vector<RenditionId>& prepared);
   void handle_reply(const HostId& host, std::int64_t revision, const AssignmentReply& reply);
 
   FilmContext& film_;

@@ -210,7 +210,9 @@ Task<WorkerResult> JobExecution::run_worker() {
     source_->prefetch(expected_range_);
   }
   EncodeRequest request{key, request_.companions, request_.run_id, !inherit_worker_state(), request_.is_scanned};
-  request.renditions.push_back(key.track.rendition);
+  std::vector<RenditionId> required = shares_decoder() ? request_.other_transcodes : std::vector<RenditionId>();
+  required.push_back(key.track.rendition);
+  std::ranges::copy(required, std::back_inserter(request.renditions));
   WorkerJob job{request, source_, media_};
   if (request_.load_file) {
     job.load_file = std::bind_front(&JobExecution::get_file, this);
@@ -218,7 +220,7 @@ Task<WorkerResult> JobExecution::run_worker() {
   worker_->set_paused(is_paused_);
   on_change_(Change::state);
   WorkerResult result = co_await worker_->run_job(std::move(job), stop.get_token());
-  result.require_outputs({key.track.rendition}, request_.companions);
+  result.require_outputs(required, request_.companions);
   co_return result;
 }
 
@@ -273,6 +275,10 @@ Task<std::optional<OmittedTracks>> JobExecution::save_if_verified(WorkerResult r
     log_warning("segment_discarded", describe_segment(key));
     co_return std::nullopt;
   }
+  if (result.failure && shares_decoder()) {
+    // The other transcodes may be the cause, as when they exceed the worker's memory.
+    throw Error(ErrorCode::cancelled, result.failure->what());
+  }
   if (result.failure) {
     // Only a decoder's rejection is evidence about the source. A crash or a hang may be this host's.
     if (result.failure->get_code() != ErrorCode::encoder_failed) {
@@ -298,6 +304,7 @@ Task<std::optional<OmittedTracks>> JobExecution::save_if_verified(WorkerResult r
     co_await publish_outputs(host_.loop, host_.segments, key, result.outputs);
   }
   OmittedTracks omitted = is_video() ? list_audio_and_subtitle_renditions(media_->info) : OmittedTracks();
+  std::ranges::copy(request_.other_transcodes, std::back_inserter(omitted));
   std::erase_if(omitted, [&](const RenditionId& track) { return result.outputs.contains(track); });
   co_return omitted;
 }

@@ -102,6 +102,7 @@ class JobExecution {
   Task<std::optional<OmittedTracks>> save_if_verified(WorkerResult result);
   void set_state(State state);
   bool is_video() const;
+  bool shares_decoder() const { return !request_.other_transcodes.empty() && !request_.has_crashed; }
 
   const JobDependencies& host_;
   SegmentJob request_;

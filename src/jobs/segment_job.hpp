@@ -31,9 +31,13 @@ struct SegmentJob {
   bool is_saved = true;
   /// As in EncodeRequest.
   bool is_scanned = false;
+  /// Further transcodes that an encoder makes from the same decoded frames. A job that fails with them is cancelled,
+  /// and the next job for `key` omits them.
+  std::vector<RenditionId> other_transcodes;
 };
 
-/// The film's audio and subtitle tracks whose segments a video job has not saved. Each needs a job of its own.
+/// The film's audio and subtitle tracks, and the SegmentJob::other_transcodes, whose segments a video job has not
+/// saved. Each needs a job of its own.
 using OmittedTracks = std::vector<RenditionId>;
 
 /// The two stages of a job. A failure is an Error: `cancelled`, `encoder_failed` (the worker crashed or hung and is

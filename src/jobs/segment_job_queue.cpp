@@ -104,7 +104,7 @@ Task<> SegmentJobQueue::execute_encoder_job(std::list<JobExecution>::iterator jo
   const SegmentKey& key = job->get_request().key;
   if (outcome.has_worker_failed) {
     failed_segments_.insert(key, true, 1);
-  } else if (outcome.is_successor) {
+  } else if (outcome.is_successor && job->get_request().other_transcodes.empty()) {
     const FilmInfo& film = outcome.media->info;
     costs_.record_cost(key.track.film, key.track.rendition, get_nominal_cost(film, key.track.rendition),
                        to_seconds(outcome.cpu_time) / film.timeline.get_segment_duration_s(key.index));

@@ -7,18 +7,28 @@
 
 namespace playhead {
 
+struct TranscodeTarget {
+  /// It may name a SubtitledVideo.
+  RenditionId id;
+  Rendition rendition;
+  SubtitleOverlay overlay;
+};
+
 /// Makes the segments of a film's ladder. It keeps the decoder for the successor of the previous segment.
 class VideoTranscoder {
  public:
-  /// Reads and decodes the segment's video, and returns while x264 finishes the last frames. Getting the result may use
-  /// the demuxer again, so `segment` and `monitor` must live until then.
-  std::future<Bytes> start_segment(const SegmentContext& segment, const Rendition& rendition,
-                                   const SubtitleOverlay& overlay, EncodeMonitor& monitor);
+  /// Reads the segment's video and decodes it once for all `targets`, and returns while x264 finishes the last frames.
+  /// The bytes of a target do not depend on the others. Getting the result may use the demuxer again, so `segment` and
+  /// `monitor` must live until then.
+  std::future<RenditionBytes> start_segment(const SegmentContext& segment, std::vector<TranscodeTarget> targets,
+                                            EncodeMonitor& monitor);
 
  private:
-  std::unique_ptr<VideoEncoder> submit_frames(const SegmentContext& segment, const Rendition& rendition,
-                                              const SubtitleOverlay& overlay, QualityLimit limit,
-                                              EncodeMonitor& monitor);
+  using Encoders = std::vector<std::unique_ptr<VideoEncoder>>;
+
+  /// Returns one encoder for each of `targets`.
+  Encoders submit_frames(const SegmentContext& segment, std::span<const TranscodeTarget> targets, QualityLimit limit,
+                         EncodeMonitor& monitor);
 
   /// The decoder that segment `next_index_` may continue.
   std::unique_ptr<VideoDecoder> decoder_;

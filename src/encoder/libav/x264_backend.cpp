@@ -63,13 +63,18 @@ class X264FilmEncoder final : public FilmEncoder {
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
     // x264 finishes its last frames while the audio waits for the bytes after the video.
-    std::future<Bytes> own_segment =
-        own.is_transcode() ? start_transcode(segment, renditions.back(), monitor) : start_track(segment, own, monitor);
+    std::future<RenditionBytes> own_segments =
+        own.is_transcode()
+            ? start_transcodes(segment, renditions, monitor)
+            : std::async(std::launch::deferred, [&own, bytes = start_track(segment, own, monitor)]() mutable {
+                return RenditionBytes{{own.id, bytes.get()}};
+              });
     std::map<RenditionId, std::future<Bytes>> companions;
     // Optional tracks come last, so that they can use the bytes that the default audio has read.
     for (const bool is_optional : {false, true}) {
       for (const RenditionId& id : std::span(renditions).first(renditions.size() - 1)) {
-        if (const Rendition& track = media_.info.get_rendition(id); track.is_optional() == is_optional) {
+        if (const Rendition& track = media_.info.get_rendition(id);
+            !track.is_transcode() && track.is_optional() == is_optional) {
           const bool delays_video = is_optional && !track.is_copy() && own.kind == RenditionKind::video;
           cache_.set_cached_only(delays_video);
           const ScopeExit reset_cache_mode([this] { cache_.set_cached_only(false); });
@@ -83,7 +88,7 @@ class X264FilmEncoder final : public FilmEncoder {
     for (auto& [id, companion] : companions) {
       run_companion_step([&] { outputs.emplace(id, companion.get()); });
     }
-    outputs[renditions.back()] = own_segment.get();
+    outputs.merge(own_segments.get());
     return outputs;
   }
 
@@ -142,15 +147,20 @@ class X264FilmEncoder final : public FilmEncoder {
                            layout_.get_segment_window(segment.timeline, segment.index));
   }
 
-  /// Like start_track(). `id` may name a SubtitledVideo.
-  std::future<Bytes> start_transcode(const SegmentContext& segment, const RenditionId& id, EncodeMonitor& monitor) {
+  /// Like start_track(), for the transcodes among `renditions`. An id may name a SubtitledVideo.
+  std::future<RenditionBytes> start_transcodes(const SegmentContext& segment,
+                                               const std::vector<RenditionId>& renditions, EncodeMonitor& monitor) {
     require_continuous_timestamps(segment);
-    const Rendition& video = media_.info.get_rendition(id);
-    const RenditionId subtitles = SubtitledVideo::parse_id(id).subtitles;
-    return transcoder_.start_segment(
-        segment, video,
-        subtitles.value.empty() ? SubtitleOverlay() : subtitles_.make_overlay(segment.index, subtitles, video),
-        monitor);
+    std::vector<TranscodeTarget> targets;
+    for (const RenditionId& id : renditions) {
+      if (const Rendition& video = media_.info.get_rendition(id); video.is_transcode()) {
+        const RenditionId subtitles = SubtitledVideo::parse_id(id).subtitles;
+        targets.push_back(
+            {id, video,
+             subtitles.value.empty() ? SubtitleOverlay() : subtitles_.make_overlay(segment.index, subtitles, video)});
+      }
+    }
+    return transcoder_.start_segment(segment, std::move(targets), monitor);
   }
 
   /// Reads the source before it returns. Video and audio are then encoded side by side.

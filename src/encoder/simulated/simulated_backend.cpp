@@ -82,10 +82,8 @@ class SimulatedFilmEncoder final : public FilmEncoder {
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                 EncodeMonitor& monitor) override {
     RangeHasher hasher(source_, media_.segments.at(index.value).range);
-    for (const RenditionId& id : renditions) {
-      if (media_.info.get_rendition(id).kind == RenditionKind::video) {
-        encode_video(id, index, hasher, monitor);
-      }
+    if (media_.info.get_rendition(renditions.back()).kind == RenditionKind::video) {
+      encode_video(renditions, index, hasher, monitor);
     }
     hasher.read_shares(1, 1);
     RenditionBytes outputs;
@@ -116,8 +114,17 @@ class SimulatedFilmEncoder final : public FilmEncoder {
     return std::max(size / state_->byte_divisor, minimum_segment_size);
   }
 
-  void encode_video(const RenditionId& rendition, SegmentIndex index, RangeHasher& hasher, EncodeMonitor& monitor) {
+  void encode_video(std::span<const RenditionId> renditions, SegmentIndex index, RangeHasher& hasher,
+                    EncodeMonitor& monitor) {
+    const RenditionId& rendition = renditions.back();
     SegmentCost cost = compute_segment_cost(media_, rendition, index);
+    for (const RenditionId& other : renditions.first(renditions.size() - 1)) {
+      if (media_.info.get_rendition(other).is_transcode()) {
+        const SegmentCost other_cost = compute_segment_cost(media_, other, index);
+        cost.serial_s += other_cost.serial_s;
+        cost.parallel_s += other_cost.parallel_s;
+      }
+    }
     if (std::exchange(state_->successor, std::nullopt) == std::tuple(film_number_, rendition, index)) {
       cost.start_s = cost.preroll_s = 0;
     }

@@ -38,12 +38,17 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
   const SegmentKey& key = request.key;
   const bool is_start = std::exchange(last_key_, key) != SegmentKey{key.track, key.index - 1};
   const EncoderWorld::BegunSegment begun{host_.id, slot_, key, is_start, host_.loop.now(), request.run_id};
+  std::vector<RenditionId> transcodes = request.renditions;
+  std::erase_if(transcodes, [](const RenditionId& id) { return !id.value.ends_with('p'); });
   // As in the simulated encoder, the cost of audio is part of the video's.
   const bool is_audio = key.track.rendition.value.starts_with("audio") || world.separate_ranges.contains(key);
   cpu_s_ = is_audio ? audio_cpu_s : get_rendition_cost(key.track.rendition).cpu_s_per_film_s * segment_duration_s;
   if (is_encoder_) {
     cpu_s_ += world.decoding_costs[key.track.film] * segment_duration_s + (is_start ? world.reposition_cpu_s : 0);
     world.begun_segments.push_back(begun);
+    for (const RenditionId& other : transcodes | std::views::take(transcodes.size() - 1)) {
+      cpu_s_ += get_rendition_cost(other).cpu_s_per_film_s * segment_duration_s;
+    }
   }
   std::exception_ptr interruption;
   try {
@@ -57,6 +62,9 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
     }
     co_await host_.loop.sleep_for(world.cancellation_latency);
     std::rethrow_exception(interruption);
+  }
+  if (transcodes.size() > world.maximum_transcode_count) {
+    co_return WorkerResult{.failure = Error(ErrorCode::unsupported_media, "the job exceeds the worker's memory")};
   }
   if (const auto failure = world.failures.find(key); failure != world.failures.end()) {
     const Error error(failure->second, "injected failure");

@@ -29,6 +29,8 @@ struct EncoderWorld {
   Duration cancellation_latency = 10ms;
   /// Added to the cost of each transcode of a film, as by a source beyond 1080p.
   std::map<FilmId, double> decoding_costs;
+  /// A job for more transcodes fails.
+  std::size_t maximum_transcode_count = 4;
   /// These three concern the encoder pools.
   std::vector<BegunSegment> begun_segments;
   std::vector<TimePoint> cancellation_times;

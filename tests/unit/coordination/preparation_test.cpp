@@ -78,6 +78,42 @@ TEST_F(PreparationTest, PreparationsOnDeadSwarmsDoNotBlockAnother) {
   EXPECT_THAT(encoders.encode_counts, SizeIs(testing::Gt(10)));
 }
 
+class LadderPreparationTest : public CoordinationTest {
+ protected:
+  LadderPreparationTest() { segment_count = 200; }
+
+  void expect_complete_preparation() {
+    OwnerClient& client = get_host(0).coordination.get_owner_client();
+    Json progress;
+    for (int poll = 0; poll < 400 && progress["saved_count"] != 4 * segment_count; ++poll, advance_time(2s)) {
+      progress = cluster.run_task(0, client.prepare_film(FilmId("film"), {}));
+    }
+    EXPECT_EQ(progress["saved_count"], 4 * segment_count);
+  }
+};
+
+TEST_F(LadderPreparationTest, OneJobMakesEveryRenditionOfASegment) {
+  start_hosts(3);
+  expect_complete_preparation();
+  EXPECT_EQ(encoders.begun_segments.size(), segment_count);
+  EXPECT_THAT(encoders.list_starts(), SizeIs(3));
+}
+
+TEST_F(LadderPreparationTest, SavedSegmentsOfOneRenditionLeaveNoGapInTheOthers) {
+  start_hosts(1);
+  save_segments(make_segment_range(10, 30), {"1080p", "audio-0"});
+  save_segments(make_segment_range(20, 40), {"720p", "audio-0"});
+  expect_complete_preparation();
+  EXPECT_EQ(encoders.begun_segments.size(), segment_count);
+}
+
+TEST_F(LadderPreparationTest, FailureOfASharedJobMarksNoSegmentAsDamaged) {
+  segment_count = 10;
+  encoders.maximum_transcode_count = 1;
+  start_hosts(1);
+  expect_complete_preparation();
+}
+
 class ManyPreparationsTest : public CoordinationTest {
  protected:
   /// Prepares "film", and 34 films with dead swarms whose ids precede it.
