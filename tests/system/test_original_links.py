@@ -340,3 +340,18 @@ def test_vlc_plays_the_subtitles_that_the_link_file_names(hdr_release, subtitles
     log = run_vlc(f"{link['m3u_url']}&default_audio=audio-0&default_subtitles={subtitles}")
     assert "unsafe option" not in log
     assert re.findall(r'using spu decoder module "(\w+)"', log)[-1:] == expected_decoders
+
+
+def test_link_whose_viewing_has_expired_is_listed_again_after_a_read_of_the_header(environment, swarm):
+    host = environment.start_host({"edge.viewing_expiry_s": 3})
+    link = open_link(host, host.add_film(swarm.torrent_path))
+
+    def list_viewings():
+        return host.call_api("GET", "/v1/viewings")["viewings"]
+
+    assert request_range(link, "0-99").ok
+    wait_until(lambda: not list_viewings(), "the viewing to expire")
+
+    # Such a read reveals no position.
+    (viewing,) = wait_until(lambda: request_range(link, "0-99").ok and list_viewings(), "the link to be listed")
+    assert viewing["is_link"]

@@ -17,6 +17,7 @@ struct FileLinkAdapter::ReadHistory {
   /// The position up to which that response has read.
   double read_s = 0;
   bool is_admitted = false;
+  TimePoint next_use_report_time = TimePoint::min();
   /// Makes the statement that holds unless a read begins or ends first.
   Subscription statement_timer;
 };
@@ -35,6 +36,7 @@ constexpr Duration quick_read_duration = 30ms;
 constexpr Duration maximum_yield_duration = 15s;
 /// Well within the expiry of a viewing.
 constexpr Duration heartbeat_interval = 10s;
+constexpr Duration use_report_interval = 1s;
 
 }  // namespace
 
@@ -110,6 +112,11 @@ class FileLinkAdapter::Response : public std::enable_shared_from_this<Response> 
     const ByteRange rest{offset, request_.range.end};
     adapter_.viewings_.require_open(request_.id.key);
     try_to_steer(offset);
+    // Any other read reports a position.
+    if (!(is_steering() && history_->is_admitted) && loop_.now() >= history_->next_use_report_time) {
+      history_->next_use_report_time = loop_.now() + use_report_interval;
+      adapter_.steering_.report_use(request_.id);
+    }
     Bytes bytes;
     if (!request_.file_index) {
       bytes = co_await adapter_.read_stored_(film, rest.intersect({offset, offset + stored_read_ahead_size}),

@@ -9,10 +9,18 @@ ReadSteering::ReadSteering(EventLoop& loop, LinkHomes& homes, ViewingTable& view
     : loop_(loop),
       viewings_(viewings),
       report_(homes, "link.report_read_position", std::bind_front(&ReadSteering::apply_position, this)),
+      report_use_(homes, "link.report_use", std::bind_front(&ReadSteering::reopen_viewing, this)),
       has_played_(homes, "link.has_played", std::bind_front(&ReadSteering::look_up_played, this)) {}
 
 Task<bool> ReadSteering::look_up_played(HomeCall call, NoMessage /*request*/) const {
   co_return viewings_.has_link_played(call.id.key);
+}
+
+Task<NoMessage> ReadSteering::reopen_viewing(HomeCall call, NoMessage /*request*/) {
+  if (!viewings_.find_viewing(call.id.key)) {
+    infer_statement(viewings_, loop_, call.id, {.state = PlaybackState::paused, .rendition = original_rendition});
+  }
+  co_return NoMessage();
 }
 
 Task<NoMessage> ReadSteering::apply_position(HomeCall call, ReadPosition position) {

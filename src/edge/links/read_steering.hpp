@@ -21,6 +21,8 @@ class ReadSteering {
 
   /// Returns at once. Only a link that has been admitted has a position.
   void report_position(const ViewingId& id, const ReadPosition& position) const { report_.notify(id, position); }
+  /// Returns at once. If the link's viewing has expired, the home opens it again as paused, so that it is listed.
+  void report_use(const ViewingId& id) const { report_use_.notify(id, {}); }
   Task<bool> has_played(const ViewingId& id) const { return has_played_.call(id, {}, loop_.now()); }
 
  private:
@@ -30,12 +32,14 @@ class ReadSteering {
   };
 
   Task<bool> look_up_played(HomeCall call, NoMessage request) const;
+  Task<NoMessage> reopen_viewing(HomeCall call, NoMessage request);
   Task<NoMessage> apply_position(HomeCall call, ReadPosition position);
 
   EventLoop& loop_;
   ViewingTable& viewings_;
   LruCache<ViewerKey, SteeringResponse> steering_responses_{20'000};
   HomeMethod<ReadPosition, NoMessage> report_;
+  HomeMethod<NoMessage, NoMessage> report_use_;
   HomeMethod<NoMessage, bool> has_played_;
 };
 
