@@ -149,9 +149,9 @@ import, the fleet id, and the write path of the rolling upgrade. The whole is ab
 
 | Promise or case | Change |
 |---|---|
-| OPS10, and the cases that run 0.2.0 beside this release (C10) | Retired. Only the previous release runs beside this one, and `add`, `remove` and `restore` wait for the upgrade's end |
-| OPS9 | From 0.1.0 to 0.3.0, all hosts are stopped first |
-| OPS2 | A restore is a join. After a loss of etcd the hosts have written everything back, so it reports entries as present |
-| CAT6 | Segments go at once. The source and the torrent stay in the trash |
-| C64, case 3 | Stays by design: an addition that no removal has seen survives |
-| C91, C92 | Stay as limits: reads are stale during a partition. C91's bound is 3.5 s in a fleet of any size |
+| Hosts of 0.1.0 to 0.3.0 form one fleet with this release, and their writes undo no `keep` ([C10](bugs/c10-old-host-drops-keep.md)) | Retired. Only the previous release runs beside this one, and `add`, `remove` and `restore` wait for the upgrade's end |
+| What an earlier release has stored opens without a further step | From 0.1.0 to 0.3.0, all hosts are stopped first |
+| A restore writes only what etcd lacks | A restore is a join. After a loss of etcd the hosts have written everything back, so it reports entries as present |
+| `remove` deletes a film with its source and segments from every host | Segments go at once. The source and the torrent stay in the trash |
+| A removed film does not return with a separate addition ([C64](bugs/c64-two-origins-are-ambiguous.md)) | Stays by design: an addition that no removal has seen survives |
+| A partitioned host reports removals correctly ([C91](bugs/c91-host-without-etcd-serves-removed-film.md), [C92](bugs/c92-isolated-host-reports-film-as-removed.md)) | Stay as limits: reads are stale during a partition. C91's bound is 3.5 s in a fleet of any size |

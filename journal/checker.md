@@ -178,3 +178,19 @@ unchanged. No byte was wrong or stale in any of the 944,243 answers of the two r
 
 That this was also the violation on 1,000 hosts is an inference from the matching pattern. It probably also explains the earlier
 holds of over 15 s among 840 viewers of one film.
+
+## Excuses that were too wide
+
+| Excuse | Now |
+|---|---|
+| Any `source` segment that a host had logged as made on request needed no saved copy | Only for a film that the workload keeps, or that the library completes during the run |
+| A stock player's silence excused every change of its rendition's runs for 21 s | It excuses the changes that name that player, within 2 s of the first of them. A host infers one pause from a silence |
+
+With half of the viewers stock, `stray-probes`, `dithering`, `seek-storm` and `evening-library` still have no violation (seed 5, scaled, one run each).
+
+## Expected failures that no program could pass
+
+| Deleted test | Why | The test that remains |
+|---|---|---|
+| A film that is kept without a font joins no swarm after a restart | From the same stored state, another test requires that the font is fetched from a swarm that has recovered | `test_film_that_is_kept_without_a_font_and_its_poster_serves_the_rest` requires that it joins none once the download has timed out |
+| 190 of 200 segments get their replicas over a full link | That link carries 50 in the test's time | `FullLinkTest.CopiesOverAFullLinkArriveAtItsRate` requires 45 |

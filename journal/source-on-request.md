@@ -71,7 +71,7 @@ worker's 0.0006 and one send.
 ## What changes for the promises
 
 "No segment is served before it is saved" now reads "or logged as made on request", for `source` and alternate audio only. Both
-checkers require that log line. The bytes are still compared with the reference.
+checkers require that log line, and that the library has the film. The bytes are still compared with the reference.
 
 ## What went wrong
 

@@ -72,6 +72,7 @@ void CauseTracker::observe(const Event& event) {
       viewing.acknowledged_time = viewing.last_statement_time;
     }
     viewing.last_statement_time = event.time;
+    viewing.inferred_pause_time.reset();
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {
       film.record_change(viewing, event.time);
       viewing.changed_statement = event.fields;
@@ -103,18 +104,35 @@ bool CauseTracker::has_waiting_viewer(const TrackKey& track) const {
 
 bool CauseTracker::has_changed_statement(const TrackKey& track, double time, double window_s) const {
   const auto film = films_.find(track.film);
-  if (film == films_.end()) {
+  return film != films_.end() && film->second.change_times.contains(track.rendition) &&
+         time - film->second.change_times.at(track.rendition) <= window_s;
+}
+
+bool CauseTracker::Viewing::has_inferred_pause(const RenditionId& rendition, double time, double window_s) const {
+  if (!changed_statement.contains("is_inferred") || changed_statement.at("rendition") != rendition.value) {
     return false;
   }
-  const auto has_stopped = [&](const Viewing& viewing) {
-    const Json& statement = viewing.changed_statement;
-    const double age_s = time - viewing.last_statement_time;
-    return statement.contains("is_inferred") && statement.at("rendition") == track.rendition.value &&
-           age_s > inferred_stop_age_s.begin && age_s <= inferred_stop_age_s.end + window_s;
-  };
-  return (film->second.change_times.contains(track.rendition) &&
-          time - film->second.change_times.at(track.rendition) <= window_s) ||
-         std::ranges::any_of(film->second.viewings | std::views::values, has_stopped);
+  const double age_s = time - last_statement_time;
+  return age_s > inferred_stop_age_s.begin &&
+         time <= inferred_pause_time.value_or(last_statement_time + inferred_stop_age_s.end) + window_s;
+}
+
+bool CauseTracker::attribute_to_silence(const Event& change, double window_s) {
+  auto& viewings = films_[change.get_film()].viewings;
+  const auto viewing = viewings.find(change.fields.value("viewer", ""));
+  if (viewing == viewings.end() ||
+      !viewing->second.has_inferred_pause(change.get_track().rendition, change.time, window_s)) {
+    return false;
+  }
+  viewing->second.inferred_pause_time = viewing->second.inferred_pause_time.value_or(change.time);
+  return true;
+}
+
+bool CauseTracker::has_inferred_pause(const TrackKey& track, double time, double window_s) const {
+  return films_.contains(track.film) &&
+         std::ranges::any_of(films_.at(track.film).viewings | std::views::values, [&](const Viewing& viewing) {
+           return viewing.has_inferred_pause(track.rendition, time, window_s);
+         });
 }
 
 bool CauseTracker::Viewing::is_expiring(double time) const {

@@ -16,8 +16,13 @@ class CauseTracker {
   void observe(const Event& event);
 
   /// Returns whether a viewer of `track` opened, closed, changed its statement or switched to another rendition in the
-  /// `window_s` before `time`. A stock player's statements are its requests for playback, and their end.
+  /// `window_s` before `time`. A stock player's statements are its requests for playback.
   bool has_changed_statement(const TrackKey& track, double time, double window_s) const;
+  /// Returns whether the silence of the stock player that `change` names is its cause. A host infers one pause from a
+  /// silence, so the first change fixes the time of that, and only those in the next `window_s` share it.
+  bool attribute_to_silence(const Event& change, double window_s);
+  /// Returns whether a host may have inferred the pause of a stock player of `track` in the `window_s` before `time`.
+  bool has_inferred_pause(const TrackKey& track, double time, double window_s) const;
   bool has_expiry(const FilmId& film, double time) const;
   /// Returns whether a viewer of `track` has stated that it waits or switches.
   bool has_waiting_viewer(const TrackKey& track) const;
@@ -31,11 +36,14 @@ class CauseTracker {
  private:
   struct Viewing {
     bool is_expiring(double time) const;
+    bool has_inferred_pause(const RenditionId& rendition, double time, double window_s) const;
 
     Json changed_statement;
     double last_statement_time = 0;
     /// The time of the last statement before those that have failed, from which a host may count the expiry instead.
     double acknowledged_time = 0;
+    /// The time of the first change that the silence after the last statement has caused.
+    std::optional<double> inferred_pause_time;
     bool has_failed_statement = false;
     bool is_closed = false;
     /// The host that has refused the close, and so repeats it unless it is killed.

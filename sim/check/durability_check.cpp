@@ -1,3 +1,5 @@
+#include <set>
+
 #include "sim/check/observer.hpp"
 #include "sim/workload/workload.hpp"
 
@@ -20,6 +22,8 @@ class DurabilityCheck : public Observer {
       context.once_saved.insert(event.get_segment());
     } else if (event.name == "segment_remuxed" && event.get("rendition") == source_rendition_name) {
       remuxed_.insert(event.get_segment());
+    } else if (reports_whole_film(event)) {
+      completed_films_.insert(event.get_film());
     } else if (event.name == "segment_corrupted") {
       hosts_[event.get_host()].corrupted.insert(event.get_segment());
       excuse_loss(event, context);
@@ -42,7 +46,9 @@ class DurabilityCheck : public Observer {
     report_missing(context, moved_, found_or_excused_, "no host has a segment that was moved");
     // A kept film's `source` is made for each request, and need not be saved.
     for (const auto& [track, segments] : remuxed_.tracks) {
-      found_or_excused_.insert(track, segments);
+      if (context.films.at(track.film).is_kept || completed_films_.contains(track.film)) {
+        found_or_excused_.insert(track, segments);
+      }
     }
     // The loss of these has been reported above.
     for (const auto& [track, segments] : moved_.tracks) {
@@ -57,6 +63,10 @@ class DurabilityCheck : public Observer {
     SegmentKeySet corrupted;
     SegmentKeySet found;
   };
+
+  static bool reports_whole_film(const Event& event) {
+    return event.name == "source_replicated" || (event.name == "source_at_risk" && event.get("state") == "degraded");
+  }
 
   static void report_missing(CheckContext& context, const SegmentKeySet& expected, SegmentKeySet& found,
                              const std::string& reason) {
@@ -103,6 +113,8 @@ class DurabilityCheck : public Observer {
   }
 
   std::map<int, Host> hosts_;
+  /// The films that the library has completed during the run.
+  std::set<FilmId> completed_films_;
   SegmentKeySet served_;
   SegmentKeySet moved_;
   SegmentKeySet remuxed_;

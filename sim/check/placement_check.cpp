@@ -123,6 +123,7 @@ class PlacementCheck : public Observer {
       const auto& [track, job_time] = entry;
       return event.time - job_time <= max_job_interval_s &&
              (causes_.has_changed_statement(track, event.time, settling_time_s) ||
+              causes_.has_inferred_pause(track, event.time, settling_time_s) ||
               causes_.has_expiry(track.film, event.time) || is_film_touched(track.film, event.time, context) ||
               causes_.has_touched_viewing(track, event.time, context.faults) ||
               (fault_change_times_.contains(track) && event.time - fault_change_times_.at(track) <= settling_time_s));
@@ -189,7 +190,8 @@ class PlacementCheck : public Observer {
 
   void observe_placement(const Event& event, CheckContext& context) {
     ++change_count_;
-    const bool has_viewer_cause = has_logged_viewer_cause(event);
+    const bool has_viewer_cause = has_logged_viewer_cause(event) || (event.get("cause") == "statement" &&
+                                                                     causes_.attribute_to_silence(event, plan_delay_s));
     if (!has_viewer_cause && has_fault_cause(event, context)) {
       ++fault_excused_change_count_;
       fault_change_times_[event.get_track()] = event.time;

@@ -48,6 +48,28 @@ TEST_F(PlacementTest, AStockPlayersSilenceIsACauseOnlyUntilItsBufferHasRunOut) {
   expect_violation("the logged cause did not occur");
 }
 
+TEST_F(PlacementTest, AStockPlayersSilenceIsACauseOnce) {
+  add_statement(10, {{"position_s", 40}, {"is_inferred", true}});
+  add_placement(20, {{"cause", "statement"}});
+  add_placement(20.5, {{"cause", "statement"}});
+  add_placement(25, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(PlacementTest, EachSilenceOfAStockPlayerIsACause) {
+  for (const int time : {10, 30}) {
+    add_statement(time, {{"position_s", 30 + time}, {"is_inferred", true}});
+    add_placement(time + 10, {{"cause", "statement"}});
+  }
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(PlacementTest, AStockPlayersSilenceIsNoCauseOfAnotherViewersChange) {
+  add_statement(10, {{"viewer", "stock"}, {"position_s", 40}, {"is_inferred", true}});
+  add_placement(20, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(PlacementTest, AStockPlayersSteadyRequestsAreNoCause) {
   for (int time = 10; time <= 20; time += 2) {
     add_statement(time, {{"position_s", 30 + time}, {"is_inferred", true}});

@@ -44,6 +44,25 @@ TEST_F(ViolationsTest, ReportsAServedSegmentThatNoHostHas) {
   EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
 }
 
+TEST_F(ViolationsTest, AllowsUnsavedSourceOnlyOfAKeptFilm) {
+  add_event(1.5, "segment_remuxed", {{"rendition", "source"}, {"index", 0}});
+  add_request(1, 2, {{"rendition", "source"}});
+  add_event(0, "source_at_risk", {{"state", "fetching"}});
+  add_event(0, "source_replicated", {{"film", "other"}});
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+
+  film.is_kept = true;
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  film.is_kept = false;
+  add_event(1, "source_replicated");
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_event(1.5, "segment_remuxed", {{"index", 0}});
+  add_request(1, 2);
+  EXPECT_EQ(count_violations(), (Violations{{"lost_segment", 1}}));
+}
+
 TEST_F(ViolationsTest, AllowsEvictionOnlyUnderAQuota) {
   save_segment(1, 0);
   add_event(2, "segment_removed", {{"index", 0}, {"reason", "evicted"}});
