@@ -32,6 +32,17 @@ may be what an earlier attempt with compositing had seen as a picture that never
 Calling `play()` again after such a `pause` event would also override the browser's own controls. Deferring keeps every pause away from the
 preroll. Until the seek ends, the element's `paused` is the player's own value.
 
+## Subtitles
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Chromium showed no ASS dialogue in a screenshot | The plain cues were removed when the events had been posted to libass's worker. With that worker delayed by 2 s, no subtitle showed for 2.0 s | The cues stay until the worker has drawn. The tests also wait for the colour, because the compositor presents later |
+| The bitmap tests found no image (one of two, on a core with six busy loops) | The test needed its 40 s film to last, and the controls to stay for several calls, although they hide after 3 s | It plays at a quarter of the speed, keeps the controls shown, and reads a state and its boxes in one script |
+
+Every press of a control had the same race with those 3 s, so the driver now keeps the controls shown during each. With these changes, the
+seven affected tests passed on a core with four busy loops. Intercepting the worker's script to delay it left the worker without its font once, so
+the test delays its messages.
+
 ## B-frames at a switch from `source`
 
 This one stays. The last frames of a segment can be B-frames that refer to a frame after its end. Media Source Extensions remove every frame

@@ -83,6 +83,12 @@ def test_ass_is_drawn_without_frame_callbacks(environment, host, tmp_path):
     run_scenario("subtitles.drawAssWithoutFrameCallbacks", host, film_id)
 
 
+def test_plain_cues_stay_until_a_slow_ass_renderer_has_drawn(environment, host, tmp_path):
+    script = ASS_HEADER + "Dialogue: 0,0:00:00.00,0:00:40.00,Default,,0,0,0,,Line\n"
+    film_id = add_film_with_subtitles(environment, host, tmp_path, {"eng.ass": (script, "")})
+    run_scenario("subtitles.keepCuesUntilAssIsDrawn", host, film_id)
+
+
 def test_member_is_told_if_the_ass_renderer_cannot_be_loaded(environment, host, tmp_path):
     script = ASS_HEADER + "Dialogue: 0,0:00:00.00,0:00:40.00,Default,,0,0,0,,Line\n"
     film_id = add_film_with_subtitles(environment, host, tmp_path, {"eng.ass": (script, "")})

@@ -115,7 +115,7 @@ export class SubtitleLoader {
       .forEach((cue) => (showsCues ? this.#textTrack.addCue(cue) : this.#textTrack.removeCue(cue)));
   }
 
-  /** The plain cues show until the renderer has loaded, and return if it fails. */
+  /** The plain cues show until the renderer has drawn, and return if it fails. */
   async #addAssEvents(segment: AssSegment): Promise<void> {
     const events = segment.events.filter((event) => this.#isNew(event));
     const { signal } = this.#assRendering;

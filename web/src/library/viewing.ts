@@ -15,6 +15,7 @@ import {
   type SeekRange,
 } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
+import { CONNECTION_RELEASED, HeldRequests } from "./held_requests.js";
 import { closeViewing, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
 
 export type PlaybackState = "playing" | "paused" | "waiting";
@@ -115,6 +116,7 @@ export class Viewing {
   #delivery?: Promise<void>;
   #heartbeat?: ReturnType<typeof setTimeout>;
   readonly #requests = new Set<AbortController>();
+  readonly #heldRequests = new HeldRequests();
   readonly #initSegments = new Map<string, Promise<Bytes>>();
 
   constructor(options: ViewingOptions) {
@@ -174,6 +176,10 @@ export class Viewing {
         return;
       } catch (cause) {
         throwIfAborted();
+        if (cause === CONNECTION_RELEASED) {
+          await this.#delivery;
+          continue;
+        }
         const error = PlayheadError.from(cause);
         if (error.code === "range_not_satisfiable") {
           return;
@@ -247,7 +253,9 @@ export class Viewing {
     try {
       const headers = progress.offset > 0 ? { Range: `bytes=${progress.offset}-` } : undefined;
       const requestedAtMs = performance.now();
-      const response = await checkResponse(await fetch(url, { headers, signal: request.signal }));
+      const response = await checkResponse(
+        await this.#heldRequests.trackResponse(request, fetch(url, { headers, signal: request.signal })),
+      );
       const startedAtMs = performance.now();
       // A reverse proxy may ignore the range, or drop the length.
       let offset = response.status === 206 ? progress.offset : 0;
@@ -375,8 +383,12 @@ export class Viewing {
       restate_token: opened.restateToken,
     };
     this.#hasPlayed ||= body.state !== "waiting";
-    const reply = await callApi<{ restate_token?: string }>(`${url}/playhead`, { method: "PUT", body, timeoutMs });
-    opened.restateToken = reply.restate_token;
+    const reply = callApi<{ restate_token?: string }>(`${url}/playhead`, { method: "PUT", body, timeoutMs });
+    // Browsers use HTTP/2 only with TLS.
+    if (body.state === "waiting" && url.startsWith("http:")) {
+      void this.#heldRequests.releaseIfLate(reply);
+    }
+    opened.restateToken = (await reply).restate_token;
     if (url !== opened.activeUrl) {
       opened.activeUrl = url;
       this.#abortRequests();

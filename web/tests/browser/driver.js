@@ -203,9 +203,26 @@ export class Driver {
     await this.page.waitForSelector(".controls", { visible: true });
   }
 
-  async pressControl(label) {
+  /** Returns the result of `action`. The controls show until then, however long it takes. */
+  async keepControlsShown(action) {
+    await this.page.waitForSelector(".stage");
+    const timer = await this.page.evaluate(() => {
+      const event = new PointerEvent("pointermove", { pointerType: "mouse" });
+      return setInterval(() => document.querySelector(".stage")?.dispatchEvent(event), 1000);
+    });
     await this.showControls();
-    await this.press(`.controls button[aria-label="${label}"]`);
+    const result = await action();
+    await this.page.evaluate((id) => clearInterval(id), timer);
+    return result;
+  }
+
+  pressControl(label) {
+    return this.keepControlsShown(() => this.press(`.controls button[aria-label="${label}"]`));
+  }
+
+  /** The film then outlasts a scenario on an overloaded machine, and its encoder needs a quarter of the CPU time. */
+  slowDownPlayback() {
+    return this.page.$eval("video", (video) => (video.playbackRate = 0.25));
   }
 
   async clickSeekBar(share) {

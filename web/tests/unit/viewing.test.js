@@ -19,7 +19,14 @@ function waitForAbort(request) {
 
 /** Opens a viewing on the fake hosts a, b and c. `fleet.intercept` may return a reply in place of the default. */
 async function openViewing(context) {
-  const fleet = { requests: [], transfers: [], failures: [], viewingCount: 0, intercept: () => undefined };
+  const fleet = {
+    requests: [],
+    transfers: [],
+    failures: [],
+    refusals: [],
+    viewingCount: 0,
+    intercept: () => undefined,
+  };
   context.mock.method(globalThis, "fetch", async (url, { method = "GET", headers, body, signal }) => {
     const request = { url, host: new URL(url).host, method, headers, body: body && JSON.parse(body), signal };
     fleet.requests.push(request);
@@ -40,7 +47,7 @@ async function openViewing(context) {
     isFilmUnchanged: async () => !fleet.hasFilmChanged,
     onOpened: () => undefined,
     onTransfer: (transfer) => fleet.transfers.push(transfer),
-    onRefusal: () => undefined,
+    onRefusal: (error) => fleet.refusals.push(error.code),
     onFailure: (error) => fleet.failures.push(error.code),
   });
   context.after(() => viewing.close());
@@ -105,6 +112,33 @@ test("the hold is not part of the transfer time", async (context) => {
   fleet.intercept = () => void (nowMs += 5000);
   const body = await fetchSegment(viewing);
   assert.deepEqual(fleet.transfers, [{ holdS: 5, size: 0, byteCount: body.length, durationS: 0, isComplete: false }]);
+});
+
+test("held requests release their connections for a statement that has none", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  let nowMs = 0;
+  context.mock.method(performance, "now", () => nowMs);
+  let holdRequest;
+  const heldRequest = new Promise((resolve) => (holdRequest = resolve));
+  fleet.intercept = async (request) => {
+    if (request.method === "PUT") {
+      await waitForAbort(await heldRequest).catch(() => undefined);
+    } else if (nowMs === 0) {
+      holdRequest(request);
+      await waitForAbort(request);
+    }
+  };
+  const segment = fetchSegment(viewing);
+  await heldRequest;
+  nowMs = 1500;
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  void viewing.statePlayhead();
+  await new Promise(setImmediate);
+  context.mock.timers.tick(500);
+  context.mock.timers.reset();
+  assert.ok((await heldRequest).signal.aborted);
+  assert.equal(await segment, "http://a/v1/viewings/1/720p/3.m4s?generation=1");
+  assert.deepEqual(fleet.refusals, []);
 });
 
 test("a restate token is echoed in the next statement", async (context) => {

@@ -66,6 +66,12 @@ export const createAssRenderer: AssRendererFactory = async (video, { header, has
       await redraw(true);
     }
   };
+  // JASSUB skips a draw while its worker is busy, so this one is queued there, behind the events.
+  const drawFirstEvents = async (): Promise<void> => {
+    await redraw(true);
+    await jassub.renderer._draw(video.currentTime, true);
+  };
+  let firstDraw: Promise<void> | undefined;
   let [mayHaveFonts, needsFonts] = [has_fonts, false];
   const checkFonts = (): void => {
     if (needsFonts && !mayHaveFonts) {
@@ -99,6 +105,7 @@ export const createAssRenderer: AssRendererFactory = async (video, { header, has
         checkFonts();
         void jassub.renderer.processChunk(fields.replace(/^\d{1,9}\b/, allocateReadOrder), start_ms, end_ms - start_ms);
       }
+      await (firstDraw ??= drawFirstEvents());
       await redrawIfStill();
     },
     addFonts: async (fonts) => {

@@ -221,18 +221,31 @@ export async function distinguishTracks(driver) {
   }
 }
 
+/** Waits for a subtitle in a stage that matches `selector`. One script measures all, because that state can pass. */
+async function measureBitmapSubtitle(driver, selector) {
+  const measureBoxes = (query) => {
+    const stage = document.querySelector(query);
+    const [video, image, seekBar] = ["video", ".playhead-subtitle", ".seek-bar"].map((name) =>
+      stage?.querySelector(name)?.getBoundingClientRect().toJSON(),
+    );
+    return stage?.querySelector(".playhead-subtitle")?.naturalWidth > 0 && { video, image, seekBar };
+  };
+  return (await driver.page.waitForFunction(measureBoxes, {}, selector)).jsonValue();
+}
+
 /** The subtitle is a rectangle at (160, 280) of 320x40 on a 640x360 canvas. */
 export async function showBitmapSubtitles(driver) {
   const { page } = driver;
   await driver.openFilm("360p");
+  await driver.slowDownPlayback();
   await driver.selectMenuItem("Subtitles", "English");
-  await page.waitForFunction(() => document.querySelector(".playhead-subtitle")?.naturalWidth > 0);
-  await driver.showControls();
-  const [raised, seekBar] = [await getBox(driver, ".playhead-subtitle"), await getBox(driver, ".seek-bar")];
+  const { image: raised, seekBar } = await driver.keepControlsShown(async () => {
+    const boxes = await measureBitmapSubtitle(driver, ".stage:not(.idle)");
+    await driver.saveScreenshot("bitmap");
+    return boxes;
+  });
   assert.ok(raised.bottom <= seekBar.top, "the subtitle lies under the controls");
-  await driver.saveScreenshot("bitmap");
-  await page.waitForSelector(".stage.idle");
-  const [video, image] = [await getBox(driver, "video"), await getBox(driver, ".playhead-subtitle")];
+  const { video, image } = await measureBitmapSubtitle(driver, ".stage.idle");
   const lengths = [image.x - video.x, image.y - video.y, image.width, image.height];
   assert.deepEqual(
     lengths.map((length) => Math.round((length * 64) / video.width)),

@@ -68,6 +68,24 @@ async function findColorBounds(driver, color) {
   return driver.page.evaluate(findBounds, image, color);
 }
 
+/** Waits until a screenshot has the given colour, and the controls have not shrunk the ASS canvas during it. */
+async function waitForAssBounds(driver, color) {
+  const { page } = driver;
+  for (;;) {
+    const canvas = await page.waitForSelector(".stage.idle canvas");
+    await page.waitForFunction((element) => element.getAnimations().length === 0, {}, canvas);
+    await canvas.evaluate((element) => {
+      window.wasScaled = getComputedStyle(element).scale !== "none";
+      element.ontransitionrun = () => (window.wasScaled = true);
+    });
+    const bounds = await findColorBounds(driver, color);
+    if (bounds.right > 0 && !(await page.evaluate(() => window.wasScaled))) {
+      return bounds;
+    }
+    assert.ok(await page.$eval("video", ({ ended }) => !ended), `the colour ${color} was never drawn`);
+  }
+}
+
 /** The film is grey. Returns the bounds of its green dialogue and of its red sign. */
 export async function drawAssScript(driver) {
   const { page } = driver;
@@ -76,14 +94,13 @@ export async function drawAssScript(driver) {
   await driver.openFilmPage();
   await page.waitForFunction(() => window.presentedFrames.length > 0);
   assert.ok(!paths.some((path) => /ass_|wasm/.test(path)), "libass was loaded before it was needed");
+  await driver.slowDownPlayback();
   await driver.selectMenuItem("Subtitles", "English");
-  await page.waitForSelector(".stage.idle canvas");
-  await driver.waitForSubtitle("");
-  await page.waitForFunction(() => document.querySelector("canvas").getAnimations().length === 0);
   const bounds = {
-    dialogue: await findColorBounds(driver, [0, 255, 0]),
-    sign: await findColorBounds(driver, [255, 0, 0]),
+    dialogue: await waitForAssBounds(driver, [0, 255, 0]),
+    sign: await waitForAssBounds(driver, [255, 0, 0]),
   };
+  await driver.waitForSubtitle("");
   await driver.saveScreenshot("ass");
   await driver.selectMenuItem("Subtitles", "Japanese");
   await driver.waitForSubtitle("東京");
@@ -106,6 +123,39 @@ export async function drawAssWithoutFrameCallbacks(driver) {
   while (!((await findColorBounds(driver, [255, 0, 0])).right > 0)) {
     assert.ok(await page.evaluate(() => !document.querySelector("video").ended), "the line was never drawn");
   }
+}
+
+/** Runs in the page. Delays the messages to libass's worker from the first event on, as a shortage of CPU does. */
+function delayFirstEvent() {
+  const { postMessage } = Worker.prototype;
+  let delay;
+  Worker.prototype.postMessage = function (...parameters) {
+    if (JSON.stringify(parameters[0]).includes("processChunk")) {
+      delay ??= new Promise((resolve) => setTimeout(resolve, 2000)).then(() => (window.unblockTimeMs = Date.now()));
+    }
+    const sendMessage = () => postMessage.apply(this, parameters);
+    return delay ? void delay.then(sendMessage) : sendMessage();
+  };
+}
+
+export async function keepCuesUntilAssIsDrawn(driver) {
+  const { page } = driver;
+  await driver.openFilmPage();
+  await driver.waitForPlayback(0);
+  await driver.slowDownPlayback();
+  await page.evaluate(delayFirstEvent);
+  await page.evaluate(() => {
+    const { removeCue } = TextTrack.prototype;
+    TextTrack.prototype.removeCue = function (cue) {
+      removeCue.call(this, cue);
+      // The page also removes a cue and adds it again to raise it.
+      queueMicrotask(() => cue.track || (window.removalTimeMs ??= Date.now()));
+    };
+  });
+  await driver.selectMenuItem("Subtitles", "English");
+  await page.waitForFunction(() => window.unblockTimeMs && window.removalTimeMs);
+  const gapMs = await page.evaluate(() => window.unblockTimeMs - window.removalTimeMs);
+  assert.ok(gapMs <= 0, `no subtitle was shown for ${gapMs} ms`);
 }
 
 export async function raiseCues(driver) {
@@ -153,8 +203,7 @@ export async function drawWithAttachedFont(driver) {
   await page.waitForSelector("canvas", { hidden: true });
   await driver.waitForSubtitle("مرحبا");
   await selectTrack("Georgian");
-  await page.waitForSelector(".stage.idle canvas");
+  const bounds = await waitForAssBounds(driver, [255, 0, 0]);
   await driver.waitForSubtitle("");
-  await page.waitForFunction(() => document.querySelector("canvas").getAnimations().length === 0);
-  return findColorBounds(driver, [255, 0, 0]);
+  return bounds;
 }
