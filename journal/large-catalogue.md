@@ -90,3 +90,10 @@ waits cannot resolve a change of 10% in their p99. The importer was still adding
 count before it ends, so we do not know how many it had added.
 
 The run before these changes kept 8,713 films, had 211 to 242 MB resident after the import and 128 MB after a restart, and idled at up to 7% of a core.
+
+## Hosts that dropped each other
+
+With a 150th of a core for each of 12 hosts and a lease of 3 s, an import cost hosts their leases within seconds. The renewal ran on
+the event loop, and 15 ms of queued work there is 2 s of waiting. We had blamed the lack of pacing, but any backlog has that effect,
+and each lost lease adds repair to it. `LeaseRenewer` now repeats the last renewal on its own thread when the loop is half a lease
+late. It stops after a minute, so a host whose loop hangs still leaves; the others avoid it after a second in either case.

@@ -34,7 +34,6 @@ def limit_cpu(hosts):
             competitor.wait()
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing paces additions by the CPU that all hosts need for them")
 def test_import_costs_no_host_its_lease(environment):
     cluster = environment.start_cluster(12, {"encoder.prestart_workers": False, "cluster.lease_s": 3})
     for host in cluster.hosts:

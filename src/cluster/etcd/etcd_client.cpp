@@ -3,6 +3,7 @@
 #include "cluster/etcd/etcd.hpp"
 #include "cluster/etcd/etcd_authenticator.hpp"
 #include "cluster/etcd/etcd_gateway.hpp"
+#include "cluster/etcd/lease_renewer.hpp"
 #include "core/base64.hpp"
 #include "net/url.hpp"
 
@@ -30,7 +31,7 @@ std::string get_marker_key(std::string_view directory) { return fmt::format("las
 class EtcdClient : public Etcd {
  public:
   EtcdClient(EventLoop& loop, const EtcdOptions& options, std::uint64_t seed)
-      : options_(options), http_(loop, options.tls), authenticator_(loop, http_, options_) {
+      : loop_(loop), options_(options), http_(loop, options.tls), authenticator_(loop, http_, options_) {
     options_.key_prefix += format_version_prefix;
     for (std::string& endpoint : options_.endpoints) {
       boost::trim_right_if(endpoint, boost::is_any_of("/"));
@@ -137,12 +138,17 @@ class EtcdClient : public Etcd {
 
   Task<LeaseId> grant_lease(Duration time_to_live) override {
     const Json request = {{"TTL", std::chrono::ceil<std::chrono::seconds>(time_to_live).count()}};
-    co_return get_integer(co_await call("lease/grant", request), "ID");
+    const TimePoint sent_at = loop_.now();
+    const Json reply = co_await call("lease/grant", request);
+    co_await record_renewal(reply, sent_at);
+    co_return get_integer(reply, "ID");
   }
 
   Task<bool> renew_lease(LeaseId lease) override {
-    const Json reply = co_await call("lease/keepalive", {{"ID", std::to_string(lease)}});
-    co_return get_integer(get_stream_result(reply), "TTL") > 0;
+    const TimePoint sent_at = loop_.now();
+    const Json reply = get_stream_result(co_await call("lease/keepalive", {{"ID", std::to_string(lease)}}));
+    co_await record_renewal(reply, sent_at);
+    co_return get_integer(reply, "TTL") > 0;
   }
 
   Task<> revoke_lease(LeaseId lease) override { co_await call("lease/revoke", {{"ID", std::to_string(lease)}}); }
@@ -160,6 +166,16 @@ class EtcdClient : public Etcd {
     std::stop_source stop;
     bool is_compacted = false;
   };
+
+  Task<> record_renewal(const Json& reply, TimePoint sent_at) {
+    if (const std::int64_t time_to_live_s = get_integer(reply, "TTL"); time_to_live_s > 0) {
+      const std::size_t endpoint_index = session_->endpoint_index;
+      const std::string token = co_await authenticator_.get_token(endpoint_index);
+      renewer_.record_renewal(
+          make_etcd_request(options_.endpoints[endpoint_index], "lease/keepalive", {{"ID", reply.at("ID")}}, token),
+          sent_at, std::chrono::seconds(time_to_live_s));
+    }
+  }
 
   void open_session(std::size_t number) { session_ = std::make_shared<Session>(number % options_.endpoints.size()); }
 
@@ -271,9 +287,11 @@ class EtcdClient : public Etcd {
             decode_base64(entry.value("value", "")), get_integer(entry, "mod_revision")};
   }
 
+  EventLoop& loop_;
   EtcdOptions options_;
   HttpClient http_;
   EtcdAuthenticator authenticator_;
+  LeaseRenewer renewer_{options_.tls};
   bool is_status_forbidden_ = false;
   std::shared_ptr<Session> session_;
 };
