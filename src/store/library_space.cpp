@@ -57,6 +57,14 @@ std::int64_t LibrarySpace::get_reserved_bytes() const {
   return size;
 }
 
+std::int64_t LibrarySpace::get_projected_bytes() const {
+  const std::int64_t reserved_bytes = get_reserved_bytes();
+  const std::int64_t replaced_bytes =
+      std::min({reserved_bytes - get_limit_bytes(), reserved_bytes - quota_.get_used_bytes(Content::library_chunks),
+                store_.get_used_bytes(Retention::reclaimable_trash)});
+  return reserved_bytes - std::max<std::int64_t>(replaced_bytes, 0);
+}
+
 std::map<FilmId, std::int64_t> LibrarySpace::list_pending_reservations() const {
   std::map<FilmId, std::int64_t> sizes;
   for (const auto& [film, reservation] : reservations_) {

@@ -37,8 +37,10 @@ class LibrarySpace {
   std::set<FilmId> list_films() const;
   /// Returns the `size_bytes` of the reservations that have yet to be filled.
   std::map<FilmId, std::int64_t> list_pending_reservations() const;
-  /// Returns the size of the library once every reserved film is whole.
+  /// Returns the size of the library and the trash once every reserved film is whole, if no trash is reclaimed.
   std::int64_t get_reserved_bytes() const;
+  /// Like get_reserved_bytes(), without the trash that the reserved films will replace.
+  std::int64_t get_projected_bytes() const;
   std::int64_t get_limit_bytes() const {
     return static_cast<std::int64_t>(library_fraction_ * static_cast<double>(quota_.get_limit_bytes()));
   }

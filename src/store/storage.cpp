@@ -114,7 +114,7 @@ Json Storage::describe_store() const {
           {"used_bytes", quota_->get_used_bytes()},
           {"source_chunk_bytes", library_bytes + quota_->get_used_bytes(Content::cached_chunks)},
           {"library_bytes", library_bytes},
-          {"library_reserved_bytes", library_space_->get_reserved_bytes()},
+          {"library_reserved_bytes", library_space_->get_projected_bytes()},
           {"library_limit_bytes", library_space_->get_limit_bytes()},
           {"trash_bytes", source_store_->get_used_bytes(Retention::trash) +
                               source_store_->get_used_bytes(Retention::reclaimable_trash)},

@@ -207,6 +207,21 @@ TEST_F(TrashTest, UndeletionTakesBackTheSpaceThatANewFilmHasReserved) {
   EXPECT_LE(get_host(0).space.get_reserved_bytes(), get_host(0).space.get_limit_bytes());
 }
 
+TEST_F(TrashTest, ProjectedSizeOmitsTheTrashThatAReservationReplaces) {
+  set_library_capacity(1);
+  start_hosts(1);
+  remove_film(keep_film());
+  const FilmId added = make_torrent(film_size);
+  torrents.at(added).bytes_per_second = 0;
+  add_film(added);
+  time.advance(10s);
+
+  const LibrarySpace& space = get_host(0).space;
+  ASSERT_TRUE(space.is_reserved(get_copy_key(added)));
+  EXPECT_THAT(space.get_projected_bytes(),
+              testing::AllOf(testing::Ge(film_size), testing::Le(space.get_limit_bytes())));
+}
+
 TEST_F(TrashTest, CopyCountsAsKeptOnlyOnceItsHolderHasSyncedThePin) {
   start_hosts(2);
   const FilmId film = keep_film();
