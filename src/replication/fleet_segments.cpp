@@ -9,7 +9,6 @@ constexpr Duration list_timeout = 2s;
 /// If this host's disk takes longer for a new segment, a replica host is asked to save it too.
 constexpr Duration save_hedge_delay = 250ms;
 constexpr Duration hedged_save_timeout = 5s;
-/// Release 0.3.0 lacks it.
 constexpr RpcMethod<SegmentKey, bool> was_evicted_method{"segments.was_evicted"};
 
 /// Returns true once `task` has ended, in whichever way, and nullopt on `stop`.

@@ -45,10 +45,10 @@ struct SegmentHeader {
   std::optional<std::uint64_t> checksum;
   /// The host that the caller should ask.
   std::optional<HostId> redirect;
-  /// After a miss, whether the callee may have a file that it cannot read. Release 0.3.0 omits it.
+  /// After a miss, whether the callee may have a file that it cannot read.
   bool may_be_unreadable = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SegmentHeader, checksum, redirect, may_be_unreadable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, checksum, redirect, may_be_unreadable)
 
 using SegmentReply = WithPayload<SegmentHeader>;
 

@@ -47,7 +47,6 @@ Task<> HealthCollector::forget_host(HostId host) {
 
 Future<HealthReport> HealthCollector::start_collection(HealthRequest request) {
   std::ranges::copy(std::views::keys(membership_.get_hosts()), std::back_inserter(request.hosts));
-  request.known_kind_count = problem_kind_count;
   EventLoop& loop = rpc_.get_loop();
   return collections_.emplace_back(request.viewing_query, loop.now(), start_task(loop, collect_reports(request)))
       .report;

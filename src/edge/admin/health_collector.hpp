@@ -14,10 +14,10 @@ struct HealthRequest {
   std::optional<HostId> forgotten_host;
   /// If set, the report lists the viewings whose member or film title has these words.
   std::optional<std::string> viewing_query;
-  /// The caller knows the problem kinds below this one. The default is that of release 0.2.0, which sends none.
-  std::size_t known_kind_count = static_cast<std::size_t>(ProblemKind::film_incomplete);
+  /// The caller knows the problem kinds below this one.
+  std::size_t known_kind_count = problem_kind_count;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HealthRequest, hosts, forgotten_host, viewing_query, known_kind_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HealthRequest, hosts, forgotten_host, viewing_query, known_kind_count)
 
 /// Returns the report of this host alone, for a HealthRequest::viewing_query.
 using LocalHealthReporter = std::function<HealthReport(const std::optional<std::string>&)>;
