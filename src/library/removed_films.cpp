@@ -65,6 +65,23 @@ Task<std::optional<TorrentDescription>> fetch_copy_torrent(const LibraryContext&
   co_return std::nullopt;
 }
 
+/// Returns whether the library has had the whole source of `record`, and every host that may hold it denies having any.
+Task<bool> is_source_reclaimed(const LibraryContext& context, FilmRecord record) {
+  if (!record.was_kept || !context.hosts.get_lost_hosts().empty()) {
+    co_return false;
+  }
+  std::vector<HostId> hosts = context.hosts.rank_storage_hosts(record.id.value, candidate_host_count);
+  std::ranges::copy(list_draining_hosts(context.hosts), std::back_inserter(hosts));
+  const std::vector<CopyQuery> queries{{record.id, 1, find_source_id(record).value_or(SourceId())}};
+  for (const HostId& host : hosts) {
+    const auto films = co_await context.hosts.try_call(host, find_whole_copies_method, queries, {library_call_timeout});
+    if (!films || !films->empty()) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
 }  // namespace
 
 std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration trash_retention) {
@@ -114,6 +131,10 @@ Task<> undelete_film(const LibraryContext& context, FilmId film, Duration trash_
     const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
     if (addition != nullptr && is_expired(*addition, trash_retention)) {
       throw Error(ErrorCode::not_found, fmt::format("film {} has expired from the trash; add its torrent", film));
+    }
+    if (addition != nullptr && co_await is_source_reclaimed(context, derive_record(film, *addition))) {
+      throw Error(ErrorCode::not_found,
+                  fmt::format("no host has a copy of film {} in its trash any more; add its torrent", film));
     }
   }
   co_await context.catalogue.undelete_film(film, std::move(torrent));

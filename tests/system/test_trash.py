@@ -143,6 +143,18 @@ def test_trash_of_retiring_hosts_is_counted(environment, film):
     wait_until(lambda: list_removed_films(remaining_host)[0]["copy_count"] == 2, "both copies to be counted")
 
 
+def test_film_whose_trash_has_given_way_cannot_be_undeleted(environment, film, tmp_path):
+    host = environment.start_host(CONFIG | {"store.quota_bytes": 20_000_000, "store.library_fraction": 0.125})
+    film_id = keep_film(environment, host, film)
+    get_output(run_on_host(host, "remove", film_id))
+    keep_film(environment, host, make_synthetic_film(tmp_path / "next.mkv", duration_s=20, size_bytes=1_600_000))
+    host.wait_for_event("source_purged", film=film_id, reason="reclaimed")
+
+    result = run_on_host(host, "undelete", film_id)
+
+    assert result.returncode == 5 and "no host has a copy" in result.stderr
+
+
 def test_trash_expires(environment, film):
     host = environment.start_host(CONFIG | {"store.trash_retention_s": 1})
     film_id = keep_film(environment, host, film)
