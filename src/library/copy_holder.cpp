@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "swarm/torrent_contents.hpp"
+
 namespace playhead {
 namespace {
 
@@ -10,6 +12,19 @@ constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 constexpr Duration write_failure_memory = 20s;
 /// After this, a description goes without the pins that a slow disk has yet to sync.
 constexpr Duration manifest_timeout = 500ms;
+
+/// Returns whether a file outside the torrent's source has the size of one in it. The source's size then fits another
+/// choice of files.
+bool has_substitute_file(const TorrentDescription& torrent, const TorrentContents& contents) {
+  std::set<std::int64_t> source_sizes;
+  std::set<std::int64_t> other_sizes;
+  for (const ReleaseFile& file : contents.files) {
+    const bool is_in_source = file.index == contents.source_file.value().index ||
+                              std::ranges::count(torrent.appended_file_indexes, file.index) > 0;
+    (is_in_source ? source_sizes : other_sizes).insert(file.size);
+  }
+  return std::ranges::find_first_of(source_sizes, other_sizes) != source_sizes.end();
+}
 
 }  // namespace
 
@@ -74,15 +89,30 @@ CopyKey CopyHolder::select_copy(const FilmId& film, const SourceId& source) cons
   return largest == copies.end() ? CopyKey{film} : largest->first;
 }
 
+Task<bool> CopyHolder::is_unidentified_copy_of(CopyKey copy) {
+  const auto names = std::views::keys(store_.find_copy({copy.film})->chunks);
+  const std::set<RenditionId> stored_names(names.begin(), names.end());
+  if (std::ranges::count(stored_names, copy.source, std::bind_front(make_single_file_source_id, copy.film)) > 0) {
+    co_return true;
+  }
+  try {
+    const TorrentDescription torrent = co_await context_.catalogue.load_torrent(copy.film);
+    const TorrentContents contents = inspect_torrent(torrent);
+    co_return contents.source_file&& make_source_id(copy.film, torrent.file_index, torrent.appended_file_indexes) ==
+            copy.source&& stored_names.contains(
+                make_source_track(copy, torrent.file_index, contents.source_size).rendition) &&
+        !has_substitute_file(torrent, contents);
+  } catch (const Error& error) {
+    log_debug("copy_not_identified", {{"film", copy.film}, {"reason", error.what()}});
+    co_return false;
+  }
+}
+
 Task<CopyKey> CopyHolder::resolve_copy(FilmId film, SourceId source) {
   co_await store_.load_film(film);
   const CopyKey copy = select_copy(film, source);
-  const auto proves_source = [&](const RenditionId& name) {
-    return make_single_file_source_id(film, name) == copy.source;
-  };
-  if (const SourceStore::Copy* const unidentified = store_.find_copy({film});
-      unidentified != nullptr && store_.find_copy(copy) == nullptr &&
-      std::ranges::any_of(std::views::keys(unidentified->chunks), proves_source)) {
+  if (store_.find_copy({film}) != nullptr && store_.find_copy(copy) == nullptr &&
+      co_await is_unidentified_copy_of(copy)) {
     co_await manifests_.identify_copy(copy);
     if (store_.find_copy(copy) == nullptr) {
       // A disk that refuses the rename can still be read.

@@ -41,6 +41,8 @@ class CopyHolder {
   CopyKey select_copy(const FilmId& film, const SourceId& source) const;
   /// Like select_copy(). It first identifies the film's unidentified copy, if the names of its files prove its source.
   Task<CopyKey> resolve_copy(FilmId film, SourceId source);
+  /// Returns whether the names of the chunks in the film's unidentified copy, which must exist, fit only `copy`.
+  Task<bool> is_unidentified_copy_of(CopyKey copy);
   /// Purges trash for the reservation of `copy`. Throws ErrorCode::disk_full if too little of it is left.
   Task<> reclaim_trash(CopyKey copy);
   Task<> restore_reservations();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "indexing/film_importer.hpp"
+#include "migration/data_directory.hpp"
 #include "support/uniform_film.hpp"
 
 namespace playhead {
@@ -58,13 +59,13 @@ HistoryFleets::Host::Host(HistoryFleets& history_fleets, int machine)
     : fleets(history_fleets),
       fleet_index(fleets.fleet_indexes.at(machine)),
       rpc(fleet.network.add_host(loop, get_host_id(machine))),
-      disk(std::bind_front(fleets.before_removal, machine)),
-      storage(loop, fleets.get_data_directory(machine), fleets.store_options, disk),
+      disk(std::bind_front(fleets.before_removal, machine), fleets.disk_operation_limit),
+      storage(loop, convert_data_directory(disk, fleets.get_data_directory(machine)), fleets.store_options, disk),
       cluster(loop, *rpc, storage,
               {.id = get_host_id(machine), .profile = profile, .fleet_version = current_fleet_version},
               fleets.get_data_directory(machine),
               {.fleet_id = fleet.configured_id, .trash_retention = history_trash_retention},
-              fleet.etcd.connect_client(loop)),
+              fleets.uses_etcd ? fleet.etcd.connect_client(loop) : nullptr),
       manager({{loop, *rpc, cluster.get_host_directory(), catalogue, {.check_interval = history_check_interval}},
                swarm,
                storage.get_segment_store(),

@@ -2,6 +2,7 @@
 
 #include "fleet/cluster.hpp"
 #include "history_films.hpp"
+#include "migration/legacy_catalogue.hpp"
 #include "seeded_system.hpp"
 #include "source/fleet_source_manager.hpp"
 #include "support/fake_etcd.hpp"
@@ -18,7 +19,8 @@ class ObservedDisk : public UnsyncedDisk {
  public:
   using Path = std::filesystem::path;
 
-  explicit ObservedDisk(std::function<void(const Path&)> before_removal) : before_removal_(std::move(before_removal)) {}
+  ObservedDisk(std::function<void(const Path&)> before_removal, std::int64_t operation_limit)
+      : remaining_operation_count(operation_limit), before_removal_(std::move(before_removal)) {}
 
   void write_file(const Path& path, Parts parts) override;
   void rename(const Path& source, const Path& target) override;
@@ -26,7 +28,7 @@ class ObservedDisk : public UnsyncedDisk {
   std::int64_t get_available_bytes(const Path& /*directory*/) override { return 1'000'000'000'000; }
 
   /// The operations after this many fail, and have no effect.
-  std::int64_t remaining_operation_count = INT64_MAX;
+  std::int64_t remaining_operation_count;
 
  private:
   void count_operation();
@@ -64,6 +66,7 @@ class HistoryFleets {
     ObservedDisk disk;
     Storage storage;
     Cluster cluster;
+    LegacyCatalogue legacy_catalogue{cluster.get_film_catalogue()};
     Catalogue& catalogue = cluster.get_catalogue();
     HistorySwarm swarm{loop, fleets.swarms};
     FleetSourceManager manager;
@@ -101,6 +104,9 @@ class HistoryFleets {
   std::array<std::unique_ptr<Fleet>, 2> fleets;
   /// By machine.
   std::vector<int> fleet_indexes;
+  /// These apply to the hosts that start later.
+  bool uses_etcd = true;
+  std::int64_t disk_operation_limit = INT64_MAX;
   StoreOptions store_options{.trash_retention = history_trash_retention, .block_size = 1};
   /// Called with a machine and a path before a host deletes or overwrites that.
   std::function<void(int, const std::filesystem::path&)> before_removal;

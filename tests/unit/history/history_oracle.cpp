@@ -225,9 +225,26 @@ bool HistoryOracle::transfer_debts(int machine, const CopyKey& copy) {
          fleets_.time.now() < disk_change_times_.at(fleets_.fleet_indexes[machine]) + verification_lifetime;
 }
 
+void HistoryOracle::check_manifest_replacement(const fs::path& path) {
+  const std::string checksum_name = fmt::format("{}/manifest", path.parent_path().parent_path().filename().string());
+  const auto read_tokens = [&checksum_name](const fs::path& file) {
+    return list_pin_tokens(Json::parse(read_checksummed_file(file, checksum_name).value().bytes.view()).at("entry"));
+  };
+  const fs::path replacement = fs::path(path).concat(temporary_file_extension);
+  if (fs::exists(path) && fs::exists(replacement)) {
+    ++counts["manifest_replacements"];
+    if (!std::ranges::includes(read_tokens(replacement), read_tokens(path))) {
+      violations.push_back(fmt::format("{} loses a pin", path.string()));
+    }
+  }
+}
+
 void HistoryOracle::check_removal(int machine, const fs::path& path) {
   if (path.extension() == temporary_file_extension) {
     return;
+  }
+  if (path.filename() == "manifest") {
+    check_manifest_replacement(path);
   }
   const SourceFiles files(fleets_.get_data_directory(machine));
   for (auto& [copy, debts] : debts_[machine]) {

@@ -78,6 +78,8 @@ class HistoryOracle {
     bool is_etcd_lost = false;
   };
 
+  /// A manifest must keep every pin that it has had.
+  void check_manifest_replacement(const std::filesystem::path& path);
   void observe_state(Host& owner, const FilmId& film);
   /// Returns whether a disk has every file of `copy` intact, and a manifest with `tokens`.
   bool has_copy(int machine, const CopyKey& copy, const Tokens& tokens) const;

@@ -275,21 +275,42 @@ class History : public HistoryFleets {
     start_host(machine);
   }
 
-  /// Only the manifests of the library's copies are left, perhaps in etcd's place too.
-  void lose_catalogue_files() {
-    const int machine = pick_machine();
+  void delete_catalogue_files(int machine) {
     record_action("lose_catalogue_files", std::to_string(machine));
     kill_host(machine);
     for (const char* name : {"catalogue", "torrents"}) {
       fs::remove_all(get_data_directory(machine) / name);
     }
+  }
+
+  /// Only the manifests of the library's copies are left, perhaps in etcd's place too.
+  void lose_catalogue_files() {
+    const int machine = pick_machine();
+    delete_catalogue_files(machine);
     if (draw(2) == 0) {
       lose_etcd();
     }
     start_host(machine);
   }
 
-  void move_disk() { move_machine(pick_machine()); }
+  void move_disk() {
+    const int machine = pick_machine();
+    if (draw(4) == 0) {
+      delete_catalogue_files(machine);
+    }
+    move_machine(machine);
+  }
+
+  /// The other fleet may need the space of a trash that its operator has not filled.
+  void move_trash() {
+    draw(2) == 0 ? remove_film() : release_film();
+    time.advance(1s);
+    move_disk();
+    for (int count = 0; count < 2; ++count) {
+      time.advance(2s);
+      add_torrent();
+    }
+  }
 
   void move_machine(int machine) {
     record_action("move_disk", fmt::format("{} to fleet {}", machine, 1 - fleet_indexes.at(machine)));
@@ -387,8 +408,8 @@ class History : public HistoryFleets {
          {&History::add_torrent, &History::remove_film, &History::release_film, &History::keep_film,
           &History::rename_film, &History::undelete_film, &History::read_films, &History::restore_catalogue,
           &History::stop_host, &History::crash_between_writes, &History::replace_disk, &History::lose_catalogue_files,
-          &History::move_disk, &History::lose_etcd, &History::partition_fleet, &History::heal_partitions,
-          &History::shift_clock}) {
+          &History::move_disk, &History::move_trash, &History::lose_etcd, &History::partition_fleet,
+          &History::heal_partitions, &History::shift_clock}) {
       actions.insert(actions.end(), pick(std::array{0, 0, 0, 1, 1, 3}), action);
     }
     return actions;
@@ -433,7 +454,8 @@ TEST_P(HistoryTest, OnlyAnOperatorDestroysAKeptFilmAndTheFleetConverges) {
     }
   }
   fmt::print("{}\n", dump_json(counts));
-  for (const auto* name : {"kept_reports", "compared_reads", "final_reads", "unlinks_expired", "unlinks_purged"}) {
+  for (const auto* name : {"kept_reports", "compared_reads", "final_reads", "unlinks_expired", "unlinks_purged",
+                           "manifest_replacements"}) {
     EXPECT_GE(counts[name], counts["histories"] / 50) << name;
   }
 }
